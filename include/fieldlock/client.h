@@ -1,0 +1,147 @@
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <expected>
+#include <filesystem>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "fieldlock/limits.h"
+#include "fieldlock/requests.h"
+#include "fieldlock/status.h"
+#include "fieldlock/types.h"
+
+namespace fieldlock {
+
+/// A mutation whose outcome is unknown. While it exists, the servers keep the mutation's result.
+class PendingMutation;
+
+struct Error {
+  Status status = Status::unknown;
+  bool is_cached = false;                    ///< The call sent no message.
+  std::string message;                       ///< Detail for people; empty when the status says it all.
+  std::shared_ptr<PendingMutation> pending;  ///< With Status::unknown: the argument of Client::resend.
+};
+
+template <class Value>
+using Result = std::expected<Value, Error>;
+
+/// Runs exactly once: on the calling thread if the call needs no message, else on an I/O thread. It may start
+/// asynchronous calls and must not block.
+template <class Value>
+using Callback = std::move_only_function<void(Result<Value>)>;
+
+struct CallOptions {
+  Credentials credentials;
+  std::chrono::milliseconds timeout{30'000};
+};
+
+struct ClusterOptions {
+  std::uint32_t io_thread_count = 1;  ///< Shared by all sessions.
+};
+
+struct SessionOptions {
+  std::optional<std::uint32_t> session_server;  ///< First server to try. By default, sessions are spread.
+  std::size_t max_cached_grant_count = 65'536;
+};
+
+enum class ServerState : std::uint8_t { up, catching_up, down };
+
+struct ServerReport {
+  std::uint32_t id = 0;
+  std::string address;
+  ServerState state = ServerState::down;
+  std::uint32_t led_shard_count = 0;        ///< Shards that the server leads and serves.
+  std::uint32_t preferred_shard_count = 0;  ///< Those among them whose preferred leader it is.
+  std::vector<std::pair<std::string, std::uint64_t>> counters;  ///< Cumulative since the server started.
+};
+
+struct ClusterStatus {
+  std::uint32_t lease_ms = 0;
+  std::uint32_t failure_tolerance = 0;
+  std::uint32_t shard_count = 0;
+  std::vector<ServerReport> servers;
+  std::vector<std::uint32_t> awaited_servers;  ///< Servers that a recovery election is waiting for.
+};
+
+/// One session: a connection, a lease and a grant cache. It connects on first use, and resends and fails over
+/// by itself until a call's timeout. All methods are thread-safe. The destructor completes unfinished calls
+/// with `retry` or `unknown`, and releases the session's grants and explicit locks.
+class Client {
+ public:
+  class Session;
+  explicit Client(std::shared_ptr<Session> session);
+  Client(Client&&) noexcept;
+  Client& operator=(Client&&) noexcept;
+  Client(const Client&) = delete;
+  Client& operator=(const Client&) = delete;
+  ~Client();
+
+  /// Blocking call: `client.call(Chmod{"/out/a.bam", 0640})`.
+  template <class Request>
+  [[nodiscard]] Result<typename Request::Reply> call(Request request, const CallOptions& options = {}) {
+    return narrow<typename Request::Reply>(execute(std::move(request), options));
+  }
+
+  /// Asynchronous call. Calls in flight together may apply in any order.
+  template <class Request>
+  void call_async(Request request, const CallOptions& options, Callback<typename Request::Reply> callback) {
+    execute_async(std::move(request), options,
+                  [callback = std::move(callback)](Result<AnyReply> result) mutable {
+                    callback(narrow<typename Request::Reply>(std::move(result)));
+                  });
+  }
+
+  /// Equals call(Stat{location, groups}), and allocates nothing on a cache hit.
+  [[nodiscard]] Result<StatReply> stat(const Location& location, Groups groups = Groups::all,
+                                       const CallOptions& options = {});
+
+  /// The forms of call and call_async for requests whose type is chosen at run time.
+  [[nodiscard]] Result<AnyReply> execute(AnyRequest request, const CallOptions& options = {});
+  void execute_async(AnyRequest request, const CallOptions& options, Callback<AnyReply> callback);
+
+  /// Sends a mutation that ended with Status::unknown again. It applies once and returns its first result.
+  [[nodiscard]] Result<AnyReply> resend(const std::shared_ptr<PendingMutation>& pending,
+                                        std::chrono::milliseconds timeout = std::chrono::seconds{30});
+
+ private:
+  template <class Reply>
+  static Result<Reply> narrow(Result<AnyReply> result) {
+    if (!result) return std::unexpected(std::move(result.error()));
+    return std::get<Reply>(std::move(*result));
+  }
+
+  std::shared_ptr<Session> session_;
+};
+
+/// The addresses and credentials of a cluster, and the I/O threads of its sessions. Thread-safe. Copies share
+/// the threads, which run until the last copy and the last Client are destroyed.
+class Cluster {
+ public:
+  class Runtime;
+
+  /// Reads a client.toml. It contacts no server.
+  [[nodiscard]] static Result<Cluster> open(const std::filesystem::path& config_path,
+                                            const ClusterOptions& options = {});
+
+  [[nodiscard]] Result<Client> open_session(const SessionOptions& options = {}) const;
+  [[nodiscard]] std::uint32_t get_server_count() const;
+
+  /// Asks every server directly, so it works without a quorum. A server that misses `timeout` is down.
+  [[nodiscard]] Result<ClusterStatus> get_status(std::chrono::milliseconds timeout = std::chrono::seconds{
+                                                     2}) const;
+
+  /// Lets recovery elections proceed without `servers`, which must be down.
+  [[nodiscard]] Result<void> declare_lost(const std::vector<std::uint32_t>& servers) const;
+
+ private:
+  explicit Cluster(std::shared_ptr<Runtime> runtime);
+  std::shared_ptr<Runtime> runtime_;
+};
+
+}  // namespace fieldlock

@@ -1,0 +1,203 @@
+#pragma once
+
+#include <concepts>
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <utility>
+#include <variant>
+#include <vector>
+
+#include "fieldlock/types.h"
+
+namespace fieldlock {
+
+/// Names an inode as the *at system calls do: by absolute path, by handle, or by a path relative to a handle.
+struct Location {
+  InodeId base{};    ///< Zero without a handle; `path` must then be absolute.
+  std::string path;  ///< Empty: `base` itself.
+
+  Location() = default;
+  template <std::convertible_to<std::string_view> Path>
+  Location(const Path& absolute_path)
+      : path(absolute_path) {}                // NOLINT(*-explicit-*,*-array-to-pointer-decay)
+  Location(InodeId handle) : base(handle) {}  // NOLINT(*-explicit-*)
+  Location(InodeId directory, std::string relative_path) : base(directory), path(std::move(relative_path)) {}
+};
+
+// In a reply, `is_cached` is true when the call sent no message.
+
+struct EmptyReply {};
+struct InodeReply {
+  InodeId inode{};
+};
+struct StatReply {
+  Attributes attributes;
+  bool is_cached = false;
+};
+struct AccessReply {
+  bool is_cached = false;
+};
+struct TotalsReply {
+  RecursiveTotals totals;
+};
+struct GetXattrReply {
+  std::string value;
+  bool is_cached = false;
+};
+struct ListXattrReply {
+  std::vector<std::string> names;
+  bool is_cached = false;
+};
+struct ReadlinkReply {
+  std::string target;
+  bool is_cached = false;
+};
+struct ListReply {
+  std::vector<DirectoryEntry> entries;
+  std::optional<std::string> cursor;  ///< Printable ASCII. Absent at the end.
+};
+struct LockReply {
+  FencingToken token{};
+};
+struct LocateReply {
+  std::uint32_t server = 0;                     ///< The inode's authority.
+  std::vector<std::uint32_t> fragment_servers;  ///< For a directory, one id per fragment.
+};
+
+/// Creates an empty regular file, exclusively.
+struct Create {
+  using Reply = InodeReply;
+  Location location;
+  std::uint32_t mode = 0644;
+};
+struct Mkdir {
+  using Reply = InodeReply;
+  Location location;
+  std::uint32_t mode = 0755;
+  std::uint32_t fragment_count = 0;  ///< A power of two. 0: the least that covers server_count.
+  std::uint32_t server_count = 0;    ///< 0: as many as fragment_count and the cluster allow.
+};
+struct Symlink {
+  using Reply = InodeReply;
+  Location location;
+  std::string target;
+};
+struct Stat {
+  using Reply = StatReply;
+  Location location;
+  Groups groups = Groups::all;
+  bool follow = true;
+};
+struct Access {
+  using Reply = AccessReply;
+  Location location;
+  std::uint32_t mask = 0;  ///< Sum of 4 (read), 2 (write) and 1 (execute); 0 checks existence.
+};
+struct Totals {
+  using Reply = TotalsReply;
+  Location location;
+};
+struct Chmod {
+  using Reply = EmptyReply;
+  Location location;
+  std::uint32_t mode = 0;
+};
+struct Chown {
+  using Reply = EmptyReply;
+  Location location;
+  std::optional<std::uint32_t> uid;
+  std::optional<std::uint32_t> gid;
+  bool follow = true;
+};
+struct SetSize {
+  using Reply = EmptyReply;
+  Location location;
+  std::uint64_t size = 0;
+  /// The caller checked write permission when it opened the file, as for ftruncate. Needs a handle.
+  bool is_open_for_writing = false;
+};
+struct SetTimes {
+  using Reply = EmptyReply;
+  Location location;
+  TimeUpdate atime;
+  TimeUpdate mtime;
+  bool follow = true;
+};
+struct SetXattr {
+  using Reply = EmptyReply;
+  Location location;
+  std::string name;
+  std::string value;
+  XattrCondition condition = XattrCondition::any;
+};
+struct GetXattr {
+  using Reply = GetXattrReply;
+  Location location;
+  std::string name;
+};
+struct RemoveXattr {
+  using Reply = EmptyReply;
+  Location location;
+  std::string name;
+};
+struct ListXattr {
+  using Reply = ListXattrReply;
+  Location location;
+};
+struct Unlink {
+  using Reply = EmptyReply;
+  Location location;
+};
+struct Rmdir {
+  using Reply = EmptyReply;
+  Location location;
+};
+struct Readlink {
+  using Reply = ReadlinkReply;
+  Location location;
+};
+struct Rename {
+  using Reply = EmptyReply;
+  Location location;
+  Location new_location;
+  bool no_replace = false;
+};
+/// Adds the name `new_location` to the inode at `location`. A symlink at `location` is not followed.
+struct Link {
+  using Reply = EmptyReply;
+  Location location;
+  Location new_location;
+};
+struct List {
+  using Reply = ListReply;
+  Location location;
+  std::string cursor;          ///< Empty: the start.
+  std::uint32_t limit = 1000;  ///< Values above max_list_entry_count count as that limit.
+  Groups groups = Groups::none;
+};
+/// Takes an explicit lock on simple groups, which fences the session's later writes to them.
+struct Lock {
+  using Reply = LockReply;
+  Location location;
+  Groups groups = Groups::simple;
+  bool is_exclusive = true;
+};
+struct Unlock {
+  using Reply = EmptyReply;
+  Location location;
+  Groups groups = Groups::simple;
+};
+struct Locate {
+  using Reply = LocateReply;
+  Location location;
+};
+
+using AnyRequest = std::variant<Create, Mkdir, Symlink, Stat, Access, Totals, Chmod, Chown, SetSize, SetTimes,
+                                SetXattr, GetXattr, RemoveXattr, ListXattr, Unlink, Rmdir, Readlink, Rename,
+                                Link, List, Lock, Unlock, Locate>;
+using AnyReply = std::variant<EmptyReply, InodeReply, StatReply, AccessReply, TotalsReply, GetXattrReply,
+                              ListXattrReply, ReadlinkReply, ListReply, LockReply, LocateReply>;
+
+}  // namespace fieldlock

@@ -1,0 +1,142 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <utility>
+#include <vector>
+
+namespace fieldlock {
+
+/// An inode number. It is never reused, so it also serves as a handle.
+enum class InodeId : std::uint64_t {};
+inline constexpr InodeId root_inode{1};
+
+enum class FileType : std::uint8_t { file, directory, symlink, last = symlink };
+
+/// A set of field groups. Each group has its own lock.
+enum class Groups : std::uint8_t {
+  none = 0,
+  link = 1,
+  ownership = 2,
+  xattr = 4,
+  size = 8,
+  dirstat = 16,
+  simple = link | ownership | xattr | size,
+  all = simple | dirstat,
+  last = all,
+};
+
+constexpr Groups operator|(Groups left, Groups right) {
+  return static_cast<Groups>(std::to_underlying(left) | std::to_underlying(right));
+}
+constexpr Groups operator&(Groups left, Groups right) {
+  return static_cast<Groups>(std::to_underlying(left) & std::to_underlying(right));
+}
+/// Set difference.
+constexpr Groups operator-(Groups left, Groups right) {
+  return static_cast<Groups>(std::to_underlying(left) ^ std::to_underlying(left & right));
+}
+constexpr bool has_any(Groups set, Groups groups) { return (set & groups) != Groups::none; }
+
+/// Returns the groups that an inode of `type` has.
+constexpr Groups get_applicable_groups(FileType type) {
+  return Groups::all - (type == FileType::directory ? Groups::size : Groups::dirstat);
+}
+
+struct Credentials {
+  std::uint32_t uid = 0;
+  std::uint32_t gid = 0;
+  std::vector<std::uint32_t> supplementary_gids;
+};
+
+struct OwnershipGroup {
+  std::uint32_t uid = 0;
+  std::uint32_t gid = 0;
+  std::uint16_t mode = 0;  ///< The 12 permission bits.
+  std::int64_t ctime_ns = 0;
+  bool operator==(const OwnershipGroup&) const = default;
+};
+
+struct LinkGroup {
+  std::uint32_t link_count = 0;  ///< Always 1 for a directory.
+  InodeId parent{};              ///< Directory of the oldest link. The root is its own parent.
+  std::int64_t ctime_ns = 0;
+  bool operator==(const LinkGroup&) const = default;
+};
+
+struct XattrGroup {
+  std::uint32_t xattr_count = 0;
+  std::int64_t ctime_ns = 0;
+  bool operator==(const XattrGroup&) const = default;
+};
+
+struct SizeGroup {
+  std::uint64_t size = 0;
+  std::int64_t mtime_ns = 0;
+  std::int64_t atime_ns = 0;
+  std::int64_t ctime_ns = 0;
+  bool operator==(const SizeGroup&) const = default;
+};
+
+struct DirstatGroup {
+  std::uint64_t file_count = 0;  ///< Names of all non-directories.
+  std::uint64_t subdirectory_count = 0;
+  std::uint64_t byte_count = 0;  ///< Sizes of the regular files whose oldest link is here.
+  std::int64_t mtime_ns = 0;
+  std::int64_t atime_ns = 0;
+  std::int64_t ctime_ns = 0;
+  bool operator==(const DirstatGroup&) const = default;
+};
+
+/// The groups of one inode that a call requested and that apply to its type.
+struct Attributes {
+  InodeId inode{};
+  FileType type = FileType::file;
+  std::optional<OwnershipGroup> ownership;
+  std::optional<LinkGroup> link;
+  std::optional<XattrGroup> xattr;
+  std::optional<SizeGroup> size;
+  std::optional<DirstatGroup> dirstat;
+
+  /// Returns the groups that are present.
+  [[nodiscard]] Groups get_groups() const;
+  /// Returns the latest change time of the groups that are present. With all groups, this is the ctime.
+  [[nodiscard]] std::int64_t get_ctime_ns() const;
+  /// Copies `groups` from `source`, where present.
+  void copy_groups(const Attributes& source, Groups groups);
+};
+
+struct Xattr {
+  std::string name;
+  std::string value;
+  bool operator==(const Xattr&) const = default;
+};
+
+struct DirectoryEntry {
+  std::string name;
+  Attributes attributes;  ///< Always has the inode and the type.
+};
+
+/// Totals of a subtree, its top directory excluded.
+struct RecursiveTotals {
+  std::uint64_t file_count = 0;
+  std::uint64_t subdirectory_count = 0;
+  std::uint64_t byte_count = 0;
+  bool operator==(const RecursiveTotals&) const = default;
+};
+
+/// Whether set_xattr requires the attribute to be absent or present.
+enum class XattrCondition : std::uint8_t { any, create, replace, last = replace };
+
+/// A new value for a timestamp.
+struct TimeUpdate {
+  enum class Kind : std::uint8_t { keep, now, value, last = value };
+  Kind kind = Kind::keep;
+  std::int64_t time_ns = 0;  ///< Used with Kind::value.
+};
+
+/// Identifies one acquisition of an explicit lock. Later acquisitions on an inode have greater tokens.
+enum class FencingToken : std::uint64_t {};
+
+}  // namespace fieldlock

@@ -1,0 +1,1 @@
+add_component(mesh fieldlock_protocol)

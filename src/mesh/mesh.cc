@@ -1,0 +1,123 @@
+#include "mesh/mesh.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+
+namespace fieldlock {
+namespace {
+
+constexpr Duration request_epoch_duration = 60s;
+/// An outbox of this size is sent without waiting for the flush, which keeps frames below their limit.
+constexpr std::size_t max_outbox_bytes = std::size_t{1} << 20U;
+constexpr std::size_t max_remembered_incarnation_count = 16;
+
+}  // namespace
+
+Mesh::Mesh(Scheduler& scheduler, Transport& transport, Peer self, std::uint32_t server_count)
+    : scheduler_(scheduler), transport_(transport), self_(self), peers_(server_count) {
+  schedule_epoch_advance();
+}
+
+std::string& Mesh::prepare_outbox(ServerId server, Urgency urgency) {
+  PeerState& peer = peers_.at(std::to_underlying(server));
+  if (server == self_.server) return peer.outbox;
+  if (peer.outbox.size() >= max_outbox_bytes) send_frame(server);
+  if (peer.outbox.empty()) {
+    append_encoded(peer.outbox,
+                   FrameHeader{self_.incarnation, ++peer.sent_frame_count, peer.gap_count, request_epoch_});
+  }
+  if (peer.send_deadline == TimePoint::max()) pending_servers_.push_back(server);
+  const Duration delay = urgency == Urgency::deferred ? max_deferral : Duration{};
+  peer.send_deadline = std::min(peer.send_deadline, scheduler_.get_time() + delay);
+  return peer.outbox;
+}
+
+void Mesh::send_frame(ServerId server) {
+  std::string& outbox = peers_[std::to_underlying(server)].outbox;
+  transport_.send_to_server(server, outbox);
+  outbox.clear();
+}
+
+void Mesh::flush() {
+  TimePoint next_deadline = TimePoint::max();
+  std::erase_if(pending_servers_, [&](ServerId server) {
+    PeerState& peer = peers_[std::to_underlying(server)];
+    if (peer.send_deadline > scheduler_.get_time()) {
+      next_deadline = std::min(next_deadline, peer.send_deadline);
+      return false;
+    }
+    send_frame(server);
+    peer.send_deadline = TimePoint::max();
+    return true;
+  });
+  // The timer only wakes the host, which flushes after every run of the scheduler.
+  if (!pending_servers_.empty() && !deferral_timer_.is_pending())
+    deferral_timer_ = {scheduler_, next_deadline, [] {}};
+}
+
+bool Mesh::accept_header(PeerState& peer, const FrameHeader& header) {
+  auto position = std::ranges::find(peer.inbound, header.incarnation, &Inbound::incarnation);
+  if (position != peer.inbound.end() && header.sequence <= position->sequence) return false;
+  const bool is_latest = position != peer.inbound.end() && position + 1 == peer.inbound.end();
+  if (!is_latest || header.sequence != position->sequence + 1) {
+    ++peer.gap_count;
+    ++peer.loss_generation;
+  }
+  if (std::exchange(peer.reported_gap_count, header.gap_count) != header.gap_count) ++peer.loss_generation;
+  if (position != peer.inbound.end()) peer.inbound.erase(position);
+  if (peer.inbound.size() == max_remembered_incarnation_count) peer.inbound.erase(peer.inbound.begin());
+  peer.inbound.push_back({header.incarnation, header.sequence});
+  return true;
+}
+
+bool Mesh::receive(ServerId server, std::string_view frame, const Handler& handler) {
+  Decoder decoder{frame};
+  FrameHeader header;
+  if (std::to_underlying(server) >= peers_.size() || server == self_.server || !decoder.read(header))
+    return false;
+  PeerState& peer = peers_[std::to_underlying(server)];
+  if (!accept_header(peer, header)) return true;
+  peer.last_receive_time = scheduler_.get_time();
+  raise_request_epoch(header.request_epoch);
+  return dispatch({server, header.incarnation}, decoder, handler);
+}
+
+bool Mesh::deliver_local(const Handler& handler) {
+  std::string& outbox = peers_[std::to_underlying(self_.server)].outbox;
+  if (outbox.empty()) return false;
+  local_frame_.clear();
+  local_frame_.swap(outbox);
+  Decoder decoder{local_frame_};
+  check(dispatch(self_, decoder, handler), "a server's messages to itself are well-formed");
+  return true;
+}
+
+bool Mesh::dispatch(Peer sender, Decoder& decoder, const Handler& handler) {
+  while (!decoder.is_at_end()) {
+    Channel channel{};
+    if (!decoder.read(channel) || !handler(sender, channel, decoder)) return false;
+  }
+  return true;
+}
+
+TimePoint Mesh::get_last_receive_time(ServerId server) const {
+  return server == self_.server ? scheduler_.get_time()
+                                : peers_.at(std::to_underlying(server)).last_receive_time;
+}
+
+std::uint64_t Mesh::get_loss_generation(ServerId server) const {
+  return peers_.at(std::to_underlying(server)).loss_generation;
+}
+
+void Mesh::raise_request_epoch(std::uint32_t epoch) {
+  if (epoch <= request_epoch_) return;
+  request_epoch_ = epoch;
+  schedule_epoch_advance();
+}
+
+void Mesh::schedule_epoch_advance() {
+  epoch_timer_ = {scheduler_, request_epoch_duration, [this] { raise_request_epoch(request_epoch_ + 1); }};
+}
+
+}  // namespace fieldlock

@@ -1,0 +1,133 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/codec.h"
+#include "base/ids.h"
+#include "base/scheduler.h"
+
+namespace fieldlock {
+
+/// The sockets of a server, real or simulated. No method calls back into the server.
+class Transport {  // NOLINT(cppcoreguidelines-special-member-functions)
+ public:
+  virtual ~Transport() = default;
+  /// Best effort: the frame may be lost, duplicated or reordered.
+  virtual void send_to_server(ServerId server, std::string_view frame) = 0;
+  /// Reliable and ordered until the connection closes. An unknown `connection` is ignored.
+  virtual void send_to_client(ConnectionId connection, std::string_view frame) = 0;
+  /// Closes after the frames already sent.
+  virtual void close_client(ConnectionId connection) = 0;
+};
+
+/// Selects a message's type and receiver.
+enum class Channel : std::uint8_t {
+  replication,    ///< ReplicationMessage
+  shard_request,  ///< ShardRequest
+  shard_reply,    ///< ShardReply
+  holder,         ///< HolderMessage
+  issuer,         ///< IssuerMessage
+  last = issuer,
+};
+
+/// A running server process.
+struct Peer {
+  ServerId server{};
+  Incarnation incarnation{};
+  auto operator<=>(const Peer&) const = default;
+};
+
+/// Whether a message justifies a frame by itself.
+enum class Urgency : std::uint8_t {
+  immediate,
+  deferred,  ///< Leaves with the next frame to that server, or after Mesh::max_deferral.
+};
+
+/// Coalesces the messages to each server, itself included, into one frame per flush. Frames are numbered, and
+/// a receiver drops any frame that is not newer than the last, so messages from one incarnation can be lost
+/// but never duplicated or reordered.
+class Mesh {
+ public:
+  static constexpr Duration max_deferral = 10ms;
+
+  /// Reads one message from `decoder` and handles it. Returns false if it is malformed.
+  using Handler = std::function<bool(Peer sender, Channel channel, Decoder& decoder)>;
+
+  Mesh(Scheduler& scheduler, Transport& transport, Peer self, std::uint32_t server_count);
+
+  template <class Message>
+  void send(ServerId server, Channel channel, const Message& message, Urgency urgency = Urgency::immediate) {
+    std::string& buffer = prepare_outbox(server, urgency);
+    append_encoded(buffer, channel);
+    append_encoded(buffer, message);
+  }
+
+  /// Passes the messages of `frame` to `handler`. Returns false if the frame is malformed.
+  [[nodiscard]] bool receive(ServerId server, std::string_view frame, const Handler& handler);
+
+  /// Passes the messages that this server sent to itself to `handler`. Returns false if there were none.
+  bool deliver_local(const Handler& handler);
+
+  /// Sends the frames that are due.
+  void flush();
+
+  [[nodiscard]] Peer get_self() const { return self_; }
+
+  /// Returns when a frame from `server` last arrived; TimePoint::min() if none has.
+  [[nodiscard]] TimePoint get_last_receive_time(ServerId server) const;
+
+  /// Returns a number that changes whenever messages to or from `server` may have been lost, as far as this
+  /// server has noticed. Loss is noticed with the next frame that arrives from `server`.
+  [[nodiscard]] std::uint64_t get_loss_generation(ServerId server) const;
+
+  /// A coarse logical clock: the highest value that any server has reached. It advances about once a minute.
+  [[nodiscard]] std::uint32_t get_request_epoch() const { return request_epoch_; }
+  void raise_request_epoch(std::uint32_t epoch);
+
+ private:
+  struct FrameHeader {
+    Incarnation incarnation{};
+    std::uint64_t sequence = 0;
+    std::uint64_t gap_count = 0;  ///< Gaps that the sender has seen in the frames from the receiver.
+    std::uint32_t request_epoch = 0;
+  };
+
+  /// The last frame that was accepted from one incarnation.
+  struct Inbound {
+    Incarnation incarnation{};
+    std::uint64_t sequence = 0;
+  };
+
+  struct PeerState {
+    std::string outbox;
+    TimePoint send_deadline = TimePoint::max();
+    std::uint64_t sent_frame_count = 0;
+    std::vector<Inbound> inbound;  ///< Most recently heard last.
+    std::uint64_t gap_count = 0;
+    std::uint64_t reported_gap_count = 0;
+    std::uint64_t loss_generation = 0;
+    TimePoint last_receive_time = TimePoint::min();
+  };
+
+  std::string& prepare_outbox(ServerId server, Urgency urgency);
+  void send_frame(ServerId server);
+  static bool accept_header(PeerState& peer, const FrameHeader& header);
+  static bool dispatch(Peer sender, Decoder& decoder, const Handler& handler);
+  void schedule_epoch_advance();
+
+  Scheduler& scheduler_;
+  Transport& transport_;
+  Peer self_;
+  std::vector<PeerState> peers_;
+  std::vector<ServerId> pending_servers_;  ///< Other servers whose outbox is not empty.
+  std::string local_frame_;
+  std::uint32_t request_epoch_ = 1;
+  Timer epoch_timer_;
+  Timer deferral_timer_;
+};
+
+}  // namespace fieldlock

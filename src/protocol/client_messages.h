@@ -1,0 +1,149 @@
+#pragma once
+
+// Messages between the library and a session server. A frame is a sequence of encoded ClientMessage or
+// ServerMessage values. A connection is reliable and ordered; its lease and grants are not carried to
+// another.
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "base/clock.h"
+#include "protocol/grant_key.h"
+#include "protocol/mutation.h"
+#include "protocol/reads.h"
+
+namespace fieldlock {
+
+/// The first message of a connection.
+struct Hello {
+  std::uint32_t version = 0;
+  ClientId client{};
+};
+
+/// Reads an inode, or looks a name up (which needs search permission) and reads its inode.
+struct ReadCall {
+  Credentials credentials;
+  Target target;
+  Selection selection;
+  bool with_directory_ownership =
+      false;  ///< For a name: the client has no grant on its directory's ownership.
+};
+struct ReadResult {
+  /// Status::stale: target.inode does not exist. Status::not_found: the name is absent.
+  Status status = Status::ok;
+  std::optional<InodeValue> directory;  ///< The ownership group, if requested.
+  bool is_name_granted = false;         ///< Covers the binding to value's inode and type, or the absence.
+  std::optional<InodeValue> value;      ///< Present with Status::ok.
+};
+
+/// Needs read permission, and search permission too if `groups` is not empty. Returns `limit` entries unless
+/// the directory ends. Answered with ListPage.
+struct ListCall {
+  Credentials credentials;
+  InodeId directory{};
+  ListPosition position;
+  std::uint32_t limit = 0;
+  Groups groups = Groups::none;
+};
+
+/// Answered with TotalsResult.
+struct TotalsCall {
+  InodeId directory{};
+};
+
+struct LocateCall {
+  InodeId inode{};
+};
+struct LocateResult {
+  Status status = Status::ok;
+  ServerId server{};
+  std::vector<ServerId> fragment_servers;
+};
+
+struct StatusCall {};
+struct CounterValue {
+  std::string name;
+  std::uint64_t value = 0;
+};
+struct StatusResult {
+  bool is_up = false;  ///< Confirmed in all its shards.
+  std::uint32_t lease_ms = 0;
+  std::uint32_t failure_tolerance = 0;
+  std::uint32_t shard_count = 0;
+  std::uint32_t led_shard_count = 0;
+  std::uint32_t preferred_shard_count = 0;
+  std::vector<ServerId> awaited_servers;
+  std::vector<CounterValue> counters;
+};
+
+/// Answered with StatusResult.
+struct DeclareLostCall {
+  std::vector<ServerId> servers;
+};
+
+using CallBody =
+    std::variant<ReadCall, Mutation, ListCall, TotalsCall, LocateCall, StatusCall, DeclareLostCall>;
+using ResultBody =
+    std::variant<ReadResult, MutationResult, ListPage, TotalsResult, LocateResult, StatusResult>;
+
+/// The server answers once, unless `timeout` passes first; it then stops working on the call, silently.
+struct Call {
+  std::uint64_t call_id = 0;
+  std::uint32_t timeout_ms = 0;
+  CallBody body;
+};
+
+/// Requests a LeaseUpdate. The library adds it to other traffic, and also uses it to detect a silent server.
+struct RenewLease {
+  TimePoint sent_time;  ///< On the client's clock.
+};
+
+/// The client has dropped the keys of every Revoke up to `revoke_sequence`.
+struct RevokeAcknowledgement {
+  std::uint64_t revoke_sequence = 0;
+};
+
+/// The client has dropped all grants and closes the connection.
+struct Goodbye {};
+
+using ClientMessage = std::variant<Hello, Call, RenewLease, RevokeAcknowledgement, Goodbye>;
+
+struct Welcome {
+  std::uint64_t name_hash_seed = 0;
+  Duration lease_duration{};
+  std::uint32_t request_epoch = 0;
+};
+
+/// The server closes the connection after this message.
+struct Rejection {
+  std::string reason;
+};
+
+struct CallResult {
+  std::uint64_t call_id = 0;
+  ResultBody body;
+};
+
+/// Replaces the client's lease, even with a shorter one: grants are valid until sent_time +
+/// subtract_drift(duration). If the old lease has lapsed or `lease_epoch` changed, the client first drops all
+/// grants. A grant that arrives without a valid lease is ignored.
+struct LeaseUpdate {
+  TimePoint sent_time;  ///< From the latest RenewLease.
+  Duration duration{};
+  std::uint64_t lease_epoch = 0;
+  std::uint32_t request_epoch = 0;
+  bool is_connected = true;  ///< False if the server hears from no majority; the client then tries another.
+};
+
+/// The client drops `keys` and acknowledges at once, also for keys that it does not hold.
+struct Revoke {
+  std::uint64_t revoke_sequence = 0;
+  std::vector<GrantKey> keys;
+};
+
+using ServerMessage = std::variant<Welcome, Rejection, CallResult, LeaseUpdate, Revoke>;
+
+}  // namespace fieldlock

@@ -1,0 +1,52 @@
+#pragma once
+
+// Values that both tiers of reads share: client to session server, and session server to authority.
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "fieldlock/status.h"
+#include "fieldlock/types.h"
+
+namespace fieldlock {
+
+/// What a read needs from an inode.
+struct Selection {
+  Groups groups = Groups::none;
+  bool with_xattrs = false;  ///< With Groups::xattr: also the names and values.
+};
+
+struct InodeValue {
+  Attributes attributes;
+  std::string link_target;                   ///< Of a symlink. It never changes.
+  std::optional<std::vector<Xattr>> xattrs;  ///< Sorted by name; covered by the grant on Groups::xattr.
+  Groups granted = Groups::none;             ///< Groups that the receiver may cache until they are revoked.
+};
+
+/// The inode that a name is bound to.
+struct Binding {
+  InodeId inode{};
+  FileType type = FileType::file;
+  bool operator==(const Binding&) const = default;
+};
+
+/// A listing resumes at the first entry whose (hash, name) is greater than this. The default is the start.
+struct ListPosition {
+  std::uint64_t name_hash = 0;
+  std::string name;
+};
+
+struct ListPage {
+  Status status = Status::ok;
+  std::vector<DirectoryEntry> entries;
+  std::optional<ListPosition> next;  ///< Absent at the end of the directory.
+};
+
+struct TotalsResult {
+  Status status = Status::ok;
+  RecursiveTotals totals;
+};
+
+}  // namespace fieldlock

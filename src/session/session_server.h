@@ -1,0 +1,47 @@
+#pragma once
+
+#include <string_view>
+#include <vector>
+
+#include "mesh/server_context.h"
+#include "protocol/client_messages.h"
+#include "protocol/grant_messages.h"
+#include "routing/ownership_replicas.h"
+#include "routing/router.h"
+
+namespace fieldlock {
+
+/// The administrative calls, which the session server passes to its server.
+class Administration {  // NOLINT(cppcoreguidelines-special-member-functions)
+ public:
+  virtual ~Administration() = default;
+  [[nodiscard]] virtual StatusResult get_status() = 0;
+  virtual void declare_lost(const std::vector<ServerId>& servers) = 0;
+};
+
+struct SessionServerOptions {
+  std::size_t max_replica_count = 262'144;
+  std::size_t max_calls_per_session = 16'384;
+};
+
+/// Serves the clients that are connected to this server, from its replicas and through the router.
+class SessionServer {
+ public:
+  SessionServer(ServerContext context, Transport& transport, Router& router, Administration& administration,
+                const SessionServerOptions& options);
+
+  /// The first frame of a connection opens its session. A malformed frame gets a Rejection.
+  void receive_from_client(ConnectionId connection, std::string_view frame);
+  /// The session's grants stay until its lease expires.
+  void handle_client_disconnect(ConnectionId connection);
+
+  /// Also tells the router that `sender` leads the shard.
+  void receive(Peer sender, const HolderMessage& message);
+
+  /// Sends one frame to each client that has pending messages.
+  void flush();
+
+  [[nodiscard]] OwnershipReplicas& get_ownership_replicas();
+};
+
+}  // namespace fieldlock

@@ -1,0 +1,27 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+#include "base/clock.h"
+
+namespace fieldlock {
+
+/// Bounds and thresholds of one shard's authority.
+struct AuthorityOptions {
+  /// Keys with replicas. Above this, the oldest are recalled.
+  std::size_t max_granted_key_count = 65'536;
+  /// Rows that were read from the store, or written and checkpointed, and stay in memory.
+  std::size_t max_cached_row_count = 131'072;
+  /// Mutations in progress. More are refused.
+  std::size_t max_mutation_count = 32'768;
+  /// A fragment splits at this size, until its directory is spread over the servers.
+  std::uint64_t split_entry_count = 1024;
+  /// A smaller fragment splits after this many changes within one second.
+  std::uint64_t split_changes_per_second = 2000;
+  /// Fragments merge when their directory has had fewer entries than this, and no change, for merge_delay.
+  std::uint64_t merge_entry_count = 64;
+  Duration merge_delay = 3s;
+};
+
+}  // namespace fieldlock

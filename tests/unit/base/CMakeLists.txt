@@ -1,0 +1,1 @@
+add_test_suite(base_test fieldlock_mesh)

@@ -1,0 +1,49 @@
+#include "base/codec.h"
+
+#include <gtest/gtest.h>
+
+#include "protocol/client_messages.h"
+#include "protocol/shard_messages.h"
+
+namespace fieldlock {
+namespace {
+
+template <class Message>
+void expect_round_trip_and_truncation_errors(const Message& message) {
+  const std::string bytes = encode(message);
+  const std::optional<Message> decoded = decode<Message>(bytes);
+  ASSERT_TRUE(decoded);
+  EXPECT_EQ(encode(decoded.value_or(Message{})), bytes);
+  for (std::size_t length = 0; length < bytes.size(); ++length) {
+    EXPECT_FALSE(decode<Message>(std::string_view{bytes}.substr(0, length))) << length;
+  }
+  EXPECT_FALSE(decode<Message>(bytes + "x"));
+}
+
+TEST(Codec, RoundTripsMessagesAndRejectsEveryTruncation) {
+  const Mutation mutation{
+      .sequence = 300, .target = {root_inode, "name"}, .operation = ChownOperation{.gid = 7}};
+  expect_round_trip_and_truncation_errors(ClientMessage{Call{1, 2, mutation}});
+  expect_round_trip_and_truncation_errors(ShardRequest{.body = ShardMutation{mutation}});
+  const InodeValue value{.attributes = {.size = SizeGroup{.mtime_ns = -5}}, .xattrs = {{{"user.a", "b"}}}};
+  expect_round_trip_and_truncation_errors(ServerMessage{CallResult{1, ReadResult{.value = value}}});
+  expect_round_trip_and_truncation_errors(ShardReply{.body = ShardReadResult{.lease = ReplicaLease{}}});
+  expect_round_trip_and_truncation_errors(HolderMessage{.body = Recall{}});
+}
+
+TEST(Codec, PreservesExtremeIntegers) {
+  for (const std::int64_t value : {INT64_MIN, std::int64_t{-1}, std::int64_t{0}, INT64_MAX}) {
+    EXPECT_EQ(decode<std::int64_t>(encode(value)), value);
+  }
+  EXPECT_EQ(decode<std::uint64_t>(encode(UINT64_MAX)), UINT64_MAX);
+}
+
+TEST(Codec, RejectsOutOfRangeValues) {
+  EXPECT_FALSE(decode<std::uint8_t>(encode(256U)));
+  EXPECT_FALSE(decode<FileType>(encode(3U)));
+  EXPECT_FALSE(decode<ClientMessage>(encode(99U)));
+  EXPECT_FALSE(decode<std::vector<std::string>>(encode(UINT64_MAX)));
+}
+
+}  // namespace
+}  // namespace fieldlock
