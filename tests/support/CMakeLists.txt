@@ -1,0 +1,2 @@
+add_component(test_support fieldlock_storage)
+target_include_directories(fieldlock_test_support PUBLIC ${PROJECT_SOURCE_DIR}/tests)

@@ -1,0 +1,182 @@
+#include "support/simulated_store.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "base/codec.h"
+#include "storage/change_batch.h"
+
+namespace fieldlock {
+namespace {
+
+constexpr int checkpoint_latency_factor = 10;
+
+/// Submits operations whose completions are dropped if it is destroyed first.
+class CancellableSubmitter {
+ public:
+  explicit CancellableSubmitter(SimulatedDevice& device) : device_(device) {}
+
+  void submit(Action on_complete) {
+    device_.submit([token = std::weak_ptr{token_}, on_complete = std::move(on_complete)]() mutable {
+      if (!token.expired()) on_complete();
+    });
+  }
+
+ private:
+  SimulatedDevice& device_;
+  std::shared_ptr<bool> token_ = std::make_shared<bool>();
+};
+
+}  // namespace
+
+class SimulatedStore::Reader final : public SnapshotReader {
+ public:
+  Reader(SimulatedDevice& device, SimulatedShardState state) : submitter_(device), state_(std::move(state)) {}
+
+  [[nodiscard]] AppliedPosition get_position() const override { return state_.position; }
+
+  void read_chunk(std::size_t byte_count, std::move_only_function<void(SharedBytes)> on_read) override {
+    std::string chunk;
+    while (!state_.pairs.empty() && (chunk.empty() || chunk.size() < byte_count)) {
+      const auto pair = state_.pairs.extract(state_.pairs.begin());
+      append_encoded(chunk, KeyValue{pair.key(), pair.mapped()});
+    }
+    submitter_.submit(
+        [chunk = share_bytes(std::move(chunk)), on_read = std::move(on_read)]() mutable { on_read(chunk); });
+  }
+
+ private:
+  CancellableSubmitter submitter_;
+  SimulatedShardState state_;
+};
+
+class SimulatedStore::Writer final : public SnapshotWriter {
+ public:
+  Writer(SimulatedStore& store, ShardId shard) : store_(store), shard_(shard), submitter_(store.device_) {}
+
+  void write_chunk(SharedBytes chunk, Action on_written) override {
+    Decoder decoder{*chunk};
+    while (!decoder.is_at_end()) {
+      KeyValue pair;
+      check(decoder.read(pair), "a snapshot chunk is well-formed");
+      state_.pairs.emplace(std::move(pair.key), std::move(pair.value));
+    }
+    submitter_.submit(std::move(on_written));
+  }
+
+  void install(AppliedPosition position, Action on_installed) override {
+    check(!store_.checkpoint_shards_ || std::ranges::count(*store_.checkpoint_shards_, shard_) == 0,
+          "no checkpoint of a shard is in flight while its snapshot is installed");
+    state_.position = position;
+    // Separate steps let a crash leave the old state, no state or the new state.
+    submitter_.submit([this, on_installed = std::move(on_installed)]() mutable {
+      store_.disk_.shards.erase(shard_);
+      submitter_.submit([this, on_installed = std::move(on_installed)]() mutable {
+        store_.disk_.shards[shard_] = std::move(state_);
+        submitter_.submit(std::move(on_installed));
+      });
+    });
+  }
+
+ private:
+  SimulatedStore& store_;
+  ShardId shard_;
+  CancellableSubmitter submitter_;
+  SimulatedShardState state_;
+};
+
+const SimulatedShardState& SimulatedStore::get_state(ShardId shard) const {
+  static const SimulatedShardState empty_state;
+  const auto position = disk_.shards.find(shard);
+  return position == disk_.shards.end() ? empty_state : position->second;
+}
+
+std::optional<std::string> SimulatedStore::find_value(ShardId shard, std::string_view key) const {
+  const auto& pairs = get_state(shard).pairs;
+  const auto position = pairs.find(key);
+  return position == pairs.end() ? std::nullopt : std::optional{position->second};
+}
+
+Store::Lookup SimulatedStore::try_get(ShardId shard, std::string_view key, std::string& value) {
+  if (std::bernoulli_distribution{device_.get_options().needs_io_probability}(device_.get_random()))
+    return Lookup::needs_io;
+  std::optional<std::string> found_value = find_value(shard, key);
+  if (!found_value) return Lookup::absent;
+  value = std::move(*found_value);
+  return Lookup::found;
+}
+
+// A read takes its result at one time and delivers it later, as a read on another thread does.
+void SimulatedStore::get(ShardId shard, std::vector<std::string> keys,
+                         std::move_only_function<void(std::vector<std::optional<std::string>>)> on_read) {
+  std::vector<std::optional<std::string>> values;
+  values.reserve(keys.size());
+  for (const std::string& key : keys) values.push_back(find_value(shard, key));
+  device_.submit(
+      [values = std::move(values), on_read = std::move(on_read)]() mutable { on_read(std::move(values)); });
+}
+
+void SimulatedStore::scan(ShardId shard, std::string begin, std::string end, std::size_t limit,
+                          std::move_only_function<void(std::vector<KeyValue>)> on_read) {
+  const auto& pairs = get_state(shard).pairs;
+  std::vector<KeyValue> result;
+  for (auto pair = pairs.lower_bound(begin);
+       pair != pairs.end() && pair->first < end && result.size() < limit; ++pair)
+    result.push_back({pair->first, pair->second});
+  device_.submit(
+      [result = std::move(result), on_read = std::move(on_read)]() mutable { on_read(std::move(result)); });
+}
+
+void SimulatedStore::write_checkpoint(std::vector<ShardCheckpoint> checkpoints, Action on_durable) {
+  check(!checkpoint_shards_, "at most one checkpoint is in flight");
+  std::vector<ShardId>& shards = checkpoint_shards_.emplace();
+  // The last reference reports completion, after every shard has been applied at its own random time.
+  const auto completion = std::make_shared<Action>(std::move(on_durable));
+  const auto finish = [this](const std::shared_ptr<Action>& reference) {
+    if (reference.use_count() > 1) return;
+    checkpoint_shards_.reset();
+    (*reference)();
+  };
+  for (ShardCheckpoint& checkpoint : checkpoints) {
+    shards.push_back(checkpoint.shard);
+    device_.submit(
+        [this, finish, completion, checkpoint = std::move(checkpoint)] {
+          apply_checkpoint(checkpoint);
+          finish(completion);
+        },
+        checkpoint_latency_factor);
+  }
+  device_.submit([finish, completion] { finish(completion); }, checkpoint_latency_factor);
+}
+
+void SimulatedStore::apply_checkpoint(const ShardCheckpoint& checkpoint) {
+  SimulatedShardState& state = disk_.shards[checkpoint.shard];
+  check(state.position.index + checkpoint.payloads.size() == checkpoint.position.index,
+        "a checkpoint has one payload for each entry after the stored position");
+  state.position = checkpoint.position;
+  for (const SharedBytes& payload : checkpoint.payloads) {
+    const bool is_valid = for_each_change(*payload, [&](const Change& change) {
+      const std::string key{change.key};
+      check(change.kind != ChangeKind::insert || !state.pairs.contains(key), "an inserted key is absent");
+      if (change.kind == ChangeKind::erase) {
+        state.pairs.erase(key);
+      } else {
+        state.pairs[key] = change.value;
+      }
+    });
+    check(is_valid, "a checkpointed payload is a change batch");
+  }
+}
+
+void SimulatedStore::open_snapshot_reader(
+    ShardId shard, std::move_only_function<void(std::unique_ptr<SnapshotReader>)> on_open) {
+  device_.submit([this, shard, on_open = std::move(on_open)]() mutable {
+    on_open(std::make_unique<Reader>(device_, get_state(shard)));
+  });
+}
+
+std::unique_ptr<SnapshotWriter> SimulatedStore::open_snapshot_writer(ShardId shard) {
+  return std::make_unique<Writer>(*this, shard);
+}
+
+}  // namespace fieldlock

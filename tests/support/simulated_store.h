@@ -1,0 +1,46 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "storage/store.h"
+#include "support/simulated_disk.h"
+
+namespace fieldlock {
+
+/// A Store on a SimulatedDisk. Destroying it is a crash: each shard of the checkpoint in flight survives or
+/// not, and no callback runs. `scheduler` and `disk` must outlive it, and it must outlive its snapshot
+/// readers and writers.
+class SimulatedStore final : public Store {
+ public:
+  SimulatedStore(Scheduler& scheduler, SimulatedDisk& disk, std::uint64_t seed,
+                 const SimulatedDiskOptions& options = {})
+      : disk_(disk), device_(scheduler, seed, options) {}
+
+  Lookup try_get(ShardId shard, std::string_view key, std::string& value) override;
+  void get(ShardId shard, std::vector<std::string> keys,
+           std::move_only_function<void(std::vector<std::optional<std::string>>)> on_read) override;
+  void scan(ShardId shard, std::string begin, std::string end, std::size_t limit,
+            std::move_only_function<void(std::vector<KeyValue>)> on_read) override;
+  void write_checkpoint(std::vector<ShardCheckpoint> checkpoints, Action on_durable) override;
+  void open_snapshot_reader(ShardId shard,
+                            std::move_only_function<void(std::unique_ptr<SnapshotReader>)> on_open) override;
+  std::unique_ptr<SnapshotWriter> open_snapshot_writer(ShardId shard) override;
+
+  [[nodiscard]] SimulatedDevice& get_device() { return device_; }
+
+ private:
+  class Reader;
+  class Writer;
+
+  [[nodiscard]] const SimulatedShardState& get_state(ShardId shard) const;
+  [[nodiscard]] std::optional<std::string> find_value(ShardId shard, std::string_view key) const;
+  void apply_checkpoint(const ShardCheckpoint& checkpoint);
+
+  SimulatedDisk& disk_;
+  SimulatedDevice device_;
+  /// The shards of the checkpoint in flight.
+  std::optional<std::vector<ShardId>> checkpoint_shards_;
+};
+
+}  // namespace fieldlock
