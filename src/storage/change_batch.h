@@ -34,6 +34,7 @@ class ChangeBatchBuilder {
 
  private:
   std::string buffer_;
+  std::string previous_key_;
 };
 
 /// Calls `visit` for each change, whose views are valid during that call. Returns false if `payload` is

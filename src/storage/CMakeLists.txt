@@ -1,0 +1,1 @@
+add_component(storage fieldlock_base external::rocksdb external::lz4)
