@@ -1,0 +1,1 @@
+add_component(json fieldlock_base)

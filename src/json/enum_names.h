@@ -1,0 +1,57 @@
+#pragma once
+
+#include <array>
+#include <optional>
+#include <string_view>
+#include <utility>
+
+#include "fieldlock/client.h"
+
+namespace fieldlock {
+
+template <class Enum>
+using EnumName = std::pair<Enum, std::string_view>;
+
+/// The names of an enum's values in JSON and on the command line.
+template <class Enum>
+inline constexpr auto enum_names = nullptr;
+
+template <>
+inline constexpr auto enum_names<FileType> = std::to_array<EnumName<FileType>>(
+    {{FileType::file, "file"}, {FileType::directory, "directory"}, {FileType::symlink, "symlink"}});
+
+template <>
+inline constexpr auto enum_names<Groups> = std::to_array<EnumName<Groups>>({{Groups::link, "link"},
+                                                                            {Groups::ownership, "ownership"},
+                                                                            {Groups::xattr, "xattr"},
+                                                                            {Groups::size, "size"},
+                                                                            {Groups::dirstat, "dirstat"}});
+
+template <>
+inline constexpr auto enum_names<XattrCondition> = std::to_array<EnumName<XattrCondition>>(
+    {{XattrCondition::any, "any"}, {XattrCondition::create, "create"}, {XattrCondition::replace, "replace"}});
+
+template <>
+inline constexpr auto enum_names<ServerState> = std::to_array<EnumName<ServerState>>(
+    {{ServerState::up, "up"}, {ServerState::catching_up, "catching_up"}, {ServerState::down, "down"}});
+
+template <class Enum>
+concept NamedEnum = requires { enum_names<Enum>.size(); };
+
+template <NamedEnum Enum>
+constexpr std::string_view get_enum_name(Enum value) {
+  for (const auto& [candidate, name] : enum_names<Enum>) {
+    if (candidate == value) return name;
+  }
+  return {};
+}
+
+template <NamedEnum Enum>
+constexpr std::optional<Enum> parse_enum_name(std::string_view name) {
+  for (const auto& [value, candidate] : enum_names<Enum>) {
+    if (candidate == name) return value;
+  }
+  return std::nullopt;
+}
+
+}  // namespace fieldlock
