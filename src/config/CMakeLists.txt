@@ -1,0 +1,1 @@
+add_component(config fieldlock_net fieldlock_protocol)

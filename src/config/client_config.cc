@@ -1,0 +1,29 @@
+#include "config/client_config.h"
+
+#include "config/config_reader.h"
+#include "config/files.h"
+
+namespace fieldlock {
+
+OrError<ClientConfig> read_client_config(const std::filesystem::path& path) {
+  ConfigReader reader{path};
+  ClientConfig config{.servers = reader.read_addresses("servers"), .credentials = reader.read_credentials()};
+  if (auto finished = reader.finish_reading(); !finished) return std::unexpected(finished.error());
+  return config;
+}
+
+OrError<> write_client_config(const std::filesystem::path& path, const ClientConfig& config) {
+  constexpr auto layout =
+      R"(# Fieldlock client configuration. Keep it private: its key may act as any user, root included.
+
+# The client address of each server, in order of server id.
+servers = {}
+
+{})";
+  return replace_file(
+      path,
+      fmt::format(layout, format_toml_addresses(config.servers), format_toml_credentials(config.credentials)),
+      private_file_mode);
+}
+
+}  // namespace fieldlock

@@ -1,0 +1,26 @@
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "net/address.h"
+#include "net/or_error.h"
+#include "net/tls_context.h"
+
+namespace fieldlock {
+
+/// The contents of client.toml.
+struct ClientConfig {
+  std::vector<Address> servers;  ///< Indexed by ServerId; never empty.
+  TlsCredentials credentials;    ///< For TlsContext::create.
+  bool operator==(const ClientConfig&) const = default;
+};
+
+/// The error names the file and the key.
+[[nodiscard]] OrError<ClientConfig> read_client_config(const std::filesystem::path& path);
+
+/// Replaces `path` atomically with a file of mode 0600.
+[[nodiscard]] OrError<> write_client_config(const std::filesystem::path& path, const ClientConfig& config);
+
+}  // namespace fieldlock

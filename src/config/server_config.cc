@@ -1,0 +1,94 @@
+#include "config/server_config.h"
+
+#include "config/config_reader.h"
+#include "config/files.h"
+
+namespace fieldlock {
+namespace {
+
+constexpr auto file_layout = R"(# Fieldlock server configuration. Keep it private: it holds the server's key.
+
+server_id = {}
+# A relative path starts at the directory of this file.
+data_directory = {}
+client_listen_address = "{}"
+peer_listen_address = "{}"
+# The size of the block cache of the store.
+cache_mib = {}
+
+# The peer address of each server, in order of server id.
+peer_addresses = {}
+
+# These values must be equal on all servers.
+[cluster]
+id = {}
+shard_count = {}
+failure_tolerance = {}
+lease_ms = {}
+name_hash_seed = "{:016x}"
+
+{})";
+
+ClusterMap read_cluster_map(ConfigReader& reader, std::uint32_t server_count) {
+  return {.server_count = server_count,
+          .shard_count = reader.read_integer("cluster.shard_count", 1, max_shard_count),
+          .failure_tolerance = reader.read_integer("cluster.failure_tolerance", 0, max_server_count),
+          .lease_duration = reader.read_integer("cluster.lease_ms", min_lease_ms, max_lease_ms) * 1ms,
+          .name_hash_seed = reader.read_hexadecimal("cluster.name_hash_seed")};
+}
+
+}  // namespace
+
+OrError<ServerConfig> read_server_config(const std::filesystem::path& path) {
+  constexpr std::uint32_t max_cache_mib = 1U << 24U;
+  ConfigReader reader{path};
+  ServerConfig config;
+  config.peer_addresses = reader.read_addresses("peer_addresses");
+  const auto server_count = static_cast<std::uint32_t>(config.peer_addresses.size());
+  config.server = static_cast<ServerId>(reader.read_integer("server_id", 0, server_count - 1));
+  config.data_directory = reader.read_string("data_directory");
+  config.client_listen_address = reader.read_address("client_listen_address");
+  config.peer_listen_address = reader.read_address("peer_listen_address");
+  config.cache_mib = reader.read_integer("cache_mib", 8, max_cache_mib, config.cache_mib);
+  config.cluster_id = reader.read_string("cluster.id");
+  config.cluster_map = read_cluster_map(reader, server_count);
+  config.credentials = reader.read_credentials();
+  if (auto finished = reader.finish_reading(); !finished) return std::unexpected(finished.error());
+  if (auto valid = validate_cluster_map(config.cluster_map); !valid) {
+    return make_failure("{}: {}", path.string(), valid.error());
+  }
+  return config;
+}
+
+OrError<> write_server_config(const std::filesystem::path& path, const ServerConfig& config) {
+  const ClusterMap& map = config.cluster_map;
+  const std::string text =
+      fmt::format(file_layout, std::to_underlying(config.server), format_toml_string(config.data_directory),
+                  format_address(config.client_listen_address), format_address(config.peer_listen_address),
+                  config.cache_mib, format_toml_addresses(config.peer_addresses),
+                  format_toml_string(config.cluster_id), map.shard_count, map.failure_tolerance,
+                  map.lease_duration / 1ms, map.name_hash_seed, format_toml_credentials(config.credentials));
+  return replace_file(path, text, private_file_mode);
+}
+
+OrError<> validate_cluster_map(const ClusterMap& cluster_map) {
+  const std::uint32_t server_count = cluster_map.server_count;
+  if (server_count < 1 || server_count > max_server_count) {
+    return make_failure("the server count is {}; it must be from 1 to {}", server_count, max_server_count);
+  }
+  if (cluster_map.shard_count % server_count != 0) {
+    return make_failure("shard_count is {}; it must be a multiple of the server count, {}",
+                        cluster_map.shard_count, server_count);
+  }
+  if (cluster_map.failure_tolerance > get_max_failure_tolerance(server_count)) {
+    return make_failure("failure_tolerance is {}; {} servers allow at most {}", cluster_map.failure_tolerance,
+                        server_count, get_max_failure_tolerance(server_count));
+  }
+  if (const auto lease_ms = cluster_map.lease_duration / 1ms;
+      lease_ms < min_lease_ms || lease_ms > max_lease_ms) {
+    return make_failure("lease_ms is {}; it must be from {} to {}", lease_ms, min_lease_ms, max_lease_ms);
+  }
+  return {};
+}
+
+}  // namespace fieldlock

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "net/address.h"
+#include "net/or_error.h"
+#include "net/tls_context.h"
+#include "protocol/cluster_map.h"
+
+namespace fieldlock {
+
+inline constexpr std::uint32_t max_server_count = 1024;
+inline constexpr std::uint32_t min_lease_ms = 100;
+inline constexpr std::uint32_t max_lease_ms = 60'000;
+
+constexpr std::uint32_t get_max_failure_tolerance(std::uint32_t server_count) {
+  return (server_count - 1) / 2;
+}
+
+/// The contents of server.toml.
+struct ServerConfig {
+  ServerId server{};
+  std::filesystem::path data_directory = "data";  ///< Relative to the directory of server.toml.
+  Address client_listen_address;
+  Address peer_listen_address;
+  std::uint32_t cache_mib = 256;
+  std::string cluster_id;  ///< Random, chosen when the cluster is created.
+  ClusterMap cluster_map;
+  std::vector<Address> peer_addresses;  ///< Indexed by ServerId.
+  TlsCredentials credentials;
+  bool operator==(const ServerConfig&) const = default;
+};
+
+/// The error names the file and the key.
+[[nodiscard]] OrError<ServerConfig> read_server_config(const std::filesystem::path& path);
+
+/// Replaces `path` atomically with a file of mode 0600.
+[[nodiscard]] OrError<> write_server_config(const std::filesystem::path& path, const ServerConfig& config);
+
+/// Checks the ranges of the settings and their consistency.
+[[nodiscard]] OrError<> validate_cluster_map(const ClusterMap& cluster_map);
+
+}  // namespace fieldlock

@@ -1,0 +1,1 @@
+add_component(net fieldlock_base external::openssl)

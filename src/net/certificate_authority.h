@@ -1,0 +1,31 @@
+#pragma once
+
+#include <memory>
+#include <string_view>
+
+#include "base/ids.h"
+#include "net/tls_context.h"
+
+namespace fieldlock {
+
+/// A new self-signed authority with an ECDSA P-256 key. Its certificates never expire, because the hosts'
+/// wall clocks need not agree.
+class CertificateAuthority {
+ public:
+  explicit CertificateAuthority(std::string_view name);
+  CertificateAuthority(const CertificateAuthority&) = delete;
+  CertificateAuthority& operator=(const CertificateAuthority&) = delete;
+  ~CertificateAuthority();
+
+  /// The certificate is valid for both ends of a connection.
+  [[nodiscard]] TlsCredentials issue_server_credentials(ServerId server) const;
+  /// The certificate is valid only for the connecting end.
+  [[nodiscard]] TlsCredentials issue_admin_credentials() const;
+
+ private:
+  struct Identity;
+  [[nodiscard]] TlsCredentials issue_credentials(std::string_view name, const char* key_usage) const;
+  std::unique_ptr<Identity> identity_;
+};
+
+}  // namespace fieldlock
