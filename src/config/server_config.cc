@@ -71,6 +71,13 @@ OrError<> write_server_config(const std::filesystem::path& path, const ServerCon
   return replace_file(path, text, private_file_mode);
 }
 
+std::string describe_cluster(const ServerConfig& config) {
+  const ClusterMap& map = config.cluster_map;
+  return fmt::format("cluster {:?} ({} servers, {} shards, failure_tolerance {}, name_hash_seed {:016x})",
+                     config.cluster_id, map.server_count, map.shard_count, map.failure_tolerance,
+                     map.name_hash_seed);
+}
+
 OrError<> validate_cluster_map(const ClusterMap& cluster_map) {
   const std::uint32_t server_count = cluster_map.server_count;
   if (server_count < 1 || server_count > max_server_count) {

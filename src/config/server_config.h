@@ -40,6 +40,9 @@ struct ServerConfig {
 /// Replaces `path` atomically with a file of mode 0600.
 [[nodiscard]] OrError<> write_server_config(const std::filesystem::path& path, const ServerConfig& config);
 
+/// Returns the cluster settings on which stored data depends. Data directories store this text.
+[[nodiscard]] std::string describe_cluster(const ServerConfig& config);
+
 /// Checks the ranges of the settings and their consistency.
 [[nodiscard]] OrError<> validate_cluster_map(const ClusterMap& cluster_map);
 

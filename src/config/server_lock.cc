@@ -2,6 +2,9 @@
 
 #include <fcntl.h>
 
+#include <thread>
+
+#include "base/clock.h"
 #include "config/files.h"
 
 namespace fieldlock {
@@ -16,12 +19,20 @@ OrError<Descriptor> lock_server_directory(const std::filesystem::path& server_di
   const std::filesystem::path path = server_directory / lock_file_name;
   Descriptor file{open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, public_file_mode)};
   if (!file.is_open()) return make_file_failure("open", path);
-  if (fcntl(file.get(), F_SETLK, &whole_file_lock) == 0) return file;
-  const auto failure = make_file_failure("lock", path);
-  const auto pid = find_running_server(server_directory);
-  if (!pid) return failure;
-  return make_failure("{} is in use: its server is already running with pid {}", server_directory.string(),
-                      *pid);
+  if (fcntl(file.get(), F_SETLK, &whole_file_lock) != 0) return make_file_failure("lock", path);
+  return file;
+}
+
+OrError<> wait_for_unlocked_directory(const std::filesystem::path& server_directory) {
+  const TimePoint deadline = BootClock::now() + 1s;
+  while (const auto pid = find_running_server(server_directory)) {
+    if (BootClock::now() >= deadline) {
+      return make_failure("{} is in use: its server is already running with pid {}",
+                          server_directory.string(), *pid);
+    }
+    std::this_thread::sleep_for(10ms);
+  }
+  return {};
 }
 
 std::optional<pid_t> find_running_server(const std::filesystem::path& server_directory) {

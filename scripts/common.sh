@@ -1,0 +1,50 @@
+# Functions of the scripts in this directory. Sourcing it changes to the repository root.
+set -euo pipefail
+cd "$(dirname "${BASH_SOURCE[0]}")/.."
+
+build_packages=(
+  cmake ninja-build ccache clang-19 lld-19
+  librocksdb-dev libgflags-dev libsnappy-dev zlib1g-dev libbz2-dev liblz4-dev libzstd-dev
+  libssl-dev libxxhash-dev libabsl-dev libjemalloc-dev libboost1.81-dev
+  libcli11-dev libtomlplusplus-dev nlohmann-json3-dev libfmt-dev libspdlog-dev
+  libgtest-dev libgmock-dev
+)
+test_packages=(libclang-rt-19-dev spin gcc)
+lint_packages=(clang-format-19 clang-tidy-19)
+
+# Installs those of the given Debian packages that are missing.
+install_packages() {
+  local package missing_packages=() root_prefix=()
+  for package in "$@"; do
+    [[ $(dpkg-query --show --showformat='${db:Status-Status}' "$package" 2>/dev/null) == installed ]] ||
+      missing_packages+=("$package")
+  done
+  ((${#missing_packages[@]} > 0)) || return 0
+  if ((EUID != 0)); then
+    if ! command -v sudo >/dev/null; then
+      echo "sudo is not installed. As root, run: apt-get install ${missing_packages[*]}" >&2
+      return 1
+    fi
+    root_prefix=(sudo)
+  fi
+  echo "Installing ${missing_packages[*]}"
+  # An unreachable third-party source fails the update, but not the installation.
+  "${root_prefix[@]}" apt-get update -qq || true
+  "${root_prefix[@]}" env DEBIAN_FRONTEND=noninteractive \
+    apt-get install -y -qq --no-install-recommends -o DPkg::Lock::Timeout=300 "${missing_packages[@]}"
+}
+
+configure_preset() {
+  cmake --preset "$1" --log-level=WARNING >/dev/null
+}
+
+# Usage: build_preset PRESET [TARGET...]. It allows 1 GiB of memory for each compiler process.
+build_preset() {
+  local preset=$1 core_count memory_gib
+  shift
+  core_count=$(nproc)
+  memory_gib=$(awk '/^MemTotal:/ { print int($2 / 1048576) + 1 }' /proc/meminfo)
+  configure_preset "$preset"
+  cmake --build --preset "$preset" --parallel $((core_count < memory_gib ? core_count : memory_gib)) \
+    --target "${@:-all}"
+}

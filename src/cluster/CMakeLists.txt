@@ -1,0 +1,1 @@
+add_component(cluster fieldlock_config fieldlock_client)

@@ -1,0 +1,26 @@
+#include <CLI/CLI.hpp>
+#include <csignal>
+
+#include "net/descriptor.h"
+#include "server/log.h"
+#include "server/run_server.h"
+
+int main(int argument_count, char** arguments) {
+  CLI::App app{
+      "Runs one Fieldlock server in the foreground, until SIGTERM or SIGINT. It logs to standard error.",
+      "fieldlockd"};
+  std::string config_path;
+  app.add_option("--config", config_path, "A server.toml that `fieldlock cluster init` or `start` wrote")
+      ->type_name("FILE")
+      ->required();
+  app.set_version_flag("--version", FIELDLOCK_VERSION);
+  CLI11_PARSE(app, argument_count, arguments);
+
+  // A closed log pipe must not stop the server.
+  std::signal(SIGPIPE, SIG_IGN);
+  fieldlock::raise_descriptor_limit();
+  fieldlock::configure_log();
+  const auto result = fieldlock::run_server(config_path);
+  if (!result) fieldlock::log_error(result.error());
+  return result ? EXIT_SUCCESS : EXIT_FAILURE;
+}

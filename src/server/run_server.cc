@@ -1,0 +1,97 @@
+#include "server/run_server.h"
+
+#include <sys/epoll.h>
+#include <sys/signalfd.h>
+
+#include <csignal>
+
+#include "base/check.h"
+#include "config/files.h"
+#include "config/server_lock.h"
+#include "server/node_host.h"
+
+namespace fieldlock {
+namespace {
+
+/// Stops a loop on SIGTERM or SIGINT. Threads that start later inherit its signal mask.
+class StopSignalWatcher final : public Watcher {
+ public:
+  explicit StopSignalWatcher(EventLoop& loop) : loop_(loop) {
+    sigset_t signals;
+    sigemptyset(&signals);
+    sigaddset(&signals, SIGTERM);
+    sigaddset(&signals, SIGINT);
+    pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+    descriptor_ = Descriptor{signalfd(-1, &signals, SFD_CLOEXEC)};
+    check(loop.add_watcher(descriptor_.get(), EPOLLIN | EPOLLONESHOT, *this), "epoll accepts a signalfd");
+  }
+
+  void deliver_input() override { loop_.stop(); }
+
+ private:
+  EventLoop& loop_;
+  Descriptor descriptor_;
+};
+
+OrError<TlsContext> create_tls_context(const ServerConfig& config) {
+  auto tls = TlsContext::create(config.credentials);
+  const std::string expected_name = get_server_certificate_name(config.server);
+  if (tls && tls->get_certificate_name() != expected_name) {
+    return make_failure("certificate names {:?}, but server_id requires {:?}", tls->get_certificate_name(),
+                        expected_name);
+  }
+  return tls;
+}
+
+OrError<ListeningSockets> open_listening_sockets(const ServerConfig& config) {
+  auto client = open_listening_socket(config.client_listen_address);
+  if (!client) return std::unexpected(client.error());
+  auto peer = open_listening_socket(config.peer_listen_address);
+  if (!peer) return std::unexpected(peer.error());
+  return ListeningSockets{std::move(*client), std::move(*peer)};
+}
+
+OrError<> run_node(const ServerConfig& config, const TlsContext& tls, ListeningSockets sockets,
+                   const DataDirectory& data_directory) {
+  EventLoop loop;
+  const auto stop_signal_watcher = std::make_shared<StopSignalWatcher>(loop);
+  auto storage = data_directory.open_storage(std::bind_front(&EventLoop::post, &loop));
+  if (!storage) return std::unexpected(storage.error());
+  // The node counts its wait after a restart from this time, and opening the storage may have taken long.
+  loop.get_scheduler().set_time(BootClock::now(), read_wall_time_ns());
+  NodeHost host{loop, config, tls, std::move(sockets), std::move(*storage)};
+  loop.run();
+  log_info("stopping");
+  return {};
+}
+
+}  // namespace
+
+OrError<> run_server(const std::filesystem::path& config_path) {
+  const auto config = read_server_config(config_path);
+  if (!config) return std::unexpected(config.error());
+  const auto tls = create_tls_context(*config);
+  if (!tls) return make_failure("{}: {}", config_path.string(), tls.error());
+
+  // The order of these steps lets each usual mistake fail before a file is created.
+  const std::filesystem::path directory = std::filesystem::absolute(config_path).parent_path();
+  if (auto vacant = wait_for_unlocked_directory(directory); !vacant) return vacant;
+  auto sockets = open_listening_sockets(*config);
+  if (!sockets) return std::unexpected(sockets.error());
+  const auto data_directory = DataDirectory::lock_directory(directory / config->data_directory, *config);
+  if (!data_directory) return std::unexpected(data_directory.error());
+  const auto lock = lock_server_directory(directory);
+  if (!lock) return std::unexpected(lock.error());
+  if (auto written = replace_file(directory / "pid", fmt::format("{}\n", getpid()), public_file_mode);
+      !written) {
+    return written;
+  }
+
+  log_info(fmt::format("starting server {} of {} with pid {}; clients on {}, peers on {}",
+                       std::to_underlying(config->server), describe_cluster(*config), getpid(),
+                       format_address(config->client_listen_address),
+                       format_address(config->peer_listen_address)));
+  return run_node(*config, *tls, std::move(*sockets), *data_directory);
+}
+
+}  // namespace fieldlock
