@@ -20,6 +20,8 @@ inline constexpr std::uint64_t max_file_size_bytes = std::uint64_t{1} << 60U;
 inline constexpr std::size_t max_supplementary_gid_count = 1024;
 inline constexpr std::uint32_t max_fragment_count = 1024;
 inline constexpr std::uint32_t max_list_entry_count = 10'000;
+/// Calls that one session has in flight. A further call fails with `retry`.
+inline constexpr std::size_t max_session_call_count = 65'536;
 /// Explicit locks that one session holds at once.
 inline constexpr std::size_t max_session_lock_count = 256;
 /// Sessions that hold explicit locks on one inode at once.

@@ -1,0 +1,3 @@
+add_executable(publish_file publish_file.cc)
+target_link_libraries(publish_file PRIVATE fieldlock_client)
+set_target_properties(publish_file PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})

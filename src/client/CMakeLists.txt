@@ -1,0 +1,1 @@
+add_component(client fieldlock_protocol fieldlock_net fieldlock_config)

@@ -1,0 +1,189 @@
+#include "client/call_table.h"
+
+#include <algorithm>
+
+#include "base/overloaded.h"
+
+namespace fieldlock::client {
+namespace {
+
+constexpr Duration initial_backoff = 4ms;
+constexpr Duration max_backoff = 200ms;
+/// A timer scans all exchanges, so scans are kept this far apart.
+constexpr Duration min_scan_interval = 2ms;
+
+bool is_refusal(const ResultBody& body) {
+  return std::visit(
+      Overloaded{
+          [](const MutationResult& result) { return result.outcome == MutationOutcome::refused; },
+          [](const StatusResult& /*result*/) { return false; },
+          [](const auto& result) { return result.status == Status::retry; },
+      },
+      body);
+}
+
+bool is_valid_result(const CallBody& call, const ResultBody& result) {
+  // The calls of a session and their results are the leading alternatives, in the same order.
+  if (call.index() != result.index()) return false;
+  const auto* read = std::get_if<ReadResult>(&result);
+  return read == nullptr || read->status != Status::ok || read->value;
+}
+
+/// The targets of `left` and `right` are equal. Only a lookup depends on the credentials.
+bool is_equal_read(const ReadCall& left, const ReadCall& right) {
+  const Credentials& first = left.credentials;
+  const Credentials& second = right.credentials;
+  return left.selection.groups == right.selection.groups &&
+         left.selection.with_xattrs == right.selection.with_xattrs &&
+         (left.target.name.empty() || (first.uid == second.uid && first.gid == second.gid &&
+                                       first.supplementary_gids == second.supplementary_gids));
+}
+
+/// Records that the copy in flight, if any, will not be answered.
+void abandon_copy(Exchange& exchange) {
+  auto* mutation = std::get_if<Mutation>(&exchange.call.body);
+  if (mutation != nullptr && exchange.frame_number) mutation->is_resent = true;
+  exchange.frame_number.reset();
+}
+
+}  // namespace
+
+bool CallTable::start(Exchange& exchange, CallContext& call, std::coroutine_handle<> waiter) {
+  call.is_cached = false;
+  exchange.result.reset();
+  if (is_aborting_ || call.deadline <= context_.get_time()) return false;
+  exchange.call.call_id = ++last_call_id_;
+  exchange.deadline = call.deadline;
+  exchange.waiter = waiter;
+  exchanges_.emplace_hint(exchanges_.end(), last_call_id_, &exchange);
+  request_wake(exchange.deadline);
+  channel_.request_server();
+  if (exchange.is_delayed) back_off(exchange);
+  if (!exchange.is_shareable || !join_equal_read(exchange, call)) send_if_ready(exchange);
+  return true;
+}
+
+// A read that left before `call` began may return a value older than a write acknowledged before `call`. In
+// that case `exchange` is sent at once instead of waiting, and later calls join it.
+bool CallTable::join_equal_read(Exchange& exchange, const CallContext& call) {
+  const auto& read = std::get<ReadCall>(exchange.call.body);
+  Exchange*& latest = latest_shareable_reads_[ReadKey{read.target.inode, read.target.name}];
+  if (latest == nullptr || (latest->frame_number && *latest->frame_number < call.first_frame_number) ||
+      !is_equal_read(std::get<ReadCall>(latest->call.body), read)) {
+    latest = &exchange;
+    return false;
+  }
+  context_.record("client.shared_read");
+  exchange.leader_id = latest->call.call_id;
+  latest->follower_ids.push_back(exchange.call.call_id);
+  return true;
+}
+
+void CallTable::send_if_ready(Exchange& exchange) {
+  const TimePoint now = context_.get_time();
+  if (exchange.frame_number || exchange.leader_id != 0 || now < exchange.send_time ||
+      now >= exchange.deadline || !channel_.get_server() || is_aborting_) {
+    return;
+  }
+  if (auto* mutation = std::get_if<Mutation>(&exchange.call.body)) {
+    if (mutation->is_resent) {
+      context_.record("client.resent_mutation");
+    } else {
+      mutation->epoch = channel_.get_request_epoch();
+    }
+  }
+  exchange.call.timeout_ms = std::chrono::ceil<std::chrono::milliseconds>(exchange.deadline - now).count();
+  exchange.frame_number = channel_.get_frame_number();
+  channel_.send(exchange.call);
+}
+
+void CallTable::back_off(Exchange& exchange) {
+  context_.record("client.backoff");
+  exchange.send_time =
+      context_.get_time() + context_.draw_backoff(initial_backoff, max_backoff, exchange.refusal_count++);
+  request_wake(exchange.send_time);
+}
+
+void CallTable::handle_open() {
+  for (const auto& [call_id, exchange] : exchanges_) send_if_ready(*exchange);
+}
+
+void CallTable::handle_loss() {
+  for (const auto& [call_id, exchange] : exchanges_) abandon_copy(*exchange);
+}
+
+bool CallTable::handle_result(CallResult& result) {
+  Exchange* exchange = find_exchange(result.call_id);
+  if (exchange == nullptr) return true;
+  if (!exchange->frame_number || !is_valid_result(exchange->call.body, result.body)) return false;
+  exchange->frame_number.reset();
+  if (is_refusal(result.body)) {
+    back_off(*exchange);
+    return true;
+  }
+  if (const auto* read = std::get_if<ReadCall>(&exchange->call.body)) {
+    cache_.insert(read->target, std::get<ReadResult>(result.body), context_.get_time());
+  }
+  exchange->result = std::move(result.body);
+  complete(*exchange);
+  return true;
+}
+
+void CallTable::complete(Exchange& exchange) {
+  abandon_copy(exchange);
+  exchanges_.erase(exchange.call.call_id);
+  if (exchange.is_shareable) {
+    const Target& target = std::get<ReadCall>(exchange.call.body).target;
+    const auto latest = latest_shareable_reads_.find(ReadKey{target.inode, target.name});
+    if (latest != latest_shareable_reads_.end() && latest->second == &exchange) {
+      latest_shareable_reads_.erase(latest);
+    }
+  }
+  for (const std::uint64_t follower_id : exchange.follower_ids) {
+    Exchange* follower = find_exchange(follower_id);
+    if (follower == nullptr) continue;
+    follower->leader_id = 0;
+    follower->result = exchange.result;
+    follower->result ? complete(*follower) : send_if_ready(*follower);
+  }
+  exchange.waiter.resume();
+}
+
+void CallTable::abort_all() {
+  is_aborting_ = true;
+  while (!exchanges_.empty()) complete(*exchanges_.begin()->second);
+  is_aborting_ = false;
+}
+
+void CallTable::request_wake(TimePoint time) {
+  if (time >= wake_time_) return;
+  wake_time_ = time;
+  timer_ = Timer{context_.get_scheduler(), time, [this] { handle_timer(); }};
+}
+
+void CallTable::handle_timer() {
+  const TimePoint now = context_.get_time();
+  wake_time_ = TimePoint::max();
+  TimePoint next_time = TimePoint::max();
+  std::vector<std::uint64_t> expired_ids;
+  for (const auto& [call_id, exchange] : exchanges_) {
+    if (exchange->deadline <= now) {
+      expired_ids.push_back(call_id);
+      continue;
+    }
+    send_if_ready(*exchange);
+    next_time = std::min(
+        {next_time, exchange->deadline, exchange->send_time > now ? exchange->send_time : next_time});
+  }
+  request_wake(std::max(next_time, now + min_scan_interval));
+  for (const std::uint64_t call_id : expired_ids) {
+    if (Exchange* exchange = find_exchange(call_id)) complete(*exchange);
+  }
+}
+
+Exchange* CallTable::find_exchange(std::uint64_t call_id) {
+  const auto position = exchanges_.find(call_id);
+  return position != exchanges_.end() ? position->second : nullptr;
+}
+
+}  // namespace fieldlock::client

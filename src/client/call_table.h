@@ -1,0 +1,95 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
+
+#include <coroutine>
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "client/channel.h"
+
+namespace fieldlock::client {
+
+/// The state that all exchanges of one library call share.
+struct CallContext {
+  Credentials credentials;
+  TimePoint deadline;
+  /// The call may use the answer to any read that is sent in this frame or a later one.
+  std::uint64_t first_frame_number = 0;
+  bool is_cached = true;  ///< No exchange has been needed so far.
+};
+
+/// One protocol call, from its first send to its result or timeout.
+struct Exchange {
+  Call call;
+  bool is_shareable = false;  ///< A read whose answer can also serve equal reads.
+  bool is_delayed = false;    ///< The first send waits for a backoff.
+  /// Empty after a timeout. A Mutation then has is_resent set if a copy may have reached an authority.
+  std::optional<ResultBody> result;
+
+  // The rest belongs to CallTable.
+  TimePoint deadline;
+  TimePoint send_time;                        ///< The end of the backoff.
+  std::optional<std::uint64_t> frame_number;  ///< Set while a copy is sent and unanswered.
+  unsigned refusal_count = 0;
+  std::uint64_t leader_id = 0;  ///< The equal read whose answer this one waits for.
+  std::vector<std::uint64_t> follower_ids;
+  std::coroutine_handle<> waiter;
+};
+
+/// The exchanges in flight. It resends them after a refusal or a failover, and times them out with one timer.
+/// It resumes waiting tasks directly, so they see the cache as it is at their result.
+class CallTable final : private ChannelObserver {
+ public:
+  CallTable(SessionContext& context, ServerSelector& selector, GrantCache& cache)
+      : context_(context), cache_(cache), channel_(context, selector, cache, *this) {}
+
+  struct Awaiter : std::suspend_always {
+    CallTable& table;
+    Exchange& exchange;
+    CallContext& call;
+    bool await_suspend(std::coroutine_handle<> waiter) { return table.start(exchange, call, waiter); }
+  };
+
+  /// Awaiting the result sends exchange.call and fills exchange.result. The waiting task may be destroyed
+  /// only together with the table.
+  [[nodiscard]] Awaiter perform(Exchange& exchange, CallContext& call) { return {{}, *this, exchange, call}; }
+
+  /// Times out all exchanges, and those that their tasks start next.
+  void abort_all();
+
+  [[nodiscard]] Channel& get_channel() { return channel_; }
+
+ private:
+  using ReadKey = std::pair<InodeId, std::string>;
+
+  [[nodiscard]] bool has_calls() const override { return !exchanges_.empty(); }
+  void handle_open() override;
+  void handle_loss() override;
+  [[nodiscard]] bool handle_result(CallResult& result) override;
+
+  [[nodiscard]] bool start(Exchange& exchange, CallContext& call, std::coroutine_handle<> waiter);
+  [[nodiscard]] bool join_equal_read(Exchange& exchange, const CallContext& call);
+  void send_if_ready(Exchange& exchange);
+  void back_off(Exchange& exchange);
+  void complete(Exchange& exchange);
+  void request_wake(TimePoint time);
+  void handle_timer();
+  [[nodiscard]] Exchange* find_exchange(std::uint64_t call_id);
+
+  SessionContext& context_;
+  GrantCache& cache_;
+  Channel channel_;
+  absl::btree_map<std::uint64_t, Exchange*> exchanges_;
+  absl::flat_hash_map<ReadKey, Exchange*> latest_shareable_reads_;
+  std::uint64_t last_call_id_ = 0;
+  bool is_aborting_ = false;
+  TimePoint wake_time_ = TimePoint::max();
+  Timer timer_;
+};
+
+}  // namespace fieldlock::client

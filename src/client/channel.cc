@@ -1,0 +1,219 @@
+#include "client/channel.h"
+
+#include <algorithm>
+
+#include "base/overloaded.h"
+#include "client/message_codec.h"
+
+namespace fieldlock::client {
+namespace {
+
+constexpr Duration lease_retention = 31s;
+/// Well below max_client_frame_bytes, even with the largest call on top.
+constexpr std::size_t frame_flush_bytes = std::size_t{256} * 1024;
+/// These bounds keep failover fast with a long lease, and rare with a short one.
+constexpr Duration max_renewal_interval = 500ms;
+constexpr Duration min_silence_timeout = 400ms;
+constexpr Duration max_silence_timeout = 1s;
+constexpr unsigned max_silence_doubling_count = 3;
+/// How many silence timeouts a renewal may stay unanswered while other messages arrive or no call waits.
+constexpr int max_renewal_timeout_factor = 4;
+
+}  // namespace
+
+template <class Message>
+void Channel::queue_message(const Message& message) {
+  if (frame_.empty()) context_.get_transport().request_flush();
+  append_message(frame_, message);
+  if (frame_.size() >= frame_flush_bytes) flush();
+}
+
+void Channel::request_server() {
+  last_call_time_ = context_.get_time();
+  if (server_ || selector_.is_running()) return;
+  selector_.start();
+  set_timer(last_call_time_ + lease_retention);
+}
+
+void Channel::send(const Call& call) {
+  const TimePoint now = context_.get_time();
+  // The renewal goes first, because a grant that arrives before the lease is ignored.
+  const bool needs_lease = std::holds_alternative<ReadCall>(call.body) && !cache_.is_lease_valid(now);
+  const bool is_nearly_due = now - last_renewal_time_ >= get_renewal_interval() * 3 / 4;
+  if (!unanswered_renewal_time_ && (is_suspended_ || needs_lease || is_nearly_due)) renew_lease();
+  // With a long lease, the next renewal is too distant to detect a failure in time.
+  if (!unanswered_renewal_time_ && timer_deadline_ > now + max_renewal_interval) {
+    set_timer(now + max_renewal_interval);
+  }
+  queue_message(call);
+}
+
+void Channel::flush() {
+  if (frame_.empty()) return;
+  context_.get_transport().send(*server_, frame_);
+  frame_.clear();
+  ++frame_number_;
+}
+
+void Channel::close() {
+  selector_.stop();
+  timer_.cancel();
+  if (!server_) return;
+  cache_.reset();
+  append_message(frame_, Goodbye{});
+  flush();
+  context_.get_transport().close(*server_);
+  forget_server();
+}
+
+void Channel::receive(ServerId server, std::string_view frame) {
+  Decoder decoder{frame};
+  while (!decoder.is_at_end()) {
+    const bool was_selected = server_ == server;
+    ServerMessage message;
+    if (!decoder.read(message)) {
+      return was_selected ? fail_over("malformed frame")
+                          : selector_.fail_attempt(server, "malformed frame", false);
+    }
+    if (was_selected) {
+      dispatch(message);
+      // After a failover, a new attempt on the same server must not see the rest of this frame.
+      if (server_ != server) return;
+    } else if (const std::optional<Welcome> welcome = selector_.receive(server, message)) {
+      open(server, *welcome);
+      dispatch(message);
+      observer_.handle_open();
+    }
+  }
+}
+
+void Channel::handle_disconnect(ServerId server, std::string_view reason) {
+  if (server_ == server) return fail_over(reason, true);
+  selector_.fail_attempt(server, reason, true);
+}
+
+void Channel::open(ServerId server, const Welcome& welcome) {
+  server_ = server;
+  lease_duration_ = welcome.lease_duration;
+  last_renewal_time_ = context_.get_time();
+  is_suspended_ = false;
+  cache_.set_name_hash_seed(welcome.name_hash_seed);
+}
+
+void Channel::dispatch(ServerMessage& message) {
+  last_receive_time_ = context_.get_time();
+  std::visit(Overloaded{
+                 [&](CallResult& result) {
+                   if (!observer_.handle_result(result)) fail_over("result does not match its call");
+                 },
+                 [&](LeaseUpdate& update) { update_lease(update); },
+                 [&](Revoke& revoke) {
+                   cache_.revoke(revoke.keys);
+                   queue_message(RevokeAcknowledgement{revoke.revoke_sequence});
+                 },
+                 [&](Rejection& rejection) { fail_over(rejection.reason); },
+                 [&](Welcome& /*welcome*/) { fail_over("second Welcome"); },
+             },
+             message);
+}
+
+void Channel::update_lease(const LeaseUpdate& update) {
+  const TimePoint now = context_.get_time();
+  request_epoch_ = update.request_epoch;
+  if (is_suspended_) return;
+  cache_.update_lease(update, now);
+  if (update.is_connected) {
+    isolation_time_.reset();
+  } else if (!isolation_time_) {
+    isolation_time_ = now;
+  } else if (now - *isolation_time_ >= get_renewal_interval() && observer_.has_calls()) {
+    context_.record("client.isolated_server");
+    return fail_over("it reaches no majority of the servers");
+  }
+  if (unanswered_renewal_time_) {
+    if (update.sent_time < *unanswered_renewal_time_) return;
+    unanswered_renewal_time_.reset();
+    silent_server_count_ = 0;
+  }
+  // A lease that is shorter than usual is renewed sooner.
+  const Duration interval = get_renewal_interval();
+  const Duration delay = std::clamp(update.is_connected ? update.duration / 3 : 0s, interval / 4, interval);
+  set_timer(last_renewal_time_ + delay);
+}
+
+void Channel::fail_over(std::string_view reason, bool is_disconnected) {
+  context_.record("client.failover");
+  selector_.record_failure(*server_, reason);
+  // Unsent calls are not delivered to a server that the session is leaving.
+  frame_.clear();
+  if (is_disconnected) {
+    forget_server();
+  } else {
+    close();
+  }
+  observer_.handle_loss();
+  if (observer_.has_calls()) request_server();
+}
+
+void Channel::forget_server() {
+  cache_.reset();
+  server_.reset();
+  unanswered_renewal_time_.reset();
+  isolation_time_.reset();
+  timer_.cancel();
+}
+
+void Channel::renew_lease() {
+  is_suspended_ = false;
+  last_renewal_time_ = context_.get_time();
+  unanswered_renewal_time_ = last_renewal_time_;
+  queue_message(RenewLease{last_renewal_time_});
+  set_timer(last_renewal_time_ + get_silence_timeout());
+}
+
+void Channel::handle_timer() {
+  if (!server_) return is_idle() ? selector_.stop() : set_timer(last_call_time_ + lease_retention);
+  if (unanswered_renewal_time_) return check_renewal();
+  if (!is_idle()) return renew_lease();
+  // The lease ends at once, so that the next call misses the cache and resumes the renewals.
+  context_.record("client.lease_given_up");
+  is_suspended_ = true;
+  cache_.reset();
+}
+
+void Channel::check_renewal() {
+  const TimePoint now = context_.get_time();
+  const Duration timeout = get_silence_timeout();
+  const Duration poll_interval = timeout / 4;
+  // A late timer means that this process stalled, and may not have sent or read its frames yet.
+  const bool was_stalled = now - timer_deadline_ > poll_interval;
+  const bool is_silent = now - last_receive_time_ >= timeout && observer_.has_calls();
+  const bool is_overdue = now - *unanswered_renewal_time_ >= timeout * max_renewal_timeout_factor;
+  if (!is_overdue && (was_stalled || !is_silent)) return set_timer(now + poll_interval);
+  context_.record("client.silent_server");
+  silent_server_count_ = std::min(silent_server_count_ + 1, max_silence_doubling_count);
+  fail_over("no answer to a lease renewal");
+}
+
+void Channel::set_timer(TimePoint deadline) {
+  timer_deadline_ = deadline;
+  timer_ = Timer{context_.get_scheduler(), deadline, [this] { handle_timer(); }};
+}
+
+bool Channel::is_idle() {
+  if (cache_.take_read_mark() || observer_.has_calls()) last_call_time_ = context_.get_time();
+  return context_.get_time() - last_call_time_ >= lease_retention;
+}
+
+Duration Channel::get_renewal_interval() const {
+  const Duration interval = lease_duration_ / 4;
+  return observer_.has_calls() ? std::min(interval, max_renewal_interval) : interval;
+}
+
+Duration Channel::get_silence_timeout() const {
+  // The doubling lets a session settle on a network whose round trip exceeds the timeout.
+  return std::clamp(lease_duration_ * 2 / 5, min_silence_timeout, max_silence_timeout) *
+         (1U << silent_server_count_);
+}
+
+}  // namespace fieldlock::client

@@ -1,0 +1,87 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "client/grant_cache.h"
+#include "client/server_selector.h"
+#include "client/session_context.h"
+#include "protocol/client_messages.h"
+
+namespace fieldlock::client {
+
+/// The user of a Channel.
+class ChannelObserver {
+ public:
+  virtual ~ChannelObserver() = default;
+  /// Returns whether a call waits for the channel.
+  [[nodiscard]] virtual bool has_calls() const = 0;
+  virtual void handle_open() = 0;
+  /// No call that was sent will be answered.
+  virtual void handle_loss() = 0;
+  /// Returns false if `result` violates the protocol.
+  [[nodiscard]] virtual bool handle_result(CallResult& result) = 0;
+};
+
+/// A session's connection to its current server: frames, lease renewal, revokes and failure detection.
+class Channel {
+ public:
+  Channel(SessionContext& context, ServerSelector& selector, GrantCache& cache, ChannelObserver& observer)
+      : context_(context), selector_(selector), cache_(cache), observer_(observer) {}
+
+  [[nodiscard]] std::optional<ServerId> get_server() const { return server_; }
+  [[nodiscard]] std::uint32_t get_request_epoch() const { return request_epoch_; }
+  /// Returns the number of the frame that is not sent yet. It grows with each frame.
+  [[nodiscard]] std::uint64_t get_frame_number() const { return frame_number_; }
+
+  /// Records a call, and starts to select a server if there is none.
+  void request_server();
+  /// Needs a server.
+  void send(const Call& call);
+  void flush();
+  /// Drops all grants, says Goodbye and closes all connections.
+  void close();
+
+  void receive(ServerId server, std::string_view frame);
+  void handle_disconnect(ServerId server, std::string_view reason);
+
+ private:
+  template <class Message>
+  void queue_message(const Message& message);
+  void open(ServerId server, const Welcome& welcome);
+  void dispatch(ServerMessage& message);
+  void update_lease(const LeaseUpdate& update);
+  void fail_over(std::string_view reason, bool is_disconnected = false);
+  void forget_server();
+  void renew_lease();
+  void handle_timer();
+  void check_renewal();
+  void set_timer(TimePoint deadline);
+  [[nodiscard]] bool is_idle();
+  [[nodiscard]] Duration get_renewal_interval() const;
+  [[nodiscard]] Duration get_silence_timeout() const;
+
+  SessionContext& context_;
+  ServerSelector& selector_;
+  GrantCache& cache_;
+  ChannelObserver& observer_;
+
+  std::optional<ServerId> server_;
+  std::string frame_;
+  std::uint64_t frame_number_ = 0;
+  std::uint32_t request_epoch_ = 0;
+  unsigned silent_server_count_ = 0;  ///< Failovers for silence since a renewal was last answered.
+  Duration lease_duration_{};
+  TimePoint last_call_time_;
+  TimePoint last_receive_time_;
+  TimePoint last_renewal_time_;
+  std::optional<TimePoint> unanswered_renewal_time_;
+  std::optional<TimePoint> isolation_time_;  ///< Since when the server has reported no majority.
+  bool is_suspended_ = false;                ///< The session is idle, and has given up its lease.
+  TimePoint timer_deadline_;
+  Timer timer_;
+};
+
+}  // namespace fieldlock::client

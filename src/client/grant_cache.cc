@@ -1,0 +1,143 @@
+#include "client/grant_cache.h"
+
+#include <mutex>
+
+#include "protocol/cluster_map.h"
+
+namespace fieldlock::client {
+namespace {
+
+constexpr std::size_t bytes_per_weight_unit = 256;
+
+bool has_grant(const std::optional<InodeValue>& value) { return value && value->granted != Groups::none; }
+
+std::size_t count_variable_bytes(const InodeValue& value) {
+  std::size_t byte_count = value.link_target.size();
+  if (!value.xattrs) return byte_count;
+  for (const Xattr& xattr : *value.xattrs)
+    byte_count += sizeof(Xattr) + xattr.name.size() + xattr.value.size();
+  return byte_count;
+}
+
+}  // namespace
+
+const CachedName* GrantCache::find_name(InodeId directory, std::string_view name) const {
+  const auto position = names_.find(NameKey{directory, hash_name(name_hash_seed_, directory, name)});
+  return position != names_.end() && position->second.value.name == name ? &position->second.value : nullptr;
+}
+
+const InodeValue* GrantCache::find_inode(InodeId inode) const {
+  const auto position = inodes_.find(inode);
+  return position != inodes_.end() ? &position->second.value : nullptr;
+}
+
+void GrantCache::reset() {
+  const std::scoped_lock hold{lock_};
+  clear();
+  lease_expiry_ = TimePoint::min();
+}
+
+void GrantCache::set_name_hash_seed(std::uint64_t name_hash_seed) {
+  const std::scoped_lock hold{lock_};
+  name_hash_seed_ = name_hash_seed;
+}
+
+void GrantCache::update_lease(const LeaseUpdate& update, TimePoint now) {
+  const std::scoped_lock hold{lock_};
+  if (!is_lease_valid(now) || update.lease_epoch != lease_epoch_) clear();
+  lease_epoch_ = update.lease_epoch;
+  lease_expiry_ = update.sent_time + subtract_drift(update.duration);
+}
+
+void GrantCache::insert(const Target& target, const ReadResult& result, TimePoint now) {
+  const bool has_name_grant = result.is_name_granted && !target.name.empty() &&
+                              (result.status == Status::ok || result.status == Status::not_found);
+  if (!is_lease_valid(now) || !(has_name_grant || has_grant(result.directory) || has_grant(result.value))) {
+    return;
+  }
+  const std::scoped_lock hold{lock_};
+  if (has_name_grant) insert_name(target, result.value);
+  if (has_grant(result.directory)) insert_inode(*result.directory);
+  if (has_grant(result.value)) insert_inode(*result.value);
+  if (weight_ > capacity_) evict_oldest_half();
+}
+
+void GrantCache::revoke(std::span<const GrantKey> keys) {
+  const std::scoped_lock hold{lock_};
+  for (const GrantKey& key : keys) {
+    if (key.group != Groups::none) {
+      revoke_group(key.inode, key.group);
+    } else if (const auto node = names_.extract(NameKey{key.inode, key.name_hash})) {
+      weight_ -= node.mapped().weight;
+    }
+  }
+}
+
+void GrantCache::clear() {
+  names_.clear();
+  inodes_.clear();
+  weight_ = 0;
+}
+
+void GrantCache::insert_name(const Target& target, const std::optional<InodeValue>& value) {
+  // A different name with the same hash is replaced, which drops its grant silently.
+  auto& entry = names_[NameKey{target.inode, hash_name(name_hash_seed_, target.inode, target.name)}];
+  entry.value = CachedName{.name = target.name};
+  if (value) {
+    entry.value.binding = Binding{value->attributes.inode, value->attributes.type};
+    entry.value.link_target = value->link_target;
+  }
+  update_weight(entry, entry.value.link_target.size());
+}
+
+void GrantCache::insert_inode(const InodeValue& value) {
+  const Groups groups = value.granted & value.attributes.get_groups() & Groups::simple;
+  if (groups == Groups::none) return;
+  auto& entry = inodes_[value.attributes.inode];
+  InodeValue& cached = entry.value;
+  cached.attributes.inode = value.attributes.inode;
+  cached.attributes.type = value.attributes.type;
+  cached.attributes.copy_groups(value.attributes, groups);
+  cached.link_target = value.link_target;
+  cached.granted = cached.granted | groups;
+  if (has_any(groups, Groups::xattr) && value.xattrs) cached.xattrs = value.xattrs;
+  update_weight(entry, count_variable_bytes(cached));
+}
+
+void GrantCache::revoke_group(InodeId inode, Groups group) {
+  const auto position = inodes_.find(inode);
+  if (position == inodes_.end()) return;
+  InodeValue& cached = position->second.value;
+  cached.granted = cached.granted - group;
+  if (cached.granted == Groups::none) {
+    weight_ -= position->second.weight;
+    inodes_.erase(position);
+    return;
+  }
+  Attributes remaining{.inode = inode, .type = cached.attributes.type};
+  remaining.copy_groups(cached.attributes, cached.granted);
+  cached.attributes = remaining;
+  if (has_any(group, Groups::xattr)) cached.xattrs.reset();
+}
+
+template <class Value>
+void GrantCache::update_weight(Entry<Value>& entry, std::size_t byte_count) {
+  weight_ -= entry.weight;
+  entry.weight = 1 + (byte_count / bytes_per_weight_unit);
+  entry.insertion_position = inserted_weight_;
+  weight_ += entry.weight;
+  inserted_weight_ += entry.weight;
+}
+
+// Eviction goes by insertion order, because recency of use would make readers write shared memory.
+void GrantCache::evict_oldest_half() {
+  const auto evict_if_old = [this](const auto& item) {
+    if (inserted_weight_ - item.second.insertion_position <= capacity_ / 2) return false;
+    weight_ -= item.second.weight;
+    return true;
+  };
+  absl::erase_if(names_, evict_if_old);
+  absl::erase_if(inodes_, evict_if_old);
+}
+
+}  // namespace fieldlock::client

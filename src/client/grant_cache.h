@@ -1,0 +1,86 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/node_hash_map.h>
+
+#include <atomic>
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <utility>
+
+#include "base/clock.h"
+#include "client/reader_writer_lock.h"
+#include "protocol/client_messages.h"
+
+namespace fieldlock::client {
+
+struct CachedName {
+  std::string name;
+  std::optional<Binding> binding;  ///< Empty: the name is absent.
+  std::string link_target;
+};
+
+/// The lease of a session and the values that it holds grants on. The session's thread changes it and reads
+/// it freely; other threads use the const methods under a shared hold of get_lock.
+class GrantCache {
+ public:
+  /// An entry counts once toward `capacity`, and once more for each 256 bytes of xattrs or link target.
+  explicit GrantCache(std::size_t capacity) : capacity_(capacity) {}
+
+  [[nodiscard]] const ReaderWriterLock& get_lock() const { return lock_; }
+  [[nodiscard]] bool is_lease_valid(TimePoint now) const { return now < lease_expiry_; }
+
+  /// The results are valid only with a valid lease, and until the next change.
+  [[nodiscard]] const CachedName* find_name(InodeId directory, std::string_view name) const;
+  /// The value has exactly the granted groups, and at least one.
+  [[nodiscard]] const InodeValue* find_inode(InodeId inode) const;
+
+  /// Records a read, so that the session keeps its lease.
+  void mark_read() const {
+    if (!was_read_.load(std::memory_order_relaxed)) was_read_.store(true, std::memory_order_relaxed);
+  }
+  /// Returns whether mark_read was called since the last call.
+  [[nodiscard]] bool take_read_mark() { return was_read_.exchange(false, std::memory_order_relaxed); }
+
+  /// Drops all grants and the lease.
+  void reset();
+  /// The cache must be empty.
+  void set_name_hash_seed(std::uint64_t name_hash_seed);
+  void update_lease(const LeaseUpdate& update, TimePoint now);
+  /// Stores what `result`, the answer to a read of `target`, grants.
+  void insert(const Target& target, const ReadResult& result, TimePoint now);
+  void revoke(std::span<const GrantKey> keys);
+
+ private:
+  template <class Value>
+  struct Entry {
+    Value value;
+    std::size_t weight = 0;
+    std::uint64_t insertion_position = 0;  ///< inserted_weight_ before this entry was last stored.
+  };
+  using NameKey = std::pair<InodeId, std::uint64_t>;
+
+  void clear();
+  void insert_name(const Target& target, const std::optional<InodeValue>& value);
+  void insert_inode(const InodeValue& value);
+  void revoke_group(InodeId inode, Groups group);
+  template <class Value>
+  void update_weight(Entry<Value>& entry, std::size_t byte_count);
+  void evict_oldest_half();
+
+  ReaderWriterLock lock_;
+  mutable std::atomic<bool> was_read_ = false;
+  TimePoint lease_expiry_ = TimePoint::min();
+  std::uint64_t lease_epoch_ = 0;
+  std::uint64_t name_hash_seed_ = 0;
+  absl::flat_hash_map<NameKey, Entry<CachedName>> names_;
+  absl::node_hash_map<InodeId, Entry<InodeValue>> inodes_;
+  std::size_t capacity_;
+  std::size_t weight_ = 0;
+  std::uint64_t inserted_weight_ = 0;
+};
+
+}  // namespace fieldlock::client

@@ -1,0 +1,67 @@
+#include "client/mutation_plan.h"
+
+#include "protocol/permissions.h"
+
+namespace fieldlock::client {
+namespace {
+
+std::uint16_t mask_mode(std::uint32_t mode) { return static_cast<std::uint16_t>(mode & permission_bits); }
+
+/// As in chown(2), the id -1 means no change.
+std::optional<std::uint32_t> normalize_id(std::optional<std::uint32_t> id) {
+  return id == ~std::uint32_t{0} ? std::nullopt : id;
+}
+
+MutationPlan make_plan(const Create& create) {
+  return {&create.location, CreateOperation{mask_mode(create.mode)}};
+}
+MutationPlan make_plan(const Mkdir& mkdir) {
+  return {&mkdir.location, MkdirOperation{mask_mode(mkdir.mode), mkdir.fragment_count, mkdir.server_count}};
+}
+MutationPlan make_plan(const Symlink& symlink) {
+  return {&symlink.location, SymlinkOperation{symlink.target}};
+}
+MutationPlan make_plan(const Link& link) { return {&link.new_location, LinkOperation{}, &link.location}; }
+MutationPlan make_plan(const Unlink& unlink) { return {&unlink.location, UnlinkOperation{}}; }
+MutationPlan make_plan(const Rmdir& rmdir) { return {&rmdir.location, RmdirOperation{}}; }
+MutationPlan make_plan(const Rename& rename) {
+  return {&rename.location, RenameOperation{.no_replace = rename.no_replace}, &rename.new_location};
+}
+MutationPlan make_plan(const Chmod& chmod) {
+  return {&chmod.location, ChmodOperation{mask_mode(chmod.mode)}};
+}
+MutationPlan make_plan(const Chown& chown) {
+  return {&chown.location, ChownOperation{normalize_id(chown.uid), normalize_id(chown.gid)}, nullptr,
+          chown.follow};
+}
+MutationPlan make_plan(const SetSize& set) {
+  return {&set.location, SetSizeOperation{set.size, set.is_open_for_writing}};
+}
+MutationPlan make_plan(const SetTimes& set) {
+  return {&set.location, SetTimesOperation{set.atime, set.mtime}, nullptr, set.follow};
+}
+MutationPlan make_plan(const SetXattr& set) {
+  return {&set.location, SetXattrOperation{{set.name, set.value}, set.condition}};
+}
+MutationPlan make_plan(const RemoveXattr& remove) {
+  return {&remove.location, RemoveXattrOperation{remove.name}};
+}
+MutationPlan make_plan(const Lock& lock) {
+  return {&lock.location, LockOperation{lock.groups & Groups::all, lock.is_exclusive}};
+}
+MutationPlan make_plan(const Unlock& unlock) {
+  return {&unlock.location, UnlockOperation{unlock.groups & Groups::all}};
+}
+
+}  // namespace
+
+std::optional<MutationPlan> plan_mutation(const AnyRequest& request) {
+  return std::visit(
+      [](const auto& alternative) -> std::optional<MutationPlan> {
+        if constexpr (requires { make_plan(alternative); }) return make_plan(alternative);
+        return std::nullopt;
+      },
+      request);
+}
+
+}  // namespace fieldlock::client

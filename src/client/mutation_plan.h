@@ -1,0 +1,21 @@
+#pragma once
+
+#include <optional>
+
+#include "fieldlock/requests.h"
+#include "protocol/mutation.h"
+
+namespace fieldlock::client {
+
+/// A mutating request, split into its operation and the locations that it refers to.
+struct MutationPlan {
+  const Location* location = nullptr;  ///< Resolves to Mutation::target.
+  Operation operation;
+  const Location* other_location = nullptr;  ///< The destination of a rename, or the source of a link.
+  bool follow = true;
+};
+
+/// Returns nothing if `request` is a read. The plan points into `request`.
+[[nodiscard]] std::optional<MutationPlan> plan_mutation(const AnyRequest& request);
+
+}  // namespace fieldlock::client

@@ -1,0 +1,148 @@
+#include "client/mutator.h"
+
+#include <utility>
+
+#include "protocol/validation.h"
+
+namespace fieldlock::client {
+namespace {
+
+using InodePair = std::pair<InodeId, InodeId>;
+
+InodePair get_addressed_inodes(const Mutation& mutation) {
+  InodeId other{};
+  if (const auto* link = std::get_if<LinkOperation>(&mutation.operation)) other = link->inode;
+  if (const auto* rename = std::get_if<RenameOperation>(&mutation.operation))
+    other = rename->destination.inode;
+  return {mutation.target.inode, other};
+}
+
+bool addresses_handle(const MutationPlan& plan, InodePair inodes) {
+  return plan.location->base == inodes.first ||
+         (plan.other_location != nullptr && plan.other_location->base == inodes.second);
+}
+
+/// Returns the result of a request that ends before its path is resolved.
+std::optional<Result<AnyReply>> find_early_result(const MutationPlan& plan) {
+  if (const Status status = validate_operation(plan.operation); status != Status::ok)
+    return make_error(status);
+  const auto* set_size = std::get_if<SetSizeOperation>(&plan.operation);
+  if (set_size != nullptr && set_size->is_open_for_writing && !plan.location->path.empty()) {
+    return make_error(Status::invalid_argument, "is_open_for_writing needs a handle without a path");
+  }
+  // utimensat succeeds without a lookup if both times are omitted.
+  const auto* set_times = std::get_if<SetTimesOperation>(&plan.operation);
+  if (set_times != nullptr && set_times->atime.kind == TimeUpdate::Kind::keep &&
+      set_times->mtime.kind == TimeUpdate::Kind::keep) {
+    return EmptyReply{};
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+Task<Result<AnyReply>> Mutator::run(const AnyRequest& request, MutationPlan& plan, CallContext& call,
+                                    std::shared_ptr<PendingMutation> pending) {
+  if (auto result = find_early_result(plan)) co_return std::move(*result);
+  Exchange exchange;
+  Mutation& mutation =
+      exchange.call.body.emplace<Mutation>(pending ? pending->mutation
+                                                   : Mutation{.client = context_.get_client_id(),
+                                                              .credentials = call.credentials,
+                                                              .operation = std::move(plan.operation)});
+  std::optional<InodePair> stale_inodes;
+  for (bool needs_inode = false;;) {
+    if (!mutation.is_resent) {
+      const Status status = co_await resolver_.resolve(plan, needs_inode, mutation, call);
+      if (status != Status::ok) co_return make_error(status);
+      // Inode numbers are never reused, so the same addresses would be stale again.
+      if (stale_inodes == get_addressed_inodes(mutation)) {
+        co_return make_error(addresses_handle(plan, *stale_inodes) ? Status::stale : Status::not_found);
+      }
+    }
+    const OrStatus<MutationResult> result = co_await submit(exchange, plan.follow, call);
+    if (!result) {
+      if (mutation.is_resent) co_return make_unknown_error(request, std::move(mutation), std::move(pending));
+      co_return make_error(result.error());
+    }
+    const bool is_unlock = std::holds_alternative<UnlockOperation>(mutation.operation);
+    if (result->outcome == MutationOutcome::redirected) {
+      needs_inode = true;
+    } else if (result->status == Status::stale && !is_unlock) {
+      context_.record("client.stale_mutation");
+      stale_inodes = get_addressed_inodes(mutation);
+    } else {
+      co_return make_reply(plan, mutation, *result);
+    }
+    call.first_frame_number = calls_.get_channel().get_frame_number();
+  }
+}
+
+Task<OrStatus<MutationResult>> Mutator::submit(Exchange& exchange, bool follow, CallContext& call) {
+  auto& mutation = std::get<Mutation>(exchange.call.body);
+  const auto* lock = std::get_if<LockOperation>(&mutation.operation);
+  while (true) {
+    if (lock != nullptr && !locks_.reserve(mutation.target, lock->groups)) {
+      co_return std::unexpected(Status::no_locks);
+    }
+    if (!mutation.is_resent) assign_sequence(mutation);
+    co_await calls_.perform(exchange, call);
+    if (lock != nullptr) locks_.release_reservation();
+    const auto* result = exchange.result ? &std::get<MutationResult>(*exchange.result) : nullptr;
+    const bool is_expired = result != nullptr && result->outcome == MutationOutcome::expired;
+    if (mutation.is_resent && (result == nullptr || is_expired)) co_return std::unexpected(Status::unknown);
+
+    sequences_.release(mutation.sequence);
+    mutation.is_resent = false;
+    if (result == nullptr) co_return std::unexpected(Status::retry);
+    exchange.is_delayed = is_expired || result->status == Status::retry;
+    if (exchange.is_delayed) continue;
+    if (result->outcome == MutationOutcome::decided) co_return *result;
+    context_.record("client.redirected_mutation");
+    if (follow && result->type == FileType::symlink) co_return *result;
+    mutation.target = {result->inode};
+  }
+}
+
+void Mutator::assign_sequence(Mutation& mutation) {
+  mutation.sequence = sequences_.allocate();
+  mutation.sequence_floor = sequences_.get_floor();
+  mutation.fences = locks_.get_fences();
+}
+
+Result<AnyReply> Mutator::make_reply(const MutationPlan& plan, const Mutation& mutation,
+                                     const MutationResult& result) {
+  const Operation& operation = mutation.operation;
+  const auto* unlock = std::get_if<UnlockOperation>(&operation);
+  if (unlock != nullptr && (result.status == Status::ok || result.status == Status::stale)) {
+    const InodeId inode = mutation.target.inode;
+    if (result.status == Status::stale && !locks_.holds_any(inode, unlock->groups)) {
+      return make_error(inode == plan.location->base ? Status::stale : Status::not_found);
+    }
+    locks_.erase(inode, unlock->groups);
+    return EmptyReply{};
+  }
+  if (result.status != Status::ok) return make_error(result.status);
+  if (const auto* lock = std::get_if<LockOperation>(&operation)) {
+    const Fence fence{result.inode, lock->groups & get_applicable_groups(result.type), result.token};
+    locks_.insert({fence, *plan.location, mutation.credentials});
+    return LockReply{result.token};
+  }
+  if (std::holds_alternative<CreateOperation>(operation) ||
+      std::holds_alternative<MkdirOperation>(operation) ||
+      std::holds_alternative<SymlinkOperation>(operation)) {
+    return InodeReply{result.inode};
+  }
+  return EmptyReply{};
+}
+
+Result<AnyReply> Mutator::make_unknown_error(const AnyRequest& request, Mutation mutation,
+                                             std::shared_ptr<PendingMutation> pending) {
+  context_.record("client.unknown_outcome");
+  if (!pending) pending = std::make_shared<PendingMutation>(context_.get_client_id(), request);
+  sequences_.release_with(mutation.sequence, pending);
+  pending->mutation = std::move(mutation);
+  return std::unexpected(Error{.status = Status::unknown, .pending = std::move(pending)});
+}
+
+}  // namespace fieldlock::client

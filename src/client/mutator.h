@@ -1,0 +1,41 @@
+#pragma once
+
+#include <memory>
+
+#include "client/explicit_locks.h"
+#include "client/mutation_resolver.h"
+#include "client/pending_mutation.h"
+#include "client/sequence_window.h"
+
+namespace fieldlock::client {
+
+/// Runs mutations so that each applies at most once. A request takes a new sequence number only after proof
+/// that no copy under the previous one did or will do anything.
+class Mutator {
+ public:
+  Mutator(SessionContext& context, CallTable& calls, Reader& reader)
+      : context_(context), calls_(calls), resolver_(reader, locks_) {}
+
+  /// `plan` points into `request`. With `pending`, the call starts by resending its mutation.
+  Task<Result<AnyReply>> run(const AnyRequest& request, MutationPlan& plan, CallContext& call,
+                             std::shared_ptr<PendingMutation> pending = nullptr);
+
+  [[nodiscard]] const ExplicitLocks& get_locks() const { return locks_; }
+
+ private:
+  /// Returns a decided result, a redirection to a symlink that must be followed, or an error of the library.
+  Task<OrStatus<MutationResult>> submit(Exchange& exchange, bool follow, CallContext& call);
+  void assign_sequence(Mutation& mutation);
+  [[nodiscard]] Result<AnyReply> make_reply(const MutationPlan& plan, const Mutation& mutation,
+                                            const MutationResult& result);
+  [[nodiscard]] Result<AnyReply> make_unknown_error(const AnyRequest& request, Mutation mutation,
+                                                    std::shared_ptr<PendingMutation> pending);
+
+  SessionContext& context_;
+  CallTable& calls_;
+  ExplicitLocks locks_;
+  MutationResolver resolver_;
+  SequenceWindow sequences_;
+};
+
+}  // namespace fieldlock::client

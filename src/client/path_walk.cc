@@ -1,0 +1,214 @@
+#include "client/path_walk.h"
+
+#include <algorithm>
+
+#include "fieldlock/limits.h"
+#include "protocol/permissions.h"
+
+namespace fieldlock::client {
+namespace {
+
+Status validate_location(const Location& location) {
+  const std::string_view path = location.path;
+  if (path.size() >= max_path_bytes) return Status::name_too_long;
+  if (path.empty()) return location.base == InodeId{} ? Status::not_found : Status::ok;
+  const bool has_start = path.front() == '/' || location.base != InodeId{};
+  return has_start && !path.contains('\0') ? Status::ok : Status::invalid_argument;
+}
+
+bool is_special_name(std::string_view name) {
+  return name == "." || name == ".." || name.size() > max_name_bytes;
+}
+
+bool is_parent_goal(WalkGoal goal) { return goal == WalkGoal::parent || goal == WalkGoal::searched_parent; }
+
+bool covers_selection(const InodeValue& value, Groups present_groups, Selection selection) {
+  const Groups needed = selection.groups & get_applicable_groups(value.attributes.type);
+  return needed - present_groups == Groups::none && (!selection.with_xattrs || value.xattrs);
+}
+
+/// Returns the index of the first character of `path` at or after `index` that is not a slash.
+std::size_t skip_slashes(std::string_view path, std::size_t index) {
+  while (index < path.size() && path[index] == '/') ++index;
+  return index;
+}
+
+}  // namespace
+
+PathWalk::PathWalk(const Location& location, const Credentials& credentials, const WalkOptions& options)
+    : location_(location), credentials_(credentials), options_(options) {
+  start();
+}
+
+void PathWalk::start() {
+  state_ = State::walking;
+  symlink_count_ = 0;
+  answer_.reset();
+  rest_ = location_.path;
+  if (const Status status = validate_location(location_); status != Status::ok) return finish(status);
+  if (rest_.empty() && is_parent_goal(options_.goal)) return finish(Status::not_found);
+  if (rest_.starts_with('/')) return enter_directory(root_inode);
+  inode_ = location_.base;
+  type_.reset();
+  is_searchable_ = false;
+}
+
+std::optional<Status> PathWalk::advance(const GrantCache& cache, TimePoint now) {
+  cache_ = cache.is_lease_valid(now) ? &cache : nullptr;
+  while (state_ == State::walking) take_step();
+  if (state_ != State::finished) return std::nullopt;
+  return status_;
+}
+
+void PathWalk::take_step() {
+  if (!rest_.empty() && type_ && *type_ != FileType::directory) return finish(Status::not_directory);
+  rest_.remove_prefix(skip_slashes(rest_, 0));
+  name_ = {rest_.begin(), std::ranges::find(rest_, '/')};
+  if (name_.empty()) return options_.goal == WalkGoal::inode ? finish_at_inode() : finish(Status::ok);
+  is_last_ = skip_slashes(rest_, name_.size()) == rest_.size();
+  if (is_last_ && is_parent_goal(options_.goal)) return finish_at_parent();
+  if (is_special_name(name_)) return take_special_step();
+  take_name_step();
+}
+
+void PathWalk::take_special_step() {
+  const bool is_dot_dot = name_ == ".." && inode_ != root_inode;
+  if (!require_search(is_dot_dot ? Groups::link : Groups::none)) return;
+  if (name_.size() > max_name_bytes) return finish(Status::name_too_long);
+  if (is_dot_dot) {
+    const InodeValue* value = find_value({Groups::link});
+    if (value == nullptr) return read_inode({Groups::link}, true);
+    enter_directory(value->attributes.link->parent);
+  }
+  rest_.remove_prefix(name_.size());
+}
+
+void PathWalk::take_name_step() {
+  const CachedName* cached = cache_ != nullptr ? cache_->find_name(inode_, name_) : nullptr;
+  if (cached != nullptr) type_ = FileType::directory;
+  if (cached == nullptr || (is_last_ && !check_search())) {
+    // The server checks search permission along with the name, so that one call does both.
+    return options_.goal == WalkGoal::inode_or_name && is_plain_last_name() ? finish(Status::ok)
+                                                                            : read_name();
+  }
+  if (!require_search()) return;
+  if (!cached->binding) return finish(Status::not_found);
+  enter_binding(*cached->binding, cached->link_target);
+}
+
+void PathWalk::finish_at_inode() {
+  const bool needs_value = !type_ || has_any(options_.selection.groups, get_applicable_groups(*type_));
+  if (needs_value) {
+    value_ = find_value(options_.selection);
+    if (value_ == nullptr) return read_inode(options_.selection, false);
+    type_ = value_->attributes.type;
+    link_target_ = value_->link_target;
+  }
+  finish(Status::ok);
+}
+
+void PathWalk::finish_at_parent() {
+  if ((options_.goal == WalkGoal::parent && is_plain_last_name()) || require_search()) finish(Status::ok);
+}
+
+void PathWalk::finish(Status status) {
+  state_ = State::finished;
+  status_ = status;
+}
+
+void PathWalk::enter_directory(InodeId directory) {
+  inode_ = directory;
+  type_ = FileType::directory;
+  is_searchable_ = false;
+}
+
+void PathWalk::enter_binding(Binding binding, std::string_view link_target) {
+  rest_.remove_prefix(name_.size());
+  if (binding.type == FileType::symlink && (options_.follow || !rest_.empty())) {
+    return follow_symlink(link_target);
+  }
+  inode_ = binding.inode;
+  type_ = binding.type;
+  is_searchable_ = false;
+  link_target_ = link_target;
+}
+
+void PathWalk::follow_symlink(std::string_view link_target) {
+  if (++symlink_count_ > max_symlink_follow_count) return finish(Status::symlink_loop);
+  expanded_path_ = std::string{link_target}.append(rest_);
+  rest_ = expanded_path_;
+  if (rest_.starts_with('/')) enter_directory(root_inode);
+}
+
+void PathWalk::read_inode(Selection selection, bool is_ancestor) {
+  state_ = State::reading_inode;
+  read_selection_ = selection;
+  is_reading_ancestor_ = is_ancestor;
+}
+
+void PathWalk::read_name() {
+  // Root passes every search check, so it holds no grants that a chmod of an ancestor would have to revoke.
+  const Groups search_groups = is_root(credentials_) ? Groups::none : Groups::ownership;
+  const InodeValue* directory = cache_ != nullptr ? cache_->find_inode(inode_) : nullptr;
+  state_ = State::reading_name;
+  read_selection_ = is_last_ ? options_.selection : Selection{search_groups};
+  is_reading_ancestor_ = !is_last_;
+  needs_directory_ownership_ =
+      search_groups != Groups::none && (directory == nullptr || !directory->attributes.ownership);
+}
+
+ReadCall PathWalk::make_read() const {
+  if (state_ == State::reading_name) {
+    return {credentials_, Target{inode_, std::string{name_}}, read_selection_, needs_directory_ownership_};
+  }
+  return {credentials_, Target{inode_}, read_selection_};
+}
+
+void PathWalk::accept_answer(ReadResult&& answer) {
+  // An inode that the path led to has been removed since. The path may now name another one.
+  if (answer.status == Status::stale && inode_ != location_.base) return start();
+  if (answer.status != Status::ok) return finish(answer.status);
+  answer_ = std::move(answer.value);
+  const Binding binding{answer_->attributes.inode, answer_->attributes.type};
+  if (std::exchange(state_, State::walking) == State::reading_inode) {
+    type_ = binding.type;
+  } else {
+    is_searchable_ = true;
+    enter_binding(binding, answer_->link_target);
+  }
+}
+
+bool PathWalk::require_search(Groups further_groups) {
+  const std::optional<Status> status = check_search();
+  if (!status) {
+    read_inode({Groups::ownership | further_groups}, true);
+  } else if (*status != Status::ok) {
+    finish(*status);
+  }
+  return status == Status::ok;
+}
+
+std::optional<Status> PathWalk::check_search() {
+  if (is_searchable_ || (type_ && is_root(credentials_))) return Status::ok;
+  const InodeValue* value = find_value({Groups::ownership});
+  if (value == nullptr) return std::nullopt;
+  type_ = value->attributes.type;
+  if (type_ != FileType::directory) return Status::not_directory;
+  is_searchable_ = has_access(credentials_, *type_, *value->attributes.ownership, execute_access);
+  return is_searchable_ ? Status::ok : Status::access_denied;
+}
+
+const InodeValue* PathWalk::find_value(Selection selection) {
+  if (answer_ && answer_->attributes.inode == inode_ &&
+      covers_selection(*answer_, answer_->attributes.get_groups(), selection)) {
+    return &*answer_;
+  }
+  const InodeValue* cached = cache_ != nullptr ? cache_->find_inode(inode_) : nullptr;
+  return cached != nullptr && covers_selection(*cached, cached->granted, selection) ? cached : nullptr;
+}
+
+bool PathWalk::is_plain_last_name() const {
+  return is_last_ && !has_trailing_slash() && !is_special_name(name_);
+}
+
+}  // namespace fieldlock::client

@@ -1,0 +1,123 @@
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <set>
+
+#include "client/errors.h"
+#include "client/runtime/server_survey.h"
+#include "client/runtime/session.h"
+#include "config/client_config.h"
+#include "fieldlock/client.h"
+
+namespace fieldlock {
+namespace {
+
+using client::make_error;
+using client::make_local_error;
+
+constexpr std::uint32_t max_io_thread_count = 1024;
+constexpr std::chrono::milliseconds declaration_timeout = 5s;
+
+std::unexpected<Error> make_unknown_server_error(std::uint32_t server, std::uint32_t server_count) {
+  return make_local_error(
+      Status::invalid_argument,
+      fmt::format("server {} does not exist; the ids are 0 to {}", server, server_count - 1));
+}
+
+void add_answer(const StatusResult& answer, ServerReport& report, ClusterStatus& status) {
+  status.lease_ms = answer.lease_ms;
+  status.failure_tolerance = answer.failure_tolerance;
+  status.shard_count = answer.shard_count;
+  report.state = answer.is_up ? ServerState::up : ServerState::catching_up;
+  report.led_shard_count = answer.led_shard_count;
+  report.preferred_shard_count = answer.preferred_shard_count;
+  for (const CounterValue& counter : answer.counters)
+    report.counters.emplace_back(counter.name, counter.value);
+}
+
+}  // namespace
+
+Cluster::Cluster(std::shared_ptr<Runtime> runtime) : runtime_(std::move(runtime)) {}
+
+Result<Cluster> Cluster::open(const std::filesystem::path& config_path, const ClusterOptions& options) {
+  if (options.io_thread_count == 0 || options.io_thread_count > max_io_thread_count) {
+    return make_local_error(Status::invalid_argument,
+                            fmt::format("io_thread_count is {}; it must be 1 to {}", options.io_thread_count,
+                                        max_io_thread_count));
+  }
+  OrError<ClientConfig> config = read_client_config(config_path);
+  if (!config) return make_local_error(Status::invalid_argument, config.error());
+  OrError<TlsContext> tls = TlsContext::create(config->credentials);
+  if (!tls) {
+    return make_local_error(Status::invalid_argument,
+                            fmt::format("{}: {}", config_path.string(), tls.error()));
+  }
+  return Cluster{
+      std::make_shared<Runtime>(std::move(config->servers), std::move(*tls), options.io_thread_count)};
+}
+
+Result<Client> Cluster::open_session(const SessionOptions& options) const {
+  if (options.session_server >= get_server_count()) {
+    return make_unknown_server_error(*options.session_server, get_server_count());
+  }
+  return Client{std::make_shared<Client::Session>(runtime_, options)};
+}
+
+std::uint32_t Cluster::get_server_count() const { return runtime_->get_addresses().size(); }
+
+Result<ClusterStatus> Cluster::get_status(std::chrono::milliseconds timeout) const {
+  std::vector<ServerId> servers;
+  for (std::uint32_t id = 0; id < get_server_count(); ++id) servers.push_back(static_cast<ServerId>(id));
+  const auto answers = client::survey_servers(*runtime_, servers, StatusCall{}, timeout);
+  if (!answers) return std::unexpected(answers.error());
+
+  ClusterStatus status;
+  std::set<std::uint32_t> awaited_servers;
+  std::string rejection;
+  bool has_answer = false;
+  for (std::uint32_t id = 0; id < servers.size(); ++id) {
+    const client::ServerAnswer& answer = (*answers)[id];
+    status.servers.push_back({.id = id, .address = format_address(runtime_->get_addresses()[id])});
+    if (!answer.rejection.empty()) rejection = fmt::format("server {}: {}", id, answer.rejection);
+    if (!answer.status) continue;
+    has_answer = true;
+    add_answer(*answer.status, status.servers.back(), status);
+    for (const ServerId server : answer.status->awaited_servers)
+      awaited_servers.insert(std::to_underlying(server));
+  }
+  // Servers that reject this client are running, so reporting all of them as down would mislead.
+  if (!has_answer && !rejection.empty()) return make_error(Status::access_denied, rejection);
+  status.awaited_servers.assign(awaited_servers.begin(), awaited_servers.end());
+  return status;
+}
+
+Result<void> Cluster::declare_lost(const std::vector<std::uint32_t>& servers) const {
+  if (servers.empty()) return make_local_error(Status::invalid_argument, "the list of lost servers is empty");
+  DeclareLostCall declaration;
+  for (const std::uint32_t id : servers) {
+    if (id >= get_server_count()) return make_unknown_server_error(id, get_server_count());
+    declaration.servers.push_back(static_cast<ServerId>(id));
+  }
+  const Result<ClusterStatus> status = get_status();
+  if (!status) return std::unexpected(status.error());
+  std::vector<ServerId> recipients;
+  for (const ServerReport& report : status->servers) {
+    if (report.state == ServerState::down) continue;
+    if (std::ranges::count(servers, report.id) != 0) {
+      return make_error(Status::busy, fmt::format("server {} is reachable, so it is not lost", report.id));
+    }
+    recipients.push_back(static_cast<ServerId>(report.id));
+  }
+  if (recipients.empty()) return make_error(Status::retry, "no server is reachable");
+
+  const auto answers = client::survey_servers(*runtime_, recipients, declaration, declaration_timeout);
+  if (!answers) return std::unexpected(answers.error());
+  for (std::size_t index = 0; index < recipients.size(); ++index) {
+    if ((*answers)[index].status) continue;
+    return make_error(Status::unknown, fmt::format("server {} did not confirm the declaration; repeat it",
+                                                   std::to_underlying(recipients[index])));
+  }
+  return {};
+}
+
+}  // namespace fieldlock

@@ -1,0 +1,40 @@
+#include "client/runtime/cluster_runtime.h"
+
+#include "net/random_seed.h"
+#include "protocol/cluster_map.h"
+
+namespace fieldlock {
+
+Cluster::Runtime::Runtime(std::vector<Address> addresses, TlsContext tls, std::uint32_t io_thread_count)
+    : addresses_(std::move(addresses)),
+      tls_(std::move(tls)),
+      next_server_(read_random_seed() % addresses_.size()) {
+  for (std::uint32_t index = 0; index < io_thread_count; ++index) {
+    threads_.push_back(std::make_unique<client::IoThread>(addresses_.size()));
+  }
+}
+
+Cluster::Runtime::~Runtime() {
+  // A callback can drop the last reference, and a thread cannot join itself.
+  if (client::IoThread::get_current() != nullptr) {
+    std::thread{[threads = std::move(threads_)]() mutable { threads.clear(); }}.detach();
+  }
+}
+
+client::IoThread& Cluster::Runtime::select_thread() { return *threads_[next_thread_++ % threads_.size()]; }
+
+ServerId Cluster::Runtime::select_server() {
+  return static_cast<ServerId>(next_server_++ % addresses_.size());
+}
+
+Connection Cluster::Runtime::connect(EventLoop& loop, ServerId server, ConnectionCallbacks callbacks) const {
+  // Every call in flight may carry the largest xattr value.
+  constexpr std::size_t max_output_bytes = max_session_call_count * max_xattr_value_bytes * 2;
+  return Connection::connect(loop, tls_, addresses_[std::to_underlying(server)],
+                             {.peer_name = get_server_certificate_name(server),
+                              .max_frame_bytes = max_server_frame_bytes,
+                              .max_output_bytes = max_output_bytes},
+                             std::move(callbacks));
+}
+
+}  // namespace fieldlock

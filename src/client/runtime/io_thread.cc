@@ -1,0 +1,41 @@
+#include "client/runtime/io_thread.h"
+
+#include <pthread.h>
+
+#include <csignal>
+
+namespace fieldlock::client {
+namespace {
+
+thread_local IoThread* current_io_thread = nullptr;
+
+}  // namespace
+
+IoThread::IoThread(std::size_t server_count) : handshake_limiters_(server_count) {
+  loop_.set_flush_hook([this] {
+    for (SessionCore* core : unflushed_cores_) core->flush();
+    unflushed_cores_.clear();
+  });
+  // The thread inherits a full signal mask, so that the application's signals go to its own threads.
+  sigset_t all_signals;
+  sigset_t previous_mask;
+  sigfillset(&all_signals);
+  pthread_sigmask(SIG_SETMASK, &all_signals, &previous_mask);
+  thread_ = std::thread{[this] { run(); }};
+  pthread_sigmask(SIG_SETMASK, &previous_mask, nullptr);
+}
+
+IoThread::~IoThread() {
+  loop_.stop();
+  thread_.join();
+}
+
+IoThread* IoThread::get_current() { return current_io_thread; }
+
+void IoThread::run() {
+  pthread_setname_np(pthread_self(), "fieldlock-io");
+  current_io_thread = this;
+  loop_.run();
+}
+
+}  // namespace fieldlock::client

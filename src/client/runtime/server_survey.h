@@ -1,0 +1,25 @@
+#pragma once
+
+#include <chrono>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "client/runtime/cluster_runtime.h"
+#include "protocol/client_messages.h"
+
+namespace fieldlock::client {
+
+struct ServerAnswer {
+  std::optional<StatusResult> status;  ///< Empty if the server did not answer.
+  std::string rejection;               ///< Why the server and this client cannot talk, if that is the cause.
+};
+
+/// Sends `body`, a StatusCall or DeclareLostCall, to each of `servers` on a connection of its own. Blocks
+/// until all have answered or failed, or for `timeout`. The answers are in the order of `servers`.
+[[nodiscard]] Result<std::vector<ServerAnswer>> survey_servers(Cluster::Runtime& runtime,
+                                                               const std::vector<ServerId>& servers,
+                                                               const CallBody& body,
+                                                               std::chrono::milliseconds timeout);
+
+}  // namespace fieldlock::client

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <list>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "client/runtime/cluster_runtime.h"
+#include "client/session_core.h"
+
+namespace fieldlock {
+
+/// A SessionCore on an I/O thread, with its TLS connections. The public methods are thread-safe.
+class Client::Session final : private ClientTransport {
+ public:
+  Session(std::shared_ptr<Cluster::Runtime> runtime, const SessionOptions& options);
+
+  [[nodiscard]] const client::GrantCache& get_cache() const { return cache_; }
+  [[nodiscard]] bool is_on_io_thread() const { return client::IoThread::get_current() == &thread_; }
+
+  void execute(AnyRequest request, const CallOptions& options, Callback<AnyReply> callback);
+  void resend(std::shared_ptr<PendingMutation> pending, std::chrono::milliseconds timeout,
+              Callback<AnyReply> callback);
+  /// `on_closed` runs on the I/O thread. From then on, any thread may destroy the session.
+  void shut_down(Action on_closed);
+
+ private:
+  struct Link {
+    ServerId server{};
+    std::string first_frame;  ///< Waits for the permit.
+    Connection connection;
+    std::unique_ptr<client::HandshakeLimiter::Permit> permit;
+  };
+
+  void connect(ServerId server) override;
+  void send(ServerId server, std::string_view frame) override;
+  void close(ServerId server) override;
+  void request_flush() override { thread_.request_flush(*core_); }
+  void open_connection(Link& link);
+
+  std::shared_ptr<Cluster::Runtime> runtime_;
+  client::IoThread& thread_;
+  std::list<Link> links_;
+  std::optional<SessionCore> core_;  ///< Empty after shut_down, because its timers belong to the I/O thread.
+  const client::GrantCache& cache_;
+};
+
+}  // namespace fieldlock

@@ -1,0 +1,125 @@
+#include "client/server_selector.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "client/message_codec.h"
+#include "protocol/cluster_map.h"
+
+namespace fieldlock::client {
+namespace {
+
+/// Long, so that a busy first server still gets the sessions that were assigned to it.
+constexpr Duration first_server_delay = 1s;
+constexpr Duration parallel_attempt_delay = 200ms;
+constexpr Duration attempt_timeout = 4s;
+constexpr Duration initial_backoff = 25ms;
+constexpr Duration max_backoff = 400ms;
+
+}  // namespace
+
+void ServerSelector::start() {
+  is_running_ = true;
+  backoff_count_ = 0;
+  shuffle_candidates();
+  if (failed_server_) std::iter_swap(std::ranges::find(candidates_, *failed_server_), candidates_.begin());
+  if (first_server_) std::iter_swap(std::ranges::find(candidates_, *first_server_), candidates_.end() - 1);
+  set_timer(std::exchange(first_server_, std::nullopt) ? first_server_delay : parallel_attempt_delay);
+  start_attempt();
+}
+
+void ServerSelector::stop() {
+  is_running_ = false;
+  timer_.cancel();
+  for (const Attempt& attempt : std::exchange(attempts_, {})) context_.get_transport().close(attempt.server);
+}
+
+std::optional<Welcome> ServerSelector::receive(ServerId server, const ServerMessage& message) {
+  const auto attempt = find_attempt(server);
+  if (attempt == attempts_.end()) return std::nullopt;
+  const auto* update = std::get_if<LeaseUpdate>(&message);
+  if (const auto* welcome = std::get_if<Welcome>(&message);
+      welcome != nullptr && welcome->lease_duration > 0s) {
+    attempt->welcome = *welcome;
+  } else if (const auto* rejection = std::get_if<Rejection>(&message)) {
+    fail_attempt(server, rejection->reason, false);
+  } else if (update == nullptr || !attempt->welcome) {
+    fail_attempt(server, "unexpected message during the handshake", false);
+  } else if (!update->is_connected) {
+    fail_attempt(server, "it reaches no majority of the servers", false);
+  } else {
+    const Welcome selected = *attempt->welcome;
+    attempts_.erase(attempt);
+    last_failure_.clear();
+    stop();
+    return selected;
+  }
+  return std::nullopt;
+}
+
+void ServerSelector::fail_attempt(ServerId server, std::string_view reason, bool is_disconnected) {
+  const auto attempt = find_attempt(server);
+  if (attempt == attempts_.end()) return;
+  attempts_.erase(attempt);
+  if (!is_disconnected) context_.get_transport().close(server);
+  record_failure(server, reason);
+  if (backoff_count_ != 0) return;
+  if (!candidates_.empty()) {
+    start_attempt();
+  } else if (attempts_.empty()) {
+    set_timer(context_.draw_backoff(initial_backoff, max_backoff, backoff_count_++));
+  }
+}
+
+void ServerSelector::record_failure(ServerId server, std::string_view reason) {
+  failed_server_ = server;
+  last_failure_ = fmt::format("server {}: {}", std::to_underlying(server), reason);
+}
+
+void ServerSelector::shuffle_candidates() {
+  candidates_.clear();
+  for (std::uint32_t index = 0; index < server_count_; ++index) {
+    const auto server = static_cast<ServerId>(index);
+    if (find_attempt(server) != attempts_.end()) continue;
+    candidates_.push_back(server);
+    std::swap(candidates_.back(), candidates_[context_.draw_below(candidates_.size())]);
+  }
+}
+
+void ServerSelector::start_attempt() {
+  if (candidates_.empty()) return;
+  const ServerId server = candidates_.back();
+  candidates_.pop_back();
+  attempts_.push_back({.server = server, .start_time = context_.get_time()});
+  std::string frame;
+  append_message(frame, Hello{protocol_version, context_.get_client_id()});
+  append_message(frame, RenewLease{context_.get_time()});
+  context_.get_transport().connect(server);
+  context_.get_transport().send(server, frame);
+}
+
+void ServerSelector::handle_timer() {
+  while (!attempts_.empty() && attempts_.front().start_time + attempt_timeout <= context_.get_time()) {
+    fail_attempt(attempts_.front().server, "no answer to the handshake", false);
+  }
+  if (backoff_count_ == 0 && !candidates_.empty()) {
+    context_.record("client.parallel_connect");
+    for (std::size_t count = attempts_.size(); count > 0; --count) start_attempt();
+    return set_timer(parallel_attempt_delay);
+  }
+  // Every server has failed or hangs. One attempt at a time spares a cluster that is recovering.
+  if (candidates_.empty()) shuffle_candidates();
+  start_attempt();
+  set_timer(context_.draw_backoff(initial_backoff, max_backoff, backoff_count_++));
+}
+
+void ServerSelector::set_timer(Duration delay) {
+  timer_ = Timer{context_.get_scheduler(), delay, [this] { handle_timer(); }};
+}
+
+std::vector<ServerSelector::Attempt>::iterator ServerSelector::find_attempt(ServerId server) {
+  return std::ranges::find(attempts_, server, &Attempt::server);
+}
+
+}  // namespace fieldlock::client

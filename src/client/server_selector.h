@@ -1,0 +1,62 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "client/session_context.h"
+#include "protocol/client_messages.h"
+
+namespace fieldlock::client {
+
+/// Finds a server that answers and reaches a majority. Servers are tried in random order. While attempts
+/// hang, their number doubles at short intervals, so a minority of silent servers costs a few intervals.
+class ServerSelector {
+ public:
+  ServerSelector(SessionContext& context, std::uint32_t server_count, std::optional<ServerId> first_server)
+      : context_(context), server_count_(server_count), first_server_(first_server) {}
+
+  [[nodiscard]] bool is_running() const { return is_running_; }
+  void start();
+  /// Closes all attempts.
+  void stop();
+
+  /// Returns the Welcome of `server` if `message` selects it. The selector has then stopped, and the
+  /// connection and `message`, a LeaseUpdate, belong to the caller.
+  [[nodiscard]] std::optional<Welcome> receive(ServerId server, const ServerMessage& message);
+  /// Ends the attempt on `server`, if there is one.
+  void fail_attempt(ServerId server, std::string_view reason, bool is_disconnected);
+
+  /// Makes the next selection try `server` last.
+  void record_failure(ServerId server, std::string_view reason);
+  /// Returns a description of the latest failure since the last selection, or an empty string.
+  [[nodiscard]] const std::string& get_last_failure() const { return last_failure_; }
+
+ private:
+  struct Attempt {
+    ServerId server{};
+    TimePoint start_time;
+    std::optional<Welcome> welcome;
+  };
+
+  void shuffle_candidates();
+  void start_attempt();
+  void handle_timer();
+  void set_timer(Duration delay);
+  [[nodiscard]] std::vector<Attempt>::iterator find_attempt(ServerId server);
+
+  SessionContext& context_;
+  std::uint32_t server_count_;
+  std::optional<ServerId> first_server_;
+  std::optional<ServerId> failed_server_;
+  bool is_running_ = false;
+  unsigned backoff_count_ = 0;        ///< Zero until every server has been tried.
+  std::vector<ServerId> candidates_;  ///< The next one is at the back.
+  std::vector<Attempt> attempts_;     ///< Oldest first.
+  std::string last_failure_;
+  Timer timer_;
+};
+
+}  // namespace fieldlock::client

@@ -1,0 +1,166 @@
+#include "client/session_core.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "client/mutator.h"
+
+namespace fieldlock {
+
+using client::CallContext;
+using client::make_error;
+using client::make_local_error;
+
+namespace {
+
+/// Fits Call::timeout_ms.
+constexpr std::chrono::milliseconds max_timeout = std::chrono::days{30};
+/// A lock that is not released in this time ends one lease after someone waits for it.
+constexpr std::chrono::milliseconds unlock_timeout = 1s;
+
+}  // namespace
+
+struct SessionCore::State {
+  State(Scheduler& scheduler, ClientTransport& transport, const SessionCoreOptions& options)
+      : context(scheduler, transport, options.seed, options.counters),
+        cache(options.max_cached_grant_count),
+        selector(context, options.server_count, options.first_server),
+        calls(context, selector, cache),
+        reader(context, cache, calls),
+        mutator(context, calls, reader) {}
+
+  CallContext start_call(Credentials credentials, std::chrono::milliseconds timeout) {
+    cache.mark_read();
+    return {.credentials = std::move(credentials),
+            .deadline = context.get_time() + std::clamp(timeout, 0ms, max_timeout),
+            .first_frame_number = calls.get_channel().get_frame_number()};
+  }
+
+  [[nodiscard]] std::optional<Error> check_admission(const Credentials& credentials) const {
+    if (credentials.supplementary_gids.size() > max_supplementary_gid_count) {
+      return make_local_error(Status::invalid_argument,
+                              fmt::format("more than {} supplementary_gids", max_supplementary_gid_count))
+          .error();
+    }
+    if (is_closed) return make_local_error(Status::retry, "the session is closed").error();
+    if (tasks.get_task_count() < max_session_call_count) return std::nullopt;
+    return make_local_error(Status::retry,
+                            fmt::format("the session has {} calls in flight", max_session_call_count))
+        .error();
+  }
+
+  void describe_error(Result<AnyReply>& result, const CallContext& call) const {
+    if (result) return;
+    Error& error = result.error();
+    error.is_cached = call.is_cached;
+    if (error.status != Status::retry && error.status != Status::unknown) return;
+    error.message = is_closed ? "the session was closed" : "no result within the timeout";
+    if (!selector.get_last_failure().empty()) error.message += "; " + selector.get_last_failure();
+  }
+
+  Task<> run_call(AnyRequest request, CallContext call, Callback<AnyReply> callback) {
+    std::optional<client::MutationPlan> plan = client::plan_mutation(request);
+    Task<Result<AnyReply>> task = plan ? mutator.run(request, *plan, call) : reader.run(request, call);
+    Result<AnyReply> result = co_await task;
+    describe_error(result, call);
+    callback(std::move(result));
+  }
+
+  Task<> run_resend(std::shared_ptr<PendingMutation> pending, CallContext call, Callback<AnyReply> callback) {
+    client::MutationPlan plan = *client::plan_mutation(pending->request);
+    pending->is_being_resent = true;
+    Result<AnyReply> result = co_await mutator.run(pending->request, plan, call, pending);
+    pending->is_being_resent = false;
+    describe_error(result, call);
+    if (result || !result.error().pending) pending->result = result;
+    pending.reset();
+    callback(std::move(result));
+  }
+
+  void release_locks() {
+    const std::vector<client::ExplicitLocks::Entry> locks = mutator.get_locks().get_entries();
+    // The extra count stands for this function, so that closing also finishes without locks.
+    remaining_release_count = locks.size() + 1;
+    for (const auto& lock : locks) {
+      tasks.spawn(run_call(Unlock{lock.fence.inode, lock.fence.groups},
+                           start_call(lock.credentials, unlock_timeout),
+                           [this](const Result<AnyReply>& /*result*/) { finish_release(); }));
+    }
+    finish_release();
+  }
+
+  void finish_release() {
+    if (--remaining_release_count != 0) return;
+    calls.get_channel().close();
+    context.get_scheduler().post(std::move(on_closed));
+  }
+
+  client::SessionContext context;
+  client::GrantCache cache;
+  client::ServerSelector selector;
+  client::CallTable calls;
+  client::Reader reader;
+  client::Mutator mutator;
+  bool is_closed = false;
+  std::size_t remaining_release_count = 0;
+  Action on_closed;
+  TaskScope tasks;
+};
+
+SessionCore::SessionCore(Scheduler& scheduler, ClientTransport& transport, const SessionCoreOptions& options)
+    : state_(std::make_unique<State>(scheduler, transport, options)) {
+  check(std::to_underlying(options.first_server.value_or(ServerId{})) < options.server_count,
+        "first_server is below server_count");
+}
+
+SessionCore::~SessionCore() = default;
+
+void SessionCore::execute(AnyRequest request, CallOptions options, Callback<AnyReply> callback) {
+  if (auto error = state_->check_admission(options.credentials)) {
+    return callback(std::unexpected(std::move(*error)));
+  }
+  state_->tasks.spawn(state_->run_call(std::move(request),
+                                       state_->start_call(std::move(options.credentials), options.timeout),
+                                       std::move(callback)));
+}
+
+void SessionCore::resend(std::shared_ptr<PendingMutation> pending, std::chrono::milliseconds timeout,
+                         Callback<AnyReply> callback) {
+  if (!pending || pending->client != get_client_id()) {
+    return callback(make_local_error(Status::invalid_argument, "pending does not come from this session"));
+  }
+  if (pending->result) return callback(*pending->result);
+  std::optional<Error> error = state_->check_admission({});
+  if (pending->is_being_resent) error = make_error(Status::unknown, "another resend is in flight").error();
+  if (error)
+    return callback(std::unexpected(Error{Status::unknown, true, error->message, std::move(pending)}));
+  CallContext call = state_->start_call(pending->mutation.credentials, timeout);
+  state_->tasks.spawn(state_->run_resend(std::move(pending), std::move(call), std::move(callback)));
+}
+
+void SessionCore::receive(ServerId server, std::string_view frame) {
+  state_->calls.get_channel().receive(server, frame);
+}
+
+void SessionCore::handle_disconnect(ServerId server, std::string_view reason) {
+  state_->calls.get_channel().handle_disconnect(server, reason);
+}
+
+void SessionCore::flush() { state_->calls.get_channel().flush(); }
+
+void SessionCore::close(Action on_closed) {
+  check(!std::exchange(state_->is_closed, true), "a session is closed once");
+  state_->on_closed = std::move(on_closed);
+  state_->calls.abort_all();
+  state_->release_locks();
+}
+
+ClientId SessionCore::get_client_id() const { return state_->context.get_client_id(); }
+
+std::optional<ServerId> SessionCore::get_server() const { return state_->calls.get_channel().get_server(); }
+
+const client::GrantCache& SessionCore::get_cache() const { return state_->cache; }
+
+}  // namespace fieldlock

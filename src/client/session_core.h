@@ -1,0 +1,71 @@
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string_view>
+
+#include "base/counters.h"
+#include "base/ids.h"
+#include "base/scheduler.h"
+#include "client/client_transport.h"
+#include "fieldlock/client.h"
+
+namespace fieldlock {
+
+namespace client {
+class GrantCache;
+}
+
+struct SessionCoreOptions {
+  std::uint64_t seed = 0;  ///< Determines the ClientId, so it must differ between sessions.
+  std::uint32_t server_count = 1;
+  std::optional<ServerId> first_server;  ///< By default, a random one.
+  std::size_t max_cached_grant_count = SessionOptions{}.max_cached_grant_count;
+  Counters* counters = nullptr;  ///< If set, receives the "client.*" events.
+};
+
+/// All protocol logic of one session. It is single-threaded and deterministic, with no I/O and no clock.
+///
+/// The host sets the scheduler's time before it calls any method, runs the scheduler, and calls flush after
+/// each batch of events. A callback may run inside any method; it may call execute and resend, and must not
+/// destroy the core. Destruction without close acts as a crash: it sends nothing and runs no callback.
+class SessionCore {
+ public:
+  SessionCore(Scheduler& scheduler, ClientTransport& transport, const SessionCoreOptions& options);
+  SessionCore(const SessionCore&) = delete;
+  SessionCore& operator=(const SessionCore&) = delete;
+  SessionCore(SessionCore&&) = delete;
+  SessionCore& operator=(SessionCore&&) = delete;
+  ~SessionCore();
+
+  void execute(AnyRequest request, CallOptions options, Callback<AnyReply> callback);
+
+  /// `pending` comes from an Error with Status::unknown of this session.
+  void resend(std::shared_ptr<PendingMutation> pending, std::chrono::milliseconds timeout,
+              Callback<AnyReply> callback);
+
+  void receive(ServerId server, std::string_view frame);
+  /// `reason` appears in the message of calls that time out.
+  void handle_disconnect(ServerId server, std::string_view reason = "connection closed");
+
+  /// Sends the pending messages as one frame.
+  void flush();
+
+  /// Completes unfinished calls with `retry` or `unknown`, releases the explicit locks within a bounded time,
+  /// sends Goodbye and closes the connection. Then it posts `on_closed`, which may destroy the core.
+  void close(Action on_closed);
+
+  [[nodiscard]] ClientId get_client_id() const;
+  /// Returns the session server, if one is selected.
+  [[nodiscard]] std::optional<ServerId> get_server() const;
+  /// Other threads may read the cache under its reader lock.
+  [[nodiscard]] const client::GrantCache& get_cache() const;
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace fieldlock
