@@ -1,0 +1,22 @@
+#include "storage/job_dispatcher.h"
+
+namespace fieldlock {
+
+void JobDispatcher::dispatch_action(WorkerPool& pool, Action job, Action on_done) {
+  const std::uint64_t job_id = ++job_count_;
+  callbacks_->emplace(job_id, std::move(on_done));
+  auto run_callback = [job_id, weak_callbacks = std::weak_ptr{callbacks_}] {
+    std::shared_ptr<Callbacks> callbacks = weak_callbacks.lock();
+    if (!callbacks) return;
+    Action callback = std::move(callbacks->extract(job_id).mapped());
+    // The callback may destroy the dispatcher, which must then destroy the other callbacks at once.
+    callbacks.reset();
+    callback();
+  };
+  pool.submit([poster = poster_, job = std::move(job), run_callback = std::move(run_callback)]() mutable {
+    job();
+    (*poster)(std::move(run_callback));
+  });
+}
+
+}  // namespace fieldlock

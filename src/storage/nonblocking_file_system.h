@@ -1,0 +1,31 @@
+#pragma once
+
+#include <memory>
+
+namespace rocksdb {
+class FileSystem;
+}  // namespace rocksdb
+
+namespace fieldlock {
+
+/// While one exists, its thread's reads of table files fail unless the page cache has the data.
+class NonblockingReadScope {
+ public:
+  NonblockingReadScope();
+  NonblockingReadScope(const NonblockingReadScope&) = delete;
+  NonblockingReadScope& operator=(const NonblockingReadScope&) = delete;
+  NonblockingReadScope(NonblockingReadScope&&) = delete;
+  NonblockingReadScope& operator=(NonblockingReadScope&&) = delete;
+  ~NonblockingReadScope();
+
+  void record_miss() { has_missed_ = true; }
+  [[nodiscard]] bool has_missed() const { return has_missed_; }
+
+ private:
+  bool has_missed_ = false;
+};
+
+/// Returns RocksDB's default file system, with random reads that obey NonblockingReadScope.
+[[nodiscard]] std::shared_ptr<rocksdb::FileSystem> make_nonblocking_file_system();
+
+}  // namespace fieldlock

@@ -1,0 +1,148 @@
+#include "storage/rocks_database.h"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <rocksdb/listener.h>
+
+#include <algorithm>
+#include <chrono>
+#include <thread>
+#include <utility>
+
+#include "base/check.h"
+#include "storage/nonblocking_file_system.h"
+#include "storage/posix_file.h"
+#include "storage/rocks_tuning.h"
+#include "storage/storage_exception.h"
+#include "storage/worker_pool.h"
+
+namespace fieldlock {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::string_view staging_directory_name = "staging";
+/// Opening reads few blocks, so without this file a server would restart into the same corrupt block forever.
+constexpr std::string_view damage_marker_name = "DAMAGED";
+
+void throw_if_failed(const fs::path& directory, const rocksdb::Status& status) {
+  if (status.ok()) return;
+  const std::string message = fmt::format("store {}: {}", directory.string(), status.ToString());
+  if (!status.IsCorruption() && !status.IsPathNotFound()) {
+    throw StorageException{{.kind = OpenError::Kind::io, .message = message}};
+  }
+  PosixFile{directory / damage_marker_name, O_WRONLY | O_CREAT}.write_at(0, status.ToString());
+  throw StorageException{{.kind = OpenError::Kind::damaged, .message = message}};
+}
+
+/// Finds the damage that opening the database would not report.
+void check_directory(const fs::path& directory) {
+  const auto throw_damage = [&](std::string_view reason) {
+    throw StorageException{{.kind = OpenError::Kind::damaged,
+                            .message = fmt::format("store {}: {}", directory.string(), reason)}};
+  };
+  if (fs::exists(directory / damage_marker_name)) {
+    throw_damage("an earlier run found " + PosixFile{directory / damage_marker_name, O_RDONLY}.read_all());
+  }
+  const auto is_table = [](const fs::directory_entry& entry) { return entry.path().extension() == ".sst"; };
+  if (!fs::exists(directory / "CURRENT") &&
+      std::ranges::any_of(fs::directory_iterator{directory}, is_table)) {
+    throw_damage("table files exist, but the file CURRENT is missing");
+  }
+}
+
+class BackgroundListener final : public rocksdb::EventListener {
+ public:
+  explicit BackgroundListener(fs::path directory) : directory_(std::move(directory)) {}
+
+  void OnCompactionBegin(rocksdb::DB* /*database*/, const rocksdb::CompactionJobInfo& /*job*/) override {
+    lower_thread_priority();
+  }
+
+  void OnBackgroundError(rocksdb::BackgroundErrorReason /*reason*/, rocksdb::Status* status) override {
+    try {
+      throw_if_failed(directory_, *status);
+    } catch (const std::exception& error) {
+      abort_with_message(error.what());
+    }
+  }
+
+ private:
+  fs::path directory_;
+};
+
+}  // namespace
+
+RocksDatabase::RocksDatabase(const fs::path& directory, rocksdb::Options options)
+    : directory_(directory), options_(std::move(options)) {
+  create_durable_directory(directory);
+  check_directory(directory);
+  options_.listeners.push_back(std::make_shared<BackgroundListener>(directory));
+  rocksdb::DB* database = nullptr;
+  check_status(rocksdb::DB::Open(options_, directory, &database));
+  database_.reset(database);
+  fs::remove_all(directory / staging_directory_name);
+  fs::create_directory(directory / staging_directory_name);
+}
+
+Store::Lookup RocksDatabase::try_get(std::string_view key, std::string& value) const {
+  NonblockingReadScope scope;  // NOLINT(misc-const-correctness): reads record their misses in it.
+  const rocksdb::Status status = database_->Get({}, key, &value);
+  if (scope.has_missed()) return Store::Lookup::needs_io;
+  if (status.ok()) return Store::Lookup::found;
+  // The blocking retry reports an error, on a thread that may write the damage marker.
+  return status.IsNotFound() ? Store::Lookup::absent : Store::Lookup::needs_io;
+}
+
+std::optional<std::string> RocksDatabase::get(std::string_view key,
+                                              const rocksdb::ReadOptions& options) const {
+  std::string value;
+  const rocksdb::Status status = database_->Get(options, key, &value);
+  if (status.IsNotFound()) return std::nullopt;
+  check_status(status);
+  return value;
+}
+
+void RocksDatabase::scan(std::string_view begin, std::string_view end, PairVisitor visit,
+                         rocksdb::ReadOptions options) const {
+  if (begin >= end) return;
+  const rocksdb::Slice upper_bound{end};
+  options.iterate_upper_bound = &upper_bound;
+  const std::unique_ptr<rocksdb::Iterator> iterator{database_->NewIterator(options)};
+  iterator->Seek(begin);
+  while (iterator->Valid() && visit(iterator->key().ToStringView(), iterator->value().ToStringView())) {
+    iterator->Next();
+  }
+  check_status(iterator->status());
+}
+
+std::shared_ptr<const rocksdb::Snapshot> RocksDatabase::take_snapshot() const {
+  return {database_->GetSnapshot(),
+          [this](const rocksdb::Snapshot* snapshot) { database_->ReleaseSnapshot(snapshot); }};
+}
+
+std::string RocksDatabase::make_staging_path() {
+  return directory_ / staging_directory_name / fmt::format("{}.sst", ++staging_file_count_);
+}
+
+void RocksDatabase::ingest_files(const std::vector<std::string>& paths) {
+  wait_for_compaction();
+  rocksdb::IngestExternalFileOptions options;
+  options.move_files = true;
+  options.write_global_seqno = false;
+  check_status(database_->IngestExternalFile(paths, options));
+}
+
+void RocksDatabase::check_status(const rocksdb::Status& status) const { throw_if_failed(directory_, status); }
+
+void RocksDatabase::wait_for_compaction() const {
+  // RocksDB's own write stalls do not apply to ingestion.
+  constexpr std::chrono::milliseconds poll_interval{10};
+  std::string file_count;
+  while (has_backpressure_ && database_->GetProperty("rocksdb.num-files-at-level0", &file_count) &&
+         std::stoi(file_count) >= max_level0_file_count) {
+    std::this_thread::sleep_for(poll_interval);
+  }
+}
+
+}  // namespace fieldlock

@@ -1,0 +1,27 @@
+#pragma once
+
+// Streams a shard's state between stores. A chunk is a change batch of puts, in key order.
+
+#include <memory>
+
+#include "storage/job_dispatcher.h"
+#include "storage/rocks_database.h"
+#include "storage/store.h"
+
+namespace fieldlock {
+
+/// What readers and writers borrow from their store.
+struct SnapshotContext {
+  RocksDatabase* database = nullptr;
+  WorkerPool* thread = nullptr;  ///< Has one thread, so jobs run in order.
+  const CompletionPoster* poster = nullptr;
+};
+
+/// Blocks. The result is for the event loop.
+[[nodiscard]] std::unique_ptr<SnapshotReader> open_rocks_snapshot_reader(const SnapshotContext& context,
+                                                                         ShardId shard);
+
+[[nodiscard]] std::unique_ptr<SnapshotWriter> make_rocks_snapshot_writer(const SnapshotContext& context,
+                                                                         ShardId shard);
+
+}  // namespace fieldlock

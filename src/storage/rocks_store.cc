@@ -1,0 +1,99 @@
+#include "storage/rocks_store.h"
+
+#include <utility>
+
+#include "storage/job_dispatcher.h"
+#include "storage/rocks_database.h"
+#include "storage/rocks_snapshot.h"
+#include "storage/rocks_tuning.h"
+#include "storage/shard_state.h"
+#include "storage/storage_exception.h"
+#include "storage/store_keys.h"
+
+namespace fieldlock {
+
+struct RocksStore::State {
+  State(const std::filesystem::path& directory, CompletionPoster completion_poster,
+        const RocksStoreOptions& options)
+      : poster(std::move(completion_poster)),
+        database(directory, make_rocks_options(options.cache_byte_count)),
+        read_threads("store-read", options.read_thread_count, ThreadPriority::normal) {}
+
+  CompletionPoster poster;
+  RocksDatabase database;
+  std::string key_buffer;
+  // The pools follow what their jobs use, so that they stop first.
+  WorkerPool read_threads;
+  WorkerPool checkpoint_thread{"checkpoint", 1, ThreadPriority::background};
+  WorkerPool snapshot_thread{"snapshot", 1, ThreadPriority::background};
+  SnapshotContext snapshot_context{.database = &database, .thread = &snapshot_thread, .poster = &poster};
+  // A pending callback may own a snapshot writer, whose destructor needs snapshot_thread.
+  JobDispatcher dispatcher{poster};
+};
+
+std::expected<RocksStore::Opened, OpenError> RocksStore::open(const std::filesystem::path& directory,
+                                                              CompletionPoster poster,
+                                                              const RocksStoreOptions& options) {
+  return catch_open_error([&] {
+    auto state = std::make_unique<State>(directory, std::move(poster), options);
+    RecoveredStore recovered = recover_shards(state->database);
+    return Opened{.store = std::unique_ptr<RocksStore>{new RocksStore{std::move(state)}},
+                  .recovered = std::move(recovered)};
+  });
+}
+
+RocksStore::RocksStore(std::unique_ptr<State> state) : state_(std::move(state)) {}
+
+RocksStore::~RocksStore() { state_->database.disable_backpressure(); }
+
+Store::Lookup RocksStore::try_get(ShardId shard, std::string_view key, std::string& value) {
+  assign_data_key(state_->key_buffer, shard, key);
+  return state_->database.try_get(state_->key_buffer, value);
+}
+
+void RocksStore::get(ShardId shard, std::vector<std::string> keys,
+                     std::move_only_function<void(std::vector<std::optional<std::string>>)> on_read) {
+  auto read_values = [&database = state_->database, shard, keys = std::move(keys)] {
+    std::vector<std::optional<std::string>> values;
+    values.reserve(keys.size());
+    for (const std::string& key : keys) values.push_back(database.get(make_data_key(shard, key)));
+    return values;
+  };
+  state_->dispatcher.dispatch(state_->read_threads, std::move(read_values), std::move(on_read));
+}
+
+void RocksStore::scan(ShardId shard, std::string begin, std::string end, std::size_t limit,
+                      std::move_only_function<void(std::vector<KeyValue>)> on_read) {
+  auto read_pairs = [&database = state_->database, begin_key = make_data_key(shard, begin),
+                     end_key = make_data_key(shard, end), limit] {
+    std::vector<KeyValue> pairs;
+    if (limit == 0) return pairs;
+    database.scan(begin_key, end_key, [&](std::string_view key, std::string_view value) {
+      pairs.push_back({.key = std::string{key.substr(shard_prefix_size)}, .value = std::string{value}});
+      return pairs.size() < limit;
+    });
+    return pairs;
+  };
+  state_->dispatcher.dispatch(state_->read_threads, std::move(read_pairs), std::move(on_read));
+}
+
+void RocksStore::write_checkpoint(std::vector<ShardCheckpoint> checkpoints, Action on_durable) {
+  auto apply = [&database = state_->database, checkpoints = std::move(checkpoints)]() mutable {
+    apply_checkpoints(database, std::move(checkpoints));
+  };
+  state_->dispatcher.dispatch(state_->checkpoint_thread, std::move(apply), std::move(on_durable));
+}
+
+void RocksStore::open_snapshot_reader(
+    ShardId shard, std::move_only_function<void(std::unique_ptr<SnapshotReader>)> on_open) {
+  state_->dispatcher.dispatch(
+      state_->snapshot_thread,
+      [context = state_->snapshot_context, shard] { return open_rocks_snapshot_reader(context, shard); },
+      std::move(on_open));
+}
+
+std::unique_ptr<SnapshotWriter> RocksStore::open_snapshot_writer(ShardId shard) {
+  return make_rocks_snapshot_writer(state_->snapshot_context, shard);
+}
+
+}  // namespace fieldlock

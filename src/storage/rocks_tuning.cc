@@ -1,0 +1,70 @@
+#include "storage/rocks_tuning.h"
+
+#include <rocksdb/cache.h>
+#include <rocksdb/filter_policy.h>
+#include <rocksdb/table.h>
+
+#include "storage/nonblocking_file_system.h"
+
+namespace fieldlock {
+namespace {
+
+constexpr std::size_t mebibyte = std::size_t{1} << 20U;
+
+rocksdb::BlockBasedTableOptions make_table_options(std::size_t cache_byte_count) {
+  constexpr double filter_bits_per_key = 12;
+  rocksdb::BlockBasedTableOptions table;
+  table.checksum = rocksdb::kXXH3;
+  table.block_cache = rocksdb::NewLRUCache(cache_byte_count);
+  table.filter_policy.reset(rocksdb::NewBloomFilterPolicy(filter_bits_per_key));
+  // Indexes and filters grow with the key count, so they are paged through the cache in small partitions.
+  table.cache_index_and_filter_blocks = true;
+  table.index_type = rocksdb::BlockBasedTableOptions::kTwoLevelIndexSearch;
+  table.partition_filters = true;
+  table.metadata_cache_options.top_level_index_pinning = rocksdb::PinningTier::kAll;
+  table.metadata_cache_options.partition_pinning = rocksdb::PinningTier::kNone;
+  return table;
+}
+
+void configure_compaction(rocksdb::Options& options) {
+  options.compaction_style = rocksdb::kCompactionStyleUniversal;
+  options.level0_file_num_compaction_trigger = 8;
+  // Levels hold the large sorted runs, which are then split into files of the target size.
+  options.num_levels = 16;
+  options.target_file_size_base = 256 * mebibyte;
+  options.compaction_options_universal.size_ratio = 20;
+  options.compaction_options_universal.min_merge_width = 4;
+  options.compaction_options_universal.max_size_amplification_percent = 400;
+  // Small compactions must continue beside one that takes minutes.
+  options.max_background_jobs = 4;
+  options.compaction_readahead_size = mebibyte;
+  // Incremental writeback keeps one large sync from delaying the journal on the same disk.
+  options.bytes_per_sync = mebibyte;
+}
+
+}  // namespace
+
+rocksdb::Options make_rocks_options(std::size_t cache_byte_count) {
+  static const std::unique_ptr<rocksdb::Env> environment =
+      rocksdb::NewCompositeEnv(make_nonblocking_file_system());
+  rocksdb::Options options;
+  options.env = environment.get();
+  options.create_if_missing = true;
+  options.compression = rocksdb::kLZ4Compression;
+  options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(make_table_options(cache_byte_count)));
+  configure_compaction(options);
+  // A lookup on the event loop must neither open nor delete a file.
+  options.max_open_files = -1;
+  options.avoid_unnecessary_blocking_io = true;
+  options.max_file_opening_threads = 4;
+  options.allow_fallocate = false;
+  options.max_manifest_file_size = 16 * mebibyte;
+  options.info_log_level = rocksdb::WARN_LEVEL;
+  options.max_log_file_size = mebibyte;
+  options.keep_log_file_num = 4;
+  options.stats_dump_period_sec = 0;
+  options.stats_persist_period_sec = 0;
+  return options;
+}
+
+}  // namespace fieldlock

@@ -1,0 +1,15 @@
+#pragma once
+
+#include <rocksdb/options.h>
+
+#include <cstddef>
+
+namespace fieldlock {
+
+/// Ingestion waits while level 0 has this many files, because each of them slows every lookup.
+inline constexpr int max_level0_file_count = 24;
+
+/// Returns the options of the store's database. journal/apply-path.md has the measurements behind them.
+[[nodiscard]] rocksdb::Options make_rocks_options(std::size_t cache_byte_count);
+
+}  // namespace fieldlock

@@ -1,0 +1,29 @@
+#pragma once
+
+// Blocking operations on the shards in a database. Each throws on failure.
+
+#include <vector>
+
+#include "storage/rocks_database.h"
+#include "storage/staged_tables.h"
+#include "storage/store.h"
+
+namespace fieldlock {
+
+/// Checks the format version, or stores it in a new database, and returns the shards' positions.
+[[nodiscard]] RecoveredStore recover_shards(RocksDatabase& database);
+
+/// Returns the zero position for a shard without state.
+[[nodiscard]] AppliedPosition read_position(const RocksDatabase& database, ShardId shard,
+                                            const rocksdb::ReadOptions& options);
+
+/// Positions sort after all data keys, in the order of shards.
+void stage_position(StagedTables& tables, ShardId shard, const AppliedPosition& position);
+
+/// Applies all of `checkpoints` atomically.
+void apply_checkpoints(RocksDatabase& database, std::vector<ShardCheckpoint> checkpoints);
+
+/// Atomically deletes a shard's keys and position.
+void erase_shard(RocksDatabase& database, ShardId shard);
+
+}  // namespace fieldlock
