@@ -1,0 +1,194 @@
+#include "bench/benchmark.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <thread>
+
+#include "bench/dispatcher.h"
+
+namespace fieldlock::bench {
+namespace {
+
+using Milliseconds = std::chrono::duration<double, std::milli>;
+
+/// A totals call is never cached and needs no journal write.
+Duration measure_idle_round_trip(Session& session, const std::string& path) {
+  Histogram latencies;
+  for (int count = 0; count < 101; ++count) {
+    const TimePoint start = BootClock::now();
+    session.call(Totals{path});
+    latencies.record(BootClock::now() - start);
+  }
+  return latencies.get_quantile(0.5);
+}
+
+/// Enough creates in flight to fill the servers' batches, and few enough to stay far from their queue limits.
+ActorSpec make_preload_actor(std::size_t directory, std::uint64_t file_count, std::size_t server_count) {
+  const auto session_count =
+      static_cast<std::uint32_t>(std::min<std::uint64_t>(4 * server_count, 1 + (file_count / 1000)));
+  const StepSpec create{.operation = Metric::create, .target = Target::new_file, .directory = directory};
+  return {.session_count = session_count,
+          .workers_per_session = 128,
+          .cached_grant_count = SessionOptions{}.max_cached_grant_count,
+          .credentials = {default_uid, default_gid},
+          .jobs = {{.steps = {create}}}};
+}
+
+class Run {
+ public:
+  Run(const Workload& workload, Service& service, const RunOptions& options)
+      : workload_(workload), service_(service), options_(options), context_{workload, tree_, verifier_} {}
+
+  RunResult execute() {
+    set_up();
+    for (const ActorSpec& actor : workload_.actors) groups_.push_back(open_group(actor));
+    run_jobs();
+    Audit audit{context_, service_, options_.totals_deadline};
+    if (Result<ClusterStatus> status = service_.get_status()) result_.status_after = std::move(*status);
+    std::ranges::for_each(groups_, &ActorGroup::close_sessions);
+    options_.report_progress("recounting");
+    result_.audit = audit.run();
+    result_.checked_count = verifier_.get_checked_count();
+    result_.violation_count = verifier_.get_violation_count();
+    result_.violations = verifier_.get_messages();
+    return std::move(result_);
+  }
+
+  [[nodiscard]] const Verifier& get_verifier() const { return verifier_; }
+
+ private:
+  void set_up() {
+    const ClusterStatus status = get_or_throw(service_.get_status(), "reading the cluster's status");
+    if (std::ranges::all_of(status.servers,
+                            [](const ServerReport& server) { return server.state == ServerState::down; })) {
+      throw RunError{"no server of the cluster answers"};
+    }
+    const std::unique_ptr<Session> session = service_.open_session({});
+    tree_ = create_tree(workload_, *session, static_cast<std::uint32_t>(status.servers.size()));
+    result_.top_path = tree_.top_path;
+    result_.idle_round_trip = measure_idle_round_trip(*session, tree_.top_path);
+    options_.report_progress(fmt::format("running in {} with seed {}", tree_.top_path, workload_.seed));
+    for (std::size_t index = 0; index < workload_.directories.size(); ++index)
+      preload_directory(index, status.servers.size());
+    fill_pools(workload_, *session, tree_);
+  }
+
+  void preload_directory(std::size_t index, std::size_t server_count) {
+    const DirectorySpec& directory = workload_.directories[index];
+    const std::uint64_t file_count = directory.preload_count * directory.copy_count;
+    if (file_count == 0) return;
+    const ActorSpec actor = make_preload_actor(index, file_count, server_count);
+    ActorGroup group{context_, actor, service_, {.job_limit = file_count}};
+    const TimePoint start = BootClock::now();
+    const auto report_count = [&] {
+      const std::uint64_t count = group.get_series(Metric::job).ended_in_window_count;
+      const std::chrono::duration<double> elapsed = BootClock::now() - start;
+      options_.report_progress(fmt::format("preloading {}: {} of {} files, {:.0f}/s", directory.name, count,
+                                           file_count, static_cast<double>(count) / elapsed.count()));
+      return count;
+    };
+    group.start({});
+    wait_until_idle(group, report_count);
+    if (report_count() != file_count)
+      throw RunError{fmt::format("a create failed while preloading {:?}", directory.name)};
+  }
+
+  static void wait_until_idle(ActorGroup& group, const std::function<void()>& report) {
+    for (TimePoint report_time = BootClock::now() + 1s; !group.is_idle(); std::this_thread::sleep_for(1ms)) {
+      group.resume_parked_workers();
+      if (BootClock::now() < report_time) continue;
+      report();
+      report_time += 1s;
+    }
+  }
+
+  std::unique_ptr<ActorGroup> open_group(const ActorSpec& actor) {
+    // Spinning threads would starve the servers of a small machine.
+    const bool lacks_cores =
+        actor.has_dedicated_threads && 4 * actor.get_worker_count() > std::thread::hardware_concurrency();
+    const bool is_paced = !actor.is_open_loop() && (options_.is_recording_history || lacks_cores);
+    return std::make_unique<ActorGroup>(
+        context_, actor, service_,
+        ActorGroup::Options{.creator_index = preload_creator_index + 1 + groups_.size(),
+                            .is_paced = is_paced});
+  }
+
+  void run_jobs() {
+    result_.status_before = get_or_throw(service_.get_status(), "reading the cluster's status");
+    const TimePoint start = BootClock::now();
+    const Window window{start + workload_.warmup, start + workload_.warmup + workload_.duration};
+    for (const auto& group : groups_) group->start(window);
+    Dispatcher dispatcher{workload_, groups_, start, window.end};
+    std::this_thread::sleep_for(window.start - BootClock::now());
+    result_.usage_at_start = read_resource_usage();
+    monitor_window(window);
+    result_.usage_at_end = read_resource_usage();
+    const std::vector<std::uint64_t> missed_counts = dispatcher.wait_for_end();
+    for (const auto& group : groups_) {
+      wait_until_idle(*group, [&] {
+        options_.report_progress("waiting for the last jobs of " + group->get_spec().name);
+      });
+      result_.groups.push_back(get_group_result(*group, missed_counts[result_.groups.size()]));
+    }
+    for (const DirectorySet& set : tree_.sets) {
+      for (const auto& copy : set.copies)
+        result_.directory_chmod_count += copy->get_own_versions().get_write_count(Field::mode);
+    }
+  }
+
+  void monitor_window(const Window& window) {
+    Series previous;
+    for (TimePoint time = window.start + 1s; time <= window.end; time += 1s) {
+      std::this_thread::sleep_for(time - BootClock::now());
+      const Series current = groups_.front()->get_series(Metric::job);
+      Histogram latencies = current.latencies;
+      latencies.subtract(previous.latencies);
+      result_.jobs_by_second.push_back(current.ended_in_window_count - previous.ended_in_window_count);
+      options_.report_progress(fmt::format(
+          "{:4} s {:8} jobs/s  p50 {:7.2f} ms  p99 {:7.2f} ms  failed {}  checked {}  violations {}",
+          result_.jobs_by_second.size(), result_.jobs_by_second.back(),
+          Milliseconds{latencies.get_quantile(0.5)}.count(),
+          Milliseconds{latencies.get_quantile(0.99)}.count(), current.failed_count,
+          verifier_.get_checked_count(), verifier_.get_violation_count()));
+      previous = current;
+    }
+    std::this_thread::sleep_for(window.end - BootClock::now());
+  }
+
+  static GroupResult get_group_result(const ActorGroup& group, std::uint64_t missed_count) {
+    GroupResult result{.offered_count = group.get_offered_count() + missed_count,
+                       .slowest_worker_share = group.get_slowest_worker_share(),
+                       .longest_service_gap = group.get_longest_service_gap(),
+                       .is_paced = group.get_options().is_paced};
+    for (std::size_t index = 0; index < result.series.size(); ++index)
+      result.series.at(index) = group.get_series(static_cast<Metric>(index));
+    return result;
+  }
+
+  const Workload& workload_;
+  Service& service_;
+  const RunOptions& options_;
+  Verifier verifier_;
+  Tree tree_;
+  RunContext context_;
+  ActorGroups groups_;
+  RunResult result_;
+};
+
+}  // namespace
+
+std::expected<RunResult, std::string> run_benchmark(const Workload& workload, Service& service,
+                                                    const RunOptions& options) {
+  Run run{workload, service, options};
+  try {
+    return run.execute();
+  } catch (const RunError& error) {
+    std::string message = error.what();
+    for (const std::string& violation : run.get_verifier().get_messages())
+      message += fmt::format("\nviolation: {:?}", violation);
+    return std::unexpected(message);
+  }
+}
+
+}  // namespace fieldlock::bench

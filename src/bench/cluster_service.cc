@@ -1,0 +1,43 @@
+#include <utility>
+
+#include "bench/service.h"
+
+namespace fieldlock::bench {
+namespace {
+
+class ClusterSession final : public Session {
+ public:
+  explicit ClusterSession(Client client) : client_(std::move(client)) {}
+
+  void execute_async(AnyRequest request, const CallOptions& options, Callback<AnyReply> callback) override {
+    client_.execute_async(std::move(request), options, std::move(callback));
+  }
+  Result<AnyReply> execute(AnyRequest request, const CallOptions& options) override {
+    return client_.execute(std::move(request), options);
+  }
+
+ private:
+  Client client_;
+};
+
+class ClusterService final : public Service {
+ public:
+  explicit ClusterService(Cluster cluster) : cluster_(std::move(cluster)) {}
+
+  std::unique_ptr<Session> open_session(const SessionOptions& options) override {
+    return std::make_unique<ClusterSession>(
+        get_or_throw(cluster_.open_session(options), "opening a session"));
+  }
+  Result<ClusterStatus> get_status() override { return cluster_.get_status(); }
+
+ private:
+  Cluster cluster_;
+};
+
+}  // namespace
+
+std::unique_ptr<Service> make_cluster_service(Cluster cluster) {
+  return std::make_unique<ClusterService>(std::move(cluster));
+}
+
+}  // namespace fieldlock::bench

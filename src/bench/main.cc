@@ -1,0 +1,106 @@
+#include <fmt/format.h>
+
+#include <CLI/CLI.hpp>
+#include <algorithm>
+#include <cstring>
+#include <fstream>
+#include <thread>
+
+#include "bench/benchmark.h"
+#include "bench/history_service.h"
+#include "bench/report.h"
+#include "config/files.h"
+#include "net/descriptor.h"
+
+namespace fieldlock::bench {
+namespace {
+
+constexpr int violation_exit_code = 1;
+constexpr int error_exit_code = 2;
+
+struct Arguments {
+  std::string config_path;
+  std::string workload_path;
+  std::string history_path;
+  Overrides overrides;
+  std::uint32_t io_thread_count = std::clamp(std::thread::hardware_concurrency() / 5, 1U, 16U);
+  bool is_across_machines = false;
+  bool is_json = false;
+};
+
+void add_options(CLI::App& app, Arguments& arguments) {
+  Overrides& overrides = arguments.overrides;
+  app.add_option("--config", arguments.config_path, "The cluster's client.toml")
+      ->envname("FIELDLOCK_CONFIG")
+      ->required();
+  app.add_option("--workload", arguments.workload_path,
+                 "A workload file, such as workloads/hot-directory.toml")
+      ->required();
+  app.add_option("--rate", overrides.rate, "Jobs per second, which each rate_factor multiplies")
+      ->check(CLI::Range(1e-6, 1e8));
+  app.add_option("--duration", overrides.duration_seconds, "Measured seconds")->check(CLI::Range(1e-3, 1e6));
+  app.add_option("--warmup", overrides.warmup_seconds, "Seconds of load before the measurement")
+      ->check(CLI::Range(0.0, 1e6));
+  app.add_option("--preload", overrides.preload_count, "Files created in the first directory beforehand")
+      ->check(CLI::Range(0, 1'000'000'000));
+  app.add_option("--sessions", overrides.session_count, "Sessions of the first actor group")
+      ->check(CLI::Range(1, 1'000'000));
+  app.add_option("--seed", overrides.seed, "Seed of all random choices (default: random)");
+  app.add_option("--history", arguments.history_path,
+                 "Write every call to this file; slows loops of cache hits");
+  app.add_option("--io-threads", arguments.io_thread_count, "I/O threads of the client library")
+      ->check(CLI::Range(1, 256))
+      ->capture_default_str();
+  app.add_flag("--across-machines", arguments.is_across_machines,
+               "Add 3 idle round trips to each call's p99 limit, and 11 to each job's");
+  app.add_flag("--json", arguments.is_json, "Print the result as one JSON object");
+}
+
+int report_error(std::string_view message) {
+  fmt::print(stderr, "fieldlock-bench: {}\n", message);
+  return error_exit_code;
+}
+
+int run_command(const Arguments& arguments) {
+  const auto text = read_file(arguments.workload_path);
+  if (!text) return report_error(text.error());
+  const auto workload = parse_workload(*text, arguments.overrides);
+  if (!workload) return report_error(fmt::format("{}: {}", arguments.workload_path, workload.error()));
+
+  raise_descriptor_limit();  // Each session needs a descriptor.
+  Result<Cluster> cluster = Cluster::open(arguments.config_path, {arguments.io_thread_count});
+  if (!cluster) return report_error(cluster.error().message);
+  const std::unique_ptr<Service> service = make_cluster_service(std::move(*cluster));
+
+  RunOptions options{.is_recording_history = !arguments.history_path.empty()};
+  options.report_progress = [](std::string_view line) { fmt::print(stderr, "{}\n", line); };
+  std::ofstream history;
+  if (options.is_recording_history) history.open(arguments.history_path);
+  if (!history)
+    return report_error(fmt::format("cannot write {}: {}", arguments.history_path, std::strerror(errno)));
+  HistoryService history_service{*service, history};
+
+  const auto result =
+      run_benchmark(*workload, options.is_recording_history ? history_service : *service, options);
+  if (!result) return report_error(result.error());
+  const nlohmann::ordered_json report = build_report(*workload, *result, arguments.is_across_machines);
+  fmt::print("{}", arguments.is_json
+                       ? report.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace) + "\n"
+                       : format_report(report));
+  if (options.is_recording_history && !history.flush())
+    return report_error(
+        fmt::format("a write to {} failed, so the history is incomplete", arguments.history_path));
+  return result->violation_count == 0 ? 0 : violation_exit_code;
+}
+
+}  // namespace
+}  // namespace fieldlock::bench
+
+int main(int argument_count, char** argument_values) {
+  CLI::App app{"Runs a workload on a Fieldlock cluster, checks every answer and reports rates and latencies.",
+               "fieldlock-bench"};
+  fieldlock::bench::Arguments arguments;
+  fieldlock::bench::add_options(app, arguments);
+  CLI11_PARSE(app, argument_count, argument_values);
+  return fieldlock::bench::run_command(arguments);
+}

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+
+namespace fieldlock::bench {
+
+/// One file has a final name, may have a temporary name first, and has a similar name that never exists.
+enum class NameForm : std::uint8_t { final, temporary, absent };
+
+struct FileName {
+  std::uint64_t index = 0;
+  NameForm form = NameForm::final;
+  bool operator==(const FileName&) const = default;
+};
+
+/// Converts between file indexes and names, so that no name is stored.
+class NameTemplate {
+ public:
+  static constexpr std::string_view index_placeholder = "{index}";
+
+  /// `pattern` contains index_placeholder once. Each "{run}" in it becomes `run_id`.
+  NameTemplate(std::string pattern, std::string_view run_id);
+
+  void append_name(std::string& output, FileName name) const;
+  [[nodiscard]] std::optional<FileName> parse_name(std::string_view text) const;
+
+ private:
+  std::string prefix_;
+  std::string suffix_;
+};
+
+}  // namespace fieldlock::bench

@@ -1,0 +1,189 @@
+#include "bench/report.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cmath>
+#include <numeric>
+#include <thread>
+
+namespace fieldlock::bench {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+constexpr double required_completed_share = 0.99;
+constexpr std::string_view revoke_counter_name = "session.grant_revoked";
+
+double round_figure(double value) { return std::round(value * 1e4) / 1e4; }
+double get_seconds(Duration duration) { return std::chrono::duration<double>{duration}.count(); }
+double get_milliseconds(Duration duration) { return round_figure(get_seconds(duration) * 1000); }
+double divide(auto dividend, auto divisor) {
+  return divisor == 0 ? 0 : round_figure(static_cast<double>(dividend) / static_cast<double>(divisor));
+}
+
+Json describe_series(const Series& series, Duration duration) {
+  const Histogram& latencies = series.latencies;
+  const std::uint64_t count = latencies.get_count() - series.failed_count;
+  Json json{{"count", count},
+            {"per_second", divide(series.ended_in_window_count, get_seconds(duration))},
+            {"p50_ms", get_milliseconds(latencies.get_quantile(0.5))},
+            {"p99_ms", get_milliseconds(latencies.get_quantile(0.99))},
+            {"p999_ms", get_milliseconds(latencies.get_quantile(0.999))},
+            {"max_ms", get_milliseconds(latencies.get_max())},
+            {"failed_count", series.failed_count},
+            {"success_share", divide(count - series.expected_error_count, latencies.get_count())}};
+  if (series.entry_count > 0) json["entries_per_second"] = divide(series.entry_count, get_seconds(duration));
+  return json;
+}
+
+/// Merges the calls of the groups from `begin` to `end` by their labels.
+Json describe_operations(const Workload& workload, const RunResult& result, std::size_t begin,
+                         std::size_t end, bool uses_labels) {
+  std::map<std::string, Series> merged;
+  for (std::size_t group = begin; group < end; ++group) {
+    const std::string& label = workload.actors[group].label;
+    for (std::size_t metric = 0; metric < call_metric_count; ++metric) {
+      const Series& series = result.groups[group].series.at(metric);
+      if (series.latencies.get_count() == 0) continue;
+      merged[uses_labels && !label.empty() ? label : std::string{metric_names.at(metric)}].merge(series);
+    }
+  }
+  Json json = Json::object();
+  for (const auto& [label, series] : merged) json[label] = describe_series(series, workload.duration);
+  return json;
+}
+
+double get_completed_share(const GroupResult& group) {
+  if (group.offered_count == 0) return 1;
+  return static_cast<double>(group.get_series(Metric::job).started_in_window_count) /
+         static_cast<double>(group.offered_count);
+}
+
+Json describe_groups(const Workload& workload, const RunResult& result) {
+  Json groups;
+  for (std::size_t index = 0; index < result.groups.size(); ++index) {
+    const ActorSpec& actor = workload.actors[index];
+    const GroupResult& group = result.groups[index];
+    Json& json = groups[actor.name];
+    json = {{"session_count", actor.session_count},
+            {"offered_count", group.offered_count},
+            {"completed_share", round_figure(get_completed_share(group))},
+            {"longest_service_gap_ms", get_milliseconds(group.longest_service_gap)},
+            {"jobs", describe_series(group.get_series(Metric::job), workload.duration)},
+            {"operations", describe_operations(workload, result, index, index + 1, false)}};
+    if (const Series& lag = group.get_series(Metric::totals_lag); lag.latencies.get_count() > 0)
+      json["totals_lag"] = describe_series(lag, workload.duration);
+    if (actor.is_open_loop()) continue;
+    json["slowest_worker_share"] = round_figure(group.slowest_worker_share);
+    json["paced"] = group.is_paced;
+  }
+  return groups;
+}
+
+std::vector<std::string> find_missed_limits(const Workload& workload, const RunResult& result,
+                                            Duration round_trip) {
+  std::vector<std::string> missed;
+  if (result.violation_count > 0)
+    missed.push_back(fmt::format("verification: {} violations", result.violation_count));
+  for (std::size_t index = 0; index < result.groups.size(); ++index) {
+    const ActorSpec& actor = workload.actors[index];
+    if (const double share = get_completed_share(result.groups[index]); share < required_completed_share) {
+      missed.push_back(fmt::format("{}: {:.2f}% of the offered jobs completed", actor.name, share * 100));
+    }
+    for (const auto& [metric, base_limit] : actor.p99_limits) {
+      const Duration limit = base_limit + (round_trip * (metric == Metric::job ? 11 : 3));
+      const Duration p99 = result.groups[index].get_series(metric).latencies.get_quantile(0.99);
+      if (p99 <= limit) continue;
+      missed.push_back(fmt::format("{}: {} p99 is {:.2f} ms, above {:g} ms", actor.name,
+                                   get_metric_name(metric), get_milliseconds(p99), get_milliseconds(limit)));
+    }
+  }
+  return missed;
+}
+
+std::uint64_t get_revoke_count(const ServerReport& server) {
+  const auto counter = std::ranges::find(server.counters, revoke_counter_name,
+                                         [](const auto& entry) { return std::string_view{entry.first}; });
+  return counter == server.counters.end() ? 0 : counter->second;
+}
+
+/// Returns null if a server's counter is unavailable or was reset.
+Json describe_revokes(const RunResult& result) {
+  if (!result.status_after) return nullptr;
+  std::uint64_t revoke_count = 0;
+  for (std::size_t id = 0; id < result.status_before.servers.size(); ++id) {
+    const ServerReport& before = result.status_before.servers[id];
+    const ServerReport& after = result.status_after->servers.at(id);
+    if (before.state != after.state || get_revoke_count(after) < get_revoke_count(before)) return nullptr;
+    revoke_count += get_revoke_count(after) - get_revoke_count(before);
+  }
+  return {{"count", revoke_count},
+          {"directory_chmod_count", result.directory_chmod_count},
+          {"per_directory_chmod", divide(revoke_count, result.directory_chmod_count)}};
+}
+
+Json describe_resources(const Workload& workload, const RunResult& result) {
+  const double process_seconds =
+      result.usage_at_end.process_cpu_seconds - result.usage_at_start.process_cpu_seconds;
+  const double machine_seconds =
+      result.usage_at_end.machine_cpu_seconds - result.usage_at_start.machine_cpu_seconds;
+  const std::uint64_t job_count = result.groups.front().get_series(Metric::job).ended_in_window_count;
+  return {{"core_count", std::thread::hardware_concurrency()},
+          {"server_count", result.status_before.servers.size()},
+          {"copy_count", (2 * result.status_before.failure_tolerance) + 1},
+          {"idle_round_trip_ms", get_milliseconds(result.idle_round_trip)},
+          {"generator_cpu_us_per_job", divide(process_seconds * 1e6, job_count)},
+          {"machine_cpu_us_per_job", divide(machine_seconds * 1e6, job_count)},
+          {"generator_busy_cores", divide(process_seconds, get_seconds(workload.duration))},
+          {"machine_busy_cores", divide(machine_seconds, get_seconds(workload.duration))},
+          {"generator_peak_resident_mib", result.usage_at_end.peak_resident_kib / 1024}};
+}
+
+Json describe_verification(const RunResult& result) {
+  const AuditReport& audit = result.audit;
+  return {{"checked_count", result.checked_count},
+          {"violation_count", result.violation_count},
+          {"violations", result.violations},
+          {"recounted_entry_count", audit.entry_count},
+          {"recounted_entries_per_second", divide(audit.entry_count, get_seconds(audit.listing_time))},
+          {"time_to_exact_totals_ms",
+           audit.time_to_exact_totals ? Json(get_milliseconds(*audit.time_to_exact_totals)) : Json()}};
+}
+
+}  // namespace
+
+Json build_report(const Workload& workload, const RunResult& result, bool is_across_machines) {
+  const Json jobs = describe_series(result.groups.front().get_series(Metric::job), workload.duration);
+  const Json operations = describe_operations(workload, result, 0, result.groups.size(), true);
+  const std::vector<std::string> missed_limits =
+      find_missed_limits(workload, result, is_across_machines ? result.idle_round_trip : Duration::zero());
+  double longest_wait_ms = 0;
+  for (const Json& operation : operations)
+    longest_wait_ms = std::max(longest_wait_ms, operation["max_ms"].get<double>());
+  Json report{{"jobs_per_second", jobs["per_second"]},
+              {"job_p50_ms", jobs["p50_ms"]},
+              {"job_p99_ms", jobs["p99_ms"]},
+              {"offered_jobs_per_second",
+               divide(result.groups.front().offered_count, get_seconds(workload.duration))},
+              {"rate_counts", missed_limits.empty()},
+              {"missed_limits", missed_limits},
+              {"longest_service_gap_ms", get_milliseconds(result.groups.front().longest_service_gap)},
+              {"longest_wait_ms", longest_wait_ms},
+              {"operations", operations},
+              {"verification", describe_verification(result)},
+              {"resources", describe_resources(workload, result)},
+              {"revoked_grants", describe_revokes(result)},
+              {"actors", describe_groups(workload, result)},
+              {"seed", workload.seed},
+              {"directory", result.top_path},
+              {"duration_seconds", get_seconds(workload.duration)},
+              {"jobs_by_second", result.jobs_by_second}};
+  if (const auto& counts = result.jobs_by_second; counts.size() >= 120) {
+    report["last_minute_share"] = divide(std::reduce(counts.end() - 60, counts.end()),
+                                         std::reduce(counts.begin(), counts.begin() + 60));
+  }
+  return report;
+}
+
+}  // namespace fieldlock::bench

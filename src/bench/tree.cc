@@ -1,0 +1,144 @@
+#include "bench/tree.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <map>
+#include <random>
+
+namespace fieldlock::bench {
+namespace {
+
+Mkdir make_mkdir(const std::string& path, const DirectorySpec& spec, std::uint32_t server_count) {
+  return {path, encode_mode(FileType::directory, 0), spec.fragment_count,
+          std::min(spec.server_count, server_count)};
+}
+
+std::string get_copy_path(const std::string& parent_path, std::uint64_t index) {
+  return fmt::format("{}/output_{:05}", parent_path, index);
+}
+
+std::vector<std::string> create_copies(const DirectorySpec& spec, const std::string& parent_path,
+                                       Session& session, std::uint32_t server_count, DirectorySet& set) {
+  std::vector<std::string> paths(spec.copy_count);
+  run_in_parallel(paths.size(), [&](std::size_t index) {
+    paths[index] = get_copy_path(parent_path, index);
+    session.call(make_mkdir(paths[index], spec, server_count));
+  });
+  set.descendant_count += paths.size();
+  return paths;
+}
+
+// A client cannot choose a directory's server, so this creates candidates and asks where they are.
+std::vector<std::string> create_placed_copies(const DirectorySpec& spec, const std::string& parent_path,
+                                              Session& session, std::uint32_t server_count,
+                                              DirectorySet& set) {
+  const std::uint64_t max_candidate_count = std::uint64_t{server_count} * (spec.copy_count + 32);
+  std::multimap<std::uint32_t, std::string> candidates;
+  std::uint64_t candidate_count = 0;
+  std::vector<std::string> paths;
+  while (paths.size() < spec.copy_count) {
+    const std::uint32_t server = spec.server_ids[paths.size() % spec.server_ids.size()] % server_count;
+    if (auto candidate = candidates.extract(server)) {
+      paths.push_back(std::move(candidate.mapped()));
+      continue;
+    }
+    if (candidate_count == max_candidate_count) {
+      throw RunError{fmt::format("none of {} new directories for {:?} is on server {}; is that server up?",
+                                 candidate_count, spec.name, server)};
+    }
+    const std::string path = get_copy_path(parent_path, candidate_count++);
+    session.call(make_mkdir(path, spec, server_count));
+    candidates.emplace(session.call(Locate{path}).server, path);
+  }
+  set.descendant_count += candidate_count;
+  return paths;
+}
+
+TrackedDirectory::Options get_model_options(const Workload& workload, std::size_t set_index,
+                                            std::string_view run_id) {
+  const DirectorySpec& spec = workload.directories[set_index];
+  TrackedDirectory::Options options{.names = {spec.name_template, run_id},
+                                    .creators = {{default_uid, default_gid}},
+                                    .retained_file_count = spec.retained_count};
+  for (const ActorSpec& actor : workload.actors)
+    options.creators.push_back({actor.credentials.uid, actor.credentials.gid});
+  options.has_byte_bounds =
+      !workload.has_step([](const StepSpec& step) { return step.operation == Metric::link; });
+  options.has_lag_tracking = workload.has_step(
+      [&](const StepSpec& step) { return step.operation == Metric::totals && step.directory == set_index; });
+  return options;
+}
+
+std::unique_ptr<NamePool> make_pool(const Workload& workload, const PoolSpec& spec, const DirectorySet& set) {
+  std::size_t name_count = spec.name_count;
+  if (spec.is_private)
+    name_count = 2 * std::ranges::max(workload.actors, {}, &ActorSpec::get_worker_count).get_worker_count();
+  std::vector<std::string> paths(name_count);
+  for (std::size_t slot = 0; slot < paths.size(); ++slot)
+    set.copies[slot % set.copies.size()]->write_file_path(paths[slot], {slot});
+  return std::make_unique<NamePool>(std::move(paths), set.copies.size(), spec.type);
+}
+
+InodeId move_new_file(Session& session, TrackedDirectory& origin, const std::string& destination) {
+  const Credentials owner{default_uid, default_gid};
+  const std::uint64_t index = origin.allocate_file(preload_creator_index, false);
+  std::string path;
+  origin.write_file_path(path, {index});
+  const InodeId inode = session.call(Create{path}, owner).inode;
+  session.call(Rename{path, destination}, owner);
+  for (const Change change : {Change::create, Change::remove}) {
+    origin.begin_change(index, change);
+    origin.end_change(index, change, Outcome::applied, BootClock::now());
+  }
+  origin.release_file(index);
+  return inode;
+}
+
+}  // namespace
+
+Tree create_tree(const Workload& workload, Session& session, std::uint32_t server_count) {
+  // Independent of the seed, so that a seed can be repeated on one cluster.
+  const std::string run_id = fmt::format("{:08x}", std::random_device{}());
+  Tree tree{.top_path = "/bench-" + run_id};
+  session.call(Mkdir{tree.top_path});
+  for (const DirectorySpec& spec : workload.directories) {
+    TrackedDirectory::Options options = get_model_options(workload, tree.sets.size(), run_id);
+    DirectorySet& set =
+        tree.sets.emplace_back(DirectorySet{.ancestor_path = tree.top_path + "/" + spec.name});
+    std::string parent_path = set.ancestor_path;
+    session.call(Mkdir{parent_path});
+    for (std::uint32_t depth = 3; depth < spec.depth; ++depth, ++set.descendant_count) {
+      parent_path += fmt::format("/level_{}", depth);
+      session.call(Mkdir{parent_path});
+    }
+    const auto create = spec.server_ids.empty() ? create_copies : create_placed_copies;
+    for (std::string& path : create(spec, parent_path, session, server_count, set)) {
+      options.path = std::move(path);
+      set.copies.push_back(std::make_unique<TrackedDirectory>(options));
+    }
+    if (spec.pool) set.pool = make_pool(workload, *spec.pool, set);
+  }
+  return tree;
+}
+
+void fill_pools(const Workload& workload, Session& session, Tree& tree) {
+  for (std::size_t set_index = 0; set_index < tree.sets.size(); ++set_index) {
+    const std::optional<PoolSpec>& spec = workload.directories[set_index].pool;
+    if (!spec) continue;
+    NamePool& pool = *tree.sets[set_index].pool;
+    const auto& origins = tree.sets[spec->origin].copies;
+    const double share = spec->is_private ? 0.5 : spec->occupied_share;
+    run_in_parallel(static_cast<std::size_t>(share * static_cast<double>(pool.get_slot_count())),
+                    [&](std::size_t index) {
+                      const std::size_t slot = spec->is_private ? 2 * index : index;
+                      const std::string path = pool.get_path({slot});
+                      pool.record_initial_inode(
+                          slot, spec->type == FileType::directory
+                                    ? session.call(Mkdir{path, encode_mode(FileType::directory, 0)}).inode
+                                    : move_new_file(session, *origins[index % origins.size()], path));
+                    });
+  }
+}
+
+}  // namespace fieldlock::bench
