@@ -5,6 +5,8 @@
 #include <vector>
 
 #include "mesh/server_context.h"
+#include "replication/peer_directory.h"
+#include "replication/replication_options.h"
 #include "replication/shard_log.h"
 #include "storage/journal.h"
 #include "storage/store.h"
@@ -19,24 +21,16 @@ struct Storage {
   RecoveredStore recovered_store;
 };
 
-struct ReplicationOptions {
-  /// A checkpoint starts when the server's committed entries since the last one reach this size.
-  std::size_t checkpoint_bytes = std::size_t{16} << 20U;
-  /// Checkpointed entries stay in memory up to this total, so that a lagging follower needs no snapshot.
-  std::size_t retained_log_bytes = std::size_t{128} << 20U;
-  std::size_t snapshot_chunk_bytes = std::size_t{1} << 20U;
-};
-
-struct KnownLeader {
-  ServerId server{};
-  Term term{};
-};
-
 /// Runs all Raft groups of a server on its one journal: messages, syncs, checkpoints, trimming and snapshots.
 class Replicator {
  public:
   Replicator(ServerContext context, Storage storage, LeadershipListener& listener,
              const ReplicationOptions& options);
+  Replicator(const Replicator&) = delete;
+  Replicator& operator=(const Replicator&) = delete;
+  Replicator(Replicator&&) = delete;
+  Replicator& operator=(Replicator&&) = delete;
+  ~Replicator();
 
   /// Reads and handles one message of Channel::replication. Returns false if it is malformed.
   [[nodiscard]] bool receive(Peer sender, Decoder& decoder);
@@ -44,13 +38,19 @@ class Replicator {
   /// Sends what was proposed, and starts a journal sync or a checkpoint if one is due. Precedes Mesh::flush.
   void flush();
 
+  /// Returns the server, possibly this one, that has acquired `shard`, whether or not this server is a voter.
   [[nodiscard]] std::optional<KnownLeader> find_leader(ShardId shard) const;
   /// Returns whether this server is confirmed in all its shards.
   [[nodiscard]] bool is_confirmed() const;
   /// Returns the silent servers that a recovery election of one of this server's shards is waiting for.
   [[nodiscard]] std::vector<ServerId> get_awaited_servers() const;
-  /// Lets the pending recovery elections proceed without `servers`.
+  /// Lets the pending recovery elections of this server's shards proceed without those of `servers` that are
+  /// silent. A server that is heard again counts again.
   void declare_lost(const std::vector<ServerId>& servers);
+
+ private:
+  class Components;
+  std::unique_ptr<Components> components_;
 };
 
 }  // namespace fieldlock

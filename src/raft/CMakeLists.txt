@@ -1,0 +1,1 @@
+add_component(raft fieldlock_base)

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+#include <numeric>
+#include <vector>
+
+#include "base/clock.h"
+#include "base/ids.h"
+
+namespace fieldlock {
+
+/// The order in which the groups that a server leads choose their eager followers. They share it, so that
+/// their messages share frames. Every server starts with the same order, so that few journals sync eagerly.
+class FollowerRanking {
+ public:
+  explicit FollowerRanking(std::uint32_t server_count) : ranks_(server_count), version_(server_count) {
+    std::iota(ranks_.begin(), ranks_.end(), 0);
+  }
+
+  /// Lower is better.
+  [[nodiscard]] std::uint64_t get_rank(ServerId server) const { return ranks_[std::to_underlying(server)]; }
+  /// Changes whenever a rank does.
+  [[nodiscard]] std::uint64_t get_version() const { return version_; }
+  void demote(ServerId server) { ranks_[std::to_underlying(server)] = ++version_; }
+
+  /// Returns how long an entry may stay uncommitted before the lazy followers are asked to sync it.
+  [[nodiscard]] Duration get_hedge_delay() const {
+    return std::clamp<Duration>(3 * mean_commit_latency_, 2ms, 50ms);
+  }
+
+  void record_commit_latency(Duration latency) {
+    constexpr int smoothing_divisor = 16;
+    // The cap keeps one stall from delaying the next hedges.
+    mean_commit_latency_ += (std::min(latency, get_hedge_delay()) - mean_commit_latency_) / smoothing_divisor;
+  }
+
+ private:
+  std::vector<std::uint64_t> ranks_;
+  std::uint64_t version_;
+  Duration mean_commit_latency_ = 1ms;
+};
+
+}  // namespace fieldlock

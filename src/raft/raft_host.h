@@ -1,0 +1,84 @@
+#pragma once
+
+#include <optional>
+#include <random>
+#include <vector>
+
+#include "base/counters.h"
+#include "base/scheduler.h"
+#include "raft/follower_ranking.h"
+#include "raft/raft_log.h"
+#include "raft/raft_options.h"
+
+namespace fieldlock {
+
+/// Performs the effects of one group. No method calls a non-const method of the group.
+class RaftHost {  // NOLINT(cppcoreguidelines-special-member-functions)
+ public:
+  virtual ~RaftHost() = default;
+
+  /// Messages may be lost, but those of one incarnation are never duplicated or reordered.
+  virtual void send(ServerId server, RaftMessage message, bool is_urgent) = 0;
+
+  /// Writes become durable in order. The host brackets each sync with RaftGroup::begin_sync and finish_sync.
+  virtual void write_entry(LogIndex index, const LogEntry& entry) = 0;
+  virtual void write_vote(Term term, std::optional<ServerId> voted_for) = 0;
+  /// Asks for a sync as soon as possible; without that, writes are synced lazily.
+  virtual void request_sync() = 0;
+  /// Runs `on_synced` when all earlier writes are durable.
+  virtual void call_when_synced(Action on_synced) = 0;
+
+  /// Returns whether the server must accept no entries until a checkpoint completes.
+  [[nodiscard]] virtual bool is_backlogged() const = 0;
+  [[nodiscard]] virtual bool is_disk_slow() const = 0;
+
+  /// The commit index advanced over entries of `byte_count` bytes.
+  virtual void on_commit(std::size_t byte_count) = 0;
+  /// The leader has committed its no-op.
+  virtual void on_leadership_acquired() = 0;
+  virtual void on_leadership_lost() = 0;
+  /// Between those two events, the commit index or the quorum contact time advanced.
+  virtual void on_progress() = 0;
+};
+
+struct RaftContext {
+  RaftHost& host;
+  Scheduler& scheduler;
+  Counters& counters;
+  std::mt19937_64& random;
+  FollowerRanking& ranking;
+  RaftTiming timing;
+  PipelineOptions pipeline;
+};
+
+/// The state that all roles of a voter share.
+struct RaftState {
+  ServerId self{};
+  Incarnation incarnation{};
+  std::vector<ServerId> voters;  ///< In order of preference as leader.
+  Term term{};
+  std::optional<ServerId> voted_for;
+  RaftLog log;
+  LogIndex commit_index = 0;
+  LogIndex replicated_index = 0;  ///< Every voter is known to hold the log up to here.
+  /// Whether this incarnation is known to hold everything that an earlier one may have acknowledged.
+  bool is_confirmed = false;
+
+  [[nodiscard]] std::size_t get_quorum_size() const { return (voters.size() / 2) + 1; }
+
+  /// Returns the index of `server` in `voters`, or the voter count if it is no voter.
+  [[nodiscard]] std::size_t get_preference_index(ServerId server) const {
+    return static_cast<std::size_t>(std::ranges::find(voters, server) - voters.begin());
+  }
+
+  void append_entry(LogEntry entry, RaftHost& host) {
+    host.write_entry(log.get_last_index() + 1, entry);
+    log.append(std::move(entry));
+  }
+
+  void raise_commit_index(LogIndex index, RaftHost& host) {
+    if (index > commit_index) host.on_commit(log.get_byte_count(std::exchange(commit_index, index), index));
+  }
+};
+
+}  // namespace fieldlock

@@ -1,0 +1,1 @@
+add_component(replication fieldlock_raft fieldlock_mesh)

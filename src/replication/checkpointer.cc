@@ -1,0 +1,157 @@
+#include "replication/checkpointer.h"
+
+namespace fieldlock {
+namespace {
+
+constexpr Duration retry_delay = 10ms;
+constexpr Duration stall_duration = 5s;
+/// A log from which a snapshot is being sent gets a larger share of the retained bytes: if it is compacted
+/// past that snapshot, the transfer was useless.
+constexpr std::size_t snapshot_retention_weight = 16;
+
+/// Returns the last entry that may be checkpointed. A store that is ahead of the journal could meet stale
+/// entries above its position after a crash.
+LogIndex get_target_index(const ShardReplica& replica) {
+  const RaftState& state = replica.get_state();
+  return std::max(replica.get_checkpoint_index(),
+                  std::min(state.commit_index, state.log.get_durable_index()));
+}
+
+std::size_t get_retained_bytes(const ShardReplica& replica) {
+  return replica.get_state().log.get_byte_count(0, replica.get_checkpoint_index());
+}
+
+std::size_t get_retention_weight(const ShardReplica& replica) {
+  const Leader* leader = replica.get_group().find_leader_role();
+  const bool is_sending_snapshot =
+      leader != nullptr && std::ranges::count(leader->get_followers(), FollowerProgress::Phase::snapshot,
+                                              &FollowerProgress::phase) != 0;
+  return is_sending_snapshot ? snapshot_retention_weight : 1;
+}
+
+}  // namespace
+
+// The first checkpoint comes after a fraction of the period that differs between servers, so that a quorum
+// does not write its checkpoints at once.
+Checkpointer::Checkpointer(ReplicaEnvironment& environment, const ShardReplicas& replicas, Store& store)
+    : environment_(environment), replicas_(replicas), store_(store) {
+  const std::uint32_t phase = std::to_underlying(environment.context.mesh.get_self().server) + 1;
+  const std::uint32_t server_count = environment.context.cluster_map.server_count;
+  threshold_bytes_ = environment.options.checkpoint_bytes * phase / server_count;
+  deadline_ = environment.context.scheduler.get_time() +
+              environment.options.checkpoint_interval * phase / server_count;
+}
+
+void Checkpointer::flush() {
+  const TimePoint now = environment_.context.scheduler.get_time();
+  if (pending_step_count_ > 0 || now < next_attempt_time_) return;
+  if (now >= deadline_ || environment_.uncheckpointed_bytes >= threshold_bytes_) start_checkpoint();
+}
+
+void Checkpointer::start_checkpoint() {
+  const TimePoint now = environment_.context.scheduler.get_time();
+  const Duration interval = environment_.options.checkpoint_interval;
+  // Whole intervals keep the phase of an idle server.
+  deadline_ = now < deadline_ ? now + interval : deadline_ + ((now - deadline_) / interval + 1) * interval;
+  std::vector<ShardCheckpoint> checkpoints;
+  for (const auto& replica : replicas_) {
+    const LogIndex index = get_target_index(*replica);
+    if (index == replica->get_checkpoint_index() || replica->get_group().is_installing_snapshot()) continue;
+    const RaftLog& log = replica->get_state().log;
+    checkpoints.push_back({replica->get_shard(),
+                           {index, log.get_position(index).term},
+                           log.get_payloads(replica->get_checkpoint_index(), index)});
+    targets_.push_back({replica.get(), index});
+  }
+  if (checkpoints.empty()) {
+    next_attempt_time_ = now + retry_delay;
+    return;
+  }
+  environment_.context.counters.record("replication.checkpoint_started");
+  threshold_bytes_ = environment_.options.checkpoint_bytes;
+  start_time_ = now;
+  pending_step_count_ = 2;
+  const JournalSequence sequence = rewrite_uncovered_records();
+  environment_.journal.call_when_synced([this, sequence] { trim_when_complete(sequence); });
+  store_.write_checkpoint(std::move(checkpoints), [this, sequence] {
+    finish_checkpoint();
+    trim_when_complete(sequence);
+  });
+}
+
+// Copying these few records lets the journal be trimmed even if some shard has no leader to commit them.
+JournalSequence Checkpointer::rewrite_uncovered_records() {
+  JournalWriter& journal = environment_.journal;
+  JournalSequence first_sequence = std::numeric_limits<JournalSequence>::max();
+  for (const auto& replica : replicas_) {
+    const RaftState& state = replica->get_state();
+    const ShardId shard = replica->get_shard();
+    first_sequence = std::min(first_sequence, journal.append(VoteRecord{shard, state.term, state.voted_for}));
+    if (replica->get_group().is_installing_snapshot()) continue;
+    for (LogIndex index = get_target_index(*replica) + 1; index <= state.log.get_last_index(); ++index) {
+      const LogEntry& entry = state.log.get_entry(index);
+      journal.append(EntryRecord{shard, index, entry.term, entry.payload});
+    }
+  }
+  return first_sequence;
+}
+
+void Checkpointer::finish_checkpoint() {
+  environment_.context.counters.record("replication.checkpoint_finished");
+  start_time_.reset();
+  for (const Target& target : std::exchange(targets_, {})) target.replica->set_checkpoint_index(target.index);
+  recount_bytes();
+  compact_logs();
+  for (Action& action : std::exchange(idle_actions_, {})) action();
+}
+
+void Checkpointer::trim_when_complete(JournalSequence sequence) {
+  if (--pending_step_count_ == 0) environment_.journal.trim(sequence);
+}
+
+void Checkpointer::compact_logs() {
+  for (const auto& replica : replicas_) {
+    replica->get_group().compact_through(
+        std::min(replica->get_checkpoint_index(), replica->get_state().replicated_index));
+  }
+  // Only the longest logs are shortened, so that a busy shard does not force snapshots of the quiet ones.
+  const std::size_t max_total_bytes = environment_.options.retained_log_bytes;
+  std::size_t share_bytes = max_total_bytes;
+  const auto get_total_bytes = [&] {
+    std::size_t total_bytes = 0;
+    for (const auto& replica : replicas_)
+      total_bytes += std::min(get_retained_bytes(*replica), share_bytes * get_retention_weight(*replica));
+    return total_bytes;
+  };
+  while (get_total_bytes() > max_total_bytes) share_bytes = share_bytes * 7 / 8;
+  for (const auto& replica : replicas_) {
+    const RaftLog& log = replica->get_state().log;
+    const std::size_t max_bytes = share_bytes * get_retention_weight(*replica);
+    LogIndex index = log.get_base().index;
+    while (log.get_byte_count(index, replica->get_checkpoint_index()) > max_bytes) ++index;
+    replica->get_group().compact_through(index);
+  }
+}
+
+void Checkpointer::call_when_idle(Action action) {
+  if (start_time_) {
+    idle_actions_.push_back(std::move(action));
+  } else {
+    action();
+  }
+}
+
+void Checkpointer::recount_bytes() {
+  environment_.uncheckpointed_bytes = 0;
+  for (const auto& replica : replicas_) {
+    environment_.uncheckpointed_bytes +=
+        replica->get_state().log.get_byte_count(replica->get_checkpoint_index(), replica->get_commit_index());
+  }
+}
+
+bool Checkpointer::is_stalled() const {
+  return start_time_ && environment_.is_backlogged() &&
+         environment_.context.scheduler.get_time() - *start_time_ > stall_duration;
+}
+
+}  // namespace fieldlock

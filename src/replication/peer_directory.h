@@ -1,0 +1,50 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "mesh/server_context.h"
+#include "raft/raft_options.h"
+#include "replication/replication_messages.h"
+
+namespace fieldlock {
+
+struct KnownLeader {
+  ServerId server{};
+  Term term{};
+};
+
+/// What the latest ServerStatus of each other server says.
+class PeerDirectory {
+ public:
+  PeerDirectory(ServerContext context, const RaftTiming& timing);
+
+  /// Returns false if `status` names a shard that does not exist.
+  [[nodiscard]] bool handle_status(ServerId server, const ServerStatus& status);
+
+  [[nodiscard]] std::optional<KnownLeader> find_leader(ShardId shard) const;
+  [[nodiscard]] bool is_heard(ServerId server) const;
+  /// Returns whether messages pass in both directions.
+  [[nodiscard]] bool is_connected(ServerId server) const;
+  /// Returns whether `server` has been able to lead for a while, so that a flapping one gets no leadership.
+  [[nodiscard]] bool can_lead(ServerId server) const;
+
+ private:
+  struct PeerState {
+    TimePoint status_time = TimePoint::min();
+    TimePoint can_lead_since = TimePoint::max();
+    bool hears_self = false;
+    std::vector<LedShard> led_shards;
+  };
+
+  [[nodiscard]] const PeerState& get_peer(ServerId server) const {
+    return peers_.at(std::to_underlying(server));
+  }
+
+  Scheduler& scheduler_;
+  RaftTiming timing_;
+  std::vector<PeerState> peers_;
+  std::vector<std::optional<KnownLeader>> leaders_;  ///< By shard.
+};
+
+}  // namespace fieldlock

@@ -1,0 +1,21 @@
+#pragma once
+
+#include <cstddef>
+
+#include "base/clock.h"
+#include "raft/raft_options.h"
+
+namespace fieldlock {
+
+struct ReplicationOptions {
+  /// A checkpoint starts when the server's committed entries since the last one reach this size.
+  std::size_t checkpoint_bytes = std::size_t{16} << 20U;
+  /// Checkpointed entries stay in memory up to this total, so that a lagging follower needs no snapshot.
+  std::size_t retained_log_bytes = std::size_t{128} << 20U;
+  std::size_t snapshot_chunk_bytes = std::size_t{1} << 20U;
+  /// A checkpoint also starts this long after the last one, if anything was committed.
+  Duration checkpoint_interval = 10s;
+  PipelineOptions pipeline;
+};
+
+}  // namespace fieldlock

@@ -1,0 +1,97 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "mesh/server_context.h"
+#include "raft/raft_group.h"
+#include "replication/journal_writer.h"
+#include "replication/replication_messages.h"
+#include "replication/replication_options.h"
+#include "replication/shard_log.h"
+
+namespace fieldlock {
+
+class ShardReplica;
+
+/// What the replicas of one server share.
+struct ReplicaEnvironment {
+  ServerContext context;
+  ReplicationOptions options;
+  RaftTiming timing;
+  LeadershipListener& listener;
+  JournalWriter journal;
+  FollowerRanking ranking;
+  std::vector<ShardReplica*> proposing_replicas;  ///< Those with entries that were not flushed.
+  std::size_t uncheckpointed_bytes = 0;           ///< Of the committed entries of all shards.
+  bool has_leadership_changed = false;            ///< Since the last ServerStatus.
+
+  /// Returns whether checkpoints are so far behind that no further entries may be accepted.
+  [[nodiscard]] bool is_backlogged() const {
+    constexpr std::size_t max_pending_checkpoint_count = 8;
+    return uncheckpointed_bytes > max_pending_checkpoint_count * options.checkpoint_bytes;
+  }
+
+  void send(ServerId server, const ReplicationMessage& message, Urgency urgency = Urgency::immediate) const {
+    context.mesh.send(server, Channel::replication, message, urgency);
+  }
+};
+
+/// Connects the Raft group of one shard to the mesh, the journal and the leadership listener.
+class ShardReplica final : public ShardLog, private RaftHost {
+ public:
+  /// `state` has the recovered term, vote and log.
+  ShardReplica(ReplicaEnvironment& environment, ShardId shard, RaftState state);
+
+  [[nodiscard]] ShardId get_shard() const { return shard_; }
+  [[nodiscard]] RaftGroup& get_group() { return group_; }
+  [[nodiscard]] const RaftGroup& get_group() const { return group_; }
+  [[nodiscard]] const RaftState& get_state() const { return group_.get_state(); }
+  /// Returns whether the listener holds this shard's leadership.
+  [[nodiscard]] bool is_authority() const { return is_authority_; }
+  void set_checkpoint_index(LogIndex index) { checkpoint_index_ = index; }
+  /// Sends the proposed entries.
+  void flush();
+
+  [[nodiscard]] Term get_term() const override { return get_state().term; }
+  [[nodiscard]] LogIndex get_last_index() const override { return get_state().log.get_last_index(); }
+  [[nodiscard]] LogIndex get_commit_index() const override { return get_state().commit_index; }
+  [[nodiscard]] LogIndex get_checkpoint_index() const override { return checkpoint_index_; }
+  [[nodiscard]] std::vector<SharedBytes> get_payloads_after_checkpoint() const override;
+  [[nodiscard]] bool is_ready_for_proposal() const override;
+  void propose(SharedBytes payload) override;
+  [[nodiscard]] bool has_read_lease() const override;
+  [[nodiscard]] TimePoint get_quorum_contact_time() const override;
+  [[nodiscard]] TimePoint get_predecessor_contact_bound() const override;
+
+ private:
+  [[nodiscard]] const Leader& get_leader_role() const;
+
+  void send(ServerId server, RaftMessage message, bool is_urgent) override;
+  void write_entry(LogIndex index, const LogEntry& entry) override;
+  void write_vote(Term term, std::optional<ServerId> voted_for) override;
+  void request_sync() override { environment_.journal.request_sync(); }
+  void call_when_synced(Action on_synced) override {
+    environment_.journal.call_when_synced(std::move(on_synced));
+  }
+  [[nodiscard]] bool is_backlogged() const override { return environment_.is_backlogged(); }
+  [[nodiscard]] bool is_disk_slow() const override { return environment_.journal.is_slow(); }
+  void on_commit(std::size_t byte_count) override { environment_.uncheckpointed_bytes += byte_count; }
+  void on_leadership_acquired() override;
+  void on_leadership_lost() override;
+  void on_progress() override { environment_.listener.on_progress(shard_); }
+
+  ReplicaEnvironment& environment_;
+  ShardId shard_;
+  LogIndex checkpoint_index_;
+  std::uint64_t& proposal_counter_;
+  std::uint64_t watched_sync_number_ = 0;
+  bool is_authority_ = false;
+  bool has_unflushed_proposals_ = false;
+  RaftGroup group_;
+};
+
+/// The replicas of the shards of which a server is a voter, in shard order.
+using ShardReplicas = std::vector<std::unique_ptr<ShardReplica>>;
+
+}  // namespace fieldlock

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <memory>
+
+#include "replication/shard_replica.h"
+#include "storage/store.h"
+
+namespace fieldlock {
+
+/// Streams snapshots to the followers that need one.
+class SnapshotSender {
+ public:
+  SnapshotSender(ReplicaEnvironment& environment, const ShardReplicas& replicas, Store& store)
+      : environment_(environment), replicas_(replicas), store_(store) {}
+
+  /// Starts and cancels transfers, and resends chunks that may have been lost.
+  void tick();
+  void handle_acknowledgement(ServerId server, const SnapshotAcknowledgement& acknowledgement);
+
+ private:
+  using TransferKey = std::pair<ServerId, ShardId>;
+
+  struct Transfer {
+    std::uint64_t id = 0;
+    const ShardReplica* replica = nullptr;
+    Term term{};
+    std::uint64_t generation = 0;  ///< Of the follower's progress.
+    std::unique_ptr<SnapshotReader> reader;
+    bool is_reading = false;
+    bool is_read_complete = false;
+    std::uint64_t acknowledged_chunk_count = 0;
+    std::deque<SharedBytes> unacknowledged_chunks;
+    TimePoint resend_time = TimePoint::max();
+  };
+
+  static bool is_needed(ServerId server, const Transfer& transfer);
+  void start_transfer(const ShardReplica& replica, const FollowerProgress& follower);
+  void read_next_chunk(TransferKey key, Transfer& transfer);
+  void send_chunk(TransferKey key, Transfer& transfer, std::size_t window_index);
+
+  ReplicaEnvironment& environment_;
+  const ShardReplicas& replicas_;
+  Store& store_;
+  std::map<TransferKey, Transfer> transfers_;
+};
+
+}  // namespace fieldlock
