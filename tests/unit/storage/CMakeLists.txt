@@ -1,0 +1,1 @@
+add_test_suite(storage_test fieldlock_storage)

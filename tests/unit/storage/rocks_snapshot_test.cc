@@ -1,0 +1,157 @@
+#include <gtest/gtest.h>
+
+#include "storage/rocks_tuning.h"
+#include "storage/shard_state.h"
+#include "unit/storage/store_fixture.h"
+
+namespace fieldlock {
+namespace {
+
+constexpr ShardId previous_shard{1};
+constexpr ShardId shard{2};
+constexpr ShardId next_shard{3};
+
+Pairs make_old_pairs() { return {{"", "old"}, {"key1", "old"}, {"stale", "old"}}; }
+
+class RocksSnapshotTest : public StoreFixture {
+ protected:
+  void SetUp() override {
+    StoreFixture::SetUp();
+    write_checkpoint({make_checkpoint(previous_shard, 1, make_old_pairs()),
+                      make_checkpoint(shard, 1, make_old_pairs()),
+                      make_checkpoint(next_shard, 1, make_old_pairs())});
+  }
+
+  std::unique_ptr<SnapshotReader> open_reader(ShardId source) {
+    return wait_for_result<std::unique_ptr<SnapshotReader>>(
+        [&](auto on_open) { get_store().open_snapshot_reader(source, on_open); });
+  }
+
+  void write_chunk(SnapshotWriter& writer, const SharedBytes& chunk) {
+    wait_for_completion([&](Action on_written) { writer.write_chunk(chunk, std::move(on_written)); });
+  }
+
+  /// Installs the snapshot as the state of `shard`, and returns the chunk count.
+  int copy_snapshot(SnapshotReader& reader) {
+    const auto read_chunk = [&] {
+      return wait_for_result<SharedBytes>([&](auto on_read) { reader.read_chunk(1000, on_read); });
+    };
+    const auto writer = get_store().open_snapshot_writer(shard);
+    int chunk_count = 0;
+    for (SharedBytes chunk = read_chunk(); !chunk->empty(); chunk = read_chunk(), ++chunk_count) {
+      write_chunk(*writer, chunk);
+    }
+    wait_for_completion(
+        [&](Action on_installed) { writer->install(reader.get_position(), std::move(on_installed)); });
+    return chunk_count;
+  }
+
+  /// Runs `operation` on the closed store's database. Table files end after one block.
+  void use_database(absl::FunctionRef<void(RocksDatabase&)> operation) {
+    close_store();
+    rocksdb::Options options = make_rocks_options(RocksStoreOptions{}.cache_byte_count);
+    options.target_file_size_base = 1000;
+    RocksDatabase database{get_directory(), options};
+    operation(database);
+  }
+
+  void expect_state_after_restart(std::optional<LogIndex> index, const Pairs& pairs) {
+    const RecoveredStore recovered = reopen_store();
+    EXPECT_EQ(recovered.contains(shard) ? std::optional{recovered.at(shard).index} : std::nullopt, index);
+    EXPECT_EQ(scan_pairs(shard), pairs);
+    EXPECT_EQ(scan_pairs(previous_shard), make_old_pairs());
+    EXPECT_EQ(scan_pairs(next_shard), make_old_pairs());
+    EXPECT_TRUE(std::filesystem::is_empty(get_directory() / "staging"));
+  }
+};
+
+void stage_pairs(StagedTables& tables, const Pairs& pairs) {
+  for (const auto& [key, value] : pairs) tables.add_change(shard, {ChangeKind::put, key, value});
+  stage_position(tables, shard, {.index = 9});
+}
+
+TEST_F(RocksSnapshotTest, ReplacesAShardWithTheStateAtTheReadersPosition) {
+  constexpr ShardId source{0};
+  const Pairs pairs = make_pairs("key", 2000);
+  write_checkpoint({make_checkpoint(source, 8, pairs)});
+  auto reader = open_reader(source);
+  for (LogIndex index = 9; index < 9 + max_level0_file_count; ++index) {
+    write_checkpoint({make_checkpoint(source, index, {{"key1", "later"}, {"later", "later"}})});
+  }
+  EXPECT_GT(copy_snapshot(*reader), 10);
+  reader.reset();
+  EXPECT_EQ(scan_pairs(shard), pairs);
+  expect_state_after_restart(8, pairs);
+}
+
+TEST_F(RocksSnapshotTest, InstallsAnEmptySnapshot) {
+  EXPECT_EQ(copy_snapshot(*open_reader(ShardId{9})), 0);
+  expect_state_after_restart(0, {});
+}
+
+TEST_F(RocksSnapshotTest, InstallsSeveralFiles) {
+  const Pairs pairs = make_pairs("key", 2000);
+  use_database([&](RocksDatabase& database) {
+    const std::size_t table_count = list_files(".sst").size();
+    StagedTables tables{database};
+    stage_pairs(tables, pairs);
+    EXPECT_GT(list_files(".sst").size(), table_count + 2);
+    erase_shard(database, shard);
+    tables.commit();
+  });
+  expect_state_after_restart(9, pairs);
+}
+
+TEST_F(RocksSnapshotTest, DestroyedWriterCancelsItsCallbackAndChangesNothing) {
+  bool has_run = false;
+  get_store().open_snapshot_writer(shard)->write_chunk(make_batch({{ChangeKind::put, "key1", "new"}}),
+                                                       [&] { has_run = true; });
+  wait_for_action()();
+  EXPECT_FALSE(has_run);
+  EXPECT_EQ(open_reader(shard)->get_position().index, 1);
+  EXPECT_TRUE(std::filesystem::is_empty(get_directory() / "staging"));
+  expect_state_after_restart(1, make_old_pairs());
+}
+
+TEST_F(RocksSnapshotTest, DestroyedReaderCancelsItsCallback) {
+  bool has_run = false;
+  open_reader(shard)->read_chunk(1000, [&](const SharedBytes& /*chunk*/) { has_run = true; });
+  wait_for_action()();
+  EXPECT_FALSE(has_run);
+}
+
+/// Exits without running destructors after `step_count` steps of an install.
+void crash_during_install(RocksDatabase& database, int step_count) {
+  StagedTables tables{database};
+  stage_pairs(tables, make_pairs("key", 2000));
+  if (step_count > 1) erase_shard(database, shard);
+  if (step_count > 2) tables.commit();
+  std::_Exit(0);
+}
+
+class RocksSnapshotCrashTest : public RocksSnapshotTest {
+ protected:
+  void crash_after_steps(int step_count) {
+    close_store();
+    EXPECT_EXIT(use_database([&](RocksDatabase& database) { crash_during_install(database, step_count); }),
+                testing::ExitedWithCode(0), "");
+  }
+};
+
+TEST_F(RocksSnapshotCrashTest, KeepsTheOldStateAfterStaging) {
+  crash_after_steps(1);
+  expect_state_after_restart(1, make_old_pairs());
+}
+
+TEST_F(RocksSnapshotCrashTest, HasNoStateAfterErasing) {
+  crash_after_steps(2);
+  expect_state_after_restart(std::nullopt, {});
+}
+
+TEST_F(RocksSnapshotCrashTest, HasTheNewStateAfterIngestion) {
+  crash_after_steps(3);
+  expect_state_after_restart(9, make_pairs("key", 2000));
+}
+
+}  // namespace
+}  // namespace fieldlock

@@ -1,0 +1,155 @@
+#include "storage/rocks_store.h"
+
+#include <fcntl.h>
+#include <gmock/gmock.h>
+
+#include <random>
+
+#include "base/codec.h"
+#include "storage/posix_file.h"
+#include "storage/rocks_tuning.h"
+#include "storage/staged_tables.h"
+#include "storage/store_keys.h"
+#include "unit/storage/store_fixture.h"
+
+namespace fieldlock {
+namespace {
+
+using testing::ElementsAre;
+
+constexpr ShardId shard{255};
+constexpr ShardId next_shard{256};
+
+class RocksStoreTest : public StoreFixture {
+ protected:
+  void expect_open_error(OpenError::Kind kind) {
+    const auto opened = RocksStore::open(get_directory(), make_poster());
+    ASSERT_FALSE(opened);
+    EXPECT_EQ(opened.error().kind, kind) << opened.error().message;
+  }
+
+  /// Closes the store, and returns the table file that holds the keys "key0" and on.
+  std::filesystem::path write_large_table() {
+    write_checkpoint({make_checkpoint(shard, 1, make_pairs("key", 100'000))});
+    close_store();
+    return list_files(".sst").back();
+  }
+};
+
+TEST_F(RocksStoreTest, SeparatesShardsAndRecoversPositions) {
+  write_checkpoint(
+      {make_checkpoint(next_shard, 7, {{"", "2"}, {"a", "3"}}), make_checkpoint(shard, 5, {{"a", "1"}})});
+  write_checkpoint({make_checkpoint(shard, 6, {})});
+  write_checkpoint({});
+  const RecoveredStore recovered = reopen_store();
+  EXPECT_EQ(recovered.size(), 2);
+  EXPECT_EQ(recovered.at(shard).index, 6);
+  EXPECT_EQ(recovered.at(next_shard).index, 7);
+  EXPECT_EQ(recovered.at(next_shard).term, Term{1});
+  EXPECT_THAT(read_values(shard, {"", "a"}), ElementsAre(std::nullopt, "1"));
+  EXPECT_THAT(read_values(next_shard, {"a", ""}), ElementsAre("3", "2"));
+}
+
+TEST_F(RocksStoreTest, ScansWithinBoundsAndLimit) {
+  write_checkpoint({make_checkpoint(shard, 1, {{"a", "1"}, {"b", "2"}, {"c", "3"}, {"d", "4"}})});
+  EXPECT_EQ(scan_pairs(shard, "b", "d"), (Pairs{{"b", "2"}, {"c", "3"}}));
+  EXPECT_EQ(scan_pairs(shard, "b", "z", 1), (Pairs{{"b", "2"}}));
+  EXPECT_EQ(scan_pairs(shard, "b", "z", 0), Pairs{});
+  EXPECT_EQ(scan_pairs(shard, "d", "b"), Pairs{});
+}
+
+TEST_F(RocksStoreTest, MatchesAModelThroughCompactions) {
+  constexpr LogIndex checkpoint_count = 3 * LogIndex{max_level0_file_count};
+  std::mt19937 random{1};  // NOLINT(cert-msc32-c,cert-msc51-cpp)
+  Pairs model;
+  for (LogIndex index = 1; index <= checkpoint_count; ++index) {
+    ShardCheckpoint checkpoint{.shard = shard, .position = {.index = index}};
+    for (int change_index = 0; change_index < 300; ++change_index) {
+      const std::string key = std::to_string(random() % 500);
+      if (random() % 2 == 0) {
+        const auto [entry, is_new] = model.insert_or_assign(key, std::to_string(random()));
+        checkpoint.payloads.push_back(
+            make_batch({{is_new ? ChangeKind::insert : ChangeKind::put, key, entry->second}}));
+      } else if (model.erase(key) != 0) {
+        checkpoint.payloads.push_back(make_batch({{ChangeKind::erase, key}}));
+      }
+    }
+    write_checkpoint({checkpoint});
+    ASSERT_EQ(scan_pairs(shard), model) << index;
+  }
+  EXPECT_EQ(reopen_store().at(shard).index, checkpoint_count);
+  EXPECT_EQ(scan_pairs(shard), model);
+}
+
+TEST_F(RocksStoreTest, TryGetReadsANewCheckpointFromThePageCache) {
+  const Pairs pairs = make_pairs("key", 20'000);
+  write_checkpoint({make_checkpoint(shard, 1, pairs)});
+  std::string value;
+  for (const auto& [key, expected] : pairs) {
+    ASSERT_EQ(get_store().try_get(shard, key, value), Store::Lookup::found) << key;
+    ASSERT_EQ(value, expected);
+    ASSERT_EQ(get_store().try_get(shard, key + "x", value), Store::Lookup::absent) << key;
+  }
+}
+
+TEST_F(RocksStoreTest, TryGetNeverReportsAnEvictedKeyAsAbsent) {
+  const PosixFile table{write_large_table(), O_RDONLY};
+  reopen_store();
+  int miss_count = 0;
+  std::string value;
+  for (const auto& [key, expected] : make_pairs("key", 1000)) {
+    ASSERT_EQ(::posix_fadvise(table.get_descriptor(), 0, 0, POSIX_FADV_DONTNEED), 0);
+    const Store::Lookup lookup = get_store().try_get(shard, key, value);
+    ASSERT_NE(lookup, Store::Lookup::absent) << key;
+    miss_count += lookup == Store::Lookup::needs_io ? 1 : 0;
+    ASSERT_EQ(lookup == Store::Lookup::found ? value : read_values(shard, {key}).at(0), expected);
+  }
+  EXPECT_GT(miss_count, 0);
+}
+
+TEST_F(RocksStoreTest, ReportsATruncatedTable) {
+  std::filesystem::resize_file(write_large_table(), 1000);
+  expect_open_error(OpenError::Kind::damaged);
+}
+
+TEST_F(RocksStoreTest, ReportsAMissingTable) {
+  std::filesystem::remove(write_large_table());
+  expect_open_error(OpenError::Kind::damaged);
+}
+
+TEST_F(RocksStoreTest, ReportsAMissingCurrentFile) {
+  write_large_table();
+  std::filesystem::remove(get_directory() / "CURRENT");
+  expect_open_error(OpenError::Kind::damaged);
+}
+
+TEST_F(RocksStoreTest, StopsAtACorruptBlockAndReportsItAtTheNextOpen) {
+  overwrite_file(write_large_table(), 100, "corrupt");
+  EXPECT_DEATH((reopen_store(), read_values(shard, {"key0"})), "checksum mismatch");
+  expect_open_error(OpenError::Kind::damaged);
+}
+
+TEST_F(RocksStoreTest, RefusesANewerFormatVersion) {
+  close_store();
+  {
+    RocksDatabase database{get_directory(), make_rocks_options(RocksStoreOptions{}.cache_byte_count)};
+    StagedTables tables{database};
+    tables.put(format_version_key, encode(store_format_version + 1));
+    tables.commit();
+  }
+  expect_open_error(OpenError::Kind::incompatible);
+}
+
+TEST_F(RocksStoreTest, RefusesADirectoryInUse) { expect_open_error(OpenError::Kind::io); }
+
+TEST_F(RocksStoreTest, SkipsAPostedCallbackAfterDestruction) {
+  bool has_run = false;
+  get_store().write_checkpoint({make_checkpoint(shard, 1, {{"a", "1"}})}, [&] { has_run = true; });
+  Action completion = wait_for_action();
+  close_store();
+  completion();
+  EXPECT_FALSE(has_run);
+}
+
+}  // namespace
+}  // namespace fieldlock
