@@ -1,13 +1,18 @@
 #pragma once
 
+#include <absl/container/node_hash_map.h>
+
 #include <cstdint>
 #include <functional>
 #include <optional>
 #include <utility>
+#include <vector>
 
 #include "base/future.h"
 #include "mesh/server_context.h"
 #include "protocol/shard_messages.h"
+#include "routing/layout_cache.h"
+#include "routing/request_table.h"
 
 namespace fieldlock {
 
@@ -17,18 +22,14 @@ namespace fieldlock {
 /// because an authority is slow: a request may wait a long time for a lock.
 class Router {
  public:
-  /// The shard that owns a name hash of a directory.
-  struct NameAddress {
-    InodeId directory{};
-    std::uint64_t name_hash = 0;
-  };
+  using NameAddress = fieldlock::NameAddress;
   /// A shard must exist. A name whose directory does not exist, or is no directory, is sent to the
   /// directory's home shard, which must exist. With a ShardId, the request must be one that cannot yield
   /// WrongShard.
-  using Address = std::variant<ShardId, NameAddress>;
+  using Address = RequestAddress;
 
   /// Runs inside receive, in message order, and never inside send. `body` holds the request's Result.
-  using ReplyCallback = std::move_only_function<void(ShardId shard, ShardReplyBody body)>;
+  using ReplyCallback = fieldlock::ReplyCallback;
 
   explicit Router(ServerContext context);
 
@@ -83,7 +84,49 @@ class Router {
   void receive(Peer sender, ShardReply reply);
 
  private:
+  struct ShardRoute {
+    ServerId leader{};
+    Term term{};
+    bool is_serving = false;  ///< False before the first hint, and after `leader` answered NotLeader.
+    RequestList in_flight;    ///< In the order of their latest copies.
+    RequestList parked;       ///< Waiting for a serving leader.
+    std::vector<ServerId> voters;
+    std::size_t probe_count = 0;
+    TimePoint last_probe_time;
+  };
+
+  struct LossRecord {
+    std::uint64_t generation = 0;
+    std::uint64_t copy_number = 0;  ///< Copies up to this one, or their replies, may be lost.
+  };
+
+  ShardRoute& get_route(ShardId shard) { return routes_.at(std::to_underlying(shard)); }
+  [[nodiscard]] ShardId resolve_address(const Address& address);
+  void dispatch(RoutedRequest& request);
+  void dispatch_all(RequestList& requests);
+  void send_copy(RoutedRequest& request, ShardRoute& route);
+
+  void handle_not_leader(RoutedRequest& request, const NotLeader& hint);
+  void handle_wrong_shard(RoutedRequest& request);
+  void handle_layout(InodeId directory, const ShardLayoutResult& result);
+  void handle_probe_reply(ServerId sender, ShardId shard, const NotLeader& hint);
+  void store_layout(InodeId directory, const ShardLayoutResult& result);
+
+  void schedule_tick();
+  void run_tick();
+  void resend_lost_requests(ShardRoute& route);
+  void probe_leader(ShardId shard, Duration min_interval);
+
   ServerContext context_;
+  RequestTable requests_;
+  LayoutCache layouts_;
+  std::vector<ShardRoute> routes_;
+  std::vector<LossRecord> losses_;  ///< By server.
+  absl::node_hash_map<InodeId, RequestList> layout_waiters_;
+  RequestList delayed_;  ///< Dispatched again at the next tick.
+  std::uint64_t copy_count_ = 0;
+  bool is_tick_scheduled_ = false;
+  Timer tick_timer_;
 };
 
 }  // namespace fieldlock

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <memory>
 #include <string_view>
 #include <vector>
 
@@ -21,7 +22,11 @@ class Administration {  // NOLINT(cppcoreguidelines-special-member-functions)
 
 struct SessionServerOptions {
   std::size_t max_replica_count = 262'144;
+  /// Pairs of a key and a client. At this count, the least recently used replicas are evicted.
+  std::size_t max_client_grant_count = 4'194'304;
   std::size_t max_calls_per_session = 16'384;
+  /// Calls in progress in all sessions. More are refused.
+  std::size_t max_call_count = 262'144;
 };
 
 /// Serves the clients that are connected to this server, from its replicas and through the router.
@@ -29,6 +34,11 @@ class SessionServer {
  public:
   SessionServer(ServerContext context, Transport& transport, Router& router, Administration& administration,
                 const SessionServerOptions& options);
+  SessionServer(const SessionServer&) = delete;
+  SessionServer& operator=(const SessionServer&) = delete;
+  SessionServer(SessionServer&&) = delete;
+  SessionServer& operator=(SessionServer&&) = delete;
+  ~SessionServer();
 
   /// The first frame of a connection opens its session. A malformed frame gets a Rejection.
   void receive_from_client(ConnectionId connection, std::string_view frame);
@@ -42,6 +52,10 @@ class SessionServer {
   void flush();
 
   [[nodiscard]] OwnershipReplicas& get_ownership_replicas();
+
+ private:
+  class Components;
+  std::unique_ptr<Components> components_;
 };
 
 }  // namespace fieldlock

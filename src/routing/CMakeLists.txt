@@ -1,0 +1,1 @@
+add_component(routing fieldlock_mesh)

@@ -1,0 +1,1 @@
+add_component(session fieldlock_routing)

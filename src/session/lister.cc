@@ -1,0 +1,70 @@
+#include "session/lister.h"
+
+#include <algorithm>
+#include <iterator>
+
+#include "protocol/permissions.h"
+
+namespace fieldlock {
+namespace {
+
+constexpr std::size_t max_parallel_read_count = 1024;
+
+}  // namespace
+
+Task<ListPage> Lister::list_directory(const ListCall& call) {
+  const std::uint32_t access_mask = call.groups == Groups::none ? read_access : read_access | execute_access;
+  const Status access =
+      (co_await reader_.read_directory(call.directory, call.credentials, access_mask)).status;
+  ListPage page{access, {}, call.position};
+  while (page.status == Status::ok && page.next && page.entries.size() < call.limit) {
+    const std::size_t complete_count = page.entries.size();
+    co_await append_entries(call, page);
+    for (std::size_t index = complete_count; page.status == Status::ok && index < page.entries.size();
+         index += max_parallel_read_count) {
+      const std::size_t entry_count = std::min(max_parallel_read_count, page.entries.size() - index);
+      co_await complete_attributes(call, std::span{page.entries}.subspan(index, entry_count));
+    }
+    std::erase_if(page.entries, [](const DirectoryEntry& entry) { return entry.name.empty(); });
+  }
+  if (page.status != Status::ok) co_return ListPage{page.status};
+  co_return page;
+}
+
+Task<> Lister::append_entries(const ListCall& call, ListPage& page) {
+  while (page.status == Status::ok && page.next && page.entries.size() < call.limit) {
+    const auto limit = static_cast<std::uint32_t>(call.limit - page.entries.size());
+    ListPage part =
+        co_await router_.call(NameAddress{call.directory, page.next->name_hash},
+                              ShardList{call.directory, *page.next, limit, call.groups & Groups::simple});
+    page.status = part.status;
+    page.next = std::move(part.next);
+    std::ranges::move(part.entries, std::back_inserter(page.entries));
+  }
+}
+
+Task<> Lister::complete_attributes(const ListCall& call, std::span<DirectoryEntry> entries) {
+  std::vector<std::pair<DirectoryEntry*, Router::Pending<ShardReadResult>>> reads;
+  for (DirectoryEntry& entry : entries) {
+    const Attributes& attributes = entry.attributes;
+    const Groups missing_groups =
+        (call.groups & get_applicable_groups(attributes.type)) - attributes.get_groups();
+    if (missing_groups == Groups::none) continue;
+    reads.emplace_back(&entry, router_.call(get_home_shard(attributes.inode),
+                                            ShardRead{attributes.inode, {}, {missing_groups}}));
+  }
+  for (auto& [entry, pending] : reads) {
+    const ShardReadResult result = co_await pending;
+    if (result.value) {
+      entry->attributes.copy_groups(result.value->attributes, call.groups);
+      continue;
+    }
+    // A rename may have bound the name to another inode.
+    const Target target{call.directory, entry->name};
+    const NameRead read = co_await reader_.read_name(target, {call.groups});
+    entry->attributes = read.inode.value.attributes;
+    if (read.inode.status != Status::ok) entry->name.clear();
+  }
+}
+
+}  // namespace fieldlock

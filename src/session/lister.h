@@ -1,0 +1,27 @@
+#pragma once
+
+#include <span>
+
+#include "session/reader.h"
+
+namespace fieldlock {
+
+/// Assembles the pages of listings. Their attributes create no replicas, so a scan evicts nothing.
+class Lister {
+ public:
+  Lister(Router& router, Reader& reader) : router_(router), reader_(reader) {}
+
+  /// `call` must be valid, and outlive the task.
+  Task<ListPage> list_directory(const ListCall& call);
+
+ private:
+  /// Appends entries from consecutive fragments until `page` is full or the directory ends.
+  Task<> append_entries(const ListCall& call, ListPage& page);
+  /// Reads the groups that `entries` lack, in parallel. Clears the name of an entry that no longer exists.
+  Task<> complete_attributes(const ListCall& call, std::span<DirectoryEntry> entries);
+
+  Router& router_;
+  Reader& reader_;
+};
+
+}  // namespace fieldlock

@@ -1,0 +1,145 @@
+#include "session/session_server.h"
+
+#include <fmt/format.h>
+
+#include "session/call_runner.h"
+#include "session/call_validation.h"
+
+namespace fieldlock {
+
+class SessionServer::Components {
+ public:
+  Components(ServerContext context, Transport& transport, Router& router, Administration& administration,
+             const SessionServerOptions& options)
+      : context_(context),
+        administration_(administration),
+        sessions_(transport),
+        leases_(context, sessions_, [this] { return replicas_.get_client_lease_limit(); }),
+        replicas_(context, leases_, options),
+        holder_(context, router, replicas_, leases_),
+        reader_(context, router, replicas_, holder_),
+        calls_(context, options, router, sessions_, replicas_, reader_) {}
+
+  void receive_from_client(ConnectionId connection, std::string_view frame) {
+    Session& session = sessions_.find_or_add(connection);
+    if (session.is_closed) return;
+    Decoder decoder{frame};
+    for (bool is_open = true; is_open && !decoder.is_at_end();) {
+      ClientMessage message;
+      if (!decoder.read(message)) {
+        is_open = reject(session, "the frame is malformed");
+      } else if (session.client.has_value() == std::holds_alternative<Hello>(message)) {
+        is_open = reject(session, "Hello must be the first message of a connection, and only the first");
+      } else {
+        is_open = std::visit([&](auto& body) { return handle_message(session, body); }, message);
+      }
+    }
+  }
+
+  void handle_client_disconnect(ConnectionId connection) {
+    if (Session* session = sessions_.find(connection)) leases_.close_session(*session);
+  }
+
+  void flush() {
+    calls_.release_finished_calls();
+    leases_.queue_revoke_batch();
+    sessions_.flush();
+  }
+
+  ReplicaHolder& get_holder() { return holder_; }
+  Reader& get_reader() { return reader_; }
+
+ private:
+  // These return whether the session is still open. If it is not, it may have been destroyed.
+
+  bool reject(Session& session, std::string reason) {
+    context_.counters.record("session.rejected");
+    sessions_.send(session, Rejection{std::move(reason)});
+    sessions_.close_connection(session);
+    leases_.close_session(session);
+    return false;
+  }
+
+  bool handle_message(Session& session, const Hello& hello) {
+    if (hello.version != protocol_version) {
+      return reject(session, fmt::format("the client has protocol version {}, but the server has {}",
+                                         hello.version, protocol_version));
+    }
+    if (hello.client == ClientId{}) return reject(session, "the client id must not be 0");
+    session.client = hello.client;
+    sessions_.send(session, Welcome{context_.cluster_map.name_hash_seed, context_.cluster_map.lease_duration,
+                                    context_.mesh.get_request_epoch()});
+    return true;
+  }
+
+  bool handle_message(Session& session, Call& call) {
+    const Status status = validate_call(context_.cluster_map, session.client.value_or(ClientId{}), call.body);
+    const auto* declare_lost = std::get_if<DeclareLostCall>(&call.body);
+    if (declare_lost != nullptr) {
+      if (status != Status::ok) {
+        return reject(session, fmt::format("server ids must be below {}", context_.cluster_map.server_count));
+      }
+      administration_.declare_lost(declare_lost->servers);
+    }
+    if (declare_lost != nullptr || std::holds_alternative<StatusCall>(call.body)) {
+      sessions_.send(session, CallResult{call.call_id, administration_.get_status()});
+    } else if (status != Status::ok) {
+      sessions_.send(session, CallResult{call.call_id, make_failure(call.body, status)});
+    } else {
+      calls_.start_call(session, std::move(call));
+    }
+    return true;
+  }
+
+  bool handle_message(Session& session, const RenewLease& renewal) {
+    leases_.renew(session, renewal.sent_time);
+    return true;
+  }
+
+  bool handle_message(Session& session, const RevokeAcknowledgement& acknowledgement) {
+    if (acknowledgement.revoke_sequence > session.sent_revoke_sequence) {
+      return reject(session, fmt::format("revoke_sequence {} was not sent", acknowledgement.revoke_sequence));
+    }
+    leases_.acknowledge_revokes(session, acknowledgement.revoke_sequence);
+    return true;
+  }
+
+  bool handle_message(Session& session, const Goodbye& /*goodbye*/) {
+    sessions_.close_connection(session);
+    leases_.end_session(session);
+    return false;
+  }
+
+  ServerContext context_;
+  Administration& administration_;
+  SessionTable sessions_;
+  ClientLeases leases_;
+  ReplicaTable replicas_;
+  ReplicaHolder holder_;
+  Reader reader_;
+  CallRunner calls_;
+};
+
+SessionServer::SessionServer(ServerContext context, Transport& transport, Router& router,
+                             Administration& administration, const SessionServerOptions& options)
+    : components_(std::make_unique<Components>(context, transport, router, administration, options)) {}
+
+SessionServer::~SessionServer() = default;
+
+void SessionServer::receive_from_client(ConnectionId connection, std::string_view frame) {
+  components_->receive_from_client(connection, frame);
+}
+
+void SessionServer::handle_client_disconnect(ConnectionId connection) {
+  components_->handle_client_disconnect(connection);
+}
+
+void SessionServer::receive(Peer sender, const HolderMessage& message) {
+  components_->get_holder().receive(sender, message);
+}
+
+void SessionServer::flush() { components_->flush(); }
+
+OwnershipReplicas& SessionServer::get_ownership_replicas() { return components_->get_reader(); }
+
+}  // namespace fieldlock
