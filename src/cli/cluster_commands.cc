@@ -1,0 +1,144 @@
+#include <fmt/format.h>
+
+#include <cstdlib>
+
+#include "cli/cluster_status_text.h"
+#include "cli/command_line.h"
+#include "cluster/local_cluster.h"
+
+namespace fieldlock::cli {
+namespace {
+
+constexpr auto section = "Subcommands";
+
+struct InitArguments {
+  std::filesystem::path directory;
+  std::vector<std::string> hosts;
+  ClusterSettings settings;
+};
+
+struct StatusArguments {
+  bool includes_counters = false;
+};
+
+using ServerIds = std::vector<std::uint32_t>;
+
+void add_directory_option(const Command& command, std::filesystem::path& directory) {
+  const auto parse = [&directory](const std::string& text) {
+    if (text.empty()) throw CLI::ValidationError{"--directory", "expected a path, not an empty string"};
+    directory = text;
+  };
+  command.add_parsed("--directory", "DIR", "Holds client.toml and each server's files", parse)->required();
+}
+
+void add_settings_options(const Command& command, ClusterSettings& settings) {
+  command.add_count("--base-port", settings.base_port,
+                    fmt::format("First port (default: {})", default_base_port));
+  command.add_count("--lease-ms", settings.lease_ms,
+                    fmt::format("Client lease (default: {})", default_lease_ms));
+  command.add_count("--failure-tolerance", settings.failure_tolerance,
+                    "Servers that may fail at once (default: any minority)");
+}
+
+int run_start(const StartOptions& options, const Invocation& /*invocation*/) {
+  const StartReport report = get_value_or_throw(start_cluster(options));
+  for (const std::string& warning : report.warnings) fmt::print(stderr, "fieldlock: warning: {}\n", warning);
+  fmt::print("Started {} of {} servers. Every shard serves.\nexport FIELDLOCK_CONFIG={}\n",
+             report.started_server_count, report.server_count, report.client_config_path.string());
+  return EXIT_SUCCESS;
+}
+
+int run_init(const InitArguments& arguments, const Invocation& /*invocation*/) {
+  get_value_or_throw(init_cluster(arguments.directory, arguments.hosts, arguments.settings));
+  fmt::print(
+      "Wrote the files of {} servers to {}.\n"
+      "Copy each server-ID directory to its host, and run there: fieldlockd --config server-ID/server.toml\n",
+      arguments.hosts.size(), arguments.directory.string());
+  return EXIT_SUCCESS;
+}
+
+int run_stop(const std::filesystem::path& directory, const Invocation& /*invocation*/) {
+  fmt::print("Stopped {} servers.\n", get_value_or_throw(stop_cluster(directory)));
+  return EXIT_SUCCESS;
+}
+
+int run_status(const StatusArguments& arguments, const Invocation& invocation) {
+  const ClusterStatus status = get_value_or_throw(invocation.open_cluster().get_status());
+  const auto format_status = invocation.is_json ? format_status_json : format_status_table;
+  fmt::print("{}", format_status(status, arguments.includes_counters));
+  return EXIT_SUCCESS;
+}
+
+int run_declare_lost(const ServerIds& servers, const Invocation& invocation) {
+  get_value_or_throw(invocation.open_cluster().declare_lost(servers));
+  fmt::print("Recovery proceeds without these servers: {}\n", fmt::join(servers, " "));
+  return EXIT_SUCCESS;
+}
+
+void add_directory_commands(CommandLine& command_line, CLI::App& parent) {
+  command_line.add_command<StartOptions>(
+      parent,
+      {"start", section, "Start a cluster on this machine, or its servers that are not running",
+       "cluster start --directory demo --servers 3"},
+      run_start, [](const Command& command, StartOptions& options) {
+        add_directory_option(command, options.directory);
+        command.add_count("--servers", options.server_count,
+                          fmt::format("Number of servers (default: {})", default_server_count));
+        add_settings_options(command, options.settings);
+      });
+  command_line.add_command<InitArguments>(
+      parent,
+      {"init", section, "Write the files of a cluster on several hosts, and start nothing",
+       "cluster init --directory production --hosts meta1,meta2,meta3"},
+      run_init, [](const Command& command, InitArguments& arguments) {
+        add_directory_option(command, arguments.directory);
+        command
+            .add_list("--hosts", "HOST", "One server for each; a host may repeat",
+                      [&](const auto& hosts) { arguments.hosts = hosts; })
+            ->required();
+        add_settings_options(command, arguments.settings);
+      });
+  command_line.add_command<std::filesystem::path>(
+      parent,
+      {"stop", section, "Stop the servers on this machine, and keep their data",
+       "cluster stop --directory demo"},
+      run_stop, add_directory_option);
+}
+
+void add_administration_commands(CommandLine& command_line, CLI::App& parent) {
+  Invocation& invocation = command_line.get_invocation();
+  command_line.add_command<StatusArguments>(
+      parent,
+      {"status", section, "Show each server's state; works without a quorum",
+       "cluster status --config demo/client.toml --json"},
+      run_status, [&](const Command& command, StatusArguments& arguments) {
+        command.add_config_option(invocation);
+        command.add_json_flag(invocation);
+        command.add_flag("--counters", arguments.includes_counters, "Add each server's event counters");
+      });
+  command_line.add_command<ServerIds>(
+      parent,
+      {"declare-lost", section, "Let a recovery proceed without servers that will never return",
+       "cluster declare-lost --config demo/client.toml 2"},
+      run_declare_lost, [&](const Command& command, ServerIds& servers) {
+        const auto parse = [&servers](const std::vector<std::string>& texts) {
+          for (const std::string& text : texts) servers.push_back(parse_uint32("ID", text));
+        };
+        command.get_app()
+            .add_option_function<std::vector<std::string>>("ID", parse, "Servers that are down")
+            ->type_name("")
+            ->required();
+        command.add_config_option(invocation);
+      });
+}
+
+}  // namespace
+
+void add_cluster_commands(CommandLine& command_line) {
+  CLI::App* parent = command_line.get_app().add_subcommand("cluster", "Start, stop and inspect a cluster");
+  parent->group("Tools")->footer("")->require_subcommand(1);
+  add_directory_commands(command_line, *parent);
+  add_administration_commands(command_line, *parent);
+}
+
+}  // namespace fieldlock::cli

@@ -1,0 +1,26 @@
+#include <fmt/format.h>
+
+#include <cstdio>
+#include <cstdlib>
+#include <exception>
+
+#include "cli/command_line.h"
+
+int main(int argument_count, char** arguments) {
+  using namespace fieldlock::cli;
+  try {
+    CommandLine command_line;
+    add_cluster_commands(command_line);
+    add_batch_command(command_line);
+    add_history_command(command_line);
+    add_tree_commands(command_line);
+    add_operation_commands(command_line);
+    const int exit_code = command_line.run_command(argument_count, arguments);
+    if (std::fflush(stdout) != 0 || std::ferror(stdout) != 0)
+      throw CommandError{"cannot write to standard output: " + fieldlock::describe_errno()};
+    return exit_code;
+  } catch (const std::exception& error) {
+    fmt::print(stderr, "fieldlock: {}\n", error.what());
+    return EXIT_FAILURE;
+  }
+}

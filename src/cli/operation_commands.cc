@@ -1,0 +1,207 @@
+// The subcommands that make one call on one path. Those that also work on trees are in tree_commands.cc.
+
+#include <algorithm>
+#include <cstdio>
+#include <iterator>
+#include <limits>
+#include <thread>
+
+#include "cli/command_line.h"
+#include "json/call_json.h"
+
+namespace fieldlock::cli {
+namespace {
+
+constexpr auto section = "Operations";
+using Int64Limits = std::numeric_limits<std::int64_t>;
+
+struct ListArguments {
+  List request;
+  std::optional<std::uint32_t> limit;
+};
+
+struct LockArguments {
+  Lock request;
+  std::uint32_t hold_ms = 0;
+};
+
+int run_request(const AnyRequest& request, const Invocation& invocation) {
+  return invocation.print_result(request,
+                                 invocation.open_session().execute(request, invocation.get_call_options()));
+}
+
+/// Without a limit, the reply holds the entries of all pages.
+int run_list(const ListArguments& arguments, const Invocation& invocation) {
+  List request = arguments.request;
+  request.limit = arguments.limit.value_or(max_list_entry_count);
+  if (arguments.limit) return run_request(request, invocation);
+  Client client = invocation.open_session();
+  ListReply listing;
+  while (true) {
+    Result<ListReply> page = client.call(request, invocation.get_call_options());
+    if (!page) return invocation.print_result(request, std::unexpected(page.error()));
+    std::ranges::move(page->entries, std::back_inserter(listing.entries));
+    if (!page->cursor) return invocation.print_result(request, AnyReply{std::move(listing)});
+    request.cursor = *page->cursor;
+  }
+}
+
+int run_lock(const LockArguments& arguments, const Invocation& invocation) {
+  Client client = invocation.open_session();
+  const Result<AnyReply> result = client.execute(arguments.request, invocation.get_call_options());
+  const int exit_code = invocation.print_result(arguments.request, result);
+  if (result && std::fflush(stdout) == 0)
+    std::this_thread::sleep_for(std::chrono::milliseconds{arguments.hold_ms});
+  return exit_code;
+}
+
+/// `example` holds the arguments that follow the operation's name. `define` adds those other than the call
+/// options.
+template <class Request>
+void add_operation(CommandLine& command_line, const std::string& summary, const std::string& example,
+                   auto define) {
+  const std::string name{get_operation_name(Request{})};
+  command_line.add_call_command<Request>({name, section, summary, name + ' ' + example}, run_request, define);
+}
+
+void define_path(const Command& command, auto& request) { command.add_path("PATH", request.location); }
+
+void define_xattr_name(const Command& command, auto& request) {
+  define_path(command, request);
+  command.add_text("NAME", request.name, "Name with its namespace, such as user.checksum");
+}
+
+void add_time_option(const Command& command, const std::string& name, TimeUpdate& update) {
+  command.add_parsed(name, "NS|now", "Nanoseconds since 1970 (default: unchanged)",
+                     [name, &update](const auto& text) {
+                       update.kind = text == "now" ? TimeUpdate::Kind::now : TimeUpdate::Kind::value;
+                       if (text != "now")
+                         update.time_ns = parse_integer(name, text, Int64Limits::min(), Int64Limits::max());
+                     });
+}
+
+void add_name_operations(CommandLine& command_line) {
+  add_operation<Create>(command_line, "Create an empty file; fails if the name exists",
+                        "--mode 600 /out/a.bam", [](const Command& command, Create& request) {
+                          define_path(command, request);
+                          command.add_mode("-m,--mode", request.mode, "Permission bits (default: 644)");
+                        });
+  add_operation<Symlink>(command_line, "Create a symbolic link", "run1/a.bam /out/latest",
+                         [](const Command& command, Symlink& request) {
+                           command.add_text("TARGET", request.target, "Content of the link");
+                           command.add_path("PATH", request.location, "Absolute path of the link");
+                         });
+  add_operation<Link>(command_line, "Create a hard link", "/reference/genome.fa /task1/genome.fa",
+                      [](const Command& command, Link& request) {
+                        define_path(command, request);
+                        command.add_path("NEW_PATH", request.new_location, "Additional name");
+                      });
+  add_operation<Rename>(command_line, "Move a name atomically", "/out/a.tmp /out/a.bam",
+                        [](const Command& command, Rename& request) {
+                          define_path(command, request);
+                          command.add_path("NEW_PATH", request.new_location, "New name");
+                          command.add_flag("--no-replace", request.no_replace, "Fail if NEW_PATH exists");
+                        });
+  add_operation<Unlink>(command_line, "Remove the name of a file or symlink", "/out/a.bam",
+                        define_path<Unlink>);
+  add_operation<Rmdir>(command_line, "Remove an empty directory", "/out/run1", define_path<Rmdir>);
+}
+
+void add_read_operations(CommandLine& command_line) {
+  add_operation<Stat>(command_line, "Show an inode's attributes", "--groups ownership,size /out/a.bam",
+                      [](const Command& command, Stat& request) {
+                        define_path(command, request);
+                        command.add_groups(request.groups,
+                                           "Of link, ownership, xattr, size, dirstat (default: all)");
+                        command.add_flag("--no-follow", request.follow, "Describe a symlink itself", false);
+                      });
+  add_operation<Access>(command_line, "Check permissions; the exit code is the answer",
+                        "--mask 6 --uid 1000 /out/a.bam", [](const Command& command, Access& request) {
+                          define_path(command, request);
+                          command.add_count("--mask", request.mask,
+                                            "Sum of 4 (read), 2 (write), 1 (execute); default: 0");
+                        });
+  add_operation<Totals>(command_line, "Show a directory's recursive counts and bytes", "/out",
+                        define_path<Totals>);
+  add_operation<Readlink>(command_line, "Show a symlink's target", "/out/latest", define_path<Readlink>);
+  add_operation<Locate>(command_line, "Show the servers of an inode and its fragments", "/out",
+                        define_path<Locate>);
+  command_line.add_call_command<ListArguments>(
+      {"list", section, "List a directory's entries in stored order",
+       "list --groups size --limit 100 --json /out"},
+      run_list, [](const Command& command, ListArguments& arguments) {
+        define_path(command, arguments.request);
+        command.add_groups(arguments.request.groups, "Field groups to add to each entry (default: none)");
+        command.add_count("--limit", arguments.limit, "Read one page of this size (default: all pages)");
+        command.add_text("--cursor", arguments.request.cursor, "Continue after an earlier page");
+      });
+}
+
+void add_attribute_operations(CommandLine& command_line) {
+  add_operation<SetSize>(command_line, "Set a file's size", "/out/a.bam 1048576",
+                         [](const Command& command, SetSize& request) {
+                           define_path(command, request);
+                           command.add_parsed("SIZE", "", "Bytes", [&](const std::string& text) {
+                             request.size = parse_integer("SIZE", text, 0, Int64Limits::max());
+                           });
+                         });
+  add_operation<SetTimes>(command_line, "Set the access and modification times", "--mtime-ns now /out/a.bam",
+                          [](const Command& command, SetTimes& request) {
+                            define_path(command, request);
+                            add_time_option(command, "--atime-ns", request.atime);
+                            add_time_option(command, "--mtime-ns", request.mtime);
+                            command.add_flag("--no-follow", request.follow, "Change a symlink itself", false);
+                          });
+}
+
+void define_set_xattr(const Command& command, SetXattr& request) {
+  define_xattr_name(command, request);
+  command.add_text("VALUE", request.value, "Up to 64 KiB");
+  const auto add_condition = [&](const char* name, XattrCondition condition, const char* description) {
+    return command.get_app().add_flag_callback(
+        name, [&request, condition] { request.condition = condition; }, description);
+  };
+  add_condition("--create", XattrCondition::create, "Fail if the attribute exists")
+      ->excludes(add_condition("--replace", XattrCondition::replace, "Fail if the attribute is absent"));
+}
+
+void add_xattr_operations(CommandLine& command_line) {
+  add_operation<SetXattr>(command_line, "Set an extended attribute", "/out/a.bam user.stage aligned",
+                          define_set_xattr);
+  add_operation<GetXattr>(command_line, "Show an extended attribute", "/out/a.bam user.stage",
+                          define_xattr_name<GetXattr>);
+  add_operation<RemoveXattr>(command_line, "Remove an extended attribute", "/out/a.bam user.stage",
+                             define_xattr_name<RemoveXattr>);
+  add_operation<ListXattr>(command_line, "List the names of extended attributes", "/out/a.bam",
+                           define_path<ListXattr>);
+}
+
+void add_lock_operations(CommandLine& command_line) {
+  constexpr auto groups_description = "Of link, ownership, xattr, size (default: all four)";
+  command_line.add_call_command<LockArguments>(
+      {"lock", section, "Take an explicit lock, print its token, and release it at exit",
+       "lock --groups xattr --hold-ms 1000 /out/a.bam"},
+      run_lock, [](const Command& command, LockArguments& arguments) {
+        define_path(command, arguments.request);
+        command.add_groups(arguments.request.groups, groups_description);
+        command.add_flag("--shared", arguments.request.is_exclusive, "Admit other shared holders", false);
+        command.add_count("--hold-ms", arguments.hold_ms, "Keep the lock this long (default: 0)");
+      });
+  add_operation<Unlock>(command_line, "Release this session's lock; only batch keeps one across calls",
+                        "--groups xattr /out/a.bam", [](const Command& command, Unlock& request) {
+                          define_path(command, request);
+                          command.add_groups(request.groups, groups_description);
+                        });
+}
+
+}  // namespace
+
+void add_operation_commands(CommandLine& command_line) {
+  add_name_operations(command_line);
+  add_read_operations(command_line);
+  add_attribute_operations(command_line);
+  add_xattr_operations(command_line);
+  add_lock_operations(command_line);
+}
+
+}  // namespace fieldlock::cli

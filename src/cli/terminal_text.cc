@@ -1,0 +1,184 @@
+#include "cli/terminal_text.h"
+
+#include <fmt/chrono.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <chrono>
+#include <utility>
+
+#include "base/overloaded.h"
+#include "json/enum_names.h"
+#include "json/text.h"
+#include "net/or_error.h"
+
+namespace fieldlock::cli {
+namespace {
+
+/// UTF-8 sequences compare in the order of their code points.
+bool is_control_character(std::string_view character) {
+  // NOLINTBEGIN(misc-misleading-bidirectional)
+  return character < " " || (character >= "\x7F" && character <= "\xC2\x9F") ||
+         (character >= "\u2028" && character <= "\u202E") || (character >= "\u2066" && character <= "\u2069");
+  // NOLINTEND(misc-misleading-bidirectional)
+}
+
+std::string explain_status(Status status) {
+  switch (status) {
+    case Status::retry:
+      return "the cluster did not answer in time; nothing changed";
+    case Status::unknown:
+      return "the cluster did not answer in time; the change may still apply";
+    case Status::lock_lost:
+      return "the explicit lock is gone; nothing changed";
+    default:
+      return describe_errno(get_errno(status));
+  }
+}
+
+std::vector<std::pair<std::string_view, std::string>> list_fields(const Attributes& attributes) {
+  std::vector<std::pair<std::string_view, std::string>> fields;
+  const auto add = [&](std::string_view name, const auto& value) {
+    fields.emplace_back(name, fmt::to_string(value));
+  };
+  const auto add_time = [&](std::string_view name, std::int64_t time_ns) {
+    add(name, fmt::format("{} ({})", time_ns, format_time(time_ns)));
+  };
+  add("inode", std::to_underlying(attributes.inode));
+  add("type", get_enum_name(attributes.type));
+  if (const auto& group = attributes.ownership) {
+    add("uid", group->uid);
+    add("gid", group->gid);
+    add("mode", fmt::format("{:04o} ({})", group->mode, format_permissions(attributes.type, group->mode)));
+  }
+  if (attributes.link) add("link_count", attributes.link->link_count);
+  if (attributes.xattr) add("xattr_count", attributes.xattr->xattr_count);
+  if (const auto& group = attributes.size) {
+    add("size", group->size);
+    add_time("mtime_ns", group->mtime_ns);
+    add_time("atime_ns", group->atime_ns);
+  }
+  if (const auto& group = attributes.dirstat) {
+    add("file_count", group->file_count);
+    add("subdirectory_count", group->subdirectory_count);
+    add("byte_count", group->byte_count);
+    add_time("mtime_ns", group->mtime_ns);
+    add_time("atime_ns", group->atime_ns);
+  }
+  if (attributes.get_groups() == get_applicable_groups(attributes.type)) {
+    add_time("ctime_ns", attributes.get_ctime_ns());
+  }
+  return fields;
+}
+
+std::string format_attributes(const Attributes& attributes) {
+  std::string text;
+  for (const auto& [name, value] : list_fields(attributes)) text += fmt::format("{}: {}\n", name, value);
+  return text;
+}
+
+std::string format_listing(const ListReply& reply) {
+  std::string text;
+  for (const DirectoryEntry& entry : reply.entries) {
+    text += escape_for_terminal(entry.name);
+    for (const auto& [name, value] : list_fields(entry.attributes))
+      text += fmt::format("\t{}={}", name, value);
+    text += '\n';
+  }
+  if (reply.cursor) text += fmt::format("cursor: {}\n", *reply.cursor);
+  return text;
+}
+
+std::string format_names(const std::vector<std::string>& names) {
+  std::string text;
+  for (const std::string& name : names) text += escape_for_terminal(name) + '\n';
+  return text;
+}
+
+std::string format_placement(const LocateReply& reply) {
+  std::string text = fmt::format("server: {}\n", reply.server);
+  if (reply.fragment_servers.empty()) return text;
+  return text + fmt::format("fragment_servers: {}\n", fmt::join(reply.fragment_servers, " "));
+}
+
+std::string format_totals(const RecursiveTotals& totals) {
+  return fmt::format("recursive_file_count: {}\nrecursive_subdirectory_count: {}\nrecursive_byte_count: {}\n",
+                     totals.file_count, totals.subdirectory_count, totals.byte_count);
+}
+
+}  // namespace
+
+std::string escape_for_terminal(std::string_view bytes) {
+  std::string text;
+  while (!bytes.empty()) {
+    const std::size_t length = get_utf8_sequence_length(bytes);
+    const std::string_view character = bytes.substr(0, std::max<std::size_t>(length, 1));
+    if (length == 0 || is_control_character(character)) {
+      for (const char byte : character) text += fmt::format("\\x{:02x}", static_cast<std::uint8_t>(byte));
+    } else {
+      text += character == "\\" ? "\\\\" : character;
+    }
+    bytes.remove_prefix(character.size());
+  }
+  return text;
+}
+
+std::string describe_error(const Error& error) {
+  return fmt::format(
+      "{} ({})", get_status_name(error.status),
+      error.message.empty() ? explain_status(error.status) : escape_for_terminal(error.message));
+}
+
+void print_call_error(std::string_view operation_name, std::string_view path, const Error& error,
+                      const Credentials& credentials) {
+  const bool is_denied = error.status == Status::access_denied || error.status == Status::not_permitted;
+  fmt::print(stderr, "fieldlock: {} {}: {}{}\n", operation_name, escape_for_terminal(path),
+             describe_error(error),
+             is_denied ? fmt::format(" with --uid {} --gid {}", credentials.uid, credentials.gid) : "");
+}
+
+std::string format_permissions(FileType type, std::uint32_t mode) {
+  std::string text = "-rwxrwxrwx";
+  if (type != FileType::file) text[0] = type == FileType::directory ? 'd' : 'l';
+  for (unsigned index = 1; index < text.size(); ++index) {
+    if ((mode & (01000U >> index)) == 0) text[index] = '-';
+  }
+  if ((mode & 04000U) != 0) text[3] = text[3] == 'x' ? 's' : 'S';
+  if ((mode & 02000U) != 0) text[6] = text[6] == 'x' ? 's' : 'S';
+  if ((mode & 01000U) != 0) text[9] = text[9] == 'x' ? 't' : 'T';
+  return text;
+}
+
+std::string format_time(std::int64_t time_ns) {
+  const auto seconds = std::chrono::floor<std::chrono::seconds>(std::chrono::nanoseconds{time_ns});
+  return fmt::format("{:%Y-%m-%dT%H:%M:%S}Z", fmt::gmtime(static_cast<std::time_t>(seconds.count())));
+}
+
+std::string format_long_columns(const Attributes& attributes) {
+  const OwnershipGroup& ownership = attributes.ownership.value();
+  const bool is_directory = attributes.type == FileType::directory;
+  return fmt::format("{} {:>3} {:>6} {:>6} {:>14} {} ", format_permissions(attributes.type, ownership.mode),
+                     attributes.link.value().link_count, ownership.uid, ownership.gid,
+                     is_directory ? attributes.dirstat.value().byte_count : attributes.size.value().size,
+                     format_time(is_directory ? attributes.dirstat->mtime_ns : attributes.size->mtime_ns));
+}
+
+std::string format_reply(const AnyReply& reply) {
+  return std::visit(
+      Overloaded{
+          [](const EmptyReply&) { return std::string{}; },
+          [](const AccessReply&) { return std::string{}; },
+          [](const InodeReply& value) { return fmt::format("inode: {}\n", std::to_underlying(value.inode)); },
+          [](const StatReply& value) { return format_attributes(value.attributes); },
+          [](const TotalsReply& value) { return format_totals(value.totals); },
+          [](const GetXattrReply& value) { return escape_for_terminal(value.value) + '\n'; },
+          [](const ListXattrReply& value) { return format_names(value.names); },
+          [](const ReadlinkReply& value) { return escape_for_terminal(value.target) + '\n'; },
+          [](const ListReply& value) { return format_listing(value); },
+          [](const LockReply& value) { return fmt::format("token: {}\n", std::to_underlying(value.token)); },
+          [](const LocateReply& value) { return format_placement(value); },
+      },
+      reply);
+}
+
+}  // namespace fieldlock::cli

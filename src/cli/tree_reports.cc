@@ -1,0 +1,150 @@
+#include "cli/tree_reports.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "cli/terminal_text.h"
+#include "cli/tree_walker.h"
+#include "json/json_writer.h"
+#include "json/members.h"
+
+namespace fieldlock::cli {
+namespace {
+
+/// Prints one line per path: at once, or sorted by path after each operand.
+class RowPrinter {
+ public:
+  RowPrinter(TreeWalker& walker, bool is_sorted) : walker_(&walker), is_sorted_(is_sorted) {}
+
+  void add_row(const std::string& path, std::string line) {
+    walker_->count_entry();
+    if (is_sorted_) {
+      rows_.emplace_back(path, std::move(line));
+    } else {
+      walker_->print_output(line);
+    }
+  }
+
+  void print_sorted_rows() {
+    std::ranges::sort(rows_);
+    for (const auto& [path, line] : std::exchange(rows_, {})) walker_->print_output(line);
+  }
+
+ private:
+  TreeWalker* walker_;
+  bool is_sorted_;
+  std::vector<std::pair<std::string, std::string>> rows_;
+};
+
+std::string format_json_row(const TreeEntry& entry, const AnyReply& reply,
+                            const std::optional<std::string>& target = std::nullopt) {
+  std::string line;
+  JsonWriter writer{line};
+  writer.begin_object();
+  writer.write("path", entry.path);
+  write_result_members(writer, reply, /*is_read=*/false, LineFormat::batch);
+  writer.write("target", target);
+  writer.end_line();
+  return line;
+}
+
+struct LsReport {
+  const LsArguments& arguments;
+  bool is_json;
+  TreeWalker& walker;
+  RowPrinter rows{walker, arguments.is_sorted};
+
+  [[nodiscard]] Groups get_groups() const { return arguments.is_long ? Groups::all : Groups::none; }
+
+  [[nodiscard]] std::string format_row(const TreeEntry& entry,
+                                       const std::optional<std::string>& target) const {
+    if (is_json) return format_json_row(entry, StatReply{entry.attributes}, target);
+    const bool shows_path = arguments.is_recursive || arguments.paths.size() > 1;
+    return fmt::format("{}{}{}\n", arguments.is_long ? format_long_columns(entry.attributes) : "",
+                       escape_for_terminal(shows_path ? entry.path : entry.location.path),
+                       target ? " -> " + escape_for_terminal(*target) : "");
+  }
+
+  Task<> add_entry(const TreeEntry& entry) {
+    std::optional<std::string> target;
+    if (arguments.is_long && entry.attributes.type == FileType::symlink) {
+      const Result<ReadlinkReply> link = co_await walker.call(Readlink{entry.attributes.inode});
+      if (!link) co_return walker.report_entry_error(entry, link.error());
+      target = link->target;
+    }
+    rows.add_row(entry.path, format_row(entry, target));
+  }
+
+  Task<> visit_entry(TreeEntry entry) {
+    if (entry.depth > 0 || !entry.is_directory()) co_await add_entry(entry);
+    if (!entry.is_directory() || (entry.depth > 0 && !arguments.is_recursive)) co_return;
+    const Result<void> listed = co_await walker.visit_children(
+        entry, get_groups(), [this](TreeEntry child) { return visit_entry(std::move(child)); });
+    if (!listed) walker.report_entry_error(entry, listed.error());
+  }
+};
+
+struct DuReport {
+  const DuArguments& arguments;
+  bool is_json;
+  TreeWalker& walker;
+  RowPrinter rows{walker, arguments.is_sorted};
+
+  void add_row(const TreeEntry& entry, const RecursiveTotals& totals) {
+    rows.add_row(entry.path, is_json
+                                 ? format_json_row(entry, TotalsReply{totals})
+                                 : fmt::format("{}\t{}\t{}\t{}\n", totals.byte_count, totals.file_count,
+                                               totals.subdirectory_count, escape_for_terminal(entry.path)));
+  }
+
+  Task<> visit_entry(TreeEntry entry) {
+    if (!entry.is_directory()) {
+      const bool has_bytes = entry.attributes.type == FileType::file && entry.attributes.size;
+      if (entry.depth == 0)
+        add_row(entry, {.file_count = 1, .byte_count = has_bytes ? entry.attributes.size->size : 0});
+      co_return;
+    }
+    const InodeId handle = entry.attributes.inode;
+    const Result<TotalsReply> reply = co_await walker.call(Totals{handle});
+    if (!reply) co_return walker.report_entry_error(entry, reply.error());
+    add_row(entry, reply->totals);
+    if (entry.depth == arguments.max_depth) co_return;
+    // This fresh count avoids listing millions of files in search of a subdirectory.
+    const Result<StatReply> stat = co_await walker.call(Stat{.location = handle, .groups = Groups::dirstat});
+    if (stat && stat->attributes.dirstat->subdirectory_count == 0) co_return;
+    const Result<void> listed = co_await walker.visit_children(
+        entry, Groups::none, [this](TreeEntry child) { return visit_entry(std::move(child)); });
+    if (!listed) walker.report_entry_error(entry, listed.error());
+  }
+};
+
+template <class Report>
+Task<> report_operands(Report& report, Groups groups) {
+  for (const std::string& path : report.arguments.paths) {
+    Result<TreeEntry> entry = co_await report.walker.find_operand(path, groups, /*follow=*/false);
+    if (entry) {
+      co_await report.visit_entry(std::move(*entry));
+    } else {
+      report.walker.report_error(path, entry.error());
+    }
+    report.rows.print_sorted_rows();
+  }
+}
+
+}  // namespace
+
+int run_ls(const LsArguments& arguments, const Invocation& invocation) {
+  TreeWalker walker{invocation, "ls", arguments.is_quiet};
+  LsReport report{.arguments = arguments, .is_json = invocation.is_json, .walker = walker};
+  walker.run_task(report_operands(report, report.get_groups()));
+  return walker.get_exit_code();
+}
+
+int run_du(const DuArguments& arguments, const Invocation& invocation) {
+  TreeWalker walker{invocation, "du", arguments.is_quiet};
+  DuReport report{.arguments = arguments, .is_json = invocation.is_json, .walker = walker};
+  walker.run_task(report_operands(report, Groups::size));
+  return walker.get_exit_code();
+}
+
+}  // namespace fieldlock::cli

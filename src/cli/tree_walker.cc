@@ -1,0 +1,120 @@
+#include "cli/tree_walker.h"
+
+#include <cstdio>
+#include <utility>
+
+#include "cli/terminal_text.h"
+#include "json/json_writer.h"
+
+namespace fieldlock::cli {
+namespace {
+
+/// Each active task has at most one call in flight, and one page of entries for each level of its depth.
+constexpr std::size_t max_active_task_count = 256;
+
+}  // namespace
+
+Task<> TreeWalker::TaskGroup::start_task(Task<> task) {
+  if (walker_->active_task_count_ >= max_active_task_count) {
+    co_await task;
+    co_return;
+  }
+  ++walker_->active_task_count_;
+  ++running_count_;
+  walker_->tasks_.spawn(run_spawned(std::move(task)));
+}
+
+Task<> TreeWalker::TaskGroup::run_spawned(Task<> task) {
+  co_await task;
+  if (--running_count_ == 0 && waiter_) {
+    // The waiter takes over this task's slot.
+    walker_->completions_.post([waiter = std::exchange(waiter_, nullptr)] { waiter.resume(); });
+  } else {
+    --walker_->active_task_count_;
+  }
+}
+
+Task<> TreeWalker::TaskGroup::wait_for_tasks() {
+  if (running_count_ == 0) co_return;
+  --walker_->active_task_count_;
+  co_await Suspension{.waiter = &waiter_};
+}
+
+TreeWalker::TreeWalker(const Invocation& invocation, std::string_view command_name, bool is_quiet)
+    : command_name_(command_name),
+      is_json_(invocation.is_json),
+      options_(invocation.get_call_options()),
+      client_(invocation.open_session()),
+      progress_(command_name, is_quiet) {}
+
+void TreeWalker::run_task(Task<> task) {
+  tasks_.spawn(std::move(task));
+  while (tasks_.get_task_count() != 0) {
+    if (!completions_.run_completions())
+      completions_.wait_for_event(std::nullopt, ProgressDisplay::refresh_interval);
+    progress_.update(entry_count_);
+  }
+  progress_.clear_line();
+}
+
+Task<Result<TreeEntry>> TreeWalker::find_operand(std::string path, Groups groups, bool follow) {
+  const Result<StatReply> stat = co_await call(Stat{.location = path, .groups = groups, .follow = follow});
+  if (!stat) co_return std::unexpected(stat.error());
+  co_return TreeEntry{.location = path, .path = path, .attributes = stat->attributes};
+}
+
+Task<Result<void>> TreeWalker::visit_children(const TreeEntry& directory, Groups groups, Visitor visit) {
+  const InodeId handle = directory.attributes.inode;
+  const std::string prefix = directory.path.ends_with('/') ? directory.path : directory.path + '/';
+  TaskGroup children{*this};
+  Result<void> result;
+  for (std::optional<std::string> cursor = ""; cursor;) {
+    Result<ListReply> page = co_await call(List{.location = handle, .cursor = *cursor, .groups = groups});
+    if (!page) {
+      result = std::unexpected(page.error());
+      break;
+    }
+    for (const DirectoryEntry& entry : page->entries) {
+      TreeEntry child{.location = {handle, entry.name},
+                      .path = prefix + entry.name,
+                      .attributes = entry.attributes,
+                      .depth = directory.depth + 1};
+      co_await children.start_task(visit(std::move(child)));
+    }
+    cursor = std::move(page->cursor);
+  }
+  co_await children.wait_for_tasks();
+  co_return result;
+}
+
+void TreeWalker::report_entry_error(const TreeEntry& entry, const Error& error) {
+  const bool is_gone = error.status == Status::not_found || error.status == Status::stale;
+  if (entry.depth == 0 || !is_gone) report_error(entry.path, error);
+}
+
+void TreeWalker::report_error(std::string_view path, const Error& error) {
+  if (failure_count_++ == 0) first_failure_ = error.status;
+  progress_.clear_line();
+  print_call_error(command_name_, path, error, options_.credentials);
+}
+
+void TreeWalker::print_output(std::string_view text) {
+  progress_.clear_line();
+  // A task must not throw, so the program checks the stream's error flag when it exits.
+  std::ignore = std::fwrite(text.data(), 1, text.size(), stdout);
+}
+
+void TreeWalker::print_summary() {
+  progress_.print_summary(entry_count_, failure_count_);
+  if (!is_json_) return;
+  std::string output;
+  JsonWriter writer{output};
+  writer.begin_object();
+  writer.write("status", get_status_name(first_failure_));
+  writer.write("entry_count", entry_count_);
+  writer.write("failure_count", failure_count_);
+  writer.end_line();
+  print_output(output);
+}
+
+}  // namespace fieldlock::cli

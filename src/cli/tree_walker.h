@@ -1,0 +1,112 @@
+#pragma once
+
+#include <coroutine>
+#include <cstdint>
+#include <functional>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "base/task.h"
+#include "cli/completion_queue.h"
+#include "cli/invocation.h"
+#include "cli/progress_display.h"
+
+namespace fieldlock::cli {
+
+struct TreeEntry {
+  Location
+      location;  ///< Below an operand, the parent's handle and a name, so that no symlink is ever followed.
+  std::string path;  ///< For output only.
+  Attributes attributes;
+  std::uint32_t depth = 0;  ///< 0 for an operand.
+
+  [[nodiscard]] bool is_directory() const { return attributes.type == FileType::directory; }
+};
+
+/// Runs the coroutines of a recursive command on one thread, with a bounded number of calls in flight.
+class TreeWalker {
+ public:
+  using Visitor = std::function<Task<>(TreeEntry)>;
+
+  /// Concurrent child tasks of one coroutine, which must await wait_for_tasks before it ends.
+  class TaskGroup {
+   public:
+    explicit TaskGroup(TreeWalker& walker) : walker_(&walker) {}
+    /// Spawns `task` if the walker is below its limit, else runs it to its end. Nothing waits for a free
+    /// slot, so nested groups cannot deadlock.
+    Task<> start_task(Task<> task);
+    Task<> wait_for_tasks();
+
+   private:
+    Task<> run_spawned(Task<> task);
+
+    TreeWalker* walker_;
+    std::size_t running_count_ = 0;
+    std::coroutine_handle<> waiter_;
+  };
+
+  TreeWalker(const Invocation& invocation, std::string_view command_name, bool is_quiet);
+
+  /// Runs `task` to its end, and shows progress meanwhile.
+  void run_task(Task<> task);
+
+  template <class Request>
+  Task<Result<typename Request::Reply>> call(Request request) {
+    using Reply = typename Request::Reply;
+    std::optional<Result<Reply>> result;
+    std::coroutine_handle<> waiter;
+    client_.call_async(std::move(request), options_,
+                       completions_.make_callback<Reply>([&](Result<Reply> value) {
+                         result.emplace(std::move(value));
+                         waiter.resume();
+                       }));
+    co_await Suspension{.waiter = &waiter};
+    co_return std::move(*result);
+  }
+
+  [[nodiscard]] Task<Result<TreeEntry>> find_operand(std::string path, Groups groups, bool follow);
+
+  /// Visits the entries of `directory` concurrently, and waits for all visits. Returns the listing's error.
+  [[nodiscard]] Task<Result<void>> visit_children(const TreeEntry& directory, Groups groups, Visitor visit);
+
+  /// Counts `entry` as done, or reports the error. Another client's removal of an entry below an operand is
+  /// none.
+  template <class Reply>
+  void record_result(const TreeEntry& entry, const Result<Reply>& result) {
+    if (result) {
+      count_entry();
+    } else {
+      report_entry_error(entry, result.error());
+    }
+  }
+  void count_entry() { ++entry_count_; }
+  void report_entry_error(const TreeEntry& entry, const Error& error);
+  void report_error(std::string_view path, const Error& error);
+  void print_output(std::string_view text);
+
+  /// Prints the counts on standard error, and with --json on standard output.
+  void print_summary();
+  [[nodiscard]] std::uint64_t get_failure_count() const { return failure_count_; }
+  [[nodiscard]] int get_exit_code() const { return failure_count_ == 0 ? 0 : 1; }
+
+ private:
+  struct Suspension : std::suspend_always {
+    std::coroutine_handle<>* waiter = nullptr;
+    void await_suspend(std::coroutine_handle<> handle) const { *waiter = handle; }
+  };
+
+  std::string command_name_;
+  bool is_json_;
+  CallOptions options_;
+  CompletionQueue completions_;
+  Client client_;
+  ProgressDisplay progress_;
+  std::uint64_t entry_count_ = 0;
+  std::uint64_t failure_count_ = 0;
+  Status first_failure_ = Status::ok;
+  std::size_t active_task_count_ = 1;  ///< Tasks that are not waiting for their group.
+  TaskScope tasks_;
+};
+
+}  // namespace fieldlock::cli

@@ -1,0 +1,1 @@
+add_test_suite(cli_test fieldlock_cli)

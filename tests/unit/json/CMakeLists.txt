@@ -1,0 +1,1 @@
+add_test_suite(json_test fieldlock_json)
