@@ -41,7 +41,11 @@ NamePool::Move NamePool::begin_shared_move(Random& random, double opposing_share
 
 NamePool::Move NamePool::begin_private_move(std::size_t worker_index) {
   const std::lock_guard lock{mutex_};
-  const std::size_t source = (2 * worker_index) + (slots_[2 * worker_index].is_occupied ? 0 : 1);
+  // After an unknown outcome neither slot may be predicted to be occupied, and then they take turns.
+  const auto get_rank = [&](std::size_t slot) {
+    return std::pair{!slots_[slot].is_occupied, slots_[slot].last_departure_attempt_time};
+  };
+  const std::size_t source = std::ranges::min(2 * worker_index, (2 * worker_index) + 1, {}, get_rank);
   return begin_move({.source = Position{source}, .destination = {source ^ 1U}, .no_replace = true});
 }
 

@@ -13,7 +13,7 @@ namespace {
 using Json = nlohmann::ordered_json;
 
 constexpr double required_completed_share = 0.99;
-constexpr std::string_view revoke_counter_name = "session.grant_revoked";
+constexpr std::string_view revoke_counter_name = "session.revoked_directory_ownership_grants";
 
 double round_figure(double value) { return std::round(value * 1e4) / 1e4; }
 double get_seconds(Duration duration) { return std::chrono::duration<double>{duration}.count(); }
@@ -108,9 +108,10 @@ std::uint64_t get_revoke_count(const ServerReport& server) {
   return counter == server.counters.end() ? 0 : counter->second;
 }
 
-/// Returns null if a server's counter is unavailable or was reset.
+/// Returns null if no server has the counter, or one's is unavailable or was reset.
 Json describe_revokes(const RunResult& result) {
-  if (!result.status_after) return nullptr;
+  if (!result.status_after || std::ranges::none_of(result.status_after->servers, get_revoke_count))
+    return nullptr;
   std::uint64_t revoke_count = 0;
   for (std::size_t id = 0; id < result.status_before.servers.size(); ++id) {
     const ServerReport& before = result.status_before.servers[id];

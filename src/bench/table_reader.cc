@@ -3,9 +3,10 @@
 namespace fieldlock::bench {
 
 TableReader::~TableReader() {
+  if (is_incomplete_) return;
   for (const auto& [key, node] : *table_) {
     if (known_keys_.contains(key.str())) continue;
-    // A misspelled key explains the other errors that it causes, so it replaces them.
+    // A misspelled key explains why a required key is missing, so it replaces that error.
     *error_ = fmt::format("line {}: unknown key {:?}; expected one of: {}", node.source().begin.line,
                           key.str(), fmt::join(known_keys_, ", "));
     return;
@@ -13,6 +14,7 @@ TableReader::~TableReader() {
 }
 
 void TableReader::fail(std::string_view key, std::string_view problem) {
+  if (has_key(key)) is_incomplete_ = true;
   if (has_error()) return;
   const toml::node* node = has_key(key) ? table_->get(key) : table_;
   *error_ = fmt::format("line {}: {:?} {}", node->source().begin.line, key, problem);

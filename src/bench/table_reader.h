@@ -18,7 +18,8 @@ namespace fieldlock::bench {
 /// destructor reports a key that was never read.
 class TableReader {
  public:
-  TableReader(const toml::table& table, std::string& error) : table_(&table), error_(&error) {}
+  TableReader(const toml::table& table, std::string& error)
+      : table_(&table), error_(&error), is_incomplete_(has_error()) {}
   TableReader(const TableReader&) = delete;
   TableReader& operator=(const TableReader&) = delete;
   ~TableReader();
@@ -90,6 +91,7 @@ class TableReader {
 
   const toml::table* table_;
   std::string* error_;
+  bool is_incomplete_;  ///< An error may have changed which keys are read.
   std::set<std::string, std::less<>> known_keys_;
 };
 

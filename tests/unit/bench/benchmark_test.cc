@@ -1,0 +1,268 @@
+#include "bench/benchmark.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <sstream>
+
+#include "bench/history_service.h"
+#include "bench/report.h"
+#include "config/files.h"
+#include "unit/bench/fake_service.h"
+
+namespace fieldlock::bench {
+namespace {
+
+using ::testing::Contains;
+using ::testing::HasSubstr;
+using ::testing::IsEmpty;
+using Apply = FakeService::Apply;
+
+Workload load_small_workload(const std::string& name) {
+  const Overrides overrides{.rate = 2000,
+                            .duration_seconds = 0.3,
+                            .warmup_seconds = 0,
+                            .preload_count = 50,
+                            .session_count = 4,
+                            .seed = 1};
+  return parse_workload(read_file(std::string{WORKLOAD_DIRECTORY} + "/" + name + ".toml").value(), overrides)
+      .value();
+}
+
+RunResult run_workload(const Workload& workload, FakeService::Interceptor interceptor = {}) {
+  FakeService service{std::move(interceptor)};
+  return run_benchmark(workload, service, {.totals_deadline = 50ms}).value();
+}
+
+std::vector<std::string> list_workload_names() {
+  std::vector<std::string> names;
+  for (const auto& entry : std::filesystem::directory_iterator{WORKLOAD_DIRECTORY})
+    names.push_back(entry.path().stem());
+  std::ranges::sort(names);
+  return names;
+}
+
+/// Returns whether the set-up has no call like `request`.
+bool is_job_mutation(const AnyRequest& request) {
+  if (const auto* rename = std::get_if<Rename>(&request)) return !rename->location.path.contains("/inodes/");
+  if (const auto* create = std::get_if<Create>(&request)) return create->location.path.ends_with(".tmp");
+  return !is_read_request(request) && !std::holds_alternative<Mkdir>(request);
+}
+
+class ShippedWorkloadTest : public ::testing::TestWithParam<std::string> {};
+
+TEST_P(ShippedWorkloadTest, AcceptsRightAnswers) {
+  const Workload workload = load_small_workload(GetParam());
+  const RunResult result = run_workload(workload);
+  EXPECT_THAT(result.violations, IsEmpty());
+  const Series& jobs = result.groups.front().get_series(Metric::job);
+  EXPECT_GT(jobs.started_in_window_count, 0);
+  EXPECT_EQ(jobs.failed_count, 0);
+  EXPECT_GT(result.checked_count, jobs.started_in_window_count);
+  EXPECT_THAT(format_report(build_report(workload, result, false)), HasSubstr(" 0 violations"));
+}
+
+TEST_P(ShippedWorkloadTest, AcceptsRetryAndUnknownOutcomes) {
+  std::uint64_t failure_count = 0;
+  Random random{1, 1};
+  const RunResult result =
+      run_workload(load_small_workload(GetParam()), [&](const AnyRequest& request, const Apply& apply) {
+        const std::uint64_t choice = random.draw_index(12);
+        if (!is_job_mutation(request) || choice > 2) return apply(request);
+        ++failure_count;
+        if (choice == 0) std::ignore = apply(request);
+        return Result<AnyReply>{std::unexpected(Error{choice == 2 ? Status::retry : Status::unknown})};
+      });
+  EXPECT_THAT(result.violations, IsEmpty());
+  std::uint64_t failed_job_count = 0;
+  for (const GroupResult& group : result.groups)
+    failed_job_count += group.get_series(Metric::job).failed_count;
+  EXPECT_EQ(failed_job_count, failure_count);
+}
+
+INSTANTIATE_TEST_SUITE_P(All, ShippedWorkloadTest, ::testing::ValuesIn(list_workload_names()), [](auto info) {
+  std::ranges::replace(info.param, '-', '_');
+  return info.param;
+});
+
+/// Acknowledges each Request without applying it.
+template <class Request>
+Result<AnyReply> drop_request(const AnyRequest& request, const Apply& apply) {
+  return std::holds_alternative<Request>(request) && is_job_mutation(request) ? typename Request::Reply{}
+                                                                              : apply(request);
+}
+
+/// Applies each Request, but says that nothing happened.
+template <class Request>
+Result<AnyReply> deny_request(const AnyRequest& request, const Apply& apply) {
+  Result<AnyReply> result = apply(request);
+  return std::holds_alternative<Request>(request) && is_job_mutation(request)
+             ? std::unexpected(Error{Status::retry})
+             : result;
+}
+
+template <class Reply>
+FakeService::Interceptor alter_replies(std::function<void(Reply&)> alter) {
+  return [alter](const AnyRequest& request, const Apply& apply) {
+    Result<AnyReply> result = apply(request);
+    if (Reply* reply = result ? std::get_if<Reply>(&*result) : nullptr) alter(*reply);
+    return result;
+  };
+}
+
+void expect_violation(const std::string& workload_name, FakeService::Interceptor bug,
+                      const std::string& message) {
+  const Workload workload = load_small_workload(workload_name);
+  const RunResult result = run_workload(workload, std::move(bug));
+  EXPECT_THAT(result.violations, Contains(HasSubstr(message)));
+  EXPECT_FALSE(build_report(workload, result, false)["rate_counts"].get<bool>());
+}
+
+TEST(PlantedBugTest, LostCreate) {
+  expect_violation("hot-directory", drop_request<Create>, "absent after its creation");
+}
+TEST(PlantedBugTest, LostUnlink) {
+  expect_violation("hot-directory", drop_request<Unlink>, "exists after its removal");
+}
+TEST(PlantedBugTest, LostChmod) {
+  expect_violation("hot-directory", drop_request<Chmod>, "mode has version");
+}
+TEST(PlantedBugTest, LostChown) {
+  expect_violation("hot-directory", drop_request<Chown>, "owner has version");
+}
+TEST(PlantedBugTest, LostSetSize) {
+  expect_violation("hot-directory", drop_request<SetSize>, "byte_count is 0");
+}
+TEST(PlantedBugTest, LostRename) {
+  expect_violation("hot-directory", drop_request<Rename>, "exists after its removal");
+}
+TEST(PlantedBugTest, LostLink) {
+  expect_violation("link-storm", drop_request<Link>, "absent after its creation");
+}
+TEST(PlantedBugTest, CreateAfterRetry) {
+  expect_violation("hot-directory", deny_request<Create>, "file_count is");
+}
+TEST(PlantedBugTest, PoolRenameAfterRetry) {
+  expect_violation("rename-disjoint", deny_request<Rename>, "the name is lost");
+}
+
+TEST(PlantedBugTest, UnexpectedError) {
+  const auto bug = [](const AnyRequest& request, const Apply& apply) {
+    return std::holds_alternative<SetSize>(request) ? std::unexpected(Error{Status::access_denied})
+                                                    : apply(request);
+  };
+  expect_violation("hot-directory", bug, "set_size returned EACCES");
+}
+
+TEST(PlantedBugTest, RenameKeepsTheOldName) {
+  const auto bug = [](const AnyRequest& request, const Apply& apply) {
+    const auto* rename = std::get_if<Rename>(&request);
+    if (rename == nullptr || !is_job_mutation(request)) return apply(request);
+    return apply(Link{rename->location, rename->new_location});
+  };
+  expect_violation("rename-disjoint", bug, "link_count is 2");
+}
+
+TEST(PlantedBugTest, RenameDetachesADirectory) {
+  const auto bug = [](const AnyRequest& request, const Apply& apply) {
+    const auto* rename = std::get_if<Rename>(&request);
+    return rename != nullptr && rename->new_location.path.ends_with("/nested")
+               ? apply(Unlink{rename->location})
+               : apply(request);
+  };
+  expect_violation("rename-storm", bug, "no path reaches it");
+}
+
+TEST(PlantedBugTest, WrongLinkCount) {
+  const auto bug = alter_replies<ListReply>([](ListReply& page) {
+    for (DirectoryEntry& entry : page.entries) ++entry.attributes.link->link_count;
+  });
+  expect_violation("link-storm", bug, "link_count is");
+  expect_violation("create-only", bug, "link_count is 2; the recount has 1");
+}
+
+TEST(PlantedBugTest, ListingOmitsADirectory) {
+  const auto bug = alter_replies<ListReply>([](ListReply& page) {
+    std::erase_if(page.entries,
+                  [](const DirectoryEntry& entry) { return entry.name.starts_with("output_"); });
+  });
+  expect_violation("create-only", bug, "no listing leads to the directory");
+  expect_violation("create-only", bug, "the statistics are");
+}
+
+TEST(PlantedBugTest, ListingRepeatsAnEntry) {
+  const auto bug =
+      alter_replies<ListReply>([](ListReply& page) { page.entries.push_back(page.entries.front()); });
+  expect_violation("create-only", bug, "the name appears twice");
+  expect_violation("create-only", bug, "the directory has a second name");
+}
+
+TEST(PlantedBugTest, TotalsStayWrong) {
+  expect_violation("create-only", alter_replies<TotalsReply>([](TotalsReply& reply) { reply.totals = {}; }),
+                   "the recursive totals are 0 files");
+}
+
+TEST(PlantedBugTest, TotalsExceedWhatWasStarted) {
+  expect_violation("hot-directory", alter_replies<TotalsReply>([](TotalsReply& reply) {
+                     reply.totals.file_count += 1'000'000;
+                   }),
+                   "were started");
+}
+
+TEST(PlantedBugTest, ReplyLacksAGroup) {
+  expect_violation("stat-cold",
+                   alter_replies<StatReply>([](StatReply& reply) { reply.attributes.size.reset(); }),
+                   "lacks a requested group");
+}
+
+TEST(BenchmarkTest, ReportsAFailedSetUp) {
+  FakeService service{[](const AnyRequest& request, const Apply& apply) {
+    return std::holds_alternative<Create>(request) ? std::unexpected(Error{Status::no_space})
+                                                   : apply(request);
+  }};
+  EXPECT_THAT(run_benchmark(load_small_workload("create-only"), service, {}).error(),
+              HasSubstr("preloading \"hot\""));
+}
+
+TEST(BenchmarkTest, HistoryHasEveryCall) {
+  FakeService service{{}};
+  std::stringstream output;
+  HistoryService history{service, output};
+  ASSERT_TRUE(run_benchmark(load_small_workload("hot-directory"), history, {.is_recording_history = true}));
+  std::uint64_t line_count = 0;
+  for (std::string line; std::getline(output, line); ++line_count) {
+    const auto record = parse_history_record(line);
+    ASSERT_TRUE(record) << record.error();
+    ASSERT_LE(record->start_ns, record->end_ns);
+  }
+  EXPECT_EQ(line_count, service.get_call_count());
+}
+
+TEST(BenchmarkTest, OverloadCountsQueueingAndMissesTheLimits) {
+  Workload workload = load_small_workload("create-only");
+  workload.rate = 20'000;
+  workload.actors[0].workers_per_session = 1;
+  const RunResult result = run_workload(workload, [](const AnyRequest& request, const Apply& apply) {
+    if (std::holds_alternative<Create>(request)) std::this_thread::sleep_for(1ms);
+    return apply(request);
+  });
+  const auto report = build_report(workload, result, false);
+  const auto missed_limits = report["missed_limits"].get<std::vector<std::string>>();
+  EXPECT_THAT(missed_limits, Contains(HasSubstr("of the offered jobs completed")));
+  EXPECT_THAT(missed_limits, Contains(HasSubstr("writers: create p99")));
+  EXPECT_GT(report["job_p99_ms"], 500);
+  EXPECT_EQ(report["verification"]["violation_count"], 0);
+}
+
+TEST(BenchmarkTest, ReportHasTheDocumentedOperations) {
+  const Workload workload = load_small_workload("hot-directory");
+  const auto report = build_report(workload, run_workload(workload), false);
+  for (const char* key : {"create", "set_size", "rename", "stat", "stat_directory", "totals", "bystander"}) {
+    EXPECT_GT(report["operations"].at(key)["count"], 0) << key;
+  }
+  EXPECT_FALSE(report["operations"].contains("unlink"));
+  EXPECT_EQ(report["resources"]["copy_count"], 15);
+}
+
+}  // namespace
+}  // namespace fieldlock::bench
