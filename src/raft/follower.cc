@@ -34,7 +34,7 @@ void Follower::compare_log(const AppendRequest& request) {
   const LogPosition previous = request.previous;
   response_.outcome = AppendOutcome::mismatch;
   if (is_diverged_ || state_.commit_index > request.last_index) {
-    mark_diverged();
+    handle_commit_conflict();
   } else if (previous.index > log.get_last_index()) {
     response_.probe_index = log.get_last_index();
   } else if (previous.index < log.get_base().index && verified_index_ < log.get_base().index) {
@@ -44,7 +44,7 @@ void Follower::compare_log(const AppendRequest& request) {
   } else if (previous.index > state_.commit_index) {
     response_.probe_index = state_.commit_index;
   } else {
-    mark_diverged();  // NOLINT(bugprone-branch-clone)
+    handle_commit_conflict();
   }
 }
 
@@ -55,7 +55,7 @@ void Follower::append_entries(AppendRequest& request) {
     ++index;
     if (index <= verified_index_ || log.contains({entry.term, index})) continue;
     if (index <= state_.commit_index) {
-      mark_diverged();
+      handle_commit_conflict();
       return;
     }
     if (index <= log.get_last_index()) {
@@ -68,7 +68,15 @@ void Follower::append_entries(AppendRequest& request) {
 }
 
 // Only a recovery election that excluded this server as lost can have dropped entries that it saw committed.
-void Follower::mark_diverged() {
+// Without the term gap of such an election, the request was delayed across a restart of this server.
+void Follower::handle_commit_conflict() {
+  const Term committed_term = state_.log.get_position(state_.commit_index).term;
+  if (std::to_underlying(state_.term) < std::to_underlying(committed_term) + (lost_voter_term_gap / 2)) {
+    context_.counters.record("raft.outdated_append");
+    response_.outcome = AppendOutcome::paused;
+    response_.probe_index = state_.commit_index;
+    return;
+  }
   response_.outcome = AppendOutcome::diverged;
   state_.is_confirmed = false;
   if (!std::exchange(is_diverged_, true)) context_.counters.record("raft.diverged");

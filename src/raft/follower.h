@@ -28,7 +28,8 @@ class Follower {
   /// Sets the outcome, and the index to probe, by comparing the log with `request`.
   void compare_log(const AppendRequest& request);
   void append_entries(AppendRequest& request);
-  void mark_diverged();
+  /// Handles a request that contradicts the committed entries.
+  void handle_commit_conflict();
   [[nodiscard]] LogIndex get_match_index() const;
   void respond(bool is_urgent);
 

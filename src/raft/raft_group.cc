@@ -21,7 +21,10 @@ RaftGroup::RaftGroup(const RaftContext& context, RaftState state)
   state_.log.finish_sync();
   state_.commit_index = state_.log.get_base().index;
   state_.is_confirmed = false;
-  set_election_deadline(start_wait_end_ + get_preference_delay());
+  // The other voters let the preferred one repeat the requests that they ignored during their start wait.
+  const bool is_preferred = state_.voters.front() == state_.self;
+  set_election_deadline(start_wait_end_ + get_preference_delay() +
+                        (is_preferred ? Duration{} : context.timing.promise_duration));
 }
 
 bool RaftGroup::is_following(ServerId server, Term term) const {
@@ -76,7 +79,7 @@ void RaftGroup::handle_append_response(ServerId server, Incarnation incarnation,
 
 void RaftGroup::handle_transfer_request(ServerId server, const TransferRequest& request) {
   if (is_following(server, request.term) && state_.is_confirmed && !is_installing_snapshot())
-    start_election(Term{std::to_underlying(state_.term) + 1}, ElectionKind::transfer);
+    start_election(ElectionKind::transfer, false);
 }
 
 void RaftGroup::schedule_transfer() {

@@ -68,8 +68,8 @@ class RaftGroup {  // NOLINT(cppcoreguidelines-special-member-functions)
   [[nodiscard]] VoteResponse make_vote_response(Term election_term, ElectionKind kind, bool is_granted) const;
   void yield_to_better_candidate(ServerId server, LogPosition last_position);
   void start_pre_vote();
-  void start_election(Term term, ElectionKind kind);
-  void request_votes(Term term, ElectionKind kind);
+  void start_election(ElectionKind kind, bool may_exclude_lost_voters);
+  void request_votes(Term term, ElectionKind kind, bool may_exclude_lost_voters);
   void conclude_election();
   [[nodiscard]] Duration get_preference_delay() const;
   [[nodiscard]] Duration draw_retry_delay();

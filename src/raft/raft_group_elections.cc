@@ -7,9 +7,6 @@ namespace {
 constexpr Duration election_margin = 20ms;
 /// For this long after its start wait, an unconfirmed voter leaves the elections to any better candidate.
 constexpr Duration start_yield_duration = 5s;
-/// A lost server may hold entries of terms that no remaining disk knows. Skipping this many terms keeps them
-/// from being mistaken for newer entries if it returns.
-constexpr std::uint64_t lost_voter_term_gap = std::uint64_t{1} << 16U;
 
 }  // namespace
 
@@ -84,25 +81,28 @@ void RaftGroup::start_pre_vote() {
   set_election_deadline(get_time() + draw_retry_delay());
   if (is_installing_snapshot()) return;
   // The follower role stays, so that a late heartbeat does not interrupt a snapshot or a confirmation.
-  request_votes(Term{std::to_underlying(state_.term) + 1}, ElectionKind::pre_vote);
+  request_votes(Term{std::to_underlying(state_.term) + 1}, ElectionKind::pre_vote, true);
 }
 
-void RaftGroup::start_election(Term term, ElectionKind kind) {
+void RaftGroup::start_election(ElectionKind kind, bool may_exclude_lost_voters) {
+  const Term term{std::to_underlying(state_.term) + (may_exclude_lost_voters ? lost_voter_term_gap : 1)};
   context_.counters.record("raft.election_started");
   enter_term(term, state_.self);
   set_election_deadline(TimePoint::max());
   context_.host.request_sync();
-  context_.host.call_when_synced([this, term, kind] {
+  context_.host.call_when_synced([this, term, kind, may_exclude_lost_voters] {
     if (election_deadline_ == TimePoint::max())
       set_election_deadline(get_time() + context_.timing.ballot_duration);
-    if (state_.term == term && state_.voted_for == state_.self) request_votes(term, kind);
+    if (state_.term == term && state_.voted_for == state_.self)
+      request_votes(term, kind, may_exclude_lost_voters);
   });
 }
 
-void RaftGroup::request_votes(Term term, ElectionKind kind) {
+void RaftGroup::request_votes(Term term, ElectionKind kind, bool may_exclude_lost_voters) {
   Election& election = election_.emplace(state_, term, kind);
   ballot_deadline_ = get_time() + context_.timing.ballot_duration;
   for (const ServerId voter : state_.voters) {
+    if (!may_exclude_lost_voters) election.require_vote(voter);
     if (voter != state_.self)
       context_.host.send(voter, VoteRequest{term, kind, state_.log.get_last_position()}, true);
   }
@@ -114,8 +114,7 @@ void RaftGroup::conclude_election() {
   if (!election_ || !election_->is_won()) return;
   const bool excludes_lost_voters = election_->excludes_lost_voters();
   if (election_->get_kind() == ElectionKind::pre_vote) {
-    const std::uint64_t gap = excludes_lost_voters ? lost_voter_term_gap : 0;
-    start_election(Term{std::to_underlying(election_->get_term()) + gap}, ElectionKind::vote);
+    start_election(ElectionKind::vote, excludes_lost_voters);
     return;
   }
   if (excludes_lost_voters) context_.counters.record("raft.lost_voters_excluded");

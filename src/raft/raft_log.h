@@ -14,7 +14,8 @@ class RaftLog {
   /// Added to the size of each payload, so that byte limits also bound the number of entries.
   static constexpr std::size_t entry_overhead_bytes = 64;
 
-  explicit RaftLog(LogPosition base = {}) : base_(base), durable_index_(base.index) {}
+  RaftLog() = default;
+  explicit RaftLog(LogPosition base) : base_(base), durable_index_(base.index) {}
 
   [[nodiscard]] LogPosition get_base() const { return base_; }
   [[nodiscard]] LogIndex get_last_index() const { return base_.index + entries_.size(); }
@@ -56,7 +57,7 @@ class RaftLog {
   LogPosition base_;
   std::uint64_t base_offset_ = 0;
   std::deque<Slot> entries_;
-  LogIndex durable_index_;
+  LogIndex durable_index_ = 0;
   LogIndex syncing_index_ = 0;
 };
 

@@ -2,10 +2,15 @@
 
 #include <algorithm>
 #include <cstddef>
+#include <cstdint>
 
 #include "base/clock.h"
 
 namespace fieldlock {
+
+/// An election that excludes lost voters skips this many terms. If one returns, its entries cannot be
+/// mistaken for newer ones, and it can tell that the leader's log replaces its own.
+inline constexpr std::uint64_t lost_voter_term_gap = std::uint64_t{1} << 16U;
 
 /// The timeouts of a group. Safety requires that all voters use the same ones.
 struct RaftTiming {

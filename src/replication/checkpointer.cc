@@ -5,9 +5,6 @@ namespace {
 
 constexpr Duration retry_delay = 10ms;
 constexpr Duration stall_duration = 5s;
-/// A log from which a snapshot is being sent gets a larger share of the retained bytes: if it is compacted
-/// past that snapshot, the transfer was useless.
-constexpr std::size_t snapshot_retention_weight = 16;
 
 /// Returns the last entry that may be checkpointed. A store that is ahead of the journal could meet stale
 /// entries above its position after a crash.
@@ -21,12 +18,33 @@ std::size_t get_retained_bytes(const ShardReplica& replica) {
   return replica.get_state().log.get_byte_count(0, replica.get_checkpoint_index());
 }
 
-std::size_t get_retention_weight(const ShardReplica& replica) {
+/// Returns whether a reachable follower is receiving a snapshot or checkpointed entries. Compacting the log
+/// would make it start again.
+bool has_recovering_follower(const ShardReplica& replica) {
   const Leader* leader = replica.get_group().find_leader_role();
-  const bool is_sending_snapshot =
-      leader != nullptr && std::ranges::count(leader->get_followers(), FollowerProgress::Phase::snapshot,
-                                              &FollowerProgress::phase) != 0;
-  return is_sending_snapshot ? snapshot_retention_weight : 1;
+  return leader != nullptr &&
+         std::ranges::any_of(leader->get_followers(), [&](const FollowerProgress& follower) {
+           return follower.phase != FollowerProgress::Phase::probing &&
+                  follower.match_index < replica.get_checkpoint_index();
+         });
+}
+
+/// Shortens only the longest logs, so that a busy shard does not force snapshots of the quiet ones.
+void limit_retained_bytes(const std::vector<ShardReplica*>& replicas, std::size_t max_total_bytes) {
+  std::size_t max_log_bytes = max_total_bytes;
+  const auto get_total_bytes = [&] {
+    std::size_t total_bytes = 0;
+    for (const ShardReplica* replica : replicas)
+      total_bytes += std::min(get_retained_bytes(*replica), max_log_bytes);
+    return total_bytes;
+  };
+  while (get_total_bytes() > max_total_bytes) max_log_bytes = max_log_bytes * 7 / 8;
+  for (ShardReplica* replica : replicas) {
+    const RaftLog& log = replica->get_state().log;
+    LogIndex index = log.get_base().index;
+    while (log.get_byte_count(index, replica->get_checkpoint_index()) > max_log_bytes) ++index;
+    replica->get_group().compact_through(index);
+  }
 }
 
 }  // namespace
@@ -110,27 +128,15 @@ void Checkpointer::trim_when_complete(JournalSequence sequence) {
 }
 
 void Checkpointer::compact_logs() {
+  std::vector<ShardReplica*> recovery_replicas;
+  std::vector<ShardReplica*> other_replicas;
   for (const auto& replica : replicas_) {
     replica->get_group().compact_through(
         std::min(replica->get_checkpoint_index(), replica->get_state().replicated_index));
+    (has_recovering_follower(*replica) ? recovery_replicas : other_replicas).push_back(replica.get());
   }
-  // Only the longest logs are shortened, so that a busy shard does not force snapshots of the quiet ones.
-  const std::size_t max_total_bytes = environment_.options.retained_log_bytes;
-  std::size_t share_bytes = max_total_bytes;
-  const auto get_total_bytes = [&] {
-    std::size_t total_bytes = 0;
-    for (const auto& replica : replicas_)
-      total_bytes += std::min(get_retained_bytes(*replica), share_bytes * get_retention_weight(*replica));
-    return total_bytes;
-  };
-  while (get_total_bytes() > max_total_bytes) share_bytes = share_bytes * 7 / 8;
-  for (const auto& replica : replicas_) {
-    const RaftLog& log = replica->get_state().log;
-    const std::size_t max_bytes = share_bytes * get_retention_weight(*replica);
-    LogIndex index = log.get_base().index;
-    while (log.get_byte_count(index, replica->get_checkpoint_index()) > max_bytes) ++index;
-    replica->get_group().compact_through(index);
-  }
+  limit_retained_bytes(recovery_replicas, environment_.options.recovery_log_bytes);
+  limit_retained_bytes(other_replicas, environment_.options.retained_log_bytes);
 }
 
 void Checkpointer::call_when_idle(Action action) {

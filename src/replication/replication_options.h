@@ -13,6 +13,9 @@ struct ReplicationOptions {
   /// Checkpointed entries stay in memory up to this total, so that a lagging follower needs no snapshot.
   std::size_t retained_log_bytes = std::size_t{128} << 20U;
   std::size_t snapshot_chunk_bytes = std::size_t{1} << 20U;
+  /// Replaces `retained_log_bytes` for the logs from which a follower is catching up. It must hold what those
+  /// shards commit while a snapshot is streamed.
+  std::size_t recovery_log_bytes = std::size_t{1} << 30U;
   /// A checkpoint also starts this long after the last one, if anything was committed.
   Duration checkpoint_interval = 10s;
   PipelineOptions pipeline;

@@ -1,0 +1,1 @@
+add_test_suite(raft_test fieldlock_raft)

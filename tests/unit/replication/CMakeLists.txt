@@ -1,0 +1,2 @@
+add_test_suite(replication_test fieldlock_replication fieldlock_test_support)
+target_sources(replication_test PRIVATE commit_history.cc replicator_cluster.cc replicator_process.cc)

@@ -1,0 +1,171 @@
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "unit/replication/replicator_cluster.h"
+
+namespace fieldlock {
+namespace {
+
+const ClusterOptions small_checkpoints{
+    .replication = {.checkpoint_bytes = 2000, .retained_log_bytes = 4000, .snapshot_chunk_bytes = 300}};
+
+void commit_entries(ReplicatorCluster& cluster, std::size_t entry_count) {
+  const std::size_t expected_count = cluster.get_committed_entry_count(0) + entry_count;
+  cluster.set_load(5ms, 1);
+  ASSERT_TRUE(cluster.run_until([&] { return cluster.get_committed_entry_count(0) >= expected_count; }, 20s));
+  cluster.stop_load();
+}
+
+void restart_with_disk(ReplicatorCluster& cluster, std::size_t server, SimulatedDisk disk) {
+  cluster.crash_server(server);
+  cluster.get_disk(server) = std::move(disk);
+  cluster.start_server(server);
+}
+
+/// Leaves entries of shard 0 on server 0 only: server 2 never got them, and server 1 has an older disk.
+void leave_one_current_copy(ReplicatorCluster& cluster) {
+  commit_entries(cluster, 5);
+  const SimulatedDisk backup = cluster.get_disk(1);
+  cluster.isolate_server(2);
+  commit_entries(cluster, 50);
+  cluster.heal_network();
+  cluster.isolate_server(0);
+  restart_with_disk(cluster, 1, backup);
+}
+
+TEST(DurabilityTest, OldDiskElectsNoLeaderWhileOnlyCurrentCopyIsUnreachable) {
+  ReplicatorCluster cluster{small_checkpoints};
+  leave_one_current_copy(cluster);
+  cluster.run_for(30s);
+  EXPECT_EQ(cluster.get_environment().histories[0].get_acquisition_count(), 1);
+  EXPECT_FALSE(cluster.is_confirmed(1));
+  EXPECT_THAT(cluster.get_process(2).get_replicator().get_awaited_servers(),
+              testing::ElementsAre(ServerId{0}));
+  cluster.heal_network();
+  cluster.expect_convergence();
+  EXPECT_GE(cluster.get_disk(1).shards.at(ShardId{0}).pairs.size(), 55);
+  EXPECT_THAT(cluster.get_process(2).get_replicator().get_awaited_servers(), testing::IsEmpty());
+}
+
+TEST(DurabilityTest, PowerLossWithOneEmptyDiskLosesNothing) {
+  ReplicatorCluster cluster{small_checkpoints};
+  commit_entries(cluster, 100);
+  for (std::size_t server = 0; server < 3; ++server) cluster.crash_server(server);
+  cluster.get_disk(0) = {};
+  for (std::size_t server = 0; server < 3; ++server) cluster.start_server(server);
+  cluster.expect_convergence();
+  EXPECT_GE(cluster.get_disk(0).shards.at(ShardId{0}).pairs.size(), 100);
+}
+
+TEST(DurabilityTest, DeclarationAtOneServerUnblocksRecovery) {
+  ReplicatorCluster cluster{{}};
+  commit_entries(cluster, 10);
+  for (std::size_t server = 0; server < 3; ++server) cluster.crash_server(server);
+  cluster.start_server(1);
+  cluster.start_server(2);
+  EXPECT_FALSE(cluster.run_until([&] { return cluster.find_lease_holder(0).has_value(); }, 5s));
+  cluster.get_process(2).get_replicator().declare_lost({ServerId{0}});
+  EXPECT_TRUE(cluster.run_until([&] { return cluster.has_all_leases(); }, 1s));
+  commit_entries(cluster, 10);
+  cluster.start_server(0);
+  cluster.expect_convergence();
+}
+
+TEST(DurabilityTest, DeclaredServerCountsAgainOnceHeard) {
+  ReplicatorCluster cluster{{}};
+  ASSERT_TRUE(cluster.run_until_balanced(2s));
+  for (std::size_t server = 0; server < 3; ++server) cluster.crash_server(server);
+  cluster.start_server(2);
+  cluster.get_process(2).get_replicator().declare_lost({ServerId{0}});
+  cluster.start_server(0);
+  cluster.run_for(200ms);
+  cluster.crash_server(0);
+  cluster.start_server(1);
+  EXPECT_FALSE(cluster.run_until([&] { return cluster.find_lease_holder(0).has_value(); }, 5s));
+  EXPECT_THAT(cluster.get_process(2).get_replicator().get_awaited_servers(),
+              testing::ElementsAre(ServerId{0}));
+}
+
+TEST(DurabilityTest, ReturningLostServerAdoptsHistoryOfOthers) {
+  ReplicatorCluster cluster{small_checkpoints};
+  leave_one_current_copy(cluster);
+  cluster.run_for(3s);
+  // The declaration gives up the entries that only server 0 holds.
+  for (CommitHistory& history : cluster.get_environment().histories) history = {};
+  cluster.get_process(1).get_replicator().declare_lost({ServerId{0}});
+  commit_entries(cluster, 10);
+  cluster.heal_network();
+  cluster.expect_convergence();
+  EXPECT_GT(cluster.get_count("raft.diverged"), 0);
+}
+
+TEST(DurabilityTest, EmptyDiskCatchesUpBySnapshotUnderLoadAndLoss) {
+  ReplicatorCluster cluster{small_checkpoints};
+  commit_entries(cluster, 500);
+  cluster.set_load(5ms);
+  cluster.get_network().loss_probability = 0.05;
+  restart_with_disk(cluster, 2, {});
+  EXPECT_TRUE(cluster.run_until([&] { return cluster.is_confirmed(2); }, 10s));
+  EXPECT_GT(cluster.get_count("replication.snapshot_installed"), 0);
+  cluster.get_network() = {};
+  cluster.expect_convergence();
+}
+
+TEST(DurabilityTest, CrashDuringSnapshotInstallationRecovers) {
+  for (int delay_us = 0; delay_us < 4000; delay_us += 250) {
+    ReplicatorCluster cluster{small_checkpoints};
+    commit_entries(cluster, 50);
+    cluster.crash_server(2);
+    commit_entries(cluster, 200);
+    cluster.start_server(2);
+    for (int step = 0; step < 50'000 && cluster.get_count("replication.snapshot_installing") == 0; ++step)
+      cluster.run_for(100us);
+    ASSERT_EQ(cluster.get_count("replication.snapshot_installing"), 1);
+    cluster.run_for(std::chrono::microseconds{delay_us});
+    cluster.crash_server(2);
+    cluster.start_server(2);
+    cluster.expect_convergence();
+  }
+}
+
+TEST(DurabilityTest, RetainedLogSparesRestartedFollowerSnapshot) {
+  ReplicatorCluster cluster{{.replication = {.checkpoint_bytes = 2000}}};
+  commit_entries(cluster, 50);
+  cluster.crash_server(0);
+  commit_entries(cluster, 200);
+  cluster.start_server(0);
+  cluster.expect_convergence();
+  EXPECT_EQ(cluster.get_count("replication.snapshot_started"), 0);
+}
+
+TEST(DurabilityTest, JournalIsTrimmedBehindCheckpoints) {
+  ReplicatorCluster cluster{small_checkpoints};
+  commit_entries(cluster, 1000);
+  for (std::size_t server = 0; server < 3; ++server) EXPECT_LT(cluster.get_disk(server).records.size(), 150);
+}
+
+TEST(DurabilityTest, StuckStoresStopProposals) {
+  ReplicatorCluster cluster{small_checkpoints};
+  ASSERT_TRUE(cluster.run_until_balanced(2s));
+  for (std::size_t server = 0; server < 3; ++server)
+    cluster.get_process(server).get_store().get_device().stall(4s);
+  cluster.set_load(2ms, 1);
+  cluster.run_for(3s);
+  EXPECT_LT(cluster.get_committed_entry_count(0), 250);
+  commit_entries(cluster, 250);
+  cluster.expect_convergence();
+}
+
+TEST(DurabilityTest, MalformedMessagesAreRejected) {
+  ReplicatorCluster cluster{{}};
+  const std::array<std::string, 4> inputs{
+      "", "\x7f", encode(ReplicationMessage{GroupMessage{ShardId{3}}}),
+      encode(ReplicationMessage{ServerStatus{.led_shards = {{ShardId{3}}}}})};
+  for (const std::string& input : inputs) {
+    Decoder decoder{input};
+    EXPECT_FALSE(cluster.get_process(0).get_replicator().receive({ServerId{1}, Incarnation{1}}, decoder));
+  }
+}
+
+}  // namespace
+}  // namespace fieldlock

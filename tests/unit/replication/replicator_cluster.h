@@ -1,0 +1,101 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+#include <set>
+#include <vector>
+
+#include "unit/replication/replicator_process.h"
+
+namespace fieldlock {
+
+struct NetworkOptions {
+  Duration min_delay = 50us;
+  Duration max_delay = 200us;
+  double loss_probability = 0;
+  double duplication_probability = 0;
+  /// Of a frame that takes up to 3 s and lets others pass.
+  double long_delay_probability = 0;
+};
+
+struct ClusterOptions {
+  ClusterMap cluster_map{.server_count = 3, .shard_count = 3, .failure_tolerance = 1};
+  ReplicationOptions replication;
+  SimulatedDiskOptions disk;
+  std::uint64_t seed = 1;
+};
+
+/// A deterministic cluster of Replicators that checks the guarantees of ShardLog as it runs. Servers and
+/// shards are given by index.
+class ReplicatorCluster {
+ public:
+  explicit ReplicatorCluster(const ClusterOptions& options);
+
+  void start_server(std::size_t server);
+  void crash_server(std::size_t server);
+  void pause_server(std::size_t server, Duration duration);
+  void block_link(std::size_t sender, std::size_t receiver) { blocked_links_.emplace(sender, receiver); }
+  void isolate_server(std::size_t server);
+  void heal_network() { blocked_links_.clear(); }
+  /// Every `interval`, each leader of a shard below `shard_count` tries to propose an entry.
+  void set_load(Duration interval, std::size_t shard_count = max_shard_count);
+  void stop_load() { next_proposal_time_ = TimePoint::max(); }
+
+  void run_for(Duration duration);
+  /// Returns whether `condition` held within `timeout`.
+  [[nodiscard]] bool run_until(const std::function<bool()>& condition, Duration timeout);
+  /// Returns whether all servers were confirmed, and all shards at their preferred leaders, within `timeout`.
+  [[nodiscard]] bool run_until_balanced(Duration timeout);
+  /// Stops the load, and expects that every voter's store comes to hold exactly the committed entries.
+  void expect_convergence();
+
+  /// Returns the server that has the read lease of `shard`.
+  [[nodiscard]] std::optional<std::size_t> find_lease_holder(std::size_t shard);
+  [[nodiscard]] bool has_all_leases();
+  [[nodiscard]] std::size_t get_committed_entry_count(std::size_t shard) const;
+  [[nodiscard]] std::uint64_t get_count(std::string_view counter) {
+    return environment_.counters.get(counter);
+  }
+  [[nodiscard]] bool is_running(std::size_t server) const { return servers_.at(server).process != nullptr; }
+  [[nodiscard]] bool is_confirmed(std::size_t server);
+  [[nodiscard]] ReplicatorProcess& get_process(std::size_t server) { return *servers_.at(server).process; }
+  [[nodiscard]] SimulatedDisk& get_disk(std::size_t server) { return servers_.at(server).disk; }
+  [[nodiscard]] ClusterEnvironment& get_environment() { return environment_; }
+  [[nodiscard]] NetworkOptions& get_network() { return network_; }
+  [[nodiscard]] std::size_t get_server_count() const { return servers_.size(); }
+
+ private:
+  struct Server {
+    SimulatedDisk disk;
+    std::unique_ptr<ReplicatorProcess> process;
+    TimePoint pause_end;
+  };
+
+  struct Frame {
+    ServerId sender{};
+    ServerId receiver{};
+    std::string bytes;
+  };
+
+  void send_frame(ServerId sender, ServerId receiver, std::string_view frame);
+  void expect_no_earlier_lease(ShardId shard, Term term);
+  /// Runs the next event, or advances the time to `limit` if that comes first.
+  void run_next_event(TimePoint limit);
+  void deliver_next_frame();
+  void propose_entries();
+  [[nodiscard]] bool has_converged();
+
+  ClusterEnvironment environment_;
+  NetworkOptions network_;
+  std::vector<Server> servers_;
+  std::multimap<TimePoint, Frame> frames_;
+  std::set<std::pair<std::size_t, std::size_t>> blocked_links_;
+  std::map<std::pair<ServerId, ServerId>, TimePoint> last_arrival_times_;
+  Duration proposal_interval_{};
+  std::size_t loaded_shard_count_ = 0;
+  TimePoint next_proposal_time_ = TimePoint::max();
+};
+
+}  // namespace fieldlock
