@@ -68,6 +68,8 @@ class EventLoop {
   void request_flush(Watcher& watcher) { flush_requests_.push_back(watcher.shared_from_this()); }
   /// Queues expensive work, of which an iteration runs about a millisecond, after writing the sockets.
   void post_throttled(Action action) { throttled_actions_.push_back(std::move(action)); }
+  /// Like post_throttled, but ahead of the queued work.
+  void post_throttled_first(Action action) { throttled_actions_.push_front(std::move(action)); }
   [[nodiscard]] LoopBuffers& get_buffers() { return *buffers_; }
   [[nodiscard]] Resolver& get_resolver() { return *resolver_; }
 

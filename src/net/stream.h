@@ -69,6 +69,7 @@ class Connection::Stream final : public Watcher {
   State state_ = State::connecting;
   Timer timer_;
   std::uint32_t events_ = 0;
+  bool has_handshake_started_ = false;
 
   std::string_view received_ciphertext_;  ///< In LoopBuffers::received.
   std::optional<int> end_error_number_;   ///< Set when the input has ended; 0 for an orderly end.

@@ -82,9 +82,12 @@ void Connection::Stream::start_handshake() {
 // EPOLLONESHOT keeps a socket that waits for its turn out of the loop's events.
 void Connection::Stream::schedule_handshake_step() {
   if (!options_.is_handshake_throttled) return run_handshake_step();
-  loop_.post_throttled([weak = get_weak_pointer()] {
+  Action step = [weak = get_weak_pointer()] {
     if (const auto self = weak.lock(); self && self->state_ == State::handshaking) self->run_handshake_step();
-  });
+  };
+  // A started handshake goes first, because it holds several times the memory of a new or a finished one.
+  if (std::exchange(has_handshake_started_, true)) return loop_.post_throttled_first(std::move(step));
+  loop_.post_throttled(std::move(step));
 }
 
 void Connection::Stream::run_handshake_step() {

@@ -70,9 +70,6 @@ ClusterSandbox::ClusterSandbox() {
     return port_reservation_.is_open();
   };
   if (!wait_until(try_random_range, 300s)) throw std::runtime_error("no port range is free");
-  std::string path = std::filesystem::temp_directory_path() / "fieldlock-test-XXXXXX";
-  if (mkdtemp(path.data()) == nullptr) throw std::runtime_error("mkdtemp: " + describe_errno());
-  temporary_directory_ = path;
 }
 
 ClusterSandbox::~ClusterSandbox() {
@@ -91,8 +88,6 @@ ClusterSandbox::~ClusterSandbox() {
                 << log.substr(log.size() - std::min(log.size(), max_shown_bytes));
     }
   }
-  std::error_code error;
-  std::filesystem::remove_all(temporary_directory_, error);
 }
 
 std::filesystem::path ClusterSandbox::get_client_config_path() const {

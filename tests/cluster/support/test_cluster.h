@@ -14,6 +14,7 @@
 #include "cluster/support/child_process.h"
 #include "fieldlock/client.h"
 #include "net/descriptor.h"
+#include "support/temporary_directory.h"
 
 namespace fieldlock {
 
@@ -34,16 +35,18 @@ class ClusterSandbox {
   ~ClusterSandbox();
 
   /// Returns an existing directory for any files of the test.
-  [[nodiscard]] const std::filesystem::path& get_temporary_directory() const { return temporary_directory_; }
+  [[nodiscard]] const std::filesystem::path& get_temporary_directory() const {
+    return temporary_directory_.get_path();
+  }
   [[nodiscard]] std::filesystem::path get_cluster_directory() const {
-    return temporary_directory_ / "cluster";
+    return get_temporary_directory() / "cluster";
   }
   [[nodiscard]] std::filesystem::path get_client_config_path() const;
   [[nodiscard]] std::filesystem::path get_server_directory(std::uint32_t server) const;
   [[nodiscard]] std::uint16_t get_base_port() const { return base_port_; }
 
  private:
-  std::filesystem::path temporary_directory_;
+  TemporaryDirectory temporary_directory_;
   std::uint16_t base_port_ = 0;
   Descriptor port_reservation_;
 };

@@ -1,0 +1,1 @@
+add_test_suite(bad_input_test fieldlock_cluster_test_support)

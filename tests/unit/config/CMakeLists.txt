@@ -1,0 +1,1 @@
+add_test_suite(config_test fieldlock_config)
