@@ -1,0 +1,1 @@
+add_test_suite(routing_test fieldlock_routing)

@@ -1,0 +1,1 @@
+add_test_suite(session_test fieldlock_session)
