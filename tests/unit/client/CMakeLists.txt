@@ -1,0 +1,1 @@
+add_test_suite(client_test fieldlock_client)
