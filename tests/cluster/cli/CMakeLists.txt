@@ -1,0 +1,2 @@
+add_test_suite(command_test fieldlock_cluster_test_support)
+add_dependencies(command_test fieldlock)

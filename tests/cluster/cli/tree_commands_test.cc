@@ -1,0 +1,102 @@
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "cluster/cli/command_fixture.h"
+
+namespace fieldlock {
+namespace {
+
+using testing::HasSubstr;
+
+class TreeCommands : public CommandFixture {
+ protected:
+  /// /tree holds symlinks to /outside and its file.
+  void create_small_tree() const {
+    expect_success({"mkdir", "-p", "/tree/sub/deep", "/outside"});
+    for (const char* path : {"/tree/sub/a", "/outside/b"}) expect_success({"create", path});
+    expect_success({"symlink", "/outside", "/tree/directory_link"});
+    expect_success({"symlink", "/outside/b", "/tree/file_link"});
+  }
+};
+
+TEST_F(TreeCommands, MkdirCreatesAncestorsWithTheDefaultMode) {
+  EXPECT_EQ(run_json({"mkdir", "-p", "-m", "700", "/a/b/c/", "/a", "/a/b/d"})["entry_count"], 4);
+  EXPECT_EQ(run_json({"stat", "/a"})["mode"], 0700);
+  EXPECT_EQ(run_json({"stat", "/a/b"})["mode"], 0755);
+  expect_success({"mkdir", "-p", "/a/b", "/"});
+  expect_success({"create", "/a/file"});
+  expect_failure({"mkdir", "-p", "/a/file"}, "EEXIST");
+  expect_failure({"mkdir", "-p", "/a/file/x/y"}, "ENOTDIR");
+}
+
+TEST_F(TreeCommands, HandleMoreEntriesThanOnePageAndTheTaskLimit) {
+  std::vector<std::string> arguments{"mkdir", "-p"};
+  for (int index = 0; index < 1200; ++index) arguments.push_back(fmt::format("/tree/{}/leaf", index));
+  expect_success(arguments);
+  EXPECT_EQ(std::ranges::count(expect_success({"ls", "-lR", "/tree"}), '\n'), 2400);
+  EXPECT_EQ(run_json({"chmod", "-R", "750", "/tree"})["entry_count"], 2401);
+  const CommandResult removal = run_as(0, {"rm", "-r", "/tree"});
+  EXPECT_EQ(removal.exit_code, 0);
+  EXPECT_THAT(removal.standard_error, HasSubstr("rm: 2401 entries"));
+  EXPECT_EQ(expect_success({"ls", "/"}), "");
+}
+
+TEST_F(TreeCommands, FollowNoSymlink) {
+  create_small_tree();
+  expect_success({"chmod", "-R", "700", "/tree"});
+  expect_success({"chown", "-R", "5:6", "/tree"});
+  EXPECT_EQ(run_json({"stat", "/tree/sub/a"})["mode"], 0700);
+  EXPECT_EQ(run_json({"stat", "--no-follow", "/tree/file_link"})["uid"], 5);
+  expect_failure({"rm", "-r", "/tree/directory_link/"}, "ENOTDIR");
+  expect_success({"rm", "-r", "/tree"});
+  const nlohmann::json outside = run_json({"stat", "/outside/b"});
+  EXPECT_EQ(outside["mode"], 0644);
+  EXPECT_EQ(outside["uid"], 0);
+}
+
+TEST_F(TreeCommands, ChmodKeepsTheOwnerAbleToDescend) {
+  create_small_tree();
+  expect_success({"chown", "-R", "5", "/tree"});
+  for (const char* mode : {"000", "700"}) {
+    EXPECT_EQ(run_as(5, {"chmod", "-R", mode, "/tree"}).exit_code, 0) << mode;
+    EXPECT_EQ(run_json({"stat", "/tree/sub/deep"})["mode"], std::stoi(mode, nullptr, 8));
+  }
+}
+
+TEST_F(TreeCommands, RmRefusesTheRootAndDirectoriesWithoutTheFlag) {
+  create_small_tree();
+  const std::string listing = expect_success({"ls", "-R", "/"});
+  for (const char* path : {"/", "//", "/.", "/tree/..", "/tree/../"})
+    expect_failure({"rm", "-rf", path}, "refusing");
+  expect_failure({"rm", "/tree"}, "without -r");
+  expect_failure({"rm", "/absent"}, "ENOENT");
+  expect_success({"rm", "-f", "/absent"});
+  EXPECT_EQ(expect_success({"ls", "-R", "/"}), listing);
+}
+
+TEST_F(TreeCommands, RmContinuesAfterAnError) {
+  create_small_tree();
+  expect_success({"chown", "5", "/tree"});
+  const CommandResult result = run_as(5, {"rm", "-r", "/tree"});
+  EXPECT_EQ(result.exit_code, 1);
+  EXPECT_THAT(result.standard_error, HasSubstr("rm /tree/sub/a: EACCES"));
+  EXPECT_EQ(expect_success({"ls", "/tree"}), "sub\n");
+}
+
+TEST_F(TreeCommands, LsAndDuDescribeTheTree) {
+  create_small_tree();
+  expect_success({"set_size", "/tree/sub/a", "123"});
+  EXPECT_EQ(expect_success({"ls", "/tree"}), "directory_link\nfile_link\nsub\n");
+  EXPECT_THAT(expect_success({"ls", "-l", "/tree"}), HasSubstr("Z file_link -> /outside/b\n"));
+  EXPECT_THAT(expect_success({"ls", "-l", "/tree/sub/a"}),
+              testing::MatchesRegex("-rw-r--r-- +1 +0 +0 +123 .*/a\n"));
+  EXPECT_TRUE(wait_until([&] {
+    return expect_success({"du", "/tree"}) ==
+           "123\t3\t2\t/tree\n123\t1\t1\t/tree/sub\n0\t0\t0\t/tree/sub/deep\n";
+  }));
+  EXPECT_EQ(run_json({"du", "-s", "/tree"})["recursive_byte_count"], 123);
+}
+
+}  // namespace
+}  // namespace fieldlock

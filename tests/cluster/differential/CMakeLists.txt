@@ -1,0 +1,2 @@
+add_test_suite(differential_test fieldlock_cluster_test_support fieldlock_json)
+target_sources(differential_test PRIVATE call_generator.cc kernel_calls.cc kernel_tree.cc)
