@@ -14,7 +14,7 @@ namespace fieldlock {
 namespace {
 
 // RocksDB 7.8 passes no per-request context from a Get to the file, so the thread carries it.
-thread_local NonblockingReadScope* current_scope = nullptr;  // NOLINT(*-avoid-non-const-global-variables)
+thread_local NonblockingReadScope* current_scope = nullptr;
 
 /// RocksDB is not exception-safe.
 template <class Function>

@@ -12,9 +12,7 @@
 namespace fieldlock {
 
 PosixFile::PosixFile(std::filesystem::path path, int flags)
-    : path_(std::move(path)),
-      // NOLINTNEXTLINE(cppcoreguidelines-pro-type-vararg)
-      descriptor_(::open(path_.c_str(), flags | O_CLOEXEC, S_IRUSR | S_IWUSR)) {
+    : path_(std::move(path)), descriptor_(::open(path_.c_str(), flags | O_CLOEXEC, S_IRUSR | S_IWUSR)) {
   throw_if_failed(descriptor_, "open");
 }
 
@@ -72,7 +70,7 @@ void PosixFile::lock() const { throw_if_failed(::flock(descriptor_, LOCK_EX | LO
 
 void PosixFile::request_direct_io() const {
   // After a failure, the same writes and syncs are as durable through the page cache.
-  ::fcntl(descriptor_, F_SETFL, O_DIRECT);  // NOLINT(cppcoreguidelines-pro-type-vararg)
+  ::fcntl(descriptor_, F_SETFL, O_DIRECT);
 }
 
 void PosixFile::throw_if_failed(std::int64_t result, std::string_view operation) const {

@@ -86,7 +86,7 @@ RocksDatabase::RocksDatabase(const fs::path& directory, rocksdb::Options options
 }
 
 Store::Lookup RocksDatabase::try_get(std::string_view key, std::string& value) const {
-  NonblockingReadScope scope;  // NOLINT(misc-const-correctness): reads record their misses in it.
+  NonblockingReadScope scope;
   const rocksdb::Status status = database_->Get({}, key, &value);
   if (scope.has_missed()) return Store::Lookup::needs_io;
   if (status.ok()) return Store::Lookup::found;

@@ -60,7 +60,7 @@ TEST_F(RocksStoreTest, ScansWithinBoundsAndLimit) {
 
 TEST_F(RocksStoreTest, MatchesAModelThroughCompactions) {
   constexpr LogIndex checkpoint_count = 3 * LogIndex{max_level0_file_count};
-  std::mt19937 random{1};  // NOLINT(cert-msc32-c,cert-msc51-cpp)
+  std::mt19937 random{1};
   Pairs model;
   for (LogIndex index = 1; index <= checkpoint_count; ++index) {
     ShardCheckpoint checkpoint{.shard = shard, .position = {.index = index}};

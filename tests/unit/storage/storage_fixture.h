@@ -34,10 +34,10 @@ inline void overwrite_file(const std::filesystem::path& path, std::size_t offset
 /// The child of a death test inherits the directory, so that its parent can inspect what it left.
 inline std::filesystem::path get_test_directory() {
   constexpr const char* variable = "FIELDLOCK_STORAGE_TEST_ID";
-  // NOLINTBEGIN(concurrency-mt-unsafe): only the first call, which precedes any thread, changes the environment.
+  // Only the first call, which precedes any thread, changes the environment.
   ::setenv(variable, std::to_string(::getpid()).c_str(), /*replace=*/0);
-  return std::filesystem::temp_directory_path() / (std::string{"fieldlock-storage-test-"} + std::getenv(variable));
-  // NOLINTEND(concurrency-mt-unsafe)
+  return std::filesystem::temp_directory_path() /
+         (std::string{"fieldlock-storage-test-"} + std::getenv(variable));
 }
 
 /// Provides a temporary directory, and the test's thread as the event loop.

@@ -1,0 +1,6 @@
+# The programs behind the figures in journal/. They are built only by name.
+foreach(experiment apply_path journal_sync)
+  add_executable(${experiment} EXCLUDE_FROM_ALL ${experiment}/main.cc)
+  target_include_directories(${experiment} PRIVATE .)
+  target_link_libraries(${experiment} PRIVATE fieldlock_storage external::allocator)
+endforeach()
