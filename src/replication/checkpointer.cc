@@ -99,7 +99,7 @@ void Checkpointer::start_checkpoint() {
 
 // Copying these few records lets the journal be trimmed even if some shard has no leader to commit them.
 JournalSequence Checkpointer::rewrite_uncovered_records() {
-  JournalWriter& journal = environment_.journal;
+  SyncBatcher& journal = environment_.journal;
   JournalSequence first_sequence = std::numeric_limits<JournalSequence>::max();
   for (const auto& replica : replicas_) {
     const RaftState& state = replica->get_state();

@@ -21,7 +21,7 @@ class Replicator::Components {
                      options,
                      RaftTiming::from_lease(context.cluster_map.lease_duration),
                      listener,
-                     JournalWriter{context, storage.journal},
+                     SyncBatcher{context, storage.journal},
                      FollowerRanking{context.cluster_map.server_count}},
         peers_(context, environment_.timing),
         checkpointer_(environment_, replicas_, storage.store),
@@ -161,7 +161,7 @@ class Replicator::Components {
              std::cmp_greater_equal(std::ranges::count_if(state.voters, is_connected),
                                     state.get_quorum_size());
     };
-    return is_confirmed() && !environment_.journal.is_slow() && !environment_.is_backlogged() &&
+    return is_confirmed() && !environment_.journal.is_slow() && !checkpointer_.is_stalled() &&
            std::ranges::all_of(replicas_, reaches_quorum);
   }
 

@@ -62,7 +62,7 @@ void ShardReplica::send(ServerId server, RaftMessage message, bool is_urgent) {
 }
 
 void ShardReplica::write_entry(LogIndex index, const LogEntry& entry) {
-  JournalWriter& journal = environment_.journal;
+  SyncBatcher& journal = environment_.journal;
   journal.append(EntryRecord{shard_, index, entry.term, entry.payload});
   if (std::exchange(watched_sync_number_, journal.get_next_sync_number()) != journal.get_next_sync_number())
     journal.watch_next_sync(group_);

@@ -5,10 +5,10 @@
 
 #include "mesh/server_context.h"
 #include "raft/raft_group.h"
-#include "replication/journal_writer.h"
 #include "replication/replication_messages.h"
 #include "replication/replication_options.h"
 #include "replication/shard_log.h"
+#include "replication/sync_batcher.h"
 
 namespace fieldlock {
 
@@ -20,7 +20,7 @@ struct ReplicaEnvironment {
   ReplicationOptions options;
   RaftTiming timing;
   LeadershipListener& listener;
-  JournalWriter journal;
+  SyncBatcher journal;
   FollowerRanking ranking;
   std::vector<ShardReplica*> proposing_replicas;  ///< Those with entries that were not flushed.
   std::size_t uncheckpointed_bytes = 0;           ///< Of the committed entries of all shards.

@@ -60,7 +60,7 @@ void SnapshotReceiver::begin_installation(Transfer& transfer) {
     return;
   }
   group.begin_snapshot_installation();
-  JournalWriter& journal = environment_.journal;
+  SyncBatcher& journal = environment_.journal;
   journal.append(ResetRecord{transfer.replica->get_shard()});
   journal.request_sync();
   journal.call_when_synced(

@@ -10,9 +10,9 @@
 namespace fieldlock {
 
 /// Batches the writes of all groups into journal syncs.
-class JournalWriter {
+class SyncBatcher {
  public:
-  JournalWriter(ServerContext context, Journal& journal);
+  SyncBatcher(ServerContext context, Journal& journal);
 
   /// Buffers `record`, which is synced soon even without request_sync.
   JournalSequence append(JournalRecord record);

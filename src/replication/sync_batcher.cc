@@ -1,4 +1,4 @@
-#include "replication/journal_writer.h"
+#include "replication/sync_batcher.h"
 
 #include "base/check.h"
 
@@ -12,23 +12,23 @@ constexpr Duration slow_period_duration = 3s;
 
 }  // namespace
 
-JournalWriter::JournalWriter(ServerContext context, Journal& journal)
+SyncBatcher::SyncBatcher(ServerContext context, Journal& journal)
     : scheduler_(context.scheduler),
       counters_(context.counters),
       journal_(journal),
       sync_counter_(context.counters.get("replication.journal_syncs")) {}
 
-JournalSequence JournalWriter::append(JournalRecord record) {
+JournalSequence SyncBatcher::append(JournalRecord record) {
   if (!first_append_time_) first_append_time_ = scheduler_.get_time();
   return journal_.append(std::move(record));
 }
 
-void JournalWriter::call_when_synced(Action on_synced) {
+void SyncBatcher::call_when_synced(Action on_synced) {
   check(first_append_time_.has_value(), "a sync callback follows a buffered record");
   next_batch_.callbacks.push_back(std::move(on_synced));
 }
 
-void JournalWriter::flush() {
+void SyncBatcher::flush() {
   if (!first_append_time_) is_sync_due_ = false;
   if (!first_append_time_ || sync_start_time_) return;
   if (!is_sync_due_) {
@@ -48,7 +48,7 @@ void JournalWriter::flush() {
   journal_.sync([this] { finish_sync(); });
 }
 
-void JournalWriter::finish_sync() {
+void SyncBatcher::finish_sync() {
   if (is_stalled()) {
     slow_period_end_ = scheduler_.get_time() + slow_period_duration;
     counters_.record("replication.slow_sync");
@@ -60,10 +60,10 @@ void JournalWriter::finish_sync() {
   syncing_batch_.callbacks.clear();
 }
 
-bool JournalWriter::is_stalled() const {
+bool SyncBatcher::is_stalled() const {
   return sync_start_time_ && scheduler_.get_time() - *sync_start_time_ > slow_sync_duration;
 }
 
-bool JournalWriter::is_slow() const { return is_stalled() || scheduler_.get_time() < slow_period_end_; }
+bool SyncBatcher::is_slow() const { return is_stalled() || scheduler_.get_time() < slow_period_end_; }
 
 }  // namespace fieldlock
