@@ -31,7 +31,7 @@ OrError<std::optional<std::string>> read_identity_file(const std::filesystem::pa
   if (!is_present(path)) return std::nullopt;
   const auto contents = read_file(path);
   if (!contents) return std::unexpected(contents.error());
-  const std::string identity = contents->substr(0, contents->find('\n'));
+  std::string identity = contents->substr(0, contents->find('\n'));
   if (*contents != format_identity_file(identity)) return std::nullopt;
   return identity;
 }
