@@ -6,6 +6,13 @@ namespace {
 constexpr Duration retry_delay = 10ms;
 constexpr Duration stall_duration = 5s;
 
+/// Returns a fraction of `period` that differs between servers, so that a quorum does not write its
+/// checkpoints at once.
+template <class Period>
+Period stagger_period(Period period, const ServerContext& context) {
+  return period * (std::to_underlying(context.mesh.get_self().server) + 1) / context.cluster_map.server_count;
+}
+
 /// Returns the last entry that may be checkpointed. A store that is ahead of the journal could meet stale
 /// entries above its position after a crash.
 LogIndex get_target_index(const ShardReplica& replica) {
@@ -49,16 +56,13 @@ void limit_retained_bytes(const std::vector<ShardReplica*>& replicas, std::size_
 
 }  // namespace
 
-// The first checkpoint comes after a fraction of the period that differs between servers, so that a quorum
-// does not write its checkpoints at once.
 Checkpointer::Checkpointer(ReplicaEnvironment& environment, const ShardReplicas& replicas, Store& store)
-    : environment_(environment), replicas_(replicas), store_(store) {
-  const std::uint32_t phase = std::to_underlying(environment.context.mesh.get_self().server) + 1;
-  const std::uint32_t server_count = environment.context.cluster_map.server_count;
-  threshold_bytes_ = environment.options.checkpoint_bytes * phase / server_count;
-  deadline_ = environment.context.scheduler.get_time() +
-              environment.options.checkpoint_interval * phase / server_count;
-}
+    : environment_(environment),
+      replicas_(replicas),
+      store_(store),
+      threshold_bytes_(stagger_period(environment.options.checkpoint_bytes, environment.context)),
+      deadline_(environment.context.scheduler.get_time() +
+                stagger_period(environment.options.checkpoint_interval, environment.context)) {}
 
 void Checkpointer::flush() {
   const TimePoint now = environment_.context.scheduler.get_time();
@@ -86,7 +90,11 @@ void Checkpointer::start_checkpoint() {
     return;
   }
   environment_.context.counters.record("replication.checkpoint_started");
-  threshold_bytes_ = environment_.options.checkpoint_bytes;
+  // After a period of light load, all servers would otherwise reach the size at the same time.
+  const std::size_t checkpoint_bytes = environment_.options.checkpoint_bytes;
+  threshold_bytes_ = environment_.uncheckpointed_bytes >= threshold_bytes_
+                         ? checkpoint_bytes
+                         : stagger_period(checkpoint_bytes, environment_.context);
   start_time_ = now;
   pending_step_count_ = 2;
   const JournalSequence sequence = rewrite_uncovered_records();
