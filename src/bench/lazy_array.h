@@ -13,11 +13,10 @@ namespace fieldlock::bench {
 /// An unbounded array of atomic values that start as zero. Chunks double in size and come from calloc, so
 /// only pages that are written become resident, and no access takes a lock.
 template <class Value>
-class LazyArray {  // NOLINT(cppcoreguidelines-special-member-functions): the atomics forbid copies and moves.
+class LazyArray {
  public:
-  // NOLINTBEGIN(*-no-malloc,*-owning-memory,*-pointer-arithmetic)
   ~LazyArray() {
-    for (const auto& chunk : chunks_) std::free(chunk.load());
+    for (const auto& chunk : chunks_) std::free(static_cast<void*>(chunk.load()));
   }
 
   std::atomic_ref<Value> operator[](std::uint64_t index) const {
@@ -32,12 +31,11 @@ class LazyArray {  // NOLINT(cppcoreguidelines-special-member-functions): the at
       if (slot.compare_exchange_strong(chunk, allocated)) {
         chunk = allocated;
       } else {
-        std::free(allocated);
+        std::free(static_cast<void*>(allocated));
       }
     }
     return std::atomic_ref<Value>{chunk[position - chunk_size]};
   }
-  // NOLINTEND(*-no-malloc,*-owning-memory,*-pointer-arithmetic)
 
  private:
   static constexpr std::uint64_t first_chunk_size = 256;

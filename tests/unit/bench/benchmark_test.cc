@@ -146,6 +146,14 @@ TEST(PlantedBugTest, PoolRenameAfterRetry) {
   expect_violation("rename-disjoint", deny_request<Rename>, "the name is lost");
 }
 
+TEST(PlantedBugTest, StaleDirectoryMode) {
+  Workload workload = load_small_workload("revoke-storm");
+  workload.actors.at(1).rate = 100;
+  EXPECT_THAT(run_workload(workload).violations, IsEmpty());
+  EXPECT_THAT(run_workload(workload, drop_request<Chmod>).violations,
+              Contains(HasSubstr("mode has version")));
+}
+
 TEST(PlantedBugTest, UnexpectedError) {
   const auto bug = [](const AnyRequest& request, const Apply& apply) {
     return std::holds_alternative<SetSize>(request) ? std::unexpected(Error{Status::access_denied})
