@@ -14,7 +14,8 @@ constexpr Duration silence_timeout = 100ms;
 
 bool is_refusal(const ShardReplyBody& body) {
   const auto* result = std::get_if<MutationResult>(&body);
-  return result != nullptr && result->outcome == MutationOutcome::refused;
+  return result != nullptr &&
+         (result->outcome == MutationOutcome::refused || result->outcome == MutationOutcome::expired);
 }
 
 }  // namespace
