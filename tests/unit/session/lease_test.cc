@@ -172,6 +172,30 @@ TEST_F(LeaseTest, WaitsForClientsWhenARecallPrecedesTheSweepOfADiscardedReplica)
   EXPECT_TRUE(completion_times.contains(recall_id));
 }
 
+TEST_F(LeaseTest, CountsADiscardedReplicaInLeasesAndReassertionsUntilItsSweep) {
+  const TimePoint replica_expiry = get_time() + subtract_drift(lease_duration);
+  advance_time(100ms);
+  ++lease_epoch;
+  read_ownership(client, directory);
+  renew(client);
+  EXPECT_EQ(clients[client].get_lease_end(), replica_expiry);
+  elect_leader(first_shard);
+  EXPECT_THAT(reassertions.at(0).keys, testing::Contains(get_key(file)));
+}
+
+TEST_F(LeaseTest, LimitsALeaseByEveryUnacknowledgedRevokeAndExtendsItOnAcknowledgement) {
+  const TimePoint replica_expiry = get_time() + subtract_drift(lease_duration);
+  read_ownership(client, remote_file);
+  failed_shards = {first_shard};
+  keep_renewing(400ms);
+  recall(remote_file);
+  recall(file);
+  renew(client);
+  EXPECT_EQ(clients[client].get_lease_end(), replica_expiry);
+  acknowledge_revokes(client);
+  EXPECT_EQ(clients[client].get_lease_end(), get_time() + lease_duration);
+}
+
 TEST_F(LeaseTest, RejectsAGrantOfAnOlderTermAfterAReassertion) {
   start_call(client, ReadCall{{}, {directory}, {Groups::ownership}});
   const ReceivedRequest request = take_request();
