@@ -80,7 +80,7 @@ void Channel::receive(ServerId server, std::string_view frame) {
       // After a failover, a new attempt on the same server must not see the rest of this frame.
       if (server_ != server) return;
     } else if (const std::optional<Welcome> welcome = selector_.receive(server, message)) {
-      open(server, *welcome);
+      open(server, *welcome, std::get<LeaseUpdate>(message).sent_time);
       dispatch(message);
       observer_.handle_open();
     }
@@ -92,10 +92,10 @@ void Channel::handle_disconnect(ServerId server, std::string_view reason) {
   selector_.fail_attempt(server, reason, true);
 }
 
-void Channel::open(ServerId server, const Welcome& welcome) {
+void Channel::open(ServerId server, const Welcome& welcome, TimePoint renewal_time) {
   server_ = server;
   lease_duration_ = welcome.lease_duration;
-  last_renewal_time_ = context_.get_time();
+  last_renewal_time_ = renewal_time;
   is_suspended_ = false;
   cache_.set_name_hash_seed(welcome.name_hash_seed);
 }

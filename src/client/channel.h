@@ -50,7 +50,7 @@ class Channel {
  private:
   template <class Message>
   void queue_message(const Message& message);
-  void open(ServerId server, const Welcome& welcome);
+  void open(ServerId server, const Welcome& welcome, TimePoint renewal_time);
   void dispatch(ServerMessage& message);
   void update_lease(const LeaseUpdate& update);
   void fail_over(std::string_view reason, bool is_disconnected = false);

@@ -76,7 +76,7 @@ Result<AnyReply> make_read_reply(const AnyRequest& request, const Credentials& c
   using Reply = Result<AnyReply>;
   return std::visit(
       Overloaded{
-          [&](const Stat& stat) -> Reply { return make_stat_reply(walk, stat.groups, is_cached); },
+          [&](const Stat& stat) -> Reply { return *make_stat_reply(walk, stat.groups, is_cached); },
           [&](const Access& access) { return make_access_reply(access, credentials, walk, is_cached); },
           [&](const GetXattr& get) {
             return make_xattr_reply(get.name, credentials, *walk.get_value(), is_cached);
@@ -93,9 +93,12 @@ Result<AnyReply> make_read_reply(const AnyRequest& request, const Credentials& c
       request);
 }
 
-StatReply make_stat_reply(const PathWalk& walk, Groups groups, bool is_cached) {
-  StatReply reply{{.inode = walk.get_inode(), .type = walk.get_type()}, is_cached};
-  if (walk.get_value() != nullptr) reply.attributes.copy_groups(walk.get_value()->attributes, groups);
+Result<StatReply> make_stat_reply(const PathWalk& walk, Groups groups, bool is_cached) {
+  Result<StatReply> reply;
+  reply->is_cached = is_cached;
+  reply->attributes.inode = walk.get_inode();
+  reply->attributes.type = walk.get_type();
+  if (walk.get_value() != nullptr) reply->attributes.copy_groups(walk.get_value()->attributes, groups);
   return reply;
 }
 

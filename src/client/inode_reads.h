@@ -24,6 +24,7 @@ struct InodeRead {
 [[nodiscard]] Result<AnyReply> make_read_reply(const AnyRequest& request, const Credentials& credentials,
                                                const PathWalk& walk, bool is_cached);
 
-[[nodiscard]] StatReply make_stat_reply(const PathWalk& walk, Groups groups, bool is_cached);
+/// Returns a Result, always with a value, so that Client::stat builds it in its caller's storage.
+[[nodiscard]] Result<StatReply> make_stat_reply(const PathWalk& walk, Groups groups, bool is_cached);
 
 }  // namespace fieldlock::client

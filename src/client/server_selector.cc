@@ -21,6 +21,15 @@ constexpr Duration max_backoff = 400ms;
 
 void ServerSelector::start() {
   is_running_ = true;
+  if (limiter_ == nullptr) return start_first_attempt();
+  permit_.emplace(*limiter_, [this] {
+    // A session that waits for a silent server uses no CPU, so it lets the next one start.
+    permit_timer_ = Timer{context_.get_scheduler(), parallel_attempt_delay, [this] { permit_.reset(); }};
+    start_first_attempt();
+  });
+}
+
+void ServerSelector::start_first_attempt() {
   backoff_count_ = 0;
   shuffle_candidates();
   if (failed_server_) std::iter_swap(std::ranges::find(candidates_, *failed_server_), candidates_.begin());
@@ -32,6 +41,8 @@ void ServerSelector::start() {
 void ServerSelector::stop() {
   is_running_ = false;
   timer_.cancel();
+  permit_timer_.cancel();
+  permit_.reset();
   for (const Attempt& attempt : std::exchange(attempts_, {})) context_.get_transport().close(attempt.server);
 }
 

@@ -6,6 +6,7 @@
 #include <string_view>
 #include <vector>
 
+#include "client/selection_limiter.h"
 #include "client/session_context.h"
 #include "protocol/client_messages.h"
 
@@ -15,8 +16,10 @@ namespace fieldlock::client {
 /// hang, their number doubles at short intervals, so a minority of silent servers costs a few intervals.
 class ServerSelector {
  public:
-  ServerSelector(SessionContext& context, std::uint32_t server_count, std::optional<ServerId> first_server)
-      : context_(context), server_count_(server_count), first_server_(first_server) {}
+  /// `limiter` may be null.
+  ServerSelector(SessionContext& context, std::uint32_t server_count, std::optional<ServerId> first_server,
+                 SelectionLimiter* limiter)
+      : context_(context), server_count_(server_count), first_server_(first_server), limiter_(limiter) {}
 
   [[nodiscard]] bool is_running() const { return is_running_; }
   void start();
@@ -41,6 +44,7 @@ class ServerSelector {
     std::optional<Welcome> welcome;
   };
 
+  void start_first_attempt();
   void shuffle_candidates();
   void start_attempt();
   void handle_timer();
@@ -50,6 +54,7 @@ class ServerSelector {
   SessionContext& context_;
   std::uint32_t server_count_;
   std::optional<ServerId> first_server_;
+  SelectionLimiter* limiter_;
   std::optional<ServerId> failed_server_;
   bool is_running_ = false;
   unsigned backoff_count_ = 0;        ///< Zero until every server has been tried.
@@ -57,6 +62,8 @@ class ServerSelector {
   std::vector<Attempt> attempts_;     ///< Oldest first.
   std::string last_failure_;
   Timer timer_;
+  std::optional<SelectionLimiter::Permit> permit_;
+  Timer permit_timer_;
 };
 
 }  // namespace fieldlock::client

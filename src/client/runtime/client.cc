@@ -9,34 +9,40 @@
 namespace fieldlock {
 namespace {
 
-/// Walks `location` on the calling thread. Returns nothing on a cache miss, else the error of the walk or
-/// `make_reply(walk)`.
-template <class Reply, class MakeReply>
-std::optional<Result<Reply>> walk_cache(const client::GrantCache& cache, const Location& location,
-                                        const client::WalkOptions& options, const Credentials& credentials,
-                                        MakeReply make_reply) {
-  if (credentials.supplementary_gids.size() > max_supplementary_gid_count) return std::nullopt;
-  const TimePoint now = BootClock::now();
-  client::PathWalk walk{location, credentials, options};
-  const std::shared_lock hold{cache.get_lock()};
-  cache.mark_read();
-  const std::optional<Status> status = walk.advance(cache, now);
-  if (!status) return std::nullopt;
-  if (*status != Status::ok) return client::make_local_error(*status);
-  return make_reply(walk);
-}
+/// A walk on the calling thread that uses only the cache, and holds the cache's lock while it exists.
+class CachedWalk {
+ public:
+  CachedWalk(const client::GrantCache& cache, const Location& location, const client::WalkOptions& options,
+             const Credentials& credentials)
+      : walk_(location, credentials, options) {
+    if (credentials.supplementary_gids.size() > max_supplementary_gid_count) return;
+    const TimePoint now = BootClock::now();
+    hold_ = std::shared_lock{cache.get_lock()};
+    cache.mark_read();
+    status_ = walk_.advance(cache, now);
+  }
+
+  /// Returns nothing after a cache miss.
+  [[nodiscard]] std::optional<Status> get_status() const { return status_; }
+  [[nodiscard]] const client::PathWalk& get_walk() const { return walk_; }
+
+ private:
+  client::PathWalk walk_;
+  std::shared_lock<const client::ReaderWriterLock> hold_;
+  std::optional<Status> status_;
+};
 
 std::optional<Result<AnyReply>> read_cache(const client::GrantCache& cache, const AnyRequest& request,
                                            const Credentials& credentials) {
   const std::optional<client::InodeRead> read = client::plan_inode_read(request);
   if (!read) return std::nullopt;
   if (read->argument_status != Status::ok) return client::make_local_error(read->argument_status);
-  return walk_cache<AnyReply>(
-      cache, read->location, read->options, credentials, [&](const client::PathWalk& walk) {
-        Result<AnyReply> reply = client::make_read_reply(request, credentials, walk, true);
-        if (!reply) reply.error().is_cached = true;
-        return reply;
-      });
+  const CachedWalk cached{cache, read->location, read->options, credentials};
+  if (!cached.get_status()) return std::nullopt;
+  if (cached.get_status() != Status::ok) return client::make_local_error(*cached.get_status());
+  Result<AnyReply> reply = client::make_read_reply(request, credentials, cached.get_walk(), true);
+  if (!reply) reply.error().is_cached = true;
+  return reply;
 }
 
 }  // namespace
@@ -64,10 +70,12 @@ Client::~Client() {
 }
 
 Result<StatReply> Client::stat(const Location& location, Groups groups, const CallOptions& options) {
-  auto cached = walk_cache<StatReply>(
-      session_->get_cache(), location, {.selection = {groups & Groups::all}}, options.credentials,
-      [&](const client::PathWalk& walk) { return client::make_stat_reply(walk, groups, true); });
-  if (cached) return std::move(*cached);
+  if (const CachedWalk cached{
+          session_->get_cache(), location, {.selection = {groups & Groups::all}}, options.credentials};
+      cached.get_status()) {
+    if (cached.get_status() != Status::ok) return client::make_local_error(*cached.get_status());
+    return client::make_stat_reply(cached.get_walk(), groups, true);
+  }
   return call(Stat{location, groups}, options);
 }
 

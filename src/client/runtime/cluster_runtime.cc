@@ -10,7 +10,7 @@ Cluster::Runtime::Runtime(std::vector<Address> addresses, TlsContext tls, std::u
       tls_(std::move(tls)),
       next_server_(read_random_seed() % addresses_.size()) {
   for (std::uint32_t index = 0; index < io_thread_count; ++index) {
-    threads_.push_back(std::make_unique<client::IoThread>(addresses_.size()));
+    threads_.push_back(std::make_unique<client::IoThread>());
   }
 }
 

@@ -11,7 +11,7 @@ thread_local IoThread* current_io_thread = nullptr;
 
 }  // namespace
 
-IoThread::IoThread(std::size_t server_count) : handshake_limiters_(server_count) {
+IoThread::IoThread() {
   loop_.set_flush_hook([this] {
     for (SessionCore* core : unflushed_cores_) core->flush();
     unflushed_cores_.clear();

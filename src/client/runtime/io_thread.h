@@ -3,8 +3,7 @@
 #include <thread>
 #include <vector>
 
-#include "base/ids.h"
-#include "client/runtime/handshake_limiter.h"
+#include "client/selection_limiter.h"
 #include "client/session_core.h"
 #include "net/event_loop.h"
 
@@ -13,7 +12,7 @@ namespace fieldlock::client {
 /// An event loop on its own thread. Apart from EventLoop::post, only that thread uses it.
 class IoThread {
  public:
-  explicit IoThread(std::size_t server_count);
+  IoThread();
   IoThread(const IoThread&) = delete;
   IoThread& operator=(const IoThread&) = delete;
   /// Joins the thread, so another one must call it.
@@ -23,9 +22,7 @@ class IoThread {
   [[nodiscard]] static IoThread* get_current();
 
   [[nodiscard]] EventLoop& get_loop() { return loop_; }
-  [[nodiscard]] HandshakeLimiter& get_handshake_limiter(ServerId server) {
-    return handshake_limiters_[std::to_underlying(server)];
-  }
+  [[nodiscard]] SelectionLimiter& get_selection_limiter() { return selection_limiter_; }
 
   /// Flushes `core` at the end of this loop iteration.
   void request_flush(SessionCore& core) { unflushed_cores_.push_back(&core); }
@@ -35,7 +32,7 @@ class IoThread {
   void run();
 
   EventLoop loop_;
-  std::vector<HandshakeLimiter> handshake_limiters_;
+  SelectionLimiter selection_limiter_;
   std::vector<SessionCore*> unflushed_cores_;
   std::thread thread_;
 };

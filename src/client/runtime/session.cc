@@ -1,20 +1,20 @@
 #include "client/runtime/session.h"
 
-#include <algorithm>
-
 #include "base/check.h"
 #include "net/random_seed.h"
 
 namespace fieldlock {
 namespace {
 
-SessionCoreOptions make_core_options(Cluster::Runtime& runtime, const SessionOptions& options) {
+SessionCoreOptions make_core_options(Cluster::Runtime& runtime, client::IoThread& thread,
+                                     const SessionOptions& options) {
   return {
       .seed = read_random_seed(),
       .server_count = static_cast<std::uint32_t>(runtime.get_addresses().size()),
       .first_server =
           options.session_server ? static_cast<ServerId>(*options.session_server) : runtime.select_server(),
       .max_cached_grant_count = options.max_cached_grant_count,
+      .selection_limiter = &thread.get_selection_limiter(),
   };
 }
 
@@ -24,7 +24,7 @@ Client::Session::Session(std::shared_ptr<Cluster::Runtime> runtime, const Sessio
     : runtime_(std::move(runtime)),
       thread_(runtime_->select_thread()),
       core_(std::in_place, thread_.get_loop().get_scheduler(), static_cast<ClientTransport&>(*this),
-            make_core_options(*runtime_, options)),
+            make_core_options(*runtime_, thread_, options)),
       cache_(core_->get_cache()) {}
 
 // Posted actions run in order and shut_down is posted last, so they need not own the session.
@@ -53,7 +53,7 @@ void Client::Session::resend(std::shared_ptr<PendingMutation> pending, std::chro
 void Client::Session::shut_down(Action on_closed) {
   thread_.get_loop().post([this, on_closed = std::move(on_closed)]() mutable {
     core_->close([this, on_closed = std::move(on_closed)]() mutable {
-      check(links_.empty(), "a closed session has no connection");
+      check(connections_.empty(), "a closed session has no connection");
       thread_.cancel_flush(*core_);
       core_.reset();
       on_closed();
@@ -62,40 +62,19 @@ void Client::Session::shut_down(Action on_closed) {
 }
 
 void Client::Session::connect(ServerId server) {
-  Link& link = links_.emplace_back(Link{.server = server});
-  link.permit = std::make_unique<client::HandshakeLimiter::Permit>(thread_.get_handshake_limiter(server),
-                                                                   [this, &link] { open_connection(link); });
-}
-
-void Client::Session::open_connection(Link& link) {
-  const ServerId server = link.server;
   ConnectionCallbacks callbacks{
-      .on_frame =
-          [this, server, &link](std::string_view frame) {
-            link.permit.reset();
-            core_->receive(server, frame);
-          },
+      .on_frame = [this, server](std::string_view frame) { core_->receive(server, frame); },
       .on_close =
           [this, server](const CloseReason& reason) {
             close(server);
             core_->handle_disconnect(server, reason.message);
           },
   };
-  link.connection = runtime_->connect(thread_.get_loop(), server, std::move(callbacks));
-  if (!link.first_frame.empty()) link.connection.send(std::exchange(link.first_frame, {}));
+  connections_.emplace(server, runtime_->connect(thread_.get_loop(), server, std::move(callbacks)));
 }
 
-void Client::Session::send(ServerId server, std::string_view frame) {
-  Link& link = *std::ranges::find(links_, server, &Link::server);
-  if (link.connection.is_empty()) {
-    link.first_frame.append(frame);
-  } else {
-    link.connection.send(frame);
-  }
-}
+void Client::Session::send(ServerId server, std::string_view frame) { connections_.at(server).send(frame); }
 
-void Client::Session::close(ServerId server) {
-  links_.erase(std::ranges::find(links_, server, &Link::server));
-}
+void Client::Session::close(ServerId server) { connections_.erase(server); }
 
 }  // namespace fieldlock

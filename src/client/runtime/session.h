@@ -1,9 +1,8 @@
 #pragma once
 
-#include <list>
+#include <map>
 #include <memory>
 #include <optional>
-#include <string>
 
 #include "client/runtime/cluster_runtime.h"
 #include "client/session_core.h"
@@ -25,22 +24,14 @@ class Client::Session final : private ClientTransport {
   void shut_down(Action on_closed);
 
  private:
-  struct Link {
-    ServerId server{};
-    std::string first_frame;  ///< Waits for the permit.
-    Connection connection;
-    std::unique_ptr<client::HandshakeLimiter::Permit> permit;
-  };
-
   void connect(ServerId server) override;
   void send(ServerId server, std::string_view frame) override;
   void close(ServerId server) override;
   void request_flush() override { thread_.request_flush(*core_); }
-  void open_connection(Link& link);
 
   std::shared_ptr<Cluster::Runtime> runtime_;
   client::IoThread& thread_;
-  std::list<Link> links_;
+  std::map<ServerId, Connection> connections_;
   std::optional<SessionCore> core_;  ///< Empty after shut_down, because its timers belong to the I/O thread.
   const client::GrantCache& cache_;
 };

@@ -151,6 +151,14 @@ TEST_F(CachingTest, KeepsLeaseForThirtySecondsAfterLastCall) {
   EXPECT_TRUE(run_stat(file).is_cached);
 }
 
+TEST_F(CachingTest, RenewsInTimeAfterSlowHandshake) {
+  const Outcome outcome = start_call(Stat{file});
+  scheduler.set_time(TimePoint{1300ms}, 0);
+  ASSERT_EQ(get_status(wait_for_result(outcome)), Status::ok);
+  advance_time(2s);
+  EXPECT_TRUE(run_stat(file).is_cached);
+}
+
 TEST_F(CachingTest, EvictsOldestEntriesAtCapacity) {
   restart_core({.max_cached_grant_count = 8});
   std::vector<InodeId> files;

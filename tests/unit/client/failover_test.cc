@@ -1,3 +1,4 @@
+#include "client/selection_limiter.h"
 #include "unit/client/core_fixture.h"
 
 namespace fieldlock::client {
@@ -80,6 +81,26 @@ TEST_F(ConnectionTest, StaysWithServerThatAnswersRenewalsDuringSlowCall) {
   EXPECT_EQ(run_for_status(Chmod{file}), Status::unknown);
   EXPECT_EQ(connect_count, 1U);
   EXPECT_EQ(server.calls.size(), 1U);
+}
+
+TEST_F(ConnectionTest, WaitsForPermitAndReturnsItWhileServerIsSilent) {
+  SelectionLimiter limiter;
+  std::list<SelectionLimiter::Permit> permits;
+  while (permits.size() < SelectionLimiter::max_running_count) permits.emplace_back(limiter, [] {});
+  behaviors[ServerId{0}] = ServerBehavior::silent;
+  restart_core({.first_server = ServerId{0}, .selection_limiter = &limiter});
+  const Outcome outcome = start_call(Stat{file});
+  advance_time(5s);
+  EXPECT_EQ(connect_count, 0U);
+
+  bool has_next_started = false;
+  permits.emplace_back(limiter, [&] { has_next_started = true; });
+  permits.pop_front();
+  EXPECT_EQ(connect_count, 1U);
+  EXPECT_FALSE(has_next_started);
+  advance_time(200ms);
+  EXPECT_TRUE(has_next_started);
+  EXPECT_EQ(get_status(wait_for_result(outcome)), Status::ok);
 }
 
 TEST_F(ConnectionTest, LeavesServerThatViolatesProtocol) {

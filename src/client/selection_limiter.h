@@ -8,43 +8,43 @@
 
 namespace fieldlock::client {
 
-/// Bounds the handshakes that one I/O thread runs with one server. Sessions that connect at once try further
-/// servers while they wait; a queued attempt costs neither a descriptor nor a TLS handshake.
-class HandshakeLimiter {
+/// Bounds how many sessions of one thread start to select a server at once. Without it, the handshakes of
+/// thousands of sessions delay each other until every session tries every server in parallel.
+class SelectionLimiter {
  public:
-  /// A position in the queue, and then the right to run a handshake. Destruction gives up either.
+  /// A position in the queue, and then the right to select a server. Destruction gives up either.
   class Permit {
    public:
-    /// `start` runs when the handshake may begin, possibly at once. It must not destroy a Permit.
-    Permit(HandshakeLimiter& limiter, Action start)
+    /// `start` runs when the selection may begin, possibly at once. It must not destroy a Permit.
+    Permit(SelectionLimiter& limiter, Action start)
         : limiter_(limiter),
           start_(std::move(start)),
           position_(limiter.queue_.insert(limiter.queue_.end(), this)) {
-      limiter_.start_queued_handshakes();
+      limiter_.start_queued_selections();
     }
     Permit(const Permit&) = delete;
     Permit& operator=(const Permit&) = delete;
     ~Permit() {
       if (is_running_) {
         --limiter_.running_count_;
-        limiter_.start_queued_handshakes();
+        limiter_.start_queued_selections();
       } else {
         limiter_.queue_.erase(position_);
       }
     }
 
    private:
-    friend HandshakeLimiter;
-    HandshakeLimiter& limiter_;
+    friend SelectionLimiter;
+    SelectionLimiter& limiter_;
     Action start_;
     std::list<Permit*>::iterator position_;
     bool is_running_ = false;
   };
 
-  static constexpr std::size_t max_running_count = 16;
+  static constexpr std::size_t max_running_count = 32;
 
  private:
-  void start_queued_handshakes() {
+  void start_queued_selections() {
     while (running_count_ < max_running_count && !queue_.empty()) {
       Permit* permit = queue_.front();
       queue_.pop_front();
