@@ -130,6 +130,9 @@ void RocksDatabase::ingest_files(const std::vector<std::string>& paths) {
   rocksdb::IngestExternalFileOptions options;
   options.move_files = true;
   options.write_global_seqno = false;
+  // While a snapshot exists, RocksDB gives each file a new sequence number and adds it to level 0, instead of
+  // reading every sorted run in search of a lower level.
+  const auto snapshot = take_snapshot();
   check_status(database_->IngestExternalFile(paths, options));
 }
 

@@ -105,14 +105,14 @@ bool append_records(const BatchPosition& position, std::string_view body, Parsed
 void BlockBuffer::assign(std::string_view header, std::string_view body) {
   byte_count_ = round_up_to_block(header.size() + body.size());
   blocks_.resize(std::max(blocks_.size(), byte_count_ / journal_block_size));
-  const std::span bytes{static_cast<char*>(static_cast<void*>(blocks_.data())), byte_count_};
+  const std::span bytes{reinterpret_cast<char*>(blocks_.data()), byte_count_};
   header.copy(bytes.data(), header.size());
   body.copy(bytes.subspan(header.size()).data(), body.size());
   std::ranges::fill(bytes.subspan(header.size() + body.size()), '\0');
 }
 
 std::string_view BlockBuffer::get_bytes() const {
-  return {static_cast<const char*>(static_cast<const void*>(blocks_.data())), byte_count_};
+  return {reinterpret_cast<const char*>(blocks_.data()), byte_count_};
 }
 
 void encode_segment_header(const SegmentIdentity& identity, BlockBuffer& output,

@@ -1,0 +1,78 @@
+# The apply path of a follower
+
+## Problem
+
+With 16 servers, 15 apply every change. At 50,000 published files a second on one 32-core machine, each
+microsecond that a follower spends on a file costs 0.75 cores, and each byte that it writes costs 0.75 MB/s.
+
+## Method
+
+`experiments/apply_path` plays one follower. A file is created under a temporary name, sized and renamed, in
+three log entries that each cover 1 to 10 files. That is 12.5 changes and 626 bytes of keys and values for each
+file, of which one name and one inode survive. The rest are the temporary name, earlier inode versions, request
+results and a counter. 8 of 64 shards get over 80% of the files. The keys and values are synthetic.
+
+    cmake --build --preset release --target apply_path
+    build/release/bin/apply_path NEW_DIRECTORY ingest universal 2000000 50000
+
+The last argument is the number of files in a checkpoint; 50,000 files are 16 MB of payloads. CPU time includes
+compaction and excludes generating the entries. Bytes are those that the store writes, without the journal. The
+machine (32 vCPUs, AMD EPYC) was shared and at times oversubscribed, so CPU times are on the high side. Totals
+for 15 copies are projections from one.
+
+## How to apply
+
+2 million files, universal compaction, three runs. The first three modes flush at each checkpoint.
+
+| Mode | CPU per file, us | Of that on the event loop | Bytes per file | Cores at 15 copies and 50,000 files/s |
+|---|---|---|---|---|
+| `plain`: one `WriteBatch` for each entry | 44.7, 38.1, 37.2 | Not separated | 311 | 28 to 34 |
+| `overlay`: a hash map updated for each entry, then a sorted `WriteBatch` | 7.3, 8.0, 6.3 | 2.1, 2.2, 1.9 | 193 | 4.7 to 6.0 |
+| `deferred`: keep the payloads, coalesce at the checkpoint, sorted `WriteBatch` | 6.6, 7.1, 6.1 | None | 193 | 4.6 to 5.3 |
+| `ingest`: the same, into a table file that is ingested | 5.1, 5.4, 4.4 | None | 152 | 3.3 to 4.1 |
+
+- Coalescing is nearly the whole gain: about 32 us a file. Plain puts alone would fill the machine.
+- Deferring was expected to be much cheaper than the overlay, and saves only 0.6 us, because it does the same
+  hashing later. Its real gain is that 2 us a file leave the event loop.
+- Ingestion saves another 1.6 us by skipping the memtable. It also makes a checkpoint one atomic step and frees
+  the memory of the write buffers. Its fewer bytes probably come from a different compaction schedule.
+
+`ingest` is the design. RocksDB's write stalls do not apply to ingestion, so the store has its own limit on level 0.
+
+## LZ4 on records
+
+500,000 files, `ingest`, three alternating runs. For the first row, `min_compressed_byte_count` in
+`change_batch.cc` was raised to 1 GiB.
+
+| Encoding | Payload bytes per file | Follower CPU per file, us |
+|---|---|---|
+| Shared key prefixes only | 542 | 3.6, 3.6, 3.8 |
+| Shared key prefixes and LZ4 | 317 | 4.5, 4.4, 3.8 |
+
+Shared prefixes save only 13% of the 626 bytes, because a name's hash precedes the name. LZ4 saves another 42%.
+It costs a follower up to 0.9 us a file, and the authority about 1 us. At 15 copies and 50,000 files a second,
+under one core buys 170 MB/s of journal writes and nearly as much network traffic, so it is on. Entries with one
+file compress far less than this mix, and those under 256 bytes are not tried.
+
+## Compaction
+
+15 million files (1.0 GiB stored, 72 bytes a file), `ingest`, one run of each.
+
+| Style | CPU per file, us | Bytes per file | Lookup of an absent name, us |
+|---|---|---|---|
+| Leveled, dynamic level sizes | 12.5 | 519 | 1.7 |
+| Universal | 8.1 | 312 | 2.7 |
+
+Universal compaction saves 4.4 us on each of 15 servers and costs about 1 us a lookup on one, so it is the
+choice. It needs free space as large as the store for a full compaction.
+
+A lookup probes one filter for each sorted run, so it varies with the moment: it took 2.3 to 7.4 us across all
+universal runs. In every run, all 200,000 lookups were answered without leaving the calling thread.
+
+## What remains
+
+- Compaction grows with the store: about 5 us a file at 2 million files and 8 us at 15 million. Nothing larger
+  was measured. Inodes and finished directories never change again, yet are rewritten with every merge, because
+  each table file spans all shards.
+- Small checkpoints are expensive. With 500 files in each, 1 million files cost 16.7 us and 490 bytes a file (one
+  run), against 4.4 us and 127 bytes for 500,000 files with 50,000 in each.
