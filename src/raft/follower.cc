@@ -33,7 +33,8 @@ void Follower::compare_log(const AppendRequest& request) {
   const RaftLog& log = state_.log;
   const LogPosition previous = request.previous;
   response_.outcome = AppendOutcome::mismatch;
-  if (is_diverged_ || state_.commit_index > request.last_index) {
+  const bool is_committed = previous.index >= log.get_base().index && previous.index <= state_.commit_index;
+  if (is_diverged_ || state_.commit_index > request.last_index || (is_committed && !log.contains(previous))) {
     handle_commit_conflict();
   } else if (previous.index > log.get_last_index()) {
     response_.probe_index = log.get_last_index();
@@ -41,10 +42,8 @@ void Follower::compare_log(const AppendRequest& request) {
     response_.probe_index = log.get_base().index;
   } else if (previous.index < log.get_base().index || log.contains(previous)) {
     response_.outcome = AppendOutcome::accepted;
-  } else if (previous.index > state_.commit_index) {
-    response_.probe_index = state_.commit_index;
   } else {
-    handle_commit_conflict();
+    response_.probe_index = state_.commit_index;
   }
 }
 

@@ -49,7 +49,7 @@ Leader::Leader(const RaftContext& context, RaftState& state, const Election& ele
 
 bool Leader::is_ready_for_proposal() const {
   return state_.log.get_last_index() - state_.commit_index < context_.pipeline.max_in_flight_entry_count &&
-         !transfer_target_ && !context_.host.is_backlogged();
+         !transfer_target_ && context_.host.get_backlog() == Backlog::none;
 }
 
 TimePoint Leader::get_quorum_contact_time() const {

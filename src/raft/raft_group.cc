@@ -67,7 +67,8 @@ void RaftGroup::handle_append_request(ServerId server, AppendRequest request) {
   reset_election_timeout();
   if (!lost_servers_.empty() && state_.log.get_position(state_.commit_index).term == request.term)
     lost_servers_.clear();
-  follower_->handle_append(std::move(request), is_installing_snapshot() || context_.host.is_backlogged());
+  follower_->handle_append(
+      std::move(request), is_installing_snapshot() || context_.host.get_backlog() == Backlog::blocks_appends);
 }
 
 void RaftGroup::handle_append_response(ServerId server, Incarnation incarnation,

@@ -12,6 +12,10 @@
 
 namespace fieldlock {
 
+/// How far a server's checkpoints are behind. Leaders stop first, so that under overload a lagging follower
+/// can still apply entries faster than they are proposed.
+enum class Backlog : std::uint8_t { none, blocks_proposals, blocks_appends };
+
 /// Performs the effects of one group. No method calls a non-const method of the group.
 class RaftHost {  // NOLINT(cppcoreguidelines-special-member-functions)
  public:
@@ -28,8 +32,7 @@ class RaftHost {  // NOLINT(cppcoreguidelines-special-member-functions)
   /// Runs `on_synced` when all earlier writes are durable.
   virtual void call_when_synced(Action on_synced) = 0;
 
-  /// Returns whether the server must accept no entries until a checkpoint completes.
-  [[nodiscard]] virtual bool is_backlogged() const = 0;
+  [[nodiscard]] virtual Backlog get_backlog() const = 0;
   [[nodiscard]] virtual bool is_disk_slow() const = 0;
 
   /// The commit index advanced over entries of `byte_count` bytes.

@@ -164,7 +164,7 @@ void Checkpointer::recount_bytes() {
 }
 
 bool Checkpointer::is_stalled() const {
-  return start_time_ && environment_.is_backlogged() &&
+  return start_time_ && environment_.get_backlog() != Backlog::none &&
          environment_.context.scheduler.get_time() - *start_time_ > stall_duration;
 }
 

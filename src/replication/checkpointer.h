@@ -19,7 +19,7 @@ class Checkpointer {
   void call_when_idle(Action action);
   /// Recomputes the environment's uncheckpointed_bytes.
   void recount_bytes();
-  /// Returns whether a checkpoint has taken so long that the server accepts no entries.
+  /// Returns whether a checkpoint has taken so long that the server proposes no entries.
   [[nodiscard]] bool is_stalled() const;
 
  private:

@@ -26,10 +26,11 @@ struct ReplicaEnvironment {
   std::size_t uncheckpointed_bytes = 0;           ///< Of the committed entries of all shards.
   bool has_leadership_changed = false;            ///< Since the last ServerStatus.
 
-  /// Returns whether checkpoints are so far behind that no further entries may be accepted.
-  [[nodiscard]] bool is_backlogged() const {
+  [[nodiscard]] Backlog get_backlog() const {
     constexpr std::size_t max_pending_checkpoint_count = 8;
-    return uncheckpointed_bytes > max_pending_checkpoint_count * options.checkpoint_bytes;
+    const std::size_t max_bytes = max_pending_checkpoint_count * options.checkpoint_bytes;
+    if (uncheckpointed_bytes <= max_bytes) return Backlog::none;
+    return uncheckpointed_bytes <= 2 * max_bytes ? Backlog::blocks_proposals : Backlog::blocks_appends;
   }
 
   void send(ServerId server, const ReplicationMessage& message, Urgency urgency = Urgency::immediate) const {
@@ -74,7 +75,7 @@ class ShardReplica final : public ShardLog, private RaftHost {
   void call_when_synced(Action on_synced) override {
     environment_.journal.call_when_synced(std::move(on_synced));
   }
-  [[nodiscard]] bool is_backlogged() const override { return environment_.is_backlogged(); }
+  [[nodiscard]] Backlog get_backlog() const override { return environment_.get_backlog(); }
   [[nodiscard]] bool is_disk_slow() const override { return environment_.journal.is_slow(); }
   void on_commit(std::size_t byte_count) override { environment_.uncheckpointed_bytes += byte_count; }
   void on_leadership_acquired() override;

@@ -21,7 +21,7 @@ class RaftGroupTest : public testing::Test, public RaftHost {
   void write_vote(Term /*term*/, std::optional<ServerId> /*voted_for*/) override {}
   void request_sync() override {}
   void call_when_synced(Action on_synced) override { sync_callbacks.push_back(std::move(on_synced)); }
-  [[nodiscard]] bool is_backlogged() const override { return false; }
+  [[nodiscard]] Backlog get_backlog() const override { return Backlog::none; }
   [[nodiscard]] bool is_disk_slow() const override { return false; }
   void on_commit(std::size_t /*byte_count*/) override {}
   void on_leadership_acquired() override { is_authority = true; }
