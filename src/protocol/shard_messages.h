@@ -7,6 +7,8 @@
 
 #include "protocol/mutation.h"
 #include "protocol/shard_reads.h"
+#include "protocol/totals.h"
+#include "protocol/transaction_messages.h"
 
 namespace fieldlock {
 
@@ -16,7 +18,10 @@ struct ShardMutation {
 };
 
 // Every request is idempotent and has a member type Result.
-using ShardRequestBody = std::variant<ShardRead, ShardMutation, ShardList, ShardTotals, ShardLayout>;
+using ShardRequestBody =
+    std::variant<ShardRead, ShardMutation, ShardList, ShardTotals, ShardLayout, RecallRequest, AcquireRequest,
+                 PrepareRequest, FinishRequest, DecisionRequest, MergeRequest, ContributionReport,
+                 TotalsReport, ContributionRead>;
 
 /// The server does not serve the shard in the request's term.
 struct NotLeader {
@@ -28,8 +33,9 @@ struct NotLeader {
 /// The shard does not own the name's hash. The directory's home shard never says so for a removed directory.
 struct WrongShard {};
 
-using ShardReplyBody = std::variant<NotLeader, WrongShard, ShardReadResult, MutationResult, ListPage,
-                                    TotalsResult, ShardLayoutResult>;
+using ShardReplyBody =
+    std::variant<NotLeader, WrongShard, ShardReadResult, MutationResult, ListPage, TotalsResult,
+                 ShardLayoutResult, Completion, Facts, PrepareResult, Decision, ReportOutcome, Contribution>;
 
 /// Only the authority of exactly `term` executes it, so a delayed copy cannot reach a later authority.
 struct ShardRequest {

@@ -1,0 +1,1 @@
+add_component(lock fieldlock_mesh)

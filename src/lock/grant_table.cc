@@ -1,0 +1,220 @@
+#include "lock/grant_table.h"
+
+#include <xxhash.h>
+
+#include <algorithm>
+#include <array>
+
+namespace fieldlock {
+namespace {
+
+/// How long grants stay suspended for a writer that still has to recall or lock other keys.
+constexpr Duration writer_timeout = 1750ms;
+/// A key that is written twice within this time is not granted to clients for cooling_duration.
+constexpr Duration frequent_write_interval = 250ms;
+constexpr Duration cooling_duration = 500ms;
+constexpr Duration max_imminent_write_wait = 20ms;
+
+constexpr Duration sweep_period = 100ms;
+constexpr std::size_t sweep_key_count = 1024;
+
+/// A shard grants keys at their first read at this rate, in bursts of up to a second.
+constexpr Duration free_admission_cost = 2ms;
+constexpr Duration free_admission_burst = 1s;
+constexpr std::size_t recent_read_count = 8192;
+
+bool is_recall_in_progress(SimpleLockState state) {
+  return state == SimpleLockState::recalling || state == SimpleLockState::fencing;
+}
+
+}  // namespace
+
+GrantTable::GrantTable(ServerContext context, ShardId shard, ShardLog& log, std::size_t max_key_count)
+    : context_(context), max_key_count_(max_key_count), leases_(context, shard, log, *this) {}
+
+bool GrantTable::admit(const GrantKey& key) {
+  if (locks_.contains(key)) return true;
+  const TimePoint time = context_.scheduler.get_time();
+  free_admission_time_ = std::max(free_admission_time_, time - free_admission_burst);
+  if (free_admission_time_ < time) {
+    free_admission_time_ += free_admission_cost;
+    return true;
+  }
+  const std::array<std::uint64_t, 3> fields{std::to_underlying(key.inode), std::to_underlying(key.group),
+                                            key.name_hash};
+  const std::uint64_t hash = XXH3_64bits(fields.data(), sizeof(fields));
+  const auto tag = static_cast<std::uint32_t>(hash >> 32U);
+  recent_read_tags_.resize(recent_read_count);
+  return std::exchange(recent_read_tags_[hash % recent_read_count], tag) == tag;
+}
+
+GrantTable::SimpleLock& GrantTable::get_lock(const GrantKey& key) {
+  if (locks_.empty()) sweep_timer_ = {context_.scheduler, sweep_period, [this] { sweep(); }};
+  SimpleLock& lock = locks_[key];
+  refresh(lock);
+  return lock;
+}
+
+GrantScope GrantTable::grant(const GrantKey& key, HolderId holder, GrantScope min_scope) {
+  if (key.group == Groups::none && blocked_directories_.contains(key.inode)) return GrantScope::none;
+  if (locks_.size() >= 2 * max_key_count_ && !locks_.contains(key)) return GrantScope::none;
+  SimpleLock& lock = get_lock(key);
+  const GrantScope scope = get_grant_scope(lock.state);
+  const bool is_being_dropped = lock.state == SimpleLockState::recalling && !lock.retains_replicas;
+  if (scope < min_scope || is_being_dropped) return GrantScope::none;
+  auto* holding = std::ranges::find(lock.holdings, holder, &Holding::holder);
+  if (holding == lock.holdings.end()) holding = &lock.holdings.emplace_back(Holding{holder});
+  holding->scope = std::max(holding->scope, scope);
+  return scope;
+}
+
+bool GrantTable::needs_recall(const GrantKey& key) const {
+  if (leases_.is_recovering()) return true;
+  const auto position = locks_.find(key);
+  return position != locks_.end() &&
+         std::ranges::any_of(position->second.holdings,
+                             [&](const Holding& holding) { return leases_.is_live(holding.holder); });
+}
+
+void GrantTable::transition(SimpleLock& lock, SimpleLockEvent event) {
+  const SimpleLockState state = get_next_state(lock.state, event);
+  if (std::exchange(lock.state, state) != state) lock.state_waiters.notify_all();
+}
+
+void GrantTable::refresh(SimpleLock& lock) const {
+  const auto expired = std::ranges::remove_if(lock.holdings, [&](const Holding& holding) {
+    return !holding.is_recalled && !leases_.is_live(holding.holder);
+  });
+  lock.holdings.erase(expired.begin(), expired.end());
+  const bool can_time_out =
+      lock.state == SimpleLockState::exclusive || lock.state == SimpleLockState::cooling;
+  if (can_time_out && context_.scheduler.get_time() >= lock.state_end)
+    transition(lock, SimpleLockEvent::timed_out);
+}
+
+void GrantTable::start_recall(const GrantKey& key, bool retains_replicas) {
+  check(!leases_.is_recovering(), "a recall starts after all holders are known");
+  SimpleLock& lock = get_lock(key);
+  if (!is_recall_in_progress(lock.state)) lock.retains_replicas = retains_replicas;
+  lock.has_writer = true;
+  lock.state_end = context_.scheduler.get_time() + writer_timeout;
+  transition(lock, SimpleLockEvent::writer_arrived);
+  advance_recall(key, lock);
+}
+
+void GrantTable::advance_recall(const GrantKey& key, SimpleLock& lock) {
+  refresh(lock);
+  while (is_recall_in_progress(lock.state)) {
+    const bool is_fencing = lock.state == SimpleLockState::fencing;
+    bool is_waiting = false;
+    for (Holding& holding : lock.holdings) {
+      if (!is_fencing && holding.scope != GrantScope::clients) continue;
+      is_waiting = true;
+      if (std::exchange(holding.is_recalled, true)) continue;
+      context_.counters.record(is_fencing ? "recall.fence_sent" : "recall.sent");
+      leases_.send_recall(holding.holder, key, !is_fencing && lock.retains_replicas);
+    }
+    if (is_waiting) return;
+    lock.state_end = context_.scheduler.get_time() + (lock.has_writer ? writer_timeout : Duration{});
+    transition(lock, is_fencing ? SimpleLockEvent::servers_released : SimpleLockEvent::clients_released);
+  }
+}
+
+void GrantTable::on_recall_ended(HolderId holder, const Recall& recall) {
+  SimpleLock& lock = locks_.at(recall.key);
+  auto* holding = std::ranges::find(lock.holdings, holder, &Holding::holder);
+  check(holding != lock.holdings.end(), "a recalled holder stays in the table until its recall ends");
+  if (recall.retains_replica) {
+    *holding = {holder, GrantScope::server, false};
+  } else {
+    lock.holdings.erase(holding);
+  }
+  context_.counters.record("recall.ended");
+  advance_recall(recall.key, lock);
+}
+
+void GrantTable::on_reasserted(HolderId holder, const GrantKey& key) {
+  auto& holdings = get_lock(key).holdings;
+  if (std::ranges::count(holdings, holder, &Holding::holder) == 0)
+    holdings.push_back({holder, GrantScope::clients});
+}
+
+Task<> GrantTable::wait_for_recall(GrantKey key) {
+  while (true) {
+    const auto position = locks_.find(key);
+    if (position == locks_.end() || !is_recall_in_progress(position->second.state)) co_return;
+    co_await position->second.state_waiters.wait(context_.scheduler);
+  }
+}
+
+Task<> GrantTable::recall_names(InodeId directory, HashRange range) {
+  co_await leases_.wait_for_recovery();
+  std::vector<GrantKey> keys;
+  const auto end = locks_.lower_bound(GrantKey::for_name(directory, range.get_end()));
+  for (auto position = locks_.lower_bound(GrantKey::for_name(directory, range.get_begin())); position != end;
+       ++position) {
+    keys.push_back(position->first);
+  }
+  for (const GrantKey& key : keys) start_recall(key, false);
+  for (const GrantKey& key : keys) co_await wait_for_recall(key);
+}
+
+void GrantTable::record_write(const GrantKey& key) {
+  const auto position = locks_.find(key);
+  if (position == locks_.end()) return;
+  SimpleLock& lock = position->second;
+  refresh(lock);
+  // A transaction that an earlier authority prepared can meet a key that was reasserted needlessly.
+  if (!lock.holdings.empty()) return;
+  const TimePoint time = context_.scheduler.get_time();
+  const bool is_frequent = std::exchange(lock.last_write_time, time) > time - frequent_write_interval;
+  lock.has_writer = false;
+  lock.state_end = time + cooling_duration;
+  // Renames that are queued on a name need the link group of whatever inode the name is bound to next.
+  const bool needs_cooling = is_frequent || key.group == Groups::link;
+  transition(lock, needs_cooling ? SimpleLockEvent::written_again : SimpleLockEvent::written);
+}
+
+Task<> GrantTable::wait_for_imminent_write(GrantKey key) {
+  const TimePoint deadline = context_.scheduler.get_time() + max_imminent_write_wait;
+  while (context_.scheduler.get_time() < deadline) {
+    const auto position = locks_.find(key);
+    if (position == locks_.end()) co_return;
+    refresh(position->second);
+    if (get_grant_scope(position->second.state) != GrantScope::none) co_return;
+    const Future<> changed = position->second.state_waiters.wait(context_.scheduler);
+    const Timer timeout{context_.scheduler, deadline, [changed] { changed.set(); }};
+    co_await changed;
+  }
+}
+
+void GrantTable::sweep() {
+  const TimePoint time = context_.scheduler.get_time();
+  std::size_t excess_count =
+      leases_.is_recovering() ? 0 : locks_.size() - std::min(locks_.size(), max_key_count_);
+  auto position = locks_.lower_bound(sweep_position_);
+  for (std::size_t count = 0; count < sweep_key_count && position != locks_.end(); ++count) {
+    SimpleLock& lock = position->second;
+    refresh(lock);
+    const bool is_idle = lock.state == SimpleLockState::shared;
+    if (is_idle && lock.holdings.empty() && lock.last_write_time < time - frequent_write_interval) {
+      position = locks_.erase(position);
+      excess_count -= std::min<std::size_t>(excess_count, 1);
+      continue;
+    }
+    if (is_idle && excess_count > 0) {
+      --excess_count;
+      context_.counters.record("recall.eviction");
+      lock.has_writer = false;
+      // An evicted key may be a directory's ownership, which creates must keep while a client is paused.
+      lock.retains_replicas = position->first.group == Groups::ownership;
+      transition(lock, SimpleLockEvent::writer_arrived);
+      advance_recall(position->first, lock);
+    }
+    ++position;
+  }
+  sweep_position_ = position == locks_.end() ? GrantKey{} : position->first;
+  if (!locks_.empty()) sweep_timer_ = {context_.scheduler, sweep_period, [this] { sweep(); }};
+}
+
+}  // namespace fieldlock

@@ -1,0 +1,96 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/inlined_vector.h>
+
+#include <cstdint>
+#include <memory>
+#include <set>
+#include <vector>
+
+#include "lock/holder_leases.h"
+#include "lock/simple_lock.h"
+#include "protocol/layout.h"
+
+namespace fieldlock {
+
+/// The simple locks of one shard: who holds a replica of each key, and the recalls that precede a write.
+class GrantTable : private HolderLeases::Listener {
+ public:
+  /// Stops grants on the names of a directory while it exists.
+  class NameGrantBlock;
+
+  GrantTable(ServerContext context, ShardId shard, ShardLog& log, std::size_t max_key_count);
+
+  [[nodiscard]] HolderLeases& get_leases() { return leases_; }
+
+  /// Returns whether a key that was just read is worth granting: the shard is idle, or the key is popular.
+  [[nodiscard]] bool admit(const GrantKey& key);
+  /// Grants `key` to `holder` if its state permits a scope of at least `min_scope`.
+  [[nodiscard]] GrantScope grant(const GrantKey& key, HolderId holder, GrantScope min_scope);
+
+  /// Returns whether a grant on `key` may exist, so that it must not be written.
+  [[nodiscard]] bool needs_recall(const GrantKey& key) const;
+  /// Starts to recall `key`. Requires a finished recovery. Grants stay suspended until record_write or a
+  /// timeout.
+  void start_recall(const GrantKey& key, bool retains_replicas);
+  /// Ends when the recall that is in progress has ended.
+  Task<> wait_for_recall(GrantKey key);
+  /// Recalls every granted name of `directory` in `range`. The caller holds a NameGrantBlock.
+  Task<> recall_names(InodeId directory, HashRange range);
+  void record_write(const GrantKey& key);
+
+  /// If a write of `key` is imminent, waits briefly for it, so that the reader can get a replica.
+  Task<> wait_for_imminent_write(GrantKey key);
+
+ private:
+  struct Holding {
+    HolderId holder{};
+    GrantScope scope = GrantScope::none;
+    bool is_recalled = false;
+  };
+  struct SimpleLock {
+    SimpleLockState state = SimpleLockState::shared;
+    bool retains_replicas = false;
+    bool has_writer = false;  ///< False while the key is only being evicted.
+    absl::InlinedVector<Holding, 2> holdings;
+    TimePoint state_end;  ///< In the states that time out.
+    TimePoint last_write_time = TimePoint::min();
+    WaitQueue state_waiters;
+  };
+
+  void on_reasserted(HolderId holder, const GrantKey& key) override;
+  void on_recall_ended(HolderId holder, const Recall& recall) override;
+
+  static void transition(SimpleLock& lock, SimpleLockEvent event);
+  /// Drops expired holders, and applies a timeout that is due.
+  void refresh(SimpleLock& lock) const;
+  /// Sends the recalls that the state calls for, and moves on when none is outstanding.
+  void advance_recall(const GrantKey& key, SimpleLock& lock);
+  SimpleLock& get_lock(const GrantKey& key);
+  /// Visits the next keys, erases the unused ones, and evicts while the table is over its limit.
+  void sweep();
+
+  ServerContext context_;
+  std::size_t max_key_count_;
+  HolderLeases leases_;
+  absl::btree_map<GrantKey, SimpleLock> locks_;
+  std::multiset<InodeId> blocked_directories_;
+  GrantKey sweep_position_;
+  Timer sweep_timer_;
+  std::vector<std::uint32_t> recent_read_tags_;
+  TimePoint free_admission_time_;
+};
+
+class GrantTable::NameGrantBlock {  // NOLINT(cppcoreguidelines-special-member-functions)
+ public:
+  NameGrantBlock(GrantTable& table, InodeId directory)
+      : directories_(table.blocked_directories_), position_(directories_.insert(directory)) {}
+  ~NameGrantBlock() { directories_.erase(position_); }
+
+ private:
+  std::multiset<InodeId>& directories_;
+  std::multiset<InodeId>::iterator position_;
+};
+
+}  // namespace fieldlock

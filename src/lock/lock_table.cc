@@ -1,0 +1,123 @@
+#include "lock/lock_table.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+
+namespace fieldlock {
+
+const LockTable::Lock* LockTable::find_lock(const LockKey& key) const {
+  if (locks_.empty()) return nullptr;
+  const auto position = locks_.find(key);
+  return position == locks_.end() ? nullptr : &position->second;
+}
+
+bool LockTable::is_held_exclusively(const LockKey& key) const {
+  const Lock* lock = find_lock(key);
+  return lock != nullptr && lock->mode == LockMode::exclusive;
+}
+
+bool LockTable::has_writer(const LockKey& key) const {
+  const Lock* lock = find_lock(key);
+  return lock != nullptr && (lock->mode != LockMode::shared || !lock->waiters.empty());
+}
+
+std::size_t LockTable::count_earlier_holders(const LockKey& key, const LockOwner* owner) const {
+  const Lock* lock = find_lock(key);
+  if (lock == nullptr) return 0;
+  return static_cast<std::size_t>(std::ranges::find(lock->holders, owner) - lock->holders.begin());
+}
+
+LockOwner* LockTable::find_prepared_writer(const LockKey& key, PrepareSequence sequence) const {
+  const Lock* lock = find_lock(key);
+  if (lock == nullptr || lock->mode == LockMode::shared) return nullptr;
+  const auto* holder = std::ranges::find_if(lock->holders, [&](const LockOwner* owner) {
+    return owner->prepare_sequence_ != 0 && owner->prepare_sequence_ <= sequence;
+  });
+  return holder == lock->holders.end() ? nullptr : *holder;
+}
+
+Task<> LockTable::wait_for_prepared_owners() {
+  const PrepareSequence sequence = prepare_sequence_;
+  while (!prepared_owners_.empty() && prepared_owners_.begin()->first <= sequence) {
+    co_await prepared_owners_.begin()->second->wait_for_release();
+  }
+}
+
+void LockTable::settle(const LockKey& key, Lock& lock) {
+  while (!lock.waiters.empty() && lock.admits(lock.waiters.front().mode)) {
+    const Waiter waiter = lock.waiters.front();
+    lock.waiters.pop_front();
+    waiter.owner->add_hold(key, lock, waiter.mode);
+    waiter.owner->awaited_key_.reset();
+    waiter.owner->acquisition_waiters_.notify_all();
+  }
+  if (lock.holders.empty()) locks_.erase(key);
+}
+
+bool LockOwner::holds(const LockRequest& request) const {
+  const auto position = held_.find(request.key);
+  return position != held_.end() && covers(position->second, request.mode);
+}
+
+bool LockOwner::can_acquire(std::span<const LockRequest> requests) const {
+  return std::ranges::all_of(requests, [&](const LockRequest& request) {
+    const LockTable::Lock* lock = table_.find_lock(request.key);
+    return lock == nullptr || holds(request) || (lock->waiters.empty() && lock->admits(request.mode));
+  });
+}
+
+void LockOwner::add_hold(const LockKey& key, LockTable::Lock& lock, LockMode mode) {
+  check(lock.admits(mode), "the holders of a lock are compatible");
+  lock.mode = mode;
+  lock.holders.push_back(this);
+  held_.emplace(key, mode);
+}
+
+void LockOwner::acquire_now(std::span<const LockRequest> requests) {
+  for (const LockRequest& request : requests) {
+    if (!holds(request)) add_hold(request.key, table_.locks_[request.key], request.mode);
+  }
+}
+
+Task<> LockOwner::acquire_in_order(LockRequest request) {
+  if (holds(request)) co_return;
+  check(held_.empty() || held_.rbegin()->first < request.key, "locks are acquired in the global order");
+  if (!awaited_key_) {
+    awaited_key_ = request.key;
+    LockTable::Lock& lock = table_.locks_[request.key];
+    lock.waiters.push_back({this, request.mode});
+    table_.settle(request.key, lock);
+  }
+  if (awaited_key_) co_await acquisition_waiters_.wait(table_.scheduler_);
+}
+
+bool LockOwner::release_from(const LockKey& first_key) {
+  const std::size_t held_count = held_.size();
+  for (auto position = held_.lower_bound(first_key); position != held_.end();
+       position = held_.erase(position)) {
+    LockTable::Lock& lock = table_.locks_.at(position->first);
+    lock.holders.erase(std::ranges::find(lock.holders, this));
+    table_.settle(position->first, lock);
+  }
+  return held_.size() != held_count;
+}
+
+void LockOwner::release_all() {
+  if (const std::optional<LockKey> key = std::exchange(awaited_key_, std::nullopt)) {
+    LockTable::Lock& lock = table_.locks_.at(*key);
+    lock.waiters.remove_if([&](const LockTable::Waiter& waiter) { return waiter.owner == this; });
+    table_.settle(*key, lock);
+    acquisition_waiters_.notify_all();
+  }
+  release_from({});
+  if (prepare_sequence_ != 0) table_.prepared_owners_.erase(std::exchange(prepare_sequence_, 0));
+  release_waiters_.notify_all();
+}
+
+void LockOwner::mark_prepared() {
+  prepare_sequence_ = ++table_.prepare_sequence_;
+  table_.prepared_owners_.emplace(prepare_sequence_, this);
+}
+
+}  // namespace fieldlock

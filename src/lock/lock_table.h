@@ -1,0 +1,109 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/inlined_vector.h>
+#include <absl/container/node_hash_map.h>
+
+#include <cstdint>
+#include <list>
+#include <span>
+#include <vector>
+
+#include "base/future.h"
+#include "protocol/lock_key.h"
+
+namespace fieldlock {
+
+class LockOwner;
+
+/// The locks that operations hold on one shard, with FIFO queues. A lock without holders uses no memory.
+class LockTable {
+ public:
+  /// Numbers the owners in the order in which they were prepared.
+  using PrepareSequence = std::uint64_t;
+
+  explicit LockTable(Scheduler& scheduler) : scheduler_(scheduler) {}
+
+  [[nodiscard]] bool is_empty() const { return locks_.empty(); }
+  [[nodiscard]] bool is_held_exclusively(const LockKey& key) const;
+  /// Returns whether anyone holds `key` for writing, or waits for it.
+  [[nodiscard]] bool has_writer(const LockKey& key) const;
+  /// Returns how many owners acquired `key` before `owner`; all of its holders if `owner` is not one.
+  [[nodiscard]] std::size_t count_earlier_holders(const LockKey& key, const LockOwner* owner) const;
+
+  /// A read notes this when it arrives. Owners that prepare later are concurrent with it.
+  [[nodiscard]] PrepareSequence get_prepare_sequence() const { return prepare_sequence_; }
+  /// Returns an owner that was prepared by `sequence` and holds `key` for writing, if there is one.
+  [[nodiscard]] LockOwner* find_prepared_writer(const LockKey& key, PrepareSequence sequence) const;
+  /// Ends when the owners that are prepared now have released their locks.
+  Task<> wait_for_prepared_owners();
+
+ private:
+  friend class LockOwner;
+
+  struct Waiter {
+    LockOwner* owner = nullptr;
+    LockMode mode = LockMode::shared;
+  };
+  struct Lock {
+    LockMode mode = LockMode::shared;
+    absl::InlinedVector<LockOwner*, 2> holders;  ///< In order of acquisition.
+    std::list<Waiter> waiters;
+
+    [[nodiscard]] bool admits(LockMode requested) const {
+      return holders.empty() || (mode == requested && mode != LockMode::exclusive);
+    }
+  };
+
+  [[nodiscard]] const Lock* find_lock(const LockKey& key) const;
+  /// Admits waiters from the head of the queue, and erases the lock if it has no holder.
+  void settle(const LockKey& key, Lock& lock);
+
+  Scheduler& scheduler_;
+  absl::node_hash_map<LockKey, Lock> locks_;
+  PrepareSequence prepare_sequence_ = 0;
+  absl::btree_map<PrepareSequence, LockOwner*> prepared_owners_;
+};
+
+/// One transaction's locks on one shard.
+class LockOwner {
+ public:
+  explicit LockOwner(LockTable& table) : table_(table) {}
+  LockOwner(const LockOwner&) = delete;
+  LockOwner& operator=(const LockOwner&) = delete;
+  LockOwner(LockOwner&&) = delete;
+  LockOwner& operator=(LockOwner&&) = delete;
+  ~LockOwner() { release_all(); }
+
+  [[nodiscard]] bool holds(const LockRequest& request) const;
+  /// Returns whether each lock is held already, or has no conflicting holder and no waiter.
+  [[nodiscard]] bool can_acquire(std::span<const LockRequest> requests) const;
+  /// Requires can_acquire.
+  void acquire_now(std::span<const LockRequest> requests);
+  /// Waits in the lock's queue. Every held key must precede request.key. It ends without the lock after
+  /// release_all. Concurrent calls must request the same lock.
+  Task<> acquire_in_order(LockRequest request);
+
+  /// Returns whether it released anything.
+  bool release_from(const LockKey& first_key);
+  void release_all();
+
+  /// From now until release_all, reads of the keys that this owner writes must wait.
+  void mark_prepared();
+  /// Is set at release_all.
+  [[nodiscard]] Future<> wait_for_release() { return release_waiters_.wait(table_.scheduler_); }
+
+ private:
+  friend class LockTable;
+
+  void add_hold(const LockKey& key, LockTable::Lock& lock, LockMode mode);
+
+  LockTable& table_;
+  absl::btree_map<LockKey, LockMode> held_;
+  std::optional<LockKey> awaited_key_;
+  WaitQueue acquisition_waiters_;
+  LockTable::PrepareSequence prepare_sequence_ = 0;  ///< 0 unless prepared.
+  WaitQueue release_waiters_;
+};
+
+}  // namespace fieldlock

@@ -1,0 +1,90 @@
+#include "namespace/result_table.h"
+
+#include <algorithm>
+
+#include "state/row_batch.h"
+
+namespace fieldlock {
+namespace {
+
+/// An epoch lasts about a minute.
+constexpr std::uint32_t retained_epoch_count = 15;
+
+}  // namespace
+
+void ResultTable::restore_result(std::string_view key, std::string_view value) {
+  const auto [client, sequence] = parse_result_key(key);
+  ClientResults& results = clients_[client];
+  const ResultRow& row = results.rows[sequence] = decode_row<ResultRow>(value);
+  results.sequence_floor = std::max(results.sequence_floor, row.sequence_floor);
+  results.epoch = std::max(results.epoch, row.epoch);
+}
+
+std::optional<MutationResult> ResultTable::find(const Mutation& mutation) const {
+  constexpr MutationResult expired{.outcome = MutationOutcome::expired};
+  if (const auto client = clients_.find(mutation.client); client != clients_.end()) {
+    const ClientResults& results = client->second;
+    if (mutation.sequence < results.sequence_floor) return expired;
+    if (const auto row = results.rows.find(mutation.sequence); row != results.rows.end())
+      return row->second.result;
+  }
+  if (mutation.epoch <= expired_epoch_) return expired;
+  return std::nullopt;
+}
+
+void ResultTable::add_row(ClientId client, std::uint64_t sequence, ResultRow row) {
+  ClientResults& results = clients_[client];
+  row.sequence_floor = results.sequence_floor = std::max(results.sequence_floor, row.sequence_floor);
+  row.epoch = results.epoch = std::max(results.epoch, row.epoch);
+  while (!results.rows.empty() && results.rows.begin()->first < results.sequence_floor) {
+    state_.write(make_result_key(client, results.rows.begin()->first), std::nullopt);
+    results.rows.erase(results.rows.begin());
+  }
+  const bool is_new = results.rows.insert_or_assign(sequence, row).second;
+  state_.write(make_result_key(client, sequence), encode(row), is_new);
+}
+
+void ResultTable::record(const Mutation& mutation, const MutationResult& result) {
+  const InodeId directory = mutation.target.name.empty() ? InodeId{} : mutation.target.inode;
+  add_row(mutation.client, mutation.sequence, {mutation.sequence_floor, mutation.epoch, directory, result});
+}
+
+void ResultTable::install(const ResultHandover& handover) {
+  raise_expired_epoch(handover.expired_epoch);
+  for (const ResultHandover::Record& record : handover.records)
+    add_row(record.client, record.sequence, record.row);
+}
+
+ResultHandover ResultTable::collect(InodeId directory, bool with_floors) const {
+  ResultHandover handover{.expired_epoch = expired_epoch_};
+  for (const auto& [client, results] : clients_) {
+    if (with_floors) handover.records.push_back({client, 0, {results.sequence_floor, results.epoch}});
+    for (const auto& [sequence, row] : results.rows) {
+      if (row.directory == directory) handover.records.push_back({client, sequence, row});
+    }
+  }
+  return handover;
+}
+
+void ResultTable::raise_expired_epoch(std::uint32_t epoch) {
+  if (epoch <= expired_epoch_) return;
+  expired_epoch_ = epoch;
+  state_.write(make_key(RowKind::expired_epoch), encode(epoch));
+}
+
+void ResultTable::expire(std::uint32_t current_epoch) {
+  for (auto position = clients_.begin(); position != clients_.end();) {
+    const auto& [client, results] = *position;
+    if (std::uint64_t{results.epoch} + retained_epoch_count >= current_epoch) {
+      ++position;
+      continue;
+    }
+    state_.begin_change();
+    raise_expired_epoch(results.epoch);
+    for (const auto& [sequence, row] : results.rows)
+      state_.write(make_result_key(client, sequence), std::nullopt);
+    position = clients_.erase(position);
+  }
+}
+
+}  // namespace fieldlock

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <cstdint>
+#include <optional>
+
+#include "namespace/rows.h"
+#include "state/shard_state.h"
+
+namespace fieldlock {
+
+/// The results that clients have not confirmed, which make a resent mutation apply once. All of its rows are
+/// in memory. A client's floor is the highest one in its rows, and its latest row is always kept.
+class ResultTable {
+ public:
+  explicit ResultTable(ShardState& state) : state_(state) {}
+
+  void restore_result(std::string_view key, std::string_view value);
+  void restore_expired_epoch(std::uint32_t epoch) { expired_epoch_ = epoch; }
+  [[nodiscard]] std::uint32_t get_expired_epoch() const { return expired_epoch_; }
+
+  /// Returns the first result of `mutation`, MutationOutcome::expired, or nothing if it may be executed.
+  [[nodiscard]] std::optional<MutationResult> find(const Mutation& mutation) const;
+
+  /// Adds to the current change of the state.
+  void record(const Mutation& mutation, const MutationResult& result);
+  void install(const ResultHandover& handover);
+
+  /// Returns the results for names in `directory`, and every client's floor if `with_floors` is set.
+  [[nodiscard]] ResultHandover collect(InodeId directory, bool with_floors) const;
+
+  /// Drops the clients whose latest request is many epochs older than `current_epoch`.
+  void expire(std::uint32_t current_epoch);
+
+ private:
+  struct ClientResults {
+    std::uint64_t sequence_floor = 0;
+    std::uint32_t epoch = 0;
+    absl::btree_map<std::uint64_t, ResultRow> rows;
+  };
+
+  void add_row(ClientId client, std::uint64_t sequence, ResultRow row);
+  void raise_expired_epoch(std::uint32_t epoch);
+
+  ShardState& state_;
+  absl::btree_map<ClientId, ClientResults> clients_;
+  std::uint32_t expired_epoch_ = 0;
+};
+
+}  // namespace fieldlock

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+
+#include "lock/lock_table.h"
+#include "namespace/result_table.h"
+#include "protocol/cluster_map.h"
+#include "state/shard_state.h"
+
+namespace fieldlock {
+
+/// Issues the counter values from which inode numbers, link ids and fencing tokens are made.
+class NumberAllocator {
+ public:
+  explicit NumberAllocator(ShardState& state) : state_(state) {}
+
+  void restore(std::uint64_t reserved_end) { next_ = reserved_end_ = reserved_end; }
+  /// The value is greater than any that a committed change of this shard used.
+  [[nodiscard]] std::uint64_t allocate();
+
+ private:
+  ShardState& state_;
+  std::uint64_t next_ = std::to_underlying(root_inode) + 1;
+  std::uint64_t reserved_end_ = next_;
+};
+
+/// What a change did to one part, for the background work that follows it.
+struct PartChange {
+  InodeId directory{};
+  bool became_unreported = false;
+  /// The fragment that gained or lost a name, if any.
+  std::optional<PartRow::OwnedFragment> fragment;
+};
+
+/// One shard's share of the namespace, during one term of its leader.
+struct ShardNamespace {
+  const ClusterMap& cluster_map;
+  ShardId shard;
+  ShardState& state;
+  LockTable& locks;
+  ResultTable results{state};
+  NumberAllocator numbers{state};
+  /// Counts the fragments that have left this shard.
+  std::uint64_t layout_change_count = 0;
+  /// Runs in the middle of a change, so it must not write to the state.
+  std::function<void(const PartChange&)> on_part_changed;
+
+  [[nodiscard]] std::uint64_t hash_name(InodeId directory, std::string_view name) const {
+    return fieldlock::hash_name(cluster_map.name_hash_seed, directory, name);
+  }
+};
+
+}  // namespace fieldlock

@@ -1,0 +1,1 @@
+add_component(node fieldlock_shard fieldlock_session fieldlock_replication)

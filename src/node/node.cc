@@ -1,0 +1,165 @@
+#include "node/node.h"
+
+#include <map>
+
+#include "shard/authority.h"
+
+namespace fieldlock {
+namespace {
+
+/// Reads one message and passes it to `handle`. Returns false if it is malformed.
+template <class Message, class Handler>
+bool dispatch_message(Decoder& decoder, Handler handle) {
+  Message message;
+  if (!decoder.read(message)) return false;
+  handle(message);
+  return true;
+}
+
+}  // namespace
+
+class Node::Components : public LeadershipListener, public Administration {
+ public:
+  Components(const NodeOptions& node_options, Scheduler& scheduler, Transport& transport, Storage storage)
+      : options(node_options),
+        random(options.random_seed),
+        mesh(scheduler, transport, {options.server, Incarnation{random() | 1U}},
+             options.cluster_map.server_count),
+        context{options.cluster_map, scheduler, mesh, counters, random},
+        store(storage.store),
+        router(context),
+        sessions(context, transport, router, *this, options.session),
+        replicator(context, std::move(storage), *this, options.replication) {}
+
+  void on_leadership_acquired(ShardId shard, ShardLog& log) override {
+    const AuthorityEnvironment environment{context, router, sessions.get_ownership_replicas(), store,
+                                           options.authority};
+    check(authorities.try_emplace(shard, environment, shard, log).second,
+          "a shard has one authority at a time");
+  }
+
+  void on_leadership_lost(ShardId shard) override {
+    if (Authority* authority = find_authority(shard)) authority->refuse_unanswered_requests();
+    authorities.erase(shard);
+  }
+
+  void on_progress(ShardId shard) override {
+    if (Authority* authority = find_authority(shard)) authority->handle_progress();
+  }
+
+  StatusResult get_status() override {
+    const ClusterMap& cluster_map = options.cluster_map;
+    StatusResult status{.is_up = replicator.is_confirmed(),
+                        .lease_ms = static_cast<std::uint32_t>(cluster_map.lease_duration / 1ms),
+                        .failure_tolerance = cluster_map.failure_tolerance,
+                        .shard_count = cluster_map.shard_count,
+                        .awaited_servers = replicator.get_awaited_servers()};
+    for (const auto& [shard, authority] : authorities) {
+      if (!authority.is_serving()) continue;
+      ++status.led_shard_count;
+      if (cluster_map.get_preferred_leader(shard) == options.server) ++status.preferred_shard_count;
+    }
+    for (const auto& [name, value] : counters.get_all()) status.counters.push_back({name, value});
+    return status;
+  }
+
+  void declare_lost(const std::vector<ServerId>& servers) override { replicator.declare_lost(servers); }
+
+  Authority* find_authority(ShardId shard) {
+    const auto position = authorities.find(shard);
+    return position == authorities.end() ? nullptr : &position->second;
+  }
+
+  void receive(Peer sender, ShardRequest& request) {
+    Authority* authority = find_authority(request.shard);
+    const bool is_serving = authority != nullptr && authority->is_serving();
+    if (is_serving && authority->get_term() == request.term) {
+      authority->receive(sender, std::move(request));
+      return;
+    }
+    NotLeader hint;
+    const bool is_valid = std::to_underlying(request.shard) < options.cluster_map.shard_count;
+    const std::optional<KnownLeader> leader = is_valid ? replicator.find_leader(request.shard) : std::nullopt;
+    if (leader && (leader->server != options.server || is_serving)) hint = {leader->server, leader->term};
+    mesh.send(sender.server, Channel::shard_reply, ShardReply{request.request_id, sender.incarnation, hint});
+  }
+
+  bool receive(Peer sender, Channel channel, Decoder& decoder) {
+    switch (channel) {
+      case Channel::replication:
+        return replicator.receive(sender, decoder);
+      case Channel::shard_request:
+        return dispatch_message<ShardRequest>(decoder,
+                                              [&](ShardRequest& request) { receive(sender, request); });
+      case Channel::shard_reply:
+        return dispatch_message<ShardReply>(
+            decoder, [&](ShardReply& reply) { router.receive(sender, std::move(reply)); });
+      case Channel::holder:
+        return dispatch_message<HolderMessage>(
+            decoder, [&](const auto& message) { sessions.receive(sender, message); });
+      case Channel::issuer:
+        return dispatch_message<IssuerMessage>(decoder, [&](const auto& message) {
+          if (Authority* authority = find_authority(message.shard)) authority->receive(sender, message);
+        });
+    }
+    return false;
+  }
+
+  void flush() {
+    // Each step can make work for the others, all without I/O.
+    for (bool has_work = true; has_work;) {
+      context.scheduler.run_ready();
+      if (mesh.deliver_local(handler)) continue;
+      for (auto& [shard, authority] : authorities) authority.flush();
+      replicator.flush();
+      sessions.flush();
+      has_work = mesh.deliver_local(handler) ||
+                 context.scheduler.get_next_deadline() <= context.scheduler.get_time();
+    }
+    mesh.flush();
+  }
+
+  NodeOptions options;
+  Counters counters;
+  std::mt19937_64 random;
+  Mesh mesh;
+  ServerContext context;
+  Store& store;
+  Router router;
+  SessionServer sessions;
+  Replicator replicator;
+  std::map<ShardId, Authority> authorities;
+  Mesh::Handler handler = [this](Peer sender, Channel channel, Decoder& decoder) {
+    return receive(sender, channel, decoder);
+  };
+};
+
+Node::Node(const NodeOptions& options, Scheduler& scheduler, Transport& transport, Storage storage)
+    : components_(std::make_unique<Components>(options, scheduler, transport, std::move(storage))) {}
+
+Node::~Node() = default;
+
+bool Node::receive_from_server(ServerId server, std::string_view frame) {
+  return components_->mesh.receive(server, frame, components_->handler);
+}
+
+void Node::receive_from_client(ConnectionId connection, std::string_view frame) {
+  components_->sessions.receive_from_client(connection, frame);
+}
+
+void Node::handle_client_disconnect(ConnectionId connection) {
+  components_->sessions.handle_client_disconnect(connection);
+}
+
+void Node::flush() { components_->flush(); }
+
+Counters& Node::get_counters() { return components_->counters; }
+
+StatusResult Node::get_status() { return components_->get_status(); }
+
+bool Node::is_quiescent() const {
+  return std::ranges::all_of(components_->authorities,
+                             [](const auto& element) { return element.second.is_quiescent(); });
+}
+
+}  // namespace fieldlock

@@ -1,0 +1,94 @@
+#pragma once
+
+// Requests between the authorities of a transaction. Queries and facts travel encoded, so that equality of
+// bytes validates them.
+
+#include <compare>
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "protocol/lock_key.h"
+#include "protocol/steps.h"
+
+namespace fieldlock {
+
+/// One attempt of an operation.
+struct TransactionId {
+  ShardId coordinator{};
+  Term term{};
+  std::uint64_t number = 0;
+  auto operator<=>(const TransactionId&) const = default;
+};
+
+struct Completion {};
+
+struct Facts {
+  std::vector<std::string> values;  ///< One for each query.
+};
+
+/// Recalls grants and waits for explicit locks, holding no lock.
+struct RecallRequest {
+  using Result = Completion;
+  ClientId client{};
+  std::vector<LockRequest> locks;
+};
+
+/// Releases the transaction's locks from `release_from` on, waits for each of `locks`, and answers `queries`.
+struct AcquireRequest {
+  using Result = Facts;
+  TransactionId transaction;
+  std::optional<LockKey> release_from;
+  std::vector<LockRequest> locks;
+  std::vector<Query> queries;
+};
+
+/// A participant's share of a transaction, as it is journaled.
+struct PreparedWork {
+  std::int64_t time_ns = 0;
+  std::vector<LockRequest> locks;
+  std::vector<Step> steps;
+};
+
+/// In ascending order of precedence, when participants answer differently.
+enum class Vote : std::uint8_t { prepared, mismatch, conflict, needs_recall, last = needs_recall };
+
+struct PrepareResult {
+  Vote vote = Vote::prepared;
+  Facts facts;  ///< With Vote::mismatch: the current ones.
+};
+
+/// Takes the locks that the transaction lacks without waiting, validates the facts and journals the work.
+struct PrepareRequest {
+  using Result = PrepareResult;
+  TransactionId transaction;
+  ClientId client{};
+  std::vector<Query> queries;
+  Facts expected;
+  PreparedWork work;
+};
+
+enum class Decision : std::uint8_t { undecided, commit, abort, last = abort };
+
+/// A commit is answered once it is durably applied.
+struct FinishRequest {
+  using Result = Completion;
+  TransactionId transaction;
+  Decision decision = Decision::abort;
+};
+
+/// From a participant in doubt.
+struct DecisionRequest {
+  using Result = Decision;
+  TransactionId transaction;
+};
+
+/// Asks the shard of the fragment `range` to merge it into its sibling. It may decline.
+struct MergeRequest {
+  using Result = Completion;
+  InodeId directory{};
+  HashRange range;
+};
+
+}  // namespace fieldlock

@@ -1,0 +1,148 @@
+#include "shard/authority.h"
+
+#include <type_traits>
+
+namespace fieldlock {
+namespace {
+
+constexpr Duration result_expiry_period = 60s;
+
+template <class Type, class... Candidates>
+concept OneOf = (std::same_as<Type, Candidates> || ...);
+
+}  // namespace
+
+Authority::Authority(const AuthorityEnvironment& environment, ShardId shard, ShardLog& log)
+    : context_(environment.context),
+      state_(context_.scheduler, environment.store, shard, log,
+             {environment.options.max_cached_row_count, make_key(RowKind::entry)}),
+      locks_(context_.scheduler),
+      space_{.cluster_map = context_.cluster_map,
+             .shard = shard,
+             .state = state_,
+             .locks = locks_,
+             .on_part_changed = [this](const PartChange& change) { handle_part_change(change); }},
+      grants_(context_, shard, log, environment.options.max_granted_key_count),
+      barrier_(context_, space_, grants_),
+      participant_(context_, environment.router, space_, barrier_),
+      coordinator_(context_, environment.router, environment.replicas, space_, barrier_),
+      gatherer_(context_, environment.router, space_),
+      balancer_(coordinator_, grants_, environment.options),
+      reporter_(
+          context_, environment.router, space_,
+          [this](InodeId directory, const DirectoryRow& row) { balancer_.consider_merge(directory, row); }),
+      reads_(space_, grants_, gatherer_),
+      mutations_(coordinator_, environment.options.max_mutation_count) {
+  tasks_.spawn(recover());
+}
+
+Task<> Authority::recover() {
+  co_await state_.replay_log(std::string{recovered_row_kinds});
+  for (const KeyValue& row : co_await state_.scan_all(make_key(RowKind::allocator), "\xff")) restore_row(row);
+  context_.mesh.raise_request_epoch(space_.results.get_expired_epoch() + 1);
+  if (space_.shard == get_home_shard(root_inode)) co_await create_root();
+  is_serving_ = true;
+  context_.counters.record("shard.authority_started");
+  grants_.get_leases().start_recovery();
+  co_await expire_results();
+}
+
+void Authority::restore_row(const KeyValue& row) {
+  switch (static_cast<RowKind>(row.key.front())) {
+    case RowKind::allocator:
+      return space_.numbers.restore(decode_row<std::uint64_t>(row.value));
+    case RowKind::decision:
+      return coordinator_.restore(parse_transaction_key(row.key),
+                                  decode_row<std::vector<ShardId>>(row.value));
+    case RowKind::expired_epoch:
+      return space_.results.restore_expired_epoch(decode_row<std::uint32_t>(row.value));
+    case RowKind::prepared:
+      return participant_.restore(parse_transaction_key(row.key), decode_row<PreparedWork>(row.value));
+    case RowKind::result:
+      return space_.results.restore_result(row.key, row.value);
+    case RowKind::unreported:
+      return reporter_.start_reporting(parse_inode_key(row.key));
+    default:
+      abort_with_message("every stored key starts with a RowKind");
+  }
+}
+
+Task<> Authority::create_root() {
+  Workspace workspace{space_};
+  co_await compute_with_rows(workspace, [&](Workspace& rows) {
+    if (rows.read_inode(root_inode)) return false;
+    const StepApplier apply{rows, context_.scheduler.get_wall_time_ns()};
+    apply(CreateDirectoryStep{root_inode, {root_inode, {}}, {.mode = 0755}, {{{HashRange{}, space_.shard}}}});
+    apply(ExtendPartStep{root_inode, {HashRange{}}});
+    return true;
+  });
+  workspace.commit();
+  co_await state_.wait_for_commit(state_.get_latest_index());
+}
+
+Task<> Authority::expire_results() {
+  while (true) {
+    co_await sleep_for(context_.scheduler, result_expiry_period);
+    space_.results.expire(context_.mesh.get_request_epoch());
+  }
+}
+
+void Authority::handle_part_change(const PartChange& change) {
+  if (change.became_unreported) reporter_.start_reporting(change.directory);
+  if (change.fragment) balancer_.consider_split(change.directory, *change.fragment);
+}
+
+bool Authority::is_quiescent() const {
+  return is_serving_ && locks_.is_empty() && participant_.is_idle() && coordinator_.is_idle() &&
+         reporter_.is_idle() && balancer_.is_idle() && mutations_.is_idle();
+}
+
+void Authority::receive(Peer sender, ShardRequest request) {
+  std::visit([&](auto& body) { tasks_.spawn(serve({sender, request.request_id}, std::move(body))); },
+             request.body);
+}
+
+template <class Request>
+Task<> Authority::serve(Requester requester, Request request) {
+  const auto position = unanswered_.insert(unanswered_.end(), requester);
+  ShardReplyBody reply;
+  if constexpr (OneOf<Request, ShardRead>) {
+    reply = co_await reads_.handle(requester.peer, std::move(request));
+  } else if constexpr (OneOf<Request, ShardTotals, ShardLayout>) {
+    reply = co_await reads_.handle(request);
+  } else if constexpr (OneOf<Request, ShardList>) {
+    reply = co_await list_fragment(space_, std::move(request));
+  } else if constexpr (OneOf<Request, ShardMutation>) {
+    reply = co_await mutations_.handle(std::move(request));
+  } else if constexpr (OneOf<Request, DecisionRequest>) {
+    reply = co_await coordinator_.handle(request);
+  } else if constexpr (OneOf<Request, MergeRequest>) {
+    reply = co_await balancer_.handle(request);
+  } else if constexpr (OneOf<Request, ContributionRead>) {
+    reply = co_await gatherer_.handle(request);
+  } else if constexpr (OneOf<Request, ContributionReport>) {
+    reply = co_await reporter_.handle(request);
+  } else if constexpr (OneOf<Request, TotalsReport>) {
+    const std::optional<ReportOutcome> outcome = co_await reporter_.handle(std::move(request));
+    reply = outcome ? ShardReplyBody{*outcome} : WrongShard{};
+  } else {
+    reply = co_await participant_.handle(std::move(request));
+  }
+  unanswered_.erase(position);
+  // No client waits for these.
+  constexpr bool is_background = OneOf<Request, FinishRequest, ContributionReport, TotalsReport>;
+  send_reply(requester, std::move(reply), is_background ? Urgency::deferred : Urgency::immediate);
+}
+
+void Authority::send_reply(const Requester& requester, ShardReplyBody body, Urgency urgency) {
+  context_.mesh.send(requester.peer.server, Channel::shard_reply,
+                     ShardReply{requester.request_id, requester.peer.incarnation, std::move(body)}, urgency);
+}
+
+void Authority::refuse_unanswered_requests() {
+  for (const Requester& requester : unanswered_) {
+    send_reply(requester, NotLeader{.may_have_executed = true}, Urgency::immediate);
+  }
+}
+
+}  // namespace fieldlock

@@ -1,0 +1,75 @@
+#pragma once
+
+#include <list>
+
+#include "shard/fragment_balancer.h"
+#include "shard/mutation_service.h"
+#include "shard/read_service.h"
+#include "totals/reporter.h"
+#include "txn/participant.h"
+
+namespace fieldlock {
+
+/// What an authority uses of its server.
+struct AuthorityEnvironment {
+  ServerContext context;
+  Router& router;
+  OwnershipReplicas& replicas;
+  Store& store;
+  const AuthorityOptions& options;
+};
+
+/// The leader of one shard, for one term. Everything that it does not journal ends with it.
+class Authority {
+ public:
+  Authority(const AuthorityEnvironment& environment, ShardId shard, ShardLog& log);
+
+  [[nodiscard]] Term get_term() const { return state_.get_term(); }
+  /// Returns whether it has read its state and accepts requests.
+  [[nodiscard]] bool is_serving() const { return is_serving_; }
+  [[nodiscard]] bool is_quiescent() const;
+
+  /// Requires is_serving and a request of this term.
+  void receive(Peer sender, ShardRequest request);
+  void receive(Peer sender, const IssuerMessage& message) { grants_.get_leases().receive(sender, message); }
+  void handle_progress() { state_.handle_progress(); }
+  void flush() { state_.flush(); }
+
+  /// Tells the senders of unanswered requests to look for the next leader. Precedes destruction.
+  void refuse_unanswered_requests();
+
+ private:
+  struct Requester {
+    Peer peer;
+    std::uint64_t request_id = 0;
+  };
+
+  Task<> recover();
+  void restore_row(const KeyValue& row);
+  Task<> create_root();
+  Task<> expire_results();
+  void handle_part_change(const PartChange& change);
+
+  template <class Request>
+  Task<> serve(Requester requester, Request request);
+  void send_reply(const Requester& requester, ShardReplyBody body, Urgency urgency);
+
+  ServerContext context_;
+  ShardState state_;
+  LockTable locks_;
+  ShardNamespace space_;
+  GrantTable grants_;
+  WriteBarrier barrier_;
+  Participant participant_;
+  Coordinator coordinator_;
+  Gatherer gatherer_;
+  FragmentBalancer balancer_;
+  Reporter reporter_;
+  ReadService reads_;
+  MutationService mutations_;
+  bool is_serving_ = false;
+  std::list<Requester> unanswered_;
+  TaskScope tasks_;
+};
+
+}  // namespace fieldlock

@@ -1,0 +1,76 @@
+#include <algorithm>
+
+#include "fieldlock/limits.h"
+#include "namespace/queries.h"
+#include "shard/read_service.h"
+
+namespace fieldlock {
+namespace {
+
+/// Yields the fragment that contains `name_hash`, or else the reply that says why there is none.
+Task<std::variant<HashRange, ShardReplyBody>> find_range(ShardNamespace& space, InodeId directory,
+                                                         std::uint64_t name_hash) {
+  using Placement = NameQuery::Fact::Placement;
+  Workspace workspace{space};
+  Placement placement{};
+  const auto fragment = co_await compute_with_rows(workspace, [&](Workspace& rows) {
+    const auto found = rows.find_fragment(directory, name_hash);
+    if (!found) placement = QueryEvaluator{rows, nullptr}.explain_missing_fragment(directory);
+    return found;
+  });
+  if (fragment) co_return fragment->range;
+  if (placement == Placement::elsewhere) co_return WrongShard{};
+  co_await space.state.wait_until_readable(workspace.get_required_index());
+  co_return ListPage{get_placement_error(placement)};
+}
+
+bool add_attributes(Workspace& workspace, Groups groups, std::vector<DirectoryEntry>& entries) {
+  for (DirectoryEntry& entry : entries) {
+    const InodeId inode = entry.attributes.inode;
+    if (entry.attributes.get_groups() != Groups::none ||
+        get_home_shard(inode) != workspace.get_namespace().shard)
+      continue;
+    if (const std::optional<InodeRow> row = workspace.read_inode(inode))
+      entry.attributes = row->select(inode, groups);
+  }
+  return true;
+}
+
+}  // namespace
+
+Task<ShardReplyBody> list_fragment(ShardNamespace& space, ShardList request) {
+  const ListPosition& position = request.position;
+  if (position.name_hash >= name_hash_end) co_return ListPage{};
+  co_await space.locks.wait_for_prepared_owners();
+  auto found = co_await find_range(space, request.directory, position.name_hash);
+  if (auto* reply = std::get_if<ShardReplyBody>(&found)) co_return std::move(*reply);
+  const std::uint64_t range_end = std::get<HashRange>(found).get_end();
+
+  const std::uint64_t layout_change_count = space.layout_change_count;
+  const ScanPage scanned = co_await space.state.scan(
+      make_entry_key(request.directory, position.name_hash, position.name) + '\0',
+      make_entry_key(request.directory, range_end, {}), std::clamp(request.limit, 1U, max_list_entry_count));
+  // Entries that moved to another shard during the scan would be missed, so the caller asks again.
+  if (space.layout_change_count != layout_change_count) co_return ListPage{.next = position};
+
+  ListPage page;
+  page.entries.reserve(scanned.rows.size());
+  for (const auto& [key, value] : scanned.rows) {
+    const auto entry = decode_row<EntryRow>(value);
+    page.entries.push_back({parse_entry_key(key).name, {.inode = entry.inode, .type = entry.type}});
+  }
+  if (scanned.resume_after) {
+    page.next = parse_entry_key(*scanned.resume_after);
+  } else if (range_end != name_hash_end) {
+    page.next = {range_end, {}};
+  }
+  if (has_any(request.groups, Groups::simple)) {
+    Workspace workspace{space};
+    co_await compute_with_rows(
+        workspace, [&](Workspace& rows) { return add_attributes(rows, request.groups, page.entries); });
+  }
+  co_await space.state.wait_until_readable(space.state.get_latest_index());
+  co_return page;
+}
+
+}  // namespace fieldlock

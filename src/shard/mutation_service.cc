@@ -1,0 +1,74 @@
+#include "shard/mutation_service.h"
+
+#include "namespace/mutation_planner.h"
+#include "protocol/validation.h"
+#include "txn/transaction.h"
+
+namespace fieldlock {
+namespace {
+
+class PlannableMutation : public Plannable {
+ public:
+  explicit PlannableMutation(const Mutation& mutation) : mutation_(mutation) {}
+
+  void plan(Planner& planner) override {
+    // Checked in every run: while this copy waited, a merge may have brought the result of another copy.
+    result = planner.get_workspace().get_namespace().results.find(mutation_);
+    is_repeated = result.has_value();
+    if (!is_repeated) result = MutationPlanner{planner, mutation_}.plan();
+  }
+
+  std::optional<MutationResult> result;  ///< Absent on the wrong shard.
+  bool is_repeated = false;
+
+ private:
+  const Mutation& mutation_;
+};
+
+}  // namespace
+
+Status MutationService::validate(const Mutation& mutation) const {
+  const auto has_shard = [&](InodeId inode) {
+    return std::to_underlying(get_home_shard(inode)) < coordinator_.context.cluster_map.shard_count;
+  };
+  const auto* link = std::get_if<LinkOperation>(&mutation.operation);
+  const auto* rename = std::get_if<RenameOperation>(&mutation.operation);
+  if ((link != nullptr && !has_shard(link->inode)) ||
+      (rename != nullptr && !has_shard(rename->destination.inode))) {
+    return Status::stale;
+  }
+  return validate_mutation(mutation);
+}
+
+Task<ShardReplyBody> MutationService::handle(ShardMutation request) {
+  const Mutation& mutation = request.mutation;
+  if (const Status status = validate(mutation); status != Status::ok)
+    co_return MutationResult{.status = status};
+  ShardState& state = coordinator_.space.state;
+  const MutationId id{mutation.client, mutation.sequence};
+  while (running_.contains(id)) co_await running_.at(id).wait(coordinator_.context.scheduler);
+  if (running_.size() >= max_mutation_count_) co_return MutationResult{.outcome = MutationOutcome::refused};
+
+  running_.try_emplace(id);
+  PlannableMutation operation{mutation};
+  const LogIndex required_index = co_await Transaction{coordinator_, operation, mutation.client}.run();
+  running_.extract(id).mapped().notify_all();
+  if (!operation.result) co_return WrongShard{};
+
+  const MutationResult result = *operation.result;
+  const bool is_success = result.outcome == MutationOutcome::decided && result.status == Status::ok;
+  if (operation.is_repeated) {
+    coordinator_.context.counters.record("mutation.repeated");
+    co_await state.wait_until_readable(state.get_latest_index());
+  } else if (is_success || mutation.is_resent) {
+    // The error of a resent mutation is journaled too, so that a delayed first copy cannot apply later.
+    ++executed_count_;
+    coordinator_.space.results.record(mutation, result);
+    co_await state.wait_for_commit(state.get_latest_index());
+  } else {
+    co_await state.wait_until_readable(required_index);
+  }
+  co_return result;
+}
+
+}  // namespace fieldlock

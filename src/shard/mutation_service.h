@@ -1,0 +1,35 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <memory>
+#include <utility>
+
+#include "protocol/shard_messages.h"
+#include "txn/coordinator.h"
+
+namespace fieldlock {
+
+/// Runs client mutations, each at most once.
+class MutationService {
+ public:
+  MutationService(Coordinator& coordinator, std::size_t max_mutation_count)
+      : coordinator_(coordinator),
+        max_mutation_count_(max_mutation_count),
+        executed_count_(coordinator.context.counters.get("mutation.executed")) {}
+
+  Task<ShardReplyBody> handle(ShardMutation request);
+  [[nodiscard]] bool is_idle() const { return running_.empty(); }
+
+ private:
+  using MutationId = std::pair<ClientId, std::uint64_t>;
+
+  [[nodiscard]] Status validate(const Mutation& mutation) const;
+
+  Coordinator& coordinator_;
+  std::size_t max_mutation_count_;
+  std::uint64_t& executed_count_;
+  absl::flat_hash_map<MutationId, WaitQueue> running_;  ///< With the later copies that wait for each.
+};
+
+}  // namespace fieldlock

@@ -1,0 +1,26 @@
+#include "state/row_batch.h"
+
+#include <algorithm>
+
+namespace fieldlock {
+
+std::optional<std::string_view> RowBatch::read_bytes(std::string_view key) {
+  const auto write = std::ranges::find(writes_.rbegin(), writes_.rend(), key, &Write::key);
+  if (write != writes_.rend()) return write->value;
+  const CachedRow* row = state_->find(key);
+  if (row == nullptr) {
+    missing_keys_.emplace_back(key);
+    return std::nullopt;
+  }
+  required_index_ = std::max(required_index_, row->index);
+  return row->value;
+}
+
+void RowBatch::apply() {
+  check(is_complete(), "only a complete batch is applied");
+  state_->begin_change();
+  for (Write& write : unread_writes_) state_->write(std::move(write.key), std::move(write.value));
+  for (Write& write : writes_) state_->write(std::move(write.key), std::move(write.value), write.is_new);
+}
+
+}  // namespace fieldlock

@@ -1,0 +1,94 @@
+#pragma once
+
+#include <deque>
+#include <optional>
+#include <set>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/future.h"
+#include "replication/shard_log.h"
+#include "state/row_cache.h"
+#include "storage/store.h"
+
+namespace fieldlock {
+
+struct ScanPage {
+  std::vector<KeyValue> rows;
+  std::optional<std::string> resume_after;  ///< Absent if the range is exhausted.
+};
+
+/// A shard's key-value state as its leader sees it: the store, overlaid with every later change, committed or
+/// not. Writes accumulate in the pending entry. Whoever reveals what it read must first wait for the commit
+/// of the rows' index.
+class ShardState {
+ public:
+  struct Options {
+    std::size_t max_cached_row_count = 0;
+    std::string scanned_prefixes;  ///< First bytes of the keys that scan may cover at any time.
+  };
+
+  ShardState(Scheduler& scheduler, Store& store, ShardId shard, ShardLog& log, Options options);
+
+  /// Overlays the log after the checkpoint. Scans of `recovered_prefixes` then work until the first write.
+  Task<> replay_log(std::string recovered_prefixes);
+
+  /// Returns nullptr if the row must be loaded first. The pointer is valid until the next flush.
+  [[nodiscard]] const CachedRow* find(std::string_view key);
+  Task<> load(std::vector<std::string> keys);
+
+  /// Returns up to `limit` rows with begin <= key < end, as they are when the task ends. The page may be
+  /// short or empty before the range is exhausted.
+  Task<ScanPage> scan(std::string begin, std::string end, std::size_t limit);
+  Task<std::vector<KeyValue>> scan_all(std::string begin, std::string end);
+
+  /// Starts a group of writes, which stays within one entry until the next call or flush.
+  void begin_change();
+  /// An absent `value` erases the key. `is_new` promises that an uncached key is absent from the store.
+  void write(std::string key, std::optional<std::string> value, bool is_new = false);
+
+  /// Returns the index of the entry with the latest write.
+  [[nodiscard]] LogIndex get_latest_index() const {
+    return log_.get_last_index() + (pending_rows_.empty() ? 0 : 1);
+  }
+  [[nodiscard]] Term get_term() const { return log_.get_term(); }
+  [[nodiscard]] bool is_committed(LogIndex index) const { return index <= log_.get_commit_index(); }
+  /// Returns whether state up to `index` may be revealed now.
+  [[nodiscard]] bool is_readable(LogIndex index) const {
+    return is_committed(index) && log_.has_read_lease();
+  }
+
+  /// The pending entry is proposed as soon as someone waits for it.
+  [[nodiscard]] Future<> wait_for_commit(LogIndex index);
+  /// Lets the pending entry wait for company, for background work.
+  [[nodiscard]] Future<> wait_for_commit_lazily(LogIndex index);
+  Task<> wait_until_readable(LogIndex index);
+
+  void handle_progress();
+  /// Proposes the pending entry if it is due, and evicts rows.
+  void flush();
+
+ private:
+  /// Keeps the rows that a store read in flight may predate.
+  class EvictionGuard;
+
+  CachedRow& overlay(std::string key, std::optional<std::string> value, LogIndex index, bool is_new);
+  void propose();
+
+  Scheduler& scheduler_;
+  Store& store_;
+  ShardId shard_;
+  ShardLog& log_;
+  Options options_;
+  RowCache rows_;
+  std::multiset<LogIndex> guarded_indexes_;
+  std::vector<CachedRow*> pending_rows_;
+  std::size_t pending_bytes_ = 0;
+  bool is_proposal_due_ = false;
+  Timer proposal_timer_;
+  absl::btree_map<LogIndex, WaitQueue> commit_waiters_;
+  WaitQueue lease_waiters_;
+};
+
+}  // namespace fieldlock

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "lock/scatter_lock.h"
+#include "namespace/workspace.h"
+#include "routing/router.h"
+
+namespace fieldlock {
+
+/// Answers reads of directory statistics by gathering the contributors' counters. A gather writes nothing, so
+/// a crash inside one loses nothing.
+class Gatherer {
+ public:
+  Gatherer(ServerContext context, Router& router, ShardNamespace& space)
+      : context_(context), router_(router), space_(space) {}
+
+  /// Waits for a gather that starts after this call. Yields nothing if the directory does not exist.
+  [[nodiscard]] Future<std::optional<DirstatGroup>> read_statistics(InodeId directory);
+
+  Task<Contribution> handle(ContributionRead request);
+
+ private:
+  struct ScatterLock {
+    ScatterLockState state = ScatterLockState::scattered;
+    std::vector<Future<std::optional<DirstatGroup>>> next_readers;
+  };
+
+  /// Applies `event`, and returns whether a gather must start.
+  static bool transition(ScatterLock& lock, ScatterLockEvent event);
+  Task<> run_gathers(InodeId directory);
+  Task<std::optional<DirstatGroup>> gather(InodeId directory);
+
+  ServerContext context_;
+  Router& router_;
+  ShardNamespace& space_;
+  std::map<InodeId, ScatterLock> locks_;  ///< Those that are not scattered.
+  TaskScope tasks_;
+};
+
+}  // namespace fieldlock

@@ -1,0 +1,1 @@
+add_component(txn fieldlock_namespace fieldlock_routing)

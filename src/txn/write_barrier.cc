@@ -1,0 +1,150 @@
+#include "txn/write_barrier.h"
+
+#include <algorithm>
+
+namespace fieldlock {
+namespace {
+
+bool concerns_explicit_locks(const LockRequest& request) {
+  return request.intent != LockIntent::none && request.key.get_group() != Groups::none;
+}
+
+bool conflicts(const ExplicitHold& hold, ClientId client, const LockRequest& request) {
+  return hold.client != client && has_any(hold.groups, request.key.get_group()) &&
+         (hold.is_exclusive || request.intent != LockIntent::hold_shared);
+}
+
+/// Takes from `holds` whatever conflicts with `locks`. Returns whether there was any such hold.
+bool drop_conflicting_holds(std::vector<ExplicitHold>& holds, ClientId client,
+                            std::span<const LockRequest> locks) {
+  bool has_conflict = false;
+  for (ExplicitHold& hold : holds) {
+    if (std::ranges::none_of(locks,
+                             [&](const LockRequest& request) { return conflicts(hold, client, request); }))
+      continue;
+    hold.groups = Groups::none;
+    has_conflict = true;
+  }
+  return has_conflict;
+}
+
+}  // namespace
+
+class WriteBarrier::QueuePosition {  // NOLINT(cppcoreguidelines-special-member-functions)
+ public:
+  QueuePosition(WriteBarrier& barrier, InodeId inode, Groups groups)
+      : barrier_(barrier),
+        inode_(inode),
+        queue_(barrier.queues_[inode]),
+        waiter_(queue_.emplace(queue_.end(), groups)) {}
+  ~QueuePosition() {
+    queue_.erase(waiter_);
+    barrier_.notify_waiters(inode_);
+    if (queue_.empty()) barrier_.queues_.erase(inode_);
+  }
+
+  [[nodiscard]] bool is_first() const {
+    return std::none_of(queue_.begin(), waiter_,
+                        [&](const Waiter& earlier) { return has_any(earlier.groups, waiter_->groups); });
+  }
+  [[nodiscard]] Future<> wait() { return waiter_->wakeups.wait(barrier_.context_.scheduler); }
+
+ private:
+  WriteBarrier& barrier_;
+  InodeId inode_;
+  std::list<Waiter>& queue_;
+  std::list<Waiter>::iterator waiter_;
+};
+
+bool WriteBarrier::is_blocked(Workspace& workspace, ClientId client,
+                              std::span<const LockRequest> locks) const {
+  return std::ranges::any_of(locks, [&](const LockRequest& request) {
+    if (const auto key = request.get_written_key(); key && grants_.needs_recall(*key)) return true;
+    if (!concerns_explicit_locks(request)) return false;
+    const std::optional<InodeRow> row = workspace.read_inode(request.key.inode);
+    return row &&
+           std::ranges::any_of(workspace.read_holds(request.key.inode, *row),
+                               [&](const ExplicitHold& hold) { return conflicts(hold, client, request); });
+  });
+}
+
+Task<> WriteBarrier::clear(ClientId client, std::vector<LockRequest> locks) {
+  const auto is_written = [](const LockRequest& request) { return request.get_written_key().has_value(); };
+  if (std::ranges::any_of(locks, is_written)) co_await grants_.get_leases().wait_for_recovery();
+  std::vector<GrantKey> keys;
+  std::map<InodeId, std::vector<LockRequest>> locks_by_inode;
+  for (const LockRequest& request : locks) {
+    if (concerns_explicit_locks(request)) locks_by_inode[request.key.inode].push_back(request);
+    if (const auto key = request.get_written_key()) {
+      grants_.start_recall(keys.emplace_back(*key), request.intent == LockIntent::write_retained);
+    }
+  }
+  // The leases of grants and of explicit locks run out together.
+  for (auto& [inode, inode_locks] : locks_by_inode) {
+    co_await wait_for_explicit_locks(client, inode, std::move(inode_locks));
+  }
+  for (const GrantKey& key : keys) co_await grants_.wait_for_recall(key);
+}
+
+Task<> WriteBarrier::wait_for_explicit_locks(ClientId client, InodeId inode, std::vector<LockRequest> locks) {
+  Groups groups = Groups::none;
+  for (const LockRequest& request : locks) groups = groups | request.key.get_group();
+  QueuePosition position{*this, inode, groups};
+  std::optional<TimePoint> deadline;
+  Workspace workspace{space_};
+  while (true) {
+    bool is_own_lock = false;
+    const bool has_conflict = co_await compute_with_rows(workspace, [&](Workspace& rows) {
+      const std::optional<InodeRow> row = rows.read_inode(inode);
+      if (!row) return false;
+      std::vector<ExplicitHold> holds = rows.read_holds(inode, *row);
+      is_own_lock = std::ranges::any_of(holds, [&](const ExplicitHold& hold) {
+        return hold.client == client && has_any(hold.groups, groups);
+      });
+      if (!drop_conflicting_holds(holds, client, locks)) return false;
+      rows.put_holds(inode, *row, std::move(holds));
+      return true;
+    });
+    // A holder's writes do not queue behind those who wait for its lock.
+    const bool is_holder_write = is_own_lock && locks.front().intent >= LockIntent::write;
+    if (!has_conflict && (position.is_first() || is_holder_write)) co_return;
+    if (position.is_first() && !deadline) {
+      deadline = context_.scheduler.get_time() + add_drift(context_.cluster_map.lease_duration);
+    }
+    if (deadline && context_.scheduler.get_time() >= *deadline) {
+      context_.counters.record("recall.explicit_lock_expired");
+      workspace.commit();
+      co_return;
+    }
+    const Future<> wakeup = position.wait();
+    const Timer timeout =
+        deadline ? Timer{context_.scheduler, *deadline, [wakeup] { wakeup.set(); }} : Timer{};
+    co_await wakeup;
+  }
+}
+
+bool WriteBarrier::has_earlier_waiters(std::span<const LockRequest> locks) const {
+  return !queues_.empty() && std::ranges::any_of(locks, [&](const LockRequest& request) {
+    return concerns_explicit_locks(request) && request.intent < LockIntent::write &&
+           queues_.contains(request.key.inode);
+  });
+}
+
+void WriteBarrier::record_writes(std::span<const LockRequest> locks) {
+  for (const LockRequest& request : locks) {
+    if (const auto key = request.get_written_key()) grants_.record_write(*key);
+    if (request.key.kind == LockKey::Kind::inode) notify_waiters(request.key.inode);
+  }
+}
+
+void WriteBarrier::notify_waiters(InodeId inode) {
+  const auto queue = queues_.find(inode);
+  if (queue == queues_.end()) return;
+  Groups earlier_groups = Groups::none;
+  for (Waiter& waiter : queue->second) {
+    if (!has_any(earlier_groups, waiter.groups)) waiter.wakeups.notify_all();
+    earlier_groups = earlier_groups | waiter.groups;
+  }
+}
+
+}  // namespace fieldlock

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <list>
+#include <map>
+#include <span>
+#include <vector>
+
+#include "lock/grant_table.h"
+#include "namespace/workspace.h"
+
+namespace fieldlock {
+
+/// Keeps writes away from keys on which clients have grants or explicit locks, and takes those away. An
+/// operation waits here only while it holds no lock, so that a paused client delays nobody else.
+class WriteBarrier {
+ public:
+  WriteBarrier(ServerContext context, ShardNamespace& space, GrantTable& grants)
+      : context_(context), space_(space), grants_(grants) {}
+
+  /// Returns whether `client` must call clear before it uses `locks`. Reads rows through `workspace`.
+  [[nodiscard]] bool is_blocked(Workspace& workspace, ClientId client,
+                                std::span<const LockRequest> locks) const;
+
+  /// Recalls the grants that conflict with `locks`, suspends new ones, and waits in FIFO order for
+  /// conflicting explicit locks, which it breaks after one lease.
+  Task<> clear(ClientId client, std::vector<LockRequest> locks);
+
+  /// Follows the change that `locks` protected.
+  void record_writes(std::span<const LockRequest> locks);
+  /// Returns whether a request for an explicit lock among `locks` would overtake a waiter.
+  [[nodiscard]] bool has_earlier_waiters(std::span<const LockRequest> locks) const;
+
+ private:
+  struct Waiter {
+    Groups groups = Groups::none;
+    WaitQueue wakeups;
+  };
+  /// A position in the FIFO queue of one inode's explicit locks.
+  class QueuePosition;
+
+  void notify_waiters(InodeId inode);
+  Task<> wait_for_explicit_locks(ClientId client, InodeId inode, std::vector<LockRequest> locks);
+
+  ServerContext context_;
+  ShardNamespace& space_;
+  GrantTable& grants_;
+  std::map<InodeId, std::list<Waiter>> queues_;
+};
+
+}  // namespace fieldlock
