@@ -1,0 +1,1 @@
+add_component(history fieldlock_json fieldlock_protocol)

@@ -1,0 +1,74 @@
+#include "history/checker.h"
+
+#include <fmt/format.h>
+
+#include "history/audit.h"
+#include "history/fencing.h"
+#include "history/sweep.h"
+
+namespace fieldlock::history {
+
+std::string_view get_check_name(Check check) {
+  constexpr std::array<std::string_view, check_count> names{
+      "name",  "field_group", "path",    "permission",        "cache_hit",        "atomic_rename", "resend",
+      "retry", "unknown",     "listing", "direct_statistics", "recursive_totals", "fencing",       "audit"};
+  return names.at(std::to_underlying(check));
+}
+
+std::string_view get_verdict_name(Verdict verdict) {
+  constexpr std::array<std::string_view, 3> names{"passed", "undecided", "violated"};
+  return names.at(std::to_underlying(verdict));
+}
+
+void Report::add_violation(Check check, std::size_t record_index, std::string message) {
+  ++get_counts(check).violation_count;
+  if (violations.size() < max_listed_violation_count)
+    violations.push_back({check, record_index, std::move(message)});
+}
+
+void Report::add_counts(const Report& other) {
+  call_count += other.call_count;
+  ambiguous_call_count += other.ambiguous_call_count;
+  for (std::size_t index = 0; index < check_count; ++index) {
+    checks.at(index).case_count += other.checks.at(index).case_count;
+    checks.at(index).violation_count += other.checks.at(index).violation_count;
+    checks.at(index).undecided_count += other.checks.at(index).undecided_count;
+  }
+}
+
+Verdict Report::get_verdict() const {
+  if (std::ranges::any_of(checks, &CheckCounts::violation_count)) return Verdict::violated;
+  return call_count == 0 || std::ranges::any_of(checks, &CheckCounts::undecided_count) ? Verdict::undecided
+                                                                                       : Verdict::passed;
+}
+
+Report check_history(std::span<const HistoryRecord> records, const CheckOptions& options) {
+  Report report;
+  const std::vector<Call> calls = collect_calls(records, report);
+  report.call_count = calls.size();
+  Sweep sweep{calls, options, report};
+  sweep.run();
+  check_fencing(calls, sweep.get_subjects(), report);
+  audit_final_state(calls, sweep, options, report);
+  return report;
+}
+
+std::string format_violation(const Violation& violation) {
+  return fmt::format("{}: record {}: {}", get_check_name(violation.check), violation.record_index + 1,
+                     violation.message);
+}
+
+std::string format_report(const Report& report) {
+  constexpr std::string_view row_format = "{:<18} {:>14} {:>11} {:>10}\n";
+  std::string text = fmt::format(row_format, "check", "could fail", "violations", "undecided");
+  for (std::size_t index = 0; index < check_count; ++index) {
+    const CheckCounts& counts = report.checks.at(index);
+    text += fmt::format(row_format, get_check_name(static_cast<Check>(index)), counts.case_count,
+                        counts.violation_count, counts.undecided_count);
+  }
+  for (const Violation& violation : report.violations) text += format_violation(violation) + "\n";
+  return text + fmt::format("{} calls, {} with several explanations: {}\n", report.call_count,
+                            report.ambiguous_call_count, get_verdict_name(report.get_verdict()));
+}
+
+}  // namespace fieldlock::history

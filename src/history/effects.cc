@@ -1,0 +1,65 @@
+#include "history/effects.h"
+
+namespace fieldlock::history {
+
+bool is_always_written(const std::vector<Trace>& explanations, const Register* destination) {
+  return std::ranges::all_of(explanations,
+                             [&](const Trace& trace) { return trace.find_write(destination) != nullptr; });
+}
+
+std::vector<Register*> Effects::announce(const std::vector<Trace>& explanations, Time now) {
+  std::vector<Register*> changed;
+  for (const Trace& trace : explanations) {
+    for (const Write& write : trace.writes) {
+      const auto is_same = [&](const Version* version) {
+        return version->owner == write.destination && model_.is_same_value(version->value, write.value);
+      };
+      if (std::ranges::any_of(versions_, is_same)) continue;
+      versions_.push_back(&model_.add_version(*write.destination, write.value, index_, start_));
+      changed.push_back(write.destination);
+    }
+    for (const Delta& delta : trace.deltas) {
+      auto effect = std::ranges::find(counters_, delta.counter, &CounterEffect::counter);
+      if (effect == counters_.end()) effect = counters_.insert(effect, {delta.counter});
+      const Range widened = effect->announced.unite(delta.range);
+      delta.counter->announce(effect->announced, widened, now);
+      effect->announced = effect->committed = widened;
+    }
+  }
+  return changed;
+}
+
+bool Effects::is_written(const Version& version, const Trace& trace) const {
+  const Write* write = trace.find_write(version.owner);
+  return write != nullptr && model_.is_same_value(write->value, version.value);
+}
+
+void Effects::commit(const std::vector<Trace>& explanations, Time now) {
+  for (Version* version : versions_) version->first_end = std::min(version->first_end, now);
+  if (explanations.empty()) return;
+  for (Version* version : versions_) {
+    if (std::ranges::none_of(explanations, [&](const Trace& trace) { return is_written(*version, trace); })) {
+      version->owner->expire(*version, min_time, now);
+    }
+  }
+  for (const Write& write : explanations.front().writes) {
+    if (is_always_written(explanations, write.destination))
+      write.destination->supersede(index_, start_, now, now);
+  }
+  for (CounterEffect& effect : counters_) {
+    const auto get_delta = [&](const Trace& trace) {
+      const auto delta = std::ranges::find(trace.deltas, effect.counter, &Delta::counter);
+      return delta != trace.deltas.end() ? delta->range : Range{};
+    };
+    effect.committed = get_delta(explanations.front());
+    for (const Trace& trace : explanations) effect.committed = effect.committed.unite(get_delta(trace));
+  }
+}
+
+void Effects::settle_deltas(Time now) {
+  for (const CounterEffect& effect : counters_)
+    effect.counter->settle(effect.announced, effect.committed, now);
+  counters_.clear();
+}
+
+}  // namespace fieldlock::history

@@ -1,0 +1,41 @@
+#pragma once
+
+#include "history/evaluation.h"
+
+namespace fieldlock::history {
+
+/// What one mutation may have changed in the model.
+class Effects {
+ public:
+  Effects(Model& model, CallIndex index, Time start) : model_(model), index_(index), start_(start) {}
+
+  /// Adds the writes and deltas of `explanations` as possible. Returns the registers that gained a version.
+  std::vector<Register*> announce(const std::vector<Trace>& explanations, Time now);
+
+  /// The mutation has applied by `now`, as one of `explanations`, which were announced. Withdraws the other
+  /// versions, and supersedes older versions of the registers that every explanation writes.
+  void commit(const std::vector<Trace>& explanations, Time now);
+
+  /// Makes the deltas binding for later reads.
+  void settle_deltas(Time now);
+
+ private:
+  struct CounterEffect {
+    CounterBounds* counter = nullptr;
+    Range announced;
+    Range committed;
+  };
+
+  [[nodiscard]] bool is_written(const Version& version, const Trace& trace) const;
+
+  Model& model_;
+  CallIndex index_;
+  Time start_;
+  std::vector<Version*> versions_;
+  std::vector<CounterEffect> counters_;
+};
+
+/// Returns whether every one of `explanations` writes `destination`.
+[[nodiscard]] bool is_always_written(const std::vector<Trace>& explanations, const Register* destination);
+
+}  // namespace fieldlock::history

@@ -1,0 +1,85 @@
+#include "history/evaluation.h"
+
+#include "history/semantics.h"
+
+namespace fieldlock::history {
+namespace {
+
+/// Above this, following files costs more than a large history can afford.
+constexpr std::size_t max_tracked_execution_count = 1000;
+constexpr std::size_t max_execution_count = 200'000;
+
+Evaluation enumerate(Model& model, const ExecutionInput& input, std::size_t limit) {
+  Evaluation evaluation;
+  Execution execution{model, input};
+  std::size_t execution_count = 0;
+  for (bool has_next = true; has_next; has_next = execution.advance()) {
+    std::visit([&](const auto& request) { execute(execution, request); }, *input.call.request);
+    Trace& trace = execution.get_trace();
+    if (trace.oversized_file != InodeId{}) model.stop_tracking(trace.oversized_file);
+    if (trace.is_unbounded || trace.oversized_file != InodeId{} || ++execution_count > limit) {
+      evaluation.is_complete = false;
+      break;
+    }
+    if (!input.is_final) {
+      for (const Observation& observation : trace.observations) {
+        if (std::ranges::count(evaluation.sources, observation.source) == 0) {
+          evaluation.sources.push_back(observation.source);
+        }
+      }
+    }
+    if (trace.is_explained) {
+      evaluation.explanations.push_back(std::move(trace));
+    } else if (trace.observations.size() >= evaluation.closest_failure.observations.size()) {
+      evaluation.closest_failure = std::move(trace);
+    }
+  }
+  return evaluation;
+}
+
+bool stop_tracking_moved_files(Model& model, const Evaluation& evaluation) {
+  bool has_stopped = false;
+  for (const Trace& trace : evaluation.explanations) {
+    for (const Write& write : trace.writes) {
+      const RegisterKey& key = write.destination->get_key();
+      if (key.field == Field::links && model.stop_tracking(key.inode)) has_stopped = true;
+    }
+  }
+  return has_stopped;
+}
+
+}  // namespace
+
+Evaluation evaluate(Model& model, const ExecutionInput& input) {
+  while (true) {
+    Evaluation evaluation = enumerate(model, input, max_tracked_execution_count);
+    if (evaluation.is_complete) return evaluation;
+    if (!stop_tracking_moved_files(model, evaluation)) return enumerate(model, input, max_execution_count);
+  }
+}
+
+std::vector<Observation> Evaluation::find_certain_observations() const {
+  std::vector<Observation> certain = explanations.front().observations;
+  std::erase_if(certain, [](const Observation& observation) { return observation.version == nullptr; });
+  absl::flat_hash_map<const Version*, Observation> shared;
+  for (const Trace& trace : std::span{explanations}.subspan(1)) {
+    shared.clear();
+    for (const Observation& observation : trace.observations) shared[observation.version] = observation;
+    std::erase_if(certain,
+                  [&](const Observation& observation) { return !shared.contains(observation.version); });
+    for (Observation& observation : certain) {
+      const Observation& other = shared.at(observation.version);
+      observation.is_update = observation.is_update && other.is_update;
+      observation.since = std::min(observation.since, other.since);
+    }
+  }
+  return certain;
+}
+
+InodeId Evaluation::find_subject() const {
+  const InodeId subject = explanations.empty() ? InodeId{} : explanations.front().subject;
+  const auto has_subject = [&](const Trace& trace) { return trace.subject == subject; };
+  return subject != any_file && std::ranges::all_of(explanations, has_subject) ? subject : InodeId{};
+}
+
+}  // namespace fieldlock::history

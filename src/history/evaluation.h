@@ -1,0 +1,23 @@
+#pragma once
+
+#include "history/execution.h"
+
+namespace fieldlock::history {
+
+/// All executions of one call against the current model.
+struct Evaluation {
+  std::vector<Trace> explanations;  ///< The executions that give the recorded result.
+  Trace closest_failure;            ///< Of the others, the one that read the most.
+  std::vector<Register*> sources;   ///< Every register that any execution read.
+  bool is_complete = true;          ///< False if the executions could not be enumerated.
+
+  /// Returns the observations of a single version that all explanations share: these certainly happened.
+  [[nodiscard]] std::vector<Observation> find_certain_observations() const;
+  /// Returns the inode that all explanations address; zero if they differ.
+  [[nodiscard]] InodeId find_subject() const;
+};
+
+/// Enumerates the executions. Where they are too many, it first stops tracking the files that they move.
+[[nodiscard]] Evaluation evaluate(Model& model, const ExecutionInput& input);
+
+}  // namespace fieldlock::history

@@ -1,0 +1,92 @@
+#include "history/execution.h"
+
+#include "protocol/permissions.h"
+
+namespace fieldlock::history {
+
+const Write* Trace::find_write(const Register* destination) const {
+  const auto position = std::ranges::find(writes, destination, &Write::destination);
+  return position != writes.end() ? &*position : nullptr;
+}
+
+bool Execution::advance() {
+  while (!choices_.empty() && ++choices_.back().index == choices_.back().count) choices_.pop_back();
+  choice_position_ = 0;
+  trace_ = {};
+  return !choices_.empty();
+}
+
+std::size_t Execution::choose(std::size_t count) {
+  if (count == 1) return 0;
+  if (choice_position_ == choices_.size()) choices_.push_back({0, count});
+  return choices_[choice_position_++].index;
+}
+
+bool Execution::guess(Check check) {
+  trace_.undecided = check;
+  return choose(2) == 0;
+}
+
+InodeId Execution::look_up(InodeId directory, std::string_view name, Check check, bool is_update) {
+  const auto normalize = [&](InodeId inode) { return model_.normalize(inode); };
+  return observe<InodeId>({directory, Field::name, name}, check, is_update, normalize).value_or(InodeId{});
+}
+
+bool Execution::test_ownership(InodeId inode, const std::function<bool(const OwnershipGroup&)>& predicate) {
+  if (is_root(get_credentials())) return true;
+  if (inode == any_file) return guess(Check::permission);
+  const auto evaluate = [&](const Ownership& ownership) { return predicate(to_group(ownership)); };
+  return observe<Ownership>({inode, Field::ownership}, Check::permission, false, evaluate).value_or(false);
+}
+
+bool Execution::has_permission(InodeId inode, std::uint32_t access_mask) {
+  return test_ownership(inode, [&](const OwnershipGroup& ownership) {
+    return has_access(get_credentials(), get_type(inode), ownership, access_mask);
+  });
+}
+
+bool Execution::is_existing(InodeId inode) {
+  if (inode == any_file) return guess(Check::field_group);
+  const auto has_link = [](const Links& links) { return !links.empty(); };
+  return observe<Links>({inode, Field::links}, Check::field_group, false, has_link).value_or(false);
+}
+
+bool Execution::require(bool condition, Status error) {
+  if (!condition && input_.status != error && !expects_success()) return true;
+  return require_strictly(condition, error);
+}
+
+bool Execution::require_strictly(bool condition, Status error) {
+  if (condition) return true;
+  trace_.is_explained = input_.status == error;
+  trace_.detail = get_status_name(error);
+  return false;
+}
+
+void Execution::succeed() {
+  if (!expects_success()) return;
+  const auto conflict = std::ranges::find_if(trace_.observations, [&](const Observation& observation) {
+    return observation.is_update && observation.is_consumed &&
+           trace_.find_write(observation.source) != nullptr;
+  });
+  trace_.is_explained = conflict == trace_.observations.end();
+  if (trace_.is_explained) return;
+  trace_.last_check = conflict->check;
+  trace_.observations.push_back(Observation{*conflict});
+}
+
+void Execution::write(const RegisterKey& key, Value value) {
+  trace_.writes.push_back({&model_.get_register(key), std::move(value)});
+}
+
+void Execution::add_delta(InodeId directory, Statistic statistic, Range range) {
+  CounterBounds* counter = &model_.get_directory(directory).get_bounds(statistic);
+  const auto position = std::ranges::find(trace_.deltas, counter, &Delta::counter);
+  if (position == trace_.deltas.end()) {
+    trace_.deltas.push_back({counter, range});
+  } else {
+    position->range = position->range + range;
+  }
+}
+
+}  // namespace fieldlock::history

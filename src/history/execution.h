@@ -1,0 +1,173 @@
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+#include <absl/container/inlined_vector.h>
+
+#include <functional>
+
+#include "history/model.h"
+
+namespace fieldlock::history {
+
+/// One read of a register by an execution.
+struct Observation {
+  Register* source = nullptr;
+  Version* version = nullptr;  ///< Null if several versions give the same result.
+  Time since = 0;
+  Check check = Check::name;
+  bool is_update = false;    ///< Atomic with the execution's write to `source`, if there is one.
+  bool is_consumed = false;  ///< Other updates have replaced all versions that give this result.
+};
+
+struct Write {
+  Register* destination = nullptr;
+  Value value;
+};
+
+struct Delta {
+  CounterBounds* counter = nullptr;
+  Range range;
+};
+
+/// The pages of a listing before the current one.
+struct Traversal {
+  InodeId directory{};  ///< Zero if the pages do not determine it.
+  Time start = 0;
+  absl::flat_hash_set<std::string_view> names;
+};
+
+/// What one execution of a call read and changed.
+struct Trace {
+  std::vector<Observation> observations;
+  std::vector<Write> writes;
+  std::vector<Delta> deltas;
+  InodeId subject{};             ///< The inode that the call addressed.
+  InodeId oversized_file{};      ///< A file that grows beyond max_tracked_size_bytes.
+  std::optional<Check> counted;  ///< A check without a register that could have failed.
+  std::optional<Check> undecided;
+  bool is_explained = false;  ///< The execution gives the recorded result.
+  bool is_unbounded = false;  ///< The call used a handle that the model does not know.
+  Check last_check = Check::name;
+  std::string detail;  ///< What differed from the recorded result.
+
+  [[nodiscard]] const Write* find_write(const Register* destination) const;
+};
+
+struct ExecutionInput {
+  const Call& call;
+  CallIndex index = no_call;
+  Status status = Status::ok;  ///< The result to explain.
+  InodeId created_inode{};
+  bool is_final = true;  ///< False while the call is unfinished, when counters may still change.
+  const Traversal* traversal = nullptr;
+  const CheckOptions& options;
+};
+
+/// Enumerates the executions of one call. Each read may see any version that was current during the call, so
+/// the semantics of an operation is a plain function that runs once for each sequence of choices.
+class Execution {
+ public:
+  Execution(Model& model, const ExecutionInput& input) : model_(model), input_(input) {}
+
+  /// Prepares the next sequence of choices. Returns false after the last one.
+  bool advance();
+  [[nodiscard]] Trace& get_trace() { return trace_; }
+  [[nodiscard]] Model& get_model() { return model_; }
+  [[nodiscard]] const ExecutionInput& get_input() const { return input_; }
+  [[nodiscard]] const Credentials& get_credentials() const { return *input_.call.credentials; }
+  [[nodiscard]] Time get_start() const { return input_.call.start; }
+  [[nodiscard]] FileType get_type(InodeId inode) const { return model_.get_inode(inode).type; }
+
+  /// Returns a number below `count`.
+  std::size_t choose(std::size_t count);
+  /// Chooses the result of a test that the model cannot evaluate.
+  bool guess(Check check);
+
+  /// Reads `key`, and branches only where `project` gives different results. Absent: it has no version yet.
+  template <class Stored, class Projection>
+  auto observe(const RegisterKey& key, Check check, bool is_update, Projection project) {
+    using Result = std::invoke_result_t<Projection, const Stored&>;
+    absl::InlinedVector<std::pair<Result, Observation>, 2> results;
+    Register& source = visit_versions(key, get_start(), [&](Version& version) {
+      Result result = project(std::get<Stored>(version.value));
+      auto position = std::ranges::find(results, result, &std::pair<Result, Observation>::first);
+      if (position != results.end()) {
+        position->second.version = nullptr;
+        position->second.is_consumed = position->second.is_consumed && version.is_consumed;
+        return;
+      }
+      results.emplace_back(std::move(result), Observation{version.owner, &version, get_start(), check,
+                                                          is_update, version.is_consumed});
+    });
+    trace_.last_check = check;
+    if (results.empty()) {
+      trace_.observations.push_back({&source, nullptr, get_start(), check});
+      return std::optional<Result>{};
+    }
+    auto& [result, observation] = results[choose(results.size())];
+    trace_.observations.push_back(observation);
+    return std::optional<Result>{std::move(result)};
+  }
+
+  /// Returns whether a version of `key` that was current at `since` or later satisfies `predicate`.
+  template <class Stored, class Predicate>
+  bool verify(const RegisterKey& key, Check check, Time since, Predicate predicate) {
+    Version* match = nullptr;
+    std::size_t match_count = 0;
+    Register& source = visit_versions(key, since, [&](Version& version) {
+      if (!predicate(std::get<Stored>(version.value))) return;
+      match = &version;
+      ++match_count;
+    });
+    trace_.last_check = check;
+    trace_.observations.push_back({&source, match_count == 1 ? match : nullptr, since, check});
+    return match_count != 0;
+  }
+
+  /// Returns the inode of a name: zero if it is absent, any_file if it is untracked.
+  InodeId look_up(InodeId directory, std::string_view name, Check check, bool is_update = false);
+  /// Evaluates `predicate` on the ownership of `inode`. Always true for root.
+  bool test_ownership(InodeId inode, const std::function<bool(const OwnershipGroup&)>& predicate);
+  bool has_permission(InodeId inode, std::uint32_t access_mask);
+  bool is_existing(InodeId inode);
+
+  /// A precondition that fails with `error`. Returns false if the execution ends here. The order of errors is
+  /// not checked: an execution that must explain another error continues.
+  bool require(bool condition, Status error);
+  /// A precondition without which the execution cannot continue.
+  bool require_strictly(bool condition, Status error);
+  /// Ends the execution with Status::ok.
+  void succeed();
+  /// Returns whether the result to explain is Status::ok. If not, the execution ends unexplained.
+  [[nodiscard]] bool expects_success() const { return input_.status == Status::ok; }
+
+  void write(const RegisterKey& key, Value value);
+  void add_delta(InodeId directory, Statistic statistic, Range range);
+
+ private:
+  struct Choice {
+    std::size_t index = 0;
+    std::size_t count = 0;
+  };
+
+  template <class Visitor>
+  Register& visit_versions(const RegisterKey& key, Time since, Visitor visit) {
+    Register& source = model_.get_register(key);
+    source.visit_candidates(since, [&](Version& version) {
+      if (version.writer != input_.index) visit(version);
+    });
+    return source;
+  }
+
+  Model& model_;
+  const ExecutionInput& input_;
+  std::vector<Choice> choices_;
+  std::size_t choice_position_ = 0;
+  Trace trace_;
+};
+
+constexpr OwnershipGroup to_group(const Ownership& ownership) {
+  return {ownership.uid, ownership.gid, static_cast<std::uint16_t>(ownership.mode)};
+}
+
+}  // namespace fieldlock::history

@@ -1,0 +1,104 @@
+#include "history/model.h"
+
+namespace fieldlock::history {
+
+Model::Model() {
+  add_inode(root_inode, FileType::directory);
+  add_initial_version(get_register({root_inode, Field::ownership}), Ownership{0, 0, 0755});
+  add_initial_version(get_register({root_inode, Field::links}), Links{{root_inode}});
+  inodes_[any_file].is_untracked = true;
+}
+
+bool Model::add_inode(InodeId inode, FileType type, std::string_view link_target) {
+  return inodes_.try_emplace(inode, InodeModel{.type = type, .link_target = link_target}).second;
+}
+
+Register& Model::get_register(const RegisterKey& key) {
+  const auto [position, is_new] = registers_.try_emplace(key, key);
+  Register& result = position->second;
+  if (!is_new) return result;
+  if (key.field == Field::name) add_initial_version(result, InodeId{});
+  if (key.field == Field::mtime) add_initial_version(result, Mtime{});
+  if (key.field == Field::xattr) {
+    add_initial_version(result, XattrValue{});
+    inodes_.at(key.inode).xattr_names.push_back(key.name);
+  }
+  return result;
+}
+
+void Model::add_initial_version(Register& owner, Value value) {
+  owner.add_version(versions_.emplace_back(
+      Version{.owner = &owner, .value = std::move(value), .first_end = min_time, .last_start = min_time}));
+}
+
+Version& Model::add_version(Register& owner, Value value, CallIndex writer, Time start) {
+  if (const auto* inode = std::get_if<InodeId>(&value); inode != nullptr && *inode != InodeId{}) {
+    record_binding(owner, *inode);
+  }
+  Version& version = versions_.emplace_back(
+      Version{.owner = &owner, .value = std::move(value), .writer = writer, .last_start = start});
+  owner.add_version(version);
+  return version;
+}
+
+void Model::record_binding(Register& name, InodeId inode) {
+  const InodeId parent = name.get_key().inode;
+  DirectoryModel& directory = get_directory(parent);
+  if (bound_names_.insert(&name).second) directory.names.push_back(&name);
+  InodeModel& child = inodes_.at(inode);
+  if (child.is_untracked) {
+    directory.has_untracked_bytes = true;
+  } else if (child.type == FileType::directory) {
+    directory.subdirectories.insert(inode);
+  } else if (std::ranges::count(child.parents, parent) == 0) {
+    child.parents.push_back(parent);
+  }
+}
+
+bool Model::stop_tracking(InodeId inode) {
+  InodeModel& file = inodes_.at(inode);
+  if (file.type != FileType::file || file.is_untracked) return false;
+  file.is_untracked = true;
+  has_untracked_file_ = true;
+  for (const InodeId parent : file.parents) get_directory(parent).has_untracked_bytes = true;
+  return true;
+}
+
+InodeId Model::normalize(InodeId inode) const {
+  return has_untracked_file_ && inode != InodeId{} && get_inode(inode).is_untracked ? any_file : inode;
+}
+
+bool Model::is_same_value(const Value& left, const Value& right) const {
+  const auto* inode = std::get_if<InodeId>(&left);
+  return inode != nullptr ? normalize(*inode) == normalize(std::get<InodeId>(right)) : left == right;
+}
+
+bool Model::matches_inode(InodeId modeled, const Attributes& observed) const {
+  if (modeled == InodeId{} || get_inode(modeled).type != observed.type) return false;
+  if (const std::optional<InodeId> known = find_inode(observed.inode)) return normalize(modeled) == *known;
+  return is_placeholder_inode(modeled);
+}
+
+std::optional<InodeId> Model::find_inode(InodeId number) const {
+  if (inodes_.contains(number)) return normalize(number);
+  const auto position = placeholders_.find(number);
+  return position != placeholders_.end() ? std::optional{normalize(position->second)} : std::nullopt;
+}
+
+std::vector<InodeId> Model::list_existing_inodes(Time since) {
+  std::vector<InodeId> existing;
+  for (const auto& [inode, model] : inodes_) {
+    if (model.is_untracked || is_placeholder_inode(inode)) continue;
+    bool has_version = false;
+    bool may_be_removed = false;
+    get_register({inode, Field::links}).visit_candidates(since, [&](const Version& version) {
+      has_version = true;
+      may_be_removed = may_be_removed || std::get<Links>(version.value).empty();
+    });
+    if (has_version && !may_be_removed) existing.push_back(inode);
+  }
+  std::ranges::sort(existing);
+  return existing;
+}
+
+}  // namespace fieldlock::history

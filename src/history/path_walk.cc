@@ -1,0 +1,119 @@
+#include "history/path_walk.h"
+
+#include "fieldlock/limits.h"
+#include "protocol/permissions.h"
+
+namespace fieldlock::history {
+namespace {
+
+// NOLINTBEGIN(misc-no-recursion): max_symlink_follow_count bounds the depth.
+class PathWalk {
+ public:
+  explicit PathWalk(Execution& execution) : execution_(execution) {}
+
+  std::optional<InodeId> resolve_base(const Location& location) {
+    if (location.path.starts_with('/')) return root_inode;
+    if (location.base == InodeId{}) {
+      execution_.require_strictly(false,
+                                  location.path.empty() ? Status::not_found : Status::invalid_argument);
+      return std::nullopt;
+    }
+    const std::optional<InodeId> base = execution_.get_model().find_inode(location.base);
+    if (!base) execution_.get_trace().is_unbounded = true;
+    return base;
+  }
+
+  std::optional<Entry> walk_to_parent(InodeId directory, std::string_view path) {
+    if (path.starts_with('/')) directory = root_inode;
+    const bool has_trailing_slash = path.ends_with('/');
+    for (path = skip_slashes(path); !path.empty();) {
+      const std::string_view name = path.substr(0, path.find('/'));
+      path = skip_slashes(path.substr(name.size()));
+      if (!require_search(directory)) return std::nullopt;
+      if (path.empty()) return Entry{directory, name, has_trailing_slash};
+      const std::optional<InodeId> child = step({directory, name, true}, true, Check::path);
+      if (!child) return std::nullopt;
+      directory = *child;
+    }
+    return Entry{directory};
+  }
+
+  std::optional<InodeId> walk(InodeId directory, std::string_view path, bool follow, Check check) {
+    const std::optional<Entry> entry = walk_to_parent(directory, path);
+    return entry ? step(*entry, follow, check) : std::nullopt;
+  }
+
+ private:
+  static std::string_view skip_slashes(std::string_view path) {
+    return path.substr(std::min(path.find_first_not_of('/'), path.size()));
+  }
+
+  bool require_directory(InodeId inode) {
+    return execution_.require_strictly(execution_.get_type(inode) == FileType::directory,
+                                       Status::not_directory);
+  }
+
+  bool require_search(InodeId directory) {
+    if (!require_directory(directory)) return false;
+    if (execution_.has_permission(directory, execute_access)) return true;
+    // A directory that was removed since the last step has no ownership to check.
+    const bool is_removed =
+        execution_.get_input().status == Status::not_found && !execution_.is_existing(directory);
+    return execution_.require_strictly(false, is_removed ? Status::not_found : Status::access_denied);
+  }
+
+  InodeId look_up(const Entry& entry, Check check) {
+    if (entry.has_plain_name()) return execution_.look_up(entry.directory, entry.name, check);
+    if (entry.name != "..") return entry.directory;
+    const auto get_parent = [](const Links& links) {
+      return links.empty() ? InodeId{} : links.front().directory;
+    };
+    return execution_.observe<Links>({entry.directory, Field::links}, Check::path, false, get_parent)
+        .value_or(InodeId{});
+  }
+
+  std::optional<InodeId> step(const Entry& entry, bool follow, Check check) {
+    std::optional<InodeId> inode = look_up(entry, check);
+    if (!execution_.require_strictly(*inode != InodeId{}, Status::not_found)) return std::nullopt;
+    const InodeModel& model = execution_.get_model().get_inode(*inode);
+    if (model.type == FileType::symlink && !entry.name.empty() && (follow || entry.has_trailing_slash)) {
+      if (!execution_.require_strictly(++follow_count_ <= max_symlink_follow_count, Status::symlink_loop)) {
+        return std::nullopt;
+      }
+      inode = walk(entry.directory, model.link_target, true, check);
+    }
+    if (inode && entry.has_trailing_slash && !require_directory(*inode)) return std::nullopt;
+    return inode;
+  }
+
+  Execution& execution_;
+  std::size_t follow_count_ = 0;
+};
+// NOLINTEND(misc-no-recursion)
+
+}  // namespace
+
+std::optional<Entry> resolve_parent(Execution& execution, const Location& location) {
+  PathWalk walk{execution};
+  const std::optional<InodeId> base = walk.resolve_base(location);
+  return base ? walk.walk_to_parent(*base, location.path) : std::nullopt;
+}
+
+std::optional<InodeId> resolve_inode(Execution& execution, const Location& location, bool follow) {
+  PathWalk walk{execution};
+  const std::optional<InodeId> base = walk.resolve_base(location);
+  const std::optional<InodeId> inode = base ? walk.walk(*base, location.path, follow, Check::name) : base;
+  if (!inode) return std::nullopt;
+  // A mutation is bound to the inode that it resolved, which can go before it applies. A read by path must
+  // not fail for that reason: a name that a rename replaces is never absent.
+  const ExecutionInput& input = execution.get_input();
+  const bool needs_existence =
+      location.path.empty() || (input.status == Status::not_found && !is_read_request(*input.call.request));
+  if (needs_existence && !execution.require_strictly(execution.is_existing(*inode), Status::not_found)) {
+    return std::nullopt;
+  }
+  execution.get_trace().subject = *inode;
+  return inode;
+}
+
+}  // namespace fieldlock::history

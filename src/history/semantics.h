@@ -1,0 +1,50 @@
+#pragma once
+
+// The sequential specification: one function for each request. It reads and writes through the execution.
+
+#include "history/execution.h"
+
+namespace fieldlock::history {
+
+void execute(Execution& execution, const Create& request);
+void execute(Execution& execution, const Mkdir& request);
+void execute(Execution& execution, const Symlink& request);
+void execute(Execution& execution, const Link& request);
+void execute(Execution& execution, const Unlink& request);
+void execute(Execution& execution, const Rmdir& request);
+void execute(Execution& execution, const Rename& request);
+
+void execute(Execution& execution, const Chmod& request);
+void execute(Execution& execution, const Chown& request);
+void execute(Execution& execution, const SetSize& request);
+void execute(Execution& execution, const SetTimes& request);
+void execute(Execution& execution, const SetXattr& request);
+void execute(Execution& execution, const RemoveXattr& request);
+void execute(Execution& execution, const Lock& request);
+void execute(Execution& execution, const Unlock& request);
+
+void execute(Execution& execution, const Stat& request);
+void execute(Execution& execution, const Access& request);
+void execute(Execution& execution, const GetXattr& request);
+void execute(Execution& execution, const ListXattr& request);
+void execute(Execution& execution, const Readlink& request);
+void execute(Execution& execution, const Locate& request);
+void execute(Execution& execution, const List& request);
+void execute(Execution& execution, const Totals& request);
+
+/// Returns the mode bits that the model follows: all but the setuid bit, and a non-directory's setgid bit.
+constexpr std::uint32_t get_tracked_mode(std::uint32_t mode, FileType type) {
+  return mode & (type == FileType::directory ? 03777U : 01777U);
+}
+
+/// Larger files are untracked, so that sums of sizes cannot overflow.
+inline constexpr std::uint64_t max_tracked_size_bytes = std::uint64_t{1} << 44U;
+
+/// Returns the sizes that `inode` may have during the call. Zero unless it is a tracked regular file.
+Range get_size_range(Execution& execution, InodeId inode);
+
+/// Returns false if the execution ends because the xattr `name` of `inode` is not accessible.
+bool require_xattr_access(Execution& execution, InodeId inode, std::string_view name,
+                          std::uint32_t access_mask);
+
+}  // namespace fieldlock::history

@@ -1,0 +1,239 @@
+#include "history/sweep.h"
+
+#include <queue>
+
+#include "history/tally.h"
+
+namespace fieldlock::history {
+namespace {
+
+/// A file with more possible sets of links than this is no longer tracked.
+constexpr std::size_t max_link_version_count = 24;
+
+bool is_refusal(Status status) { return status == Status::retry || status == Status::lock_lost; }
+
+/// Returns whether the semantics covers `status`. Other errors concern arguments or limits, and change
+/// nothing.
+bool is_modeled(const Call& call) {
+  constexpr std::array statuses{Status::ok,
+                                Status::not_found,
+                                Status::exists,
+                                Status::access_denied,
+                                Status::not_permitted,
+                                Status::not_directory,
+                                Status::is_directory,
+                                Status::not_empty,
+                                Status::symlink_loop,
+                                Status::no_data,
+                                Status::stale};
+  if (call.status == Status::invalid_argument) return std::holds_alternative<Rename>(*call.request);
+  return std::ranges::count(statuses, call.status) != 0;
+}
+
+InodeId get_created_inode(const Call& call, CallIndex index) {
+  const auto* reply = call.reply != nullptr ? std::get_if<InodeReply>(call.reply) : nullptr;
+  return reply != nullptr ? reply->inode : make_placeholder_inode(index);
+}
+
+std::optional<Check> find_attribution(const Call& call) {
+  if (call.status == Status::unknown) return Check::unknown;
+  if (call.is_resent) return Check::resend;
+  if (std::holds_alternative<Rename>(*call.request)) return Check::atomic_rename;
+  return std::nullopt;
+}
+
+}  // namespace
+
+void Sweep::run() {
+  add_created_inodes();
+  using End = std::pair<Time, CallIndex>;
+  std::priority_queue<End, std::vector<End>, std::greater<>> ends;
+  CallIndex next = 0;
+  while (!is_stopped_ && (next < calls_.size() || !ends.empty())) {
+    // Calls that touch at one instant count as concurrent.
+    if (next < calls_.size() && (ends.empty() || calls_[next].start <= ends.top().first)) {
+      now_ = calls_[next].start;
+      ends.emplace(calls_[next].end, next);
+      start_call(next++);
+    } else {
+      now_ = ends.top().first;
+      end_call(ends.top().second);
+      ends.pop();
+    }
+    run_queues();
+  }
+  report_.get_counts(Check::name).undecided_count +=
+      calls_.size() - next + ends.size() + (is_stopped_ ? 1 : 0);
+}
+
+void Sweep::add_created_inodes() {
+  for (CallIndex index = 0; index < calls_.size(); ++index) {
+    const Call& call = calls_[index];
+    const auto* symlink = std::get_if<Symlink>(call.request);
+    const bool is_mkdir = std::holds_alternative<Mkdir>(*call.request);
+    if (symlink == nullptr && !is_mkdir && !std::holds_alternative<Create>(*call.request)) continue;
+    const InodeId inode = get_created_inode(call, index);
+    const bool is_new = symlink != nullptr
+                            ? model_.add_inode(inode, FileType::symlink, symlink->target)
+                            : model_.add_inode(inode, is_mkdir ? FileType::directory : FileType::file);
+    if (is_new && inode != InodeId{}) continue;
+    report_.add_violation(Check::name, call.record_index, describe_call(call) + " reuses an inode number");
+    is_stopped_ = true;
+  }
+}
+
+ExecutionInput Sweep::make_input(CallIndex index, bool is_final) const {
+  const Call& call = calls_[index];
+  Status status = call.status == Status::stale ? Status::not_found : call.status;
+  if (status == Status::unknown || is_refusal(status)) status = Status::ok;
+  return {call, index, status, get_created_inode(call, index), is_final, nullptr, options_};
+}
+
+void Sweep::start_call(CallIndex index) {
+  const Call& call = calls_[index];
+  if (!call.is_mutation() || !call.may_have_applied()) return;
+  open_mutations_.emplace(index, OpenMutation{Effects{model_, index, call.start}});
+  announce_queue_.push_back(index);
+}
+
+void Sweep::end_call(CallIndex index) {
+  const Call& call = calls_[index];
+  if (call.is_mutation() && call.status == Status::ok) {
+    commit(index, nullptr);
+    open_mutations_.at(index).effects.settle_deltas(now_);
+    open_mutations_.erase(index);
+  } else if (call.is_mutation() && is_refusal(call.status)) {
+    attribute_refused_writes(index);
+  } else if (is_modeled(call)) {
+    end_read(index);
+  }
+}
+
+void Sweep::end_read(CallIndex index) {
+  const Call& call = calls_[index];
+  ExecutionInput input = make_input(index, true);
+  const auto* list = call.reply != nullptr ? std::get_if<List>(call.request) : nullptr;
+  Traversal traversal{.start = call.start};
+  if (list != nullptr && !list->cursor.empty()) {
+    auto earlier = traversals_.extract({call.session, list->cursor});
+    if (!earlier.empty()) traversal = std::move(earlier.mapped());
+    input.traversal = &traversal;
+  }
+  const Evaluation evaluation = evaluate(model_, input);
+  conclude(index, evaluation);
+  const InodeId subject = subjects_[index];
+  if (list == nullptr) return learn_from_stat(call, subject);
+  traversal.directory = list->cursor.empty() || traversal.directory == subject ? subject : InodeId{};
+  const auto& reply = std::get<ListReply>(*call.reply);
+  if (!reply.cursor) return;
+  for (const DirectoryEntry& entry : reply.entries) traversal.names.insert(entry.name);
+  traversals_[{call.session, *reply.cursor}] = std::move(traversal);
+}
+
+void Sweep::learn_from_stat(const Call& call, InodeId subject) {
+  if (subject == InodeId{} || call.reply == nullptr) return;
+  const auto narrow = [&](Statistic statistic, std::uint64_t value) {
+    model_.get_directory(subject).get_bounds(statistic).narrow(value, call.start, now_);
+  };
+  const auto* stat = std::get_if<StatReply>(call.reply);
+  if (stat != nullptr && is_placeholder_inode(subject))
+    model_.identify_placeholder(subject, stat->attributes.inode);
+  if (stat != nullptr && stat->attributes.dirstat) {
+    narrow(Statistic::file_count, stat->attributes.dirstat->file_count);
+    narrow(Statistic::subdirectory_count, stat->attributes.dirstat->subdirectory_count);
+    narrow(Statistic::byte_count, stat->attributes.dirstat->byte_count);
+  }
+}
+
+void Sweep::attribute_refused_writes(CallIndex index) {
+  for (const Trace& trace : evaluate(model_, make_input(index, true)).explanations) {
+    for (const Write& write : trace.writes) write.destination->attribution = {Check::retry};
+  }
+}
+
+void Sweep::announce(CallIndex index, OpenMutation& mutation, const Evaluation& evaluation) {
+  if (!evaluation.is_complete) is_stopped_ = true;
+  for (Register* source : evaluation.sources) subscribe(index, mutation, *source);
+  for (Register* changed : mutation.effects.announce(evaluation.explanations, now_)) {
+    if (const std::optional<Check> check = find_attribution(calls_[index])) {
+      changed->attribution = {*check};
+    } else if (changed->attribution && changed->attribution->check != Check::unknown) {
+      changed->attribution.reset();
+    }
+    if (changed->get_key().field == Field::links && changed->get_live_count() > max_link_version_count) {
+      model_.stop_tracking(changed->get_key().inode);
+    }
+    std::erase_if(changed->subscribers, [&](CallIndex subscriber) {
+      const auto position = open_mutations_.find(subscriber);
+      if (position == open_mutations_.end() || position->second.is_committed) return true;
+      if (subscriber != index && !std::exchange(position->second.is_queued, true)) {
+        announce_queue_.push_back(subscriber);
+      }
+      return false;
+    });
+  }
+}
+
+void Sweep::subscribe(CallIndex index, OpenMutation& mutation, Register& source) {
+  if (std::ranges::count(mutation.subscriptions, &source) != 0) return;
+  mutation.subscriptions.push_back(&source);
+  source.subscribers.push_back(index);
+}
+
+void Sweep::commit(CallIndex index, const Version* observed) {
+  const auto position = open_mutations_.find(index);
+  if (position == open_mutations_.end() || position->second.is_committed) return;
+  OpenMutation& mutation = position->second;
+  Evaluation evaluation = evaluate(model_, make_input(index, true));
+  if (observed != nullptr && !model_.is_untracked(observed->owner->get_key())) {
+    std::erase_if(evaluation.explanations, [&](const Trace& trace) {
+      const Write* write = trace.find_write(observed->owner);
+      return write == nullptr || !model_.is_same_value(write->value, observed->value);
+    });
+  }
+  mutation.is_committed = true;
+  announce(index, mutation, evaluation);
+  if (is_stopped_) return;
+  conclude(index, evaluation);
+  mutation.effects.commit(evaluation.explanations, now_);
+  if (calls_[index].status == Status::unknown) mutation.effects.settle_deltas(now_);
+}
+
+void Sweep::run_queues() {
+  while (!is_stopped_ && !(announce_queue_.empty() && commit_queue_.empty())) {
+    if (announce_queue_.empty()) {
+      const Version* observed = commit_queue_.front();
+      commit_queue_.pop_front();
+      commit(observed->writer, observed);
+      continue;
+    }
+    const CallIndex index = announce_queue_.front();
+    announce_queue_.pop_front();
+    OpenMutation& mutation = open_mutations_.at(index);
+    mutation.is_queued = false;
+    announce(index, mutation, evaluate(model_, make_input(index, false)));
+  }
+}
+
+void Sweep::conclude(CallIndex index, const Evaluation& evaluation) {
+  tally_call(calls_[index], evaluation, report_);
+  if (!evaluation.is_complete || evaluation.explanations.empty()) return;
+  subjects_[index] = evaluation.find_subject();
+  for (const Observation& observation : evaluation.find_certain_observations()) {
+    apply_observation(observation, evaluation);
+  }
+}
+
+void Sweep::apply_observation(const Observation& observation, const Evaluation& evaluation) {
+  Version& version = *observation.version;
+  if (open_mutations_.contains(version.writer)) commit_queue_.push_back(&version);
+  version.first_end = std::min(version.first_end, now_);
+  version.last_start = std::max(version.last_start, observation.since);
+  observation.source->supersede(version.writer, version.last_start, version.first_end, now_);
+  if (observation.is_update && is_always_written(evaluation.explanations, observation.source)) {
+    version.is_consumed = true;
+    observation.source->expire(version, now_, now_);
+  }
+}
+
+}  // namespace fieldlock::history

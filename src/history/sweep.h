@@ -1,0 +1,67 @@
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "history/effects.h"
+
+namespace fieldlock::history {
+
+/// Visits the starts and ends of all calls in time order. A mutation announces its possible effects when it
+/// starts, and again whenever a register that it read gains a version. When a call ends, some execution must
+/// explain its result. The model always contains the true state, so a violation is never a false alarm.
+class Sweep {
+ public:
+  Sweep(const std::vector<Call>& calls, const CheckOptions& options, Report& report)
+      : calls_(calls), options_(options), report_(report), subjects_(calls.size()) {}
+
+  /// After a mutation whose effects it cannot enumerate, it counts all remaining calls as undecided.
+  void run();
+
+  /// Returns, for each call, the inode that it addressed; zero if the history does not determine it.
+  [[nodiscard]] const std::vector<InodeId>& get_subjects() const { return subjects_; }
+  /// Returns the inodes that certainly exist from `since` on.
+  [[nodiscard]] std::vector<InodeId> list_existing_inodes(Time since) {
+    return is_stopped_ ? std::vector<InodeId>{} : model_.list_existing_inodes(since);
+  }
+
+ private:
+  struct OpenMutation {
+    Effects effects;
+    std::vector<Register*> subscriptions;
+    bool is_committed = false;
+    bool is_queued = false;
+  };
+
+  void add_created_inodes();
+  [[nodiscard]] ExecutionInput make_input(CallIndex index, bool is_final) const;
+
+  void start_call(CallIndex index);
+  void end_call(CallIndex index);
+  void end_read(CallIndex index);
+  void attribute_refused_writes(CallIndex index);
+
+  void announce(CallIndex index, OpenMutation& mutation, const Evaluation& evaluation);
+  void subscribe(CallIndex index, OpenMutation& mutation, Register& source);
+  void commit(CallIndex index, const Version* observed);
+  void run_queues();
+
+  /// Counts the call's cases or its violation, and applies what it certainly observed.
+  void conclude(CallIndex index, const Evaluation& evaluation);
+  void apply_observation(const Observation& observation, const Evaluation& evaluation);
+  void learn_from_stat(const Call& call, InodeId subject);
+
+  const std::vector<Call>& calls_;
+  const CheckOptions& options_;
+  Report& report_;
+  Model model_;
+  Time now_ = min_time;
+  bool is_stopped_ = false;
+  std::vector<InodeId> subjects_;
+  absl::node_hash_map<CallIndex, OpenMutation> open_mutations_;
+  std::deque<CallIndex> announce_queue_;
+  std::deque<const Version*> commit_queue_;  ///< Observed versions of open mutations.
+  std::map<std::pair<std::uint64_t, std::string_view>, Traversal> traversals_;  ///< By session and cursor.
+};
+
+}  // namespace fieldlock::history

@@ -1,0 +1,115 @@
+#include "simulation/client_process.h"
+
+#include "base/check.h"
+
+namespace fieldlock::simulation {
+
+ClientProcess::ClientProcess(World& world, Network& network, History& history, std::uint64_t seed,
+                             SessionCoreOptions options)
+    : Process(world, seed),
+      network_(network),
+      history_(history),
+      host_(network.add_client()),
+      options_(options) {
+  options_.counters = &world.get_counters();
+}
+
+void ClientProcess::start() {
+  session_ = ++history_.session_count;
+  is_closed_ = false;
+  options_.seed = get_random().draw_seed();
+  core_.emplace(start_loop(), static_cast<ClientTransport&>(*this), options_);
+}
+
+void ClientProcess::crash() {
+  if (!is_running()) return;
+  core_.reset();
+  for (HistoryRecord& record : std::exchange(open_calls_, {})) {
+    record.result = std::unexpected(Error{is_read_request(record.request) ? Status::retry : Status::unknown});
+    add_record(std::move(record));
+  }
+  for (const auto& [server, connection] : std::exchange(connections_, {})) {
+    network_.send_to_server(connection, std::nullopt);
+  }
+  stop_loop();
+}
+
+void ClientProcess::close() {
+  deliver([this] { core_->close([this] { is_closed_ = true; }); });
+}
+
+void ClientProcess::run_after(Duration delay, Action action) {
+  get_world().schedule(delay, [this, session = session_, action = std::move(action)]() mutable {
+    if (session == session_) deliver(std::move(action));
+  });
+}
+
+void ClientProcess::execute(AnyRequest request, const CallOptions& options, Continuation continuation) {
+  HistoryRecord record{.session = session_, .credentials = options.credentials, .request = request};
+  if (!is_read_request(request)) record.resend_id = ++history_.call_count;
+  core_->execute(std::move(request), options, begin_call(std::move(record), std::move(continuation)));
+}
+
+void ClientProcess::resend(const HistoryRecord& unknown, std::chrono::milliseconds timeout,
+                           Continuation continuation) {
+  core_->resend(unknown.result.error().pending, timeout, begin_call(unknown, std::move(continuation)));
+}
+
+Callback<AnyReply> ClientProcess::begin_call(HistoryRecord record, Continuation continuation) {
+  record.start_ns = get_world().get_time().count();
+  const auto position = open_calls_.insert(open_calls_.end(), std::move(record));
+  return [this, position, continuation = std::move(continuation)](Result<AnyReply> result) mutable {
+    HistoryRecord finished = std::move(*position);
+    open_calls_.erase(position);
+    finished.result = std::move(result);
+    add_record(finished);
+    deliver([finished = std::move(finished), continuation = std::move(continuation)]() mutable {
+      continuation(finished);
+    });
+  };
+}
+
+void ClientProcess::add_record(HistoryRecord record) {
+  record.end_ns = get_world().get_time().count();
+  if (!record.result) record.result.error().pending.reset();
+  if (get_world().is_tracing()) {
+    std::string line;
+    append_history_record(line, record);
+    get_world().trace("record {} {}", history_.records.size() + 1, trim_line(line));
+  }
+  history_.records.push_back(std::move(record));
+}
+
+void ClientProcess::receive(ServerId server, ConnectionId connection, std::optional<std::string> frame) {
+  deliver([this, server, connection, frame = std::move(frame)] {
+    const auto position = connections_.find(server);
+    if (position == connections_.end() || position->second != connection) return;
+    if (frame) return core_->receive(server, *frame);
+    connections_.erase(position);
+    network_.send_to_server(connection, std::nullopt);
+    core_->handle_disconnect(server);
+  });
+}
+
+void ClientProcess::flush() {
+  get_scheduler().run_ready();
+  core_->flush();
+  if (is_closed_) crash();
+}
+
+void ClientProcess::connect(ServerId server) {
+  check(!connections_.contains(server), "a session has at most one connection to each server");
+  connections_[server] = network_.connect(host_, *this, server);
+}
+
+void ClientProcess::send(ServerId server, std::string_view frame) {
+  check(connections_.contains(server), "a session sends only on an open connection");
+  network_.send_to_server(connections_.at(server), std::string{frame});
+}
+
+void ClientProcess::close(ServerId server) {
+  check(connections_.contains(server), "a session closes only an open connection");
+  network_.send_to_server(connections_.extract(server).mapped(), std::nullopt);
+}
+
+}  // namespace fieldlock::simulation

@@ -1,0 +1,65 @@
+#pragma once
+
+#include <list>
+
+#include "client/session_core.h"
+#include "json/call_json.h"
+#include "simulation/network.h"
+#include "simulation/process.h"
+
+namespace fieldlock::simulation {
+
+/// What all clients of a run sent and received, in true time.
+struct History {
+  std::vector<HistoryRecord> records;
+  std::uint64_t session_count = 0;
+  std::uint64_t call_count = 0;
+};
+
+/// Hosts one SessionCore at a time, and records its calls.
+class ClientProcess final : public Process, public ClientEndpoint, private ClientTransport {
+ public:
+  /// Runs in a later step of the loop than the call's end, and never after a crash.
+  using Continuation = std::move_only_function<void(const HistoryRecord& record)>;
+
+  ClientProcess(World& world, Network& network, History& history, std::uint64_t seed,
+                SessionCoreOptions options);
+
+  /// Opens a new session.
+  void start();
+  /// Ends the session without a message. Its unfinished calls are recorded as `unknown` or `retry`.
+  void crash();
+  /// Ends the session in order.
+  void close();
+
+  /// Runs `action` in the loop after `delay`, unless the session ends first.
+  void run_after(Duration delay, Action action);
+  /// These two must run in the loop.
+  void execute(AnyRequest request, const CallOptions& options, Continuation continuation);
+  void resend(const HistoryRecord& unknown, std::chrono::milliseconds timeout, Continuation continuation);
+
+  [[nodiscard]] Network::Host get_host() const { return host_; }
+
+  void receive(ServerId server, ConnectionId connection, std::optional<std::string> frame) override;
+
+ private:
+  void flush() override;
+  void connect(ServerId server) override;
+  void send(ServerId server, std::string_view frame) override;
+  void close(ServerId server) override;
+
+  Callback<AnyReply> begin_call(HistoryRecord record, Continuation continuation);
+  void add_record(HistoryRecord record);
+
+  Network& network_;
+  History& history_;
+  Network::Host host_;
+  SessionCoreOptions options_;
+  std::uint64_t session_ = 0;
+  bool is_closed_ = false;
+  std::map<ServerId, ConnectionId> connections_;
+  std::list<HistoryRecord> open_calls_;
+  std::optional<SessionCore> core_;
+};
+
+}  // namespace fieldlock::simulation

@@ -1,0 +1,67 @@
+#include "simulation/configuration.h"
+
+namespace fieldlock::simulation {
+namespace {
+
+ClusterMap draw_cluster_map(Random& random) {
+  constexpr std::array<std::uint32_t, 6> server_counts{1, 3, 4, 5, 7, 16};
+  ClusterMap map;
+  map.server_count = server_counts.at(random.pick_weighted({10, 100, 6, 72, 11, 1}));
+  map.shard_count = map.server_count * (map.server_count <= 3 ? random.pick({1U, 1U, 2U}) : 1U);
+  if (map.server_count == 1) map.shard_count = 4;
+  map.failure_tolerance = (map.server_count - 1) / 2;
+  if (map.failure_tolerance > 1 && random.draw_percent(20)) map.failure_tolerance = 1;
+  map.lease_duration = random.pick<Duration>({map.lease_duration, 600ms});
+  map.name_hash_seed = random.draw_seed();
+  return map;
+}
+
+template <class Value>
+void shrink(Random& random, Value& value, std::initializer_list<std::type_identity_t<Value>> small_values) {
+  if (random.draw_percent(55)) value = random.pick(small_values);
+}
+
+}  // namespace
+
+Configuration draw_configuration(Random& random) {
+  Configuration result;
+  NodeOptions& node = result.node;
+  node.cluster_map = draw_cluster_map(random);
+  shrink(random, node.replication.checkpoint_bytes, {512, 4096, 16'384});
+  shrink(random, node.replication.retained_log_bytes, {0, 2048});
+  shrink(random, node.replication.snapshot_chunk_bytes, {128, 1024});
+  shrink(random, node.session.max_replica_count, {8, 32});
+  shrink(random, node.authority.max_granted_key_count, {4, 16});
+  shrink(random, node.authority.max_cached_row_count, {2, 16});
+  shrink(random, node.authority.split_entry_count, {3, 6});
+  shrink(random, node.authority.split_changes_per_second, {8, 30});
+  shrink(random, node.authority.merge_delay, {100ms, 600ms});
+  node.authority.merge_entry_count =
+      std::min(node.authority.merge_entry_count, node.authority.split_entry_count - 1);
+  if (random.draw_percent(10)) node.authority.max_mutation_count = 3;
+  if (random.draw_percent(10)) node.session.max_calls_per_session = 64;
+  result.disk.max_latency = random.pick<Duration>({400us, 1500us, 8ms});
+  result.max_network_latency = random.pick<Duration>({100us, 500us, 4ms});
+  result.client_count = random.draw_between(2, 5);
+  result.max_cached_grant_count = random.pick({8U, 65'536U, 65'536U});
+  result.fault_duration = random.draw_duration(3s, 10s);
+  result.has_startup_faults = random.draw_percent(5);
+  return result;
+}
+
+std::string describe_configuration(const Configuration& configuration) {
+  const NodeOptions& node = configuration.node;
+  return fmt::format(
+      "servers={} shards={} failure_tolerance={} lease_ms={} clients={} checkpoint_bytes={} "
+      "retained_log_bytes={} "
+      "replicas={} granted_keys={} cached_rows={} mutations={} split_entries={} split_rate={} "
+      "merge_delay_ms={}",
+      node.cluster_map.server_count, node.cluster_map.shard_count, node.cluster_map.failure_tolerance,
+      node.cluster_map.lease_duration / 1ms, configuration.client_count, node.replication.checkpoint_bytes,
+      node.replication.retained_log_bytes, node.session.max_replica_count,
+      node.authority.max_granted_key_count, node.authority.max_cached_row_count,
+      node.authority.max_mutation_count, node.authority.split_entry_count,
+      node.authority.split_changes_per_second, node.authority.merge_delay / 1ms);
+}
+
+}  // namespace fieldlock::simulation

@@ -1,0 +1,233 @@
+#include "simulation/fault_injector.h"
+
+#include <xxhash.h>
+
+#include <algorithm>
+
+namespace fieldlock::simulation {
+namespace {
+
+/// One in this many probe names triggers faults in a run, so that rare steps get as many as frequent ones.
+constexpr std::uint64_t probe_selection_divisor = 10;
+
+Network::Host get_host(ServerId server) { return std::to_underlying(server); }
+
+}  // namespace
+
+FaultInjector::FaultInjector(World& world, std::uint64_t seed, FaultTargets targets)
+    : world_(world),
+      random_(seed),
+      targets_(std::move(targets)),
+      faults_{{"link_degradation", 3, &FaultInjector::degrade_links},
+              {"server_crash", 4, &FaultInjector::crash_server},
+              {"minority_crash", 1, &FaultInjector::crash_minority},
+              {"power_loss", 1, &FaultInjector::cut_power},
+              {"disk_replacement", 4, &FaultInjector::replace_disk},
+              {"server_pause", 3, &FaultInjector::pause_server},
+              {"disk_stall", 2, &FaultInjector::stall_disk},
+              {"wall_clock_step", 1, &FaultInjector::step_wall_clock},
+              {"partition", 3, &FaultInjector::partition_servers},
+              {"server_isolation", 3, &FaultInjector::isolate_server},
+              {"blocked_link", 3, &FaultInjector::block_link},
+              {"client_pause", 3, &FaultInjector::pause_client},
+              {"client_cut_off", 3, &FaultInjector::cut_off_client},
+              {"connection_reset", 3, &FaultInjector::reset_client_connections},
+              {"client_crash", 1, &FaultInjector::restart_client}},
+      mean_interval_(random_.pick<Duration>({300ms, 800ms, 800ms, 2s, 2s, 1h})),
+      probe_salt_(random_.draw_seed()),
+      probe_fault_percent_(random_.pick({0U, 0U, 10U, 50U})) {
+  for (const Fault& fault : faults_) {
+    weights_.push_back(fault.weight * (weights_.empty() ? 1U : random_.pick({0U, 1U, 1U, 4U})));
+  }
+  for (ServerProcess* server : targets_.servers) {
+    server->set_probe_observer(
+        [this](ServerProcess& source, std::string_view probe) { handle_probe(source, probe); });
+  }
+}
+
+void FaultInjector::start() {
+  is_active_ = true;
+  schedule_fault();
+}
+
+void FaultInjector::heal() {
+  world_.trace("faults end");
+  is_active_ = false;
+  targets_.network.heal();
+  for (ClientProcess* client : targets_.clients) client->resume();
+  for (ServerProcess* server : targets_.servers) {
+    server->resume();
+    server->stall_disk(0s);
+    server->start();
+  }
+}
+
+void FaultInjector::schedule_fault() {
+  world_.schedule(random_.draw_duration(0s, 2 * mean_interval_), [this] {
+    if (!is_active_) return;
+    ServerProcess& server = draw_server();
+    if (random_.draw_percent(50)) backups_[server.get_id()] = server.get_disk();
+    const Fault& fault = faults_[random_.pick_weighted(weights_)];
+    record(fault.name);
+    (this->*fault.inject)();
+    schedule_fault();
+  });
+}
+
+void FaultInjector::record(std::string_view name) {
+  world_.trace("fault {}", name);
+  world_.get_counters().record(fmt::format("fault.{}", name));
+}
+
+Duration FaultInjector::draw_outage() {
+  return random_.draw_duration(1ms, random_.pick<Duration>({50ms, 1s, 4s}));
+}
+
+void FaultInjector::restart_later(ServerProcess& server) {
+  world_.schedule(draw_outage(), [&server] { server.start(); });
+}
+
+void FaultInjector::crash_server() {
+  ServerProcess& server = draw_server();
+  server.crash(random_.draw_percent(50));
+  restart_later(server);
+}
+
+void FaultInjector::crash_minority() {
+  for (std::uint32_t count = 0; count < targets_.failure_tolerance; ++count) crash_server();
+}
+
+void FaultInjector::cut_power() {
+  for (ServerProcess* server : targets_.servers) {
+    server->crash(true);
+    restart_later(*server);
+  }
+}
+
+void FaultInjector::replace_disk() {
+  std::erase_if(bad_disks_, [&](ServerId id) { return targets_.servers.at(get_host(id))->is_up(); });
+  ServerProcess& server = draw_server();
+  if (!bad_disks_.contains(server.get_id()) && bad_disks_.size() >= targets_.failure_tolerance) return;
+  bad_disks_.insert(server.get_id());
+  server.crash(true);
+  const auto backup = backups_.find(server.get_id());
+  const bool is_rolled_back = backup != backups_.end() && random_.draw_percent(75);
+  record(is_rolled_back ? "disk_rolled_back" : "disk_wiped");
+  server.get_disk() = is_rolled_back ? backup->second : SimulatedDisk{};
+  restart_later(server);
+}
+
+void FaultInjector::pause_server() {
+  ServerProcess& server = draw_server();
+  const Duration duration = draw_outage();
+  world_.trace("server {} pauses for {} ms", get_host(server.get_id()), duration / 1ms);
+  server.pause(duration);
+}
+
+void FaultInjector::stall_disk() {
+  ServerProcess& server = draw_server();
+  const Duration duration = draw_outage();
+  world_.trace("the disk of server {} stalls for {} ms", get_host(server.get_id()), duration / 1ms);
+  server.stall_disk(duration);
+}
+
+void FaultInjector::step_wall_clock() {
+  const Duration step = random_.draw_duration(0h, 48h) - 24h;
+  draw_server().step_wall_clock(step);
+  draw_client().step_wall_clock(-step);
+}
+
+void FaultInjector::block_between(const std::vector<Network::Host>& left,
+                                  const std::vector<Network::Host>& right) {
+  const bool blocks_outbound = random_.draw_percent(75);
+  const bool blocks_inbound = !blocks_outbound || random_.draw_percent(70);
+  const Duration duration = draw_outage();
+  if (blocks_inbound != blocks_outbound) record("asymmetric_block");
+  world_.trace("hosts {} {}-{} {} blocked for {} ms", fmt::join(left, ","), blocks_inbound ? "<" : "",
+               blocks_outbound ? ">" : "", fmt::join(right, ","), duration / 1ms);
+  const auto block = [&](Network::Host from, Network::Host to) {
+    targets_.network.block(from, to);
+    world_.schedule(duration, [this, from, to] { targets_.network.unblock(from, to); });
+  };
+  for (const Network::Host inside : left) {
+    for (const Network::Host outside : right) {
+      if (blocks_outbound) block(inside, outside);
+      if (blocks_inbound) block(outside, inside);
+    }
+  }
+}
+
+void FaultInjector::partition_servers() {
+  std::vector<Network::Host> left;
+  std::vector<Network::Host> right;
+  for (const ServerProcess* server : targets_.servers) {
+    (random_.draw_percent(40) ? left : right).push_back(get_host(server->get_id()));
+  }
+  block_between(left, right);
+}
+
+void FaultInjector::isolate(ServerId server) {
+  std::vector<Network::Host> others;
+  for (const ServerProcess* other : targets_.servers) {
+    if (other->get_id() != server) others.push_back(get_host(other->get_id()));
+  }
+  block_between({get_host(server)}, others);
+}
+
+void FaultInjector::isolate_server() { isolate(draw_server().get_id()); }
+
+void FaultInjector::block_link() {
+  const Network::Host from = get_host(draw_server().get_id());
+  block_between({from}, {get_host(draw_server().get_id())});
+}
+
+void FaultInjector::degrade_links() {
+  const LinkConditions conditions{random_.pick({0U, 2U, 10U, 30U}), random_.pick({0U, 10U}),
+                                  random_.pick({0U, 5U, 25U}), random_.pick<Duration>({2ms, 100ms, 2s}),
+                                  random_.pick<Duration>({0ms, 0ms, 10ms, 80ms})};
+  world_.trace("links lose {}%, delay {}% and add {} ms", conditions.loss_percent, conditions.reorder_percent,
+               conditions.extra_latency / 1ms);
+  targets_.network.set_conditions(conditions);
+  world_.schedule(draw_outage(), [this] { targets_.network.set_conditions({}); });
+}
+
+void FaultInjector::pause_client() {
+  ClientProcess& client = draw_client();
+  client.pause(draw_outage());
+}
+
+void FaultInjector::cut_off_client() {
+  std::vector<Network::Host> servers;
+  const std::uint32_t percent = random_.pick({50U, 100U});
+  for (const ServerProcess* server : targets_.servers) {
+    if (random_.draw_percent(percent)) servers.push_back(get_host(server->get_id()));
+  }
+  block_between({draw_client().get_host()}, servers);
+}
+
+void FaultInjector::reset_client_connections() {
+  targets_.network.reset_client_connections(draw_client().get_host());
+}
+
+void FaultInjector::restart_client() {
+  targets_.workload.restart_client(random_.draw_below(targets_.clients.size()));
+}
+
+void FaultInjector::handle_probe(ServerProcess& server, std::string_view probe) {
+  if (!is_active_ || world_.get_time() < next_probe_fault_time_ ||
+      XXH3_64bits_withSeed(probe.data(), probe.size(), probe_salt_) % probe_selection_divisor != 0 ||
+      !random_.draw_percent(probe_fault_percent_)) {
+    return;
+  }
+  next_probe_fault_time_ = world_.get_time() + random_.draw_duration(500ms, 4s);
+  if (random_.draw_percent(25)) {
+    record("isolation_at_probe");
+    return isolate(server.get_id());
+  }
+  record("crash_at_probe");
+  world_.get_counters().record(fmt::format("crash_at.{}", probe));
+  server.request_crash(random_.draw_percent(50));
+  restart_later(server);
+}
+
+}  // namespace fieldlock::simulation

@@ -1,0 +1,74 @@
+#pragma once
+
+#include "simulation/server_process.h"
+#include "simulation/workload.h"
+
+namespace fieldlock::simulation {
+
+struct FaultTargets {
+  Network& network;
+  Workload& workload;
+  std::vector<ServerProcess*> servers;
+  std::vector<ClientProcess*> clients;
+  std::uint32_t failure_tolerance = 0;
+};
+
+/// Injects a mix of faults that the seed selects, within the assumptions of the promises.
+class FaultInjector {
+ public:
+  FaultInjector(World& world, std::uint64_t seed, FaultTargets targets);
+
+  void start();
+  /// Stops injecting, ends every network fault and pause, and starts all servers.
+  void heal();
+
+ private:
+  struct Fault {
+    std::string_view name;
+    std::uint32_t weight = 0;
+    void (FaultInjector::*inject)() = nullptr;
+  };
+
+  void schedule_fault();
+  void record(std::string_view name);
+  Duration draw_outage();
+  ServerProcess& draw_server() { return *random_.pick_from(targets_.servers); }
+  ClientProcess& draw_client() { return *random_.pick_from(targets_.clients); }
+
+  void crash_server();
+  void crash_minority();
+  void cut_power();
+  void replace_disk();
+  void pause_server();
+  void stall_disk();
+  void step_wall_clock();
+  void partition_servers();
+  void isolate_server();
+  void block_link();
+  void degrade_links();
+  void pause_client();
+  void cut_off_client();
+  void reset_client_connections();
+  void restart_client();
+
+  void handle_probe(ServerProcess& server, std::string_view probe);
+  void restart_later(ServerProcess& server);
+  void isolate(ServerId server);
+  /// Blocks both directions between the two sides, or only one of them.
+  void block_between(const std::vector<Network::Host>& left, const std::vector<Network::Host>& right);
+
+  World& world_;
+  Random random_;
+  FaultTargets targets_;
+  std::vector<Fault> faults_;
+  std::vector<std::uint32_t> weights_;
+  Duration mean_interval_;
+  std::uint64_t probe_salt_;
+  std::uint32_t probe_fault_percent_;
+  Duration next_probe_fault_time_{};
+  bool is_active_ = false;
+  std::map<ServerId, SimulatedDisk> backups_;
+  std::set<ServerId> bad_disks_;  ///< Wiped or rolled back, and not seen confirmed since.
+};
+
+}  // namespace fieldlock::simulation

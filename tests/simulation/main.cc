@@ -1,0 +1,97 @@
+#include <fmt/format.h>
+
+#include <CLI/CLI.hpp>
+#include <charconv>
+#include <fstream>
+#include <thread>
+
+#include "simulation/campaign.h"
+
+namespace fieldlock::simulation {
+namespace {
+
+constexpr std::size_t max_listed_seed_count = 20;
+
+bool parse_seed(std::string_view text, std::uint64_t& seed) {
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), seed);
+  return error == std::errc{} && end == text.end() && seed < std::numeric_limits<std::uint64_t>::max();
+}
+
+bool parse_seed_range(std::string_view text, CampaignOptions& options) {
+  const std::size_t separator = text.find("..");
+  return separator != std::string_view::npos && parse_seed(text.substr(0, separator), options.first_seed) &&
+         parse_seed(text.substr(separator + 2), options.last_seed) && options.first_seed <= options.last_seed;
+}
+
+void print_counters(const Counters::Map& counters) {
+  for (const auto& [name, value] : counters) fmt::print("{:<56} {:>12}\n", name, value);
+}
+
+bool write_history(const std::string& path, const std::vector<HistoryRecord>& records) {
+  std::string text;
+  for (const HistoryRecord& record : records) append_history_record(text, record);
+  return static_cast<bool>(std::ofstream{path} << text << std::flush);
+}
+
+int run_one_seed(const SimulationOptions& options, const std::string& history_path) {
+  SimulationResult result = run_simulation(options);
+  print_counters(result.counters);
+  result.report.violations.clear();
+  fmt::print("{}", history::format_report(result.report));
+  for (const std::string& failure : result.failures) fmt::print("FAILED: {}\n", failure);
+  fmt::print("seed {}: {} simulated ms, digest {:016x}\n", options.seed, result.duration_ms, result.digest);
+  if (!history_path.empty() && !write_history(history_path, result.records)) {
+    fmt::print(stderr, "cannot write --history file {}\n", history_path);
+    return 2;
+  }
+  return result.failures.empty() ? 0 : 1;
+}
+
+int run_seed_range(const CampaignOptions& options) {
+  const CampaignResult result = run_campaign(options, [](std::uint64_t seed, const std::string& failure) {
+    fmt::print("FAILED seed {}: {}\n", seed, failure);
+  });
+  print_counters(result.counters);
+  fmt::print("{}", history::format_report(result.report));
+  const std::span undecided{result.undecided_seeds};
+  if (!undecided.empty()) {
+    fmt::print("first undecided seeds: {}\n",
+               fmt::join(undecided.first(std::min(undecided.size(), max_listed_seed_count)), " "));
+  }
+  fmt::print("{} seeds, {} simulated seconds: {} passed, {} undecided, {} failed\n", result.seed_count,
+             result.duration_ms / 1000, result.seed_count - undecided.size() - result.failures.size(),
+             undecided.size(), result.failures.size());
+  return result.failures.empty() ? 0 : 1;
+}
+
+int run_command(int argument_count, char** arguments) {
+  CLI::App app{"Runs whole clusters under seeded faults and checks their histories.", "fieldlock-simulate"};
+  SimulationOptions simulation;
+  CampaignOptions campaign{.job_count = std::max(1U, std::thread::hardware_concurrency())};
+  std::string seed_range;
+  std::string history_path;
+  bool is_fault_free = false;
+  CLI::App* selection = app.add_option_group("Seeds")->require_option(1);
+  CLI::Option* seed = selection->add_option("--seed", simulation.seed, "Run one seed in this process");
+  CLI::Option* seeds =
+      selection->add_option("--seeds", seed_range, "Run the seeds FIRST..LAST, each in a child process");
+  app.add_option("--jobs", campaign.job_count, "Seeds that run at once")
+      ->check(CLI::Range(1, 256))
+      ->needs(seeds);
+  app.add_flag("--trace", simulation.is_tracing, "Print every fault, probe and call")->needs(seed);
+  app.add_option("--history", history_path, "Write the calls to this file")->needs(seed);
+  app.add_flag("--no-faults", is_fault_free, "Run the same workloads without faults");
+  CLI11_PARSE(app, argument_count, arguments);
+  simulation.has_faults = campaign.has_faults = !is_fault_free;
+  if (seed->count() != 0) return run_one_seed(simulation, history_path);
+  if (parse_seed_range(seed_range, campaign)) return run_seed_range(campaign);
+  fmt::print(stderr, "--seeds: expected FIRST..LAST, not {}\n", seed_range);
+  return 2;
+}
+
+}  // namespace
+}  // namespace fieldlock::simulation
+
+int main(int argument_count, char** arguments) {
+  return fieldlock::simulation::run_command(argument_count, arguments);
+}

@@ -1,0 +1,103 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <memory>
+#include <optional>
+#include <set>
+#include <string>
+
+#include "base/ids.h"
+#include "simulation/world.h"
+
+namespace fieldlock::simulation {
+
+class ServerEndpoint {  // NOLINT(cppcoreguidelines-special-member-functions)
+ public:
+  virtual ~ServerEndpoint() = default;
+  [[nodiscard]] virtual bool is_listening() const = 0;
+  virtual void receive_from_server(ServerId server, std::string frame) = 0;
+  /// Without `frame`, the connection has closed.
+  virtual void receive_from_client(ConnectionId connection, std::optional<std::string> frame) = 0;
+};
+
+class ClientEndpoint {  // NOLINT(cppcoreguidelines-special-member-functions)
+ public:
+  virtual ~ClientEndpoint() = default;
+  /// Without `frame`, the connection has closed.
+  virtual void receive(ServerId server, ConnectionId connection, std::optional<std::string> frame) = 0;
+};
+
+/// What happens to the frames between servers.
+struct LinkConditions {
+  std::uint32_t loss_percent = 0;
+  std::uint32_t duplicate_percent = 0;
+  std::uint32_t reorder_percent = 0;
+  Duration max_reorder_delay = 5ms;
+  Duration extra_latency{};
+};
+
+/// Unreliable frames between servers, and ordered connections between clients and servers.
+class Network {
+ public:
+  /// Servers come first, in the order of their ids, then clients.
+  using Host = std::size_t;
+
+  Network(World& world, std::uint64_t seed, Duration max_latency)
+      : world_(world), random_(seed), max_latency_(max_latency) {}
+
+  void add_server(ServerEndpoint& server) { servers_.push_back(&server); }
+  Host add_client() { return servers_.size() + client_count_++; }
+
+  void send_between_servers(ServerId from, ServerId to, std::string_view frame);
+
+  ConnectionId connect(Host host, ClientEndpoint& client, ServerId server);
+  /// Without `frame`, these close the connection after the frames already sent.
+  void send_to_server(ConnectionId connection, std::optional<std::string> frame);
+  void send_to_client(ConnectionId connection, std::optional<std::string> frame);
+
+  /// Ends the connections of a crashed server. With `is_silent`, a client notices only when it next sends.
+  void drop_server_connections(ServerId server, bool is_silent);
+  /// Drops the frames in flight of the client `host`, and tells both ends.
+  void reset_client_connections(Host host);
+
+  /// Frames between servers are lost on a blocked link; those of a connection wait. Blocks nest.
+  void block(Host from, Host to) { blocked_links_.insert({from, to}); }
+  void unblock(Host from, Host to);
+  void set_conditions(const LinkConditions& conditions) { conditions_ = conditions; }
+  void heal();
+
+ private:
+  struct Stream {
+    std::deque<std::pair<Duration, std::optional<std::string>>> frames;  ///< With their arrival times.
+    bool is_scheduled = false;
+    bool is_closed = false;
+  };
+
+  struct Connection {
+    Host client_host = 0;
+    ClientEndpoint* client = nullptr;
+    ServerId server{};
+    bool is_accepted = false;
+    bool is_dropped = false;  ///< The server process that accepted it is gone.
+    Stream to_server;
+    Stream to_client;
+  };
+
+  Duration draw_latency() { return random_.draw_duration(max_latency_ / 4, max_latency_); }
+  void enqueue(ConnectionId id, bool is_to_server, std::optional<std::string> frame);
+  void drain(ConnectionId id, bool is_to_server);
+  void deliver_to_server(ConnectionId id, Connection& connection, std::optional<std::string> frame);
+
+  World& world_;
+  Random random_;
+  Duration max_latency_;
+  LinkConditions conditions_;
+  std::vector<ServerEndpoint*> servers_;
+  std::size_t client_count_ = 0;
+  std::multiset<std::pair<Host, Host>> blocked_links_;
+  std::map<std::pair<ServerId, ServerId>, Duration> last_arrivals_;
+  std::deque<Connection> connections_;  ///< Index + 1 is the ConnectionId.
+};
+
+}  // namespace fieldlock::simulation

@@ -1,0 +1,86 @@
+#include "simulation/server_process.h"
+
+#include "base/check.h"
+
+namespace fieldlock::simulation {
+
+ServerProcess::ServerProcess(World& world, Network& network, std::uint64_t seed, NodeOptions options,
+                             const SimulatedDiskOptions& disk_options)
+    : Process(world, seed), network_(network), options_(options), disk_options_(disk_options) {
+  network.add_server(*this);
+}
+
+void ServerProcess::start() {
+  if (is_running()) return;
+  get_world().trace("server {} starts", std::to_underlying(get_id()));
+  Scheduler& scheduler = start_loop();
+  is_crash_requested_ = is_output_dropped_ = false;
+  journal_.emplace(scheduler, disk_, get_random().draw_seed(), disk_options_);
+  store_.emplace(scheduler, disk_, get_random().draw_seed(), disk_options_);
+  options_.random_seed = get_random().draw_seed();
+  node_.emplace(options_, scheduler, static_cast<Transport&>(*this),
+                Storage{*journal_, *store_, disk_.recover_journal(), disk_.recover_store()});
+  node_->get_counters().set_observer([this](std::string_view probe) {
+    get_world().get_counters().record(probe);
+    get_world().trace("server {} {}", std::to_underlying(get_id()), probe);
+    if (probe_observer_ && !is_crash_requested_) probe_observer_(*this, probe);
+  });
+}
+
+void ServerProcess::crash(bool is_power_loss) {
+  if (!is_running()) return;
+  get_world().trace("server {} crashes", std::to_underlying(get_id()));
+  is_crash_requested_ = is_output_dropped_ = true;
+  node_.reset();
+  store_.reset();
+  journal_.reset();
+  stop_loop();
+  network_.drop_server_connections(get_id(), is_power_loss);
+}
+
+void ServerProcess::request_crash(bool is_output_sent) {
+  is_crash_requested_ = true;
+  is_output_dropped_ = !is_output_sent;
+}
+
+void ServerProcess::stall_disk(Duration duration) {
+  deliver([this, duration] {
+    journal_->get_device().stall(duration);
+    store_->get_device().stall(duration);
+  });
+}
+
+void ServerProcess::receive_from_server(ServerId server, std::string frame) {
+  deliver([this, server, frame = std::move(frame)] {
+    check(node_->receive_from_server(server, frame), "a frame from another server is well-formed");
+  });
+}
+
+void ServerProcess::receive_from_client(ConnectionId connection, std::optional<std::string> frame) {
+  deliver([this, connection, frame = std::move(frame)] {
+    if (closed_connections_.contains(connection)) return;
+    if (frame) return node_->receive_from_client(connection, *frame);
+    closed_connections_.insert(connection);
+    node_->handle_client_disconnect(connection);
+  });
+}
+
+void ServerProcess::flush() {
+  node_->flush();
+  if (is_crash_requested_) crash(false);
+}
+
+void ServerProcess::send_to_server(ServerId server, std::string_view frame) {
+  if (!is_output_dropped_) network_.send_between_servers(get_id(), server, frame);
+}
+
+void ServerProcess::send_to_client(ConnectionId connection, std::string_view frame) {
+  if (!is_output_dropped_) network_.send_to_client(connection, std::string{frame});
+}
+
+void ServerProcess::close_client(ConnectionId connection) {
+  closed_connections_.insert(connection);
+  network_.send_to_client(connection, std::nullopt);
+}
+
+}  // namespace fieldlock::simulation

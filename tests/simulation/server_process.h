@@ -1,0 +1,59 @@
+#pragma once
+
+#include "node/node.h"
+#include "simulation/network.h"
+#include "simulation/process.h"
+#include "support/simulated_journal.h"
+#include "support/simulated_store.h"
+
+namespace fieldlock::simulation {
+
+/// Hosts a Node on a simulated disk, as fieldlockd does on a real one.
+class ServerProcess final : public Process, public ServerEndpoint, private Transport {
+ public:
+  using ProbeObserver = std::function<void(ServerProcess& server, std::string_view probe)>;
+
+  ServerProcess(World& world, Network& network, std::uint64_t seed, NodeOptions options,
+                const SimulatedDiskOptions& disk_options);
+
+  void start();
+  /// With `is_power_loss`, clients see no closed connection.
+  void crash(bool is_power_loss);
+  /// Crashes at the end of the current step, for use inside a ProbeObserver. The step may still send frames.
+  void request_crash(bool is_output_sent);
+  void stall_disk(Duration duration);
+
+  void set_probe_observer(ProbeObserver observer) { probe_observer_ = std::move(observer); }
+  [[nodiscard]] ServerId get_id() const { return options_.server; }
+  [[nodiscard]] SimulatedDisk& get_disk() { return disk_; }
+  /// Returns whether it runs and is confirmed in all its shards.
+  [[nodiscard]] bool is_up() { return is_running() && node_->get_status().is_up; }
+  [[nodiscard]] bool is_quiescent() const { return is_running() && node_->is_quiescent(); }
+  [[nodiscard]] std::uint32_t get_led_shard_count() {
+    return is_running() ? node_->get_status().led_shard_count : 0;
+  }
+
+  [[nodiscard]] bool is_listening() const override { return is_running(); }
+  void receive_from_server(ServerId server, std::string frame) override;
+  void receive_from_client(ConnectionId connection, std::optional<std::string> frame) override;
+
+ private:
+  void flush() override;
+  void send_to_server(ServerId server, std::string_view frame) override;
+  void send_to_client(ConnectionId connection, std::string_view frame) override;
+  void close_client(ConnectionId connection) override;
+
+  Network& network_;
+  NodeOptions options_;
+  SimulatedDiskOptions disk_options_;
+  ProbeObserver probe_observer_;
+  bool is_crash_requested_ = false;
+  bool is_output_dropped_ = false;
+  std::set<ConnectionId> closed_connections_;
+  SimulatedDisk disk_;
+  std::optional<SimulatedJournal> journal_;
+  std::optional<SimulatedStore> store_;
+  std::optional<Node> node_;
+};
+
+}  // namespace fieldlock::simulation

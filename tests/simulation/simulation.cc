@@ -1,0 +1,145 @@
+#include "simulation/simulation.h"
+
+#include <algorithm>
+
+#include "simulation/configuration.h"
+#include "simulation/fault_injector.h"
+#include "simulation/tree_reader.h"
+
+namespace fieldlock::simulation {
+namespace {
+
+constexpr Duration convergence_timeout = 30s;
+
+template <class Element>
+std::vector<Element*> get_pointers(std::deque<Element>& elements) {
+  std::vector<Element*> pointers;
+  for (Element& element : elements) pointers.push_back(&element);
+  return pointers;
+}
+
+class Simulation {
+ public:
+  explicit Simulation(const SimulationOptions& options)
+      : options_(options),
+        random_(options.seed),
+        configuration_(draw_configuration(random_)),
+        world_(options.is_tracing),
+        network_(world_, random_.draw_seed(), configuration_.max_network_latency) {
+    const ClusterMap& map = configuration_.node.cluster_map;
+    for (std::uint32_t id = 0; id < map.server_count; ++id) {
+      NodeOptions node = configuration_.node;
+      node.server = static_cast<ServerId>(id);
+      servers_.emplace_back(world_, network_, random_.draw_seed(), node, configuration_.disk);
+    }
+    for (std::uint32_t index = 0; index < configuration_.client_count; ++index) add_client();
+    workload_.emplace(world_, random_.draw_seed(), get_pointers(clients_), map.server_count);
+    injector_.emplace(world_, random_.draw_seed(),
+                      FaultTargets{network_, *workload_, get_pointers(servers_), get_pointers(clients_),
+                                   map.failure_tolerance});
+  }
+
+  SimulationResult run() {
+    world_.trace("{}", describe_configuration(configuration_));
+    history::CheckOptions check_options;
+    const bool is_healed = run_fault_phase() && run_healed_phase();
+    check_options.recovery_time_ns = world_.get_time().count();
+    if (is_healed) run_audit(Duration{check_options.quiet_duration_ns});
+    result_.digest = world_.get_digest();
+    result_.counters = world_.get_counters().get_all();
+    result_.duration_ms = world_.get_time() / 1ms;
+    // A call that has not finished may have had an effect, so it belongs in the history.
+    for (ClientProcess& client : clients_) client.crash();
+    for (ServerProcess& server : servers_) server.crash(true);
+    result_.records = std::move(history_.records);
+    result_.report = history::check_history(result_.records, check_options);
+    std::vector<std::string> violations;
+    for (const history::Violation& violation : result_.report.violations) {
+      violations.push_back(history::format_violation(violation));
+    }
+    result_.failures.insert(result_.failures.begin(), violations.begin(), violations.end());
+    return std::move(result_);
+  }
+
+ private:
+  ClientProcess& add_client() {
+    return clients_.emplace_back(
+        world_, network_, history_, random_.draw_seed(),
+        SessionCoreOptions{.server_count = configuration_.node.cluster_map.server_count,
+                           .max_cached_grant_count = configuration_.max_cached_grant_count});
+  }
+
+  bool wait_until(std::string_view expectation, const std::function<bool()>& is_done,
+                  Duration timeout = convergence_timeout) {
+    const bool is_met = world_.run_until(is_done, timeout);
+    world_.trace("{}: {}", expectation, is_met);
+    if (!is_met)
+      result_.failures.push_back(fmt::format("timeout of {} s waiting until {}", timeout / 1s, expectation));
+    return is_met;
+  }
+
+  bool is_serving() {
+    std::uint32_t led_shard_count = 0;
+    for (ServerProcess& server : servers_) led_shard_count += server.get_led_shard_count();
+    return led_shard_count == configuration_.node.cluster_map.shard_count &&
+           std::ranges::all_of(servers_, &ServerProcess::is_up);
+  }
+
+  bool wait_for_setup() {
+    return wait_until("the initial tree exists", [&] { return workload_->is_started(); });
+  }
+
+  bool run_fault_phase() {
+    for (ServerProcess& server : servers_) server.start();
+    workload_->start();
+    if (!configuration_.has_startup_faults && !wait_for_setup()) return false;
+    if (options_.has_faults) injector_->start();
+    world_.run_for(configuration_.fault_duration);
+    injector_->heal();
+    return true;
+  }
+
+  bool run_healed_phase() {
+    if (!wait_until("all servers are up and all shards serve", [&] { return is_serving(); }) ||
+        !wait_for_setup()) {
+      return false;
+    }
+    workload_->finish();
+    const bool is_finished =
+        wait_until("all calls finish", [&] { return workload_->is_finished(); }, 4 * long_timeout);
+    std::ranges::copy(workload_->get_failures(), std::back_inserter(result_.failures));
+    if (!is_finished) return false;
+    for (ClientProcess& client : clients_) client.close();
+    return wait_until("all sessions close",
+                      [&] { return std::ranges::none_of(clients_, &Process::is_running); });
+  }
+
+  void run_audit(Duration quiet_duration) {
+    world_.run_for(quiet_duration + 1ms);
+    TreeReader& reader = tree_reader_.emplace(add_client());
+    reader.start();
+    if (!wait_until("the audit finishes", [&] { return reader.is_finished(); }, 2 * long_timeout)) return;
+    if (reader.has_failed_call()) result_.failures.emplace_back("a call of the audit failed");
+    wait_until("all servers are quiescent",
+               [&] { return std::ranges::all_of(servers_, &ServerProcess::is_quiescent); });
+  }
+
+  SimulationOptions options_;
+  Random random_;
+  Configuration configuration_;
+  World world_;
+  Network network_;
+  History history_;
+  std::deque<ServerProcess> servers_;
+  std::deque<ClientProcess> clients_;
+  std::optional<Workload> workload_;
+  std::optional<FaultInjector> injector_;
+  std::optional<TreeReader> tree_reader_;
+  SimulationResult result_;
+};
+
+}  // namespace
+
+SimulationResult run_simulation(const SimulationOptions& options) { return Simulation{options}.run(); }
+
+}  // namespace fieldlock::simulation

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "base/counters.h"
+#include "history/checker.h"
+
+namespace fieldlock::simulation {
+
+struct SimulationOptions {
+  std::uint64_t seed = 0;
+  bool is_tracing = false;  ///< Prints every fault, probe and call.
+  bool has_faults = true;
+};
+
+struct SimulationResult {
+  std::vector<std::string> failures;  ///< Violations of the promises, and failures to converge.
+  history::Report report;
+  std::vector<HistoryRecord> records;
+  Counters::Map counters;    ///< "fault.*", "crash_at.PROBE" and the probes of servers and clients.
+  std::uint64_t digest = 0;  ///< Of every frame and its time.
+  std::int64_t duration_ms = 0;
+};
+
+/// Runs one cluster through a fault phase and a healed phase, and checks its history. The seed determines the
+/// cluster, its thresholds, the workload and the faults. A broken invariant aborts the process.
+[[nodiscard]] SimulationResult run_simulation(const SimulationOptions& options);
+
+}  // namespace fieldlock::simulation

@@ -1,0 +1,174 @@
+#include "simulation/workload.h"
+
+#include <algorithm>
+
+namespace fieldlock::simulation {
+namespace {
+
+constexpr std::uint32_t final_call_count = 4;
+
+Status get_status(const HistoryRecord& record) {
+  return record.result ? Status::ok : record.result.error().status;
+}
+
+bool is_lock_request(const AnyRequest& request) {
+  return std::holds_alternative<Lock>(request) || std::holds_alternative<Unlock>(request);
+}
+
+}  // namespace
+
+Workload::Workload(World& world, std::uint64_t seed, std::vector<ClientProcess*> clients,
+                   std::uint32_t server_count)
+    : world_(world),
+      random_(seed),
+      generator_(random_.draw_seed()),
+      clients_(std::move(clients)),
+      server_count_(server_count),
+      burst_interval_(random_.pick<Duration>({100ms, 200ms, 500ms})),
+      abandon_percent_(random_.pick({0U, 0U, 0U, 15U})) {
+  const bool has_lockers = random_.draw_percent(40);
+  for (ClientProcess* client : clients_) {
+    const std::uint64_t worker_count = random_.draw_between(1, 3);
+    for (std::uint64_t index = 0; index < worker_count; ++index) workers_.push_back({client, Role::mixed});
+    if (random_.draw_percent(60)) workers_.push_back({client, Role::cached_reader});
+    if (has_lockers && random_.draw_percent(60)) workers_.push_back({client, Role::locker});
+  }
+}
+
+void Workload::start() {
+  for (ClientProcess* client : clients_) client->start();
+  clients_.front()->run_after(0s, [this] { run_setup(generator_.make_setup_requests(server_count_), 0); });
+}
+
+void Workload::run_setup(std::vector<AnyRequest> requests, std::size_t index) {
+  if (index == requests.size()) {
+    is_started_ = true;
+    for (Worker& worker : workers_) start_worker(worker);
+    return;
+  }
+  AnyRequest request = requests[index];
+  clients_.front()->execute(
+      std::move(request), {{}, long_timeout},
+      [this, requests = std::move(requests), index](const HistoryRecord& record) mutable {
+        generator_.learn(record);
+        run_setup(std::move(requests), index + 1);
+      });
+}
+
+void Workload::restart_client(std::size_t index) {
+  if (!is_started_) return;
+  ClientProcess* client = clients_.at(index);
+  for (Worker& worker : workers_) {
+    if (worker.client == client) worker.unknown_calls.clear();
+  }
+  client->crash();
+  client->start();
+  for (Worker& worker : workers_) {
+    if (worker.client == client) start_worker(worker);
+  }
+}
+
+void Workload::finish() { is_finishing_ = true; }
+
+bool Workload::is_finished() const { return std::ranges::all_of(workers_, &Worker::is_stopped); }
+
+void Workload::start_worker(Worker& worker) {
+  worker.remaining_call_count = final_call_count;
+  schedule_step(worker);
+}
+
+Duration Workload::draw_think_time(Role role) {
+  if (is_finishing_) return random_.draw_duration(0ms, 5ms);
+  if (role == Role::cached_reader) return random_.draw_duration(0ms, 50ms);
+  if (role == Role::locker) return random_.draw_duration(0ms, 1500ms);
+  if (random_.draw_percent(65)) return random_.draw_duration(0ms, 2ms);
+  // All workers resume together, so that few calls give many races.
+  return burst_interval_ - world_.get_time() % burst_interval_ + random_.draw_duration(0ms, 2ms);
+}
+
+std::chrono::milliseconds Workload::draw_timeout() {
+  return is_finishing_ ? long_timeout
+                       : random_.pick<std::chrono::milliseconds>({3ms, 150ms, 700ms, 700ms, 2s, 2s, 6s});
+}
+
+void Workload::schedule_step(Worker& worker) {
+  worker.client->run_after(draw_think_time(worker.role), [this, &worker] { run_step(worker); });
+}
+
+void Workload::run_step(Worker& worker) {
+  if (!worker.unknown_calls.empty() && (is_finishing_ || random_.draw_percent(60))) {
+    return resend_unknown_call(worker);
+  }
+  if (is_finishing_ && worker.remaining_call_count-- == 0) {
+    worker.is_stopped = true;
+    return;
+  }
+  if (worker.role != Role::locker) {
+    AnyRequest request =
+        worker.role == Role::mixed ? generator_.draw_request() : generator_.draw_cacheable_read();
+    return run_request(worker, std::move(request), generator_.draw_credentials());
+  }
+  const Lock lock = generator_.draw_lock();
+  execute(worker, lock, {}, [this, &worker, lock](const HistoryRecord& record) {
+    run_locked_writes(worker, lock, record.result ? random_.draw_between(1, 4) : 0);
+  });
+}
+
+void Workload::run_request(Worker& worker, AnyRequest request, const Credentials& credentials) {
+  execute(worker, std::move(request), credentials, [this, &worker](const HistoryRecord& record) {
+    const auto* page = record.result ? std::get_if<ListReply>(&*record.result) : nullptr;
+    if (page == nullptr || !page->cursor) return schedule_step(worker);
+    List next_page = std::get<List>(record.request);
+    next_page.cursor = *page->cursor;
+    run_request(worker, std::move(next_page), record.credentials);
+  });
+}
+
+void Workload::run_locked_writes(Worker& worker, const Lock& lock, std::uint64_t write_count) {
+  if (write_count == 0) return run_request(worker, Unlock{lock.location, lock.groups}, {});
+  // Some holders outlast the lease that they keep after a waiter arrives.
+  const Duration max_delay = is_finishing_ ? 1ms : random_.pick<Duration>({5ms, 100ms, 100ms, 3s});
+  worker.client->run_after(random_.draw_duration(0ms, max_delay), [this, &worker, lock, write_count] {
+    execute(worker, generator_.draw_fenced_write(lock), {},
+            [this, &worker, lock, write_count](const HistoryRecord& /*record*/) {
+              run_locked_writes(worker, lock, write_count - 1);
+            });
+  });
+}
+
+void Workload::resend_unknown_call(Worker& worker) {
+  const HistoryRecord unknown = std::move(worker.unknown_calls.back());
+  worker.unknown_calls.pop_back();
+  worker.client->resend(
+      unknown, draw_timeout(), track_result(worker, [this, &worker, unknown](const HistoryRecord& record) {
+        const bool is_repeated = get_status(record) != Status::unknown && random_.draw_percent(15);
+        if (is_repeated) worker.unknown_calls.push_back(unknown);
+        schedule_step(worker);
+      }));
+}
+
+void Workload::execute(Worker& worker, AnyRequest request, const Credentials& credentials,
+                       Continuation continuation) {
+  const CallOptions options{credentials, draw_timeout()};
+  worker.client->execute(std::move(request), options, track_result(worker, std::move(continuation)));
+}
+
+Workload::Continuation Workload::track_result(Worker& worker, Continuation continuation) {
+  return [this, &worker, needs_answer = is_finishing_,
+          continuation = std::move(continuation)](const HistoryRecord& record) mutable {
+    generator_.learn(record);
+    const Status status = get_status(record);
+    if (needs_answer && (status == Status::unknown || status == Status::retry)) {
+      std::string line;
+      append_history_record(line, record);
+      failures_.push_back(fmt::format("a call on the healed cluster got no answer: {}", trim_line(line)));
+      worker.remaining_call_count = 0;
+    } else if (status == Status::unknown && !is_lock_request(record.request) &&
+               !random_.draw_percent(abandon_percent_)) {
+      worker.unknown_calls.push_back(record);
+    }
+    continuation(record);
+  };
+}
+
+}  // namespace fieldlock::simulation

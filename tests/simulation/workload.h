@@ -1,0 +1,68 @@
+#pragma once
+
+#include "simulation/client_process.h"
+#include "simulation/request_generator.h"
+
+namespace fieldlock::simulation {
+
+/// A timeout that no call may reach on a healthy cluster.
+inline constexpr std::chrono::milliseconds long_timeout = 30s;
+
+/// Drives the clients. It knows nothing about faults, except that they end.
+class Workload {
+ public:
+  Workload(World& world, std::uint64_t seed, std::vector<ClientProcess*> clients, std::uint32_t server_count);
+
+  /// Builds the initial tree, and then starts the workers.
+  void start();
+  [[nodiscard]] bool is_started() const { return is_started_; }
+
+  /// Replaces the session of client `index`, which gets no chance to clean up.
+  void restart_client(std::size_t index);
+
+  /// Each worker resends its `unknown` mutations, makes a few more calls and stops. All must get an answer.
+  void finish();
+  [[nodiscard]] bool is_finished() const;
+  /// Returns the calls after `finish` that got no answer.
+  [[nodiscard]] const std::vector<std::string>& get_failures() const { return failures_; }
+
+ private:
+  enum class Role : std::uint8_t { mixed, cached_reader, locker };
+
+  struct Worker {
+    ClientProcess* client = nullptr;
+    Role role = Role::mixed;
+    std::uint32_t remaining_call_count = 0;  ///< After `finish`.
+    bool is_stopped = false;
+    std::vector<HistoryRecord> unknown_calls;
+  };
+
+  using Continuation = ClientProcess::Continuation;
+
+  void run_setup(std::vector<AnyRequest> requests, std::size_t index);
+  void start_worker(Worker& worker);
+  void schedule_step(Worker& worker);
+  void run_step(Worker& worker);
+  void run_request(Worker& worker, AnyRequest request, const Credentials& credentials);
+  void run_locked_writes(Worker& worker, const Lock& lock, std::uint64_t write_count);
+  void resend_unknown_call(Worker& worker);
+
+  void execute(Worker& worker, AnyRequest request, const Credentials& credentials, Continuation continuation);
+  Continuation track_result(Worker& worker, Continuation continuation);
+  std::chrono::milliseconds draw_timeout();
+  Duration draw_think_time(Role role);
+
+  World& world_;
+  Random random_;
+  RequestGenerator generator_;
+  std::vector<ClientProcess*> clients_;
+  std::uint32_t server_count_;
+  Duration burst_interval_;
+  std::uint32_t abandon_percent_;
+  std::deque<Worker> workers_;
+  bool is_started_ = false;
+  bool is_finishing_ = false;
+  std::vector<std::string> failures_;
+};
+
+}  // namespace fieldlock::simulation

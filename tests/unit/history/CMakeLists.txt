@@ -1,0 +1,1 @@
+add_test_suite(history_test fieldlock_history)

@@ -1,0 +1,97 @@
+#include "unit/history/history_builder.h"
+
+namespace fieldlock::history {
+namespace {
+
+const DirectoryEntry file_entry{"f", {file_inode}};
+const DirectoryEntry other_entry{"g", {other_inode}};
+
+TEST(ListingCheck, ConcurrentNamesAreOptional) {
+  const auto history = HistoryBuilder{}.with(10, 20, Create{"/d/g"}, InodeReply{other_inode});
+  EXPECT_TRUE(history.with(15, 30, List{"/d"}, ListReply{{file_entry}}).passes(Check::listing));
+  EXPECT_TRUE(history.with(15, 30, List{"/d"}, ListReply{{other_entry, file_entry}}).passes(Check::listing));
+  EXPECT_TRUE(history.with(25, 30, List{"/d"}, ListReply{{file_entry}}).violates(Check::listing));
+  EXPECT_TRUE(history.with(1, 5, List{"/d"}, ListReply{{other_entry, file_entry}}).violates(Check::listing));
+}
+
+TEST(ListingCheck, PagesTogetherHoldEachNameOnce) {
+  const auto history = HistoryBuilder{}
+                           .with(1, 2, Create{"/d/g"}, InodeReply{other_inode})
+                           .with(10, 20, List{"/d"}, ListReply{{file_entry}, "next"});
+  const List last_page{"/d", "next"};
+  EXPECT_TRUE(history.with(30, 40, last_page, ListReply{{other_entry}}).passes(Check::listing));
+  EXPECT_TRUE(history.with(30, 40, last_page, ListReply{}).violates(Check::listing));
+  EXPECT_TRUE(history.with(30, 40, last_page, ListReply{{file_entry, other_entry}}).violates(Check::listing));
+}
+
+TEST(StatisticsCheck, SumMayIncludeAnySubsetOfConcurrentChanges) {
+  const auto history =
+      HistoryBuilder{}.with(10, 20, Create{"/d/g"}, InodeReply{other_inode}).with(30, 40, Unlink{"/d/g"});
+  for (const std::uint64_t count : {0, 1, 2}) {
+    EXPECT_TRUE(history.with(5, 50, Stat{"/d"}, make_dirstat(count)).passes(Check::direct_statistics));
+  }
+  EXPECT_TRUE(history.with(5, 50, Stat{"/d"}, make_dirstat(3)).violates(Check::direct_statistics));
+  EXPECT_TRUE(history.with(21, 29, Stat{"/d"}, make_dirstat(1)).violates(Check::direct_statistics));
+}
+
+TEST(StatisticsCheck, RenameWithinADirectoryChangesNoCount) {
+  const auto history = HistoryBuilder{}.with(10, 50, Rename{"/d/f", "/d/g"});
+  EXPECT_TRUE(history.with(20, 30, Stat{"/d"}, make_dirstat(1)).passes(Check::direct_statistics));
+  EXPECT_TRUE(history.with(20, 30, Stat{"/d"}, make_dirstat(2)).violates(Check::direct_statistics));
+}
+
+TEST(StatisticsCheck, BytesFollowTheOldestLink) {
+  const auto history = HistoryBuilder{}.with(10, 20, Link{"/d/f", "/g"}).with(30, 40, SetSize{"/g", 7});
+  EXPECT_TRUE(history.with(50, 60, Stat{"/d"}, make_dirstat(1, 7)).passes(Check::direct_statistics));
+  const auto unlinked = history.with(50, 60, Unlink{"/d/f"});
+  EXPECT_TRUE(unlinked.with(70, 80, Stat{"/d"}, make_dirstat(0, 0)).passes(Check::direct_statistics));
+  EXPECT_TRUE(unlinked.with(70, 80, Stat{"/d"}, make_dirstat(0, 7)).violates(Check::direct_statistics));
+}
+
+TEST(TotalsCheck, ExactOnlyAfterQuiet) {
+  const auto history = HistoryBuilder{}.with(10, 20, SetSize{"/d/f", 7});
+  const TotalsReply outdated{{1, 1, 0}};
+  EXPECT_TRUE(history.with(2000, 2010, Totals{"/"}, TotalsReply{{1, 1, 7}}).passes(Check::recursive_totals));
+  EXPECT_TRUE(history.with(2000, 2010, Totals{"/"}, outdated).violates(Check::recursive_totals));
+  const Report early = history.with(500, 510, Totals{"/"}, outdated).check();
+  EXPECT_EQ(early.get_verdict(), Verdict::passed);
+  EXPECT_EQ(early.get_counts(Check::recursive_totals).case_count, 0);
+}
+
+TEST(TotalsCheck, QuietSubtreeIsExactWhileTheRestIsBusy) {
+  const auto history = HistoryBuilder{}.with(1990, 2020, Create{"/g"}, InodeReply{other_inode});
+  EXPECT_TRUE(history.with(2000, 2010, Totals{"/d"}, TotalsReply{{1, 0, 0}}).passes(Check::recursive_totals));
+  EXPECT_TRUE(
+      history.with(2000, 2010, Totals{"/d"}, TotalsReply{{2, 0, 0}}).violates(Check::recursive_totals));
+}
+
+/// The `unknown` link keeps both outcomes possible, so that only the audit can compare the final reads.
+HistoryBuilder make_audited_history(std::uint32_t link_count, std::uint64_t file_count) {
+  const DirectoryEntry entry{"f", make_link_stat(link_count).attributes};
+  return HistoryBuilder{}
+      .with(10, 20, Link{"/d/f", "/d/g"}, make_error(Status::unknown))
+      .with(2000, 2010, List{"/"}, ListReply{{{"d", {directory_inode, FileType::directory}}}})
+      .with(2020, 2030, List{"/d"}, ListReply{{entry}})
+      .with(2020, 2030, Stat{"/d"}, make_dirstat(file_count));
+}
+
+TEST(AuditCheck, FinalReadsAgreeWithEachOther) {
+  EXPECT_TRUE(make_audited_history(1, 1).passes(Check::audit));
+  EXPECT_TRUE(make_audited_history(2, 1).violates(Check::audit));
+  EXPECT_TRUE(make_audited_history(1, 2).violates(Check::audit));
+  EXPECT_TRUE(make_audited_history(1, 1)
+                  .with(2040, 2050, Totals{"/"}, TotalsReply{{2, 1, 0}})
+                  .violates(Check::audit));
+}
+
+TEST(AuditCheck, DetachedCycleIsUnreachable) {
+  EXPECT_TRUE(HistoryBuilder{}
+                  .with(1, 2, Mkdir{"/e"}, InodeReply{other_inode})
+                  .with(10, 20, Rename{"/d", "/e/d"})
+                  .with(10, 20, Rename{"/e", "/d/e"})
+                  .with(30, 40, List{"/"}, ListReply{})
+                  .violates(Check::audit));
+}
+
+}  // namespace
+}  // namespace fieldlock::history
