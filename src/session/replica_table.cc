@@ -172,6 +172,9 @@ void ReplicaTable::add_client_grant(Replica& replica, ClientGrant grant) {
 void ReplicaTable::revoke_client_grants(Replica& replica) {
   const std::vector<ClientGrant> grants = std::exchange(replica.client_grants, {});
   client_grant_count_ -= grants.size();
+  if (replica.key.group == Groups::ownership && replica.value.attributes.type == FileType::directory)
+    context_.counters.get("session.revoked_directory_ownership_grants") += std::ranges::count_if(
+        grants, [&](const ClientGrant& grant) { return leases_.find_holder(grant) != nullptr; });
   leases_.revoke({replica.set->shard, replica.key}, grants, replica.set->expiry);
   replica.set_hook.unlink();
   replica.set->ungranted.push_back(replica);
