@@ -51,3 +51,7 @@ Peers have their own port, so that their handshakes never queue behind a client 
 frame when it is idle, and closes a link that has been silent for ten ticks of 150 ms. Ticks are counted instead of
 time, so that a resumed process does not blame its peers for its own pause. TCP alone would not do: after a
 partition of a minute its retransmission timer has backed off to tens of seconds.
+
+Measured with three servers in two network namespaces, dropping all packets between the namespaces for 1.2, 3, 5.5
+and 12 s: the link worked again 0.30, 0.56, 0.36 and 1.02 s after the network did. The bound is the 1 s connect
+timeout plus the 200 ms backoff.
