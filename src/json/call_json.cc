@@ -88,6 +88,7 @@ HistoryRecord read_history_record(const nlohmann::json& object) {
   reader.read_optional("session", record.session);
   reader.read_required("start_ns", record.start_ns);
   reader.read_required("end_ns", record.end_ns);
+  reader.read_optional("resend_id", record.resend_id);
   // A history that was assembled from the lines of `batch` has these keys too.
   for (const std::string_view key : {"id", "timeout_ms", "session_server"}) std::ignore = reader.find(key);
   reader.reject_unread_keys(operation_name);
@@ -153,6 +154,7 @@ void append_history_record(std::string& output, const HistoryRecord& record) {
   write_result_members(writer, record.result, is_read_request(record.request), LineFormat::history);
   writer.write("start_ns", record.start_ns);
   writer.write("end_ns", record.end_ns);
+  if (record.resend_id != 0) writer.write("resend_id", record.resend_id);
   writer.end_line();
 }
 

@@ -54,6 +54,7 @@ struct HistoryRecord {
   Result<AnyReply> result;
   std::int64_t start_ns = 0;  ///< Monotonic time before the call.
   std::int64_t end_ns = 0;    ///< Monotonic time after it.
+  std::uint64_t resend_id = 0;  ///< If not zero, shared by a call and its resends in this session.
 };
 
 void append_history_record(std::string& output, const HistoryRecord& record);
