@@ -14,6 +14,10 @@ std::string join_path(const std::string& directory, const std::string& name) {
   return (directory == "/" ? "" : directory) + '/' + name;
 }
 
+bool is_closed_directory(const KernelEntry& entry) {
+  return entry.attributes.type == FileType::directory && (entry.attributes.ownership->mode & 0131U) != 0131U;
+}
+
 }  // namespace
 
 CallGenerator::CallGenerator(std::uint64_t seed, const KernelTree& tree, std::uint32_t server_count)
@@ -22,6 +26,11 @@ CallGenerator::CallGenerator(std::uint64_t seed, const KernelTree& tree, std::ui
 }
 
 GeneratedCall CallGenerator::draw_call() {
+  // Root reopens directories. Otherwise most calls would end at a search check.
+  const auto closed = std::ranges::find_if(tree_->get_entries(), is_closed_directory);
+  if (closed != tree_->get_entries().end() && draw_percent(5))
+    return {.request = Chmod{closed->path, draw_mode(true)}};
+
   using Self = CallGenerator;
   const Drawer growth =
       tree_->get_entries().size() < max_entry_count ? &Self::draw_creation : &Self::draw_removal;
@@ -82,7 +91,7 @@ std::uint32_t CallGenerator::draw_mode(bool is_directory) {
 }
 
 std::string CallGenerator::draw_xattr_name() {
-  if (draw_percent(70))
+  if (draw_percent(85))
     return draw_from<const char*>({"user.a", "user.a", "user.b", "trusted.a", "security.a"});
   if (draw_percent(10)) return "user." + std::string(max_xattr_name_bytes, 'n');
   return draw_from<const char*>({"user.", "trusted.", "system.a", "other.a", "user", ""});
@@ -138,7 +147,8 @@ AnyRequest CallGenerator::draw_attribute_change() {
 
 AnyRequest CallGenerator::draw_xattr_call() {
   using enum XattrCondition;
-  const std::string path = draw_existing_path();
+  if (draw_percent(20)) xattr_path_ = draw_existing_path();
+  const std::string& path = xattr_path_;
   if (draw_percent(50)) {
     return SetXattr{path, draw_xattr_name(), draw_from<const char*>({"", "1", "\xff\n"}),
                     draw_from({any, any, any, create, replace})};

@@ -52,6 +52,7 @@ class CallGenerator {
   const KernelTree* tree_;
   std::uint32_t server_count_;
   bool has_protected_symlinks_ = false;
+  std::string xattr_path_ = "/";   ///< Changes rarely, so that calls meet earlier attributes.
   std::uint32_t drawn_owner_ = 0;  ///< Of the latest entry drawn.
 };
 

@@ -97,16 +97,16 @@ class Comparison {
     SCOPED_TRACE("after " + format_call(call.request, call.credentials));
     const int earlier_difference_count = difference_count_;
     const Location location = std::visit([](const auto& typed) { return typed.location; }, call.request);
-    for (const bool follow : {false, true}) compare_call(Stat{location, Groups::all, follow});
+    for (const bool follow : {false, true}) compare_read(Stat{location, Groups::all, follow});
     has_diverged_ = difference_count_ != earlier_difference_count;
   }
 
   void audit_tree() {
     for (const KernelEntry& entry : kernel_->get_entries()) {
       if (!can_continue()) return;
-      compare_call(Stat{entry.path, Groups::all, false});
+      compare_read(Stat{entry.path, Groups::all, false});
       if (entry.attributes.type == FileType::symlink) {
-        compare_call(Readlink{entry.path});
+        compare_read(Readlink{entry.path});
       } else {
         audit_xattrs(entry.path);
       }
@@ -125,7 +125,7 @@ class Comparison {
   Client& get_next_client() { return clients_[client_index_++ % clients_.size()]; }
 
   /// Returns the kernel's result.
-  Result<AnyReply> compare_call(const AnyRequest& request, const Credentials& credentials = {}) {
+  Result<AnyReply> compare_call(const AnyRequest& request, const Credentials& credentials) {
     Result<AnyReply> expected = kernel_->execute(request, credentials);
     const Result<AnyReply> actual = execute_fully(get_next_client(), request, {.credentials = credentials});
     if (expected && actual && std::holds_alternative<InodeReply>(*expected)) {
@@ -145,13 +145,15 @@ class Comparison {
     return expected;
   }
 
+  void compare_read(const AnyRequest& request) { std::ignore = compare_call(request, {}); }
+
   void audit_xattrs(const std::string& path) {
-    const AnyReply names = compare_call(ListXattr{path}).value();
-    for (const std::string& name : std::get<ListXattrReply>(names).names) compare_call(GetXattr{path, name});
+    const AnyReply names = compare_call(ListXattr{path}, {}).value();
+    for (const std::string& name : std::get<ListXattrReply>(names).names) compare_read(GetXattr{path, name});
   }
 
   void audit_directory(const KernelEntry& entry) {
-    compare_call(List{entry.path});
+    compare_read(List{entry.path});
     const auto format_totals = [](Result<AnyReply> result) {
       return format_normalized(std::move(result), std::identity{});
     };

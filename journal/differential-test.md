@@ -1,0 +1,16 @@
+# Comparing with the kernel
+
+## Running a call as another user
+
+Each call runs on a new thread that unshares its file system context, enters a chroot, and sets its ids with raw system
+calls. `setfsuid` alone would keep `CAP_SYS_ADMIN`, and so let every user write `trusted.` xattrs.
+
+`fs.protected_hardlinks` is usually 1. The thread keeps `CAP_FOWNER` for `link`, which lifts only that check. No
+capability lifts `fs.protected_symlinks`, so where it is 1 the generator makes no sticky directory world-writable.
+
+## The first generator mostly tested one branch
+
+Counting outcomes on the kernel's side, over four seeds of 4,000 calls, showed 1,080 to 1,814 `EACCES` per seed: one
+random chmod near the root closed most of the tree. Only 2 to 7 `remove_xattr` calls succeeded. Now root reopens a closed
+directory in 5% of the calls, and xattr calls keep their path 80% of the time: 213 to 275 `EACCES`, and 10 to 17
+removals. The test fails if any operation never succeeds or a listed error never occurs.
