@@ -1,0 +1,51 @@
+# Client cache and path resolution
+
+## Problem
+
+A cached stat must run at 10 M/s by handle and 2 M/s by a path of depth 6, scale with the threads of one session,
+and check the lease clock every time. A process can hold 15,000 sessions, so a session must be small. A revoke must
+not wait behind readers.
+
+## Reader lock
+
+| Option | Verdict |
+|---|---|
+| `std::shared_mutex` | Not built: every reader writes one shared line |
+| Sequence lock | Not built: a reader would follow pointers into a hash table that is being resized |
+| 64 reader counters in each session | Not built: 4 KB for each session, 60 MB for 15,000 |
+| One slot for each thread of the process, naming the lock that it holds | Chosen: one byte for each session |
+
+The writer scans one slot for each thread that reads caches. The I/O thread is the only writer, so it reads without
+the lock. A writer waits for a reader that was preempted inside the lock; other readers then yield to it.
+
+Eviction drops the older half by insertion order. Recency of use would make readers write shared lines, and the
+iteration order of the hash table would make the simulator nondeterministic.
+
+## One walk for hits and misses
+
+`PathWalk` is a state machine that stops when it needs a read. The calling thread runs it on the cache alone; the
+I/O thread runs the same code and feeds it answers. A miss on a calling thread is therefore walked twice, which
+is cheaper than a second implementation of Linux's rules.
+
+Root needs no search check, so its walks take no ownership grants, and a chmod of an ancestor has none to revoke.
+
+Calls that miss on one ancestor share a read if it leaves in the frame that was open when they began, or later.
+Otherwise a call sends its own read at once. Waiting for the read in flight and then sharing the next one would
+send fewer messages, but adds up to a round trip to every call.
+
+## Measurements
+
+A scripted server over loopback TLS, on a shared 32-core AMD EPYC virtual machine with a load average of 30 to 80.
+Because of that load the rates are per CPU second of the measuring threads; wall-clock rates were up to 53% lower
+on one thread, and lower still on eight. Not yet repeated on an idle machine.
+
+| Case | Result |
+|---|---|
+| Stat by handle, reply copied through an optional and an expected | 10.2 to 13.8 M/s (9 runs) |
+| Stat by handle, reply built in the caller's storage | 13.3 to 15.9 M/s (6 runs) |
+| The same, sum of 8 threads on one session | 105 and 111 M/s |
+| Stat by path of depth 6, not root | 2.5 to 4.4 M/s; 25 and 27 M/s on 8 threads |
+| Asynchronous create by path of depth 7, 200 sessions, 10 calls in flight on each | 5.2 to 6.3 us of I/O thread time, TLS and system calls included |
+| Session before it connects | 1.0 KB |
+
+The clock is the largest item of the stat profile (20%). The create profile is flat, with no function above 4%.
