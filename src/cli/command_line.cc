@@ -135,7 +135,7 @@ void Command::add_paths(std::vector<std::string>& paths) const {
     return true;
   };
   app_->add_option("PATH", CLI::callback_t{callback}, "Absolute paths")
-      ->expected(-1)
+      ->expected(1, -1)
       ->allow_extra_args()
       ->required();
 }

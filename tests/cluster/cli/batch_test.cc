@@ -78,7 +78,7 @@ TEST_F(Batch, ServesOtherSessionsWhileOneIsBlocked) {
   for (std::uint32_t server = 0; server < 3; ++server) cluster_.pause_server(server);
   for (int index = 0; index < queued_count; ++index) {
     batch.send_request(
-        {{"session", 1}, {"op", "stat"}, {"path", "/"}, {"groups", json::array()}, {"timeout_ms", 600'000}});
+        {{"session", 1}, {"op", "stat"}, {"path", "/"}, {"groups", {"link"}}, {"timeout_ms", 600'000}});
   }
   EXPECT_EQ(
       batch.call({{"id", "other"}, {"session", 2}, {"op", "stat"}, {"path", "/"}, {"timeout_ms", 100}})["id"],
