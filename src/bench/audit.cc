@@ -50,7 +50,7 @@ Audit::Audit(const RunContext& context, Service& service, Duration totals_deadli
   }
 }
 
-AuditReport Audit::run() {
+AuditReport Audit::run(bool reads_after_deadline) {
   Verifier& verifier = context_->verifier;
   const TimePoint start = BootClock::now();
   recount_directory(context_->tree.top_path, nullptr);
@@ -67,6 +67,7 @@ AuditReport Audit::run() {
     verifier.record(fmt::format("inode {}", std::to_underlying(inode)),
                     compare_link_count(linked.link_count, linked.name_count));
   }
+  if (reads_after_deadline) std::this_thread::sleep_for(quiet_time_ + totals_deadline_ - BootClock::now());
   check_recursive_totals();
   return report_;
 }

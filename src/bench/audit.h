@@ -29,7 +29,9 @@ class Audit {
   /// Construct it as soon as the last job has ended.
   Audit(const RunContext& context, Service& service, Duration totals_deadline);
 
-  [[nodiscard]] AuditReport run();
+  /// With `reads_after_deadline`, the last reads of the totals begin after the deadline, where the history
+  /// checker can judge them.
+  [[nodiscard]] AuditReport run(bool reads_after_deadline);
 
  private:
   struct LinkedInode {

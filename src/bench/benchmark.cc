@@ -48,7 +48,7 @@ class Run {
     if (Result<ClusterStatus> status = service_.get_status()) result_.status_after = std::move(*status);
     std::ranges::for_each(groups_, &ActorGroup::close_sessions);
     options_.report_progress("recounting");
-    result_.audit = audit.run();
+    result_.audit = audit.run(options_.is_recording_history);
     result_.checked_count = verifier_.get_checked_count();
     result_.violation_count = verifier_.get_violation_count();
     result_.violations = verifier_.get_messages();

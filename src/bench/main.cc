@@ -52,7 +52,7 @@ void add_options(CLI::App& app, Arguments& arguments) {
       ->check(CLI::Range(1, 256))
       ->capture_default_str();
   app.add_flag("--across-machines", arguments.is_across_machines,
-               "Add 3 idle round trips to each call's p99 limit, and 11 to each job's");
+               "Add 3 idle round trips to each call's limit, and 11 to each job's");
   app.add_flag("--json", arguments.is_json, "Print the result as one JSON object");
 }
 

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <map>
 #include <numeric>
 #include <thread>
 
@@ -91,12 +92,14 @@ std::vector<std::string> find_missed_limits(const Workload& workload, const RunR
     if (const double share = get_completed_share(result.groups[index]); share < required_completed_share) {
       missed.push_back(fmt::format("{}: {:.2f}% of the offered jobs completed", actor.name, share * 100));
     }
-    for (const auto& [metric, base_limit] : actor.p99_limits) {
+    for (const auto& [metric, is_on_max, base_limit] : actor.limits) {
       const Duration limit = base_limit + (round_trip * (metric == Metric::job ? 11 : 3));
-      const Duration p99 = result.groups[index].get_series(metric).latencies.get_quantile(0.99);
-      if (p99 <= limit) continue;
-      missed.push_back(fmt::format("{}: {} p99 is {:.2f} ms, above {:g} ms", actor.name,
-                                   get_metric_name(metric), get_milliseconds(p99), get_milliseconds(limit)));
+      const Duration latency =
+          result.groups[index].get_series(metric).latencies.get_quantile(is_on_max ? 1 : 0.99);
+      if (latency <= limit) continue;
+      missed.push_back(fmt::format("{}: {} {} is {:.2f} ms, above {:g} ms", actor.name,
+                                   get_metric_name(metric), is_on_max ? "maximum" : "p99",
+                                   get_milliseconds(latency), get_milliseconds(limit)));
     }
   }
   return missed;

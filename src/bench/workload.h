@@ -5,7 +5,6 @@
 #include <array>
 #include <cstdint>
 #include <expected>
-#include <map>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -79,6 +78,12 @@ struct BurstSpec {
   Duration active{};
 };
 
+struct LatencyLimit {
+  Metric metric = Metric::job;
+  bool is_on_max = false;  ///< Otherwise on the 99th percentile.
+  Duration limit{};
+};
+
 struct ActorSpec {
   std::string name;
   std::string label;  ///< If not empty, the key under which all its operations are reported.
@@ -91,7 +96,7 @@ struct ActorSpec {
   std::optional<BurstSpec> burst;
   bool has_dedicated_threads = false;
   Credentials credentials;
-  std::map<Metric, Duration> p99_limits;
+  std::vector<LatencyLimit> limits;
   std::vector<JobSpec> jobs;
 
   [[nodiscard]] bool is_open_loop() const { return rate > 0 || rate_factor > 0; }

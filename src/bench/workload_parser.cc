@@ -165,6 +165,14 @@ void read_arrivals(TableReader& table, const Workload& workload, ActorSpec& acto
   });
 }
 
+void read_limits(TableReader& table, bool is_on_max, ActorSpec& actor) {
+  for (std::size_t index = 0; index < metric_names.size(); ++index) {
+    const double limit_ms = table.read_number(metric_names.at(index), 0.0, 1e-6, max_seconds);
+    if (limit_ms > 0)
+      actor.limits.push_back({static_cast<Metric>(index), is_on_max, convert_seconds(limit_ms / 1000)});
+  }
+}
+
 ActorSpec read_actor(TableReader& table, const Workload& workload, const Overrides& overrides) {
   ActorSpec actor;
   actor.name = read_unique_name(table, workload.actors);
@@ -179,12 +187,8 @@ ActorSpec read_actor(TableReader& table, const Workload& workload, const Overrid
   actor.credentials.gid = table.read_number<std::uint32_t>("gid", default_gid, 0, first_versioned_uid - 1);
   actor.credentials.supplementary_gids = table.read_array<std::uint32_t>("supplementary_gids", "gids");
   read_arrivals(table, workload, actor);
-  table.read_table("p99_ms", [&](TableReader& limits) {
-    for (std::size_t index = 0; index < metric_names.size(); ++index) {
-      const double limit_ms = limits.read_number(metric_names.at(index), 0.0, 1e-6, max_seconds);
-      if (limit_ms > 0) actor.p99_limits[static_cast<Metric>(index)] = convert_seconds(limit_ms / 1000);
-    }
-  });
+  table.read_table("p99_ms", [&](TableReader& limits) { read_limits(limits, false, actor); });
+  table.read_table("max_ms", [&](TableReader& limits) { read_limits(limits, true, actor); });
   const std::size_t directory = read_directory_index(table, "directory", workload, 0);
   table.read_tables("jobs", [&](TableReader& job_table) {
     JobSpec& job = actor.jobs.emplace_back(JobSpec{job_table.read_number("weight", 1.0, 1e-9, 1e9)});

@@ -236,7 +236,8 @@ TEST(BenchmarkTest, HistoryHasEveryCall) {
   FakeService service{{}};
   std::stringstream output;
   HistoryService history{service, output};
-  ASSERT_TRUE(run_benchmark(load_small_workload("hot-directory"), history, {.is_recording_history = true}));
+  ASSERT_TRUE(run_benchmark(load_small_workload("hot-directory"), history,
+                            {.is_recording_history = true, .totals_deadline = 50ms}));
   std::uint64_t line_count = 0;
   for (std::string line; std::getline(output, line); ++line_count) {
     const auto record = parse_history_record(line);
@@ -247,7 +248,7 @@ TEST(BenchmarkTest, HistoryHasEveryCall) {
 }
 
 TEST(BenchmarkTest, OverloadCountsQueueingAndMissesTheLimits) {
-  Workload workload = load_small_workload("create-only");
+  Workload workload = load_small_workload("create-no-layout");
   workload.rate = 20'000;
   workload.actors[0].workers_per_session = 1;
   const RunResult result = run_workload(workload, [](const AnyRequest& request, const Apply& apply) {
@@ -258,6 +259,7 @@ TEST(BenchmarkTest, OverloadCountsQueueingAndMissesTheLimits) {
   const auto missed_limits = report["missed_limits"].get<std::vector<std::string>>();
   EXPECT_THAT(missed_limits, Contains(HasSubstr("of the offered jobs completed")));
   EXPECT_THAT(missed_limits, Contains(HasSubstr("writers: create p99")));
+  EXPECT_THAT(missed_limits, Contains(HasSubstr("writers: create maximum")));
   EXPECT_GT(report["job_p99_ms"], 500);
   EXPECT_EQ(report["verification"]["violation_count"], 0);
 }
