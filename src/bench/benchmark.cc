@@ -105,8 +105,7 @@ class Run {
 
   std::unique_ptr<ActorGroup> open_group(const ActorSpec& actor) {
     // Spinning threads would starve the servers of a small machine.
-    const bool lacks_cores =
-        actor.has_dedicated_threads && 4 * actor.get_worker_count() > std::thread::hardware_concurrency();
+    const bool lacks_cores = actor.has_dedicated_threads && 4 * actor.get_worker_count() > get_core_count();
     const bool is_paced = !actor.is_open_loop() && (options_.is_recording_history || lacks_cores);
     return std::make_unique<ActorGroup>(
         context_, actor, service_,

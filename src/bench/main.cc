@@ -4,7 +4,6 @@
 #include <algorithm>
 #include <cstring>
 #include <fstream>
-#include <thread>
 
 #include "bench/benchmark.h"
 #include "bench/history_service.h"
@@ -23,7 +22,7 @@ struct Arguments {
   std::string workload_path;
   std::string history_path;
   Overrides overrides;
-  std::uint32_t io_thread_count = std::clamp(std::thread::hardware_concurrency() / 5, 1U, 16U);
+  std::uint32_t io_thread_count = std::clamp(get_core_count() / 5, 1U, 16U);
   bool is_across_machines = false;
   bool is_json = false;
 };

@@ -6,7 +6,6 @@
 #include <cmath>
 #include <map>
 #include <numeric>
-#include <thread>
 
 namespace fieldlock::bench {
 namespace {
@@ -133,7 +132,7 @@ Json describe_resources(const Workload& workload, const RunResult& result) {
   const double machine_seconds =
       result.usage_at_end.machine_cpu_seconds - result.usage_at_start.machine_cpu_seconds;
   const std::uint64_t job_count = result.groups.front().get_series(Metric::job).ended_in_window_count;
-  return {{"core_count", std::thread::hardware_concurrency()},
+  return {{"core_count", get_core_count()},
           {"server_count", result.status_before.servers.size()},
           {"copy_count", (2 * result.status_before.failure_tolerance) + 1},
           {"idle_round_trip_ms", get_milliseconds(result.idle_round_trip)},

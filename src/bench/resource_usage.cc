@@ -1,8 +1,10 @@
 #include "bench/resource_usage.h"
 
+#include <sched.h>
 #include <sys/resource.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <fstream>
 #include <string>
@@ -26,6 +28,12 @@ ResourceUsage read_resource_usage() {
   return {get_seconds(usage.ru_utime) + get_seconds(usage.ru_stime),
           (user + nice + system + interrupt + soft_interrupt) / static_cast<double>(sysconf(_SC_CLK_TCK)),
           static_cast<std::uint64_t>(usage.ru_maxrss)};
+}
+
+std::uint32_t get_core_count() {
+  cpu_set_t cores{};
+  sched_getaffinity(0, sizeof cores, &cores);
+  return std::max(CPU_COUNT(&cores), 1);
 }
 
 }  // namespace fieldlock::bench
