@@ -24,7 +24,9 @@ void plan_directory_times(MutationPlanner& planner, InodeId directory, const Set
     plan.lock(LockKey::for_group(directory, Groups::dirstat), LockMode::exclusive);
   } else {
     for (const ShardId shard : planner.stop_fragments(directory)) {
-      row.find_contributor(shard)->mtime_floor = plan.read(shard, MtimeVersionQuery{directory});
+      const auto version = plan.read(shard, MtimeVersionQuery{directory});
+      // The list of shards is not validated yet, so it can name one that the row does not.
+      if (auto* contributor = row.find_contributor(shard)) contributor->mtime_floor = version;
     }
   }
   update_times(row, operation, plan.get_time_ns());
