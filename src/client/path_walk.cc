@@ -172,6 +172,7 @@ void PathWalk::accept_answer(ReadResult&& answer) {
   const Binding binding{answer_->attributes.inode, answer_->attributes.type};
   if (std::exchange(state_, State::walking) == State::reading_inode) {
     type_ = binding.type;
+    link_target_ = answer_->link_target;
   } else {
     is_searchable_ = true;
     enter_binding(binding, answer_->link_target);
