@@ -14,3 +14,12 @@ Counting outcomes on the kernel's side, over four seeds of 4,000 calls, showed 1
 random chmod near the root closed most of the tree. Only 2 to 7 `remove_xattr` calls succeeded. Now root reopens a closed
 directory in 5% of the calls, and xattr calls keep their path 80% of the time: 213 to 275 `EACCES`, and 10 to 17
 removals. The test fails if any operation never succeeds or a listed error never occurs.
+
+## Findings
+
+In the first eight seeds on a real cluster, the only difference was a rename of a non-directory onto one of its ancestors
+with a trailing slash (4 of 32,000 calls). Linux 7.3 reports `ENOTEMPTY`; Fieldlock reports
+`ENOTDIR`, the order of the checks in older kernels. The test accepts either error for exactly that case.
+
+The test used only paths, and so missed that `readlink` by handle returned an empty target; `ls -l` exposed it. The
+audit now also reads every inode by handle.

@@ -104,9 +104,9 @@ class Comparison {
   void audit_tree() {
     for (const KernelEntry& entry : kernel_->get_entries()) {
       if (!can_continue()) return;
-      compare_read(Stat{entry.path, Groups::all, false});
+      compare_read_by_path_and_handle(entry, Stat{entry.path, Groups::all, false});
       if (entry.attributes.type == FileType::symlink) {
-        compare_read(Readlink{entry.path});
+        compare_read_by_path_and_handle(entry, Readlink{entry.path});
       } else {
         audit_xattrs(entry.path);
       }
@@ -124,10 +124,13 @@ class Comparison {
   /// Consecutive calls use different servers, so a stale cache shows as a difference.
   Client& get_next_client() { return clients_[client_index_++ % clients_.size()]; }
 
-  /// Returns the kernel's result.
-  Result<AnyReply> compare_call(const AnyRequest& request, const Credentials& credentials) {
+  /// Returns the kernel's result. With `handle`, Fieldlock gets it in place of the path.
+  Result<AnyReply> compare_call(const AnyRequest& request, const Credentials& credentials,
+                                std::optional<InodeId> handle = std::nullopt) {
     Result<AnyReply> expected = kernel_->execute(request, credentials);
-    const Result<AnyReply> actual = execute_fully(get_next_client(), request, {.credentials = credentials});
+    AnyRequest addressed = request;
+    if (handle) std::visit([&](auto& typed) { typed.location = *handle; }, addressed);
+    const Result<AnyReply> actual = execute_fully(get_next_client(), addressed, {.credentials = credentials});
     if (expected && actual && std::holds_alternative<InodeReply>(*expected)) {
       const InodeId inode = std::get<InodeReply>(*actual).inode;
       EXPECT_TRUE(created_inodes_.insert(inode).second) << "an inode number was reused";
@@ -136,8 +139,8 @@ class Comparison {
     const std::string expected_text =
         format_normalized(expected, [&](InodeId inode) { return inodes_[inode]; });
     const std::string actual_text = format_normalized(actual, std::identity{});
-    if (expected_text != actual_text) {
-      ADD_FAILURE() << format_call(request, credentials) << "\n  kernel:    " << expected_text
+    if (expected_text != actual_text && !is_other_rename_error(request, expected_text, actual_text)) {
+      ADD_FAILURE() << format_call(addressed, credentials) << "\n  kernel:    " << expected_text
                     << "\n  fieldlock: " << actual_text;
       ++difference_count_;
       has_diverged_ = has_diverged_ || (!is_read_request(request) && (expected || actual));
@@ -147,13 +150,29 @@ class Comparison {
 
   void compare_read(const AnyRequest& request) { std::ignore = compare_call(request, {}); }
 
+  void compare_read_by_path_and_handle(const KernelEntry& entry, const AnyRequest& request) {
+    compare_read(request);
+    std::ignore = compare_call(request, {}, inodes_.at(entry.attributes.inode));
+  }
+
+  /// Renaming a non-directory onto its ancestor with a trailing slash has two errors. Linux versions differ
+  /// in which one they report.
+  bool is_other_rename_error(const AnyRequest& request, std::string_view expected, std::string_view actual) {
+    const auto* rename = std::get_if<Rename>(&request);
+    if (rename == nullptr || expected != "ENOTEMPTY" || actual != "ENOTDIR") return false;
+    const std::string& path = rename->location.path;
+    if (!path.ends_with('/') && !rename->new_location.path.ends_with('/')) return false;
+    const Stat stat{path.substr(0, path.find_last_not_of('/') + 1), Groups::none, false};
+    return std::get<StatReply>(kernel_->execute(stat, {}).value()).attributes.type != FileType::directory;
+  }
+
   void audit_xattrs(const std::string& path) {
     const AnyReply names = compare_call(ListXattr{path}, {}).value();
     for (const std::string& name : std::get<ListXattrReply>(names).names) compare_read(GetXattr{path, name});
   }
 
   void audit_directory(const KernelEntry& entry) {
-    compare_read(List{entry.path});
+    compare_read_by_path_and_handle(entry, List{entry.path});
     const auto format_totals = [](Result<AnyReply> result) {
       return format_normalized(std::move(result), std::identity{});
     };
