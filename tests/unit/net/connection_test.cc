@@ -205,6 +205,9 @@ TEST_F(ConnectionTest, ClosesASilentHandshake) {
 }
 
 TEST_F(ConnectionTest, AcceptsAgainAfterRunningOutOfDescriptors) {
+  // UBSan opens a pipe when it first checks an object's type, so the same paths run once beforehand.
+  open_pair();
+  const std::string expected_error = describe_errno(EMFILE);
   const Descriptor plain = connect_plain_socket();
   rlimit limit{};
   getrlimit(RLIMIT_NOFILE, &limit);
@@ -213,8 +216,8 @@ TEST_F(ConnectionTest, AcceptsAgainAfterRunningOutOfDescriptors) {
   const bool has_failed = run_until([&] { return !accept_error.empty(); });
   raise_descriptor_limit();
   ASSERT_TRUE(has_failed);
-  EXPECT_THAT(accept_error, HasSubstr("Too many open files"));
-  EXPECT_TRUE(run_until([&] { return servers.size() == 1; }));
+  EXPECT_THAT(accept_error, HasSubstr(expected_error));
+  EXPECT_TRUE(run_until([&] { return servers.size() == 2; }));
 }
 
 TEST_F(ConnectionTest, ServesMoreConnectionsThanOneIterationPolls) {
