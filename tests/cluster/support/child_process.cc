@@ -99,6 +99,14 @@ std::optional<std::string> ChildProcess::read_line(Duration timeout) {
   return line;
 }
 
+bool ChildProcess::wait_for_error_output(std::string_view text, Duration timeout) {
+  const TimePoint deadline = BootClock::now() + timeout;
+  while (!result_.standard_error.contains(text)) {
+    if (!error_.is_open() || !transfer_bytes(deadline)) return false;
+  }
+  return true;
+}
+
 CommandResult ChildProcess::wait_for_exit(Duration timeout) {
   const TimePoint deadline = BootClock::now() + timeout;
   input_ = Descriptor{};

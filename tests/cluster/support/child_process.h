@@ -39,6 +39,8 @@ class ChildProcess {
   void write_input(std::string_view bytes);
   /// Returns the next line of standard output without its newline; nothing at its end or after `timeout`.
   [[nodiscard]] std::optional<std::string> read_line(Duration timeout = default_timeout);
+  /// Returns whether standard error contains `text` before its end and before `timeout`.
+  [[nodiscard]] bool wait_for_error_output(std::string_view text, Duration timeout = default_timeout);
   /// Closes standard input and waits for the exit. The result holds the output that was not yet read.
   CommandResult wait_for_exit(Duration timeout = default_timeout);
   void send_signal(int signal_number) const;

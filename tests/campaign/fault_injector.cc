@@ -1,0 +1,244 @@
+#include "campaign/fault_injector.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <csignal>
+#include <thread>
+
+#include "campaign/recorded_session.h"
+
+namespace fieldlock::campaign {
+namespace {
+
+constexpr Duration recovery_timeout = 120s;
+
+}  // namespace
+
+const std::array<FaultInjector::Fault, 10> FaultInjector::faults{{
+    {"kill-one", 5, &FaultInjector::kill_one_server},
+    {"kill-minority", 3, &FaultInjector::kill_minority},
+    {"kill-all", 1, &FaultInjector::kill_all_servers},
+    {"wipe-disks", 3, &FaultInjector::wipe_disks},
+    {"restore-old-disks", 4, &FaultInjector::restore_old_disks},
+    {"pause-servers", 4, &FaultInjector::pause_servers},
+    {"pause-client", 3, &FaultInjector::pause_client},
+    {"partition", 3, &FaultInjector::partition_symmetrically},
+    {"partition-asymmetric", 4, &FaultInjector::partition_asymmetrically},
+    {"cut-off-client", 3, &FaultInjector::cut_off_client},
+}};
+
+std::vector<std::string> list_fault_names() {
+  std::vector<std::string> names;
+  for (const auto& fault : FaultInjector::faults) names.emplace_back(fault.name);
+  return names;
+}
+
+FaultInjector::FaultInjector(ControlledCluster& cluster, std::vector<ChildProcess*> clients,
+                             std::uint64_t seed, std::ostream& log, FaultCounts& counts)
+    : cluster_(cluster),
+      clients_(std::move(clients)),
+      random_(seed),
+      log_(log),
+      counts_(counts),
+      failure_tolerance_((cluster.get_server_count() - 1) / 2) {}
+
+void FaultInjector::inject_faults(const std::vector<std::string>& fault_names, TimePoint end_time) {
+  std::vector<std::uint32_t> weights;
+  for (const Fault& fault : faults)
+    weights.push_back(fault.weight * std::ranges::count(fault_names, fault.name));
+  while (BootClock::now() < end_time) {
+    const Fault& fault = faults.at(random_.pick_weighted(weights));
+    const Hosts hosts = (this->*fault.inject)();
+    if (!hosts.empty()) {
+      ++counts_[std::string{fault.name}];
+      log_event(fmt::format("{} {}", fault.name, hosts));
+    }
+    // Short gaps overlap faults with each other and with recovery; long gaps let the load make progress.
+    const Duration gap =
+        random_.draw_duration(0s, hosts.empty() ? 50ms : random_.pick<Duration>({1s, 3s, 6s}));
+    for (const TimePoint next_time = std::min(end_time, BootClock::now() + gap);
+         BootClock::now() < next_time;) {
+      run_repairs_due(BootClock::now());
+      check_servers_running();
+      std::this_thread::sleep_for(10ms);
+    }
+  }
+}
+
+void FaultInjector::heal_cluster() {
+  run_repairs_due(TimePoint::max());
+  const auto is_recovered = [&] {
+    check_servers_running();
+    return cluster_.is_healthy();
+  };
+  if (!wait_until(is_recovered, recovery_timeout)) {
+    throw std::runtime_error(fmt::format("the healed cluster is not up after {} s", recovery_timeout / 1s));
+  }
+  log_event("all servers are up");
+}
+
+void FaultInjector::check_servers_running() const {
+  for (const std::uint32_t server : list_running_servers()) {
+    if (!cluster_.is_running(server))
+      throw std::runtime_error(fmt::format("server {} exited by itself", server));
+  }
+}
+
+FaultInjector::Hosts FaultInjector::kill_one_server() {
+  return kill_servers(draw_subset(list_running_servers(), 1));
+}
+
+FaultInjector::Hosts FaultInjector::kill_minority() {
+  return kill_servers(draw_subset(list_running_servers(), failure_tolerance_));
+}
+
+FaultInjector::Hosts FaultInjector::kill_all_servers() { return kill_servers(list_running_servers()); }
+
+FaultInjector::Hosts FaultInjector::wipe_disks() {
+  Hosts servers = kill_servers_for_bad_disks(list_running_servers());
+  for (const std::uint32_t server : servers) cluster_.wipe_server(server);
+  return servers;
+}
+
+FaultInjector::Hosts FaultInjector::restore_old_disks() {
+  Hosts candidates = list_running_servers();
+  std::erase_if(candidates, [&](std::uint32_t server) { return !servers_with_data_copy_.contains(server); });
+  if (servers_with_data_copy_.empty()) log_event(fmt::format("kill for a copy {}", kill_one_server()));
+  Hosts servers = kill_servers_for_bad_disks(candidates);
+  for (const std::uint32_t server : servers) cluster_.restore_data_copy(server);
+  return servers;
+}
+
+FaultInjector::Hosts FaultInjector::pause_servers() {
+  Hosts servers = draw_minority(list_running_servers());
+  for (const std::uint32_t server : servers) {
+    cluster_.pause_server(server);
+    schedule_repair(draw_fault_duration(), fmt::format("resume {}", server), [this, server] {
+      if (!killed_servers_.contains(server)) cluster_.resume_server(server);
+    });
+  }
+  return servers;
+}
+
+FaultInjector::Hosts FaultInjector::pause_client() {
+  const auto index = static_cast<std::uint32_t>(random_.draw_below(clients_.size()));
+  clients_[index]->send_signal(SIGSTOP);
+  schedule_repair(draw_fault_duration(), fmt::format("resume client {}", index),
+                  [this, index] { clients_[index]->send_signal(SIGCONT); });
+  return {index};
+}
+
+FaultInjector::Hosts FaultInjector::partition_symmetrically() {
+  Hosts side = draw_subset(list_servers_except({}), random_.draw_between(1, cluster_.get_server_count() / 2));
+  const Duration duration = draw_fault_duration();
+  block_directions(side, list_servers_except(side), duration);
+  block_directions(list_servers_except(side), side, duration);
+  return side;
+}
+
+FaultInjector::Hosts FaultInjector::partition_asymmetrically() {
+  Hosts side = draw_minority(list_servers_except({}));
+  Hosts others = list_servers_except(side);
+  // With only some of the others, the remaining servers still reach both sides.
+  if (random_.draw_percent(50)) others = draw_subset(others, random_.draw_between(1, others.size()));
+  const bool is_outbound = random_.draw_percent(50);
+  block_directions(is_outbound ? side : others, is_outbound ? others : side, draw_fault_duration());
+  return side;
+}
+
+FaultInjector::Hosts FaultInjector::cut_off_client() {
+  const auto index = static_cast<std::uint32_t>(random_.draw_below(clients_.size()));
+  const Hosts client{cluster_.get_server_count() + index};
+  const Duration duration = draw_fault_duration();
+  const std::uint64_t variant = random_.draw_below(3);
+  if (variant != 0) block_directions(client, list_servers_except({}), duration);
+  if (variant != 1) block_directions(list_servers_except({}), client, duration);
+  return {index};
+}
+
+FaultInjector::Hosts FaultInjector::kill_servers(Hosts servers) {
+  cluster_.kill_servers(servers);
+  for (const std::uint32_t server : servers) {
+    killed_servers_.insert(server);
+    schedule_repair(draw_fault_duration(), fmt::format("restart {}", server), [this, server] {
+      // Copying delays the restart and later repairs, so only some servers get a copy.
+      if (servers_with_data_copy_.size() < failure_tolerance_ &&
+          servers_with_data_copy_.insert(server).second) {
+        cluster_.save_data_copy(server);
+      }
+      cluster_.restart_server(server);
+      killed_servers_.erase(server);
+    });
+  }
+  return servers;
+}
+
+FaultInjector::Hosts FaultInjector::kill_servers_for_bad_disks(Hosts candidates) {
+  // A disk is current again once its server is confirmed in all its shards.
+  if (const auto status = cluster_.open_cluster().get_status(200ms)) {
+    std::erase_if(servers_with_bad_disk_,
+                  [&](std::uint32_t server) { return status->servers[server].state == ServerState::up; });
+  }
+  Hosts servers = draw_minority(std::move(candidates));
+  servers.resize(std::min(servers.size(), failure_tolerance_ - servers_with_bad_disk_.size()));
+  servers_with_bad_disk_.insert(servers.begin(), servers.end());
+  return kill_servers(std::move(servers));
+}
+
+void FaultInjector::block_directions(const Hosts& senders, const Hosts& receivers, Duration duration) {
+  const auto apply_to_directions = [this, senders, receivers](void (Relay::*change)(Relay::Direction)) {
+    for (const std::uint32_t sender : senders) {
+      for (const std::uint32_t receiver : receivers) (cluster_.get_relay().*change)({sender, receiver});
+    }
+  };
+  apply_to_directions(&Relay::block_direction);
+  schedule_repair(duration, fmt::format("unblock {} to {}", senders, receivers),
+                  [=] { apply_to_directions(&Relay::unblock_direction); });
+}
+
+FaultInjector::Hosts FaultInjector::list_servers_except(const Hosts& excluded) const {
+  Hosts servers;
+  for (std::uint32_t server = 0; server < cluster_.get_server_count(); ++server) {
+    if (std::ranges::count(excluded, server) == 0) servers.push_back(server);
+  }
+  return servers;
+}
+
+FaultInjector::Hosts FaultInjector::list_running_servers() const {
+  return list_servers_except({killed_servers_.begin(), killed_servers_.end()});
+}
+
+FaultInjector::Hosts FaultInjector::draw_subset(Hosts hosts, std::size_t count) {
+  while (hosts.size() > count) hosts.erase(hosts.begin() + random_.draw_below(hosts.size()));
+  return hosts;
+}
+
+FaultInjector::Hosts FaultInjector::draw_minority(Hosts hosts) {
+  return draw_subset(std::move(hosts), random_.draw_between(1, failure_tolerance_));
+}
+
+Duration FaultInjector::draw_fault_duration() {
+  // The ranges end below an election timeout, near a lease, and beyond both.
+  return random_.draw_duration(0s, random_.pick<Duration>({400ms, 2s, 4s}));
+}
+
+void FaultInjector::schedule_repair(Duration delay, std::string description, std::function<void()> repair) {
+  repairs_.emplace(BootClock::now() + delay, std::pair{std::move(description), std::move(repair)});
+}
+
+void FaultInjector::run_repairs_due(TimePoint time) {
+  while (!repairs_.empty() && repairs_.begin()->first <= time) {
+    const auto [description, repair] = std::move(repairs_.extract(repairs_.begin()).mapped());
+    repair();
+    log_event(description);
+  }
+}
+
+void FaultInjector::log_event(std::string_view description) {
+  log_ << fmt::format("time_ns {} wall_time_ms {}: {}\n", read_history_time_ns(),
+                      read_wall_time_ns() / 1'000'000, description)
+       << std::flush;
+}
+
+}  // namespace fieldlock::campaign

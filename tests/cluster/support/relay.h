@@ -1,0 +1,69 @@
+#pragma once
+
+#include <atomic>
+#include <condition_variable>
+#include <cstdint>
+#include <list>
+#include <mutex>
+#include <set>
+#include <thread>
+
+#include "net/address.h"
+#include "net/descriptor.h"
+
+namespace fieldlock {
+
+/// Forwards loopback TCP connections, and partitions them without privileges. A blocked direction delivers
+/// neither bytes nor a close until it is unblocked, which is how TCP behaves while packets are dropped.
+/// Thread-safe.
+class Relay {
+ public:
+  /// One direction between two hosts. The caller assigns the host numbers.
+  struct Direction {
+    std::uint32_t sender = 0;
+    std::uint32_t receiver = 0;
+    auto operator<=>(const Direction&) const = default;
+  };
+
+  Relay();
+  Relay(const Relay&) = delete;
+  Relay& operator=(const Relay&) = delete;
+  ~Relay();
+
+  /// Returns the address through which direction.sender reaches `target` on direction.receiver.
+  [[nodiscard]] Address add_route(Direction direction, const Address& target);
+
+  /// Calls nest: a direction is open again after as many calls of unblock_direction.
+  void block_direction(Direction direction);
+  void unblock_direction(Direction direction);
+
+ private:
+  struct Route {
+    Direction direction;
+    SocketAddress target;
+    Descriptor listening_socket;
+  };
+
+  struct Pipe {
+    Descriptor accepted_socket;
+    Descriptor target_socket;
+    std::atomic<int> finished_thread_count = 0;
+    std::jthread forward_thread;
+    std::jthread reverse_thread;
+  };
+
+  void accept_connections();
+  void open_pipe(const Route& route);
+  void copy_bytes(Pipe& pipe, Direction direction, int source, int destination);
+  void wait_until_open(Direction direction);
+
+  std::mutex mutex_;
+  std::condition_variable unblocked_;
+  std::multiset<Direction> blocked_directions_;
+  std::list<Route> routes_;
+  std::atomic<bool> is_stopping_ = false;
+  std::list<Pipe> pipes_;  ///< Used only by accept_thread_.
+  std::jthread accept_thread_;
+};
+
+}  // namespace fieldlock
