@@ -120,7 +120,6 @@ class Audit {
            recount.subdirectory_count, recount.min_byte_count, recount.max_byte_count);
   }
 
-  // NOLINTNEXTLINE(misc-no-recursion): as deep as the listed tree.
   Recount check_subtree(InodeId directory) {
     const auto [known, is_new] = subtrees_.try_emplace(directory);
     if (!is_new) return known->second;

@@ -14,9 +14,16 @@ std::vector<Register*> Effects::announce(const std::vector<Trace>& explanations,
       const auto is_same = [&](const Version* version) {
         return version->owner == write.destination && model_.is_same_value(version->value, write.value);
       };
-      if (std::ranges::any_of(versions_, is_same)) continue;
-      versions_.push_back(&model_.add_version(*write.destination, write.value, index_, start_));
-      changed.push_back(write.destination);
+      auto version = std::ranges::find_if(versions_, is_same);
+      if (version == versions_.end()) {
+        version =
+            versions_.insert(version, &model_.add_version(*write.destination, write.value, index_, start_));
+        changed.push_back(write.destination);
+      }
+      std::vector<Links>& old_links = (*version)->old_links;
+      if (!write.old_links.empty() && std::ranges::count(old_links, write.old_links) == 0) {
+        old_links.push_back(write.old_links);
+      }
     }
     for (const Delta& delta : trace.deltas) {
       auto effect = std::ranges::find(counters_, delta.counter, &CounterEffect::counter);
@@ -35,7 +42,10 @@ bool Effects::is_written(const Version& version, const Trace& trace) const {
 }
 
 void Effects::commit(const std::vector<Trace>& explanations, Time now) {
-  for (Version* version : versions_) version->first_end = std::min(version->first_end, now);
+  for (Version* version : versions_) {
+    version->first_end = std::min(version->first_end, now);
+    version->is_committed = true;
+  }
   if (explanations.empty()) return;
   for (Version* version : versions_) {
     if (std::ranges::none_of(explanations, [&](const Trace& trace) { return is_written(*version, trace); })) {
@@ -43,8 +53,10 @@ void Effects::commit(const std::vector<Trace>& explanations, Time now) {
     }
   }
   for (const Write& write : explanations.front().writes) {
-    if (is_always_written(explanations, write.destination))
-      write.destination->supersede(index_, start_, now, now);
+    if (!is_always_written(explanations, write.destination)) continue;
+    write.destination->supersede(index_, start_, now, now);
+    if (write.destination->get_key().field == Field::links)
+      write.destination->expire_underived(index_, start_, now);
   }
   for (CounterEffect& effect : counters_) {
     const auto get_delta = [&](const Trace& trace) {

@@ -6,7 +6,7 @@ namespace fieldlock::history {
 namespace {
 
 /// Above this, following files costs more than a large history can afford.
-constexpr std::size_t max_tracked_execution_count = 1000;
+constexpr std::size_t max_tracked_execution_count = 2000;
 constexpr std::size_t max_execution_count = 200'000;
 
 Evaluation enumerate(Model& model, const ExecutionInput& input, std::size_t limit) {
@@ -37,15 +37,29 @@ Evaluation enumerate(Model& model, const ExecutionInput& input, std::size_t limi
   return evaluation;
 }
 
+/// Gives up the links of the inodes that `evaluation` moves, or else their identities.
 bool stop_tracking_moved_files(Model& model, const Evaluation& evaluation) {
+  std::vector<InodeId> moved_inodes;
   bool has_stopped = false;
   for (const Trace& trace : evaluation.explanations) {
     for (const Write& write : trace.writes) {
       const RegisterKey& key = write.destination->get_key();
-      if (key.field == Field::links && model.stop_tracking(key.inode)) has_stopped = true;
+      if (key.field == Field::links && model.stop_tracking_links(key.inode)) has_stopped = true;
+      const auto* bound = std::get_if<InodeId>(&write.value);
+      if (bound != nullptr && *bound != InodeId{}) moved_inodes.push_back(*bound);
     }
   }
+  if (has_stopped) return true;
+  for (const InodeId inode : moved_inodes) has_stopped = model.stop_tracking(inode) || has_stopped;
   return has_stopped;
+}
+
+void unite_observations(Observation& observation, const Observation& other) {
+  observation.is_update = observation.is_update && other.is_update;
+  observation.since = std::min(observation.since, other.since);
+  for (Version* version : other.versions) {
+    if (std::ranges::count(observation.versions, version) == 0) observation.versions.push_back(version);
+  }
 }
 
 }  // namespace
@@ -60,18 +74,24 @@ Evaluation evaluate(Model& model, const ExecutionInput& input) {
 
 std::vector<Observation> Evaluation::find_certain_observations() const {
   std::vector<Observation> certain = explanations.front().observations;
-  std::erase_if(certain, [](const Observation& observation) { return observation.version == nullptr; });
-  absl::flat_hash_map<const Version*, Observation> shared;
+  const auto is_empty = [](const Observation& observation) { return observation.versions.empty(); };
+  std::erase_if(certain, is_empty);
+  absl::flat_hash_map<const Register*, absl::InlinedVector<const Observation*, 2>> reads;
   for (const Trace& trace : std::span{explanations}.subspan(1)) {
-    shared.clear();
-    for (const Observation& observation : trace.observations) shared[observation.version] = observation;
-    std::erase_if(certain,
-                  [&](const Observation& observation) { return !shared.contains(observation.version); });
-    for (Observation& observation : certain) {
-      const Observation& other = shared.at(observation.version);
-      observation.is_update = observation.is_update && other.is_update;
-      observation.since = std::min(observation.since, other.since);
+    reads.clear();
+    for (const Observation& observation : trace.observations) {
+      if (!is_empty(observation)) reads[observation.source].push_back(&observation);
     }
+    for (Observation& observation : certain) {
+      auto& others = reads[observation.source];
+      if (others.empty()) {
+        observation.versions.clear();
+        continue;
+      }
+      unite_observations(observation, *others.front());
+      if (others.size() > 1) others.erase(others.begin());
+    }
+    std::erase_if(certain, is_empty);
   }
   return certain;
 }

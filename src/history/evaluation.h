@@ -11,7 +11,7 @@ struct Evaluation {
   std::vector<Register*> sources;   ///< Every register that any execution read.
   bool is_complete = true;          ///< False if the executions could not be enumerated.
 
-  /// Returns the observations of a single version that all explanations share: these certainly happened.
+  /// Returns the reads that all explanations make, each with the versions that any of them sees.
   [[nodiscard]] std::vector<Observation> find_certain_observations() const;
   /// Returns the inode that all explanations address; zero if they differ.
   [[nodiscard]] InodeId find_subject() const;

@@ -46,7 +46,7 @@ bool Execution::has_permission(InodeId inode, std::uint32_t access_mask) {
 }
 
 bool Execution::is_existing(InodeId inode) {
-  if (inode == any_file) return guess(Check::field_group);
+  if (model_.has_untracked_links(inode)) return guess(Check::field_group);
   const auto has_link = [](const Links& links) { return !links.empty(); };
   return observe<Links>({inode, Field::links}, Check::field_group, false, has_link).value_or(false);
 }

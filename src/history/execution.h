@@ -12,7 +12,7 @@ namespace fieldlock::history {
 /// One read of a register by an execution.
 struct Observation {
   Register* source = nullptr;
-  Version* version = nullptr;  ///< Null if several versions give the same result.
+  absl::InlinedVector<Version*, 2> versions;  ///< It saw one of these. Empty: it proves nothing.
   Time since = 0;
   Check check = Check::name;
   bool is_update = false;    ///< Atomic with the execution's write to `source`, if there is one.
@@ -22,6 +22,7 @@ struct Observation {
 struct Write {
   Register* destination = nullptr;
   Value value;
+  Links old_links;  ///< What a write of Field::links replaces.
 };
 
 struct Delta {
@@ -92,16 +93,17 @@ class Execution {
       Result result = project(std::get<Stored>(version.value));
       auto position = std::ranges::find(results, result, &std::pair<Result, Observation>::first);
       if (position != results.end()) {
-        position->second.version = nullptr;
+        position->second.versions.push_back(&version);
         position->second.is_consumed = position->second.is_consumed && version.is_consumed;
         return;
       }
-      results.emplace_back(std::move(result), Observation{version.owner, &version, get_start(), check,
-                                                          is_update, version.is_consumed});
+      results.emplace_back(
+          std::move(result),
+          Observation{version.owner, {&version}, get_start(), check, is_update, version.is_consumed});
     });
     trace_.last_check = check;
     if (results.empty()) {
-      trace_.observations.push_back({&source, nullptr, get_start(), check});
+      trace_.observations.push_back({&source, {}, get_start(), check});
       return std::optional<Result>{};
     }
     auto& [result, observation] = results[choose(results.size())];
@@ -112,16 +114,12 @@ class Execution {
   /// Returns whether a version of `key` that was current at `since` or later satisfies `predicate`.
   template <class Stored, class Predicate>
   bool verify(const RegisterKey& key, Check check, Time since, Predicate predicate) {
-    Version* match = nullptr;
-    std::size_t match_count = 0;
-    Register& source = visit_versions(key, since, [&](Version& version) {
-      if (!predicate(std::get<Stored>(version.value))) return;
-      match = &version;
-      ++match_count;
+    Observation& observation = trace_.observations.emplace_back(Observation{.since = since, .check = check});
+    observation.source = &visit_versions(key, since, [&](Version& version) {
+      if (predicate(std::get<Stored>(version.value))) observation.versions.push_back(&version);
     });
     trace_.last_check = check;
-    trace_.observations.push_back({&source, match_count == 1 ? match : nullptr, since, check});
-    return match_count != 0;
+    return !observation.versions.empty();
   }
 
   /// Returns the inode of a name: zero if it is absent, any_file if it is untracked.

@@ -45,6 +45,21 @@ void update_xattr(Execution& execution, const Location& location, std::string_vi
   execution.succeed();
 }
 
+/// Returns false if `inode` no longer exists.
+bool add_size_delta(Execution& execution, InodeId inode, std::uint64_t new_size) {
+  if (execution.get_model().has_untracked_links(inode)) return true;
+  const auto get_holder = [](const Links& links) {
+    return links.empty() ? InodeId{} : links.front().directory;
+  };
+  const InodeId holder =
+      execution.observe<Links>({inode, Field::links}, Check::field_group, false, get_holder)
+          .value_or(InodeId{});
+  if (holder == InodeId{}) return false;
+  const auto size = static_cast<std::int64_t>(new_size);
+  execution.add_delta(holder, Statistic::byte_count, Range{size, size} + -get_size_range(execution, inode));
+  return true;
+}
+
 }  // namespace
 
 Range get_size_range(Execution& execution, InodeId inode) {
@@ -113,16 +128,7 @@ void execute(Execution& execution, const SetSize& request) {
       execution.get_trace().oversized_file = *inode;
       return;
     }
-    const auto get_holder = [](const Links& links) {
-      return links.empty() ? InodeId{} : links.front().directory;
-    };
-    const InodeId holder =
-        execution.observe<Links>({*inode, Field::links}, Check::field_group, false, get_holder)
-            .value_or(InodeId{});
-    if (holder == InodeId{}) return;
-    const auto size = static_cast<std::int64_t>(request.size);
-    execution.add_delta(holder, Statistic::byte_count,
-                        Range{size, size} + -get_size_range(execution, *inode));
+    if (!add_size_delta(execution, *inode, request.size)) return;
     execution.write({*inode, Field::size}, request.size);
     execution.write({*inode, Field::mtime}, Mtime{});
   }
@@ -167,8 +173,9 @@ void execute(Execution& execution, const Lock& request) {
   if (resolve_inode(execution, request.location, true)) execution.get_trace().is_explained = true;
 }
 
-void execute(Execution& execution, const Unlock& request) {
-  if (resolve_inode(execution, request.location, true)) execution.succeed();
+void execute(Execution& execution, const Unlock& /*request*/) {
+  // The library releases the inode that the path named when it was locked, and may not resolve it again.
+  execution.get_trace().is_explained = true;
 }
 
 }  // namespace fieldlock::history

@@ -6,7 +6,7 @@ Model::Model() {
   add_inode(root_inode, FileType::directory);
   add_initial_version(get_register({root_inode, Field::ownership}), Ownership{0, 0, 0755});
   add_initial_version(get_register({root_inode, Field::links}), Links{{root_inode}});
-  inodes_[any_file].is_untracked = true;
+  inodes_[any_file] = {.is_untracked = true, .has_untracked_links = true};
 }
 
 bool Model::add_inode(InodeId inode, FileType type, std::string_view link_target) {
@@ -46,10 +46,10 @@ void Model::record_binding(Register& name, InodeId inode) {
   DirectoryModel& directory = get_directory(parent);
   if (bound_names_.insert(&name).second) directory.names.push_back(&name);
   InodeModel& child = inodes_.at(inode);
-  if (child.is_untracked) {
+  if (child.has_untracked_links && child.type == FileType::file) {
     directory.has_untracked_bytes = true;
   } else if (child.type == FileType::directory) {
-    directory.subdirectories.insert(inode);
+    directory.subdirectory_names.insert(&name);
   } else if (std::ranges::count(child.parents, parent) == 0) {
     child.parents.push_back(parent);
   }
@@ -60,6 +60,14 @@ bool Model::stop_tracking(InodeId inode) {
   if (file.type != FileType::file || file.is_untracked) return false;
   file.is_untracked = true;
   has_untracked_file_ = true;
+  stop_tracking_links(inode);
+  return true;
+}
+
+bool Model::stop_tracking_links(InodeId inode) {
+  InodeModel& file = inodes_.at(inode);
+  if (file.type == FileType::directory || std::exchange(file.has_untracked_links, true)) return false;
+  if (file.type == FileType::symlink) return true;
   for (const InodeId parent : file.parents) get_directory(parent).has_untracked_bytes = true;
   return true;
 }
@@ -88,7 +96,7 @@ std::optional<InodeId> Model::find_inode(InodeId number) const {
 std::vector<InodeId> Model::list_existing_inodes(Time since) {
   std::vector<InodeId> existing;
   for (const auto& [inode, model] : inodes_) {
-    if (model.is_untracked || is_placeholder_inode(inode)) continue;
+    if (model.has_untracked_links || is_placeholder_inode(inode)) continue;
     bool has_version = false;
     bool may_be_removed = false;
     get_register({inode, Field::links}).visit_candidates(since, [&](const Version& version) {

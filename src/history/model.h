@@ -6,7 +6,6 @@
 
 #include <array>
 #include <deque>
-#include <set>
 
 #include "history/counter_bounds.h"
 #include "history/register.h"
@@ -29,6 +28,8 @@ struct InodeModel {
   FileType type = FileType::file;
   /// Too many renames of this file were concurrent to follow it. Its attributes are no longer checked.
   bool is_untracked = false;
+  /// Too many changes of its links were concurrent. Its link count and its bytes are no longer checked.
+  bool has_untracked_links = false;
   std::string_view link_target;
   std::vector<InodeId> parents;  ///< Directories that may ever have held it.
   std::vector<std::string_view> xattr_names;
@@ -37,8 +38,8 @@ struct InodeModel {
 struct DirectoryModel {
   std::array<CounterBounds, statistic_count> statistics;
   bool has_untracked_bytes = false;
-  std::vector<Register*> names;      ///< Names that may ever have been present.
-  std::set<InodeId> subdirectories;  ///< Directories that may ever have been children.
+  std::vector<Register*> names;                       ///< Names that may ever have been present.
+  absl::flat_hash_set<Register*> subdirectory_names;  ///< Those that may ever have held a directory.
 
   [[nodiscard]] CounterBounds& get_bounds(Statistic statistic) {
     return statistics.at(std::to_underlying(statistic));
@@ -67,8 +68,13 @@ class Model {
 
   /// Returns false if `inode` is no regular file, or is already untracked.
   bool stop_tracking(InodeId inode);
+  /// Returns false if `inode` is a directory, or its links are already untracked.
+  bool stop_tracking_links(InodeId inode);
+  [[nodiscard]] bool has_untracked_links(InodeId inode) const { return get_inode(inode).has_untracked_links; }
   /// Returns whether `key` is an attribute of an untracked file.
-  [[nodiscard]] bool is_untracked(const RegisterKey& key) const { return normalize(key.inode) == any_file; }
+  [[nodiscard]] bool is_untracked(const RegisterKey& key) const {
+    return key.field == Field::links ? has_untracked_links(key.inode) : normalize(key.inode) == any_file;
+  }
   /// Returns any_file for an untracked file, else `inode`.
   [[nodiscard]] InodeId normalize(InodeId inode) const;
   [[nodiscard]] bool is_same_value(const Value& left, const Value& right) const;

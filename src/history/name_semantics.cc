@@ -75,7 +75,7 @@ void count_name(Execution& execution, InodeId directory, InodeId inode, std::int
 bool change_link(Execution& execution, InodeId inode, const Entry* from, const Entry* to) {
   if (from != nullptr) count_name(execution, from->directory, inode, -1);
   if (to != nullptr) count_name(execution, to->directory, inode, 1);
-  if (inode == any_file) return true;
+  if (execution.get_model().has_untracked_links(inode)) return true;
   const RegisterKey key{inode, Field::links};
   const auto keep_if_consistent = [&](const Links& links) {
     const bool has_from =
@@ -86,6 +86,7 @@ bool change_link(Execution& execution, InodeId inode, const Entry* from, const E
   };
   Links links = execution.observe<Links>(key, Check::field_group, true, keep_if_consistent).value_or(Links{});
   if (links.empty()) return false;
+  Links old_links = links;
   const InodeId old_holder = links.front().directory;
   if (from == nullptr) {
     links.push_back(make_link(execution, *to, inode));
@@ -100,6 +101,7 @@ bool change_link(Execution& execution, InodeId inode, const Entry* from, const E
     if (!links.empty()) execution.add_delta(links.front().directory, Statistic::byte_count, size);
   }
   execution.write(key, std::move(links));
+  execution.get_trace().writes.back().old_links = std::move(old_links);
   return true;
 }
 
@@ -160,7 +162,7 @@ bool may_reach(Execution& execution, InodeId directory, InodeId goal, InodeId ex
     };
     execution.verify<Links>({reached[index], Field::links}, Check::path, execution.get_start(), add_parent);
     // The search also visits directories that were never ancestors, so it proves nothing about them.
-    execution.get_trace().observations.back().version = nullptr;
+    execution.get_trace().observations.back().versions.clear();
   }
   return false;
 }

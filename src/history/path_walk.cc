@@ -6,7 +6,9 @@
 namespace fieldlock::history {
 namespace {
 
-// NOLINTBEGIN(misc-no-recursion): max_symlink_follow_count bounds the depth.
+/// The (directory, symlink) pairs whose targets each ended with the next one.
+using Chain = std::vector<std::pair<InodeId, InodeId>>;
+
 class PathWalk {
  public:
   explicit PathWalk(Execution& execution) : execution_(execution) {}
@@ -38,9 +40,10 @@ class PathWalk {
     return Entry{directory};
   }
 
-  std::optional<InodeId> walk(InodeId directory, std::string_view path, bool follow, Check check) {
+  std::optional<InodeId> walk(InodeId directory, std::string_view path, bool follow, Check check,
+                              Chain chain = {}) {
     const std::optional<Entry> entry = walk_to_parent(directory, path);
-    return entry ? step(*entry, follow, check) : std::nullopt;
+    return entry ? step(*entry, follow, check, std::move(chain)) : std::nullopt;
   }
 
  private:
@@ -72,15 +75,18 @@ class PathWalk {
         .value_or(InodeId{});
   }
 
-  std::optional<InodeId> step(const Entry& entry, bool follow, Check check) {
+  std::optional<InodeId> step(const Entry& entry, bool follow, Check check, Chain chain = {}) {
     std::optional<InodeId> inode = look_up(entry, check);
     if (!execution_.require_strictly(*inode != InodeId{}, Status::not_found)) return std::nullopt;
     const InodeModel& model = execution_.get_model().get_inode(*inode);
     if (model.type == FileType::symlink && !entry.name.empty() && (follow || entry.has_trailing_slash)) {
-      if (!execution_.require_strictly(++follow_count_ <= max_symlink_follow_count, Status::symlink_loop)) {
-        return std::nullopt;
-      }
-      inode = walk(entry.directory, model.link_target, true, check);
+      // A walk that leaves a cycle later has the result of one that never repeats it, so that one suffices.
+      const std::pair link{entry.directory, *inode};
+      const bool may_follow =
+          ++follow_count_ <= max_symlink_follow_count && std::ranges::count(chain, link) == 0;
+      if (!execution_.require_strictly(may_follow, Status::symlink_loop)) return std::nullopt;
+      chain.push_back(link);
+      inode = walk(entry.directory, model.link_target, true, check, std::move(chain));
     }
     if (inode && entry.has_trailing_slash && !require_directory(*inode)) return std::nullopt;
     return inode;
@@ -89,7 +95,6 @@ class PathWalk {
   Execution& execution_;
   std::size_t follow_count_ = 0;
 };
-// NOLINTEND(misc-no-recursion)
 
 }  // namespace
 

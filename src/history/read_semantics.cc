@@ -38,15 +38,22 @@ bool verify_attributes(Execution& execution, InodeId inode, const Attributes& se
   const auto verify = [&]<class Stored>(Field field, std::type_identity<Stored>, auto predicate) {
     return execution.verify<Stored>({inode, field}, Check::field_group, execution.get_start(), predicate);
   };
+  const bool has_links = !execution.get_model().has_untracked_links(inode);
+  if (seen.link && !has_links) execution.get_trace().undecided = Check::field_group;
   const auto matches_ownership = [&](const Ownership& ownership) {
     return ownership == Ownership{seen.ownership->uid, seen.ownership->gid,
                                   get_tracked_mode(seen.ownership->mode, seen.type)};
   };
-  const auto matches_links = [&](const Links& links) { return links.size() == seen.link->link_count; };
+  const auto matches_links = [&](const Links& links) {  // The reply of `batch` has no parent.
+    const bool has_parent = !links.empty() && seen.link->parent != InodeId{};
+    const Attributes parent{seen.link->parent, FileType::directory};
+    return links.size() == seen.link->link_count &&
+           (!has_parent || execution.get_model().matches_inode(links.front().directory, parent));
+  };
   const auto matches_size = [&](std::uint64_t size) { return size == seen.size->size; };
   const auto matches_mtime = [&](Mtime mtime) { return !mtime || *mtime == seen.size->mtime_ns; };
   return (!seen.ownership || verify(Field::ownership, std::type_identity<Ownership>{}, matches_ownership)) &&
-         (!seen.link || verify(Field::links, std::type_identity<Links>{}, matches_links)) &&
+         (!seen.link || !has_links || verify(Field::links, std::type_identity<Links>{}, matches_links)) &&
          (!seen.size || (verify(Field::size, std::type_identity<std::uint64_t>{}, matches_size) &&
                          verify(Field::mtime, std::type_identity<Mtime>{}, matches_mtime))) &&
          (!seen.dirstat ||
@@ -103,8 +110,24 @@ struct SubtreeBounds {
   bool has_untracked_bytes = false;
 };
 
+/// Returns the directory that `name` holds, or zero. Notes in `bounds` if that is recent or uncertain.
+InodeId find_child_directory(const Model& model, const Register& name, Time quiet_start, Time start,
+                             SubtreeBounds& bounds) {
+  std::optional<InodeId> child;
+  name.visit_candidates(start, [&](const Version& version) {
+    InodeId inode = std::get<InodeId>(version.value);
+    if (inode != InodeId{} && model.get_inode(inode).type != FileType::directory) inode = {};
+    // Replacing an empty directory changes the subtree and no count of its parent.
+    if (inode != InodeId{} && version.first_end >= quiet_start) bounds.is_quiet = false;
+    if (child && *child != inode) bounds.has_known_shape = false;
+    child = inode;
+  });
+  return child.value_or(InodeId{});
+}
+
 SubtreeBounds sum_subtree(Model& model, InodeId top, Time quiet_start, Time start) {
   SubtreeBounds result;
+  absl::flat_hash_set<InodeId> visited{top};
   for (std::vector<InodeId> pending{top}; !pending.empty() && result.is_quiet;) {
     const InodeId inode = pending.back();
     pending.pop_back();
@@ -115,16 +138,9 @@ SubtreeBounds sum_subtree(Model& model, InodeId top, Time quiet_start, Time star
       result.sums.at(index) = result.sums.at(index) + directory.statistics.at(index).get_bounds(start);
     }
     if (!result.is_quiet) break;
-    for (const InodeId child : directory.subdirectories) {
-      bool may_be_here = false;
-      bool may_be_elsewhere = false;
-      model.get_register({child, Field::links}).visit_candidates(start, [&](const Version& version) {
-        (std::get<Links>(version.value) == Links{{inode}} ? may_be_here : may_be_elsewhere) = true;
-        // Replacing an empty directory changes the subtree and no count of this directory.
-        if (version.first_end >= quiet_start && may_be_here) result.is_quiet = false;
-      });
-      if (may_be_here && may_be_elsewhere) result.has_known_shape = false;
-      if (may_be_here && !may_be_elsewhere && child != top) pending.push_back(child);
+    for (const Register* name : directory.subdirectory_names) {
+      const InodeId child = find_child_directory(model, *name, quiet_start, start, result);
+      if (child != InodeId{} && visited.insert(child).second) pending.push_back(child);
     }
   }
   return result;

@@ -12,6 +12,42 @@ void Register::supersede(CallIndex writer, Time last_start, Time first_end, Time
   for (Version* version : older) expire(*version, first_end, now);
 }
 
+void Register::expire_unseen(std::span<Version* const> seen, Time since, Time now) {
+  for (Version* version : std::vector{live_}) {
+    if (version->first_end < since && std::ranges::count(seen, version) == 0) expire(*version, now, now);
+  }
+}
+
+std::vector<Version*> Register::list_underived(CallIndex writer, Time start) const {
+  std::vector<Version*> derived;
+  std::vector<Version*> others;
+  visit_candidates(
+      start, [&](Version& version) { (version.writer == writer ? derived : others).push_back(&version); });
+  if (derived.empty()) return {};
+  for (std::size_t index = 0; index < derived.size(); ++index) {
+    const Links& links = std::get<Links>(derived[index]->value);
+    std::erase_if(others, [&](Version* version) {
+      if (std::ranges::count(version->old_links, links) == 0) return false;
+      derived.push_back(version);
+      return true;
+    });
+  }
+  return others;
+}
+
+void Register::expire_underived(CallIndex writer, Time start, Time now) {
+  if (live_.size() == 1) return;
+  constexpr std::size_t max_recent_writer_count = 8;
+  if (recent_writers_.size() == max_recent_writer_count) recent_writers_.erase(recent_writers_.begin());
+  recent_writers_.emplace_back(writer, start);
+  for (const auto& [recent_writer, recent_start] : recent_writers_) {
+    for (Version* version : list_underived(recent_writer, recent_start)) {
+      if (version->is_committed) expire(*version, now, now);
+    }
+  }
+  if (std::ranges::all_of(live_, &Version::is_committed)) recent_writers_.clear();
+}
+
 void Register::expire(Version& version, Time expiry, Time now) {
   version.expiry = std::min(version.expiry, expiry);
   if (version.retired_time != max_time) return;

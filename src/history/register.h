@@ -53,6 +53,8 @@ struct Version {
   Register* owner = nullptr;
   Value value;
   CallIndex writer = no_call;
+  std::vector<Links> old_links;  ///< For Field::links: the values that it may have replaced.
+  bool is_committed = false;     ///< Its writer has applied, so `old_links` is complete.
   bool is_consumed = false;      ///< An atomic update replaced exactly this version.
   Time first_end = max_time;     ///< If it was written at all, then by this time.
   Time last_start = min_time;    ///< If it was written at all, it was current at this time or later.
@@ -87,6 +89,11 @@ class Register {
 
   /// Records that a version by `writer`, written by `first_end`, was current at `last_start` or later.
   void supersede(CallIndex writer, Time last_start, Time first_end, Time now);
+  /// Records that a read from `since` until `now` returned one of `seen`.
+  void expire_unseen(std::span<Version* const> seen, Time since, Time now);
+  /// For Field::links, where each write derives from the last: records that `writer`, which started at
+  /// `start`, has written. A version that cannot derive from that write is no longer current.
+  void expire_underived(CallIndex writer, Time start, Time now);
   void expire(Version& version, Time expiry, Time now);
 
   /// Unfinished mutations that have read this register.
@@ -100,7 +107,10 @@ class Register {
   std::optional<Attribution> attribution;
 
  private:
+  [[nodiscard]] std::vector<Version*> list_underived(CallIndex writer, Time start) const;
+
   RegisterKey key_;
+  std::vector<std::pair<CallIndex, Time>> recent_writers_;  ///< Arguments of expire_underived.
   std::vector<Version*> live_;
   std::vector<Version*> retired_;  ///< By retired_time.
 };

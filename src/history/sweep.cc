@@ -7,8 +7,11 @@
 namespace fieldlock::history {
 namespace {
 
-/// A file with more possible sets of links than this is no longer tracked.
-constexpr std::size_t max_link_version_count = 24;
+/// Each possible set of links costs every open mutation time, so an inode with too many loses precision.
+void limit_link_versions(Model& model, const Register& links, std::size_t open_mutation_count) {
+  if (open_mutation_count > 64 && links.get_live_count() > 16) model.stop_tracking(links.get_key().inode);
+  if (links.get_live_count() > 64) model.stop_tracking_links(links.get_key().inode);
+}
 
 bool is_refusal(Status status) { return status == Status::retry || status == Status::lock_lost; }
 
@@ -160,9 +163,8 @@ void Sweep::announce(CallIndex index, OpenMutation& mutation, const Evaluation& 
     } else if (changed->attribution && changed->attribution->check != Check::unknown) {
       changed->attribution.reset();
     }
-    if (changed->get_key().field == Field::links && changed->get_live_count() > max_link_version_count) {
-      model_.stop_tracking(changed->get_key().inode);
-    }
+    if (changed->get_key().field == Field::links)
+      limit_link_versions(model_, *changed, open_mutations_.size());
     std::erase_if(changed->subscribers, [&](CallIndex subscriber) {
       const auto position = open_mutations_.find(subscriber);
       if (position == open_mutations_.end() || position->second.is_committed) return true;
@@ -225,7 +227,10 @@ void Sweep::conclude(CallIndex index, const Evaluation& evaluation) {
 }
 
 void Sweep::apply_observation(const Observation& observation, const Evaluation& evaluation) {
-  Version& version = *observation.version;
+  if (observation.versions.size() > 1) {
+    return observation.source->expire_unseen(observation.versions, observation.since, now_);
+  }
+  Version& version = *observation.versions.front();
   if (open_mutations_.contains(version.writer)) commit_queue_.push_back(&version);
   version.first_end = std::min(version.first_end, now_);
   version.last_start = std::max(version.last_start, observation.since);

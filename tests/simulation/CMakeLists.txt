@@ -6,3 +6,5 @@ target_link_libraries(fieldlock_simulation PUBLIC fieldlock_node fieldlock_clien
 
 add_executable(fieldlock-simulate main.cc)
 target_link_libraries(fieldlock-simulate PRIVATE fieldlock_simulation external::allocator)
+
+add_test_suite(simulation_test fieldlock_simulation)

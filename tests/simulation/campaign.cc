@@ -14,7 +14,7 @@
 namespace fieldlock::simulation {
 namespace {
 
-constexpr rlim_t max_seed_cpu_seconds = 120;
+constexpr rlim_t max_seed_cpu_seconds = 60;
 
 struct CounterRow {
   std::string name;

@@ -50,6 +50,7 @@ int run_one_seed(const SimulationOptions& options, const std::string& history_pa
 int run_seed_range(const CampaignOptions& options) {
   const CampaignResult result = run_campaign(options, [](std::uint64_t seed, const std::string& failure) {
     fmt::print("FAILED seed {}: {}\n", seed, failure);
+    std::fflush(stdout);
   });
   print_counters(result.counters);
   fmt::print("{}", history::format_report(result.report));

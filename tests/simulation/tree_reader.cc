@@ -15,8 +15,7 @@ void TreeReader::read_directory(const Location& location) {
   execute(Stat{location, Groups::ownership}, [this](const AnyReply& reply) {
     const InodeId directory = std::get<StatReply>(reply).attributes.inode;
     if (!visited_directories_.insert(directory).second) return;
-    execute(Stat{directory}, [](const AnyReply& /*reply*/) {});
-    execute(Totals{directory}, [](const AnyReply& /*reply*/) {});
+
     read_page(directory, {});
   });
 }
@@ -31,13 +30,20 @@ void TreeReader::read_page(InodeId directory, std::string cursor) {
   });
 }
 
+void TreeReader::read_statistics() {
+  for (const InodeId directory : std::exchange(visited_directories_, {})) {
+    execute(Stat{directory}, [](const AnyReply& /*reply*/) {});
+    execute(Totals{directory}, [](const AnyReply& /*reply*/) {});
+  }
+}
+
 void TreeReader::execute(AnyRequest request, std::move_only_function<void(const AnyReply&)> on_reply) {
   ++open_call_count_;
   client_.execute(std::move(request), {},
                   [this, on_reply = std::move(on_reply)](const HistoryRecord& record) mutable {
                     has_failed_call_ = has_failed_call_ || !record.result;
                     if (record.result) on_reply(*record.result);
-                    --open_call_count_;
+                    if (--open_call_count_ == 0) read_statistics();
                   });
 }
 

@@ -18,6 +18,8 @@ class TreeReader {
  private:
   void read_directory(const Location& location);
   void read_page(InodeId directory, std::string cursor);
+  /// Follows all listings, which tell the checker the shape of the tree.
+  void read_statistics();
   void execute(AnyRequest request, std::move_only_function<void(const AnyReply&)> on_reply);
 
   ClientProcess& client_;

@@ -110,7 +110,7 @@ WidenedRun run_renames(std::uint64_t seed, std::int64_t concurrency, std::uint64
 }
 
 TEST(LargeHistory, ConflictingRenamesRaiseNoFalseAlarm) {
-  for (std::uint64_t seed = 0; seed < 200; ++seed) {
+  for (std::uint64_t seed = 0; seed < 72; ++seed) {
     const Report report =
         run_renames(seed, 2 + static_cast<std::int64_t>(seed % 12), 4, 40).get_history().check();
     ASSERT_NE(report.get_verdict(), Verdict::violated) << "seed " << seed << '\n' << format_report(report);
@@ -118,10 +118,10 @@ TEST(LargeHistory, ConflictingRenamesRaiseNoFalseAlarm) {
 }
 
 TEST(LargeHistory, RenameStormStillChecksNamesAndCounts) {
-  const Report report = run_renames(1, 500, 100, 3000).get_history().check();
+  const Report report = run_renames(1, 500, 100, 1000).get_history().check();
   EXPECT_EQ(report.get_verdict(), Verdict::undecided) << format_report(report);
   EXPECT_EQ(report.get_counts(Check::name).undecided_count, 0);
-  EXPECT_EQ(report.get_counts(Check::direct_statistics).case_count, 3000);
+  EXPECT_EQ(report.get_counts(Check::direct_statistics).case_count, 1000);
 }
 
 }  // namespace

@@ -1,0 +1,60 @@
+#include <gtest/gtest.h>
+
+#include <thread>
+
+#include "simulation/campaign.h"
+
+namespace fieldlock::simulation {
+namespace {
+
+CampaignResult run_seeds(std::uint64_t first_seed, std::uint64_t last_seed, bool has_faults = true) {
+  return run_campaign({first_seed, last_seed, std::max(1U, std::thread::hardware_concurrency()), has_faults});
+}
+
+void expect_no_failure(const CampaignResult& result) {
+  for (const auto& [seed, failure] : result.failures) ADD_FAILURE() << "seed " << seed << ": " << failure;
+  // An undecided seed is no pass, so the checker must decide nearly all of them.
+  EXPECT_LE(result.undecided_seeds.size() * 10, result.seed_count);
+}
+
+void expect_counters(const CampaignResult& result, std::initializer_list<std::string_view> prefixes) {
+  for (const std::string_view prefix : prefixes) {
+    const auto position = result.counters.lower_bound(prefix);
+    EXPECT_TRUE(position != result.counters.end() && position->first.starts_with(prefix))
+        << prefix << " never ran";
+  }
+}
+
+TEST(Simulation, SeedReplaysItsRun) {
+  for (std::uint64_t seed = 1; seed <= 8; ++seed) {
+    // Both runs share a process, so that their addresses and hash salts differ.
+    const SimulationResult first = run_simulation({seed});
+    const SimulationResult second = run_simulation({seed});
+    EXPECT_EQ(first.digest, second.digest) << "seed " << seed;
+    EXPECT_EQ(first.counters, second.counters) << "seed " << seed;
+  }
+  EXPECT_NE(run_simulation({1}).digest, run_simulation({2}).digest);
+}
+
+TEST(Simulation, PromisesHoldWithoutFaults) { expect_no_failure(run_seeds(1001, 1050, false)); }
+
+TEST(Simulation, PromisesHoldUnderFaults) {
+  const CampaignResult result = run_seeds(1, 400);
+  expect_no_failure(result);
+  for (std::size_t index = 0; index < history::check_count; ++index) {
+    EXPECT_GT(result.report.checks.at(index).case_count, 0)
+        << get_check_name(static_cast<history::Check>(index));
+  }
+  expect_counters(
+      result, {"fault.asymmetric_block", "fault.client_crash", "fault.client_cut_off", "fault.client_pause",
+               "fault.disk_rolled_back", "fault.disk_wiped", "fault.frame_delayed", "fault.frame_duplicated",
+               "fault.frame_lost", "fault.partition", "fault.power_loss", "fault.server_pause"});
+  expect_counters(result, {"crash_at.gather.", "crash_at.merge.", "crash_at.recall.", "crash_at.report.",
+                           "crash_at.split.", "crash_at.txn."});
+  expect_counters(result,
+                  {"raft.recovery_election_won", "replication.checkpoint_finished", "replication.snapshot",
+                   "merge.committed", "split.committed", "txn.ordered", "txn.prepared_aborted"});
+}
+
+}  // namespace
+}  // namespace fieldlock::simulation
