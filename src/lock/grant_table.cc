@@ -8,8 +8,8 @@
 namespace fieldlock {
 namespace {
 
-/// How long grants stay suspended for a writer that still has to recall or lock other keys.
-constexpr Duration writer_timeout = 1750ms;
+/// Grants stay suspended for one lease and this margin, because the writer may still recall other keys.
+constexpr Duration writer_timeout_margin = 250ms;
 /// A key that is written twice within this time is not granted to clients for cooling_duration.
 constexpr Duration frequent_write_interval = 250ms;
 constexpr Duration cooling_duration = 500ms;
@@ -30,7 +30,10 @@ bool is_recall_in_progress(SimpleLockState state) {
 }  // namespace
 
 GrantTable::GrantTable(ServerContext context, ShardId shard, ShardLog& log, std::size_t max_key_count)
-    : context_(context), max_key_count_(max_key_count), leases_(context, shard, log, *this) {}
+    : context_(context),
+      max_key_count_(max_key_count),
+      writer_timeout_(add_drift(context.cluster_map.lease_duration) + writer_timeout_margin),
+      leases_(context, shard, log, *this) {}
 
 bool GrantTable::admit(const GrantKey& key) {
   if (locks_.contains(key)) return true;
@@ -97,7 +100,7 @@ void GrantTable::start_recall(const GrantKey& key, bool retains_replicas) {
   SimpleLock& lock = get_lock(key);
   if (!is_recall_in_progress(lock.state)) lock.retains_replicas = retains_replicas;
   lock.has_writer = true;
-  lock.state_end = context_.scheduler.get_time() + writer_timeout;
+  lock.state_end = context_.scheduler.get_time() + writer_timeout_;
   transition(lock, SimpleLockEvent::writer_arrived);
   advance_recall(key, lock);
 }
@@ -115,7 +118,7 @@ void GrantTable::advance_recall(const GrantKey& key, SimpleLock& lock) {
       leases_.send_recall(holding.holder, key, !is_fencing && lock.retains_replicas);
     }
     if (is_waiting) return;
-    lock.state_end = context_.scheduler.get_time() + (lock.has_writer ? writer_timeout : Duration{});
+    lock.state_end = context_.scheduler.get_time() + (lock.has_writer ? writer_timeout_ : Duration{});
     transition(lock, is_fencing ? SimpleLockEvent::servers_released : SimpleLockEvent::clients_released);
   }
 }

@@ -73,6 +73,7 @@ class GrantTable : private HolderLeases::Listener {
 
   ServerContext context_;
   std::size_t max_key_count_;
+  Duration writer_timeout_;
   HolderLeases leases_;
   absl::btree_map<GrantKey, SimpleLock> locks_;
   std::multiset<InodeId> blocked_directories_;

@@ -76,6 +76,8 @@ struct FinishRequest {
   using Result = Completion;
   TransactionId transaction;
   Decision decision = Decision::abort;
+  /// The sender leads a later term than the transaction's, so this request can overtake a PrepareRequest.
+  bool is_restored = false;
 };
 
 /// From a participant in doubt.

@@ -7,6 +7,8 @@ namespace fieldlock {
 std::optional<std::string_view> RowBatch::read_bytes(std::string_view key) {
   const auto write = std::ranges::find(writes_.rbegin(), writes_.rend(), key, &Write::key);
   if (write != writes_.rend()) return write->value;
+  // The store may cache a row between two lookups, but one computation must see one value.
+  if (std::ranges::find(missing_keys_, key) != missing_keys_.end()) return std::nullopt;
   const CachedRow* row = state_->find(key);
   if (row == nullptr) {
     missing_keys_.emplace_back(key);

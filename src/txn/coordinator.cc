@@ -28,13 +28,14 @@ void Coordinator::restore(const TransactionId& id, std::vector<ShardId> particip
 
 Task<> Coordinator::deliver_commit(TransactionId id, std::vector<ShardId> participants, LogIndex index) {
   co_await space.state.wait_for_commit(index);
-  if (id.term == space.state.get_term()) running_.erase(id.number);
+  const bool is_restored = id.term != space.state.get_term();
+  if (!is_restored) running_.erase(id.number);
   committed_.insert(id);
   context.counters.record("txn.decided");
   std::vector<Router::Pending<Completion>> calls;
   calls.reserve(participants.size());
   for (const ShardId shard : participants)
-    calls.push_back(router.call(shard, FinishRequest{id, Decision::commit}));
+    calls.push_back(router.call(shard, FinishRequest{id, Decision::commit, is_restored}));
   for (const auto& call : calls) co_await call;
   space.state.write(make_key(RowKind::decision, id), std::nullopt);
   committed_.erase(id);
@@ -42,9 +43,10 @@ Task<> Coordinator::deliver_commit(TransactionId id, std::vector<ShardId> partic
 
 Task<Decision> Coordinator::handle(DecisionRequest request) {
   const TransactionId& id = request.transaction;
-  if (committed_.contains(id)) co_return Decision::commit;
-  // This authority has committed its whole log, so it knows every commit of an earlier term.
   const Term term = space.state.get_term();
+  // A restored commit arrives only as a FinishRequest, which also fences the requests of its term.
+  if (committed_.contains(id)) co_return id.term == term ? Decision::commit : Decision::undecided;
+  // This authority has committed its whole log, so it knows every commit of an earlier term.
   const bool may_commit = id.term > term || (id.term == term && running_.contains(id.number));
   co_return may_commit ? Decision::undecided : Decision::abort;
 }

@@ -72,6 +72,11 @@ PrepareResult Participant::vote(Workspace& workspace, const Branch& branch,
 }
 
 Task<PrepareResult> Participant::handle(PrepareRequest request) {
+  const auto ended_term = ended_terms_.find(request.transaction.coordinator);
+  if (ended_term != ended_terms_.end() && request.transaction.term <= ended_term->second) {
+    context_.counters.record("txn.prepare_of_ended_term");
+    co_return PrepareResult{Vote::conflict};
+  }
   const std::shared_ptr<Branch> branch = get_branch(request.transaction);
   Workspace workspace{space_};
   PrepareResult result =
@@ -90,9 +95,16 @@ Task<PrepareResult> Participant::handle(PrepareRequest request) {
 }
 
 Task<Completion> Participant::handle(FinishRequest request) {
+  if (request.is_restored) {
+    Term& ended_term = ended_terms_[request.transaction.coordinator];
+    ended_term = std::max(ended_term, request.transaction.term);
+  }
   co_await finish(request.transaction, request.decision);
-  if (request.decision == Decision::commit)
+  if (request.decision == Decision::commit) {
     co_await space_.state.wait_for_commit_lazily(space_.state.get_latest_index());
+    // A deposed leader would take a transaction that its successor prepared for an applied one.
+    if (!space_.state.is_readable(0)) co_await space_.state.wait_until_readable(0);
+  }
   co_return Completion{};
 }
 

@@ -48,6 +48,9 @@ class Participant {
   ShardNamespace& space_;
   WriteBarrier& barrier_;
   std::map<TransactionId, std::shared_ptr<Branch>> branches_;
+  /// The latest term of each coordinator whose commits a successor has delivered. A delayed PrepareRequest of
+  /// that term could otherwise prepare an applied transaction again.
+  std::map<ShardId, Term> ended_terms_;
   Timer inquiry_timer_;
   TaskScope tasks_;
 };

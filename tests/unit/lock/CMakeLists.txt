@@ -1,0 +1,1 @@
+add_test_suite(lock_test fieldlock_lock)

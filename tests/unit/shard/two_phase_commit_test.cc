@@ -1,0 +1,117 @@
+#include <gtest/gtest.h>
+
+#include "namespace/rows.h"
+#include "txn/coordinator.h"
+#include "txn/participant.h"
+#include "unit/lock/test_server.h"
+#include "unit/shard/test_shard.h"
+
+namespace fieldlock {
+namespace {
+
+struct NoReplicas : OwnershipReplicas {
+  std::optional<OwnershipGroup> find_ownership(InodeId /*directory*/) override { return std::nullopt; }
+  Task<> fetch_ownership(InodeId /*directory*/) override { co_return; }
+};
+
+class TwoPhaseCommitTest : public testing::Test {
+ protected:
+  /// Asks to add a fragment to `directory`, which is not idempotent.
+  Vote prepare(const TransactionId& transaction) {
+    const PreparedWork work{0, {{part_key, LockMode::exclusive}}, {ExtendPartStep{directory, {HashRange{}}}}};
+    const StartedTask vote{participant.handle(PrepareRequest{.transaction = transaction, .work = work})};
+    shard.commit();
+    return vote.get_result().vote;
+  }
+
+  void finish(const FinishRequest& request) {
+    const StartedTask reply{participant.handle(request)};
+    shard.commit();
+    EXPECT_TRUE(reply.is_finished());
+  }
+
+  std::size_t get_fragment_count() {
+    return Workspace{shard.space}.read_part(directory).value_or(PartRow{}).fragments.size();
+  }
+
+  Decision ask_decision(const TransactionId& transaction) {
+    return StartedTask{coordinator.handle(DecisionRequest{transaction})}.get_result();
+  }
+
+  const InodeId directory{9};
+  const LockKey part_key = LockKey::for_part(directory, ShardId{0});
+  const TransactionId id{ShardId{1}, Term{1}, 1};
+  TestServer server{{}};
+  TestShard shard{server.scheduler, server.cluster_map, ShardId{0}};
+  Router router{server.context};
+  NoReplicas replicas;
+  GrantTable grants{server.context, ShardId{0}, shard.log, 100};
+  WriteBarrier barrier{server.context, shard.space, grants};
+  Participant participant{server.context, router, shard.space, barrier};
+  Coordinator coordinator{server.context, router, replicas, shard.space, barrier};
+};
+
+TEST_F(TwoPhaseCommitTest, RepeatedRequestsApplyOnce) {
+  EXPECT_EQ(prepare(id), Vote::prepared);
+  EXPECT_EQ(prepare(id), Vote::prepared);
+  EXPECT_EQ(get_fragment_count(), 0);
+  finish({id, Decision::commit});
+  finish({id, Decision::commit});
+  EXPECT_EQ(get_fragment_count(), 1);
+  EXPECT_TRUE(participant.is_idle() && shard.locks.is_empty());
+}
+
+TEST_F(TwoPhaseCommitTest, APreparedLockConflictsUntilItsAbort) {
+  const TransactionId other_id{ShardId{2}, Term{1}, 1};
+  EXPECT_EQ(prepare(id), Vote::prepared);
+  EXPECT_EQ(prepare(other_id), Vote::conflict);
+  finish({id, Decision::abort});
+  EXPECT_EQ(get_fragment_count(), 0);
+  EXPECT_EQ(prepare(other_id), Vote::prepared);
+}
+
+TEST_F(TwoPhaseCommitTest, ALeaderWithoutALeaseDoesNotAcknowledgeAnUnknownCommit) {
+  shard.log.has_lease = false;
+  const StartedTask reply{participant.handle(FinishRequest{id, Decision::commit})};
+  shard.commit();
+  EXPECT_FALSE(reply.is_finished());
+  shard.log.has_lease = true;
+  shard.commit();
+  EXPECT_TRUE(reply.is_finished());
+}
+
+TEST_F(TwoPhaseCommitTest, APrepareThatARestoredCommitOvertookIsRefused) {
+  EXPECT_EQ(prepare(id), Vote::prepared);
+  finish({id, Decision::commit, true});
+  EXPECT_EQ(prepare(id), Vote::conflict);
+  finish({id, Decision::commit, true});
+  EXPECT_EQ(get_fragment_count(), 1);
+  EXPECT_EQ(prepare({id.coordinator, Term{2}, 1}), Vote::prepared);
+}
+
+TEST_F(TwoPhaseCommitTest, ARestoredCommitIsDeliveredOnlyWithItsFence) {
+  const TransactionId restored_id{ShardId{0}, Term{1}, 1};
+  router.update_leader(ShardId{1}, ServerId{0}, Term{1});
+  coordinator.restore(restored_id, {ShardId{1}});
+  const auto request = std::get<FinishRequest>(server.take_messages<ShardRequest>().at(0).body);
+  EXPECT_TRUE(request.decision == Decision::commit && request.is_restored);
+  EXPECT_EQ(ask_decision(restored_id), Decision::undecided);
+}
+
+TEST_F(TwoPhaseCommitTest, OnlyATransactionThatCannotCommitIsPresumedAborted) {
+  const TransactionId aborted_id = coordinator.begin();
+  const TransactionId committed_id = coordinator.begin();
+  EXPECT_EQ(ask_decision(aborted_id), Decision::undecided);
+  coordinator.abort(aborted_id);
+  EXPECT_EQ(ask_decision(aborted_id), Decision::abort);
+  EXPECT_EQ(ask_decision({ShardId{0}, Term{1}, committed_id.number}), Decision::abort);
+  EXPECT_EQ(ask_decision({ShardId{0}, Term{3}, 1}), Decision::undecided);
+
+  coordinator.commit(committed_id, {ShardId{1}});
+  EXPECT_EQ(ask_decision(committed_id), Decision::undecided);
+  shard.commit();
+  EXPECT_EQ(ask_decision(committed_id), Decision::commit);
+}
+
+}  // namespace
+}  // namespace fieldlock

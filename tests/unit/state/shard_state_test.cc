@@ -1,0 +1,194 @@
+#include <gtest/gtest.h>
+
+#include <map>
+#include <random>
+
+#include "state/row_batch.h"
+#include "storage/change_batch.h"
+#include "unit/state/test_state.h"
+
+namespace fieldlock {
+namespace {
+
+using Rows = std::map<std::string, std::string>;
+
+class ShardStateTest : public testing::Test {
+ protected:
+  /// Reads the keys that start with 'E', in pages of `limit` rows.
+  Rows scan_pages(std::size_t limit) {
+    Rows rows;
+    for (std::string begin = "E";;) {
+      const StartedTask scan{state.scan(begin, "F", limit)};
+      scheduler.advance(10ms);
+      const ScanPage& page = scan.get_result();
+      EXPECT_LE(page.rows.size(), limit);
+      for (const auto& [key, value] : page.rows) {
+        EXPECT_TRUE(rows.empty() || rows.rbegin()->first < key) << key;
+        rows.emplace(key, value);
+      }
+      if (!page.resume_after) return rows;
+      begin = *page.resume_after + '\0';
+    }
+  }
+
+  /// Makes every row old enough for eviction, and evicts with a budget for all of them.
+  void evict_rows() {
+    scheduler.advance(1s);
+    shard.set_needs_io(false);
+    for (int count = 0; count < 50; ++count)
+      ASSERT_NE(state.find("Z" + std::to_string(++filler_count)), nullptr);
+    state.flush();
+  }
+
+  bool is_cached(std::string_view key) {
+    shard.set_needs_io(true);
+    const bool is_found = state.find(key) != nullptr;
+    shard.set_needs_io(false);
+    return is_found;
+  }
+
+  ManualScheduler scheduler;
+  TestState shard{scheduler, 0};
+  ShardState& state = shard.state;
+  int filler_count = 0;
+};
+
+TEST_F(ShardStateTest, AnEntryHoldsTheLastWriteOfEachKey) {
+  state.write("b", "1");
+  state.write("b", "2");
+  state.write("a", "3", true);
+  state.write("temporary", "4", true);
+  state.write("temporary", std::nullopt);
+  state.write("c", std::nullopt);
+  shard.commit();
+
+  using Changes = std::vector<std::tuple<ChangeKind, std::string, std::string>>;
+  Changes changes;
+  ASSERT_EQ(shard.log.payloads.size(), 1);
+  ASSERT_TRUE(for_each_change(*shard.log.payloads.front(), [&](const Change& change) {
+    changes.emplace_back(change.kind, change.key, change.value);
+  }));
+  EXPECT_EQ(
+      changes,
+      (Changes{{ChangeKind::insert, "a", "3"}, {ChangeKind::put, "b", "2"}, {ChangeKind::erase, "c", ""}}));
+}
+
+TEST_F(ShardStateTest, AWriteWithoutAWaiterIsProposedAfterADelay) {
+  state.write("a", "1");
+  state.flush();
+  EXPECT_EQ(shard.log.get_last_index(), 0);
+  scheduler.advance(1s);
+  state.flush();
+  EXPECT_EQ(shard.log.get_last_index(), 1);
+}
+
+TEST_F(ShardStateTest, StateIsReadableAfterItsCommitAndUnderALease) {
+  state.write("a", "1");
+  shard.log.has_lease = false;
+  const StartedTask read{state.wait_until_readable(state.find("a")->index)};
+  shard.commit();
+  EXPECT_FALSE(read.is_finished());
+  shard.log.has_lease = true;
+  state.write("a", "2");
+  const StartedTask later_read{state.wait_until_readable(state.find("a")->index)};
+  state.handle_progress();
+  scheduler.advance();
+  EXPECT_TRUE(read.is_finished());
+  EXPECT_FALSE(later_read.is_finished());
+}
+
+TEST_F(ShardStateTest, ScansMergeTheOverlayWithTheStoreForEveryPageSize) {
+  std::mt19937 random{1};
+  Rows expected;
+  for (int round = 0; round < 12; ++round) {
+    for (int count = 0; count < 15; ++count) {
+      const std::string key = "E" + std::to_string(random() % 30);
+      if (random() % 2 == 0) {
+        state.write(key, expected[key] = std::to_string(random()));
+      } else {
+        state.write(key, std::nullopt);
+        expected.erase(key);
+      }
+    }
+    if (round % 3 == 1) shard.commit();
+    if (round % 3 == 2) shard.write_checkpoint();
+    evict_rows();
+    for (const std::size_t limit : {1U, 2U, 7U, 100U})
+      ASSERT_EQ(scan_pages(limit), expected) << "round " << round << ", limit " << limit;
+  }
+}
+
+TEST_F(ShardStateTest, OnlyCheckpointedRowsAreEvicted) {
+  state.write("checkpointed", "1");
+  shard.write_checkpoint();
+  state.write("committed", "2");
+  shard.commit();
+  state.write("pending", "3");
+  evict_rows();
+  EXPECT_FALSE(is_cached("checkpointed"));
+  EXPECT_TRUE(is_cached("committed"));
+  EXPECT_TRUE(is_cached("pending"));
+  EXPECT_EQ(state.find("checkpointed")->value, "1");
+}
+
+TEST_F(ShardStateTest, AStoreReadInFlightKeepsNewerRowsCached) {
+  shard.store.get_device().stall(10s);
+  const StartedTask load{state.load({"a"})};
+  state.write("a", "new");
+  shard.commit();
+  shard.log.checkpoint_index = shard.log.commit_index;
+  evict_rows();
+  scheduler.advance(10s);
+  ASSERT_TRUE(load.is_finished());
+  EXPECT_EQ(state.find("a")->value, "new");
+}
+
+TEST_F(ShardStateTest, ANewLeaderReplaysTheLogOverTheStore) {
+  state.write("erased", "1");
+  state.write("kept", "2");
+  shard.write_checkpoint();
+  state.write("erased", std::nullopt);
+  state.write("logged", "3");
+  shard.commit();
+
+  ShardState successor{scheduler, shard.store, ShardId{}, shard.log, {}};
+  const StartedTask replay{successor.replay_log("ekl")};
+  ASSERT_TRUE(replay.is_finished());
+  const StartedTask scan{successor.scan_all("a", "z")};
+  scheduler.advance(10ms);
+  Rows rows;
+  for (const auto& [key, value] : scan.get_result()) rows.emplace(key, value);
+  EXPECT_EQ(rows, (Rows{{"kept", "2"}, {"logged", "3"}}));
+}
+
+TEST_F(ShardStateTest, ABatchSeesItsOwnWritesAndTracksTheEntriesThatItRead) {
+  state.write("a", encode(std::uint32_t{1}));
+  RowBatch batch{state};
+  batch.put("b", std::uint32_t{2});
+  EXPECT_EQ(batch.read<std::uint32_t>("b"), 2);
+  EXPECT_EQ(batch.read_untracked<std::uint32_t>("a"), 1);
+  EXPECT_EQ(batch.get_required_index(), 0);
+  EXPECT_EQ(batch.read<std::uint32_t>("a"), 1);
+  EXPECT_EQ(batch.get_required_index(), 1);
+  EXPECT_EQ(state.find("b")->value, std::nullopt);
+  batch.apply();
+  EXPECT_EQ(state.find("b")->value, encode(std::uint32_t{2}));
+}
+
+TEST_F(ShardStateTest, ARowThatNeededIoStaysAbsentWithinItsBatch) {
+  shard.disk.shards[ShardId{}].pairs["a"] = encode(std::uint32_t{1});
+  RowBatch batch{state};
+  shard.set_needs_io(true);
+  EXPECT_EQ(batch.read<std::uint32_t>("a"), std::nullopt);
+  shard.set_needs_io(false);
+  EXPECT_EQ(batch.read<std::uint32_t>("a"), std::nullopt);
+  EXPECT_FALSE(batch.is_complete());
+
+  shard.set_needs_io(true);
+  const StartedTask load{batch.load_missing_rows()};
+  scheduler.advance(10ms);
+  EXPECT_EQ(RowBatch{state}.read<std::uint32_t>("a"), 1);
+}
+
+}  // namespace
+}  // namespace fieldlock
