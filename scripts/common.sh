@@ -7,7 +7,7 @@ build_packages=(
   librocksdb-dev libgflags-dev libsnappy-dev zlib1g-dev libbz2-dev liblz4-dev libzstd-dev
   libssl-dev libxxhash-dev libabsl-dev libjemalloc-dev libboost1.81-dev
   libcli11-dev libtomlplusplus-dev nlohmann-json3-dev libfmt-dev libspdlog-dev
-  libgtest-dev libgmock-dev
+  libgtest-dev libgmock-dev libfuse3-dev fuse3
 )
 test_packages=(libclang-rt-19-dev spin gcc)
 lint_packages=(clang-format-19 clang-tidy-19)

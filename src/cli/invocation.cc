@@ -26,13 +26,16 @@ void throw_command_error(const Error& error) {
 
 void throw_command_error(const std::string& message) { throw CommandError{message}; }
 
-Cluster Invocation::open_cluster(const ClusterOptions& options) const {
+std::string Invocation::get_config_path() const {
   const char* environment_path = std::getenv("FIELDLOCK_CONFIG");
-  const std::string path =
-      config_path.empty() && environment_path != nullptr ? environment_path : config_path;
+  std::string path = config_path.empty() && environment_path != nullptr ? environment_path : config_path;
   if (path.empty())
     throw CommandError{"no cluster is selected: pass --config DIR/client.toml or set FIELDLOCK_CONFIG"};
-  return get_value_or_throw(Cluster::open(path, options));
+  return path;
+}
+
+Cluster Invocation::open_cluster(const ClusterOptions& options) const {
+  return get_value_or_throw(Cluster::open(get_config_path(), options));
 }
 
 Client Invocation::open_session() const { return get_value_or_throw(open_cluster().open_session()); }

@@ -37,6 +37,7 @@ struct Invocation {
   std::optional<std::vector<std::uint32_t>> supplementary_gids;
   std::optional<std::uint32_t> timeout_ms;
 
+  [[nodiscard]] std::string get_config_path() const;
   [[nodiscard]] Cluster open_cluster(const ClusterOptions& options = {}) const;
   [[nodiscard]] Client open_session() const;
   /// Credentials that no option sets are those of this process.

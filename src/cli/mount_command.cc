@@ -1,0 +1,47 @@
+#include <cstdlib>
+
+#include "cli/command_line.h"
+#include "config/client_config.h"
+#include "mount/mount.h"
+
+namespace fieldlock::cli {
+namespace {
+
+struct MountArguments {
+  std::string data_directory;
+  std::string mount_point;
+  std::uint32_t timeout_ms = 30'000;
+};
+
+int run_mount_command(const MountArguments& arguments, const Invocation& invocation) {
+  // Each cluster has its own certificate authority.
+  const ClientConfig config = get_value_or_throw(read_client_config(invocation.get_config_path()));
+  get_value_or_throw(mount::run_mount(invocation.open_cluster(),
+                                      {.mount_point = arguments.mount_point,
+                                       .data_directory = arguments.data_directory,
+                                       .cluster_identity = config.credentials.authority_certificate,
+                                       .call_timeout = std::chrono::milliseconds{arguments.timeout_ms}}));
+  return EXIT_SUCCESS;
+}
+
+}  // namespace
+
+void add_mount_command(CommandLine& command_line) {
+  command_line.add_command<MountArguments>(
+      command_line.get_app(),
+      {.name = "mount",
+       .section = "Tools",
+       .summary = "Serve the namespace as a FUSE file system, in the foreground",
+       .examples = "mount --config demo/client.toml --data-directory demo/contents demo/mnt"},
+      run_mount_command, [&](const Command& command, MountArguments& arguments) {
+        command.add_text("MOUNTPOINT", arguments.mount_point, "An existing directory");
+        command.add_config_option(command_line.get_invocation());
+        command
+            .add_text("--data-directory", arguments.data_directory,
+                      "Directory of the file contents, which all mounts of the cluster share")
+            ->required();
+        command.add_count("--timeout-ms", arguments.timeout_ms, "Timeout of each call (default: 30000)");
+      });
+}
+
+}  // namespace fieldlock::cli

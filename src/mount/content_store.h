@@ -1,0 +1,78 @@
+#pragma once
+
+#include <sys/statvfs.h>
+
+#include <cstdint>
+#include <filesystem>
+#include <string_view>
+#include <vector>
+
+#include "fieldlock/types.h"
+#include "net/descriptor.h"
+#include "net/or_error.h"
+
+namespace fieldlock::mount {
+
+/// The byte of a content file that a mount locks, shared, while it is in that state.
+enum class ContentLock : std::uint8_t {
+  open,     ///< The mount has the file open, so it must not be removed.
+  writing,  ///< The mount has changed the file since it opened it, so it must not be trimmed.
+  dirty,    ///< The mount will publish the file's length.
+};
+
+/// The bytes of one inode. Its locks end with the descriptor, also if the process crashes. Methods throw
+/// std::system_error.
+class ContentFile {
+ public:
+  ContentFile() = default;
+  explicit ContentFile(Descriptor descriptor) : descriptor_(std::move(descriptor)) {}
+
+  [[nodiscard]] bool is_open() const { return descriptor_.is_open(); }
+  [[nodiscard]] int get_descriptor() const { return descriptor_.get(); }
+  [[nodiscard]] std::uint64_t get_length() const;
+  void set_length(std::uint64_t length) const;
+  /// Makes the written bytes visible to other hosts that share the directory.
+  void flush_writes() const;
+
+  void lock_shared(ContentLock lock) const;
+  [[nodiscard]] bool try_lock_exclusive(ContentLock lock) const;
+  [[nodiscard]] bool is_locked_elsewhere(ContentLock lock) const;
+  void unlock(ContentLock lock) const;
+
+ private:
+  Descriptor descriptor_;
+};
+
+/// The data directory that all mounts share: one file BUCKET/INODE for each inode that was ever written.
+/// Methods are thread-safe and throw std::system_error.
+class ContentStore {
+ public:
+  /// A prime, so that every bit of an inode number affects its bucket.
+  static constexpr std::uint32_t bucket_count = 4093;
+
+  /// Creates `directory` if needed. Refuses one that was first used with another `cluster_identity`, because
+  /// its files would all look unreferenced.
+  [[nodiscard]] static OrError<ContentStore> open_directory(const std::filesystem::path& directory,
+                                                            std::string_view cluster_identity);
+
+  /// The result is not open if the inode has no content file.
+  [[nodiscard]] ContentFile open_file(InodeId inode) const;
+  [[nodiscard]] ContentFile open_or_create_file(InodeId inode) const;
+  [[nodiscard]] bool has_file(InodeId inode) const;
+  void remove_file_unless_open(InodeId inode) const;
+  /// Makes the name of the inode's content file durable.
+  void sync_name(InodeId inode) const;
+
+  [[nodiscard]] std::vector<InodeId> list_bucket(std::uint32_t bucket) const;
+  [[nodiscard]] struct statvfs get_usage() const;
+
+ private:
+  explicit ContentStore(Descriptor directory) : directory_(std::move(directory)) {}
+
+  /// The result is not open if `path` does not exist.
+  [[nodiscard]] Descriptor open_path(const std::string& path, int flags) const;
+
+  Descriptor directory_;
+};
+
+}  // namespace fieldlock::mount

@@ -1,0 +1,33 @@
+#include "mount/directory_stream.h"
+
+#include "mount/errors.h"
+
+namespace fieldlock::mount {
+
+void DirectoryStream::rewind_stream() {
+  entries_.clear();
+  cursor_ = "";
+}
+
+auto DirectoryStream::find_entry(std::size_t offset) -> const Entry* {
+  if (entries_.empty()) read_dot_entries();
+  while (offset >= entries_.size() && cursor_) read_page();
+  return offset < entries_.size() ? &entries_[offset] : nullptr;
+}
+
+void DirectoryStream::read_dot_entries() {
+  const Result<StatReply> reply = client_.stat(directory_, Groups::link, options_);
+  if (has_status(reply, Status::stale)) throw_errno(ENOENT);
+  entries_ = {{".", directory_}, {"..", check_result(reply).attributes.link->parent}};
+}
+
+void DirectoryStream::read_page() {
+  Result<ListReply> result = client_.call(List{directory_, *cursor_}, options_);
+  if (has_status(result, Status::stale)) throw_errno(ENOENT);
+  ListReply page = check_result(std::move(result));
+  for (DirectoryEntry& entry : page.entries)
+    entries_.push_back({std::move(entry.name), entry.attributes.inode, entry.attributes.type});
+  cursor_ = std::move(page.cursor);
+}
+
+}  // namespace fieldlock::mount

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <cerrno>
+#include <system_error>
+#include <type_traits>
+
+#include "fieldlock/client.h"
+
+namespace fieldlock::mount {
+
+/// Ends a FUSE request with `error_number`.
+[[noreturn]] inline void throw_errno(int error_number) {
+  throw std::system_error{error_number, std::generic_category()};
+}
+
+/// Returns the result of a system call, or throws its errno.
+inline auto check_call(auto return_value) {
+  if (return_value < 0) throw_errno(errno);
+  return return_value;
+}
+
+template <class Value>
+Value check_result(Result<Value> result) {
+  if (!result) throw_errno(get_errno(result.error().status));
+  return std::move(*result);
+}
+
+template <class Value>
+bool has_status(const Result<Value>& result, Status status) {
+  return !result && result.error().status == status;
+}
+
+}  // namespace fieldlock::mount

@@ -1,0 +1,142 @@
+// The requests on open files.
+
+#include <fcntl.h>
+#include <sys/file.h>
+
+#include <memory>
+
+#include "mount/file_system.h"
+#include "protocol/permissions.h"
+
+namespace fieldlock::mount {
+namespace {
+
+/// The kernel's __FMODE_EXEC: execve opens the file.
+constexpr int execute_open_flag = 0x20;
+
+std::uint32_t get_access_mask(int flags) {
+  if ((flags & execute_open_flag) != 0) return execute_access;
+  const int access_mode = flags & O_ACCMODE;
+  return (access_mode != O_WRONLY ? read_access : 0) | (access_mode != O_RDONLY ? write_access : 0);
+}
+
+OpenFile& get_file(const Request& request, const fuse_file_info& info) {
+  return *request.file_system.file_handles.get_handle(info.fh).file;
+}
+
+/// `entry` is null for an open request. Without keep_cache, the kernel drops the file's pages at each open.
+void reply_open_file(const Request& request, OpenFileTable::Reference file, fuse_file_info& info,
+                     const fuse_entry_param* entry) {
+  HandleTable<FileHandle>& handles = request.file_system.file_handles;
+  const bool is_writable = (get_access_mask(info.flags) & write_access) != 0;
+  info.fh = handles.add_handle(std::make_unique<FileHandle>(std::move(file), is_writable));
+  info.noflush = is_writable ? 0 : 1;
+  // The page cache would split an append at page boundaries, and another mount's could land in between.
+  info.direct_io = (info.flags & (O_ACCMODE | O_APPEND)) == (O_WRONLY | O_APPEND) ? 1 : 0;
+  const int result = entry != nullptr ? fuse_reply_create(request.handle, entry, &info)
+                                      : fuse_reply_open(request.handle, &info);
+  if (result != 0) handles.take_handle(info.fh);
+}
+
+void handle_open(const Request& request, fuse_ino_t inode, fuse_file_info* info) {
+  auto file = request.file_system.open_files.acquire_file(InodeId{inode});
+  file->open_existing(request.get_caller_options(), get_access_mask(info->flags));
+  reply_open_file(request, std::move(file), *info, nullptr);
+}
+
+/// Opens a name that another client created after the kernel's lookup. ESTALE makes the kernel resolve the
+/// path again.
+void open_raced_name(const Request& request, InodeId directory, const char* name, fuse_file_info& info) {
+  FileSystem& file_system = request.file_system;
+  const CallOptions options = request.get_caller_options();
+  const Result<StatReply> found =
+      file_system.client.call(Stat{{directory, name}, Groups::none, /*follow=*/false}, options);
+  if (has_status(found, Status::not_found) || check_result(found).attributes.type != FileType::file)
+    throw_errno(ESTALE);
+  const InodeId inode = found->attributes.inode;
+  auto file = file_system.open_files.acquire_file(inode);
+  file->open_existing(options, get_access_mask(info.flags));
+  if ((info.flags & O_TRUNC) != 0) file->change_attributes(SetSize{inode, 0}, options);
+  const fuse_entry_param entry = make_entry(file->read_attributes(options));
+  reply_open_file(request, std::move(file), info, &entry);
+}
+
+void handle_create(const Request& request, fuse_ino_t directory, const char* name, mode_t mode,
+                   fuse_file_info* info) {
+  FileSystem& file_system = request.file_system;
+  const CallOptions options = request.get_caller_options();
+  const Result<InodeReply> created =
+      file_system.client.call(Create{{InodeId{directory}, name}, mode}, options);
+  if (has_status(created, Status::exists) && (info->flags & O_EXCL) == 0)
+    return open_raced_name(request, InodeId{directory}, name, *info);
+  const Attributes attributes =
+      request.make_new_attributes(check_result(created).inode, FileType::file, mode);
+  auto file = file_system.open_files.acquire_file(attributes.inode);
+  file->open_created(options, attributes);
+  const fuse_entry_param entry = make_entry(attributes);
+  reply_open_file(request, std::move(file), *info, &entry);
+}
+
+void handle_read(const Request& request, fuse_ino_t /*inode*/, std::size_t max_bytes, off_t offset,
+                 fuse_file_info* info) {
+  const auto buffer = std::make_unique_for_overwrite<char[]>(max_bytes);
+  const std::size_t byte_count = get_file(request, *info).read_bytes({buffer.get(), max_bytes}, offset);
+  fuse_reply_buf(request.handle, buffer.get(), byte_count);
+}
+
+void handle_write(const Request& request, fuse_ino_t /*inode*/, const char* bytes, std::size_t byte_count,
+                  off_t offset, fuse_file_info* info) {
+  // The kernel's offset for an append misses what other mounts have appended.
+  const bool is_append = (info->flags & O_APPEND) != 0 && info->writepage == 0;
+  const auto position = is_append ? std::nullopt : std::optional<std::uint64_t>{offset};
+  fuse_reply_write(request.handle, get_file(request, *info).write_bytes({bytes, byte_count}, position));
+}
+
+void handle_flush(const Request& request, fuse_ino_t /*inode*/, fuse_file_info* info) {
+  get_file(request, *info).flush_writes();
+  request.reply_ok();
+}
+
+void handle_fsync(const Request& request, fuse_ino_t /*inode*/, int /*is_data_only*/, fuse_file_info* info) {
+  get_file(request, *info).sync_writes();
+  request.reply_ok();
+}
+
+void handle_release(const Request& request, fuse_ino_t /*inode*/, fuse_file_info* info) {
+  request.file_system.file_handles.take_handle(info->fh);
+  request.reply_ok();
+}
+
+// Without these three handlers the kernel would grant locks that only this mount knows. Explicit locks cannot
+// back them, because a holder loses one after a lease if another session waits.
+
+void handle_getlk(const Request& request, fuse_ino_t /*inode*/, fuse_file_info* /*info*/,
+                  struct flock* /*lock*/) {
+  fuse_reply_err(request.handle, ENOLCK);
+}
+
+void handle_setlk(const Request& request, fuse_ino_t /*inode*/, fuse_file_info* /*info*/, struct flock* lock,
+                  int /*should_wait*/) {
+  fuse_reply_err(request.handle, lock->l_type == F_UNLCK ? 0 : ENOLCK);
+}
+
+void handle_flock(const Request& request, fuse_ino_t /*inode*/, fuse_file_info* /*info*/, int operation) {
+  fuse_reply_err(request.handle, (operation & LOCK_UN) != 0 ? 0 : ENOLCK);
+}
+
+}  // namespace
+
+void add_file_operations(fuse_lowlevel_ops& operations) {
+  operations.open = dispatch_request<handle_open>;
+  operations.create = dispatch_request<handle_create>;
+  operations.read = dispatch_request<handle_read>;
+  operations.write = dispatch_request<handle_write>;
+  operations.flush = dispatch_request<handle_flush>;
+  operations.fsync = dispatch_request<handle_fsync>;
+  operations.release = dispatch_request<handle_release>;
+  operations.getlk = dispatch_request<handle_getlk>;
+  operations.setlk = dispatch_request<handle_setlk>;
+  operations.flock = dispatch_request<handle_flock>;
+}
+
+}  // namespace fieldlock::mount

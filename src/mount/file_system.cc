@@ -1,0 +1,119 @@
+#include "mount/file_system.h"
+
+#include <algorithm>
+#include <array>
+
+#include "base/clock.h"
+#include "protocol/permissions.h"
+
+namespace fieldlock::mount {
+namespace {
+
+static_assert(std::to_underlying(root_inode) == FUSE_ROOT_ID);
+
+constexpr std::uint64_t sector_bytes = 512;
+/// Programs size their buffers by st_blksize, and each write is a request.
+constexpr blksize_t preferred_io_bytes = 128 * 1024;
+
+timespec convert_time(std::int64_t time_ns) {
+  const std::chrono::nanoseconds time{time_ns};
+  const auto seconds = std::chrono::floor<std::chrono::seconds>(time);
+  const std::chrono::nanoseconds remainder = time % 1s;
+  return {.tv_sec = seconds.count(), .tv_nsec = (remainder < 0s ? remainder + 1s : remainder).count()};
+}
+
+struct stat convert_attributes(const Attributes& attributes) {
+  struct stat status{};
+  status.st_ino = std::to_underlying(attributes.inode);
+  status.st_mode = get_type_bits(attributes.type) | attributes.ownership->mode;
+  status.st_uid = attributes.ownership->uid;
+  status.st_gid = attributes.ownership->gid;
+  status.st_nlink = attributes.link->link_count;
+  status.st_blksize = preferred_io_bytes;
+  status.st_ctim = convert_time(attributes.get_ctime_ns());
+  if (const auto& group = attributes.size) {
+    status.st_size = static_cast<off_t>(group->size);
+    status.st_blocks = static_cast<blkcnt_t>((group->size + sector_bytes - 1) / sector_bytes);
+    status.st_mtim = convert_time(group->mtime_ns);
+    status.st_atim = convert_time(group->atime_ns);
+  }
+  if (const auto& group = attributes.dirstat) {
+    status.st_size = static_cast<off_t>(group->file_count + group->subdirectory_count);
+    status.st_mtim = convert_time(group->mtime_ns);
+    status.st_atim = convert_time(group->atime_ns);
+  }
+  return status;
+}
+
+}  // namespace
+
+FileHandle::~FileHandle() {
+  try {
+    if (is_writable) file->flush_writes();
+  } catch (const std::system_error& error) {
+    fmt::print(stderr, "fieldlock: cannot publish the size of a closed file: {}\n", error.what());
+  }
+}
+
+CallOptions Request::get_unchecked_options() const {
+  const fuse_ctx& caller = *fuse_req_ctx(handle);
+  return {.credentials = {.uid = caller.uid, .gid = caller.gid}, .timeout = file_system.call_timeout};
+}
+
+CallOptions Request::get_caller_options() const {
+  CallOptions options = get_unchecked_options();
+  if (is_root(options.credentials)) return options;
+  std::array<gid_t, max_supplementary_gid_count> gids;
+  // The count is negative for a caller outside this process's PID namespace.
+  const int gid_count = std::clamp<int>(fuse_req_getgroups(handle, gids.size(), gids.data()), 0, gids.size());
+  options.credentials.supplementary_gids.assign(gids.begin(), gids.begin() + gid_count);
+  return options;
+}
+
+Attributes Request::read_attributes(InodeId inode) const {
+  const CallOptions options = get_unchecked_options();
+  if (const auto file = file_system.open_files.find_file(inode)) return file->read_attributes(options);
+  return check_result(file_system.client.stat(inode, Groups::all, options)).attributes;
+}
+
+Attributes Request::look_up_name(InodeId directory, const char* name) const {
+  const CallOptions options = get_caller_options();
+  Result<StatReply> reply =
+      file_system.client.call(Stat{{directory, name}, Groups::simple, /*follow=*/false}, options);
+  if (has_status(reply, Status::stale)) throw_errno(ENOENT);
+  const Attributes attributes = check_result(std::move(reply)).attributes;
+  const auto file = file_system.open_files.find_file(attributes.inode);
+  return file ? file->read_attributes(options) : attributes;
+}
+
+Attributes Request::make_new_attributes(InodeId inode, FileType type, std::uint32_t mode) const {
+  const fuse_ctx& caller = *fuse_req_ctx(handle);
+  const std::int64_t time_ns = read_wall_time_ns();
+  return {.inode = inode,
+          .type = type,
+          .ownership = OwnershipGroup{caller.uid, caller.gid,
+                                      static_cast<std::uint16_t>(mode & permission_bits), time_ns},
+          .link = LinkGroup{.link_count = 1},
+          .size = SizeGroup{.mtime_ns = time_ns, .atime_ns = time_ns}};
+}
+
+void Request::reply_entry(const Attributes& attributes) const {
+  const fuse_entry_param entry = make_entry(attributes);
+  fuse_reply_entry(handle, &entry);
+}
+
+void Request::reply_attributes(const Attributes& attributes) const {
+  const struct stat status = convert_attributes(attributes);
+  fuse_reply_attr(handle, &status, /*attr_timeout=*/0);
+}
+
+fuse_entry_param make_entry(const Attributes& attributes) {
+  return {.ino = std::to_underlying(attributes.inode), .attr = convert_attributes(attributes)};
+}
+
+mode_t get_type_bits(FileType type) {
+  if (type == FileType::directory) return S_IFDIR;
+  return type == FileType::symlink ? S_IFLNK : S_IFREG;
+}
+
+}  // namespace fieldlock::mount

@@ -1,0 +1,95 @@
+#pragma once
+
+#include <fuse3/fuse_lowlevel.h>
+
+#include <chrono>
+#include <system_error>
+
+#include "fieldlock/client.h"
+#include "mount/content_store.h"
+#include "mount/directory_stream.h"
+#include "mount/errors.h"
+#include "mount/handle_table.h"
+#include "mount/open_file_table.h"
+#include "mount/reclaimer.h"
+
+namespace fieldlock::mount {
+
+/// One open file description. Its destructor publishes what no flush has, such as writes through a mapping.
+struct FileHandle {
+  FileHandle(OpenFileTable::Reference open_file, bool can_write)
+      : file(std::move(open_file)), is_writable(can_write) {}
+  FileHandle(const FileHandle&) = delete;
+  FileHandle& operator=(const FileHandle&) = delete;
+  ~FileHandle();
+
+  OpenFileTable::Reference file;
+  bool is_writable;
+};
+
+/// The state of a mount. A FUSE node id is an inode number, so lookups need no table and no forget.
+struct FileSystem {
+  FileSystem(Client session, Client reclaimer_session, ContentStore content_store,
+             std::chrono::milliseconds timeout)
+      : client(std::move(session)),
+        store(std::move(content_store)),
+        call_timeout(timeout),
+        reclaimer(std::move(reclaimer_session), store) {}
+
+  Client client;
+  const ContentStore store;
+  const std::chrono::milliseconds call_timeout;
+  Reclaimer reclaimer;
+  OpenFileTable open_files{client, store, reclaimer};
+  HandleTable<FileHandle> file_handles;
+  HandleTable<DirectoryStream> directory_handles;
+};
+
+/// One request of the kernel. A handler either replies or throws std::system_error.
+struct Request {
+  fuse_req_t handle;
+  FileSystem& file_system;
+
+  /// Has the caller's uid, gid and supplementary gids.
+  [[nodiscard]] CallOptions get_caller_options() const;
+  /// For calls that check no permission. It saves reading the supplementary gids from /proc.
+  [[nodiscard]] CallOptions get_unchecked_options() const;
+
+  /// Calls the cluster as the caller.
+  template <class Call>
+  typename Call::Reply call_cluster(Call call) const {
+    return check_result(file_system.client.call(std::move(call), get_caller_options()));
+  }
+
+  /// Includes this mount's unpublished writes and its open files without a name.
+  [[nodiscard]] Attributes read_attributes(InodeId inode) const;
+  /// Omits a directory's statistics, which need a gather: the kernel asks again before it reports them.
+  [[nodiscard]] Attributes look_up_name(InodeId directory, const char* name) const;
+  /// Returns the attributes of an inode that this request has created, without a further call. The kernel
+  /// reports none of them, so the gid and the times need not be exact.
+  [[nodiscard]] Attributes make_new_attributes(InodeId inode, FileType type, std::uint32_t mode) const;
+
+  void reply_ok() const { fuse_reply_err(handle, 0); }
+  void reply_entry(const Attributes& attributes) const;
+  void reply_attributes(const Attributes& attributes) const;
+};
+
+/// The timeouts are zero, so the kernel caches neither the name nor the attributes.
+[[nodiscard]] fuse_entry_param make_entry(const Attributes& attributes);
+[[nodiscard]] mode_t get_type_bits(FileType type);
+
+/// Adapts `handler(const Request&, arguments...)` to a member of fuse_lowlevel_ops.
+template <auto Handler, class... Arguments>
+void dispatch_request(fuse_req_t handle, Arguments... arguments) {
+  try {
+    Handler(Request{handle, *static_cast<FileSystem*>(fuse_req_userdata(handle))}, arguments...);
+  } catch (const std::system_error& error) {
+    fuse_reply_err(handle, error.code().value());
+  }
+}
+
+void add_name_operations(fuse_lowlevel_ops& operations);
+void add_attribute_operations(fuse_lowlevel_ops& operations);
+void add_file_operations(fuse_lowlevel_ops& operations);
+
+}  // namespace fieldlock::mount

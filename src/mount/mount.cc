@@ -1,0 +1,95 @@
+#include "mount/mount.h"
+
+#include <unistd.h>
+
+#include <array>
+#include <csignal>
+#include <memory>
+
+#include "config/files.h"
+#include "mount/file_system.h"
+
+namespace fieldlock::mount {
+namespace {
+
+/// Each request in progress takes one thread, and a write can wait for a whole lease.
+constexpr unsigned max_thread_count = 1024;
+
+void negotiate_features(void* /*file_system*/, fuse_conn_info* connection) {
+  // With the first two off, O_TRUNC and the clearing of setuid arrive as setattr requests. The third would
+  // add a getattr to each read, which close-to-open consistency does not need.
+  connection->want &= ~(FUSE_CAP_ATOMIC_O_TRUNC | FUSE_CAP_HANDLE_KILLPRIV | FUSE_CAP_AUTO_INVAL_DATA);
+}
+
+OrError<> check_mount_point(const std::filesystem::path& path) {
+  struct stat status{};
+  if (::stat(path.c_str(), &status) == 0) {
+    if (S_ISDIR(status.st_mode)) return {};
+    errno = ENOTDIR;
+  }
+  if (errno == ENOTCONN)
+    return make_failure("the process that served {0} has ended: run fusermount3 -u {0}", path.string());
+  return make_file_failure("mount on", path);
+}
+
+OrError<> serve_session(fuse_session* session, const std::filesystem::path& mount_point) {
+  if (fuse_session_mount(session, mount_point.c_str()) != 0)
+    return make_failure("cannot mount on {}", mount_point.string());
+  const std::unique_ptr<fuse_session, void (*)(fuse_session*)> mounted{session, fuse_session_unmount};
+  const std::unique_ptr<fuse_loop_config, void (*)(fuse_loop_config*)> config{fuse_loop_cfg_create(),
+                                                                              fuse_loop_cfg_destroy};
+  fuse_loop_cfg_set_max_threads(config.get(), max_thread_count);
+  // A positive result is the number of the signal that ended the loop.
+  const int result = fuse_session_loop_mt(session, config.get());
+  if (result < 0) return make_failure("cannot read /dev/fuse: {}", describe_errno(-result));
+  return {};
+}
+
+OrError<> serve_file_system(FileSystem& file_system, const std::filesystem::path& mount_point) {
+  fuse_lowlevel_ops operations{.init = negotiate_features};
+  add_name_operations(operations);
+  add_attribute_operations(operations);
+  add_file_operations(operations);
+
+  // Without default_permissions the kernel leaves the checks to the handlers. With it, each path component
+  // would cost a getattr, which for a directory is a gather.
+  std::string program_name = "fieldlock";
+  std::string mount_options = "-ofsname=fieldlock,subtype=fieldlock,nosuid,nodev,noatime";
+  if (::geteuid() == 0) mount_options += ",allow_other";
+  std::array argument_values{program_name.data(), mount_options.data()};
+  fuse_args arguments{.argc = argument_values.size(), .argv = argument_values.data()};
+  const std::unique_ptr<fuse_session, void (*)(fuse_session*)> session{
+      fuse_session_new(&arguments, &operations, sizeof operations, &file_system), fuse_session_destroy};
+  fuse_opt_free_args(&arguments);
+  if (!session) return make_failure("cannot create a FUSE session");
+
+  // A shell starts a background job with SIGINT ignored, and libfuse replaces only a default action.
+  std::signal(SIGINT, SIG_DFL);
+  if (fuse_set_signal_handlers(session.get()) != 0) return make_failure("cannot handle signals");
+  OrError<> result = serve_session(session.get(), mount_point);
+  fuse_remove_signal_handlers(session.get());
+  return result;
+}
+
+}  // namespace
+
+OrError<> run_mount(const Cluster& cluster, const MountOptions& options) {
+  if (auto checked = check_mount_point(options.mount_point); !checked) return checked;
+  Result<Client> client = cluster.open_session();
+  Result<Client> reclaimer_client = cluster.open_session();
+  if (!client || !reclaimer_client)
+    return std::unexpected((client ? reclaimer_client : client).error().message);
+  if (const auto root = client->stat(root_inode, Groups::none, {.timeout = options.call_timeout}); !root) {
+    return make_failure("cannot read the root directory: {} {}", get_status_name(root.error().status),
+                        root.error().message);
+  }
+  OrError<ContentStore> store =
+      ContentStore::open_directory(options.data_directory, options.cluster_identity);
+  if (!store) return std::unexpected(store.error());
+  raise_descriptor_limit();
+  FileSystem file_system{std::move(*client), std::move(*reclaimer_client), std::move(*store),
+                         options.call_timeout};
+  return serve_file_system(file_system, options.mount_point);
+}
+
+}  // namespace fieldlock::mount

@@ -1,0 +1,134 @@
+// The requests that read or change directories.
+
+#include <cstdio>
+#include <cstring>
+#include <vector>
+
+#include "mount/file_system.h"
+#include "protocol/permissions.h"
+
+namespace fieldlock::mount {
+namespace {
+
+Location make_location(fuse_ino_t directory, const char* name) { return {InodeId{directory}, name}; }
+
+/// Runs `call`, which removes the name at `location` if it exists, and then reclaims that file's contents.
+template <class Call>
+void remove_name(const Request& request, const Location& location, Call call) {
+  FileSystem& file_system = request.file_system;
+  const CallOptions options = request.get_caller_options();
+  const Result<StatReply> victim =
+      file_system.client.call(Stat{location, Groups::none, /*follow=*/false}, options);
+  check_result(file_system.client.call(std::move(call), options));
+  if (victim && victim->attributes.type == FileType::file)
+    file_system.open_files.acquire_file(victim->attributes.inode)->mark_unlinked();
+  request.reply_ok();
+}
+
+void handle_lookup(const Request& request, fuse_ino_t directory, const char* name) {
+  request.reply_entry(request.look_up_name(InodeId{directory}, name));
+}
+
+void handle_mknod(const Request& request, fuse_ino_t directory, const char* name, mode_t mode,
+                  dev_t /*device*/) {
+  if (!S_ISREG(mode)) throw_errno(EPERM);
+  const InodeId inode = request.call_cluster(Create{make_location(directory, name), mode}).inode;
+  request.reply_entry(request.make_new_attributes(inode, FileType::file, mode));
+}
+
+void handle_mkdir(const Request& request, fuse_ino_t directory, const char* name, mode_t mode) {
+  const InodeId inode = request.call_cluster(Mkdir{make_location(directory, name), mode}).inode;
+  request.reply_entry(request.make_new_attributes(inode, FileType::directory, mode));
+}
+
+void handle_symlink(const Request& request, const char* target, fuse_ino_t directory, const char* name) {
+  const InodeId inode = request.call_cluster(Symlink{make_location(directory, name), target}).inode;
+  Attributes attributes = request.make_new_attributes(inode, FileType::symlink, ACCESSPERMS);
+  attributes.size->size = std::strlen(target);
+  request.reply_entry(attributes);
+}
+
+void handle_readlink(const Request& request, fuse_ino_t inode) {
+  const ReadlinkReply reply = check_result(
+      request.file_system.client.call(Readlink{InodeId{inode}}, request.get_unchecked_options()));
+  fuse_reply_readlink(request.handle, reply.target.c_str());
+}
+
+void handle_link(const Request& request, fuse_ino_t inode, fuse_ino_t directory, const char* name) {
+  // Reading first keeps a failed read from reporting an applied link as failed.
+  Attributes attributes = request.read_attributes(InodeId{inode});
+  request.call_cluster(Link{InodeId{inode}, make_location(directory, name)});
+  ++attributes.link->link_count;
+  request.reply_entry(attributes);
+}
+
+void handle_unlink(const Request& request, fuse_ino_t directory, const char* name) {
+  const Location location = make_location(directory, name);
+  remove_name(request, location, Unlink{location});
+}
+
+void handle_rmdir(const Request& request, fuse_ino_t directory, const char* name) {
+  request.call_cluster(Rmdir{make_location(directory, name)});
+  request.reply_ok();
+}
+
+void handle_rename(const Request& request, fuse_ino_t directory, const char* name, fuse_ino_t new_directory,
+                   const char* new_name, unsigned flags) {
+  if (flags != 0 && flags != RENAME_NOREPLACE) throw_errno(EINVAL);
+  const Location new_location = make_location(new_directory, new_name);
+  remove_name(request, new_location,
+              Rename{make_location(directory, name), new_location, flags == RENAME_NOREPLACE});
+}
+
+void handle_opendir(const Request& request, fuse_ino_t directory, fuse_file_info* info) {
+  FileSystem& file_system = request.file_system;
+  const CallOptions options = request.get_caller_options();
+  check_result(file_system.client.call(Access{InodeId{directory}, read_access}, options));
+  info->fh = file_system.directory_handles.add_handle(
+      std::make_unique<DirectoryStream>(file_system.client, InodeId{directory}, options));
+  if (fuse_reply_open(request.handle, info) != 0) file_system.directory_handles.take_handle(info->fh);
+}
+
+void handle_readdir(const Request& request, fuse_ino_t /*directory*/, std::size_t max_bytes, off_t offset,
+                    fuse_file_info* info) {
+  DirectoryStream& stream = request.file_system.directory_handles.get_handle(info->fh);
+  if (offset == 0) stream.rewind_stream();
+  std::vector<char> buffer(max_bytes);
+  std::size_t byte_count = 0;
+  while (const DirectoryStream::Entry* entry = stream.find_entry(offset)) {
+    struct stat status{};
+    status.st_ino = std::to_underlying(entry->inode);
+    status.st_mode = get_type_bits(entry->type);
+    const std::size_t free_bytes = max_bytes - byte_count;
+    const std::size_t entry_bytes = fuse_add_direntry(request.handle, buffer.data() + byte_count, free_bytes,
+                                                      entry->name.c_str(), &status, ++offset);
+    if (entry_bytes > free_bytes) break;
+    byte_count += entry_bytes;
+  }
+  fuse_reply_buf(request.handle, buffer.data(), byte_count);
+}
+
+void handle_releasedir(const Request& request, fuse_ino_t /*directory*/, fuse_file_info* info) {
+  request.file_system.directory_handles.take_handle(info->fh);
+  request.reply_ok();
+}
+
+}  // namespace
+
+// There is no fsyncdir, which the kernel treats as success: every acknowledged change is durable.
+void add_name_operations(fuse_lowlevel_ops& operations) {
+  operations.lookup = dispatch_request<handle_lookup>;
+  operations.mknod = dispatch_request<handle_mknod>;
+  operations.mkdir = dispatch_request<handle_mkdir>;
+  operations.symlink = dispatch_request<handle_symlink>;
+  operations.readlink = dispatch_request<handle_readlink>;
+  operations.link = dispatch_request<handle_link>;
+  operations.unlink = dispatch_request<handle_unlink>;
+  operations.rmdir = dispatch_request<handle_rmdir>;
+  operations.rename = dispatch_request<handle_rename>;
+  operations.opendir = dispatch_request<handle_opendir>;
+  operations.readdir = dispatch_request<handle_readdir>;
+  operations.releasedir = dispatch_request<handle_releasedir>;
+}
+
+}  // namespace fieldlock::mount

@@ -1,0 +1,218 @@
+#include "mount/open_file.h"
+
+#include <sys/uio.h>
+
+#include <algorithm>
+
+#include "base/clock.h"
+#include "base/overloaded.h"
+#include "mount/errors.h"
+#include "protocol/permissions.h"
+
+namespace fieldlock::mount {
+namespace {
+
+template <class Value>
+Status get_status(const Result<Value>& result) {
+  return result ? Status::ok : result.error().status;
+}
+
+void apply_time_update(std::int64_t& time_ns, const TimeUpdate& update) {
+  if (update.kind == TimeUpdate::Kind::now) time_ns = read_wall_time_ns();
+  if (update.kind == TimeUpdate::Kind::value) time_ns = update.time_ns;
+}
+
+}  // namespace
+
+void OpenFile::open_existing(const CallOptions& options, std::uint32_t access_mask) {
+  const std::scoped_lock lock{mutex_};
+  // The contents come first: once the stat has found the inode, a concurrent unlink cannot take them away.
+  // On a network file system, opening them again revalidates its cache.
+  if (contents_.is_open()) std::ignore = store_.open_file(inode_);
+  open_contents(/*should_create=*/false);
+  refresh_attributes(options);
+  if (!has_access(options.credentials, FileType::file, *attributes_->ownership, access_mask))
+    throw_errno(EACCES);
+  if ((access_mask & write_access) != 0) writer_options_ = options;
+}
+
+void OpenFile::open_created(const CallOptions& options, const Attributes& attributes) {
+  const std::scoped_lock lock{mutex_};
+  if (!attributes_) attributes_ = attributes;
+  writer_options_ = options;
+}
+
+std::size_t OpenFile::read_bytes(std::span<char> buffer, std::uint64_t offset) {
+  std::unique_lock lock{mutex_};
+  open_contents(/*should_create=*/false);
+  const std::uint64_t size = is_dirty_ ? contents_.get_length() : attributes_->size->size;
+  const int descriptor = contents_.get_descriptor();
+  lock.unlock();
+
+  buffer = buffer.first(std::min<std::uint64_t>(buffer.size(), size - std::min(size, offset)));
+  std::size_t byte_count = 0;
+  while (descriptor >= 0 && byte_count < buffer.size()) {
+    const ssize_t part_bytes = check_call(::pread(descriptor, &buffer[byte_count], buffer.size() - byte_count,
+                                                  static_cast<off_t>(offset + byte_count)));
+    if (part_bytes == 0) break;
+    byte_count += part_bytes;
+  }
+  std::ranges::fill(buffer.subspan(byte_count), '\0');
+  return buffer.size();
+}
+
+std::size_t OpenFile::write_bytes(std::span<const char> bytes, std::optional<std::uint64_t> offset) {
+  const std::scoped_lock lock{mutex_};
+  if (!writer_options_) throw_errno(EBADF);
+  open_contents(/*should_create=*/true);
+  begin_writing(*writer_options_);
+  if (!is_dirty_) contents_.lock_shared(ContentLock::dirty);
+  is_dirty_ = true;
+  const iovec vector{const_cast<char*>(bytes.data()), bytes.size()};
+  return check_call(::pwritev2(contents_.get_descriptor(), &vector, 1, static_cast<off_t>(offset.value_or(0)),
+                               offset ? 0 : RWF_APPEND));
+}
+
+void OpenFile::flush_writes() {
+  const std::scoped_lock lock{mutex_};
+  publish_writes();
+}
+
+void OpenFile::sync_writes() {
+  const std::scoped_lock lock{mutex_};
+  if (contents_.is_open()) {
+    check_call(::fdatasync(contents_.get_descriptor()));
+    if (!is_name_synced_ && attributes_->link->link_count != 0) store_.sync_name(inode_);
+    is_name_synced_ = true;
+  }
+  publish_writes();
+}
+
+Attributes OpenFile::read_attributes(const CallOptions& options) {
+  const std::scoped_lock lock{mutex_};
+  refresh_attributes(options);
+  return *attributes_;
+}
+
+void OpenFile::change_attributes(const AttributeChange& change, const CallOptions& options) {
+  const std::scoped_lock lock{mutex_};
+  publish_writes();
+  const auto* set_size = std::get_if<SetSize>(&change);
+  if (set_size != nullptr) {
+    open_contents(/*should_create=*/false);
+    if (contents_.is_open()) begin_writing(options);
+  }
+  Status status =
+      std::visit([&](const auto& request) { return get_status(client_.call(request, options)); }, change);
+  // Before a write, the kernel clears setuid with a chmod by the writer, who need not be the owner. A
+  // truncation to the same size has that effect and needs only write permission.
+  if (status == Status::not_permitted && is_privilege_removal(change)) {
+    refresh_attributes(options);
+    const bool is_writer = writer_options_->credentials.uid == options.credentials.uid;
+    status = get_status(client_.call(SetSize{inode_, attributes_->size->size, is_writer}, options));
+    if (status == Status::access_denied) status = Status::not_permitted;
+  }
+  if (!accept_status(status)) change_orphan(change, options.credentials);
+  if (set_size != nullptr && contents_.is_open()) contents_.set_length(set_size->size);
+}
+
+void OpenFile::refresh_attributes(const CallOptions& options) {
+  publish_writes();
+  const Result<StatReply> reply = client_.stat(inode_, Groups::simple, options);
+  if (accept_status(get_status(reply))) attributes_ = reply->attributes;
+}
+
+void OpenFile::open_contents(bool should_create) {
+  if (contents_.is_open()) return;
+  ContentFile contents = should_create ? store_.open_or_create_file(inode_) : store_.open_file(inode_);
+  if (contents.is_open()) contents.lock_shared(ContentLock::open);
+  contents_ = std::move(contents);
+}
+
+// The length differs from the size after a set_size through the library, or if a mount crashed before it
+// published. The first writer restores it; with another writer, the difference is that one's unpublished
+// data.
+void OpenFile::begin_writing(const CallOptions& options) {
+  if (is_writing_) return;
+  const auto has_wrong_length = [&] {
+    refresh_attributes(options);
+    return contents_.get_length() != attributes_->size->size;
+  };
+  if (has_wrong_length() && contents_.try_lock_exclusive(ContentLock::writing)) {
+    try {
+      if (has_wrong_length()) contents_.set_length(attributes_->size->size);
+    } catch (const std::system_error&) {
+      contents_.unlock(ContentLock::writing);
+      throw;
+    }
+  }
+  contents_.lock_shared(ContentLock::writing);
+  is_writing_ = true;
+}
+
+// The publications of two mounts can apply in either order. So each one repeats until it has published the
+// current length, or another mount is still to publish.
+void OpenFile::publish_writes() {
+  if (!is_dirty_) return;
+  contents_.flush_writes();
+  contents_.unlock(ContentLock::dirty);
+  SizeGroup& published = *attributes_->size;
+  while (true) {
+    published.size = contents_.get_length();
+    published.mtime_ns = read_wall_time_ns();
+    const SetSize request{inode_, published.size, /*is_open_for_writing=*/true};
+    if (!accept_status(get_status(client_.call(request, *writer_options_)))) break;
+    if (contents_.is_locked_elsewhere(ContentLock::dirty) || contents_.get_length() == published.size) break;
+  }
+  is_dirty_ = false;
+}
+
+void OpenFile::change_orphan(const AttributeChange& change, const Credentials& credentials) {
+  OwnershipGroup& ownership = *attributes_->ownership;
+  SizeGroup& size = *attributes_->size;
+  const auto require = [](bool is_permitted) {
+    if (!is_permitted) throw_errno(EPERM);
+  };
+  const bool is_owner = is_owner_or_root(credentials, ownership);
+  std::visit(Overloaded{[&](const SetSize& request) {
+                          require(request.is_open_for_writing ||
+                                  has_access(credentials, FileType::file, ownership, write_access));
+                          size.size = request.size;
+                          size.mtime_ns = read_wall_time_ns();
+                        },
+                        [&](const Chown& request) {
+                          require(is_root(credentials) ||
+                                  (is_owner && request.uid.value_or(ownership.uid) == ownership.uid &&
+                                   is_group_member(credentials, request.gid.value_or(credentials.gid))));
+                          ownership.uid = request.uid.value_or(ownership.uid);
+                          ownership.gid = request.gid.value_or(ownership.gid);
+                        },
+                        [&](const Chmod& request) {
+                          require(is_owner);
+                          ownership.mode = request.mode & permission_bits;
+                        },
+                        [&](const SetTimes& request) {
+                          require(is_owner);
+                          apply_time_update(size.atime_ns, request.atime);
+                          apply_time_update(size.mtime_ns, request.mtime);
+                        }},
+             change);
+}
+
+bool OpenFile::is_privilege_removal(const AttributeChange& change) const {
+  const auto* chmod = std::get_if<Chmod>(&change);
+  if (chmod == nullptr || !writer_options_) return false;
+  const std::uint32_t mode = attributes_->ownership->mode;
+  const std::uint32_t changed_bits = mode ^ chmod->mode;
+  return changed_bits != 0 && (changed_bits & ~(mode & (setuid_bit | setgid_bit))) == 0;
+}
+
+bool OpenFile::accept_status(Status status) {
+  if (status == Status::ok) return true;
+  if (status != Status::stale || !attributes_) throw_errno(get_errno(status));
+  attributes_->link->link_count = 0;
+  mark_unlinked();
+  return false;
+}
+
+}  // namespace fieldlock::mount

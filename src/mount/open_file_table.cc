@@ -1,0 +1,34 @@
+#include "mount/open_file_table.h"
+
+namespace fieldlock::mount {
+
+auto OpenFileTable::acquire_file(InodeId inode) -> Reference {
+  const std::scoped_lock lock{mutex_};
+  Entry& entry = entries_[inode];
+  if (!entry.file) entry.file = std::make_unique<OpenFile>(inode, client_, store_);
+  return add_reference(inode, entry);
+}
+
+auto OpenFileTable::find_file(InodeId inode) -> Reference {
+  const std::scoped_lock lock{mutex_};
+  const auto position = entries_.find(inode);
+  return position == entries_.end() ? nullptr : add_reference(inode, position->second);
+}
+
+auto OpenFileTable::add_reference(InodeId inode, Entry& entry) -> Reference {
+  ++entry.reference_count;
+  return {entry.file.get(), [this, inode](OpenFile* file) { release_file(inode, *file); }};
+}
+
+void OpenFileTable::release_file(InodeId inode, OpenFile& file) {
+  std::unique_lock lock{mutex_};
+  const auto position = entries_.find(inode);
+  if (--position->second.reference_count != 0) return;
+  const bool is_unlinked = file.is_unlinked();
+  auto node = entries_.extract(position);
+  lock.unlock();
+  node = {};
+  if (is_unlinked) reclaimer_.reclaim_if_removed(inode);
+}
+
+}  // namespace fieldlock::mount
