@@ -1,25 +1,84 @@
 #include "server/node_host.h"
 
+#include <algorithm>
+
 #include "net/random_seed.h"
 
 namespace fieldlock {
+namespace {
+
+/// Network threads take the system calls off the node's loop, but add a wake-up to each hop. They pay only
+/// where they need not compete with other servers on the same host for cores.
+bool has_spare_cores(const ServerConfig& config) {
+  constexpr std::ptrdiff_t min_core_count = 4;
+  const std::string& host = config.peer_addresses.at(std::to_underlying(config.server)).host;
+  return std::thread::hardware_concurrency() >=
+         min_core_count * std::ranges::count(config.peer_addresses, host, &Address::host);
+}
+
+}  // namespace
 
 NodeHost::NodeHost(EventLoop& loop, const ServerConfig& config, const TlsContext& tls,
                    ListeningSockets sockets, OpenedStorage storage)
     : loop_(loop),
       storage_(std::move(storage)),
-      peers_(loop, tls, config, std::move(sockets.peer), std::bind_front(&Node::receive_from_server, &node_)),
-      clients_(loop, tls, std::move(sockets.client),
-               {.on_frame = std::bind_front(&Node::receive_from_client, &node_),
-                .on_disconnect = std::bind_front(&Node::handle_client_disconnect, &node_)}),
+      peer_thread_(loop, has_spare_cores(config), std::bind_front(&NodeHost::receive_from_server, this),
+                   std::bind_front(&NodeHost::write_to_server, this)),
+      client_thread_(loop, has_spare_cores(config), std::bind_front(&NodeHost::receive_from_client, this),
+                     std::bind_front(&NodeHost::write_to_client, this)),
+      peers_(peer_thread_.get_loop(), tls, config, std::move(sockets.peer),
+             [this](ServerId server, std::string_view frame) {
+               peer_thread_.get_input().push(std::to_underlying(server), frame);
+             }),
+      clients_(client_thread_.get_loop(), tls, std::move(sockets.client),
+               {.on_frame =
+                    [this](ConnectionId id, std::string_view frame) {
+                      client_thread_.get_input().push(std::to_underlying(id), frame);
+                    },
+                .on_disconnect =
+                    [this](ConnectionId id) {
+                      client_thread_.get_input().push(std::to_underlying(id), std::nullopt);
+                    }}),
       node_({.cluster_map = config.cluster_map, .server = config.server, .random_seed = read_random_seed()},
             loop.get_scheduler(), *this,
             {.journal = *storage_.journal.journal,
              .store = *storage_.store.store,
              .recovered_journal = std::move(storage_.journal.recovered),
              .recovered_store = std::move(storage_.store.recovered)}) {
-  loop_.set_flush_hook([this] { node_.flush(); });
+  loop_.set_flush_hook([this] {
+    node_.flush();
+    peer_thread_.get_output().flush();
+    client_thread_.get_output().flush();
+  });
+  peer_thread_.start("network-peers");
+  client_thread_.start("network-clients");
   log_status_change();
+}
+
+NodeHost::~NodeHost() {
+  client_thread_.stop();
+  peer_thread_.stop();
+  loop_.set_flush_hook(nullptr);
+}
+
+void NodeHost::receive_from_server(std::uint64_t server, OptionalFrame frame) {
+  if (frame && !node_.receive_from_server(static_cast<ServerId>(server), *frame))
+    peer_thread_.get_output().push(server, std::nullopt);
+}
+
+void NodeHost::receive_from_client(std::uint64_t connection, OptionalFrame frame) {
+  if (!frame) return node_.handle_client_disconnect(ConnectionId{connection});
+  node_.receive_from_client(ConnectionId{connection}, *frame);
+}
+
+void NodeHost::write_to_server(std::uint64_t server, OptionalFrame frame) {
+  if (!frame) return peers_.reject_link(static_cast<ServerId>(server));
+  peers_.send_frame(static_cast<ServerId>(server), *frame);
+}
+
+void NodeHost::write_to_client(std::uint64_t connection, OptionalFrame frame) {
+  if (!frame) return clients_.close_connection(ConnectionId{connection});
+  clients_.send_frame(ConnectionId{connection}, *frame);
 }
 
 void NodeHost::log_status_change() {

@@ -5,6 +5,7 @@
 #include "node/node.h"
 #include "server/client_connections.h"
 #include "server/data_directory.h"
+#include "server/network_thread.h"
 #include "server/peer_links.h"
 
 namespace fieldlock {
@@ -19,19 +20,34 @@ class NodeHost final : public Transport {
  public:
   NodeHost(EventLoop& loop, const ServerConfig& config, const TlsContext& tls, ListeningSockets sockets,
            OpenedStorage storage);
-  ~NodeHost() override { loop_.set_flush_hook(nullptr); }
+  ~NodeHost() override;
 
-  void send_to_server(ServerId server, std::string_view frame) override { peers_.send_frame(server, frame); }
-  void send_to_client(ConnectionId connection, std::string_view frame) override {
-    clients_.send_frame(connection, frame);
+  void send_to_server(ServerId server, std::string_view frame) override {
+    peer_thread_.get_output().push(std::to_underlying(server), frame);
   }
-  void close_client(ConnectionId connection) override { clients_.close_connection(connection); }
+  void send_to_client(ConnectionId connection, std::string_view frame) override {
+    client_thread_.get_output().push(std::to_underlying(connection), frame);
+  }
+  void close_client(ConnectionId connection) override {
+    client_thread_.get_output().push(std::to_underlying(connection), std::nullopt);
+  }
 
  private:
+  using OptionalFrame = std::optional<std::string_view>;
+
+  // These run on the node's loop.
+  void receive_from_server(std::uint64_t server, OptionalFrame frame);
+  void receive_from_client(std::uint64_t connection, OptionalFrame frame);
+  // These run on the loop of their connections.
+  void write_to_server(std::uint64_t server, OptionalFrame frame);
+  void write_to_client(std::uint64_t connection, OptionalFrame frame);
+
   void log_status_change();
 
   EventLoop& loop_;
   OpenedStorage storage_;
+  NetworkThread peer_thread_;
+  NetworkThread client_thread_;
   PeerLinks peers_;
   ClientConnections clients_;
   Node node_;

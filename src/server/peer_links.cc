@@ -102,8 +102,7 @@ std::optional<ServerId> PeerLinks::adopt_connection(std::uint64_t accept_sequenc
 void PeerLinks::receive_frame(ServerId server, std::string_view frame) {
   Link& link = get_link(server);
   if (link.is_established) {
-    if (!frame.empty() && !handler_(server, frame))
-      close_link(server, {CloseCause::protocol, "malformed frame"});
+    if (!frame.empty()) handler_(server, frame);
     return;
   }
   if (frame != greeting_) {

@@ -19,14 +19,15 @@ namespace fieldlock {
 /// because after a partition TCP's own backoff would keep it silent long after the network has healed.
 class PeerLinks {
  public:
-  /// Returns false if the frame is malformed.
-  using FrameHandler = std::function<bool(ServerId, std::string_view frame)>;
+  using FrameHandler = std::function<void(ServerId, std::string_view frame)>;
 
   PeerLinks(EventLoop& loop, TlsContext tls, const ServerConfig& config, Descriptor listening_socket,
             FrameHandler handler);
 
   /// Drops `frame` if the link is down or its queue is full.
   void send_frame(ServerId server, std::string_view frame);
+  /// Replaces the connection on which `server` sent a malformed frame.
+  void reject_link(ServerId server) { close_link(server, {CloseCause::protocol, "malformed frame"}); }
 
  private:
   struct Link {
