@@ -30,7 +30,17 @@ std::size_t LockTable::count_earlier_holders(const LockKey& key, const LockOwner
 
 LockOwner* LockTable::find_prepared_writer(const LockKey& key, PrepareSequence sequence) const {
   const Lock* lock = find_lock(key);
-  if (lock == nullptr || lock->mode == LockMode::shared) return nullptr;
+  return lock == nullptr || lock->mode == LockMode::shared ? nullptr : find_prepared_holder(lock, sequence);
+}
+
+Task<> LockTable::wait_for_prepared_holders(LockKey key) {
+  const PrepareSequence sequence = prepare_sequence_;
+  while (LockOwner* holder = find_prepared_holder(find_lock(key), sequence))
+    co_await holder->wait_for_release();
+}
+
+LockOwner* LockTable::find_prepared_holder(const Lock* lock, PrepareSequence sequence) {
+  if (lock == nullptr) return nullptr;
   const auto* holder = std::ranges::find_if(lock->holders, [&](const LockOwner* owner) {
     return owner->prepare_sequence_ != 0 && owner->prepare_sequence_ <= sequence;
   });
@@ -115,9 +125,9 @@ void LockOwner::release_all() {
   release_waiters_.notify_all();
 }
 
-void LockOwner::mark_prepared() {
+void LockOwner::mark_prepared(bool may_change_counts) {
   prepare_sequence_ = ++table_.prepare_sequence_;
-  table_.prepared_owners_.emplace(prepare_sequence_, this);
+  if (may_change_counts) table_.prepared_owners_.emplace(prepare_sequence_, this);
 }
 
 }  // namespace fieldlock

@@ -35,8 +35,10 @@ class LockTable {
   [[nodiscard]] PrepareSequence get_prepare_sequence() const { return prepare_sequence_; }
   /// Returns an owner that was prepared by `sequence` and holds `key` for writing, if there is one.
   [[nodiscard]] LockOwner* find_prepared_writer(const LockKey& key, PrepareSequence sequence) const;
-  /// Ends when the owners that are prepared now have released their locks.
+  /// Ends when the owners that are prepared now and may change counts have released their locks.
   Task<> wait_for_prepared_owners();
+  /// Ends when the holders of `key` that are prepared now have released it.
+  Task<> wait_for_prepared_holders(LockKey key);
 
  private:
   friend class LockOwner;
@@ -56,6 +58,7 @@ class LockTable {
   };
 
   [[nodiscard]] const Lock* find_lock(const LockKey& key) const;
+  [[nodiscard]] static LockOwner* find_prepared_holder(const Lock* lock, PrepareSequence sequence);
   /// Admits waiters from the head of the queue, and erases the lock if it has no holder.
   void settle(const LockKey& key, Lock& lock);
 
@@ -89,7 +92,7 @@ class LockOwner {
   void release_all();
 
   /// From now until release_all, reads of the keys that this owner writes must wait.
-  void mark_prepared();
+  void mark_prepared(bool may_change_counts = true);
   /// Is set at release_all.
   [[nodiscard]] Future<> wait_for_release() { return release_waiters_.wait(table_.scheduler_); }
 

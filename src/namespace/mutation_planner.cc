@@ -107,7 +107,8 @@ void lock_name_for_write(Planner& planner, const NameSlot& slot) {
 
 void MutationPlanner::put_entry(const NameSlot& slot, EntryRow entry, bool is_counted) {
   lock_name_for_write(planner_, slot);
-  planner_.add_step(slot.shard, PutEntryStep{slot.target->inode, slot.target->name, entry, is_counted});
+  planner_.add_step(slot.shard, PutEntryStep{slot.target->inode, slot.target->name, entry, is_counted,
+                                             slot.entry.has_value()});
 }
 
 void MutationPlanner::erase_entry(const NameSlot& slot, bool is_counted) {

@@ -132,6 +132,7 @@ struct PutEntryStep {
   std::string name;
   EntryRow entry;
   bool is_counted = true;  ///< False for both halves of a rename within the directory.
+  bool is_replacement = false;
 };
 struct EraseEntryStep {
   InodeId directory{};

@@ -1,5 +1,7 @@
 #include "txn/participant.h"
 
+#include <algorithm>
+
 #include "namespace/queries.h"
 #include "namespace/step_applier.h"
 
@@ -8,6 +10,12 @@ namespace {
 
 constexpr Duration inquiry_delay = 200ms;
 constexpr Duration inquiry_check_period = 50ms;
+
+/// A rename to a new name in the same directory changes no count, and its coordinator sets the same mtime.
+bool may_change_counts(const Step& step) {
+  const auto* put = std::get_if<PutEntryStep>(&step);
+  return put == nullptr || put->is_counted || put->is_replacement;
+}
 
 }  // namespace
 
@@ -21,7 +29,7 @@ std::shared_ptr<Participant::Branch> Participant::get_branch(const TransactionId
 
 void Participant::hold_prepared(Branch& branch, PreparedWork work) {
   branch.locks.acquire_now(work.locks);
-  branch.locks.mark_prepared();
+  branch.locks.mark_prepared(std::ranges::any_of(work.steps, may_change_counts));
   branch.prepared = std::move(work);
 }
 
