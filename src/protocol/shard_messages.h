@@ -21,7 +21,7 @@ struct ShardMutation {
 using ShardRequestBody =
     std::variant<ShardRead, ShardMutation, ShardList, ShardTotals, ShardLayout, RecallRequest, AcquireRequest,
                  PrepareRequest, FinishRequest, DecisionRequest, MergeRequest, ContributionReport,
-                 TotalsReport, ContributionRead>;
+                 TotalsReport, ContributionRead, ShardAttributes>;
 
 /// The server does not serve the shard in the request's term.
 struct NotLeader {
@@ -33,9 +33,9 @@ struct NotLeader {
 /// The shard does not own the name's hash. The directory's home shard never says so for a removed directory.
 struct WrongShard {};
 
-using ShardReplyBody =
-    std::variant<NotLeader, WrongShard, ShardReadResult, MutationResult, ListPage, TotalsResult,
-                 ShardLayoutResult, Completion, Facts, PrepareResult, Decision, ReportOutcome, Contribution>;
+using ShardReplyBody = std::variant<NotLeader, WrongShard, ShardReadResult, MutationResult, ListPage,
+                                    TotalsResult, ShardLayoutResult, Completion, Facts, PrepareResult,
+                                    Decision, ReportOutcome, Contribution, ShardAttributesResult>;
 
 /// Only the authority of exactly `term` executes it, so a delayed copy cannot reach a later authority.
 struct ShardRequest {

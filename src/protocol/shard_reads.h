@@ -36,13 +36,22 @@ struct ShardRead {
   std::optional<TimePoint> sent_time;
 };
 
-/// Lists the rest of the fragment that contains position.name_hash; a page may be short or empty. Entries
-/// have the simple `groups` only if their inode is on the same shard.
+/// Lists the rest of the fragment that contains position.name_hash, without attributes. A page may be short
+/// or empty.
 struct ShardList {
   using Result = ListPage;
   InodeId directory{};
   ListPosition position;
   std::uint32_t limit = 0;
+};
+
+struct ShardAttributesResult {
+  std::vector<std::optional<Attributes>> attributes;  ///< For each inode; absent if it does not exist.
+};
+/// Reads simple groups of many inodes of one shard, past every cache.
+struct ShardAttributes {
+  using Result = ShardAttributesResult;
+  std::vector<InodeId> inodes;
   Groups groups = Groups::none;
 };
 

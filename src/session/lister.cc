@@ -32,14 +32,44 @@ Task<ListPage> Lister::list_directory(const ListCall& call) {
 }
 
 Task<> Lister::append_entries(const ListCall& call, ListPage& page) {
+  std::vector<AttributeRead> reads;
   while (page.status == Status::ok && page.next && page.entries.size() < call.limit) {
-    const auto limit = static_cast<std::uint32_t>(call.limit - page.entries.size());
-    ListPage part =
-        co_await router_.call(NameAddress{call.directory, page.next->name_hash},
-                              ShardList{call.directory, *page.next, limit, call.groups & Groups::simple});
+    const std::size_t first_index = page.entries.size();
+    ListPage part = co_await router_.call(
+        NameAddress{call.directory, page.next->name_hash},
+        ShardList{call.directory, *page.next, static_cast<std::uint32_t>(call.limit - first_index)});
     page.status = part.status;
     page.next = std::move(part.next);
     std::ranges::move(part.entries, std::back_inserter(page.entries));
+    request_attributes(call.groups & Groups::simple, page, first_index, reads);
+  }
+  for (const AttributeRead& read : reads) {
+    const ShardAttributesResult result = co_await read.pending;
+    for (std::size_t index = 0; index < read.entry_indexes.size(); ++index) {
+      if (const auto& attributes = result.attributes.at(index))
+        page.entries[read.entry_indexes[index]].attributes = *attributes;
+    }
+  }
+}
+
+void Lister::request_attributes(Groups groups, const ListPage& page, std::size_t first_index,
+                                std::vector<AttributeRead>& reads) {
+  if (groups == Groups::none) return;
+  // Sorted, so that each shard's inodes are adjacent and its store reads neighboring blocks.
+  std::vector<std::pair<InodeId, std::size_t>> inodes;
+  for (std::size_t index = first_index; index < page.entries.size(); ++index) {
+    inodes.emplace_back(page.entries[index].attributes.inode, index);
+  }
+  std::ranges::sort(inodes);
+  for (auto next = inodes.begin(); next != inodes.end();) {
+    const ShardId shard = get_home_shard(next->first);
+    ShardAttributes request{.groups = groups};
+    std::vector<std::size_t> entry_indexes;
+    for (; next != inodes.end() && get_home_shard(next->first) == shard; ++next) {
+      request.inodes.push_back(next->first);
+      entry_indexes.push_back(next->second);
+    }
+    reads.push_back({std::move(entry_indexes), router_.call(shard, std::move(request))});
   }
 }
 

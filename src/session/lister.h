@@ -15,8 +15,17 @@ class Lister {
   Task<ListPage> list_directory(const ListCall& call);
 
  private:
-  /// Appends entries from consecutive fragments until `page` is full or the directory ends.
+  /// A request for the attributes of some entries of a page.
+  struct AttributeRead {
+    std::vector<std::size_t> entry_indexes;
+    Router::Pending<ShardAttributesResult> pending;
+  };
+
+  /// Appends entries from consecutive fragments until `page` is full or the directory ends. The attributes of
+  /// each part are read while the next part is listed.
   Task<> append_entries(const ListCall& call, ListPage& page);
+  void request_attributes(Groups groups, const ListPage& page, std::size_t first_index,
+                          std::vector<AttributeRead>& reads);
   /// Reads the groups that `entries` lack, in parallel. Clears the name of an entry that no longer exists.
   Task<> complete_attributes(const ListCall& call, std::span<DirectoryEntry> entries);
 

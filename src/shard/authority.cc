@@ -112,6 +112,8 @@ Task<> Authority::serve(Requester requester, Request request) {
     reply = co_await reads_.handle(request);
   } else if constexpr (OneOf<Request, ShardList>) {
     reply = co_await list_fragment(space_, std::move(request));
+  } else if constexpr (OneOf<Request, ShardAttributes>) {
+    reply = co_await read_attributes(space_, std::move(request));
   } else if constexpr (OneOf<Request, ShardMutation>) {
     reply = co_await mutations_.handle(std::move(request));
   } else if constexpr (OneOf<Request, DecisionRequest>) {

@@ -1,11 +1,13 @@
 #include <algorithm>
 
-#include "fieldlock/limits.h"
 #include "namespace/queries.h"
 #include "shard/read_service.h"
 
 namespace fieldlock {
 namespace {
+
+/// Bounds the time that one page takes on the event loop.
+constexpr std::uint32_t max_page_entry_count = 4096;
 
 /// Yields the fragment that contains `name_hash`, or else the reply that says why there is none.
 Task<std::variant<HashRange, ShardReplyBody>> find_range(ShardNamespace& space, InodeId directory,
@@ -24,24 +26,12 @@ Task<std::variant<HashRange, ShardReplyBody>> find_range(ShardNamespace& space, 
   co_return ListPage{get_placement_error(placement)};
 }
 
-bool add_attributes(Workspace& workspace, Groups groups, std::vector<DirectoryEntry>& entries) {
-  for (DirectoryEntry& entry : entries) {
-    const InodeId inode = entry.attributes.inode;
-    if (entry.attributes.get_groups() != Groups::none ||
-        get_home_shard(inode) != workspace.get_namespace().shard)
-      continue;
-    if (const std::optional<InodeRow> row = workspace.read_inode(inode))
-      entry.attributes = row->select(inode, groups);
-  }
-  return true;
-}
-
 }  // namespace
 
 Task<ShardReplyBody> list_fragment(ShardNamespace& space, ShardList request) {
   const ListPosition& position = request.position;
   if (position.name_hash >= name_hash_end) co_return ListPage{};
-  co_await space.locks.wait_for_prepared_owners();
+  co_await space.locks.wait_for_prepared_holders(LockKey::for_part(request.directory, space.shard));
   auto found = co_await find_range(space, request.directory, position.name_hash);
   if (auto* reply = std::get_if<ShardReplyBody>(&found)) co_return std::move(*reply);
   const std::uint64_t range_end = std::get<HashRange>(found).get_end();
@@ -49,7 +39,7 @@ Task<ShardReplyBody> list_fragment(ShardNamespace& space, ShardList request) {
   const std::uint64_t layout_change_count = space.layout_change_count;
   const ScanPage scanned = co_await space.state.scan(
       make_entry_key(request.directory, position.name_hash, position.name) + '\0',
-      make_entry_key(request.directory, range_end, {}), std::clamp(request.limit, 1U, max_list_entry_count));
+      make_entry_key(request.directory, range_end, {}), std::clamp(request.limit, 1U, max_page_entry_count));
   // Entries that moved to another shard during the scan would be missed, so the caller asks again.
   if (space.layout_change_count != layout_change_count) co_return ListPage{.next = position};
 
@@ -64,13 +54,31 @@ Task<ShardReplyBody> list_fragment(ShardNamespace& space, ShardList request) {
   } else if (range_end != name_hash_end) {
     page.next = {range_end, {}};
   }
-  if (has_any(request.groups, Groups::simple)) {
-    Workspace workspace{space};
-    co_await compute_with_rows(
-        workspace, [&](Workspace& rows) { return add_attributes(rows, request.groups, page.entries); });
-  }
-  co_await space.state.wait_until_readable(space.state.get_latest_index());
+  co_await space.state.wait_until_readable(scanned.required_index);
   co_return page;
+}
+
+Task<ShardReplyBody> read_attributes(ShardNamespace& space, ShardAttributes request) {
+  const LockTable::PrepareSequence arrival = space.locks.get_prepare_sequence();
+  std::vector<std::string> keys;
+  keys.reserve(request.inodes.size());
+  for (const InodeId inode : request.inodes) {
+    keys.push_back(make_key(RowKind::inode, inode));
+    // A transaction that changes an inode of another shard always holds its link group.
+    while (LockOwner* writer =
+               space.locks.find_prepared_writer(LockKey::for_group(inode, Groups::link), arrival)) {
+      co_await writer->wait_for_release();
+    }
+  }
+  const BulkRead read = co_await space.state.read_in_bulk(keys);
+  ShardAttributesResult result{std::vector<std::optional<Attributes>>(keys.size())};
+  for (std::size_t index = 0; index < keys.size(); ++index) {
+    if (const std::optional<std::string>& value = read.values[index]) {
+      result.attributes[index] = decode_row<InodeRow>(*value).select(request.inodes[index], request.groups);
+    }
+  }
+  co_await space.state.wait_until_readable(read.required_index);
+  co_return result;
 }
 
 }  // namespace fieldlock

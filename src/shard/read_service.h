@@ -50,5 +50,6 @@ class ReadService {
 
 /// Lists one page of a fragment.
 Task<ShardReplyBody> list_fragment(ShardNamespace& space, ShardList request);
+Task<ShardReplyBody> read_attributes(ShardNamespace& space, ShardAttributes request);
 
 }  // namespace fieldlock

@@ -15,6 +15,8 @@ constexpr std::size_t max_pending_bytes = std::size_t{2} << 20U;
 /// The replay yields to other work after this many changes.
 constexpr std::size_t replay_slice_change_count = 4096;
 constexpr std::size_t scan_all_page_size = 4096;
+/// Chunks of one read run in parallel.
+constexpr std::ptrdiff_t bulk_read_chunk_size = 256;
 
 }  // namespace
 
@@ -62,14 +64,30 @@ const CachedRow* ShardState::find(std::string_view key) {
 }
 
 Task<> ShardState::load(std::vector<std::string> keys) {
-  const EvictionGuard guard{*this};
-  const Future<std::vector<std::optional<std::string>>> read{scheduler_};
-  store_.get(shard_, keys, [read](auto values) { read.set(std::move(values)); });
-  auto values = co_await read;
+  BulkRead read = co_await read_in_bulk(keys);
   for (std::size_t index = 0; index < keys.size(); ++index) {
     if (rows_.find(keys[index]) != nullptr) continue;
-    rows_.insert(std::move(keys[index]), std::move(values[index]), scheduler_.get_time());
+    rows_.insert(std::move(keys[index]), std::move(read.values[index]), scheduler_.get_time());
   }
+}
+
+Task<BulkRead> ShardState::read_in_bulk(const std::vector<std::string>& keys) {
+  const EvictionGuard guard{*this};
+  std::vector<Future<std::vector<std::optional<std::string>>>> chunks;
+  for (auto first = keys.begin(); first != keys.end();) {
+    const auto last = std::ranges::next(first, bulk_read_chunk_size, keys.end());
+    store_.get(shard_, {std::exchange(first, last), last},
+               [chunk = chunks.emplace_back(scheduler_)](auto values) { chunk.set(std::move(values)); });
+  }
+  BulkRead read;
+  for (const auto& chunk : chunks) std::ranges::move(co_await chunk, std::back_inserter(read.values));
+  for (std::size_t index = 0; index < keys.size(); ++index) {
+    if (const CachedRow* row = rows_.find(keys[index])) {
+      read.values[index] = row->value;
+      read.required_index = std::max(read.required_index, row->index);
+    }
+  }
+  co_return read;
 }
 
 Task<ScanPage> ShardState::scan(std::string begin, std::string end, std::size_t limit) {
@@ -93,6 +111,7 @@ Task<ScanPage> ShardState::scan(std::string begin, std::string end, std::size_t 
       continue;
     }
     const CachedRow& row = **next_written++;
+    page.required_index = std::max(page.required_index, row.index);
     if (next_stored != stored.end() && next_stored->key == row.key) ++next_stored;
     if (row.value) page.rows.push_back({row.key, *row.value});
   }

@@ -17,6 +17,12 @@ namespace fieldlock {
 struct ScanPage {
   std::vector<KeyValue> rows;
   std::optional<std::string> resume_after;  ///< Absent if the range is exhausted.
+  LogIndex required_index = 0;              ///< The latest entry that the page depends on.
+};
+
+struct BulkRead {
+  std::vector<std::optional<std::string>> values;
+  LogIndex required_index = 0;  ///< The latest entry that the values depend on.
 };
 
 /// A shard's key-value state as its leader sees it: the store, overlaid with every later change, committed or
@@ -37,6 +43,8 @@ class ShardState {
   /// Returns nullptr if the row must be loaded first. The pointer is valid until the next flush.
   [[nodiscard]] const CachedRow* find(std::string_view key);
   Task<> load(std::vector<std::string> keys);
+  /// Reads `keys` as they are when the task ends, on the store's threads, and caches nothing.
+  Task<BulkRead> read_in_bulk(const std::vector<std::string>& keys);
 
   /// Returns up to `limit` rows with begin <= key < end, as they are when the task ends. The page may be
   /// short or empty before the range is exhausted.
