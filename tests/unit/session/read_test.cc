@@ -153,13 +153,16 @@ TEST_F(ReadTest, FillsAPageAcrossFragmentsAndSkipsOnlyNamesThatAreGone) {
   answer_request(ListPage{Status::ok,
                           {make_entry("replaced", remote_file), make_entry("removed", remote_file)},
                           ListPosition{20}});
-  ASSERT_EQ(requests.size(), 3U);
-  answer_read(remote_file);
+  ASSERT_EQ(requests.size(), 2U);
+  answer_request(ShardAttributesResult{{make_entry("remote", remote_file, Groups::size).attributes}});
+  answer_request(ShardAttributesResult{{std::nullopt, std::nullopt}});
+  ASSERT_EQ(requests.size(), 2U);
   answer_request(ShardReadResult{Status::stale});
   answer_request(ShardReadResult{Status::stale});
   answer_read(file);
   answer_request(ShardReadResult{Status::not_found});
-  answer_request(ListPage{Status::ok, {make_entry("local", file, Groups::size)}});
+  answer_request(ListPage{Status::ok, {make_entry("local", file)}});
+  answer_request(ShardAttributesResult{{make_entry("local", file, Groups::size).attributes}});
   const auto page = clients[client].get_last_result<ListPage>();
   std::vector<std::pair<std::string, InodeId>> entries;
   for (const DirectoryEntry& entry : page.entries) {
