@@ -10,12 +10,19 @@ namespace {
 /// An epoch lasts about a minute.
 constexpr std::uint32_t retained_epoch_count = 15;
 
+struct SlotValue {
+  std::uint64_t sequence = 0;
+  ResultRow row;
+};
+
 }  // namespace
 
 void ResultTable::restore_result(std::string_view key, std::string_view value) {
-  const auto [client, sequence] = parse_result_key(key);
+  const auto [client, slot] = parse_result_key(key);
+  const auto [sequence, row] = decode_row<SlotValue>(value);
   ClientResults& results = clients_[client];
-  const ResultRow& row = results.rows[sequence] = decode_row<ResultRow>(value);
+  results.rows[sequence] = {slot, row};
+  results.slot_count = std::max(results.slot_count, slot + 1);
   results.sequence_floor = std::max(results.sequence_floor, row.sequence_floor);
   results.epoch = std::max(results.epoch, row.epoch);
 }
@@ -26,7 +33,7 @@ std::optional<MutationResult> ResultTable::find(const Mutation& mutation) const 
     const ClientResults& results = client->second;
     if (mutation.sequence < results.sequence_floor) return expired;
     if (const auto row = results.rows.find(mutation.sequence); row != results.rows.end())
-      return row->second.result;
+      return row->second.row.result;
   }
   if (mutation.epoch <= expired_epoch_) return expired;
   return std::nullopt;
@@ -37,11 +44,18 @@ void ResultTable::add_row(ClientId client, std::uint64_t sequence, ResultRow row
   row.sequence_floor = results.sequence_floor = std::max(results.sequence_floor, row.sequence_floor);
   row.epoch = results.epoch = std::max(results.epoch, row.epoch);
   while (!results.rows.empty() && results.rows.begin()->first < results.sequence_floor) {
-    state_.write(make_result_key(client, results.rows.begin()->first), std::nullopt);
+    results.free_slots.push_back(results.rows.begin()->second.slot);
+    state_.write(make_result_key(client, results.free_slots.back()), std::nullopt);
     results.rows.erase(results.rows.begin());
   }
-  const bool is_new = results.rows.insert_or_assign(sequence, row).second;
-  state_.write(make_result_key(client, sequence), encode(row), is_new);
+  const auto [stored, is_new] = results.rows.try_emplace(sequence);
+  if (is_new) {
+    if (results.free_slots.empty()) results.free_slots.push_back(results.slot_count++);
+    stored->second.slot = results.free_slots.back();
+    results.free_slots.pop_back();
+  }
+  stored->second.row = row;
+  state_.write(make_result_key(client, stored->second.slot), encode(SlotValue{sequence, row}), is_new);
 }
 
 void ResultTable::record(const Mutation& mutation, const MutationResult& result) {
@@ -59,8 +73,8 @@ ResultHandover ResultTable::collect(InodeId directory, bool with_floors) const {
   ResultHandover handover{.expired_epoch = expired_epoch_};
   for (const auto& [client, results] : clients_) {
     if (with_floors) handover.records.push_back({client, 0, {results.sequence_floor, results.epoch}});
-    for (const auto& [sequence, row] : results.rows) {
-      if (row.directory == directory) handover.records.push_back({client, sequence, row});
+    for (const auto& [sequence, stored] : results.rows) {
+      if (stored.row.directory == directory) handover.records.push_back({client, sequence, stored.row});
     }
   }
   return handover;
@@ -81,8 +95,8 @@ void ResultTable::expire(std::uint32_t current_epoch) {
     }
     state_.begin_change();
     raise_expired_epoch(results.epoch);
-    for (const auto& [sequence, row] : results.rows)
-      state_.write(make_result_key(client, sequence), std::nullopt);
+    for (const auto& [sequence, stored] : results.rows)
+      state_.write(make_result_key(client, stored.slot), std::nullopt);
     position = clients_.erase(position);
   }
 }

@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <vector>
 
 #include "namespace/rows.h"
 #include "state/shard_state.h"
@@ -34,10 +35,17 @@ class ResultTable {
   void expire(std::uint32_t current_epoch);
 
  private:
+  /// A row's key holds a slot number, not its sequence, so that one put replaces a confirmed result.
+  struct StoredResult {
+    std::uint64_t slot = 0;
+    ResultRow row;
+  };
   struct ClientResults {
     std::uint64_t sequence_floor = 0;
     std::uint32_t epoch = 0;
-    absl::btree_map<std::uint64_t, ResultRow> rows;
+    absl::btree_map<std::uint64_t, StoredResult> rows;  ///< By sequence.
+    std::vector<std::uint64_t> free_slots;
+    std::uint64_t slot_count = 0;
   };
 
   void add_row(ClientId client, std::uint64_t sequence, ResultRow row);

@@ -64,10 +64,10 @@ std::string make_link_key(InodeId inode, std::uint64_t link_id) {
   return key;
 }
 
-std::string make_result_key(ClientId client, std::uint64_t sequence) {
+std::string make_result_key(ClientId client, std::uint64_t slot) {
   std::string key = make_key(RowKind::result);
   append_big_endian(key, std::to_underlying(client));
-  append_varint(key, sequence);
+  append_varint(key, slot);
   return key;
 }
 

@@ -28,7 +28,7 @@ enum class RowKind : char {
   decision = 'd',       ///< transaction: the participants of a commit that are not known to have applied it
   expired_epoch = 'e',  ///< The latest request epoch whose results were dropped.
   prepared = 'p',       ///< transaction: PreparedWork
-  result = 'r',         ///< client, sequence: ResultRow
+  result = 'r',         ///< client, slot: sequence, ResultRow
   unreported = 'u',     ///< directory: nothing; present while PartRow::is_unreported
 };
 inline constexpr std::string_view recovered_row_kinds = "adepru";
@@ -98,7 +98,7 @@ std::string make_key(RowKind kind);
 std::string make_key(RowKind kind, InodeId inode);
 std::string make_key(RowKind kind, const TransactionId& transaction);
 std::string make_link_key(InodeId inode, std::uint64_t link_id);
-std::string make_result_key(ClientId client, std::uint64_t sequence);
+std::string make_result_key(ClientId client, std::uint64_t slot);
 /// `name_hash` may be name_hash_end, for the end of a range.
 std::string make_entry_key(InodeId directory, std::uint64_t name_hash, std::string_view name);
 
