@@ -53,7 +53,9 @@ bool GrantTable::admit(const GrantKey& key) {
 
 GrantTable::SimpleLock& GrantTable::get_lock(const GrantKey& key) {
   if (locks_.empty()) sweep_timer_ = {context_.scheduler, sweep_period, [this] { sweep(); }};
-  SimpleLock& lock = locks_[key];
+  const auto [position, is_new] = locks_.try_emplace(key);
+  if (is_new) sweep_queue_.push_back(key);
+  SimpleLock& lock = position->second;
   refresh(lock);
   return lock;
 }
@@ -153,11 +155,9 @@ Task<> GrantTable::wait_for_recall(GrantKey key) {
 Task<> GrantTable::recall_names(InodeId directory, HashRange range) {
   co_await leases_.wait_for_recovery();
   std::vector<GrantKey> keys;
-  const auto end = locks_.lower_bound(GrantKey::for_name(directory, range.get_end()));
-  for (auto position = locks_.lower_bound(GrantKey::for_name(directory, range.get_begin())); position != end;
-       ++position) {
-    keys.push_back(position->first);
-  }
+  std::ranges::copy_if(sweep_queue_, std::back_inserter(keys), [&](const GrantKey& key) {
+    return key.inode == directory && key.group == Groups::none && range.contains(key.name_hash);
+  });
   for (const GrantKey& key : keys) start_recall(key, false);
   for (const GrantKey& key : keys) co_await wait_for_recall(key);
 }
@@ -195,13 +195,14 @@ void GrantTable::sweep() {
   const TimePoint time = context_.scheduler.get_time();
   std::size_t excess_count =
       leases_.is_recovering() ? 0 : locks_.size() - std::min(locks_.size(), max_key_count_);
-  auto position = locks_.lower_bound(sweep_position_);
-  for (std::size_t count = 0; count < sweep_key_count && position != locks_.end(); ++count) {
+  for (std::size_t count = std::min(sweep_key_count, sweep_queue_.size()); count > 0; --count) {
+    const auto position = locks_.find(sweep_queue_.front());
+    sweep_queue_.pop_front();
     SimpleLock& lock = position->second;
     refresh(lock);
     const bool is_idle = lock.state == SimpleLockState::shared;
     if (is_idle && lock.holdings.empty() && lock.last_write_time < time - frequent_write_interval) {
-      position = locks_.erase(position);
+      locks_.erase(position);
       excess_count -= std::min<std::size_t>(excess_count, 1);
       continue;
     }
@@ -214,9 +215,8 @@ void GrantTable::sweep() {
       transition(lock, SimpleLockEvent::writer_arrived);
       advance_recall(position->first, lock);
     }
-    ++position;
+    sweep_queue_.push_back(position->first);
   }
-  sweep_position_ = position == locks_.end() ? GrantKey{} : position->first;
   if (!locks_.empty()) sweep_timer_ = {context_.scheduler, sweep_period, [this] { sweep(); }};
 }
 

@@ -1,10 +1,10 @@
 #pragma once
 
-#include <absl/container/btree_map.h>
 #include <absl/container/inlined_vector.h>
+#include <absl/container/node_hash_map.h>
 
 #include <cstdint>
-#include <memory>
+#include <deque>
 #include <set>
 #include <vector>
 
@@ -75,9 +75,9 @@ class GrantTable : private HolderLeases::Listener {
   std::size_t max_key_count_;
   Duration writer_timeout_;
   HolderLeases leases_;
-  absl::btree_map<GrantKey, SimpleLock> locks_;
+  absl::node_hash_map<GrantKey, SimpleLock> locks_;
   std::multiset<InodeId> blocked_directories_;
-  GrantKey sweep_position_;
+  std::deque<GrantKey> sweep_queue_;  ///< Every key of locks_.
   Timer sweep_timer_;
   std::vector<std::uint32_t> recent_read_tags_;
   TimePoint free_admission_time_;

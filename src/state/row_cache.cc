@@ -13,20 +13,28 @@ constexpr Duration min_residence = 100ms;
 
 }  // namespace
 
-RowCache::Partition& RowCache::get_partition(std::string_view key) {
-  return partitions_.at(XXH3_64bits(key.data(), key.size()) % partitions_.size());
+RowCache::HashedKey::HashedKey(std::string_view unhashed_key)
+    : key_hash(XXH3_64bits(unhashed_key.data(), unhashed_key.size())), key(unhashed_key) {}
+
+RowCache::Partition& RowCache::get_partition(std::size_t key_hash) {
+  // A partition's table uses the low bits.
+  return partitions_.at((key_hash >> 48U) % partitions_.size());
 }
 
 CachedRow* RowCache::find(std::string_view key) {
-  const Partition& partition = get_partition(key);
-  const auto position = partition.find(key);
+  const HashedKey hashed_key{key};
+  const Partition& partition = get_partition(hashed_key.key_hash);
+  const auto position = partition.find(hashed_key);
   return position == partition.end() ? nullptr : *position;
 }
 
 CachedRow& RowCache::insert(std::string key, std::optional<std::string> value, TimePoint time) {
-  CachedRow& row = *eviction_queue_.emplace_back(std::make_unique<CachedRow>(
-      CachedRow{.key = std::move(key), .value = std::move(value), .queue_time = time}));
-  get_partition(row.key).insert(&row);
+  CachedRow& row =
+      *eviction_queue_.emplace_back(std::make_unique<CachedRow>(CachedRow{.key_hash = HashedKey{key}.key_hash,
+                                                                          .key = std::move(key),
+                                                                          .value = std::move(value),
+                                                                          .queue_time = time}));
+  get_partition(row.key_hash).insert(&row);
   ++recent_insert_count_;
   return row;
 }
@@ -46,7 +54,7 @@ void RowCache::evict(std::size_t max_row_count, LogIndex max_index, TimePoint ti
       eviction_queue_.push_back(std::move(row));
       continue;
     }
-    get_partition(row->key).erase(row.get());
+    get_partition(row->key_hash).erase(row.get());
     if (row->is_ordered) ordered_.erase(row.get());
   }
 }

@@ -17,6 +17,7 @@ namespace fieldlock {
 
 /// The latest value of a key, committed or not.
 struct CachedRow {
+  std::size_t key_hash = 0;
   std::string key;
   std::optional<std::string> value;
   LogIndex index = 0;       ///< The entry that last wrote it; 0 if it was read from the store.
@@ -51,17 +52,24 @@ class RowCache {
   static std::string_view get_key(std::string_view key) { return key; }
   static std::string_view get_key(const CachedRow* row) { return row->key; }
 
+  struct HashedKey {
+    explicit HashedKey(std::string_view unhashed_key);
+    HashedKey(const CachedRow* row) : key_hash(row->key_hash), key(row->key) {}  // NOLINT(*-explicit-*)
+    bool operator==(const HashedKey&) const = default;
+    std::size_t key_hash;
+    std::string_view key;
+  };
   struct KeyHash {
     using is_transparent = void;  // NOLINT(readability-identifier-naming)
-    std::size_t operator()(const auto& row) const { return absl::Hash<std::string_view>{}(get_key(row)); }
+    std::size_t operator()(const HashedKey& key) const { return key.key_hash; }
   };
   struct KeyEqual {
     using is_transparent = void;  // NOLINT(readability-identifier-naming)
-    bool operator()(const auto& left, const auto& right) const { return get_key(left) == get_key(right); }
+    bool operator()(const HashedKey& left, const HashedKey& right) const { return left == right; }
   };
   using Partition = absl::flat_hash_set<CachedRow*, KeyHash, KeyEqual>;
 
-  Partition& get_partition(std::string_view key);
+  Partition& get_partition(std::size_t key_hash);
 
   /// A rehash pauses the event loop in proportion to one partition's size.
   std::array<Partition, 128> partitions_;

@@ -22,7 +22,8 @@ rocksdb::BlockBasedTableOptions make_table_options(std::size_t cache_byte_count)
   table.index_type = rocksdb::BlockBasedTableOptions::kTwoLevelIndexSearch;
   table.partition_filters = true;
   table.metadata_cache_options.top_level_index_pinning = rocksdb::PinningTier::kAll;
-  table.metadata_cache_options.partition_pinning = rocksdb::PinningTier::kNone;
+  // Every lookup probes the filters of the small recent files, whose number is bounded.
+  table.metadata_cache_options.partition_pinning = rocksdb::PinningTier::kFlushedAndSimilar;
   return table;
 }
 
