@@ -1,0 +1,2 @@
+add_test_suite(promise_test fieldlock_cluster_test_support)
+target_sources(promise_test PRIVATE holders.cc)
