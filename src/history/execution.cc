@@ -81,12 +81,11 @@ void Execution::write(const RegisterKey& key, Value value) {
 
 void Execution::add_delta(InodeId directory, Statistic statistic, Range range) {
   CounterBounds* counter = &model_.get_directory(directory).get_bounds(statistic);
-  const auto position = std::ranges::find(trace_.deltas, counter, &Delta::counter);
-  if (position == trace_.deltas.end()) {
-    trace_.deltas.push_back({counter, range});
-  } else {
-    position->range = position->range + range;
-  }
+  auto delta = std::ranges::find(trace_.deltas, counter, &Delta::counter);
+  if (delta == trace_.deltas.end()) delta = trace_.deltas.insert(delta, {counter});
+  delta->range = delta->range + range;
+  // Bytes change on each inode's own shard, so the moved and the replaced file of a rename are two changes.
+  delta->partial = statistic == Statistic::byte_count ? delta->partial + range.unite({}) : delta->range;
 }
 
 }  // namespace fieldlock::history

@@ -28,6 +28,7 @@ struct Write {
 struct Delta {
   CounterBounds* counter = nullptr;
   Range range;
+  Range partial;  ///< What a concurrent read may see of it.
 };
 
 /// The pages of a listing before the current one.

@@ -12,6 +12,14 @@ void Register::supersede(CallIndex writer, Time last_start, Time first_end, Time
   for (Version* version : older) expire(*version, first_end, now);
 }
 
+void Register::withdraw_alternatives(const Version& written, Time now) {
+  // An open writer withdraws them itself when it commits.
+  if (!written.is_committed || live_.size() == 1) return;
+  for (Version* version : std::vector{live_}) {
+    if (version != &written && version->writer == written.writer) expire(*version, min_time, now);
+  }
+}
+
 void Register::expire_unseen(std::span<Version* const> seen, Time since, Time now) {
   for (Version* version : std::vector{live_}) {
     if (version->first_end < since && std::ranges::count(seen, version) == 0) expire(*version, now, now);

@@ -89,6 +89,8 @@ class Register {
 
   /// Records that a version by `writer`, written by `first_end`, was current at `last_start` or later.
   void supersede(CallIndex writer, Time last_start, Time first_end, Time now);
+  /// Records that the writer of `written` wrote that version, and so none of its others.
+  void withdraw_alternatives(const Version& written, Time now);
   /// Records that a read from `since` until `now` returned one of `seen`.
   void expire_unseen(std::span<Version* const> seen, Time since, Time now);
   /// For Field::links, where each write derives from the last: records that `writer`, which started at

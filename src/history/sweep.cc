@@ -231,6 +231,7 @@ void Sweep::apply_observation(const Observation& observation, const Evaluation& 
     return observation.source->expire_unseen(observation.versions, observation.since, now_);
   }
   Version& version = *observation.versions.front();
+  observation.source->withdraw_alternatives(version, now_);
   if (open_mutations_.contains(version.writer)) commit_queue_.push_back(&version);
   version.first_end = std::min(version.first_end, now_);
   version.last_start = std::max(version.last_start, observation.since);

@@ -11,6 +11,10 @@ Status get_status(const HistoryRecord& record) {
   return record.result ? Status::ok : record.result.error().status;
 }
 
+bool has_answer(const HistoryRecord& record) {
+  return get_status(record) != Status::unknown && get_status(record) != Status::retry;
+}
+
 bool is_lock_request(const AnyRequest& request) {
   return std::holds_alternative<Lock>(request) || std::holds_alternative<Unlock>(request);
 }
@@ -139,12 +143,12 @@ void Workload::run_locked_writes(Worker& worker, const Lock& lock, std::uint64_t
 void Workload::resend_unknown_call(Worker& worker) {
   const HistoryRecord unknown = std::move(worker.unknown_calls.back());
   worker.unknown_calls.pop_back();
-  worker.client->resend(
-      unknown, draw_timeout(), track_result(worker, [this, &worker, unknown](const HistoryRecord& record) {
-        const bool is_repeated = get_status(record) != Status::unknown && random_.draw_percent(15);
-        if (is_repeated) worker.unknown_calls.push_back(unknown);
-        schedule_step(worker);
-      }));
+  worker.client->resend(unknown, draw_timeout(),
+                        track_result(worker, [this, &worker, unknown](const HistoryRecord& record) {
+                          const bool is_repeated = has_answer(record) && random_.draw_percent(15);
+                          if (is_repeated) worker.unknown_calls.push_back(unknown);
+                          schedule_step(worker);
+                        }));
 }
 
 void Workload::execute(Worker& worker, AnyRequest request, const Credentials& credentials,
@@ -158,7 +162,7 @@ Workload::Continuation Workload::track_result(Worker& worker, Continuation conti
           continuation = std::move(continuation)](const HistoryRecord& record) mutable {
     generator_.learn(record);
     const Status status = get_status(record);
-    if (needs_answer && (status == Status::unknown || status == Status::retry)) {
+    if (needs_answer && !has_answer(record)) {
       std::string line;
       append_history_record(line, record);
       failures_.push_back(fmt::format("a call on the healed cluster got no answer: {}", trim_line(line)));

@@ -48,6 +48,17 @@ TEST(StatisticsCheck, BytesFollowTheOldestLink) {
   EXPECT_TRUE(unlinked.with(70, 80, Stat{"/d"}, make_dirstat(0, 7)).violates(Check::direct_statistics));
 }
 
+TEST(StatisticsCheck, ReplacingRenameChangesTheBytesOfEachFileSeparately) {
+  const auto history = HistoryBuilder{}
+                           .with(1, 2, SetSize{"/d/f", 1})
+                           .with(3, 4, Create{"/g"}, InodeReply{other_inode})
+                           .with(5, 6, SetSize{"/g", 3})
+                           .with(10, 40, Rename{"/g", "/d/f"});
+  EXPECT_TRUE(history.with(20, 30, Stat{"/d"}, make_dirstat(1, 0)).passes(Check::direct_statistics));
+  EXPECT_TRUE(history.with(20, 30, Stat{"/d"}, make_dirstat(1, 5)).violates(Check::direct_statistics));
+  EXPECT_TRUE(history.with(50, 60, Stat{"/d"}, make_dirstat(1, 0)).violates(Check::direct_statistics));
+}
+
 TEST(TotalsCheck, ExactOnlyAfterQuiet) {
   const auto history = HistoryBuilder{}.with(10, 20, SetSize{"/d/f", 7});
   const TotalsReply outdated{{1, 1, 0}};

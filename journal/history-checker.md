@@ -1,0 +1,32 @@
+# History checker
+
+## Problem
+
+One checker must judge small histories full of conflicting renames, links and `unknown` results, and benchmark
+histories with thousands of calls in flight. It must raise no false alarm.
+
+## Options
+
+- **Search for a linearization** (Wing and Gong). Not built. It is exponential in the calls that overlap, every
+  `unknown` overlaps everything after it, and renames and path steps prevent splitting the history by key.
+- **One sweep over sets of possible values.** Chosen. Each name and group keeps the versions that may be current, with
+  the bounds of the zone test for registers. Each operation is a plain function that runs once for each choice of
+  versions. What all explanations of a call share is then certain, and removes older versions. Seeing one write of an
+  unfinished mutation commits all its writes, which checks atomicity. The price is that each register is judged by
+  itself, so some violations among ambiguous calls pass; 4% of the simulator's calls are ambiguous.
+
+## What failed
+
+- Following every file through a storm of 21,000 calls, 500 at a time over 100 names, did not finish within a minute.
+  With a limit on each file's possible sets of links it took 5 s, with those files undecided. That limit was too tight
+  for small histories (9 of 60 seeds undecided), so it now depends on the number of open mutations, and an inode loses
+  its links before its identity.
+- A symlink cycle through a name with two possible values has 2^40 executions. A cycle now ends at its first repeat.
+- Concurrent links left versions that no order can produce. A links version now records what it replaced.
+- Wrong guess: those versions were the main cause of undecided seeds. Much of the rest came from a rename with two
+  possible sources, whose other version stayed after a read had seen one.
+- A stat was allowed `ENOENT` when its inode was removed after the lookup. That hid a replaced target that is briefly
+  absent, so only mutations have this allowance now.
+- At least five of 30,000 seeds showed a `byte_count` below both the value before and the value after a replacing
+  rename. The two files' bytes change on their own shards, and a gather may include either change alone. The checker
+  had treated the rename as one change, and now treats its bytes as two. Entry counts remain one change.

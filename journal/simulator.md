@@ -1,0 +1,37 @@
+# Simulator
+
+## Problem
+
+100,000 seeds should take about ten minutes, and a seed should still contain races, failovers and splits.
+
+## Choices
+
+- Workers sleep until a shared instant and then call together, on few names. About 860 calls per seed then conflict
+  often; evenly spread calls would rarely overlap.
+- Each threshold is its default or tiny, and each operation and fault has weight zero in some seeds.
+- A hash of the probe name and the seed selects the probes at which servers crash. Choosing among occurrences instead
+  would spend nearly all crashes on frequent steps.
+- Each seed runs in a forked child, so that a broken invariant fails one seed.
+
+30,000 seeds took 36 CPU minutes on a busy machine, 72 ms for each.
+
+## Planted bugs
+
+Each bug alone, on seeds 1 to 300, none of which fails without it.
+
+| Bug | Failed seeds | Most frequent first violation |
+|---|---|---|
+| Raft counts an entry as synced when the sync starts | 1 | `cache_hit` |
+| A client ignores every 16th revoke | 153 | `cache_hit` |
+| No lease wait after failover | 1 | `cache_hit` |
+| Some reports of totals are acknowledged and not accounted | 287 | `recursive_totals` |
+| No resend check | 283 | `resend` |
+| A restarted voter counts as confirmed | 4 | `name` |
+| An authority expires a holder half a lease early | 0; 6 of the next 1,200 | `path`, `cache_hit`, `field_group` |
+
+The bugs in durability and in lease waits fail about one seed in 300, so only a long run excludes them.
+
+## Found in the product
+
+`set_times` on a directory dereferenced a contributor that an unvalidated list named and the row no longer had: 13 of
+the first 1,500 seeds.
