@@ -27,6 +27,6 @@ histories with thousands of calls in flight. It must raise no false alarm.
   possible sources, whose other version stayed after a read had seen one.
 - A stat was allowed `ENOENT` when its inode was removed after the lookup. That hid a replaced target that is briefly
   absent, so only mutations have this allowance now.
-- At least five of 30,000 seeds showed a `byte_count` below both the value before and the value after a replacing
+- Six of 30,000 seeds showed a `byte_count` below both the value before and the value after a replacing
   rename. The two files' bytes change on their own shards, and a gather may include either change alone. The checker
   had treated the rename as one change, and now treats its bytes as two. Entry counts remain one change.
