@@ -78,12 +78,13 @@ Status plan_operation(MutationPlanner& planner, const RenameOperation& operation
   if (!destination) return destination.error();
   const EntryRow& moved = *source->entry;
   if (operation.no_replace && destination->entry) return Status::exists;
-  if (operation.must_be_directory && moved.type != FileType::directory) return Status::not_directory;
 
   const bool changes_parent = source->target->inode != destination->target->inode;
   Status status =
       changes_parent ? check_ancestry(planner.get_planner(), *source, moved, *destination) : Status::ok;
-  if (status != Status::ok || (destination->entry && destination->entry->inode == moved.inode)) return status;
+  if (status != Status::ok) return status;
+  if (operation.must_be_directory && moved.type != FileType::directory) return Status::not_directory;
+  if (destination->entry && destination->entry->inode == moved.inode) return Status::ok;
   status = check_permissions(planner, *source, moved, *destination);
   if (status == Status::ok && destination->entry) status = planner.remove_link(*destination->entry);
   if (status != Status::ok) return status;
