@@ -90,13 +90,16 @@ void LockOwner::acquire_now(std::span<const LockRequest> requests) {
   }
 }
 
-Task<> LockOwner::acquire_in_order(LockRequest request) {
+Task<> LockOwner::acquire_in_order(LockRequest request, TimePoint start_time) {
   if (holds(request)) co_return;
   check(held_.empty() || held_.rbegin()->first < request.key, "locks are acquired in the global order");
   if (!awaited_key_) {
     awaited_key_ = request.key;
     LockTable::Lock& lock = table_.locks_[request.key];
-    lock.waiters.push_back({this, request.mode});
+    const auto predecessor =
+        std::find_if(lock.waiters.rbegin(), lock.waiters.rend(),
+                     [&](const LockTable::Waiter& waiter) { return waiter.start_time <= start_time; });
+    lock.waiters.insert(predecessor.base(), {this, request.mode, start_time});
     table_.settle(request.key, lock);
   }
   if (awaited_key_) co_await acquisition_waiters_.wait(table_.scheduler_);

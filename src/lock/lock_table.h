@@ -16,7 +16,7 @@ namespace fieldlock {
 
 class LockOwner;
 
-/// The locks that operations hold on one shard, with FIFO queues. A lock without holders uses no memory.
+/// The locks that operations hold on one shard, with queues. A lock without holders uses no memory.
 class LockTable {
  public:
   /// Numbers the owners in the order in which they were prepared.
@@ -46,6 +46,7 @@ class LockTable {
   struct Waiter {
     LockOwner* owner = nullptr;
     LockMode mode = LockMode::shared;
+    TimePoint start_time;
   };
   struct Lock {
     LockMode mode = LockMode::shared;
@@ -83,9 +84,11 @@ class LockOwner {
   [[nodiscard]] bool can_acquire(std::span<const LockRequest> requests) const;
   /// Requires can_acquire.
   void acquire_now(std::span<const LockRequest> requests);
-  /// Waits in the lock's queue. Every held key must precede request.key. It ends without the lock after
-  /// release_all. Concurrent calls must request the same lock.
-  Task<> acquire_in_order(LockRequest request);
+  /// Waits in the lock's queue, which is FIFO by the `start_time` of each whole operation,
+  /// so that an operation that holds locks and has waited long does not start over at each further one.
+  /// Every held key must precede request.key. It ends without the lock after release_all. Concurrent calls
+  /// must request the same lock.
+  Task<> acquire_in_order(LockRequest request, TimePoint start_time = {});
 
   /// Returns whether it released anything.
   bool release_from(const LockKey& first_key);

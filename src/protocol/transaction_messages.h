@@ -9,6 +9,7 @@
 #include <string>
 #include <vector>
 
+#include "base/clock.h"
 #include "protocol/lock_key.h"
 #include "protocol/steps.h"
 
@@ -42,6 +43,7 @@ struct AcquireRequest {
   std::optional<LockKey> release_from;
   std::vector<LockRequest> locks;
   std::vector<Query> queries;
+  Duration age{};  ///< Of the operation. Unlike a time, it needs no agreement of clocks.
 };
 
 /// A participant's share of a transaction, as it is journaled.

@@ -50,8 +50,9 @@ Task<Facts> Participant::handle(AcquireRequest request) {
   if (request.release_from || !request.locks.empty()) {
     branch = get_branch(request.transaction);
     if (request.release_from) branch->locks.release_from(*request.release_from);
+    const TimePoint start_time = context_.scheduler.get_time() - request.age;
     for (const LockRequest& lock : request.locks) {
-      if (!branch->is_finished) co_await branch->locks.acquire_in_order(lock);
+      if (!branch->is_finished) co_await branch->locks.acquire_in_order(lock, start_time);
     }
   } else if (const auto known = branches_.find(request.transaction); known != branches_.end()) {
     branch = known->second;

@@ -21,6 +21,7 @@ Transaction::Transaction(Coordinator& coordinator, Plannable& operation, ClientI
       operation_(operation),
       client_(client),
       acquisition_(acquisition),
+      start_time_(coordinator.context.scheduler.get_time()),
       inputs_(coordinator),
       local_locks_(coordinator.space.locks),
       plan_(coordinator.space, inputs_, local_locks_, 0) {}
@@ -148,13 +149,16 @@ Task<> Transaction::acquire_run(const LockRequest* first) {
     return request.key.shard != key.shard || request.key.kind != key.kind;
   });
   if (key.shard == plan_.get_shard()) {
-    for (const LockRequest& request : std::span{first, end}) co_await local_locks_.acquire_in_order(request);
+    for (const LockRequest& request : std::span{first, end})
+      co_await local_locks_.acquire_in_order(request, start_time_);
     co_return;
   }
   const std::vector<Query>& queries = plan_.get_remote_work().at(key.shard).queries;
   contacted_shards_.insert(key.shard);
-  Facts facts =
-      co_await coordinator_.router.call(key.shard, AcquireRequest{get_id(), {}, {first, end}, queries});
+  Facts facts = co_await coordinator_.router.call(
+      key.shard,
+      AcquireRequest{
+          get_id(), {}, {first, end}, queries, coordinator_.context.scheduler.get_time() - start_time_});
   inputs_.learn(key.shard, queries, std::move(facts));
   for (const LockRequest& request : std::span{first, end}) remote_locks_.emplace(request.key, request.mode);
 }

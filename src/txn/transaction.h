@@ -68,6 +68,7 @@ class Transaction {
   Plannable& operation_;
   ClientId client_;
   Acquisition acquisition_;
+  TimePoint start_time_;
   RemoteInputs inputs_;
   LockOwner local_locks_;
   std::int64_t time_ns_ = 0;
