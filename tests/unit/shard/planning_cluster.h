@@ -17,8 +17,8 @@ class PlanningCluster : public PlanInputs {
   };
 
   PlanningCluster() {
-    for (std::uint16_t shard = 0; shard < cluster_map_.shard_count; ++shard)
-      shards_.emplace_back(scheduler_, cluster_map_, ShardId{shard});
+    for (std::uint32_t shard = 0; shard < cluster_map_.shard_count; ++shard)
+      shards_.emplace_back(scheduler_, cluster_map_, static_cast<ShardId>(shard));
     create_directory_rows(root_inode, {root_inode, {}}, ShardId{0}, 0777);
   }
 

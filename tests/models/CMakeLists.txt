@@ -1,0 +1,46 @@
+# Searches models/MODEL.pml with the macros in ARGN. models/check_model.sh lists the values of `expected`.
+function(add_model_test model expected)
+  string(JOIN . name model ${model} ${ARGN} ${expected})
+  add_test(NAME ${name} COMMAND ${PROJECT_SOURCE_DIR}/models/check_model.sh
+                                ${PROJECT_SOURCE_DIR}/models/${model}.pml ${expected} ${ARGN})
+  set_tests_properties(${name} PROPERTIES LABELS models TIMEOUT 600)
+endfunction()
+
+# Each macro in ARGN selects a broken variant that must violate `property`.
+function(add_broken_variants model property)
+  foreach(variant IN LISTS ARGN)
+    add_model_test(${model} ${property} ${variant})
+  endforeach()
+endfunction()
+
+add_model_test(leases verified)
+add_model_test(leases verified PIPELINE_TO_CLIENT)
+add_broken_variants(leases no_stale_replica ACCEPT_OLD_TERM COUNT_FROM_RECEIPT)
+add_broken_variants(leases no_stale_client_cache NO_WAIT_AFTER_FAILOVER
+  SKIP_REVOKE UNNESTED_CLIENT_LEASE RENEW_PAST_REVOKE OMIT_REVOKED_KEYS FORGET_EARLIER_INCARNATION)
+add_broken_variants(leases lost_recall_ends_within_a_lease RENEW_PAST_RECALL)
+
+add_model_test(totals verified)
+add_model_test(totals verified GATHER)
+add_broken_variants(totals totals_are_exact
+  COUNT_REPORT_TWICE NO_VERSION_CHECK REPORT_UNCOMMITTED ACKNOWLEDGE_BEFORE_COMMIT CLEAR_AFTER_OLD_REPORT)
+add_model_test(totals gather_is_fresh GATHER JOIN_RUNNING_GATHER)
+
+add_model_test(lock_order verified)
+add_model_test(lock_order verified KEY_COUNT=2)
+add_model_test(lock_order progress)
+add_model_test(lock_order progress KEY_COUNT=2)
+add_broken_variants(lock_order deadlock WRONG_ORDER)
+add_broken_variants(lock_order starvation TRY_FOREVER)
+add_broken_variants(lock_order commit_holds_its_locks TRUST_UNPREPARED_LOCKS)
+add_model_test(lock_order starvation KEY_COUNT=2 UNFAIR_QUEUE)
+
+add_model_test(two_phase_commit verified)
+add_broken_variants(two_phase_commit applied_at_most_once NO_TERM_FENCE)
+add_broken_variants(two_phase_commit commit_is_never_lost
+  ACKNOWLEDGE_WITHOUT_LEASE ACKNOWLEDGE_BEFORE_COMMIT VOTE_BEFORE_COMMIT PRESUME_ABORT_WHILE_RUNNING)
+
+add_model_test(restart verified)
+add_broken_variants(restart one_leader_per_term VOTE_BEFORE_CONFIRMATION MAJORITY_RECOVERY CONFIRM_WITHOUT_QUORUM)
+add_broken_variants(restart committed_entries_survive
+  CONFIRM_BEFORE_CATCH_UP COUNT_UNCONFIRMED_ACKNOWLEDGEMENTS NO_START_WAIT)
