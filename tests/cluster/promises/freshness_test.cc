@@ -67,6 +67,24 @@ TEST_F(FreshnessTest, AChangeOfAnAncestorGovernsCachedPathsOnEveryServer) {
   expect_change(make_stat("/a/b/c/file"), Chmod{"/a", 0711}, "status", "ok");
 }
 
+TEST_F(FreshnessTest, ManyGrantsStayFreshAcrossAFailover) {
+  const std::size_t file_count = select_size(500, 50'000);
+  const InodeId directory = take_value(admin.call(Mkdir{"/many", 0755, 64})).inode;
+  const auto get_file = [&](std::size_t index) { return Location{directory, std::to_string(index)}; };
+  call_concurrently(admin, file_count, [&](std::size_t index) { return Create{get_file(index)}; });
+  const std::uint32_t authority = locate_authority(get_file(0));
+  Client holder =
+      take_value(cluster.open_cluster().open_session({(authority + 1) % server_count, 10 * file_count}));
+  call_concurrently(holder, file_count, [&](std::size_t index) { return Stat{get_file(index)}; });
+  const TimePoint crash_time = BootClock::now();
+  cluster.kill_server(authority);
+  take_value(admin.call(Chmod{get_file(0), 0600}));
+  print_duration("from the crash until a chmod", BootClock::now() - crash_time);
+  call_concurrently(admin, file_count, [&](std::size_t index) { return Chmod{get_file(index), 0600}; });
+  for (std::size_t index = 0; index < file_count; ++index)
+    ASSERT_EQ(read_mode(holder, get_file(index)), 0600U);
+}
+
 TEST_F(FreshnessTest, RenameRevokesGrantsInEveryPlacementOfParentsAndInodes) {
   std::vector<std::string> directories;
   const std::uint32_t base = std::min(server_count, 4U);

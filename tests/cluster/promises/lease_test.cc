@@ -79,6 +79,47 @@ TEST_F(LeaseExpiryTest, AnAbandonedExplicitLockEndsDespiteACrashOfItsAuthority) 
   EXPECT_TRUE(admin.call(SetXattr{"/shared", "user.key", "new"}));
 }
 
+/// The unresponsive holder is the only one, so no other wait can hide an early write.
+class SoleHolderTest : public ScenarioTest {
+ protected:
+  void expect_chmod_after_grant(std::uint32_t session_server, const std::function<void()>& inject_fault) {
+    UnresponsiveHolder holder{cluster.get_client_config_path(), session_server};
+    holder.acquire_grant(directory);
+    inject_fault();
+    const TimePoint end_time = start_call(writer, Chmod{directory, 0700}).get();
+    EXPECT_GE(end_time - holder.get_grant_end_time(), 0s);
+    print_duration("chmod after the holder's expiry", end_time - holder.get_grant_end_time());
+  }
+
+  static constexpr std::uint32_t authority = 1;
+  const InodeId directory =
+      take_value(admin.stat(create_directory_on(authority), Groups::link)).attributes.inode;
+  Client writer = cluster.open_session(0);
+};
+
+TEST_F(SoleHolderTest, ChmodWaitsForAHolderThatRenewsButNeverReleases) {
+  expect_chmod_after_grant(2, [] {});
+}
+
+TEST_F(SoleHolderTest, ChmodWaitsForAGrantOfACrashedSessionServer) {
+  expect_chmod_after_grant(2, [&] { cluster.kill_server(2); });
+}
+
+TEST_F(SoleHolderTest, ChmodWaitsForAGrantOfACrashedAuthority) {
+  expect_chmod_after_grant(authority, [&] { cluster.kill_server(authority); });
+}
+
+TEST_F(SoleHolderTest, ChmodWaitsForAGrantOfAnAuthorityThatRestartsAtOnce) {
+  expect_chmod_after_grant(authority, [&] {
+    cluster.kill_server(authority);
+    cluster.restart_server(authority);
+  });
+}
+
+TEST_F(SoleHolderTest, ChmodWaitsForAReassertedGrant) {
+  expect_chmod_after_grant(2, [&] { cluster.kill_server(authority); });
+}
+
 class WithinLeaseTest : public LeaseExpiryTest {
  protected:
   WithinLeaseTest() : LeaseExpiryTest({.lease_ms = long_lease_ms}) {}
