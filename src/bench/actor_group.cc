@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "bench/store_max.h"
+
 namespace fieldlock::bench {
 namespace {
 
@@ -13,20 +15,13 @@ constexpr Duration backlog_grace_period = 1s;
 /// How many jobs a closed-loop worker may run from the cache before others get the thread.
 constexpr int max_consecutive_job_count = 64;
 
-template <class Value>
-void store_max(std::atomic<Value>& target, Value value) {
-  Value current = target;
-  while (current < value && !target.compare_exchange_weak(current, value)) {
-  }
-}
-
 }  // namespace
 
 ActorGroup::ActorGroup(const RunContext& context, const ActorSpec& spec, Service& service, Options options)
     : spec_(&spec),
       options_(options),
       call_options_{spec.credentials, context.workload.timeout},
-      max_backlog_size_(max_queued_job_count / spec.session_count),
+      max_backlog_size_(max_queued_job_count / std::max(spec.session_count, 1U)),
       sessions_(spec.session_count) {
   workers_.reserve(spec.get_worker_count());
   for (SessionState& state : sessions_) {
@@ -34,8 +29,8 @@ ActorGroup::ActorGroup(const RunContext& context, const ActorSpec& spec, Service
     for (std::uint32_t count = 0; count < spec.workers_per_session; ++count) {
       const std::size_t index = workers_.size();
       const Random random{context.workload.seed, (options.creator_index << 32U) | index};
-      state.idle_workers.push_back(
-          &workers_.emplace_back(Worker{&state, {context, spec, options.creator_index, index, random}}));
+      state.idle_workers.push_back(&workers_.emplace_back(
+          Worker{&state, {context, spec, options.creator_index, spec.first_worker_index + index, random}}));
     }
   }
   run_in_parallel(sessions_.size(), [&](std::size_t index) {
@@ -106,10 +101,9 @@ std::uint64_t ActorGroup::get_offered_count() const {
   return count;
 }
 
-double ActorGroup::get_slowest_worker_share() const {
-  const std::uint64_t least_count = std::ranges::min_element(workers_, {}, &Worker::job_count)->job_count;
-  return static_cast<double>(least_count * workers_.size()) /
-         static_cast<double>(std::max<std::uint64_t>(get_offered_count(), 1));
+std::uint64_t ActorGroup::get_least_job_count() const {
+  return workers_.empty() ? UINT64_MAX
+                          : std::ranges::min_element(workers_, {}, &Worker::job_count)->job_count;
 }
 
 // A loop, because recursion through callbacks that run inline would overflow the stack.

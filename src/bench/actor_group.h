@@ -49,8 +49,8 @@ class ActorGroup {
   [[nodiscard]] Series get_series(Metric metric) const { return statistics_.get_series(metric); }
   /// Needs is_idle. Counts the jobs scheduled in the window.
   [[nodiscard]] std::uint64_t get_offered_count() const;
-  /// Needs is_idle. Returns the job count of the slowest worker divided by the mean.
-  [[nodiscard]] double get_slowest_worker_share() const;
+  /// Needs is_idle. Returns the job count of the slowest worker, or UINT64_MAX without workers.
+  [[nodiscard]] std::uint64_t get_least_job_count() const;
   /// Returns the longest time in which a job was waiting and none succeeded.
   [[nodiscard]] Duration get_longest_service_gap() const { return longest_gap_; }
 

@@ -6,6 +6,8 @@
 #include <thread>
 
 #include "bench/dispatcher.h"
+#include "bench/resource_usage.h"
+#include "bench/workload_split.h"
 
 namespace fieldlock::bench {
 namespace {
@@ -24,9 +26,10 @@ Duration measure_idle_round_trip(Session& session, const std::string& path) {
 }
 
 /// Enough creates in flight to fill the servers' batches, and few enough to stay far from their queue limits.
-ActorSpec make_preload_actor(std::size_t directory, std::uint64_t file_count, std::size_t server_count) {
-  const auto session_count =
-      static_cast<std::uint32_t>(std::min<std::uint64_t>(4 * server_count, 1 + (file_count / 1000)));
+ActorSpec make_preload_actor(std::size_t directory, std::uint64_t file_count,
+                             std::uint64_t max_session_count) {
+  const auto session_count = static_cast<std::uint32_t>(
+      std::max<std::uint64_t>(std::min(max_session_count, 1 + (file_count / 1000)), 1));
   const StepSpec create{.operation = Metric::create, .target = Target::new_file, .directory = directory};
   return {.session_count = session_count,
           .workers_per_session = 128,
@@ -35,50 +38,126 @@ ActorSpec make_preload_actor(std::size_t directory, std::uint64_t file_count, st
           .jobs = {{.steps = {create}}}};
 }
 
+ProcessUsage get_usage_since(const ResourceUsage& start) {
+  const ResourceUsage end = read_resource_usage();
+  return {get_core_count(), convert_seconds(end.process_cpu_seconds - start.process_cpu_seconds),
+          convert_seconds(end.machine_cpu_seconds - start.machine_cpu_seconds), end.peak_resident_kib};
+}
+
+struct SetUpMessage {
+  std::uint64_t seed = 0;
+  std::uint32_t server_count = 0;
+  TreeLayout layout;
+};
+
+struct ResultMessage {
+  Measurements measurements;
+  std::vector<DirectoryChanges> changes;  ///< In the order of Tree::get_directories.
+};
+
 class Run {
  public:
   Run(const Workload& workload, Service& service, const RunOptions& options)
-      : workload_(workload), service_(service), options_(options), context_{workload, tree_, verifier_} {}
+      : workload_(workload),
+        service_(service),
+        options_(options),
+        process_(options.coordination.process),
+        coordinator_(service, options.coordination),
+        context_{workload_, tree_, verifier_} {}
 
   RunResult execute() {
     set_up();
     for (const ActorSpec& actor : workload_.actors) groups_.push_back(open_group(actor));
+    coordinator_.gather("ready", true);
+    if (process_.index == 0)
+      result_.status_before = get_or_throw(service_.get_status(), "reading the cluster's status");
+    coordinator_.broadcast("start", true);
     run_jobs();
-    Audit audit{context_, service_, options_.totals_deadline};
-    if (Result<ClusterStatus> status = service_.get_status()) result_.status_after = std::move(*status);
-    std::ranges::for_each(groups_, &ActorGroup::close_sessions);
-    options_.report_progress("recounting");
-    result_.audit = audit.run(options_.is_recording_history);
-    result_.checked_count = verifier_.get_checked_count();
-    result_.violation_count = verifier_.get_violation_count();
-    result_.violations = verifier_.get_messages();
+    coordinator_.wait_for_all("quiet");
+    if (process_.index == 0) {
+      recount_tree();
+    } else {
+      send_result();
+    }
     return std::move(result_);
   }
 
-  [[nodiscard]] const Verifier& get_verifier() const { return verifier_; }
+  /// Tells the other processes, and returns the message for the user.
+  std::string report_failure(std::string message) {
+    for (const std::string& violation : verifier_.get_messages())
+      message += fmt::format("\nviolation: {:?}", violation);
+    coordinator_.report_failure(message);
+    return message;
+  }
 
  private:
   void set_up() {
+    if (process_.count > 1) options_.report_progress("waiting for the other processes");
+    coordinator_.join_run();
+    const SetUpMessage message =
+        coordinator_.broadcast("layout", process_.index == 0 ? create_layout() : SetUpMessage{});
+    tree_ = build_tree(workload_, message.layout, process_);
+    workload_.seed = message.seed;
+    workload_ = get_process_workload(workload_, process_);
+    result_.top_path = tree_.top_path;
+    options_.report_progress(fmt::format("running in {} with seed {}", tree_.top_path, message.seed));
+    for (std::size_t index = 0; index < workload_.directories.size(); ++index)
+      preload_directory(index, message.server_count);
+    std::ranges::for_each(tree_.get_directories(), &TrackedDirectory::adopt_foreign_preload);
+    if (process_.index == 0) fill_pools(workload_, *service_.open_session({}), tree_);
+    coordinator_.wait_for_all("preloaded");
+  }
+
+  SetUpMessage create_layout() {
     const ClusterStatus status = get_or_throw(service_.get_status(), "reading the cluster's status");
     if (std::ranges::all_of(status.servers,
                             [](const ServerReport& server) { return server.state == ServerState::down; })) {
       throw RunError{"no server of the cluster answers"};
     }
     const std::unique_ptr<Session> session = service_.open_session({});
-    tree_ = create_tree(workload_, *session, static_cast<std::uint32_t>(status.servers.size()));
-    result_.top_path = tree_.top_path;
-    result_.idle_round_trip = measure_idle_round_trip(*session, tree_.top_path);
-    options_.report_progress(fmt::format("running in {} with seed {}", tree_.top_path, workload_.seed));
-    for (std::size_t index = 0; index < workload_.directories.size(); ++index)
-      preload_directory(index, status.servers.size());
-    fill_pools(workload_, *session, tree_);
+    const auto server_count = static_cast<std::uint32_t>(status.servers.size());
+    TreeLayout layout = create_directories(workload_, *session, server_count);
+    result_.idle_round_trip = measure_idle_round_trip(*session, layout.top_path);
+    return {workload_.seed, server_count, std::move(layout)};
+  }
+
+  void recount_tree() {
+    Audit audit{context_, service_, options_.totals_deadline};
+    if (Result<ClusterStatus> status = service_.get_status()) result_.status_after = std::move(*status);
+    std::ranges::for_each(groups_, &ActorGroup::close_sessions);
+    const std::vector<ResultMessage> messages = coordinator_.gather("result", ResultMessage{});
+    const std::vector<TrackedDirectory*> directories = tree_.get_directories();
+    for (std::size_t index = 0; index < directories.size() && !messages.empty(); ++index) {
+      for (const ResultMessage& message : messages)
+        directories[index]->import_changes(message.changes.at(index));
+      verifier_.record(directories[index]->get_path(), directories[index]->finish_import());
+    }
+    options_.report_progress("recounting");
+    result_.audit = audit.run(options_.is_recording_history);
+    copy_verifier_results();
+    for (const ResultMessage& message : messages) result_.merge(message.measurements);
+  }
+
+  void send_result() {
+    copy_verifier_results();
+    ResultMessage message{static_cast<const Measurements&>(result_)};
+    for (const TrackedDirectory* directory : tree_.get_directories())
+      message.changes.push_back(directory->export_changes());
+    coordinator_.gather("result", message);
+    std::ranges::for_each(groups_, &ActorGroup::close_sessions);
+  }
+
+  void copy_verifier_results() {
+    result_.checked_count = verifier_.get_checked_count();
+    result_.violation_count = verifier_.get_violation_count();
+    result_.violations = verifier_.get_messages();
   }
 
   void preload_directory(std::size_t index, std::size_t server_count) {
     const DirectorySpec& directory = workload_.directories[index];
-    const std::uint64_t file_count = directory.preload_count * directory.copy_count;
+    const std::uint64_t file_count = process_.get_share(directory.preload_count) * directory.copy_count;
     if (file_count == 0) return;
-    const ActorSpec actor = make_preload_actor(index, file_count, server_count);
+    const ActorSpec actor = make_preload_actor(index, file_count, process_.get_share(4 * server_count));
     ActorGroup group{context_, actor, service_, {.job_limit = file_count}};
     const TimePoint start = BootClock::now();
     const auto report_count = [&] {
@@ -106,7 +185,8 @@ class Run {
   std::unique_ptr<ActorGroup> open_group(const ActorSpec& actor) {
     // Spinning threads would starve the servers of a small machine.
     const bool lacks_cores = actor.has_dedicated_threads && 4 * actor.get_worker_count() > get_core_count();
-    const bool is_paced = !actor.is_open_loop() && (options_.is_recording_history || lacks_cores);
+    const bool is_paced =
+        actor.session_count > 0 && !actor.is_open_loop() && (options_.is_recording_history || lacks_cores);
     return std::make_unique<ActorGroup>(
         context_, actor, service_,
         ActorGroup::Options{.creator_index = preload_creator_index + 1 + groups_.size(),
@@ -114,15 +194,14 @@ class Run {
   }
 
   void run_jobs() {
-    result_.status_before = get_or_throw(service_.get_status(), "reading the cluster's status");
     const TimePoint start = BootClock::now();
     const Window window{start + workload_.warmup, start + workload_.warmup + workload_.duration};
     for (const auto& group : groups_) group->start(window);
     Dispatcher dispatcher{workload_, groups_, start, window.end};
     std::this_thread::sleep_for(window.start - BootClock::now());
-    result_.usage_at_start = read_resource_usage();
+    const ResourceUsage usage_at_start = read_resource_usage();
     monitor_window(window);
-    result_.usage_at_end = read_resource_usage();
+    result_.processes = {get_usage_since(usage_at_start)};
     const std::vector<std::uint64_t> missed_counts = dispatcher.wait_for_end();
     for (const auto& group : groups_) {
       wait_until_idle(*group, [&] {
@@ -130,10 +209,8 @@ class Run {
       });
       result_.groups.push_back(get_group_result(*group, missed_counts[result_.groups.size()]));
     }
-    for (const DirectorySet& set : tree_.sets) {
-      for (const auto& copy : set.copies)
-        result_.directory_chmod_count += copy->get_own_versions().get_write_count(Field::mode);
-    }
+    for (TrackedDirectory* directory : tree_.get_directories())
+      result_.directory_chmod_count += directory->get_own_versions().get_write_count(Field::mode);
   }
 
   void monitor_window(const Window& window) {
@@ -157,17 +234,19 @@ class Run {
 
   static GroupResult get_group_result(const ActorGroup& group, std::uint64_t missed_count) {
     GroupResult result{.offered_count = group.get_offered_count() + missed_count,
-                       .slowest_worker_share = group.get_slowest_worker_share(),
+                       .least_job_count = group.get_least_job_count(),
                        .longest_service_gap = group.get_longest_service_gap(),
                        .is_paced = group.get_options().is_paced};
-    for (std::size_t index = 0; index < result.series.size(); ++index)
-      result.series.at(index) = group.get_series(static_cast<Metric>(index));
+    for (std::size_t index = 0; index < metric_names.size(); ++index)
+      result.series.push_back(group.get_series(static_cast<Metric>(index)));
     return result;
   }
 
-  const Workload& workload_;
+  Workload workload_;  ///< After the set-up, the share of this process.
   Service& service_;
   const RunOptions& options_;
+  Process process_;
+  Coordinator coordinator_;
   Verifier verifier_;
   Tree tree_;
   RunContext context_;
@@ -179,14 +258,14 @@ class Run {
 
 std::expected<RunResult, std::string> run_benchmark(const Workload& workload, Service& service,
                                                     const RunOptions& options) {
+  if (options.coordination.process.count > 1) {
+    if (std::optional<std::string> error = find_split_error(workload)) return std::unexpected(*error);
+  }
   Run run{workload, service, options};
   try {
     return run.execute();
   } catch (const RunError& error) {
-    std::string message = error.what();
-    for (const std::string& violation : run.get_verifier().get_messages())
-      message += fmt::format("\nviolation: {:?}", violation);
-    return std::unexpected(message);
+    return std::unexpected(run.report_failure(error.what()));
   }
 }
 

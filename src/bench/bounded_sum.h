@@ -25,6 +25,22 @@ class BoundedSum {
     std::int64_t added = 0;
     std::int64_t removed = 0;
   };
+  struct Counts {
+    std::int64_t started_additions = 0;
+    std::int64_t acknowledged_additions = 0;
+    std::int64_t started_removals = 0;
+    std::int64_t acknowledged_removals = 0;
+  };
+
+  [[nodiscard]] Counts get_counts() const {
+    return {additions.started, additions.acknowledged, removals.started, removals.acknowledged};
+  }
+  void add_counts(const Counts& counts) {
+    additions.started += counts.started_additions;
+    additions.acknowledged += counts.acknowledged_additions;
+    removals.started += counts.started_removals;
+    removals.acknowledged += counts.acknowledged_removals;
+  }
 
   [[nodiscard]] Snapshot begin_read() const { return {additions.acknowledged, removals.acknowledged}; }
   [[nodiscard]] std::int64_t get_lower_bound(Snapshot before) const {

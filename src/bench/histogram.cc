@@ -24,32 +24,31 @@ Duration get_bucket_max(std::size_t index) {
 
 void Histogram::record(Duration value) {
   const std::size_t index = get_bucket_index(std::max(value, Duration::zero()).count());
-  if (index >= buckets_.size()) buckets_.resize(index + 1);
-  ++buckets_[index];
-  ++count_;
-  max_ = std::max(max_, value);
+  if (index >= buckets.size()) buckets.resize(index + 1);
+  ++buckets[index];
+  ++count;
+  max = std::max(max, value);
 }
 
 void Histogram::merge(const Histogram& other) {
-  buckets_.resize(std::max(buckets_.size(), other.buckets_.size()));
-  for (std::size_t index = 0; index < other.buckets_.size(); ++index)
-    buckets_[index] += other.buckets_[index];
-  count_ += other.count_;
-  max_ = std::max(max_, other.max_);
+  buckets.resize(std::max(buckets.size(), other.buckets.size()));
+  for (std::size_t index = 0; index < other.buckets.size(); ++index) buckets[index] += other.buckets[index];
+  count += other.count;
+  max = std::max(max, other.max);
 }
 
 void Histogram::subtract(const Histogram& earlier) {
-  for (std::size_t index = 0; index < earlier.buckets_.size(); ++index)
-    buckets_.at(index) -= earlier.buckets_[index];
-  count_ -= earlier.count_;
+  for (std::size_t index = 0; index < earlier.buckets.size(); ++index)
+    buckets.at(index) -= earlier.buckets[index];
+  count -= earlier.count;
 }
 
 Duration Histogram::get_quantile(double quantile) const {
-  const auto rank = static_cast<std::uint64_t>(std::ceil(quantile * static_cast<double>(count_)));
+  const auto rank = static_cast<std::uint64_t>(std::ceil(quantile * static_cast<double>(count)));
   std::uint64_t cumulative_count = 0;
-  for (std::size_t index = 0; index < buckets_.size(); ++index) {
-    cumulative_count += buckets_[index];
-    if (cumulative_count >= rank) return std::min(get_bucket_max(index), max_);
+  for (std::size_t index = 0; index < buckets.size(); ++index) {
+    cumulative_count += buckets[index];
+    if (cumulative_count >= rank) return std::min(get_bucket_max(index), max);
   }
   return Duration::zero();
 }

@@ -7,6 +7,21 @@
 
 namespace fieldlock::bench {
 
+InodeVersions::Writes InodeVersions::export_writes() const {
+  const std::lock_guard lock{mutex_};
+  return {{newest_versions_.begin(), newest_versions_.end()}, {floors_.begin(), floors_.end()}, unapplied_};
+}
+
+void InodeVersions::import_writes(const Writes& writes) {
+  const std::lock_guard lock{mutex_};
+  for (std::size_t index = 0; index < field_count; ++index) {
+    newest_versions_.at(index) = writes.newest_versions.at(index);
+    floors_.at(index) = writes.floors.at(index);
+  }
+  unapplied_ = writes.unapplied;
+  has_failures_ = !unapplied_.empty();
+}
+
 InodeVersions::Write InodeVersions::begin_write(Field field) {
   const std::lock_guard lock{mutex_};
   const std::uint32_t version = ++newest_versions_.at(std::to_underlying(field));
@@ -40,6 +55,7 @@ VersionFloors InodeVersions::get_floors() const {
 
 Violation InodeVersions::check_read(Field field, const VersionFloors& floors, std::uint64_t code,
                                     std::uint64_t modulus) const {
+  if (foreign_fields_[std::to_underlying(field)]) return std::nullopt;
   const std::uint32_t floor = floors.at(std::to_underlying(field));
   const std::uint32_t newest = newest_versions_.at(std::to_underlying(field));
   for (std::uint64_t version = code; version <= newest; version += modulus) {

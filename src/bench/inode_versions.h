@@ -2,6 +2,7 @@
 
 #include <array>
 #include <atomic>
+#include <bitset>
 #include <cstdint>
 #include <mutex>
 #include <utility>
@@ -13,6 +14,7 @@ namespace fieldlock::bench {
 
 enum class Field : std::uint8_t { mode, owner, size, xattr };
 inline constexpr std::size_t field_count = 4;
+using FieldSet = std::bitset<field_count>;
 
 /// For each field, the oldest version that a read which begins now may return.
 using VersionFloors = std::array<std::uint32_t, field_count>;
@@ -29,6 +31,24 @@ class InodeVersions {
     std::uint32_t version = 0;
     std::uint32_t oldest_concurrent_version = 0;
   };
+  enum class State : std::uint8_t { pending, rejected, unknown };
+  struct Unapplied {
+    Field field;
+    State state;
+    std::uint32_t version;
+  };
+  /// The whole state, in a form that the codec encodes.
+  struct Writes {
+    std::vector<std::uint32_t> newest_versions;
+    std::vector<std::uint32_t> floors;
+    std::vector<Unapplied> unapplied;
+  };
+
+  /// Another process writes the `foreign_fields`, so check_read accepts any version of them.
+  explicit InodeVersions(FieldSet foreign_fields = {}) : foreign_fields_(foreign_fields) {}
+
+  [[nodiscard]] Writes export_writes() const;
+  void import_writes(const Writes& writes);
 
   [[nodiscard]] Write begin_write(Field field);
   void end_write(const Write& write, Outcome outcome);
@@ -42,15 +62,9 @@ class InodeVersions {
                                      std::uint64_t modulus) const;
 
  private:
-  enum class State : std::uint8_t { pending, rejected, unknown };
-  struct Unapplied {
-    Field field;
-    State state;
-    std::uint32_t version;
-  };
-
   [[nodiscard]] bool has_failed(Field field, std::uint64_t version, State state) const;
 
+  FieldSet foreign_fields_;
   std::array<std::atomic<std::uint32_t>, field_count> newest_versions_{};
   std::array<std::atomic<std::uint32_t>, field_count> floors_{};
   std::atomic<bool> has_failures_{false};

@@ -18,6 +18,7 @@ void JobRunner::begin_job(std::optional<std::uint64_t> copy_index) {
     total_weight += job.weight;
     if (random_.draw_fraction() * total_weight < job.weight) job_ = &job;
   }
+  ++job_count_;
   step_index_ = 0;
   copy_index_ = copy_index;
 }
@@ -39,6 +40,7 @@ TrackedDirectory& JobRunner::select_directory(std::size_t set_index) {
   const DirectorySpec& spec = context_->workload.directories[set_index];
   const auto& copies = context_->tree.sets[set_index].copies;
   if (copy_index_ || spec.is_private) return *copies[copy_index_.value_or(worker_index_) % copies.size()];
+  if (spec.is_sequential) return *copies[(worker_index_ + job_count_) % copies.size()];
   return *copies[random_.draw_zipf(copies.size(), spec.copy_zipf_exponent)];
 }
 

@@ -92,6 +92,7 @@ class JobRunner {
   Random random_;
 
   const JobSpec* job_ = nullptr;
+  std::uint64_t job_count_ = 0;
   std::size_t step_index_ = 0;
   std::optional<std::uint64_t> copy_index_;
   File file_;  ///< The target "current".

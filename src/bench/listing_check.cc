@@ -8,7 +8,7 @@ ListingCheck::ListingCheck(const TrackedDirectory& directory, Verifier& verifier
     : directory_(&directory),
       verifier_(&verifier),
       is_quiet_(is_quiet),
-      initial_states_(directory.get_allocated_count()),
+      initial_states_(directory.get_index_limit()),
       listed_names_(2 * initial_states_.size()) {
   for (std::uint64_t index = 0; index < initial_states_.size(); ++index) {
     initial_states_[index] = directory.get_file_state(index);
@@ -34,13 +34,14 @@ void ListingCheck::check_omissions() {
 
 Violation ListingCheck::find_entry_violation(const DirectoryEntry& entry) {
   const std::optional<FileName> name = directory_->get_names().parse_name(entry.name);
-  if (!name || name->form == NameForm::absent || name->index >= directory_->get_allocated_count()) {
-    return "the name was never created";
-  }
-  if (2 * name->index >= listed_names_.size()) listed_names_.resize(2 * directory_->get_allocated_count());
+  if (!name || name->form == NameForm::absent) return "the name was never created";
+  const bool is_foreign = directory_->is_foreign_file(name->index);
+  if (!is_foreign && name->index >= directory_->get_index_limit()) return "the name was never created";
+  if (2 * name->index >= listed_names_.size()) listed_names_.resize(2 * (name->index + 1));
   auto is_listed = listed_names_[(2 * name->index) + std::to_underlying(name->form)];
   if (is_listed) return "the name appears twice";
   is_listed = true;
+  if (is_foreign) return std::nullopt;
 
   // Copying the floors of every file at the start would cost more memory than the rest of the model.
   FileSnapshot before{name->index < initial_states_.size() ? initial_states_[name->index] : FileState{}};

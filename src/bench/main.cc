@@ -4,10 +4,12 @@
 #include <algorithm>
 #include <cstring>
 #include <fstream>
+#include <functional>
 
 #include "bench/benchmark.h"
 #include "bench/history_service.h"
 #include "bench/report.h"
+#include "bench/resource_usage.h"
 #include "config/files.h"
 #include "net/descriptor.h"
 
@@ -22,6 +24,8 @@ struct Arguments {
   std::string workload_path;
   std::string history_path;
   Overrides overrides;
+  CoordinatorOptions coordination;
+  double coordination_timeout_seconds = 600;
   std::uint32_t io_thread_count = std::clamp(get_core_count() / 5, 1U, 16U);
   bool is_across_machines = false;
   bool is_json = false;
@@ -55,12 +59,45 @@ void add_options(CLI::App& app, Arguments& arguments) {
   app.add_flag("--json", arguments.is_json, "Print the result as one JSON object");
 }
 
+void add_process_options(CLI::App& app, Arguments& arguments) {
+  CoordinatorOptions& coordination = arguments.coordination;
+  const auto validate_run_id = [](const std::string& text) -> std::string {
+    return text.empty() || text.size() > 200 || text.contains('/') ? "needs 1 to 200 bytes and no '/'" : "";
+  };
+  CLI::Option* count =
+      app.add_option("--process-count", coordination.process.count, "Processes that share the run")
+          ->check(CLI::Range(1, 10'000))
+          ->excludes("--history");
+  CLI::Option* index = app.add_option("--process-index", coordination.process.index,
+                                      "This process, from 0. Process 0 prints the report");
+  CLI::Option* run_id = app.add_option("--run-id", coordination.run_id,
+                                       "A name that is new on the cluster, and the same in all processes")
+                            ->check(validate_run_id);
+  count->needs(index->needs(count), run_id->needs(count));
+  app.add_option("--coordination-timeout", arguments.coordination_timeout_seconds,
+                 "Seconds to wait for another process")
+      ->check(CLI::Range(1e-3, 1e6))
+      ->capture_default_str()
+      ->needs(count);
+}
+
+/// Omits the seed, which process 0 chooses for all.
+std::uint64_t compute_fingerprint(std::string_view text, const Workload& workload) {
+  return std::hash<std::string>{}(fmt::format(
+      "{} {} {} {} {} {}", text, workload.rate, workload.duration.count(), workload.warmup.count(),
+      workload.directories.front().preload_count, workload.actors.front().session_count));
+}
+
 int report_error(std::string_view message) {
   fmt::print(stderr, "fieldlock-bench: {}\n", message);
   return error_exit_code;
 }
 
 int run_command(const Arguments& arguments) {
+  const Process process = arguments.coordination.process;
+  if (process.index >= process.count)
+    return report_error(
+        fmt::format("--process-index {} must be below --process-count {}", process.index, process.count));
   const auto text = read_file(arguments.workload_path);
   if (!text) return report_error(text.error());
   const auto workload = parse_workload(*text, arguments.overrides);
@@ -71,7 +108,10 @@ int run_command(const Arguments& arguments) {
   if (!cluster) return report_error(cluster.error().message);
   const std::unique_ptr<Service> service = make_cluster_service(std::move(*cluster));
 
-  RunOptions options{.is_recording_history = !arguments.history_path.empty()};
+  RunOptions options{.is_recording_history = !arguments.history_path.empty(),
+                     .coordination = arguments.coordination};
+  options.coordination.fingerprint = compute_fingerprint(*text, *workload);
+  options.coordination.timeout = convert_seconds(arguments.coordination_timeout_seconds);
   options.report_progress = [](std::string_view line) { fmt::print(stderr, "{}\n", line); };
   std::ofstream history;
   if (options.is_recording_history) history.open(arguments.history_path);
@@ -82,6 +122,8 @@ int run_command(const Arguments& arguments) {
   const auto result =
       run_benchmark(*workload, options.is_recording_history ? history_service : *service, options);
   if (!result) return report_error(result.error());
+  const int exit_code = result->violation_count == 0 ? 0 : violation_exit_code;
+  if (process.index != 0) return exit_code;
   const nlohmann::ordered_json report = build_report(*workload, *result, arguments.is_across_machines);
   fmt::print("{}", arguments.is_json
                        ? report.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace) + "\n"
@@ -89,7 +131,7 @@ int run_command(const Arguments& arguments) {
   if (options.is_recording_history && !history.flush())
     return report_error(
         fmt::format("a write to {} failed, so the history is incomplete", arguments.history_path));
-  return result->violation_count == 0 ? 0 : violation_exit_code;
+  return exit_code;
 }
 
 }  // namespace
@@ -100,6 +142,7 @@ int main(int argument_count, char** argument_values) {
                "fieldlock-bench"};
   fieldlock::bench::Arguments arguments;
   fieldlock::bench::add_options(app, arguments);
+  fieldlock::bench::add_process_options(app, arguments);
   CLI11_PARSE(app, argument_count, argument_values);
   return fieldlock::bench::run_command(arguments);
 }

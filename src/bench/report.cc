@@ -75,7 +75,8 @@ Json describe_groups(const Workload& workload, const RunResult& result) {
     if (const Series& lag = group.get_series(Metric::totals_lag); lag.latencies.get_count() > 0)
       json["totals_lag"] = describe_series(lag, workload.duration);
     if (actor.is_open_loop()) continue;
-    json["slowest_worker_share"] = round_figure(group.slowest_worker_share);
+    json["slowest_worker_share"] =
+        divide(group.least_job_count * actor.get_worker_count(), group.offered_count);
     json["paced"] = group.is_paced;
   }
   return groups;
@@ -127,12 +128,20 @@ Json describe_revokes(const RunResult& result) {
 }
 
 Json describe_resources(const Workload& workload, const RunResult& result) {
-  const double process_seconds =
-      result.usage_at_end.process_cpu_seconds - result.usage_at_start.process_cpu_seconds;
-  const double machine_seconds =
-      result.usage_at_end.machine_cpu_seconds - result.usage_at_start.machine_cpu_seconds;
+  const ProcessUsage& first = result.processes.front();
+  const double machine_seconds = get_seconds(first.machine_cpu_time);
+  double process_seconds = 0;
+  double busiest_share = 0;
+  std::uint64_t peak_resident_kib = 0;
+  for (const ProcessUsage& usage : result.processes) {
+    process_seconds += get_seconds(usage.process_cpu_time);
+    busiest_share = std::max(
+        busiest_share, divide(usage.machine_cpu_time.count(), workload.duration.count() * usage.core_count));
+    peak_resident_kib = std::max(peak_resident_kib, usage.peak_resident_kib);
+  }
   const std::uint64_t job_count = result.groups.front().get_series(Metric::job).ended_in_window_count;
-  return {{"core_count", get_core_count()},
+  return {{"process_count", result.processes.size()},
+          {"core_count", first.core_count},
           {"server_count", result.status_before.servers.size()},
           {"copy_count", (2 * result.status_before.failure_tolerance) + 1},
           {"idle_round_trip_ms", get_milliseconds(result.idle_round_trip)},
@@ -140,7 +149,8 @@ Json describe_resources(const Workload& workload, const RunResult& result) {
           {"machine_cpu_us_per_job", divide(machine_seconds * 1e6, job_count)},
           {"generator_busy_cores", divide(process_seconds, get_seconds(workload.duration))},
           {"machine_busy_cores", divide(machine_seconds, get_seconds(workload.duration))},
-          {"generator_peak_resident_mib", result.usage_at_end.peak_resident_kib / 1024}};
+          {"busiest_machine_share", busiest_share},
+          {"generator_peak_resident_mib", peak_resident_kib / 1024}};
 }
 
 Json describe_verification(const RunResult& result) {

@@ -40,13 +40,21 @@ std::string format_table(const Json& actors) {
 }
 
 std::string format_resources(const Json& resources) {
-  return fmt::format(
-      "Set-up: {:.0f} cores, {:.0f} servers, {:.0f} copies, idle round trip {:.3f} ms\n"
-      "CPU per job: {:.1f} us in the generator ({:.1f} cores), {:.1f} us on the machine ({:.1f} cores)\n",
-      get_number(resources, "core_count"), get_number(resources, "server_count"),
-      get_number(resources, "copy_count"), get_number(resources, "idle_round_trip_ms"),
-      get_number(resources, "generator_cpu_us_per_job"), get_number(resources, "generator_busy_cores"),
-      get_number(resources, "machine_cpu_us_per_job"), get_number(resources, "machine_busy_cores"));
+  const std::string processes =
+      resources["process_count"] == 1
+          ? ""
+          : fmt::format("Generator: {:.0f} processes; the busiest one's machine used {:.0f}% of its cores\n",
+                        get_number(resources, "process_count"),
+                        get_number(resources, "busiest_machine_share") * 100);
+  return processes +
+         fmt::format(
+             "Set-up: {:.0f} cores, {:.0f} servers, {:.0f} copies, idle round trip {:.3f} ms\n"
+             "CPU per job: {:.1f} us in the generator ({:.1f} cores), {:.1f} us on the machine ({:.1f} "
+             "cores)\n",
+             get_number(resources, "core_count"), get_number(resources, "server_count"),
+             get_number(resources, "copy_count"), get_number(resources, "idle_round_trip_ms"),
+             get_number(resources, "generator_cpu_us_per_job"), get_number(resources, "generator_busy_cores"),
+             get_number(resources, "machine_cpu_us_per_job"), get_number(resources, "machine_busy_cores"));
 }
 
 std::string format_verification(const Json& verification) {

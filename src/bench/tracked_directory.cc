@@ -11,15 +11,6 @@ constexpr std::int64_t creation_ring_size = 1U << 20U;
 
 bool is_creation(Change change) { return change == Change::create || change == Change::create_temporary; }
 
-Violation check_sum(std::string_view name, const BoundedSum& sum, BoundedSum::Snapshot before,
-                    std::uint64_t observed) {
-  const std::int64_t lower_bound = sum.get_lower_bound(before);
-  const std::int64_t upper_bound = sum.get_upper_bound(before);
-  if (std::cmp_greater_equal(observed, lower_bound) && std::cmp_less_equal(observed, upper_bound))
-    return std::nullopt;
-  return fmt::format("{} is {}; expected {} to {}", name, observed, lower_bound, upper_bound);
-}
-
 }  // namespace
 
 Violation check_presence(NameForm form, FileState before, FileState after, bool is_present) {
@@ -41,7 +32,12 @@ Violation check_presence(NameForm form, FileState before, FileState after, bool 
 }
 
 TrackedDirectory::TrackedDirectory(Options options)
-    : options_(std::move(options)), oldest_index_(options_.retained_file_count) {}
+    : options_(std::move(options)),
+      is_partial_(options_.process.count > 1),
+      own_versions_(options_.foreign_writes.directory_fields),
+      preloaded_versions_(options_.foreign_writes.preloaded_file_fields),
+      oldest_index_(options_.retained_file_count),
+      next_index_(options_.process.index) {}
 
 void TrackedDirectory::write_file_path(std::string& path, FileName name) const {
   path.assign(options_.path).push_back('/');
@@ -49,7 +45,7 @@ void TrackedDirectory::write_file_path(std::string& path, FileName name) const {
 }
 
 std::uint64_t TrackedDirectory::allocate_file(std::size_t creator_index, bool is_link) {
-  const std::uint64_t index = allocated_count_++;
+  const std::uint64_t index = next_index_.fetch_add(options_.process.count);
   states_[index] = (creator_index << FileState::creator_shift) | (is_link ? FileState::link_flag : 0U);
   return index;
 }
@@ -112,7 +108,8 @@ InodeVersions& TrackedDirectory::get_file_versions(std::uint64_t index) {
 const InodeVersions& TrackedDirectory::find_file_versions(std::uint64_t index) const {
   static const InodeVersions unchanged;
   const InodeVersions* versions = file_versions_[index].load();
-  return versions != nullptr ? *versions : unchanged;
+  if (versions != nullptr) return *versions;
+  return index < options_.preload_count ? preloaded_versions_ : unchanged;
 }
 
 // Sizes differ between files, so that a reply about another file is detected.
@@ -160,10 +157,22 @@ Violation TrackedDirectory::check_size(std::uint64_t index, const FileSnapshot& 
   return find_file_versions(index).check_read(Field::size, before.floors, version, no_version_modulus);
 }
 
+Violation TrackedDirectory::check_sum(std::string_view name, const BoundedSum& sum,
+                                      BoundedSum::Snapshot before, std::uint64_t observed) const {
+  const std::int64_t lower_bound = sum.get_lower_bound(before);
+  const std::int64_t upper_bound = is_partial_ ? INT64_MAX : sum.get_upper_bound(before);
+  if (std::cmp_greater_equal(observed, lower_bound) && std::cmp_less_equal(observed, upper_bound))
+    return std::nullopt;
+  return fmt::format("{} is {}; expected {} to {}", name, observed, lower_bound, upper_bound);
+}
+
 Violation TrackedDirectory::check_directory(const DirectorySnapshot& before,
                                             const Attributes& observed) const {
   if (observed.type != FileType::directory) return "the type is not a directory";
   if (const auto& dirstat = observed.dirstat) {
+    if (is_partial_) defer_upper_bounds(dirstat->file_count, dirstat->byte_count);
+    if (is_partial_ && options_.has_lag_tracking && !options_.has_unlinks)
+      observed_file_counts_.record(dirstat->file_count, BootClock::now());
     if (dirstat->subdirectory_count != 0)
       return fmt::format("subdirectory_count is {}; expected 0", dirstat->subdirectory_count);
     if (Violation violation = check_sum("file_count", files_, before.files, dirstat->file_count))
@@ -179,8 +188,9 @@ Violation TrackedDirectory::check_directory(const DirectorySnapshot& before,
 
 Violation TrackedDirectory::check_totals(const RecursiveTotals& observed,
                                          std::uint64_t subdirectory_count) const {
-  const std::int64_t file_count = files_.additions.started;
-  const std::int64_t byte_count = bytes_.additions.started;
+  if (is_partial_) defer_upper_bounds(observed.file_count, observed.byte_count);
+  const std::int64_t file_count = is_partial_ ? INT64_MAX : files_.additions.started.load();
+  const std::int64_t byte_count = is_partial_ ? INT64_MAX : bytes_.additions.started.load();
   if (std::cmp_less_equal(observed.file_count, file_count) &&
       observed.subdirectory_count <= subdirectory_count &&
       (std::cmp_less_equal(observed.byte_count, byte_count) || !options_.has_byte_bounds)) {
@@ -191,7 +201,9 @@ Violation TrackedDirectory::check_totals(const RecursiveTotals& observed,
                      subdirectory_count, byte_count);
 }
 
-Duration TrackedDirectory::get_totals_lag(const RecursiveTotals& observed, TimePoint read_time) const {
+std::optional<Duration> TrackedDirectory::get_totals_lag(const RecursiveTotals& observed,
+                                                         TimePoint read_time) const {
+  if (is_partial_) return observed_file_counts_.get_lag(observed.file_count, read_time);
   const std::int64_t acknowledged_count = files_.additions.acknowledged;
   const std::int64_t included_count =
       static_cast<std::int64_t>(observed.file_count) + files_.removals.started;

@@ -19,7 +19,7 @@ std::string get_copy_path(const std::string& parent_path, std::uint64_t index) {
 }
 
 std::vector<std::string> create_copies(const DirectorySpec& spec, const std::string& parent_path,
-                                       Session& session, std::uint32_t server_count, DirectorySet& set) {
+                                       Session& session, std::uint32_t server_count, TreeLayout::Set& set) {
   std::vector<std::string> paths(spec.copy_count);
   run_in_parallel(paths.size(), [&](std::size_t index) {
     paths[index] = get_copy_path(parent_path, index);
@@ -32,7 +32,7 @@ std::vector<std::string> create_copies(const DirectorySpec& spec, const std::str
 // A client cannot choose a directory's server, so this creates candidates and asks where they are.
 std::vector<std::string> create_placed_copies(const DirectorySpec& spec, const std::string& parent_path,
                                               Session& session, std::uint32_t server_count,
-                                              DirectorySet& set) {
+                                              TreeLayout::Set& set) {
   const std::uint64_t max_candidate_count = std::uint64_t{server_count} * (spec.copy_count + 32);
   std::multimap<std::uint32_t, std::string> candidates;
   std::uint64_t candidate_count = 0;
@@ -55,14 +55,33 @@ std::vector<std::string> create_placed_copies(const DirectorySpec& spec, const s
   return paths;
 }
 
+/// Returns whether a job both unlinks and uses the directory.
+bool has_unlinks(const ActorSpec& actor, std::size_t set_index) {
+  const auto uses_directory = [&](const StepSpec& step) {
+    return (step.target != Target::current && step.directory == set_index) || step.new_directory == set_index;
+  };
+  return std::ranges::any_of(actor.jobs, [&](const JobSpec& job) {
+    return std::ranges::count(job.steps, Metric::unlink, &StepSpec::operation) > 0 &&
+           std::ranges::any_of(job.steps, uses_directory);
+  });
+}
+
 TrackedDirectory::Options get_model_options(const Workload& workload, std::size_t set_index,
-                                            std::string_view run_id) {
+                                            std::string_view name_id, Process process) {
   const DirectorySpec& spec = workload.directories[set_index];
-  TrackedDirectory::Options options{.names = {spec.name_template, run_id},
+  TrackedDirectory::Options options{.names = {spec.name_template, name_id},
                                     .creators = {{default_uid, default_gid}},
-                                    .retained_file_count = spec.retained_count};
-  for (const ActorSpec& actor : workload.actors)
+                                    .retained_file_count = spec.retained_count,
+                                    .preload_count = spec.preload_count,
+                                    .process = process};
+  for (const ActorSpec& actor : workload.actors) {
     options.creators.push_back({actor.credentials.uid, actor.credentials.gid});
+    options.has_unlinks |= has_unlinks(actor, set_index);
+    if (process.index == 0) continue;
+    const SharedWrites writes = find_shared_writes(actor, set_index);
+    options.foreign_writes.directory_fields |= writes.directory_fields;
+    options.foreign_writes.preloaded_file_fields |= writes.preloaded_file_fields;
+  }
   options.has_byte_bounds =
       !workload.has_step([](const StepSpec& step) { return step.operation == Metric::link; });
   options.has_lag_tracking = workload.has_step(
@@ -97,15 +116,21 @@ InodeId move_new_file(Session& session, TrackedDirectory& origin, const std::str
 
 }  // namespace
 
-Tree create_tree(const Workload& workload, Session& session, std::uint32_t server_count) {
+std::vector<TrackedDirectory*> Tree::get_directories() const {
+  std::vector<TrackedDirectory*> directories;
+  for (const DirectorySet& set : sets) {
+    for (const auto& copy : set.copies) directories.push_back(copy.get());
+  }
+  return directories;
+}
+
+TreeLayout create_directories(const Workload& workload, Session& session, std::uint32_t server_count) {
   // Independent of the seed, so that a seed can be repeated on one cluster.
-  const std::string run_id = fmt::format("{:08x}", std::random_device{}());
-  Tree tree{.top_path = "/bench-" + run_id};
-  session.call(Mkdir{tree.top_path});
+  const std::string name_id = fmt::format("{:08x}", std::random_device{}());
+  TreeLayout layout{name_id, "/bench-" + name_id};
+  session.call(Mkdir{layout.top_path});
   for (const DirectorySpec& spec : workload.directories) {
-    TrackedDirectory::Options options = get_model_options(workload, tree.sets.size(), run_id);
-    DirectorySet& set =
-        tree.sets.emplace_back(DirectorySet{.ancestor_path = tree.top_path + "/" + spec.name});
+    TreeLayout::Set& set = layout.sets.emplace_back(TreeLayout::Set{layout.top_path + "/" + spec.name});
     std::string parent_path = set.ancestor_path;
     session.call(Mkdir{parent_path});
     for (std::uint32_t depth = 3; depth < spec.depth; ++depth, ++set.descendant_count) {
@@ -113,8 +138,20 @@ Tree create_tree(const Workload& workload, Session& session, std::uint32_t serve
       session.call(Mkdir{parent_path});
     }
     const auto create = spec.server_ids.empty() ? create_copies : create_placed_copies;
-    for (std::string& path : create(spec, parent_path, session, server_count, set)) {
-      options.path = std::move(path);
+    set.copy_paths = create(spec, parent_path, session, server_count, set);
+  }
+  return layout;
+}
+
+Tree build_tree(const Workload& workload, const TreeLayout& layout, Process process) {
+  Tree tree{layout.top_path};
+  for (const auto& [ancestor_path, descendant_count, copy_paths] : layout.sets) {
+    const DirectorySpec& spec = workload.directories.at(tree.sets.size());
+    TrackedDirectory::Options options =
+        get_model_options(workload, tree.sets.size(), layout.name_id, process);
+    DirectorySet& set = tree.sets.emplace_back(DirectorySet{ancestor_path, descendant_count});
+    for (const std::string& path : copy_paths) {
+      options.path = path;
       set.copies.push_back(std::make_unique<TrackedDirectory>(options));
     }
     if (spec.pool) set.pool = make_pool(workload, *spec.pool, set);

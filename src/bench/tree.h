@@ -23,13 +23,33 @@ struct DirectorySet {
 struct Tree {
   std::string top_path;
   std::vector<DirectorySet> sets;  ///< In the order of Workload::directories.
+
+  /// Returns the copies of all sets.
+  [[nodiscard]] std::vector<TrackedDirectory*> get_directories() const;
+};
+
+/// The directories that process 0 has created, from which each process builds its Tree.
+struct TreeLayout {
+  struct Set {
+    std::string ancestor_path;
+    std::uint64_t descendant_count = 0;
+    std::vector<std::string> copy_paths;
+  };
+
+  std::string name_id;  ///< Replaces {run} in names.
+  std::string top_path;
+  std::vector<Set> sets;
 };
 
 /// Index of the preloaded files' owner in TrackedDirectory::Options::creators. Actor groups follow it.
 inline constexpr std::size_t preload_creator_index = 0;
 
 /// Creates the directories of `workload` under a new top directory.
-[[nodiscard]] Tree create_tree(const Workload& workload, Session& session, std::uint32_t server_count);
+[[nodiscard]] TreeLayout create_directories(const Workload& workload, Session& session,
+                                            std::uint32_t server_count);
+
+/// Returns the empty models of the directories in `layout`.
+[[nodiscard]] Tree build_tree(const Workload& workload, const TreeLayout& layout, Process process);
 
 /// Puts the initial files and directories into the pools.
 void fill_pools(const Workload& workload, Session& session, Tree& tree);

@@ -7,7 +7,6 @@
 namespace fieldlock::bench {
 
 void Verifier::record(std::string_view path, const Violation& violation) {
-  constexpr std::uint64_t max_message_count = 20;
   checked_counts_.at(get_thread_index() % checked_counts_.size())
       .count.fetch_add(1, std::memory_order_relaxed);
   if (!violation || violation_count_++ >= max_message_count) return;

@@ -32,6 +32,8 @@ constexpr bool is_service_failure(Status status) {
 /// Counts checks and violations. Thread-safe.
 class Verifier {
  public:
+  static constexpr std::size_t max_message_count = 20;
+
   /// Counts one check of an answer about `path`.
   void record(std::string_view path, const Violation& violation);
 

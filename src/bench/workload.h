@@ -16,6 +16,10 @@
 
 namespace fieldlock::bench {
 
+inline Duration convert_seconds(double seconds) {
+  return std::chrono::duration_cast<Duration>(std::chrono::duration<double>{seconds});
+}
+
 /// What a step acts on.
 enum class Target : std::uint8_t {
   current,
@@ -42,7 +46,8 @@ struct DirectorySpec {
   std::string name;
   std::uint32_t depth = 3;
   std::uint32_t copy_count = 1;
-  bool is_private = false;  ///< A worker always uses the same copy.
+  bool is_private = false;     ///< A worker always uses the same copy.
+  bool is_sequential = false;  ///< A worker uses the next copy in each job.
   double copy_zipf_exponent = 0;
   std::uint32_t fragment_count = 0;
   std::uint32_t server_count = 0;
@@ -89,6 +94,7 @@ struct ActorSpec {
   std::string label;  ///< If not empty, the key under which all its operations are reported.
   std::uint32_t session_count = 1;
   std::uint32_t workers_per_session = 1;
+  std::size_t first_worker_index = 0;  ///< The count of the workers that run in earlier processes.
   std::uint64_t cached_grant_count = 0;
   double rate = 0;         ///< Jobs per second.
   double rate_factor = 0;  ///< Jobs per second as a multiple of Workload::rate. Both 0: closed loop.

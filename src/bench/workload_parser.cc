@@ -17,10 +17,6 @@ constexpr double max_rate = 1e8;
 constexpr double max_seconds = 1e6;
 constexpr std::uint32_t max_worker_count = 1'000'000;
 
-Duration convert_seconds(double seconds) {
-  return std::chrono::duration_cast<Duration>(std::chrono::duration<double>{seconds});
-}
-
 std::size_t read_directory_index(TableReader& table, std::string_view key, const Workload& workload,
                                  std::optional<std::size_t> fallback) {
   std::vector<std::string_view> names;
@@ -75,7 +71,8 @@ DirectorySpec read_directory(TableReader& table, const Workload& workload, const
   directory.depth = table.read_number<std::uint32_t>("depth", 3, 3, 256);
   directory.copy_count = table.read_number<std::uint32_t>("count", 1, 1, 100'000);
   directory.is_private = table.read_flag("private");
-  directory.copy_zipf_exponent = table.read_number("zipf", 0.0, 0.0, 4.0);
+  if (!directory.is_private) directory.is_sequential = table.read_flag("sequential");
+  if (!directory.is_sequential) directory.copy_zipf_exponent = table.read_number("zipf", 0.0, 0.0, 4.0);
   directory.fragment_count = table.read_number<std::uint32_t>("fragments", 0, 1, max_fragment_count);
   if (std::popcount(directory.fragment_count) > 1) table.fail("fragments", "must be a power of two");
   directory.server_count = table.read_number<std::uint32_t>("servers", 0, 1, max_fragment_count);

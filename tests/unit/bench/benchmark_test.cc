@@ -3,12 +3,12 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <map>
 #include <sstream>
 
 #include "bench/history_service.h"
 #include "bench/report.h"
-#include "config/files.h"
-#include "unit/bench/fake_service.h"
+#include "unit/bench/benchmark_support.h"
 
 namespace fieldlock::bench {
 namespace {
@@ -16,37 +16,10 @@ namespace {
 using ::testing::Contains;
 using ::testing::HasSubstr;
 using ::testing::IsEmpty;
-using Apply = FakeService::Apply;
-
-Workload load_small_workload(const std::string& name) {
-  const Overrides overrides{.rate = 2000,
-                            .duration_seconds = 0.3,
-                            .warmup_seconds = 0,
-                            .preload_count = 50,
-                            .session_count = 4,
-                            .seed = 1};
-  return parse_workload(read_file(std::string{WORKLOAD_DIRECTORY} + "/" + name + ".toml").value(), overrides)
-      .value();
-}
 
 RunResult run_workload(const Workload& workload, FakeService::Interceptor interceptor = {}) {
   FakeService service{std::move(interceptor)};
   return run_benchmark(workload, service, {.totals_deadline = 50ms}).value();
-}
-
-std::vector<std::string> list_workload_names() {
-  std::vector<std::string> names;
-  for (const auto& entry : std::filesystem::directory_iterator{WORKLOAD_DIRECTORY})
-    names.push_back(entry.path().stem());
-  std::ranges::sort(names);
-  return names;
-}
-
-/// Returns whether the set-up has no call like `request`.
-bool is_job_mutation(const AnyRequest& request) {
-  if (const auto* rename = std::get_if<Rename>(&request)) return !rename->location.path.contains("/inodes/");
-  if (const auto* create = std::get_if<Create>(&request)) return create->location.path.ends_with(".tmp");
-  return !is_read_request(request) && !std::holds_alternative<Mkdir>(request);
 }
 
 class ShippedWorkloadTest : public ::testing::TestWithParam<std::string> {};
@@ -84,31 +57,6 @@ INSTANTIATE_TEST_SUITE_P(All, ShippedWorkloadTest, ::testing::ValuesIn(list_work
   std::ranges::replace(info.param, '-', '_');
   return info.param;
 });
-
-/// Acknowledges each Request without applying it.
-template <class Request>
-Result<AnyReply> drop_request(const AnyRequest& request, const Apply& apply) {
-  return std::holds_alternative<Request>(request) && is_job_mutation(request) ? typename Request::Reply{}
-                                                                              : apply(request);
-}
-
-/// Applies each Request, but says that nothing happened.
-template <class Request>
-Result<AnyReply> deny_request(const AnyRequest& request, const Apply& apply) {
-  Result<AnyReply> result = apply(request);
-  return std::holds_alternative<Request>(request) && is_job_mutation(request)
-             ? std::unexpected(Error{Status::retry})
-             : result;
-}
-
-template <class Reply>
-FakeService::Interceptor alter_replies(std::function<void(Reply&)> alter) {
-  return [alter](const AnyRequest& request, const Apply& apply) {
-    Result<AnyReply> result = apply(request);
-    if (Reply* reply = result ? std::get_if<Reply>(&*result) : nullptr) alter(*reply);
-    return result;
-  };
-}
 
 void expect_violation(const std::string& workload_name, FakeService::Interceptor bug,
                       const std::string& message) {
@@ -262,6 +210,18 @@ TEST(BenchmarkTest, OverloadCountsQueueingAndMissesTheLimits) {
   EXPECT_THAT(missed_limits, Contains(HasSubstr("writers: create maximum")));
   EXPECT_GT(report["job_p99_ms"], 500);
   EXPECT_EQ(report["verification"]["violation_count"], 0);
+}
+
+TEST(BenchmarkTest, AWideStormChangesEachDirectoryOnce) {
+  Workload workload = load_small_workload("revoke-storm-wide");
+  workload.directories[0].copy_count = workload.actors.at(1).session_count;
+  std::map<std::string, int> chmod_counts;
+  run_workload(workload, [&](const AnyRequest& request, const Apply& apply) {
+    if (const auto* chmod = std::get_if<Chmod>(&request)) ++chmod_counts[chmod->location.path];
+    return apply(request);
+  });
+  EXPECT_EQ(chmod_counts.size(), 1000);
+  EXPECT_THAT(chmod_counts, ::testing::Each(::testing::Pair(::testing::_, 1)));
 }
 
 TEST(BenchmarkTest, ReportHasTheDocumentedOperations) {

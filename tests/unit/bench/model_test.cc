@@ -75,7 +75,7 @@ class TrackedDirectoryTest : public ::testing::Test {
  protected:
   void change_file(std::uint64_t index, Change change, Outcome outcome = Outcome::applied,
                    Duration time = 1s) {
-    if (index == directory.get_allocated_count()) std::ignore = directory.allocate_file(0, false);
+    if (index == directory.get_index_limit()) std::ignore = directory.allocate_file(0, false);
     directory.begin_change(index, change);
     directory.end_change(index, change, outcome, TimePoint{time});
   }

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "bench/statistics.h"
+
+namespace fieldlock::bench {
+
+struct GroupResult {
+  std::vector<Series> series;  ///< By Metric.
+  std::uint64_t offered_count = 0;
+  std::uint64_t least_job_count = 0;  ///< Of any worker.
+  Duration longest_service_gap{};
+  bool is_paced = false;
+
+  [[nodiscard]] const Series& get_series(Metric metric) const {
+    return series.at(std::to_underlying(metric));
+  }
+};
+
+/// What one process and its machine used during the window.
+struct ProcessUsage {
+  std::uint32_t core_count = 0;
+  Duration process_cpu_time{};
+  Duration machine_cpu_time{};
+  std::uint64_t peak_resident_kib = 0;
+};
+
+/// The results of the jobs of one or more processes.
+struct Measurements {
+  std::vector<GroupResult> groups;            ///< In the order of Workload::actors.
+  std::vector<std::uint64_t> jobs_by_second;  ///< Of the first group.
+  std::vector<ProcessUsage> processes;
+  std::uint64_t checked_count = 0;
+  std::uint64_t violation_count = 0;
+  std::vector<std::string> violations;
+
+  /// Adds the results of other processes of the same run.
+  void merge(const Measurements& other);
+};
+
+}  // namespace fieldlock::bench
