@@ -31,7 +31,7 @@ would multiply equivalent states.
 loop of `d_step`s. `lock_order.pml` has a process for each transaction, because weak fairness applies to processes.
 
 **Two models for transactions.** Deadlock needs three transactions, and presumed abort needs message queues and
-failovers. Alone they take 0.8 and 2.3 million states; their product was not attempted.
+failovers. Alone they take 1.1 and 2.3 million states; their product was not attempted.
 
 **The size of `leases.pml`.**
 
@@ -51,4 +51,4 @@ failovers. Alone they take 0.8 and 2.3 million states; their product was not att
 - `RENEW_PAST_RECALL` gave no stale read. The authority waits for the holder's actual expiry, so that limit bounds
   the writer's delay and nothing else. It needed a property of its own.
 - `UNFAIR_QUEUE` gave no starvation with three transactions in a cycle of three keys, because no queue ever had two
-  waiters. Until the configuration with two keys was added, the model said nothing about FIFO order.
+  waiters. Until the configuration with two keys was added, the model said nothing about the order of a queue.

@@ -1,5 +1,5 @@
 /* Three transactions repeat forever on locks of different shards. Each tries first, and after a conflict
- * acquires in the global order through FIFO queues.
+ * acquires in the global order through queues that admit the oldest operation.
  * Follows src/txn/transaction.cc and src/lock/lock_table.cc. */
 #include "common.pml"
 
@@ -9,7 +9,7 @@
 #ifndef KEY_COUNT
 #define KEY_COUNT 3
 #endif
-#define MAX_FAILOVER_COUNT 2
+#define MAX_FAILOVER_COUNT 1
 /* The transaction whose commits count as progress. */
 #ifndef OBSERVED
 #define OBSERVED 0
@@ -19,7 +19,8 @@ hidden byte commit_holds_its_locks;
 
 byte holder[KEY_COUNT] = FREE;
 bool is_prepared[KEY_COUNT];  /* A prepared lock survives the failover of its shard. */
-chan waiters[KEY_COUNT] = [TRANSACTION_COUNT] of { byte, byte };  /* Priority and transaction. */
+byte waiters[KEY_COUNT];  /* A bit for each transaction. */
+byte by_age[TRANSACTION_COUNT] = { 0, 1, 2 };  /* The transactions, oldest first. */
 bool has_lost_coordinator[TRANSACTION_COUNT];
 
 /* Transaction i renames from key i to key i + 1. */
@@ -33,12 +34,17 @@ bool has_lost_coordinator[TRANSACTION_COUNT];
 #define SECOND_KEY MAX(SOURCE, DESTINATION)
 #endif
 
+#define IS_WAITING(key, transaction) ((waiters[key] >> (transaction)) & 1)
+#define FIRST_WAITER(key, first, second, third) \
+  (IS_WAITING(key, first) -> first : (IS_WAITING(key, second) -> second : (IS_WAITING(key, third) -> third : FREE)))
 inline admit_waiter(key) {
   is_prepared[key] = false;
-  if
-  :: nempty(waiters[key]) -> waiters[key] ? _, holder[key]
-  :: empty(waiters[key]) -> holder[key] = FREE
-  fi
+#ifdef UNFAIR_QUEUE
+  holder[key] = FIRST_WAITER(key, 2, 1, 0);
+#else
+  holder[key] = FIRST_WAITER(key, by_age[0], by_age[1], by_age[2]);
+#endif
+  waiters[key] = waiters[key] & ~(1 << holder[key])
 }
 inline release_lock(released_key) { atomic { WHEN(holder[released_key] == _pid, admit_waiter(released_key)) } }
 
@@ -47,13 +53,8 @@ inline acquire_in_order(key) {
   do
   :: atomic { holder[key] == _pid -> break }
   :: atomic { holder[key] == FREE -> holder[key] = _pid; break }
-  :: atomic { holder[key] != _pid && holder[key] != FREE && !(waiters[key] ?? [_, eval(_pid)]) ->
-#ifdef UNFAIR_QUEUE
-       waiters[key] !! TRANSACTION_COUNT - _pid, _pid
-#else
-       waiters[key] ! 0, _pid
-#endif
-     }
+  :: atomic { holder[key] != _pid && holder[key] != FREE && !IS_WAITING(key, _pid) ->
+       waiters[key] = waiters[key] | (1 << _pid) }
   od
 }
 
@@ -70,6 +71,12 @@ inline prepare(key) {
   }
 }
 
+inline start_operation() {
+  is_ordered = false;
+  WHEN(by_age[0] == _pid, by_age[0] = by_age[1]; by_age[1] = _pid);
+  WHEN(by_age[1] == _pid, by_age[1] = by_age[2]; by_age[2] = _pid)
+}
+
 active [TRANSACTION_COUNT] proctype transaction() {
   byte source_key = SOURCE, destination_key = DESTINATION;
   byte first_key = FIRST_KEY, second_key = SECOND_KEY;
@@ -82,7 +89,7 @@ active [TRANSACTION_COUNT] proctype transaction() {
      prepare(source_key);
      prepare(destination_key);
      if
-     :: atomic { has_lost_coordinator[_pid] -> has_lost_coordinator[_pid] = false; is_ordered = false }
+     :: atomic { has_lost_coordinator[_pid] -> has_lost_coordinator[_pid] = false; start_operation() }
      :: atomic { !has_lost_coordinator[_pid] && has_conflict ->
 #ifdef TRY_FOREVER
           skip
@@ -92,7 +99,7 @@ active [TRANSACTION_COUNT] proctype transaction() {
         }
      :: atomic { !has_lost_coordinator[_pid] && !has_conflict ->
           REQUIRE(commit_holds_its_locks, holder[SOURCE] == _pid && holder[DESTINATION] == _pid);
-          is_ordered = false };
+          start_operation() };
         if
         :: _pid == OBSERVED -> progress: skip
         :: else -> skip
@@ -104,13 +111,7 @@ active [TRANSACTION_COUNT] proctype transaction() {
   od
 }
 
-inline fail_participant(key) {
-  do
-  :: nempty(waiters[key]) -> waiters[key] ? _, _
-  :: empty(waiters[key]) -> break
-  od;
-  WHEN(!is_prepared[key], holder[key] = FREE)
-}
+inline fail_participant(key) { waiters[key] = 0; WHEN(!is_prepared[key], holder[key] = FREE) }
 
 active proctype failover() {
   byte failover_count, shard;

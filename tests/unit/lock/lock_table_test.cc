@@ -56,7 +56,7 @@ TEST_F(LockTableTest, OnlyEqualNonExclusiveModesAreCompatible) {
   }
 }
 
-TEST_F(LockTableTest, WaitersAreAdmittedInArrivalOrder) {
+TEST_F(LockTableTest, WaitersOfEqualAgeAreAdmittedInArrivalOrder) {
   ASSERT_TRUE(try_acquire(first, {low_key, shared}));
   const StartedTask writer{second.acquire_in_order({low_key, exclusive})};
   EXPECT_FALSE(try_acquire(third, {low_key, shared}));
@@ -73,6 +73,16 @@ TEST_F(LockTableTest, WaitersAreAdmittedInArrivalOrder) {
   EXPECT_TRUE(reader.is_finished() && last_reader.is_finished());
   EXPECT_EQ(table.count_earlier_holders(low_key, &fourth), 1);
   EXPECT_EQ(table.count_earlier_holders(low_key, &first), 2);
+}
+
+TEST_F(LockTableTest, AnOlderOperationPrecedesEarlierWaiters) {
+  ASSERT_TRUE(try_acquire(first, {low_key, exclusive}));
+  const StartedTask younger{second.acquire_in_order({low_key, exclusive}, TimePoint{2s})};
+  const StartedTask older{third.acquire_in_order({low_key, exclusive}, TimePoint{1s})};
+  first.release_all();
+  scheduler.advance();
+  EXPECT_TRUE(older.is_finished());
+  EXPECT_FALSE(younger.is_finished());
 }
 
 TEST_F(LockTableTest, ACancelledWaiterAdmitsTheWaitersBehindIt) {
