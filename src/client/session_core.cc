@@ -56,6 +56,11 @@ struct SessionCore::State {
     Error& error = result.error();
     error.is_cached = call.is_cached;
     if (error.status != Status::retry && error.status != Status::unknown) return;
+    if (!rejection.empty()) {
+      if (error.status == Status::retry) error.status = Status::access_denied;
+      error.message = rejection;
+      return;
+    }
     error.message = is_closed ? "the session was closed" : "no result within the timeout";
     if (!selector.get_last_failure().empty()) error.message += "; " + selector.get_last_failure();
   }
@@ -104,6 +109,7 @@ struct SessionCore::State {
   client::Reader reader;
   client::Mutator mutator;
   bool is_closed = false;
+  std::string_view rejection;  ///< Set during reject_calls.
   std::size_t remaining_release_count = 0;
   Action on_closed;
   TaskScope tasks;
@@ -146,6 +152,13 @@ void SessionCore::receive(ServerId server, std::string_view frame) {
 
 void SessionCore::handle_disconnect(ServerId server, std::string_view reason) {
   state_->calls.get_channel().handle_disconnect(server, reason);
+}
+
+void SessionCore::reject_calls(std::string_view reason) {
+  state_->calls.get_channel().close();
+  state_->rejection = reason;
+  state_->calls.abort_all();
+  state_->rejection = {};
 }
 
 void SessionCore::flush() { state_->calls.get_channel().flush(); }

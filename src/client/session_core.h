@@ -52,6 +52,10 @@ class SessionCore {
   /// `reason` appears in the message of calls that time out.
   void handle_disconnect(ServerId server, std::string_view reason = "connection closed");
 
+  /// Ends the selection of a server, and fails the unfinished calls with EACCES and `reason`. A mutation that
+  /// may have been sent earlier ends with `unknown`. Needs a session without a server.
+  void reject_calls(std::string_view reason);
+
   /// Sends the pending messages as one frame.
   void flush();
 

@@ -1,5 +1,7 @@
 #include "client/runtime/session.h"
 
+#include <fmt/format.h>
+
 #include "base/check.h"
 #include "net/random_seed.h"
 
@@ -30,7 +32,8 @@ Client::Session::Session(std::shared_ptr<Cluster::Runtime> runtime, const Sessio
 // Posted actions run in order and shut_down is posted last, so they need not own the session.
 
 void Client::Session::execute(AnyRequest request, const CallOptions& options, Callback<AnyReply> callback) {
-  if (is_on_io_thread()) {
+  // A callback that repeats a rejected call would otherwise recurse without a bound.
+  if (is_on_io_thread() && !is_rejected_by_all_servers()) {
     // The lease must be checked at a time after the call began, and the loop read the clock before.
     Scheduler& scheduler = thread_.get_loop().get_scheduler();
     scheduler.set_time(BootClock::now(), scheduler.get_wall_time_ns());
@@ -63,14 +66,34 @@ void Client::Session::shut_down(Action on_closed) {
 
 void Client::Session::connect(ServerId server) {
   ConnectionCallbacks callbacks{
-      .on_frame = [this, server](std::string_view frame) { core_->receive(server, frame); },
-      .on_close =
-          [this, server](const CloseReason& reason) {
-            close(server);
-            core_->handle_disconnect(server, reason.message);
+      .on_frame =
+          [this, server](std::string_view frame) {
+            rejecting_servers_.clear();
+            core_->receive(server, frame);
           },
+      .on_close = [this, server](const CloseReason& reason) { handle_close(server, reason); },
   };
   connections_.emplace(server, runtime_->connect(thread_.get_loop(), server, std::move(callbacks)));
+}
+
+void Client::Session::handle_close(ServerId server, const CloseReason& reason) {
+  close(server);
+  core_->handle_disconnect(server, reason.message);
+  if (reason.cause != CloseCause::authentication) {
+    rejecting_servers_.erase(server);
+    return;
+  }
+  rejecting_servers_.insert(server);
+  if (!is_rejected_by_all_servers()) return;
+  core_->reject_calls(
+      fmt::format("TLS authentication failed with every server; check that client.toml belongs to this "
+                  "cluster; server {}: {}",
+                  std::to_underlying(server), reason.message));
+  rejecting_servers_.clear();
+}
+
+bool Client::Session::is_rejected_by_all_servers() const {
+  return rejecting_servers_.size() == runtime_->get_addresses().size();
 }
 
 void Client::Session::send(ServerId server, std::string_view frame) { connections_.at(server).send(frame); }

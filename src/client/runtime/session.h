@@ -3,6 +3,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 
 #include "client/runtime/cluster_runtime.h"
 #include "client/session_core.h"
@@ -28,10 +29,14 @@ class Client::Session final : private ClientTransport {
   void send(ServerId server, std::string_view frame) override;
   void close(ServerId server) override;
   void request_flush() override { thread_.request_flush(*core_); }
+  void handle_close(ServerId server, const CloseReason& reason);
+  [[nodiscard]] bool is_rejected_by_all_servers() const;
 
   std::shared_ptr<Cluster::Runtime> runtime_;
   client::IoThread& thread_;
   std::map<ServerId, Connection> connections_;
+  /// The servers whose latest connection failed authentication, since any server last sent a frame.
+  std::set<ServerId> rejecting_servers_;
   std::optional<SessionCore> core_;  ///< Empty after shut_down, because its timers belong to the I/O thread.
   const client::GrantCache& cache_;
 };
