@@ -15,6 +15,7 @@ int main(int argument_count, char** arguments) {
     add_mount_command(command_line);
     add_history_command(command_line);
     add_tree_commands(command_line);
+    add_import_command(command_line);
     add_operation_commands(command_line);
     const int exit_code = command_line.run_command(argument_count, arguments);
     if (std::fflush(stdout) != 0 || std::ferror(stdout) != 0)

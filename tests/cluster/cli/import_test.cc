@@ -1,0 +1,95 @@
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <sys/xattr.h>
+#include <unistd.h>
+
+#include <fstream>
+
+#include "cluster/cli/command_fixture.h"
+#include "cluster/support/take_value.h"
+
+namespace fieldlock {
+namespace {
+
+namespace fs = std::filesystem;
+
+class ImportTest : public CommandFixture {
+ protected:
+  ImportTest() { fs::create_directories(source_ / "sub" / "empty"); }
+
+  void write_file(const std::string& name, std::size_t size) const {
+    std::ofstream{source_ / name} << std::string(size, 'x');
+  }
+
+  Attributes get_attributes(const std::string& path) {
+    return take_value(client_.call(Stat{.location = path, .follow = false})).attributes;
+  }
+
+  void expect_equal_metadata(const fs::path& path) {
+    SCOPED_TRACE(path);
+    struct stat expected{};
+    ASSERT_EQ(lstat(path.c_str(), &expected), 0);
+    const Attributes actual = get_attributes("/copy" / path.lexically_relative(source_));
+    EXPECT_EQ(actual.ownership->uid, expected.st_uid);
+    EXPECT_EQ(actual.ownership->gid, expected.st_gid);
+    EXPECT_EQ(actual.ownership->mode, expected.st_mode & 07777U);
+    EXPECT_EQ(actual.size ? actual.size->mtime_ns : actual.dirstat->mtime_ns,
+              (expected.st_mtim.tv_sec * 1'000'000'000) + expected.st_mtim.tv_nsec);
+    ASSERT_EQ(actual.type == FileType::directory, S_ISDIR(expected.st_mode));
+    if (S_ISDIR(expected.st_mode)) return;
+    EXPECT_EQ(actual.size->size, static_cast<std::uint64_t>(expected.st_size));
+    EXPECT_EQ(actual.link->link_count, expected.st_nlink);
+  }
+
+  fs::path source_ = cluster_.get_temporary_directory() / "source";
+  Client client_ = cluster_.open_session();
+};
+
+TEST_F(ImportTest, CopiesAllMetadata) {
+  for (std::size_t index = 0; index < 300; ++index) write_file("sub/" + std::to_string(index), index);
+  for (int index = 0; index < 20; ++index) {
+    fs::create_hard_link(source_ / "sub/7", source_ / ("link" + std::to_string(index)));
+  }
+  write_file("name\xff", 1);
+  fs::create_symlink("sub/absent", source_ / "symlink");
+  ASSERT_TRUE(geteuid() != 0 || chown((source_ / "sub/1").c_str(), 1234, 567) == 0);
+  ASSERT_EQ(chmod((source_ / "sub/1").c_str(), 04511), 0);
+  ASSERT_EQ(chmod((source_ / "sub").c_str(), 02750), 0);
+  const std::array<timespec, 2> times{{{1000, 1}, {2000, 2}}};
+  ASSERT_EQ(utimensat(AT_FDCWD, (source_ / "sub/2").c_str(), times.data(), 0), 0);
+
+  EXPECT_EQ(run_json({"import", source_, "/copy"}),
+            (nlohmann::json{{"status", "ok"}, {"entry_count", 325}, {"failure_count", 0}}));
+  expect_equal_metadata(source_);
+  for (const fs::directory_entry& entry : fs::recursive_directory_iterator{source_}) {
+    expect_equal_metadata(entry.path());
+  }
+  EXPECT_EQ(get_attributes("/copy/link19").inode, get_attributes("/copy/sub/7").inode);
+  EXPECT_EQ(get_attributes("/copy/sub/2").size->atime_ns, 1'000'000'000'001);
+  EXPECT_EQ(take_value(client_.call(Readlink{"/copy/symlink"})).target, "sub/absent");
+}
+
+TEST_F(ImportTest, CopiesXattrs) {
+  const fs::path directory = source_ / "sub";
+  if (setxattr(directory.c_str(), "user.binary", "a\0b", 3, 0) != 0) GTEST_SKIP() << "no user xattrs in /tmp";
+  ASSERT_EQ(setxattr(directory.c_str(), "user.empty", "", 0, 0), 0);
+  expect_success({"import", source_, "/copy"});
+  EXPECT_EQ(take_value(client_.call(GetXattr{"/copy/sub", "user.binary"})).value, std::string("a\0b", 3));
+  EXPECT_EQ(take_value(client_.call(GetXattr{"/copy/sub", "user.empty"})).value, "");
+}
+
+TEST_F(ImportTest, ReportsFifoAndImportsOtherEntries) {
+  ASSERT_EQ(mkfifo((source_ / "fifo").c_str(), 0600), 0);
+  expect_failure({"import", source_, "/copy"}, "FIFOs");
+  expect_equal_metadata(source_ / "sub" / "empty");
+}
+
+TEST_F(ImportTest, RefusesExistingDestinationAndAbsentSource) {
+  expect_success({"mkdir", "/copy"});
+  expect_failure({"import", source_, "/copy"}, "EEXIST");
+  EXPECT_EQ(get_attributes("/copy").dirstat->subdirectory_count, 0U);
+  expect_failure({"import", source_ / "absent", "/other"}, "is not an accessible directory");
+}
+
+}  // namespace
+}  // namespace fieldlock
