@@ -27,3 +27,8 @@ if(FIELDLOCK_SANITIZERS)
 else()
   add_static_dependency(allocator jemalloc_pic)
 endif()
+
+# Debian's Abseil archives are not position-independent. A shared object lists this target before its other
+# dependencies, so that the linker takes nothing from them.
+add_library(external::shared_abseil INTERFACE IMPORTED GLOBAL)
+target_link_libraries(external::shared_abseil INTERFACE -Wl,--as-needed absl_raw_hash_set absl_hash absl_throw_delegate)

@@ -4,3 +4,6 @@ foreach(experiment apply_path journal_sync)
   target_include_directories(${experiment} PRIVATE .)
   target_link_libraries(${experiment} PRIVATE fieldlock_storage external::allocator)
 endforeach()
+
+add_executable(client_throughput EXCLUDE_FROM_ALL client_throughput/main.cc)
+target_link_libraries(client_throughput PRIVATE fieldlock_client)

@@ -9,8 +9,16 @@ build_packages=(
   libcli11-dev libtomlplusplus-dev nlohmann-json3-dev libfmt-dev libspdlog-dev
   libgtest-dev libgmock-dev libfuse3-dev fuse3
 )
-test_packages=(libclang-rt-19-dev spin gcc)
-lint_packages=(clang-format-19 clang-tidy-19)
+test_packages=(python3-pytest libclang-rt-19-dev spin gcc)
+lint_packages=(flake8 mypy clang-format-19 clang-tidy-19)
+installed_targets=(fieldlockd fieldlock fieldlock-bench fieldlock_shared fieldlock_python)
+configure_options=()
+
+# Adds the Python package to the build, and its dependencies to build_packages.
+enable_python() {
+  build_packages+=(python3-dev pybind11-dev)
+  configure_options+=(-DFIELDLOCK_PYTHON=ON)
+}
 
 # Installs those of the given Debian packages that are missing.
 install_packages() {
@@ -35,7 +43,7 @@ install_packages() {
 }
 
 configure_preset() {
-  cmake --preset "$1" --log-level=WARNING >/dev/null
+  cmake --preset "$1" "${configure_options[@]}" --log-level=WARNING >/dev/null
 }
 
 # Usage: build_preset PRESET [TARGET...]. It allows 1 GiB of memory for each compiler process.

@@ -1,0 +1,20 @@
+"""A client of the Fieldlock metadata service, with the names and errors of the os module."""
+
+from ._client import Client
+from ._errors import LockLostError, RetryError, UnknownOutcomeError
+from ._native import StatResult
+from ._native import version as __version__
+from ._types import DirEntry, Groups, Location, Totals
+
+__all__ = [
+    "Client",
+    "DirEntry",
+    "Groups",
+    "Location",
+    "LockLostError",
+    "RetryError",
+    "StatResult",
+    "Totals",
+    "UnknownOutcomeError",
+    "__version__",
+]

@@ -1,0 +1,274 @@
+"""One session of the client library, with the names of the os module."""
+
+import contextlib
+import copy
+import math
+import os
+from collections.abc import Callable, Iterable, Iterator
+from typing import TypeVar
+
+from . import _native
+from ._errors import UnknownOutcomeError, make_error
+from ._native import StatResult
+from ._types import DirEntry, Groups, Location, Name, Totals
+
+_Reply = TypeVar("_Reply")
+
+_PAGE_ENTRY_COUNT = 1000
+_MAX_TIMEOUT_SECONDS = 30 * 86400
+_XATTR_CONDITIONS = {
+    0: _native.XattrCondition.any,
+    os.XATTR_CREATE: _native.XattrCondition.create,
+    os.XATTR_REPLACE: _native.XattrCondition.replace,
+}
+
+
+class Client:
+    """A session: a connection, a lease and a cache. It is thread-safe, and connects on first use.
+
+    `config_path` names a client.toml and defaults to $FIELDLOCK_CONFIG. `uid` and `gid` default to the effective
+    ids of the process. `supplementary_gids` defaults to those of the process, or to none if `uid` or `gid` is
+    given. `timeout` is in seconds and applies to each call.
+    """
+
+    def __init__(
+        self,
+        config_path: Name | None = None,
+        *,
+        uid: int | None = None,
+        gid: int | None = None,
+        supplementary_gids: Iterable[int] | None = None,
+        timeout: float = 30.0,
+        max_cached_grant_count: int | None = None,
+    ) -> None:
+        if config_path is None:
+            config_path = os.environ.get("FIELDLOCK_CONFIG")
+        if not config_path:
+            raise ValueError("pass config_path or set FIELDLOCK_CONFIG")
+        if supplementary_gids is None:
+            supplementary_gids = os.getgroups() if uid is None and gid is None else []
+        self._uid = os.geteuid() if uid is None else uid
+        self._gid = os.getegid() if gid is None else gid
+        self._supplementary_gids = list(supplementary_gids)
+        self._options = self._make_options(timeout)
+        self._session = _native.Session(config_path, max_cached_grant_count)
+
+    def __enter__(self) -> "Client":
+        return self
+
+    def __exit__(self, *exception_details: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        """Release the session's locks and grants. Later calls raise ValueError."""
+        self._session.close()
+
+    def with_timeout(self, timeout: float) -> "Client":
+        """Return a view of the same session whose calls have `timeout` seconds."""
+        view = copy.copy(self)
+        view._options = self._make_options(timeout)
+        return view
+
+    def create(self, path: Location, mode: int = 0o644) -> int:
+        """Create an empty file, exclusively, and return its inode number. No umask applies."""
+        return self._call(_native.make_create(path, mode), path)
+
+    def mkdir(self, path: Location, mode: int = 0o755, *, fragment_count: int = 0, server_count: int = 0) -> int:
+        """Create a directory and return its inode number. The counts set its initial layout."""
+        return self._call(_native.make_mkdir(path, mode, fragment_count, server_count), path)
+
+    def makedirs(self, path: Name, mode: int = 0o755, exist_ok: bool = False) -> None:
+        """Create a directory and its missing ancestors, which get mode 0o755."""
+        try:
+            try:
+                self.mkdir(path, mode)
+            except FileNotFoundError:
+                parent = os.path.dirname(os.fsdecode(path).rstrip("/"))
+                if not parent:
+                    raise
+                self.makedirs(parent, exist_ok=True)
+                self.mkdir(path, mode)
+        except FileExistsError:
+            if not exist_ok or not self.stat(path, groups=Groups.NONE).is_dir():
+                raise
+
+    def symlink(self, target: Name, path: Location) -> int:
+        """Create a symlink at `path` and return its inode number."""
+        return self._call(_native.make_symlink(path, os.fsencode(target)), path)
+
+    def link(self, path: Location, new_path: Location) -> None:
+        """Add the name `new_path` to the inode at `path`. A symlink at `path` is not followed."""
+        self._call(_native.make_link(path, new_path), path, new_path)
+
+    def rename(self, path: Location, new_path: Location, *, no_replace: bool = False) -> None:
+        """Move a name atomically. With `no_replace`, an existing `new_path` raises FileExistsError."""
+        self._call(_native.make_rename(path, new_path, no_replace), path, new_path)
+
+    def unlink(self, path: Location) -> None:
+        """Remove a name that is not a directory."""
+        self._call(_native.make_unlink(path), path)
+
+    remove = unlink
+
+    def rmdir(self, path: Location) -> None:
+        """Remove an empty directory."""
+        self._call(_native.make_rmdir(path), path)
+
+    def stat(self, path: Location, *, groups: Groups = Groups.ALL, follow_symlinks: bool = True) -> StatResult:
+        """Return the fields of `groups`. Reading any other field raises AttributeError."""
+        return self._call(_native.make_stat(path, groups, follow_symlinks), path)
+
+    def lstat(self, path: Location, *, groups: Groups = Groups.ALL) -> StatResult:
+        """Like stat, but do not follow a final symlink."""
+        return self.stat(path, groups=groups, follow_symlinks=False)
+
+    def access(self, path: Location, mode: int) -> bool:
+        """Return whether `path` exists and permits `mode`. A failure to get an answer raises OSError."""
+        reply = self._session.execute(_native.make_access(path, mode), self._options)
+        # An EACCES with a message comes from TLS authentication, not from the path.
+        if reply is not None and (reply.message or reply.status == "EINVAL"):
+            raise make_error(reply, path)
+        return reply is None
+
+    def readlink(self, path: Location) -> str:
+        """Return the target of a symlink."""
+        return self._call(_native.make_readlink(path), path)
+
+    def scandir(self, path: Location, *, groups: Groups = Groups.NONE) -> Iterator[DirEntry]:
+        """Yield the entries of a directory with the fields of `groups`, in no particular order."""
+        cursor: str | None = ""
+        while cursor is not None:
+            entries, cursor = self._call(_native.make_list(path, cursor, _PAGE_ENTRY_COUNT, groups), path)
+            yield from map(DirEntry._make, entries)
+
+    def listdir(self, path: Location) -> list[str]:
+        """Return the names in a directory, in no particular order."""
+        return [entry.name for entry in self.scandir(path)]
+
+    def get_totals(self, path: Location) -> Totals:
+        """Return the recursive totals of a directory, which trail recent changes."""
+        return Totals(*self._call(_native.make_totals(path), path))
+
+    def chmod(self, path: Location, mode: int) -> None:
+        """Set the permission bits."""
+        self._call(_native.make_chmod(path, mode), path)
+
+    def chown(self, path: Location, uid: int, gid: int, *, follow_symlinks: bool = True) -> None:
+        """Set the owner and the group. -1 leaves an id unchanged."""
+        new_uid, new_gid = (None if number == -1 else number for number in (uid, gid))
+        self._call(_native.make_chown(path, new_uid, new_gid, follow_symlinks), path)
+
+    def truncate(self, path: Location, length: int) -> None:
+        """Set the size of a file."""
+        self._call(_native.make_set_size(path, length), path)
+
+    def utime(
+        self,
+        path: Location,
+        times: tuple[float, float] | None = None,
+        *,
+        ns: tuple[int, int] | None = None,
+        follow_symlinks: bool = True,
+    ) -> None:
+        """Set the access and modification times from `times` in seconds, from `ns`, or to the current time."""
+        if times is not None:
+            if ns is not None:
+                raise ValueError("pass either times or ns, not both")
+            ns = (_convert_to_ns(times[0]), _convert_to_ns(times[1]))
+        atime_ns, mtime_ns = (None, None) if ns is None else ns
+        self._call(_native.make_set_times(path, atime_ns, mtime_ns, follow_symlinks), path)
+
+    def setxattr(self, path: Location, attribute: Name, value: bytes, flags: int = 0) -> None:
+        """Set an extended attribute. `flags` is 0, os.XATTR_CREATE or os.XATTR_REPLACE."""
+        if flags not in _XATTR_CONDITIONS:
+            raise ValueError(f"flags is {flags}; it must be 0, os.XATTR_CREATE or os.XATTR_REPLACE")
+        self._call(_native.make_set_xattr(path, os.fsencode(attribute), value, _XATTR_CONDITIONS[flags]), path)
+
+    def getxattr(self, path: Location, attribute: Name) -> bytes:
+        """Return the value of an extended attribute."""
+        return self._call(_native.make_get_xattr(path, os.fsencode(attribute)), path)
+
+    def listxattr(self, path: Location) -> list[str]:
+        """Return the names of the extended attributes."""
+        return self._call(_native.make_list_xattr(path), path)
+
+    def removexattr(self, path: Location, attribute: Name) -> None:
+        """Remove an extended attribute."""
+        self._call(_native.make_remove_xattr(path, os.fsencode(attribute)), path)
+
+    @contextlib.contextmanager
+    def lock(self, path: Location, groups: Groups = Groups.SIMPLE, *, shared: bool = False) -> Iterator[int]:
+        """Hold an explicit lock on `groups` during a with block, and yield its fencing token.
+
+        The lock belongs to the session, so it does not exclude threads that share this client.
+        """
+        token = self._call(_native.make_lock(path, groups, not shared), path)
+        try:
+            yield token
+        finally:
+            self.unlock(path, groups)
+
+    def unlock(self, path: Location, groups: Groups = Groups.SIMPLE) -> None:
+        """Release an explicit lock that no with block holds, such as one that resend acquired."""
+        self._call(_native.make_unlock(path, groups), path)
+
+    def resend(self, error: UnknownOutcomeError) -> int | None:
+        """Apply the mutation of `error` once, and return or raise its first result."""
+        if error._failure is None:
+            raise ValueError("error was not raised in this process")
+        reply = self._session.resend(error._failure, self._options)
+        if isinstance(reply, _native.Failure):
+            raise make_error(reply, error.filename, error.filename2)
+        return reply
+
+    def create_many(self, paths: Iterable[Location], mode: int = 0o644) -> list[int | OSError]:
+        """Create files concurrently. Return the inode number or the error of each path, in order."""
+        return self._call_many(paths, lambda path: _native.make_create(path, mode))
+
+    def mkdir_many(self, paths: Iterable[Location], mode: int = 0o755) -> list[int | OSError]:
+        """Create directories concurrently. Return the inode number or the error of each path, in order."""
+        return self._call_many(paths, lambda path: _native.make_mkdir(path, mode, 0, 0))
+
+    def stat_many(
+        self, paths: Iterable[Location], *, groups: Groups = Groups.ALL, follow_symlinks: bool = True
+    ) -> list[StatResult | OSError]:
+        """Stat concurrently. Return the result or the error of each path, in order."""
+        return self._call_many(paths, lambda path: _native.make_stat(path, groups, follow_symlinks))
+
+    def chmod_many(self, paths: Iterable[Location], mode: int) -> list[OSError | None]:
+        """Set permission bits concurrently. Return None or the error of each path, in order."""
+        return self._call_many(paths, lambda path: _native.make_chmod(path, mode))
+
+    def unlink_many(self, paths: Iterable[Location]) -> list[OSError | None]:
+        """Remove names concurrently. Return None or the error of each path, in order."""
+        return self._call_many(paths, _native.make_unlink)
+
+    def _make_options(self, timeout: float) -> _native.CallOptions:
+        if not timeout > 0:
+            raise ValueError(f"timeout is {timeout}; it must be positive")
+        timeout_ms = math.ceil(min(timeout, _MAX_TIMEOUT_SECONDS) * 1000)
+        return _native.CallOptions(self._uid, self._gid, self._supplementary_gids, timeout_ms)
+
+    def _call(self, request: "_native.Request[_Reply]", path: Location, new_path: Location | None = None) -> _Reply:
+        reply = self._session.execute(request, self._options)
+        if isinstance(reply, _native.Failure):
+            raise make_error(reply, path, new_path)
+        return reply
+
+    def _call_many(
+        self, paths: Iterable[Location], make_request: Callable[[Location], "_native.Request[_Reply]"]
+    ) -> list[_Reply | OSError]:
+        if isinstance(paths, (str, bytes)):
+            raise TypeError("paths must be an iterable of paths, not one path")
+        path_list = list(paths)
+        replies = self._session.execute_batch(map(make_request, path_list), self._options)
+        return [
+            make_error(reply, path) if isinstance(reply, _native.Failure) else reply
+            for path, reply in zip(path_list, replies)
+        ]
+
+
+def _convert_to_ns(seconds: float) -> int:
+    # The product of the whole value would exceed the precision of a float.
+    whole_seconds, fraction = divmod(seconds, 1)
+    return int(whole_seconds) * 10**9 + int(fraction * 1e9)

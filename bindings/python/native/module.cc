@@ -1,0 +1,247 @@
+// The module fieldlock._native. fieldlock/_native.pyi declares its contents.
+
+#include <pthread.h>
+#include <pybind11/pybind11.h>
+#include <pybind11/stl.h>
+#include <sys/stat.h>
+
+#include <array>
+
+#include "base/overloaded.h"
+#include "session.h"
+
+namespace py = pybind11;
+
+namespace fieldlock::python {
+namespace {
+
+/// A wrapper, because pybind11 would convert the variant itself.
+struct Request {
+  AnyRequest value;
+};
+
+std::string encode_name(const py::handle& name) {
+  PyObject* bytes = nullptr;
+  if (PyUnicode_FSConverter(name.ptr(), static_cast<void*>(&bytes)) == 0) throw py::error_already_set{};
+  return py::reinterpret_steal<py::bytes>(bytes);
+}
+
+py::object decode_name(const std::string& name) {
+  PyObject* text = PyUnicode_DecodeFSDefaultAndSize(name.data(), std::ssize(name));
+  if (text == nullptr) throw py::error_already_set{};
+  return py::reinterpret_steal<py::object>(text);
+}
+
+InodeId convert_inode(const py::handle& number) {
+  const std::uint64_t inode = PyLong_AsUnsignedLongLong(number.ptr());
+  if (PyErr_Occurred() != nullptr) throw py::error_already_set{};
+  return InodeId{inode};
+}
+
+Location convert_location(const py::handle& path) {
+  if (py::isinstance<py::int_>(path)) return convert_inode(path);
+  if (!py::isinstance<py::tuple>(path) || py::len(path) != 2) return encode_name(path);
+  return {convert_inode(path[py::int_{0}]), encode_name(path[py::int_{1}])};
+}
+
+Groups convert_groups(std::uint32_t groups) {
+  if (groups > std::to_underlying(Groups::all)) {
+    throw py::value_error{"groups is " + std::to_string(groups) + ", which is not a set of Groups"};
+  }
+  return static_cast<Groups>(groups);
+}
+
+TimeUpdate convert_time(std::optional<std::int64_t> time_ns) {
+  return time_ns ? TimeUpdate{TimeUpdate::Kind::value, *time_ns} : TimeUpdate{TimeUpdate::Kind::now};
+}
+
+/// The Python type of a member of a request, and its conversion.
+template <class Member>
+struct Parameter {
+  using Type = Member;
+  static Member convert_value(Member value) { return value; }
+};
+template <class Argument, auto Convert>
+struct ConvertedParameter {
+  using Type = Argument;
+  static auto convert_value(const Argument& value) { return Convert(value); }
+};
+template <>
+struct Parameter<Location> : ConvertedParameter<py::handle, convert_location> {};
+template <>
+struct Parameter<Groups> : ConvertedParameter<std::uint32_t, convert_groups> {};
+template <>
+struct Parameter<TimeUpdate> : ConvertedParameter<std::optional<std::int64_t>, convert_time> {};
+
+/// Defines the function `name`, whose arguments are the leading members of the request.
+template <class Type, class... Members>
+void define_request(py::module_& module, const char* name) {
+  module.def(name, [](py::handle path, typename Parameter<Members>::Type... members) {
+    return Request{Type{convert_location(path), Parameter<Members>::convert_value(std::move(members))...}};
+  });
+}
+
+void define_requests(py::module_& module) {
+  using std::string;
+  using std::uint32_t;
+  const py::class_<Request> request_class{module, "Request"};
+  py::enum_<XattrCondition>{module, "XattrCondition"}
+      .value("any", XattrCondition::any)
+      .value("create", XattrCondition::create)
+      .value("replace", XattrCondition::replace);
+  define_request<Create, uint32_t>(module, "make_create");
+  define_request<Mkdir, uint32_t, uint32_t, uint32_t>(module, "make_mkdir");
+  define_request<Symlink, string>(module, "make_symlink");
+  define_request<Link, Location>(module, "make_link");
+  define_request<Rename, Location, bool>(module, "make_rename");
+  define_request<Unlink>(module, "make_unlink");
+  define_request<Rmdir>(module, "make_rmdir");
+  define_request<Stat, Groups, bool>(module, "make_stat");
+  define_request<Access, uint32_t>(module, "make_access");
+  define_request<Readlink>(module, "make_readlink");
+  define_request<List, string, uint32_t, Groups>(module, "make_list");
+  define_request<Totals>(module, "make_totals");
+  define_request<Chmod, uint32_t>(module, "make_chmod");
+  define_request<Chown, std::optional<uint32_t>, std::optional<uint32_t>, bool>(module, "make_chown");
+  define_request<SetSize, std::uint64_t>(module, "make_set_size");
+  define_request<SetTimes, TimeUpdate, TimeUpdate, bool>(module, "make_set_times");
+  define_request<SetXattr, string, string, XattrCondition>(module, "make_set_xattr");
+  define_request<GetXattr, string>(module, "make_get_xattr");
+  define_request<ListXattr>(module, "make_list_xattr");
+  define_request<RemoveXattr, string>(module, "make_remove_xattr");
+  define_request<Lock, Groups, bool>(module, "make_lock");
+  define_request<Unlock, Groups>(module, "make_unlock");
+}
+
+template <class Group>
+const Group& get_group(const std::optional<Group>& group, const std::string& name) {
+  if (!group) throw py::attribute_error{"the result lacks Groups." + name};
+  return *group;
+}
+
+const OwnershipGroup& get_ownership(const Attributes& stat) { return get_group(stat.ownership, "OWNERSHIP"); }
+const DirstatGroup& get_dirstat(const Attributes& stat) { return get_group(stat.dirstat, "DIRSTAT"); }
+
+/// Returns the size and the times. A directory's size is the byte count of its own files.
+SizeGroup get_size(const Attributes& stat) {
+  if (stat.type != FileType::directory) return get_group(stat.size, "SIZE");
+  const DirstatGroup& dirstat = get_dirstat(stat);
+  return {.size = dirstat.byte_count, .mtime_ns = dirstat.mtime_ns, .atime_ns = dirstat.atime_ns};
+}
+
+std::int64_t get_ctime_ns(const Attributes& stat) {
+  if (stat.get_groups() != get_applicable_groups(stat.type)) {
+    throw py::attribute_error{"the change time needs Groups.ALL"};
+  }
+  return stat.get_ctime_ns();
+}
+
+void define_stat_result(py::module_& module) {
+  using Self = const Attributes&;
+  static constexpr std::array<std::uint32_t, 3> type_bits{S_IFREG, S_IFDIR, S_IFLNK};
+  py::class_<Attributes>{module, "StatResult", "The field groups of an inode that a call requested."}
+      .def("is_file", [](Self stat) { return stat.type == FileType::file; })
+      .def("is_dir", [](Self stat) { return stat.type == FileType::directory; })
+      .def("is_symlink", [](Self stat) { return stat.type == FileType::symlink; })
+      .def_property_readonly("st_ino", [](Self stat) { return std::to_underlying(stat.inode); })
+      .def_property_readonly(
+          "st_mode",
+          [](Self stat) { return type_bits.at(std::to_underlying(stat.type)) | get_ownership(stat).mode; })
+      .def_property_readonly("st_uid", [](Self stat) { return get_ownership(stat).uid; })
+      .def_property_readonly("st_gid", [](Self stat) { return get_ownership(stat).gid; })
+      .def_property_readonly("st_nlink", [](Self stat) { return get_group(stat.link, "LINK").link_count; })
+      .def_property_readonly("st_size", [](Self stat) { return get_size(stat).size; })
+      .def_property_readonly("st_atime_ns", [](Self stat) { return get_size(stat).atime_ns; })
+      .def_property_readonly("st_mtime_ns", [](Self stat) { return get_size(stat).mtime_ns; })
+      .def_property_readonly("st_ctime_ns", get_ctime_ns)
+      .def_property_readonly("st_atime", [](Self stat) { return get_size(stat).atime_ns / 1e9; })
+      .def_property_readonly("st_mtime", [](Self stat) { return get_size(stat).mtime_ns / 1e9; })
+      .def_property_readonly("st_ctime", [](Self stat) { return get_ctime_ns(stat) / 1e9; })
+      .def_property_readonly("xattr_count",
+                             [](Self stat) { return get_group(stat.xattr, "XATTR").xattr_count; })
+      .def_property_readonly("file_count", [](Self stat) { return get_dirstat(stat).file_count; })
+      .def_property_readonly("subdirectory_count",
+                             [](Self stat) { return get_dirstat(stat).subdirectory_count; });
+}
+
+template <class Element, class Convert>
+py::list make_list(std::vector<Element>& elements, Convert convert) {
+  py::list list;
+  for (Element& element : elements) list.append(convert(element));
+  return list;
+}
+
+py::object convert_page(ListReply& page) {
+  const auto convert_entry = [](const DirectoryEntry& entry) {
+    return py::make_tuple(decode_name(entry.name), entry.attributes);
+  };
+  return py::make_tuple(make_list(page.entries, convert_entry), page.cursor);
+}
+
+py::object convert_result(Result<AnyReply>& result) {
+  if (!result) return py::cast(std::move(result.error()));
+  return std::visit<py::object>(
+      Overloaded{
+          [](InodeReply& reply) { return py::int_{std::to_underlying(reply.inode)}; },
+          [](LockReply& reply) { return py::int_{std::to_underlying(reply.token)}; },
+          [](StatReply& reply) { return py::cast(std::move(reply.attributes)); },
+          [](GetXattrReply& reply) { return py::bytes{reply.value}; },
+          [](ListXattrReply& reply) { return make_list(reply.names, decode_name); },
+          [](ReadlinkReply& reply) { return decode_name(reply.target); },
+          [](ListReply& reply) { return convert_page(reply); },
+          [](TotalsReply& reply) {
+            return py::make_tuple(reply.totals.file_count, reply.totals.subdirectory_count,
+                                  reply.totals.byte_count);
+          },
+          [](auto& /*reply*/) { return py::none{}; },
+      },
+      *result);
+}
+
+py::list execute_batch(const Session& session, const py::iterable& requests, const CallOptions& options) {
+  std::vector<AnyRequest> values;
+  for (const py::handle request : requests) values.push_back(request.cast<const Request&>().value);
+  std::vector<Result<AnyReply>> results = session.execute_batch(std::move(values), options);
+  return make_list(results, convert_result);
+}
+
+void define_session(py::module_& module) {
+  py::class_<Error>{module, "Failure"}
+      .def_property_readonly("status", [](const Error& error) { return get_status_name(error.status); })
+      .def_property_readonly("errno", [](const Error& error) { return get_errno(error.status); })
+      .def_property_readonly("message", [](const Error& error) { return decode_name(error.message); });
+  py::class_<CallOptions>{module, "CallOptions"}.def(py::init(
+      [](std::uint32_t uid, std::uint32_t gid, std::vector<std::uint32_t> gids, std::int64_t timeout_ms) {
+        return CallOptions{{uid, gid, std::move(gids)}, std::chrono::milliseconds{timeout_ms}};
+      }));
+  py::class_<Session>{module, "Session"}
+      .def(py::init([](py::handle config_path, std::optional<std::size_t> max_cached_grant_count) {
+        SessionOptions options;
+        if (max_cached_grant_count) options.max_cached_grant_count = *max_cached_grant_count;
+        return std::make_unique<Session>(encode_name(config_path), options);
+      }))
+      .def("execute",
+           [](const Session& session, const Request& request, const CallOptions& options) {
+             Result<AnyReply> result = session.execute(request.value, options);
+             return convert_result(result);
+           })
+      .def("execute_batch", execute_batch)
+      .def("resend",
+           [](const Session& session, const Error& error, const CallOptions& options) {
+             Result<AnyReply> result = session.resend(error, options);
+             return convert_result(result);
+           })
+      .def("close", &Session::close);
+}
+
+}  // namespace
+}  // namespace fieldlock::python
+
+PYBIND11_MODULE(_native, module) {  // NOLINT
+  using namespace fieldlock::python;
+  pthread_atfork(nullptr, nullptr, Session::handle_fork);
+  module.attr("version") = FIELDLOCK_VERSION;
+  define_requests(module);
+  define_stat_result(module);
+  define_session(module);
+}

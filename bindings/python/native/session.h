@@ -1,0 +1,40 @@
+#pragma once
+
+#include <pybind11/pybind11.h>
+
+#include <memory>
+#include <vector>
+
+#include "fieldlock/client.h"
+
+namespace fieldlock::python {
+
+/// A Client for Python threads. Each method needs the GIL, and releases it while it waits. The I/O thread
+/// never takes the GIL, so busy Python code cannot delay a lease renewal.
+class Session {
+ public:
+  /// Throws std::invalid_argument if the file or the options are invalid.
+  Session(const std::string& config_path, const SessionOptions& options);
+  Session(const Session&) = delete;
+  Session& operator=(const Session&) = delete;
+  ~Session() { close(); }
+
+  [[nodiscard]] Result<AnyReply> execute(AnyRequest request, const CallOptions& options) const;
+  /// Returns the results in the order of `requests`. The calls apply in any order.
+  [[nodiscard]] std::vector<Result<AnyReply>> execute_batch(std::vector<AnyRequest> requests,
+                                                            const CallOptions& options) const;
+  [[nodiscard]] Result<AnyReply> resend(const Error& error, const CallOptions& options) const;
+  void close();
+
+  /// Invalidates all existing sessions, whose I/O threads do not exist in the child of a fork.
+  static void handle_fork();
+
+ private:
+  /// Throws std::invalid_argument if the session is closed or belongs to the parent process.
+  [[nodiscard]] std::shared_ptr<Client> get_client() const;
+
+  std::shared_ptr<Client> client_;
+  std::uint64_t fork_count_at_open_;
+};
+
+}  // namespace fieldlock::python

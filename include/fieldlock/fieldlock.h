@@ -1,0 +1,219 @@
+// The C API. Each function is a blocking call of the C++ library; requests.h defines its semantics.
+//
+// All functions are thread-safe. An output pointer may be NULL, and is written only on success unless a
+// comment says otherwise. A NULL handle, name or target gives FIELDLOCK_EINVAL.
+
+#pragma once
+
+#include <stdbool.h>
+#include <stddef.h>
+#include <stdint.h>
+
+#ifdef __cplusplus
+extern "C" {
+#endif
+
+// NOLINTBEGIN(modernize-use-using,modernize-redundant-void-arg,readability-identifier-naming)
+
+typedef enum fieldlock_status {
+  FIELDLOCK_OK,
+  FIELDLOCK_ENOENT,
+  FIELDLOCK_EEXIST,
+  FIELDLOCK_EACCES,
+  FIELDLOCK_EPERM,
+  FIELDLOCK_ENOTDIR,
+  FIELDLOCK_EISDIR,
+  FIELDLOCK_ENOTEMPTY,
+  FIELDLOCK_EINVAL,
+  FIELDLOCK_ENAMETOOLONG,
+  FIELDLOCK_ELOOP,
+  FIELDLOCK_ENODATA,
+  FIELDLOCK_EMLINK,
+  FIELDLOCK_ESTALE,
+  FIELDLOCK_EBUSY,
+  FIELDLOCK_ENOSPC,
+  FIELDLOCK_E2BIG,
+  FIELDLOCK_ERANGE,
+  FIELDLOCK_EOPNOTSUPP,
+  FIELDLOCK_EFBIG,
+  FIELDLOCK_ENOLCK,
+  FIELDLOCK_RETRY,      ///< Nothing happened and nothing will.
+  FIELDLOCK_UNKNOWN,    ///< The mutation applies wholly or not at all. See fieldlock_take_pending.
+  FIELDLOCK_LOCK_LOST,  ///< An explicit lock that fences this write is gone. Nothing happened.
+} fieldlock_status;
+
+/// The bits of a `groups` parameter.
+enum {
+  FIELDLOCK_GROUP_LINK = 1,
+  FIELDLOCK_GROUP_OWNERSHIP = 2,
+  FIELDLOCK_GROUP_XATTR = 4,
+  FIELDLOCK_GROUP_SIZE = 8,
+  FIELDLOCK_GROUP_DIRSTAT = 16,
+  FIELDLOCK_GROUPS_SIMPLE = 15,
+  FIELDLOCK_GROUPS_ALL = 31,
+};
+
+/// The bits of a `flags` parameter. A bit that the function does not list gives FIELDLOCK_EINVAL.
+enum {
+  FIELDLOCK_NO_FOLLOW = 1,
+  FIELDLOCK_NO_REPLACE = 2,
+  FIELDLOCK_MUST_REPLACE = 4,
+  FIELDLOCK_SHARED = 8,
+};
+
+#define FIELDLOCK_KEEP_ID UINT32_MAX
+#define FIELDLOCK_KEEP_TIME INT64_MIN
+#define FIELDLOCK_CURRENT_TIME (INT64_MIN + 1)
+
+typedef enum fieldlock_file_type {
+  FIELDLOCK_FILE,
+  FIELDLOCK_DIRECTORY,
+  FIELDLOCK_SYMLINK
+} fieldlock_file_type;
+
+typedef struct fieldlock_cluster fieldlock_cluster;
+typedef struct fieldlock_client fieldlock_client;
+typedef struct fieldlock_pending fieldlock_pending;
+
+typedef struct fieldlock_location {
+  uint64_t base;     ///< An inode number, or 0 if `path` is absolute.
+  const char* path;  ///< NULL or empty: `base` itself.
+} fieldlock_location;
+
+/// NULL options mean root and the default timeout.
+typedef struct fieldlock_options {
+  uint32_t uid;
+  uint32_t gid;
+  const uint32_t* supplementary_gids;
+  size_t supplementary_gid_count;
+  uint32_t timeout_ms;  ///< 0: the default, 30,000.
+} fieldlock_options;
+
+/// The fields of a group that is not in `groups` are 0.
+typedef struct fieldlock_attributes {
+  uint64_t inode;
+  fieldlock_file_type type;
+  uint32_t groups;  ///< Those that were requested and apply to `type`.
+  uint32_t uid;
+  uint32_t gid;
+  uint32_t mode;  ///< The 12 permission bits.
+  uint32_t link_count;
+  uint32_t xattr_count;
+  uint64_t size;
+  uint64_t file_count;
+  uint64_t subdirectory_count;
+  uint64_t byte_count;
+  int64_t atime_ns;
+  int64_t mtime_ns;
+  int64_t ctime_ns;  ///< The latest change of any group in `groups`.
+} fieldlock_attributes;
+
+typedef struct fieldlock_totals {
+  uint64_t file_count;
+  uint64_t subdirectory_count;
+  uint64_t byte_count;
+} fieldlock_totals;
+
+/// Receives bytes, without a terminating NUL. If they exceed `capacity`, the call sets only `size` and gives
+/// FIELDLOCK_ERANGE.
+typedef struct fieldlock_buffer {
+  char* data;
+  size_t capacity;
+  size_t size;
+} fieldlock_buffer;
+
+/// Runs on the calling thread, and may make calls. Returns false to end the listing.
+typedef bool fieldlock_entry_visitor(void* context, const char* name, const fieldlock_attributes* attributes);
+
+/// Returns NULL if `status` is not an enumerator.
+const char* fieldlock_get_status_name(fieldlock_status status);
+/// Returns the closest errno value.
+int fieldlock_get_errno(fieldlock_status status);
+/// Returns the detail of this thread's latest failure, or "". Valid until its next failure.
+const char* fieldlock_get_error_message(void);
+
+/// Reads a client.toml, and contacts no server. `cluster` must not be NULL.
+fieldlock_status fieldlock_open_cluster(const char* config_path, fieldlock_cluster** cluster);
+/// Sessions may outlive their cluster. Ignores NULL.
+void fieldlock_close_cluster(fieldlock_cluster* cluster);
+/// `client` must not be NULL.
+fieldlock_status fieldlock_open_session(const fieldlock_cluster* cluster, fieldlock_client** client);
+/// Releases the session's locks and grants. No other thread may be using `client`. Ignores NULL.
+void fieldlock_close_session(fieldlock_client* client);
+
+/// Returns the mutation of this thread's latest failure if that was FIELDLOCK_UNKNOWN, else NULL. The caller
+/// owns it.
+fieldlock_pending* fieldlock_take_pending(void);
+/// Applies `pending` once and returns its first result. `value` receives the inode or the token, or 0.
+fieldlock_status fieldlock_resend(fieldlock_client* client, const fieldlock_pending* pending, uint64_t* value,
+                                  const fieldlock_options* options);
+void fieldlock_free_pending(fieldlock_pending* pending);
+
+fieldlock_status fieldlock_create(fieldlock_client* client, fieldlock_location location, uint32_t mode,
+                                  uint64_t* inode, const fieldlock_options* options);
+/// `fragment_count` and `server_count` may be 0 for the default layout.
+fieldlock_status fieldlock_mkdir(fieldlock_client* client, fieldlock_location location, uint32_t mode,
+                                 uint32_t fragment_count, uint32_t server_count, uint64_t* inode,
+                                 const fieldlock_options* options);
+fieldlock_status fieldlock_symlink(fieldlock_client* client, fieldlock_location location, const char* target,
+                                   uint64_t* inode, const fieldlock_options* options);
+fieldlock_status fieldlock_link(fieldlock_client* client, fieldlock_location location,
+                                fieldlock_location new_location, const fieldlock_options* options);
+/// Flags: FIELDLOCK_NO_REPLACE.
+fieldlock_status fieldlock_rename(fieldlock_client* client, fieldlock_location location,
+                                  fieldlock_location new_location, uint32_t flags,
+                                  const fieldlock_options* options);
+fieldlock_status fieldlock_unlink(fieldlock_client* client, fieldlock_location location,
+                                  const fieldlock_options* options);
+fieldlock_status fieldlock_rmdir(fieldlock_client* client, fieldlock_location location,
+                                 const fieldlock_options* options);
+
+/// Flags: FIELDLOCK_NO_FOLLOW.
+fieldlock_status fieldlock_stat(fieldlock_client* client, fieldlock_location location, uint32_t groups,
+                                uint32_t flags, fieldlock_attributes* attributes,
+                                const fieldlock_options* options);
+fieldlock_status fieldlock_access(fieldlock_client* client, fieldlock_location location, uint32_t mask,
+                                  const fieldlock_options* options);
+fieldlock_status fieldlock_readlink(fieldlock_client* client, fieldlock_location location,
+                                    fieldlock_buffer* target, const fieldlock_options* options);
+/// Reads all pages. The timeout applies to each.
+fieldlock_status fieldlock_list(fieldlock_client* client, fieldlock_location location, uint32_t groups,
+                                fieldlock_entry_visitor* visit, void* context,
+                                const fieldlock_options* options);
+fieldlock_status fieldlock_get_totals(fieldlock_client* client, fieldlock_location location,
+                                      fieldlock_totals* totals, const fieldlock_options* options);
+
+fieldlock_status fieldlock_chmod(fieldlock_client* client, fieldlock_location location, uint32_t mode,
+                                 const fieldlock_options* options);
+/// `uid` and `gid` may be FIELDLOCK_KEEP_ID. Flags: FIELDLOCK_NO_FOLLOW.
+fieldlock_status fieldlock_chown(fieldlock_client* client, fieldlock_location location, uint32_t uid,
+                                 uint32_t gid, uint32_t flags, const fieldlock_options* options);
+fieldlock_status fieldlock_set_size(fieldlock_client* client, fieldlock_location location, uint64_t size,
+                                    const fieldlock_options* options);
+/// A time may be FIELDLOCK_KEEP_TIME or FIELDLOCK_CURRENT_TIME. Flags: FIELDLOCK_NO_FOLLOW.
+fieldlock_status fieldlock_set_times(fieldlock_client* client, fieldlock_location location, int64_t atime_ns,
+                                     int64_t mtime_ns, uint32_t flags, const fieldlock_options* options);
+
+/// Flags: FIELDLOCK_NO_REPLACE or FIELDLOCK_MUST_REPLACE.
+fieldlock_status fieldlock_set_xattr(fieldlock_client* client, fieldlock_location location, const char* name,
+                                     const char* value, size_t value_size, uint32_t flags,
+                                     const fieldlock_options* options);
+fieldlock_status fieldlock_get_xattr(fieldlock_client* client, fieldlock_location location, const char* name,
+                                     fieldlock_buffer* value, const fieldlock_options* options);
+/// Each name in `names` ends with a NUL.
+fieldlock_status fieldlock_list_xattr(fieldlock_client* client, fieldlock_location location,
+                                      fieldlock_buffer* names, const fieldlock_options* options);
+fieldlock_status fieldlock_remove_xattr(fieldlock_client* client, fieldlock_location location,
+                                        const char* name, const fieldlock_options* options);
+
+/// Flags: FIELDLOCK_SHARED.
+fieldlock_status fieldlock_lock(fieldlock_client* client, fieldlock_location location, uint32_t groups,
+                                uint32_t flags, uint64_t* token, const fieldlock_options* options);
+fieldlock_status fieldlock_unlock(fieldlock_client* client, fieldlock_location location, uint32_t groups,
+                                  const fieldlock_options* options);
+
+// NOLINTEND(modernize-use-using,modernize-redundant-void-arg,readability-identifier-naming)
+
+#ifdef __cplusplus
+}
+#endif

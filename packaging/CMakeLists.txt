@@ -1,0 +1,42 @@
+# What `cmake --install` copies, and the Debian package. bindings/python installs its own files.
+include(CMakePackageConfigHelpers)
+
+add_library(fieldlock_installed_client INTERFACE)
+target_link_libraries(fieldlock_installed_client INTERFACE fieldlock_shared)
+target_compile_features(fieldlock_installed_client INTERFACE cxx_std_23)
+set_target_properties(fieldlock_installed_client PROPERTIES EXPORT_NAME client)
+add_library(fieldlock::client ALIAS fieldlock_installed_client)
+add_library(fieldlock::c ALIAS fieldlock_shared)
+
+install(TARGETS fieldlockd fieldlock fieldlock-bench DESTINATION bin)
+install(TARGETS fieldlock_shared fieldlock_installed_client EXPORT fieldlock LIBRARY DESTINATION lib
+        INCLUDES DESTINATION include)
+install(DIRECTORY ${PROJECT_SOURCE_DIR}/include/ DESTINATION include)
+install(DIRECTORY ${PROJECT_SOURCE_DIR}/workloads DESTINATION share/fieldlock)
+install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs/ ${PROJECT_SOURCE_DIR}/examples DESTINATION share/doc/fieldlock
+        PATTERN __pycache__ EXCLUDE)
+install(FILES fieldlockd.service DESTINATION lib/systemd/system)
+install(FILES sysusers.conf DESTINATION lib/sysusers.d RENAME fieldlock.conf)
+
+install(EXPORT fieldlock NAMESPACE fieldlock:: FILE fieldlockConfig.cmake DESTINATION lib/cmake/fieldlock)
+write_basic_package_version_file(fieldlockConfigVersion.cmake COMPATIBILITY SameMinorVersion)
+install(FILES ${CMAKE_CURRENT_BINARY_DIR}/fieldlockConfigVersion.cmake DESTINATION lib/cmake/fieldlock)
+configure_file(fieldlock.pc.in fieldlock.pc @ONLY)
+install(FILES ${CMAKE_CURRENT_BINARY_DIR}/fieldlock.pc DESTINATION lib/pkgconfig)
+configure_file(METADATA.in METADATA @ONLY)
+
+set(CPACK_GENERATOR DEB)
+set(CPACK_SOURCE_GENERATOR "")
+set(CPACK_PACKAGE_DIRECTORY ${PROJECT_SOURCE_DIR}/build/packages)
+set(CPACK_PACKAGE_CONTACT "The Fieldlock developers")
+set(CPACK_PACKAGE_DESCRIPTION_SUMMARY "Replicated file system metadata service with per-field locks")
+set(CPACK_DEBIAN_PACKAGE_DESCRIPTION "The server, the commands, and the C, C++ and Python client libraries.")
+set(CPACK_DEBIAN_PACKAGE_SECTION admin)
+set(CPACK_DEBIAN_PACKAGE_RECOMMENDS "fuse3, python3")
+set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
+set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA ${CMAKE_CURRENT_SOURCE_DIR}/debian/postinst
+                                       ${CMAKE_CURRENT_SOURCE_DIR}/debian/prerm)
+set(CPACK_DEBIAN_PACKAGE_CONTROL_STRICT_PERMISSION ON)
+set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
+set(CPACK_STRIP_FILES ON)
+include(CPack)

@@ -1,0 +1,177 @@
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <array>
+#include <set>
+
+#include "cluster/support/test_cluster.h"
+#include "fieldlock/fieldlock.h"
+
+namespace fieldlock {
+namespace {
+
+constexpr fieldlock_location file{.path = "/file"};
+
+class CApiTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    fieldlock_cluster* cluster = nullptr;
+    ASSERT_EQ(fieldlock_open_cluster(cluster_.get_client_config_path().c_str(), &cluster), FIELDLOCK_OK);
+    ASSERT_EQ(fieldlock_open_session(cluster, &client_), FIELDLOCK_OK);
+    fieldlock_close_cluster(cluster);
+    ASSERT_EQ(fieldlock_create(client_, file, 0600, &inode_, nullptr), FIELDLOCK_OK);
+  }
+  void TearDown() override { fieldlock_close_session(client_); }
+
+  fieldlock_attributes get_attributes(fieldlock_location location, std::uint32_t flags = 0) {
+    fieldlock_attributes attributes{};
+    EXPECT_EQ(fieldlock_stat(client_, location, FIELDLOCK_GROUPS_ALL, flags, &attributes, nullptr),
+              FIELDLOCK_OK);
+    return attributes;
+  }
+
+  [[nodiscard]] std::string_view get_bytes() const { return {buffer_.data, buffer_.size}; }
+
+  TestCluster cluster_;
+  fieldlock_client* client_ = nullptr;
+  std::uint64_t inode_ = 0;
+  std::array<char, 64> storage_{};
+  fieldlock_buffer buffer_{.data = storage_.data(), .capacity = storage_.size()};
+};
+
+TEST(CStatusTest, EnumeratorsMatchNames) {
+  const std::vector<std::pair<fieldlock_status, std::string_view>> names{
+      {FIELDLOCK_OK, "ok"},
+      {FIELDLOCK_ENOENT, "ENOENT"},
+      {FIELDLOCK_EEXIST, "EEXIST"},
+      {FIELDLOCK_EACCES, "EACCES"},
+      {FIELDLOCK_EPERM, "EPERM"},
+      {FIELDLOCK_ENOTDIR, "ENOTDIR"},
+      {FIELDLOCK_EISDIR, "EISDIR"},
+      {FIELDLOCK_ENOTEMPTY, "ENOTEMPTY"},
+      {FIELDLOCK_EINVAL, "EINVAL"},
+      {FIELDLOCK_ENAMETOOLONG, "ENAMETOOLONG"},
+      {FIELDLOCK_ELOOP, "ELOOP"},
+      {FIELDLOCK_ENODATA, "ENODATA"},
+      {FIELDLOCK_EMLINK, "EMLINK"},
+      {FIELDLOCK_ESTALE, "ESTALE"},
+      {FIELDLOCK_EBUSY, "EBUSY"},
+      {FIELDLOCK_ENOSPC, "ENOSPC"},
+      {FIELDLOCK_E2BIG, "E2BIG"},
+      {FIELDLOCK_ERANGE, "ERANGE"},
+      {FIELDLOCK_EOPNOTSUPP, "EOPNOTSUPP"},
+      {FIELDLOCK_EFBIG, "EFBIG"},
+      {FIELDLOCK_ENOLCK, "ENOLCK"},
+      {FIELDLOCK_RETRY, "retry"},
+      {FIELDLOCK_UNKNOWN, "unknown"},
+      {FIELDLOCK_LOCK_LOST, "lock_lost"}};
+  for (const auto& [status, name] : names) EXPECT_EQ(fieldlock_get_status_name(status), name);
+  EXPECT_EQ(fieldlock_get_errno(FIELDLOCK_RETRY), EAGAIN);
+}
+
+TEST_F(CApiTest, ChangesAttributes) {
+  EXPECT_EQ(fieldlock_chmod(client_, {.base = inode_}, 0640, nullptr), FIELDLOCK_OK);
+  EXPECT_EQ(fieldlock_chown(client_, file, FIELDLOCK_KEEP_ID, 7, 0, nullptr), FIELDLOCK_OK);
+  EXPECT_EQ(fieldlock_set_size(client_, file, 123, nullptr), FIELDLOCK_OK);
+  EXPECT_EQ(fieldlock_set_times(client_, file, 5, 6, 0, nullptr), FIELDLOCK_OK);
+  EXPECT_EQ(fieldlock_set_times(client_, file, FIELDLOCK_KEEP_TIME, 8, 0, nullptr), FIELDLOCK_OK);
+  const fieldlock_attributes actual = get_attributes(file);
+  EXPECT_THAT(std::tuple(actual.inode, actual.mode, actual.uid, actual.gid, actual.size, actual.atime_ns,
+                         actual.mtime_ns),
+              testing::FieldsAre(inode_, 0640, 0, 7, 123, 5, 8));
+  EXPECT_TRUE(wait_until([&] {
+    fieldlock_totals totals{};
+    return fieldlock_get_totals(client_, {.path = "/"}, &totals, nullptr) == FIELDLOCK_OK &&
+           totals.byte_count == 123;
+  }));
+
+  const std::uint32_t gid = 7;
+  fieldlock_options user{.uid = 1000, .gid = 100};
+  EXPECT_EQ(fieldlock_access(client_, file, 4, &user), FIELDLOCK_EACCES);
+  user.supplementary_gids = &gid;
+  user.supplementary_gid_count = 1;
+  EXPECT_EQ(fieldlock_access(client_, file, 4, &user), FIELDLOCK_OK);
+}
+
+TEST_F(CApiTest, ChangesNames) {
+  std::uint64_t directory = 0;
+  ASSERT_EQ(fieldlock_mkdir(client_, {.path = "/directory"}, 0755, 0, 0, &directory, nullptr), FIELDLOCK_OK);
+  const fieldlock_location link{directory, "link"};
+  const fieldlock_location symlink{directory, "symlink"};
+  EXPECT_EQ(fieldlock_link(client_, file, link, nullptr), FIELDLOCK_OK);
+  EXPECT_EQ(fieldlock_symlink(client_, symlink, "link", nullptr, nullptr), FIELDLOCK_OK);
+  EXPECT_EQ(get_attributes(symlink).link_count, 2U);
+  EXPECT_EQ(get_attributes(symlink, FIELDLOCK_NO_FOLLOW).type, FIELDLOCK_SYMLINK);
+  EXPECT_EQ(fieldlock_readlink(client_, symlink, &buffer_, nullptr), FIELDLOCK_OK);
+  EXPECT_EQ(get_bytes(), "link");
+
+  std::set<std::string> names;
+  const auto add_name = [](void* context, const char* name, const fieldlock_attributes* /*attributes*/) {
+    return static_cast<std::set<std::string>*>(context)->insert(name).second;
+  };
+  EXPECT_EQ(fieldlock_list(client_, {directory}, 0, add_name, &names, nullptr), FIELDLOCK_OK);
+  EXPECT_THAT(names, testing::ElementsAre("link", "symlink"));
+
+  EXPECT_EQ(fieldlock_rename(client_, symlink, link, FIELDLOCK_NO_REPLACE, nullptr), FIELDLOCK_EEXIST);
+  EXPECT_EQ(fieldlock_rename(client_, symlink, link, 0, nullptr), FIELDLOCK_OK);
+  EXPECT_EQ(fieldlock_unlink(client_, link, nullptr), FIELDLOCK_OK);
+  EXPECT_EQ(fieldlock_rmdir(client_, {.path = "/directory"}, nullptr), FIELDLOCK_OK);
+}
+
+TEST_F(CApiTest, ChangesXattrsUnderLock) {
+  std::uint64_t token = 0;
+  EXPECT_EQ(fieldlock_lock(client_, file, FIELDLOCK_GROUP_XATTR, 0, &token, nullptr), FIELDLOCK_OK);
+  EXPECT_NE(token, 0U);
+  EXPECT_EQ(fieldlock_set_xattr(client_, file, "user.a", "", 0, FIELDLOCK_MUST_REPLACE, nullptr),
+            FIELDLOCK_ENODATA);
+  EXPECT_EQ(fieldlock_set_xattr(client_, file, "user.a", "x\0y", 3, 0, nullptr), FIELDLOCK_OK);
+  EXPECT_EQ(fieldlock_set_xattr(client_, file, "user.a", "", 0, FIELDLOCK_NO_REPLACE, nullptr),
+            FIELDLOCK_EEXIST);
+  EXPECT_EQ(fieldlock_unlock(client_, file, FIELDLOCK_GROUP_XATTR, nullptr), FIELDLOCK_OK);
+
+  fieldlock_buffer empty{};
+  EXPECT_EQ(fieldlock_get_xattr(client_, file, "user.a", &empty, nullptr), FIELDLOCK_ERANGE);
+  EXPECT_EQ(empty.size, 3U);
+  EXPECT_EQ(fieldlock_get_xattr(client_, file, "user.a", &buffer_, nullptr), FIELDLOCK_OK);
+  EXPECT_EQ(get_bytes(), std::string_view("x\0y", 3));
+  EXPECT_EQ(fieldlock_list_xattr(client_, file, &buffer_, nullptr), FIELDLOCK_OK);
+  EXPECT_EQ(get_bytes(), std::string_view("user.a\0", 7));
+  EXPECT_EQ(fieldlock_remove_xattr(client_, file, "user.a", nullptr), FIELDLOCK_OK);
+  EXPECT_EQ(get_attributes(file).xattr_count, 0U);
+}
+
+TEST_F(CApiTest, ResendsMutationWithUnknownOutcome) {
+  const fieldlock_options short_timeout{.timeout_ms = 100};
+  const fieldlock_location new_file{.path = "/new"};
+  fieldlock_status status = FIELDLOCK_RETRY;
+  // The status is `retry` if the session has no lease or no server when the call starts.
+  while (status == FIELDLOCK_RETRY) {
+    ASSERT_EQ(fieldlock_access(client_, new_file, 0, nullptr), FIELDLOCK_ENOENT);
+    for (const std::uint32_t server : {0, 1, 2}) cluster_.pause_server(server);
+    status = fieldlock_create(client_, new_file, 0644, nullptr, &short_timeout);
+    for (const std::uint32_t server : {0, 1, 2}) cluster_.resume_server(server);
+  }
+  ASSERT_EQ(status, FIELDLOCK_UNKNOWN);
+  fieldlock_pending* pending = fieldlock_take_pending();
+  EXPECT_EQ(fieldlock_take_pending(), nullptr);
+  std::uint64_t inode = 0;
+  EXPECT_EQ(fieldlock_resend(client_, pending, &inode, nullptr), FIELDLOCK_OK);
+  fieldlock_free_pending(pending);
+  EXPECT_EQ(get_attributes(new_file).inode, inode);
+}
+
+TEST_F(CApiTest, RejectsBadArguments) {
+  fieldlock_cluster* cluster = nullptr;
+  EXPECT_EQ(fieldlock_open_cluster("/absent/client.toml", &cluster), FIELDLOCK_EINVAL);
+  EXPECT_THAT(fieldlock_get_error_message(), testing::HasSubstr("/absent/client.toml"));
+  EXPECT_EQ(fieldlock_unlink(nullptr, file, nullptr), FIELDLOCK_EINVAL);
+  EXPECT_EQ(fieldlock_remove_xattr(client_, file, nullptr, nullptr), FIELDLOCK_EINVAL);
+  EXPECT_EQ(fieldlock_stat(client_, file, 256, 0, nullptr, nullptr), FIELDLOCK_EINVAL);
+  EXPECT_EQ(fieldlock_stat(client_, file, 0, FIELDLOCK_SHARED, nullptr, nullptr), FIELDLOCK_EINVAL);
+  EXPECT_THAT(fieldlock_get_error_message(), testing::HasSubstr("flags is 8"));
+  const fieldlock_options without_gids{.supplementary_gid_count = 1};
+  EXPECT_EQ(fieldlock_unlink(client_, file, &without_gids), FIELDLOCK_EINVAL);
+}
+
+}  // namespace
+}  // namespace fieldlock

@@ -1,0 +1,30 @@
+#include <gtest/gtest.h>
+
+#include "cluster/support/test_cluster.h"
+
+namespace fieldlock {
+namespace {
+
+CommandResult run_python(const TestCluster& cluster, std::vector<std::string> arguments) {
+  arguments.insert(arguments.begin(), {PYTHON_EXECUTABLE, "-B"});
+  const std::string config_path = cluster.get_client_config_path();
+  return ChildProcess{arguments, {"PYTHONPATH=" PACKAGE_PATH, "FIELDLOCK_CONFIG=" + config_path}}
+      .wait_for_exit(500s);
+}
+
+TEST(PythonTest, PackagePassesItsTests) {
+  const TestCluster cluster;
+  const CommandResult result = run_python(
+      cluster, {"-m", "pytest", "-p", "no:cacheprovider", SOURCE_DIRECTORY "/bindings/python/tests"});
+  EXPECT_EQ(result.exit_code, 0) << result.standard_output << result.standard_error;
+}
+
+TEST(PythonTest, ExamplePublishesFile) {
+  const TestCluster cluster;
+  const CommandResult result = run_python(
+      cluster, {SOURCE_DIRECTORY "/examples/publish_file.py", cluster.get_client_config_path(), "a"});
+  EXPECT_EQ(result.standard_output, "Published /example/a as file 1\n") << result.standard_error;
+}
+
+}  // namespace
+}  // namespace fieldlock
