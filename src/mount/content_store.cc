@@ -32,7 +32,7 @@ struct flock make_lock_range(ContentLock lock, short type) {
 OrError<> claim_directory(const std::filesystem::path& directory, std::string_view cluster_identity) {
   const std::filesystem::path path = directory / "cluster-identity";
   const Descriptor guard{
-      ::open((directory / "lock").c_str(), O_RDWR | O_CREAT | O_CLOEXEC, private_file_mode)};
+      ::open((directory / "identity-lock").c_str(), O_RDWR | O_CREAT | O_CLOEXEC, private_file_mode)};
   if (!guard.is_open() || ::flock(guard.get(), LOCK_EX) != 0) return make_file_failure("lock", directory);
   if (!is_present(path)) return replace_file(path, cluster_identity, public_file_mode);
   const OrError<std::string> stored = read_file(path);
@@ -130,6 +130,13 @@ void ContentStore::remove_file_unless_open(InodeId inode) const {
 void ContentStore::sync_name(InodeId inode) const {
   check_call(::fsync(open_path(get_bucket_path(inode), O_RDONLY | O_DIRECTORY).get()));
   check_call(::fsync(directory_.get()));
+}
+
+Descriptor ContentStore::try_lock_sweeping() const {
+  Descriptor lock = open_path("sweep-lock", O_RDWR | O_CREAT);
+  if (::flock(lock.get(), LOCK_EX | LOCK_NB) == 0) return lock;
+  if (errno != EWOULDBLOCK) throw_errno(errno);
+  return {};
 }
 
 std::vector<InodeId> ContentStore::list_bucket(std::uint32_t bucket) const {

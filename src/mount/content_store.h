@@ -63,6 +63,8 @@ class ContentStore {
   /// Makes the name of the inode's content file durable.
   void sync_name(InodeId inode) const;
 
+  /// Returns the descriptor that holds the lock, which is not open if another mount holds it.
+  [[nodiscard]] Descriptor try_lock_sweeping() const;
   [[nodiscard]] std::vector<InodeId> list_bucket(std::uint32_t bucket) const;
   [[nodiscard]] struct statvfs get_usage() const;
 

@@ -1,5 +1,7 @@
 #include "mount/mount.h"
 
+#include <linux/fuse.h>
+#include <sys/uio.h>
 #include <unistd.h>
 
 #include <array>
@@ -15,10 +17,28 @@ namespace {
 /// Each request in progress takes one thread, and a write can wait for a whole lease.
 constexpr unsigned max_thread_count = 1024;
 
+/// libfuse sends the reply to INIT from the thread that ran negotiate_features.
+thread_local bool should_add_parallel_lookups = false;
+
 void negotiate_features(void* /*file_system*/, fuse_conn_info* connection) {
   // With the first two off, O_TRUNC and the clearing of setuid arrive as setattr requests. The third would
   // add a getattr to each read, which close-to-open consistency does not need.
   connection->want &= ~(FUSE_CAP_ATOMIC_O_TRUNC | FUSE_CAP_HANDLE_KILLPRIV | FUSE_CAP_AUTO_INVAL_DATA);
+  // Custom I/O has no splice functions here.
+  connection->want &= ~FUSE_CAP_SPLICE_READ;
+  should_add_parallel_lookups = (connection->want & FUSE_CAP_PARALLEL_DIROPS) != 0;
+}
+
+// libfuse 3.14 omits FUSE_CAP_PARALLEL_DIROPS from its reply to INIT. Without it, the kernel looks up one new
+// name at a time in each directory.
+ssize_t write_reply(int descriptor, iovec* parts, int part_count, void* /*file_system*/) {
+  if (std::exchange(should_add_parallel_lookups, false) && part_count == 2)
+    static_cast<fuse_init_out*>(parts[1].iov_base)->flags |= FUSE_PARALLEL_DIROPS;
+  return ::writev(descriptor, parts, part_count);
+}
+
+ssize_t read_request(int descriptor, void* buffer, std::size_t max_bytes, void* /*file_system*/) {
+  return ::read(descriptor, buffer, max_bytes);
 }
 
 OrError<> check_mount_point(const std::filesystem::path& path) {
@@ -36,6 +56,9 @@ OrError<> serve_session(fuse_session* session, const std::filesystem::path& moun
   if (fuse_session_mount(session, mount_point.c_str()) != 0)
     return make_failure("cannot mount on {}", mount_point.string());
   const std::unique_ptr<fuse_session, void (*)(fuse_session*)> mounted{session, fuse_session_unmount};
+  const fuse_custom_io io{.writev = write_reply, .read = read_request};
+  if (fuse_session_custom_io(session, &io, fuse_session_fd(session)) != 0)
+    return make_failure("cannot set the I/O functions of the FUSE session");
   const std::unique_ptr<fuse_loop_config, void (*)(fuse_loop_config*)> config{fuse_loop_cfg_create(),
                                                                               fuse_loop_cfg_destroy};
   fuse_loop_cfg_set_max_threads(config.get(), max_thread_count);

@@ -11,8 +11,8 @@ namespace fieldlock::mount {
 namespace {
 
 constexpr Duration min_sweep_interval = 10s;
-/// Sweeping takes at most 1 / (this factor + 1) of the time, whatever the size of the store.
-constexpr int sweep_interval_factor = 20;
+/// Limits the sweeps to 200 calls per second on average, whatever the size of the store.
+constexpr Duration sweep_interval_per_file = 5ms;
 /// Short, because an unmount waits for the call.
 constexpr std::chrono::milliseconds call_timeout = 2s;
 
@@ -39,27 +39,29 @@ void Reclaimer::run_sweeps(const std::stop_token& stop_token) {
   std::mutex mutex;
   std::condition_variable_any stop_condition;
   while (!stop_token.stop_requested()) {
-    const TimePoint start_time = BootClock::now();
-    sweep_store(stop_token);
-    const Duration interval =
-        std::max(min_sweep_interval, (BootClock::now() - start_time) * sweep_interval_factor);
+    Duration interval = min_sweep_interval;
+    try {
+      if (!sweep_lock_.is_open()) sweep_lock_ = store_.try_lock_sweeping();
+      if (sweep_lock_.is_open())
+        interval = std::max(interval, sweep_store(stop_token) * sweep_interval_per_file);
+    } catch (const std::system_error& error) {
+      fmt::print(stderr, "fieldlock: cannot sweep the data directory: {}\n", error.what());
+    }
     std::unique_lock lock{mutex};
     stop_condition.wait_for(lock, stop_token, interval, [] { return false; });
   }
 }
 
-void Reclaimer::sweep_store(const std::stop_token& stop_token) {
+std::int64_t Reclaimer::sweep_store(const std::stop_token& stop_token) {
+  std::int64_t file_count = 0;
   for (std::uint32_t bucket = 0; bucket < ContentStore::bucket_count; ++bucket) {
-    try {
-      for (const InodeId inode : store_.list_bucket(bucket)) {
-        if (stop_token.stop_requested()) return;
-        reclaim_if_removed(inode);
-      }
-    } catch (const std::system_error& error) {
-      fmt::print(stderr, "fieldlock: cannot list bucket {} of the data directory: {}\n", bucket,
-                 error.what());
+    for (const InodeId inode : store_.list_bucket(bucket)) {
+      if (stop_token.stop_requested()) return file_count;
+      reclaim_if_removed(inode);
+      ++file_count;
     }
   }
+  return file_count;
 }
 
 }  // namespace fieldlock::mount

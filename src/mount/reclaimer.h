@@ -10,6 +10,7 @@ namespace fieldlock::mount {
 
 /// Removes the content files of inodes that no longer exist. Inode numbers are never reused, so ESTALE for a
 /// handle is final. A background thread sweeps the store for what other clients and crashed mounts left.
+/// One mount at a time sweeps, so the load on the cluster does not grow with the count of mounts.
 class Reclaimer {
  public:
   /// `client` should be a session of its own, so that a sweep evicts nothing from the mount's cache.
@@ -20,10 +21,12 @@ class Reclaimer {
 
  private:
   void run_sweeps(const std::stop_token& stop_token);
-  void sweep_store(const std::stop_token& stop_token);
+  /// Returns the count of files that it examined.
+  std::int64_t sweep_store(const std::stop_token& stop_token);
 
   Client client_;
   const ContentStore& store_;
+  Descriptor sweep_lock_;
   std::jthread thread_;
 };
 
