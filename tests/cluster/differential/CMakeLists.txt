@@ -1,2 +1,3 @@
-add_test_suite(differential_test fieldlock_cluster_test_support fieldlock_json)
-target_sources(differential_test PRIVATE call_generator.cc kernel_calls.cc kernel_tree.cc)
+add_library(fieldlock_differential STATIC call_generator.cc comparison.cc kernel_calls.cc kernel_tree.cc)
+target_link_libraries(fieldlock_differential PUBLIC fieldlock_cluster_test_support fieldlock_json)
+add_test_suite(differential_test fieldlock_differential)

@@ -1,65 +1,12 @@
-// Applies seeded random calls to a cluster and to a local directory, and compares every result.
-// DIFFERENTIAL_SEED=N runs the seeds from N on.
+// Compares the client library with the kernel.
 
 #include <gtest/gtest.h>
 
-#include <algorithm>
-#include <cstdlib>
-#include <map>
-#include <set>
-
-#include "base/overloaded.h"
-#include "cluster/differential/call_generator.h"
-#include "cluster/differential/kernel_calls.h"
+#include "cluster/differential/comparison.h"
 #include "cluster/support/test_cluster.h"
-#include "json/call_json.h"
 
 namespace fieldlock::differential {
 namespace {
-
-constexpr std::uint32_t server_count = 3;
-constexpr int call_count = 4000;
-constexpr int audit_interval = 1000;
-constexpr int max_difference_count = 20;
-
-/// The generator's explicit times are far below this limit, and the clock is above it.
-std::int64_t normalize_time(std::int64_t time_ns) {
-  return std::min<std::int64_t>(time_ns, 1'000'000'000'000'000'000);
-}
-
-/// Clears what the kernel does not report, and the access times that it sets on reads.
-void normalize_attributes(Attributes& attributes) {
-  attributes.xattr.reset();
-  if (auto& group = attributes.size) {
-    group->mtime_ns = normalize_time(group->mtime_ns);
-    group->atime_ns = attributes.type == FileType::file ? normalize_time(group->atime_ns) : 0;
-  }
-  if (auto& group = attributes.dirstat) {
-    group->mtime_ns = normalize_time(group->mtime_ns);
-    group->atime_ns = 0;
-  }
-}
-
-/// Returns a JSON line that is equal for equivalent results. `map_inode` translates inode numbers.
-std::string format_normalized(Result<AnyReply> result, auto map_inode) {
-  if (!result) return std::string{get_status_name(result.error().status)};
-  std::visit(
-      Overloaded{[&](InodeReply& reply) { reply.inode = map_inode(reply.inode); },
-                 [&](StatReply& reply) {
-                   reply.attributes.inode = map_inode(reply.attributes.inode);
-                   normalize_attributes(reply.attributes);
-                 },
-                 [&](ListReply& reply) {
-                   std::ranges::sort(reply.entries, {}, &DirectoryEntry::name);
-                   for (auto& entry : reply.entries)
-                     entry.attributes.inode = map_inode(entry.attributes.inode);
-                 },
-                 [](ListXattrReply& reply) { std::ranges::sort(reply.names); }, [](auto& /*reply*/) {}},
-      *result);
-  std::string line;
-  append_batch_reply(line, {}, /*is_read=*/false, result);
-  return std::string{trim_line(line)};
-}
 
 /// Follows a listing's cursor to the end.
 Result<AnyReply> execute_fully(Client& client, const AnyRequest& request, const CallOptions& options) {
@@ -74,164 +21,29 @@ Result<AnyReply> execute_fully(Client& client, const AnyRequest& request, const 
   }
 }
 
-class Comparison {
+class LibrarySubject : public Subject {
  public:
-  Comparison(const TestCluster& cluster, KernelTree& kernel) : kernel_(&kernel) {
+  explicit LibrarySubject(const TestCluster& cluster) {
     for (std::uint32_t server = 0; server < server_count; ++server)
       clients_.push_back(cluster.open_session(server));
-    inodes_[kernel.get_entries().front().attributes.inode] = root_inode;
-  }
-
-  /// Returns false once further calls would only repeat a difference.
-  [[nodiscard]] bool can_continue() const {
-    return !has_diverged_ && difference_count_ < max_difference_count;
-  }
-  [[nodiscard]] const std::set<std::string>& get_outcomes() const { return outcomes_; }
-
-  void run_generated_call(const GeneratedCall& call) {
-    const bool is_mutation = !is_read_request(call.request);
-    const Result<AnyReply> expected = compare_call(call.request, call.credentials);
-    outcomes_.emplace(expected ? get_operation_name(call.request) : get_status_name(expected.error().status));
-    if (!is_mutation || !expected || has_diverged_) return;
-    // Reading the inode back attributes a wrong side effect, such as a setuid bit left set, to its call.
-    SCOPED_TRACE("after " + format_call(call.request, call.credentials));
-    const int earlier_difference_count = difference_count_;
-    const Location location = std::visit([](const auto& typed) { return typed.location; }, call.request);
-    for (const bool follow : {false, true}) compare_read(Stat{location, Groups::all, follow});
-    has_diverged_ = difference_count_ != earlier_difference_count;
-  }
-
-  void audit_tree() {
-    for (const KernelEntry& entry : kernel_->get_entries()) {
-      if (!can_continue()) return;
-      compare_read_by_path_and_handle(entry, Stat{entry.path, Groups::all, false});
-      if (entry.attributes.type == FileType::symlink) {
-        compare_read_by_path_and_handle(entry, Readlink{entry.path});
-      } else {
-        audit_xattrs(entry.path);
-      }
-      if (entry.attributes.type == FileType::directory) audit_directory(entry);
-    }
-  }
-
- private:
-  static std::string format_call(const AnyRequest& request, const Credentials& credentials) {
-    std::string line;
-    append_batch_request(line, {.options = {.credentials = credentials}, .request = request});
-    return std::string{trim_line(line)};
   }
 
   /// Consecutive calls use different servers, so a stale cache shows as a difference.
-  Client& get_next_client() { return clients_[client_index_++ % clients_.size()]; }
-
-  /// Returns the kernel's result. With `handle`, Fieldlock gets it in place of the path.
-  Result<AnyReply> compare_call(const AnyRequest& request, const Credentials& credentials,
-                                std::optional<InodeId> handle = std::nullopt) {
-    Result<AnyReply> expected = kernel_->execute(request, credentials);
-    AnyRequest addressed = request;
-    if (handle) std::visit([&](auto& typed) { typed.location = *handle; }, addressed);
-    const Result<AnyReply> actual = execute_fully(get_next_client(), addressed, {.credentials = credentials});
-    if (expected && actual && std::holds_alternative<InodeReply>(*expected)) {
-      const InodeId inode = std::get<InodeReply>(*actual).inode;
-      EXPECT_TRUE(created_inodes_.insert(inode).second) << "an inode number was reused";
-      inodes_[std::get<InodeReply>(*expected).inode] = inode;
-    }
-    const std::string expected_text =
-        format_normalized(expected, [&](InodeId inode) { return inodes_[inode]; });
-    const std::string actual_text = format_normalized(actual, std::identity{});
-    if (expected_text != actual_text && !is_other_rename_error(request, expected_text, actual_text)) {
-      ADD_FAILURE() << format_call(addressed, credentials) << "\n  kernel:    " << expected_text
-                    << "\n  fieldlock: " << actual_text;
-      ++difference_count_;
-      has_diverged_ = has_diverged_ || (!is_read_request(request) && (expected || actual));
-    }
-    return expected;
+  Result<AnyReply> execute(const AnyRequest& request, const Credentials& credentials) override {
+    return execute_fully(clients_[call_count_++ % clients_.size()], request, {.credentials = credentials});
   }
 
-  void compare_read(const AnyRequest& request) { std::ignore = compare_call(request, {}); }
-
-  void compare_read_by_path_and_handle(const KernelEntry& entry, const AnyRequest& request) {
-    compare_read(request);
-    std::ignore = compare_call(request, {}, inodes_.at(entry.attributes.inode));
-  }
-
-  /// Renaming a non-directory onto its ancestor with a trailing slash has two errors. Linux versions differ
-  /// in which one they report.
-  bool is_other_rename_error(const AnyRequest& request, std::string_view expected, std::string_view actual) {
-    const auto* rename = std::get_if<Rename>(&request);
-    if (rename == nullptr || expected != "ENOTEMPTY" || actual != "ENOTDIR") return false;
-    const std::string& path = rename->location.path;
-    if (!path.ends_with('/') && !rename->new_location.path.ends_with('/')) return false;
-    const Stat stat{path.substr(0, path.find_last_not_of('/') + 1), Groups::none, false};
-    return std::get<StatReply>(kernel_->execute(stat, {}).value()).attributes.type != FileType::directory;
-  }
-
-  void audit_xattrs(const std::string& path) {
-    const AnyReply names = compare_call(ListXattr{path}, {}).value();
-    for (const std::string& name : std::get<ListXattrReply>(names).names) compare_read(GetXattr{path, name});
-  }
-
-  void audit_directory(const KernelEntry& entry) {
-    compare_read_by_path_and_handle(entry, List{entry.path});
-    const auto format_totals = [](Result<AnyReply> result) {
-      return format_normalized(std::move(result), std::identity{});
-    };
-    const std::string expected =
-        format_totals(TotalsReply{kernel_->count_totals(entry.attributes.inode, /*is_recursive=*/true)});
-    std::string actual;
-    const auto are_totals_exact = [&] {
-      actual = format_totals(get_next_client().execute(Totals{entry.path}));
-      return actual == expected;
-    };
-    if (wait_until(are_totals_exact, 20s)) return;
-    ADD_FAILURE() << "totals of " << entry.path << "\n  kernel:    " << expected
-                  << "\n  fieldlock: " << actual;
-    has_diverged_ = true;
-  }
-
-  KernelTree* kernel_;
+ private:
   std::vector<Client> clients_;
-  std::size_t client_index_ = 0;
-  std::map<InodeId, InodeId> inodes_;  ///< From the kernel's numbers, which it reuses, to Fieldlock's.
-  std::set<InodeId> created_inodes_;
-  std::set<std::string> outcomes_;  ///< The operations that succeeded and the errors that occurred.
-  int difference_count_ = 0;
-  bool has_diverged_ = false;
+  std::size_t call_count_ = 0;
 };
-
-std::uint64_t get_first_seed() {
-  const char* text = std::getenv("DIFFERENTIAL_SEED");
-  return text == nullptr ? 0 : std::stoull(text);
-}
 
 class Differential : public testing::TestWithParam<int> {};
 
 TEST_P(Differential, AgreesWithTheKernel) {
   const TestCluster cluster{{.server_count = server_count}};
-  const std::filesystem::path root = cluster.get_temporary_directory() / "kernel";
-  std::filesystem::create_directory(root);
-  std::filesystem::permissions(root, std::filesystem::perms{0755});
-  if (!can_call_kernel(root)) GTEST_SKIP() << "needs root's capabilities, and xattr support in " << root;
-
-  const std::uint64_t seed = get_first_seed() + GetParam();
-  KernelTree kernel{root};
-  CallGenerator generator{seed, kernel, server_count};
-  Comparison comparison{cluster, kernel};
-  comparison.run_generated_call({.request = SetTimes{"/", {}, {TimeUpdate::Kind::now}}});
-  for (int index = 1; index <= call_count; ++index) {
-    SCOPED_TRACE(testing::Message() << "seed " << seed << ", call " << index);
-    comparison.run_generated_call(generator.draw_call());
-    if (index % audit_interval == 0) comparison.audit_tree();
-    ASSERT_TRUE(comparison.can_continue());
-  }
-  for (const char* outcome :
-       {"create",     "mkdir", "symlink",  "link",      "unlink",    "rmdir",     "rename",
-        "chmod",      "chown", "set_size", "set_times", "set_xattr", "get_xattr", "remove_xattr",
-        "list_xattr", "stat",  "access",   "readlink",  "list",      "ENOENT",    "EEXIST",
-        "EACCES",     "EPERM", "ENOTDIR",  "EISDIR",    "ENOTEMPTY", "EINVAL",    "ENAMETOOLONG",
-        "ENODATA",    "EBUSY", "ERANGE",   "EOPNOTSUPP"}) {
-    EXPECT_TRUE(comparison.get_outcomes().contains(outcome)) << "no call ended with " << outcome;
-  }
+  LibrarySubject subject{cluster};
+  compare_with_kernel(subject, cluster.get_temporary_directory() / "kernel", GetParam());
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, Differential, testing::Range(0, 4));

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+
+#include "fieldlock/client.h"
+
+namespace fieldlock::differential {
+
+inline constexpr std::uint32_t server_count = 3;
+
+/// A way to reach an empty cluster of `server_count` servers.
+class Subject {
+ public:
+  virtual ~Subject() = default;
+
+  /// A listing is complete.
+  [[nodiscard]] virtual Result<AnyReply> execute(const AnyRequest& request,
+                                                 const Credentials& credentials) = 0;
+
+  /// Returns whether a request can name an inode by its number.
+  [[nodiscard]] virtual bool has_handles() const { return true; }
+  /// Returns false to skip a call that the kernel failed with `expected`.
+  [[nodiscard]] virtual bool can_reproduce_error(const AnyRequest& /*request*/, Status /*expected*/) {
+    return true;
+  }
+  /// Returns whether a call may fail with `actual` where the kernel reports `expected`.
+  [[nodiscard]] virtual bool can_take_precedence(const AnyRequest& /*request*/, Status /*actual*/,
+                                                 Status /*expected*/) {
+    return false;
+  }
+};
+
+/// Applies seeded random calls to `subject` and to the new local directory `root`, and fails the test for
+/// each result that differs. DIFFERENTIAL_SEED=N adds N to `seed_index`.
+void compare_with_kernel(Subject& subject, const std::filesystem::path& root, int seed_index);
+
+}  // namespace fieldlock::differential

@@ -1,0 +1,2 @@
+add_test_suite(mount_test fieldlock_differential)
+target_sources(mount_test PRIVATE mount_fixture.cc)

@@ -1,0 +1,142 @@
+#include <fcntl.h>
+#include <sys/mman.h>
+
+#include <algorithm>
+#include <array>
+#include <csignal>
+#include <cstring>
+#include <future>
+
+#include "cluster/mount/mount_fixture.h"
+
+namespace fieldlock {
+namespace {
+
+using namespace std::string_literals;
+
+TEST_F(Mount, AnOpenSeesWhatAnotherMountClosed) {
+  const Descriptor earlier_reader = open_path(second_->get_path("file"), O_RDONLY | O_CREAT);
+  for (const std::string& text : {"first"s, "other"s, std::string(3'000'001, 'x'), "short"s, ""s}) {
+    write_path(first_->get_path("file"), text);
+    EXPECT_TRUE(read_path(second_->get_path("file")) == text) << "size " << text.size();
+    EXPECT_EQ(cluster_->open_session().stat("/file").value().attributes.size->size, text.size());
+  }
+}
+
+TEST_F(Mount, ConcurrentAppendsOfTwoMountsAreAllKept) {
+  constexpr int append_count = 100;
+  const auto append_lines = [](const std::string& path, const std::string& line) {
+    for (int index = 0; index < append_count; ++index)
+      write_text(open_path(path, O_WRONLY | O_CREAT | O_APPEND), line);
+  };
+  auto other = std::async(std::launch::async, append_lines, second_->get_path("log"), "b\n");
+  append_lines(first_->get_path("log"), "a\n");
+  other.get();
+  const std::string text = read_path(first_->get_path("log"));
+  EXPECT_EQ(text.size(), 4 * append_count);
+  EXPECT_EQ(std::ranges::count(text, 'a'), append_count);
+  EXPECT_EQ(std::ranges::count(text, 'b'), append_count);
+}
+
+TEST_F(Mount, WritersOfDisjointRangesKeepEachOthersBytes) {
+  {
+    const Descriptor low = open_path(first_->get_path("file"), O_WRONLY | O_CREAT);
+    const Descriptor high = open_path(second_->get_path("file"), O_WRONLY);
+    ASSERT_EQ(::pwrite(high.get(), "high", 4, 3), 4);
+    write_text(low, "low");
+  }
+  EXPECT_EQ(read_path(second_->get_path("file")), "lowhigh");
+}
+
+TEST_F(Mount, CloseKeepsTimesThatWereSetAfterTheLastWrite) {
+  {
+    const Descriptor file = open_path(first_->get_path("file"), O_WRONLY | O_CREAT);
+    write_text(file, "text");
+    const std::array<timespec, 2> times{{{.tv_sec = 1000}, {.tv_sec = -2000, .tv_nsec = 7}}};
+    ASSERT_EQ(::futimens(file.get(), times.data()), 0);
+  }
+  const struct stat status = stat_path(second_->get_path("file"));
+  EXPECT_EQ(status.st_size, 4);
+  EXPECT_EQ(status.st_mtim.tv_sec, -2000);
+  EXPECT_EQ(status.st_mtim.tv_nsec, 7);
+}
+
+TEST_F(Mount, FsyncPublishesTheSize) {
+  const Descriptor file = open_path(first_->get_path("file"), O_WRONLY | O_CREAT);
+  write_text(file, "text");
+  ASSERT_EQ(::fsync(file.get()), 0);
+  EXPECT_EQ(read_path(second_->get_path("file")), "text");
+}
+
+TEST_F(Mount, WritesThroughAMappingArrive) {
+  write_path(first_->get_path("file"), "before");
+  void* address =
+      ::mmap(nullptr, 6, PROT_WRITE, MAP_SHARED, open_path(first_->get_path("file"), O_RDWR).get(), 0);
+  ASSERT_NE(address, MAP_FAILED);
+  std::ranges::copy("mapped"s, static_cast<char*>(address));
+  ASSERT_EQ(::msync(address, 6, MS_SYNC), 0);
+  ASSERT_EQ(::munmap(address, 6), 0);
+  EXPECT_EQ(read_path(second_->get_path("file")), "mapped");
+}
+
+TEST_F(Mount, TruncatedBytesNeverReturn) {
+  write_path(first_->get_path("file"), "abcdef");
+  ASSERT_EQ(::truncate(second_->get_path("file").c_str(), 4), 0);
+  ASSERT_EQ(::truncate(second_->get_path("file").c_str(), 5), 0);
+  EXPECT_EQ(read_path(first_->get_path("file")), "abcd\0"s);
+
+  Client client = cluster_->open_session();
+  ASSERT_TRUE(client.call(SetSize{"/file", 2}));
+  write_text(open_path(first_->get_path("file"), O_WRONLY | O_APPEND), "x");
+  ASSERT_TRUE(client.call(SetSize{"/file", 5}));
+  EXPECT_EQ(read_path(second_->get_path("file")), "abx\0\0"s);
+}
+
+TEST_F(Mount, AnUnlinkedFileStaysUsableUntilItsLastClose) {
+  {
+    const Descriptor file = open_path(first_->get_path("file"), O_RDWR | O_CREAT);
+    write_text(file, "before");
+    ASSERT_EQ(::unlink(first_->get_path("file").c_str()), 0);
+    write_text(file, " after");
+    ASSERT_EQ(::ftruncate(file.get(), 10), 0);
+    ASSERT_EQ(::fchmod(file.get(), 0400), 0);
+    ASSERT_EQ(::fsync(file.get()), 0);
+    struct stat status{};
+    ASSERT_EQ(::fstat(file.get(), &status), 0);
+    EXPECT_EQ(status.st_nlink, 0);
+    EXPECT_EQ(status.st_mode, S_IFREG | 0400);
+    EXPECT_EQ(read_text(file), "before aft");
+    EXPECT_EQ(count_content_files(), 1);
+  }
+  EXPECT_TRUE(wait_until([&] { return count_content_files() == 0; }));
+}
+
+TEST_F(Mount, ContentsGoWithTheLastName) {
+  write_path(first_->get_path("file"), "text");
+  write_path(first_->get_path("replacement"), "new");
+  ASSERT_EQ(::link(first_->get_path("file").c_str(), first_->get_path("link").c_str()), 0);
+  ASSERT_EQ(::unlink(second_->get_path("file").c_str()), 0);
+  EXPECT_EQ(read_path(first_->get_path("link")), "text");
+  ASSERT_EQ(::rename(second_->get_path("replacement").c_str(), second_->get_path("link").c_str()), 0);
+  EXPECT_TRUE(wait_until([&] { return count_content_files() == 1; }));
+  EXPECT_EQ(read_path(first_->get_path("link")), "new");
+}
+
+TEST_F(Mount, ASweepReclaimsWhatACrashAndOtherClientsLeft) {
+  write_path(first_->get_path("kept"), "text");
+  write_path(first_->get_path("removed"), "text");
+  {
+    const Descriptor file = open_path(first_->get_path("orphan"), O_RDWR | O_CREAT);
+    write_text(file, "text");
+    ASSERT_EQ(::unlink(first_->get_path("orphan").c_str()), 0);
+    ASSERT_EQ(count_content_files(), 3);
+    first_->stop_process(SIGKILL);
+  }
+  ASSERT_TRUE(cluster_->open_session().call(Unlink{"/removed"}));
+  const TestMount third{*cluster_, "third"};
+  EXPECT_TRUE(wait_until([&] { return count_content_files() == 1; }));
+  EXPECT_EQ(read_path(third.get_path("kept")), "text");
+}
+
+}  // namespace
+}  // namespace fieldlock

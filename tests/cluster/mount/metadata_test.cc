@@ -1,0 +1,173 @@
+#include <dirent.h>
+#include <fcntl.h>
+#include <sys/file.h>
+#include <sys/fsuid.h>
+#include <sys/statvfs.h>
+#include <sys/xattr.h>
+
+#include <array>
+#include <csignal>
+#include <future>
+#include <map>
+
+#include "cluster/mount/mount_fixture.h"
+
+namespace fieldlock {
+namespace {
+
+/// Runs `action` on a thread whose file accesses are those of `uid`.
+void run_as_user(uid_t uid, auto action) {
+  std::async(std::launch::async, [&] {
+    ::setfsgid(uid);
+    ::setfsuid(uid);
+    action();
+  }).get();
+}
+
+TEST_F(Mount, TheNextStatSeesAChmodAlsoAfterAPause) {
+  const std::string path = second_->get_path("file");
+  write_path(first_->get_path("file"), "text");
+  const Descriptor file = open_path(path, O_RDONLY);
+  Client observer = cluster_->open_session();
+  for (const auto& [mode, is_paused] : {std::pair{0600U, false}, {0640U, true}}) {
+    // Once the cluster grants the file's groups again, the stat leaves them in the second mount's cache.
+    ASSERT_TRUE(wait_until([&] { return observer.stat("/file").value().is_cached; }));
+    ASSERT_NE(stat_path(path).st_mode, S_IFREG | mode);
+    if (is_paused) second_->send_signal(SIGSTOP);
+    EXPECT_EQ(::chmod(first_->get_path("file").c_str(), mode), 0);
+    auto by_path = std::async(std::launch::async, stat_path, path);
+    if (is_paused) {
+      EXPECT_EQ(by_path.wait_for(100ms), std::future_status::timeout) << "the kernel answered from a cache";
+      second_->send_signal(SIGCONT);
+    }
+    struct stat status{};
+    EXPECT_EQ(::fstat(file.get(), &status), 0);
+    EXPECT_EQ(status.st_mode, S_IFREG | mode);
+    EXPECT_EQ(by_path.get().st_mode, S_IFREG | mode);
+  }
+}
+
+TEST_F(Mount, OpenChecksTheCallersPermissions) {
+  std::filesystem::permissions(cluster_->get_temporary_directory(), std::filesystem::perms{0755});
+  const std::string path = first_->get_path("file");
+  write_path(path, "text");
+  ASSERT_EQ(::chmod(path.c_str(), 0644), 0);
+  run_as_user(1000, [&] {
+    EXPECT_EQ(read_path(path), "text");
+    EXPECT_EQ(get_error_number(::open(path.c_str(), O_WRONLY)), EACCES);
+    EXPECT_EQ(get_error_number(::open(path.c_str(), O_RDONLY | O_TRUNC)), EACCES);
+  });
+  ASSERT_EQ(::chmod(second_->get_path("file").c_str(), 0600), 0);
+  run_as_user(1000, [&] { EXPECT_EQ(get_error_number(::open(path.c_str(), O_RDONLY)), EACCES); });
+  EXPECT_EQ(read_path(path), "text");
+}
+
+TEST_F(Mount, AWriteClearsSetuidAndALaterChmodRestoresIt) {
+  std::filesystem::permissions(cluster_->get_temporary_directory(), std::filesystem::perms{0755});
+  ASSERT_EQ(::chmod(first_->get_root().c_str(), 0777), 0);
+  write_path(first_->get_path("other"), "text");
+  ASSERT_EQ(::chmod(first_->get_path("other").c_str(), 06777), 0);
+  const mode_t previous_umask = ::umask(027);
+  run_as_user(1000, [&] {
+    const Descriptor other = open_path(first_->get_path("other"), O_WRONLY);
+    write_text(other, "x");
+    EXPECT_EQ(stat_path(second_->get_path("other")).st_mode, S_IFREG | 0777);
+
+    const Descriptor own = open_path(first_->get_path("own"), O_WRONLY | O_CREAT, 0555);
+    EXPECT_EQ(stat_path(second_->get_path("own")).st_mode, S_IFREG | 0550);
+    write_text(own, "text");
+    EXPECT_EQ(::fchmod(own.get(), 04755), 0);
+  });
+  ::umask(previous_umask);
+  EXPECT_EQ(stat_path(second_->get_path("own")).st_mode, S_IFREG | 04755);
+  EXPECT_EQ(read_path(second_->get_path("other")), "xext");
+}
+
+TEST_F(Mount, ExactlyOneExclusiveCreateWins) {
+  constexpr int name_count = 50;
+  const auto create_names = [](const TestMount& mount) {
+    int created_count = 0;
+    for (int index = 0; index < name_count; ++index) {
+      const Descriptor file{::open(mount.get_path(std::to_string(index)).c_str(), O_CREAT | O_EXCL, 0644)};
+      EXPECT_TRUE(file.is_open() || errno == EEXIST);
+      created_count += file.is_open() ? 1 : 0;
+    }
+    return created_count;
+  };
+  auto other = std::async(std::launch::async, create_names, std::cref(*second_));
+  const int first_count = create_names(*first_);
+  EXPECT_EQ(first_count + other.get(), name_count);
+}
+
+TEST_F(Mount, DirectoryOffsetsSurviveChanges) {
+  constexpr int name_count = 1200;
+  Client client = cluster_->open_session();
+  std::vector<std::promise<bool>> creations(name_count);
+  for (int index = 0; index < name_count; ++index) {
+    client.call_async(Create{"/" + std::to_string(index)}, {}, [&, index](Result<InodeReply> reply) {
+      creations[index].set_value(reply.has_value());
+    });
+  }
+  for (auto& creation : creations) EXPECT_TRUE(creation.get_future().get());
+
+  const std::unique_ptr<DIR, int (*)(DIR*)> stream{::opendir(first_->get_root().c_str()), ::closedir};
+  std::map<long, std::string> names;
+  for (long offset = 0; const dirent* entry = ::readdir(stream.get()); offset = ::telldir(stream.get()))
+    names[offset] = entry->d_name;
+  ASSERT_EQ(names.size(), name_count + 2);
+  ASSERT_TRUE(client.call(Unlink{"/" + names.at(2)}));
+  for (const long offset : {1100, 3, 700}) {
+    ::seekdir(stream.get(), offset);
+    EXPECT_EQ(::readdir(stream.get())->d_name, names.at(offset));
+  }
+  ::rewinddir(stream.get());
+  int entry_count = 0;
+  while (::readdir(stream.get()) != nullptr) ++entry_count;
+  EXPECT_EQ(entry_count, name_count + 1);
+}
+
+TEST_F(Mount, LocksAndAclsAreRefused) {
+  const Descriptor file = open_path(first_->get_path("file"), O_RDWR | O_CREAT);
+  EXPECT_EQ(get_error_number(::flock(file.get(), LOCK_EX)), ENOLCK);
+  for (const int command : {F_SETLK, F_SETLKW, F_GETLK, F_OFD_SETLK}) {
+    struct flock lock{.l_type = F_WRLCK};
+    EXPECT_EQ(get_error_number(::fcntl(file.get(), command, &lock)), ENOLCK);
+  }
+  // The version, then (tag and permissions, id) of the owner, user 1000, the group, the mask and others.
+  const std::array<std::uint32_t, 11> acl{2,   0x60001, ~0U, 0x40002, 1000, 0x40004,
+                                          ~0U, 0x40010, ~0U, 0x40020, ~0U};
+  EXPECT_EQ(get_error_number(::fsetxattr(file.get(), "system.posix_acl_access", acl.data(), sizeof acl, 0)),
+            EOPNOTSUPP);
+}
+
+TEST_F(Mount, ReportsTheDataDirectorysCapacity) {
+  struct statvfs expected{};
+  struct statvfs actual{};
+  ASSERT_EQ(::statvfs(get_data_directory(*cluster_).c_str(), &expected), 0);
+  ASSERT_EQ(::statvfs(first_->get_root().c_str(), &actual), 0);
+  EXPECT_EQ(actual.f_blocks, expected.f_blocks);
+  EXPECT_EQ(actual.f_namemax, max_name_bytes);
+}
+
+TEST_F(Mount, ASignalUnmountsAndPublishesOpenFiles) {
+  const Descriptor file = open_path(first_->get_path("file"), O_WRONLY | O_CREAT);
+  write_text(file, "text");
+  EXPECT_EQ(first_->stop_process(SIGINT).exit_code, 0);
+  EXPECT_FALSE(first_->is_mounted());
+  EXPECT_EQ(read_path(second_->get_path("file")), "text");
+}
+
+TEST_F(Mount, RefusesTheDataDirectoryOfAnotherCluster) {
+  write_path(first_->get_path("file"), "text");
+  const TestCluster other{{.server_count = 1}};
+  const std::filesystem::path mount_point = other.get_temporary_directory() / "mount";
+  std::filesystem::create_directory(mount_point);
+  const CommandResult result =
+      other.run_cli({"mount", "--data-directory", get_data_directory(*cluster_), mount_point});
+  EXPECT_EQ(result.exit_code, 1);
+  EXPECT_TRUE(result.standard_error.contains("belongs to another cluster")) << result.standard_error;
+  EXPECT_EQ(read_path(second_->get_path("file")), "text");
+}
+
+}  // namespace
+}  // namespace fieldlock

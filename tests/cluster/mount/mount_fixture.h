@@ -1,0 +1,59 @@
+#pragma once
+
+#include <gtest/gtest.h>
+#include <sys/stat.h>
+
+#include <filesystem>
+#include <optional>
+#include <string>
+
+#include "cluster/support/test_cluster.h"
+
+namespace fieldlock {
+
+/// A `fieldlock mount` process, serving when the constructor returns. The destructor unmounts.
+class TestMount {
+ public:
+  TestMount(const TestCluster& cluster, const std::string& name);
+  TestMount(const TestMount&) = delete;
+  TestMount& operator=(const TestMount&) = delete;
+  ~TestMount();
+
+  [[nodiscard]] const std::filesystem::path& get_root() const { return root_; }
+  [[nodiscard]] std::string get_path(const std::string& name) const { return root_ / name; }
+  [[nodiscard]] bool is_mounted() const;
+  void send_signal(int signal_number) const { process_->send_signal(signal_number); }
+  CommandResult stop_process(int signal_number);
+
+ private:
+  std::filesystem::path root_;
+  std::optional<ChildProcess> process_;
+};
+
+/// A cluster with two mounts. It skips the test where this process cannot mount.
+class Mount : public testing::Test {
+ protected:
+  void SetUp() override;
+
+  /// Returns the count of content files in the data directory.
+  [[nodiscard]] int count_content_files() const;
+
+  std::optional<TestCluster> cluster_;
+  std::optional<TestMount> first_;
+  std::optional<TestMount> second_;
+};
+
+[[nodiscard]] std::filesystem::path get_data_directory(const ClusterSandbox& cluster);
+
+// These throw std::system_error on a failure.
+[[nodiscard]] Descriptor open_path(const std::string& path, int flags, mode_t mode = 0644);
+void write_text(const Descriptor& file, std::string_view text);
+void write_path(const std::string& path, std::string_view text);
+[[nodiscard]] std::string read_text(const Descriptor& file);
+[[nodiscard]] std::string read_path(const std::string& path);
+[[nodiscard]] struct stat stat_path(const std::string& path);
+
+/// Returns 0, or the errno of a failed system call.
+[[nodiscard]] int get_error_number(long return_value);
+
+}  // namespace fieldlock
