@@ -40,7 +40,7 @@ CachedRow& RowCache::insert(std::string key, std::optional<std::string> value, T
 }
 
 void RowCache::add_to_ordered(CachedRow& row) {
-  if (!std::exchange(row.is_ordered, true)) ordered_.insert(&row);
+  if (!std::exchange(row.is_ordered, true)) ordered_.emplace(row);
 }
 
 void RowCache::evict(std::size_t max_row_count, LogIndex max_index, TimePoint time) {
@@ -55,7 +55,7 @@ void RowCache::evict(std::size_t max_row_count, LogIndex max_index, TimePoint ti
       continue;
     }
     get_partition(row->key_hash).erase(row.get());
-    if (row->is_ordered) ordered_.erase(row.get());
+    if (row->is_ordered) ordered_.erase(OrderedRow{*row});
   }
 }
 

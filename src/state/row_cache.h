@@ -12,6 +12,7 @@
 
 #include "base/clock.h"
 #include "base/ids.h"
+#include "base/key_prefix.h"
 
 namespace fieldlock {
 
@@ -28,13 +29,16 @@ struct CachedRow {
 
 /// The rows that a leader keeps in memory. A row's address is stable until it is evicted.
 class RowCache {
-  struct KeyOrder {
-    using is_transparent = void;  // NOLINT(readability-identifier-naming)
-    bool operator()(const auto& left, const auto& right) const { return get_key(left) < get_key(right); }
-  };
-
  public:
-  using OrderedRows = absl::btree_set<const CachedRow*, KeyOrder>;
+  struct OrderedRow {
+    explicit OrderedRow(const CachedRow& cached_row) : prefix(cached_row.key), row(&cached_row) {}
+    bool operator<(const OrderedRow& other) const {
+      return prefix != other.prefix ? prefix < other.prefix : row != other.row && row->key < other.row->key;
+    }
+    KeyPrefix prefix;
+    const CachedRow* row;
+  };
+  using OrderedRows = absl::btree_set<OrderedRow>;
 
   [[nodiscard]] CachedRow* find(std::string_view key);
   /// `key` must not be cached.
@@ -49,9 +53,6 @@ class RowCache {
   void evict(std::size_t max_row_count, LogIndex max_index, TimePoint time);
 
  private:
-  static std::string_view get_key(std::string_view key) { return key; }
-  static std::string_view get_key(const CachedRow* row) { return row->key; }
-
   struct HashedKey {
     explicit HashedKey(std::string_view unhashed_key);
     HashedKey(const CachedRow* row) : key_hash(row->key_hash), key(row->key) {}  // NOLINT(*-explicit-*)

@@ -102,15 +102,15 @@ Task<ScanPage> ShardState::scan(std::string begin, std::string end, std::size_t 
     end = stored.back().key + '\0';
   }
   auto next_stored = stored.begin();
-  auto next_written = rows_.get_ordered().lower_bound(std::string_view{begin});
+  auto next_written = rows_.get_ordered().lower_bound(RowCache::OrderedRow{CachedRow{.key = begin}});
   while (page.rows.size() < limit) {
-    const bool has_written = next_written != rows_.get_ordered().end() && (*next_written)->key < end;
+    const bool has_written = next_written != rows_.get_ordered().end() && next_written->row->key < end;
     if (!has_written && next_stored == stored.end()) co_return page;
-    if (!has_written || (next_stored != stored.end() && next_stored->key < (*next_written)->key)) {
+    if (!has_written || (next_stored != stored.end() && next_stored->key < next_written->row->key)) {
       page.rows.push_back(std::move(*next_stored++));
       continue;
     }
-    const CachedRow& row = **next_written++;
+    const CachedRow& row = *next_written++->row;
     page.required_index = std::max(page.required_index, row.index);
     if (next_stored != stored.end() && next_stored->key == row.key) ++next_stored;
     if (row.value) page.rows.push_back({row.key, *row.value});

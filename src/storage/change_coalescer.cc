@@ -1,14 +1,13 @@
 #include "storage/change_coalescer.h"
 
 #include <absl/container/flat_hash_map.h>
+#include <xxhash.h>
 
 #include <algorithm>
-#include <array>
-#include <boost/endian/conversion.hpp>
-#include <cstring>
 #include <memory_resource>
-#include <tuple>
 #include <vector>
+
+#include "base/key_prefix.h"
 
 namespace fieldlock {
 namespace {
@@ -19,23 +18,20 @@ struct NetChange {
   bool is_erased = false;
 };
 
-using NetChanges = absl::flat_hash_map<std::string_view, NetChange>;
+struct KeyHash {
+  std::size_t operator()(std::string_view key) const { return XXH3_64bits(key.data(), key.size()); }
+};
 
-/// Holds the first 16 bytes of a key as integers, which decide most comparisons without a cache miss.
+using NetChanges = absl::flat_hash_map<std::string_view, NetChange, KeyHash>;
+
 struct SortKey {
-  explicit SortKey(const NetChanges::value_type& source) : entry(&source) {
-    std::array<unsigned char, 2 * sizeof(std::uint64_t)> prefix{};
-    std::memcpy(prefix.data(), source.first.data(), std::min(source.first.size(), prefix.size()));
-    high = boost::endian::load_big_u64(prefix.data());
-    low = boost::endian::load_big_u64(&prefix[sizeof(high)]);
-  }
+  explicit SortKey(const NetChanges::value_type& source) : prefix(source.first), entry(&source) {}
 
   bool operator<(const SortKey& other) const {
-    return std::tie(high, low, entry->first) < std::tie(other.high, other.low, other.entry->first);
+    return prefix != other.prefix ? prefix < other.prefix : entry->first < other.entry->first;
   }
 
-  std::uint64_t high = 0;
-  std::uint64_t low = 0;
+  KeyPrefix prefix;
   const NetChanges::value_type* entry;
 };
 
@@ -75,12 +71,26 @@ class Coalescer {
   NetChanges changes_;
 };
 
+/// Payloads are small, scattered and long out of the cache. Each takes two dependent loads.
+void prefetch_payloads(std::span<const SharedBytes> payloads) {
+  constexpr std::size_t cache_line_bytes = 64;
+  constexpr std::size_t max_prefetched_bytes = 1024;
+  if (payloads.size() <= 4) return;
+  __builtin_prefetch(payloads[4].get());
+  if (!payloads[2]) return;
+  const std::string_view bytes = std::string_view{*payloads[2]}.substr(0, max_prefetched_bytes);
+  for (std::size_t offset = 0; offset < bytes.size(); offset += cache_line_bytes)
+    __builtin_prefetch(&bytes[offset]);
+}
+
 }  // namespace
 
 bool for_each_net_change(std::span<const SharedBytes> payloads,
                          absl::FunctionRef<void(const Change&)> visit) {
   Coalescer coalescer;
-  for (const SharedBytes& payload : payloads) {
+  for (std::size_t index = 0; index < payloads.size(); ++index) {
+    prefetch_payloads(payloads.subspan(index));
+    const SharedBytes& payload = payloads[index];
     if (payload && !for_each_change(*payload, [&](const Change& change) { coalescer.apply(change); }))
       return false;
   }
