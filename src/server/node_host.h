@@ -23,9 +23,11 @@ class NodeHost final : public Transport {
   ~NodeHost() override;
 
   void send_to_server(ServerId server, std::string_view frame) override {
+    peer_traffic_.record(frame);
     peer_thread_.get_output().push(std::to_underlying(server), frame);
   }
   void send_to_client(ConnectionId connection, std::string_view frame) override {
+    client_traffic_.record(frame);
     client_thread_.get_output().push(std::to_underlying(connection), frame);
   }
   void close_client(ConnectionId connection) override {
@@ -33,6 +35,14 @@ class NodeHost final : public Transport {
   }
 
  private:
+  struct Traffic {
+    void record(std::string_view frame) {
+      ++frame_count;
+      byte_count += frame.size();
+    }
+    std::uint64_t& frame_count;
+    std::uint64_t& byte_count;
+  };
   using OptionalFrame = std::optional<std::string_view>;
 
   // These run on the node's loop.
@@ -51,6 +61,10 @@ class NodeHost final : public Transport {
   PeerLinks peers_;
   ClientConnections clients_;
   Node node_;
+  Traffic peer_traffic_{node_.get_counters().get("network.peer_frames_sent"),
+                        node_.get_counters().get("network.peer_bytes_sent")};
+  Traffic client_traffic_{node_.get_counters().get("network.client_frames_sent"),
+                          node_.get_counters().get("network.client_bytes_sent")};
   std::string logged_status_;
   Timer status_timer_;
 };
