@@ -26,10 +26,8 @@ void apply_time_update(std::int64_t& time_ns, const TimeUpdate& update) {
 
 void OpenFile::open_existing(const CallOptions& options, std::uint32_t access_mask) {
   const std::scoped_lock lock{mutex_};
-  // The contents come first: once the stat has found the inode, a concurrent unlink cannot take them away.
-  // On a network file system, opening them again revalidates its cache.
+  // On a network file system, opening the contents again revalidates its cache.
   if (contents_.is_open()) std::ignore = store_.open_file(inode_);
-  open_contents(/*should_create=*/false);
   refresh_attributes(options);
   if (!has_access(options.credentials, FileType::file, *attributes_->ownership, access_mask))
     throw_errno(EACCES);
@@ -119,7 +117,14 @@ void OpenFile::change_attributes(const AttributeChange& change, const CallOption
 void OpenFile::refresh_attributes(const CallOptions& options) {
   publish_writes();
   const Result<StatReply> reply = client_.stat(inode_, Groups::simple, options);
-  if (accept_status(get_status(reply))) attributes_ = reply->attributes;
+  if (!accept_status(get_status(reply))) return;
+  if (reply->attributes.size->size != 0) {
+    open_contents(/*should_create=*/false);
+    // An absent content file stands for zeros only if it was not reclaimed since the stat.
+    if (!contents_.is_open() && !accept_status(get_status(client_.stat(inode_, Groups::none, options))))
+      return;
+  }
+  attributes_ = reply->attributes;
 }
 
 void OpenFile::open_contents(bool should_create) {

@@ -111,6 +111,14 @@ TEST_F(Mount, AnUnlinkedFileStaysUsableUntilItsLastClose) {
   EXPECT_TRUE(wait_until([&] { return count_content_files() == 0; }));
 }
 
+TEST_F(Mount, ReclaimedContentsNeverReadAsZeros) {
+  const Descriptor reader = open_path(second_->get_path("file"), O_RDONLY | O_CREAT);
+  write_path(first_->get_path("file"), "text");
+  ASSERT_EQ(stat_path(second_->get_path("file")).st_size, 4);
+  ASSERT_EQ(::unlink(first_->get_path("file").c_str()), 0);
+  EXPECT_EQ(read_text(reader), "text");
+}
+
 TEST_F(Mount, ContentsGoWithTheLastName) {
   write_path(first_->get_path("file"), "text");
   write_path(first_->get_path("replacement"), "new");
