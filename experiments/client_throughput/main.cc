@@ -14,6 +14,7 @@ using namespace fieldlock;
 
 constexpr std::size_t blocking_file_count = 2000;
 constexpr std::size_t batch_file_count = 50'000;
+constexpr std::size_t cached_stat_count = 500'000;
 constexpr std::ptrdiff_t batch_call_count = 1024;
 
 template <class Request>
@@ -39,7 +40,7 @@ void print_rate(std::string_view label, Client& client, const std::vector<std::s
 }
 
 void measure_rates(const Cluster& cluster, bool is_batch) {
-  Client client = cluster.open_session({.max_cached_grant_count = 1U << 20U}).value();
+  Client client = cluster.open_session().value();
   const std::string directory = fmt::format("/{:016x}", read_random_seed());
   check(client.call(Mkdir{directory}).has_value(), "the directory is created");
   std::vector<std::string> paths;
@@ -48,7 +49,8 @@ void measure_rates(const Cluster& cluster, bool is_batch) {
   }
   print_rate<Create>("create", client, paths, is_batch);
   print_rate<Stat>("uncached stat", client, paths, is_batch);
-  print_rate<Stat>("cached stat", client, paths, is_batch);
+  // A busy server grants only popular names, so one name is read repeatedly.
+  print_rate<Stat>("cached stat", client, std::vector(cached_stat_count, paths.front()), is_batch);
 }
 
 }  // namespace

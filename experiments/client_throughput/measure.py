@@ -12,6 +12,7 @@ BatchCall = Callable[[list[str]], Sequence[object]]
 
 BLOCKING_FILE_COUNT = 2000
 BATCH_FILE_COUNT = 50_000
+CACHED_STAT_COUNT = 500_000
 
 
 def print_rate(label: str, run_calls: BatchCall, paths: list[str]) -> None:
@@ -32,7 +33,7 @@ def measure_rates(config_path: str, is_batch: bool) -> None:
     directory = f"/{uuid.uuid4().hex[:16]}"
     paths = [f"{directory}/{index}" for index in range(BATCH_FILE_COUNT if is_batch else BLOCKING_FILE_COUNT)]
     label = "batch" if is_batch else "blocking"
-    with fieldlock.Client(config_path, uid=0, gid=0, max_cached_grant_count=1 << 20) as client:
+    with fieldlock.Client(config_path, uid=0, gid=0) as client:
         client.mkdir(directory)
         create: BatchCall = client.create_many
         stat: BatchCall = client.stat_many
@@ -41,7 +42,8 @@ def measure_rates(config_path: str, is_batch: bool) -> None:
             stat = functools.partial(call_each, client.stat)
         print_rate(f"{label} create", create, paths)
         print_rate(f"{label} uncached stat", stat, paths)
-        print_rate(f"{label} cached stat", stat, paths)
+        # A busy server grants only popular names, so one name is read repeatedly.
+        print_rate(f"{label} cached stat", stat, paths[:1] * CACHED_STAT_COUNT)
 
 
 if __name__ == "__main__":

@@ -13,9 +13,10 @@ CommandResult run_python(const TestCluster& cluster, std::vector<std::string> ar
 }
 
 TEST(PythonTest, PackagePassesItsTests) {
+  const std::string test_directory = SOURCE_DIRECTORY "/bindings/python/tests";
   const TestCluster cluster;
-  const CommandResult result = run_python(
-      cluster, {"-m", "pytest", "-p", "no:cacheprovider", SOURCE_DIRECTORY "/bindings/python/tests"});
+  const CommandResult result =
+      run_python(cluster, {"-m", "pytest", "-p", "no:cacheprovider", test_directory});
   EXPECT_EQ(result.exit_code, 0) << result.standard_output << result.standard_error;
 }
 
