@@ -1,5 +1,6 @@
 // P1 and P4: crashes under fieldlock-bench, which checks every answer and recounts the tree.
 
+#include <cstdlib>
 #include <nlohmann/json.hpp>
 #include <thread>
 
@@ -7,6 +8,11 @@
 
 namespace fieldlock {
 namespace {
+
+std::string get_job_rate() {
+  const char* rate = std::getenv("FIELDLOCK_JOB_RATE");
+  return rate != nullptr ? rate : select_size("100", "10000");
+}
 
 class CrashUnderLoadTest : public ScenarioTest {
  protected:
@@ -43,8 +49,12 @@ class CrashUnderLoadTest : public ScenarioTest {
     ASSERT_EQ(result.exit_code, 0) << result.standard_error << result.standard_output;
     const nlohmann::json report = nlohmann::json::parse(result.standard_output);
     EXPECT_GT(report.at("verification").at("recounted_entry_count"), preload_count);
-    for (const char* key : {"jobs_per_second", "longest_wait_ms", "longest_service_gap_ms", "verification"}) {
+    for (const char* key :
+         {"jobs_per_second", "jobs_by_second", "longest_wait_ms", "longest_service_gap_ms", "verification"}) {
       fmt::print("measured: {}: {}\n", key, report.at(key).dump());
+    }
+    for (const auto& [name, figures] : report.at("operations").items()) {
+      fmt::print("measured: longest {}: {} ms\n", name, figures.at("max_ms").dump());
     }
   }
 
@@ -53,8 +63,8 @@ class CrashUnderLoadTest : public ScenarioTest {
       {get_executable_path("fieldlock-bench"), "--json", "--config", cluster.get_client_config_path(),
        "--workload",
        fmt::format("{}/{}.toml", WORKLOAD_DIRECTORY, select_size("gather-crash", "hot-directory")), "--rate",
-       select_size("100", "10000"), "--sessions", select_size("4", "200"), "--preload",
-       std::to_string(preload_count), "--duration", select_size("7", "25")}};
+       get_job_rate(), "--sessions", select_size("4", "200"), "--preload", std::to_string(preload_count),
+       "--duration", select_size("7", "25")}};
 };
 
 TEST_F(CrashUnderLoadTest, KillingTheAuthorityOfTheHotDirectoryLosesNothing) {

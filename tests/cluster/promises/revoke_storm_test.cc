@@ -25,13 +25,12 @@ class RevokeStormTest : public ScenarioTest {
   }
 
   void acquire_grants() {
-    // The first pass connects the sessions, so that the second is short and leaves all with valid grants.
-    for (int pass = 0; pass < 2; ++pass) {
-      for (Client& client : healthy_holders) cache_ownership(client, path);
-      for (Client& client : cut_off_holders) cache_ownership(client, path);
-      for (std::size_t session = 0; session < stuck_count; ++session) {
-        call_until_cached(paused_holders, make_ownership_request(path, session));
-      }
+    // Connecting one session after another would take longer than an idle session renews its lease.
+    for (Client& client : healthy_holders) client.call_async(Stat{path, Groups::ownership}, {}, [](auto) {});
+    for (Client& client : healthy_holders) cache_ownership(client, path);
+    for (Client& client : cut_off_holders) cache_ownership(client, path);
+    for (std::size_t session = 0; session < stuck_count; ++session) {
+      call_until_cached(paused_holders, make_ownership_request(path, session));
     }
     remote_holder.acquire_grant(inode);
     local_holder.acquire_grant(inode);
@@ -133,9 +132,10 @@ TEST_F(RevokeStormTest, ChmodEndsAfterEveryGrantWhileASessionWithManyGrantsExpir
                      .open_session({.max_cached_grant_count = 10 * file_count}));
   call_concurrently(large_holder, file_count, [&](std::size_t index) { return Stat{get_file(index)}; });
   cache_ownership(large_holder, path);
-  const std::uint64_t election_count = read_counter("raft.election_started");
-  run_storm([] {});
-  fmt::print("measured: elections: {}\n", read_counter("raft.election_started") - election_count);
+  std::uint64_t election_count = 0;
+  run_storm([&] { election_count = read_counter("raft.election_started"); });
+  fmt::print("measured: elections since the chmod began: {}\n",
+             read_counter("raft.election_started") - election_count);
   EXPECT_EQ(get_result_status(large_holder.stat(path, Groups::ownership, {.timeout = 1ms})), Status::retry);
 }
 
