@@ -50,7 +50,8 @@ struct SessionOptions {
   std::size_t max_cached_grant_count = 65'536;
 };
 
-enum class ServerState : std::uint8_t { up, catching_up, down };
+/// A drained or removed server holds no shard and serves no client, whether or not it runs.
+enum class ServerState : std::uint8_t { up, catching_up, down, drained, removed };
 
 struct ServerReport {
   std::uint32_t id = 0;
@@ -65,6 +66,8 @@ struct ClusterStatus {
   std::uint32_t lease_ms = 0;
   std::uint32_t failure_tolerance = 0;
   std::uint32_t shard_count = 0;
+  std::uint64_t membership_version = 0;
+  bool is_membership_changing = false;
   std::vector<ServerReport> servers;
   std::vector<std::uint32_t> awaited_servers;  ///< Servers that a recovery election is waiting for.
 };

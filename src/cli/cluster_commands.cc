@@ -1,9 +1,10 @@
+#include "cli/cluster_commands.h"
+
 #include <fmt/format.h>
 
 #include <cstdlib>
 
 #include "cli/cluster_status_text.h"
-#include "cli/command_line.h"
 #include "cluster/local_cluster.h"
 
 namespace fieldlock::cli {
@@ -23,14 +24,6 @@ struct StatusArguments {
 
 using ServerIds = std::vector<std::uint32_t>;
 
-void add_directory_option(const Command& command, std::filesystem::path& directory) {
-  const auto parse = [&directory](const std::string& text) {
-    if (text.empty()) throw CLI::ValidationError{"--directory", "expected a path, not an empty string"};
-    directory = text;
-  };
-  command.add_parsed("--directory", "DIR", "Holds client.toml and each server's files", parse)->required();
-}
-
 void add_settings_options(const Command& command, ClusterSettings& settings) {
   command.add_count("--base-port", settings.base_port,
                     fmt::format("First port (default: {})", default_base_port));
@@ -38,6 +31,9 @@ void add_settings_options(const Command& command, ClusterSettings& settings) {
                     fmt::format("Client lease (default: {})", default_lease_ms));
   command.add_count("--failure-tolerance", settings.failure_tolerance,
                     "Servers that may fail at once (default: any minority)");
+  command.add_count("--shards", settings.shard_count,
+                    "Number of shards; it never changes (default: 4 for each server)");
+  add_racks_option(command, settings.racks);
 }
 
 int run_start(const StartOptions& options, const Invocation& /*invocation*/) {
@@ -121,24 +117,44 @@ void add_administration_commands(CommandLine& command_line, CLI::App& parent) {
       {"declare-lost", section, "Let a recovery proceed without servers that will never return",
        "cluster declare-lost --config demo/client.toml 2"},
       run_declare_lost, [&](const Command& command, ServerIds& servers) {
-        const auto parse = [&servers](const std::vector<std::string>& texts) {
-          for (const std::string& text : texts) servers.push_back(parse_uint32("ID", text));
-        };
-        command.get_app()
-            .add_option_function<std::vector<std::string>>("ID", parse, "Servers that are down")
-            ->type_name("")
-            ->required();
+        add_server_ids_argument(command, servers, "Servers that are down");
         command.add_config_option(invocation);
       });
 }
 
 }  // namespace
 
+void add_directory_option(const Command& command, std::filesystem::path& directory) {
+  const auto parse = [&directory](const std::string& text) {
+    if (text.empty()) throw CLI::ValidationError{"--directory", "expected a path, not an empty string"};
+    directory = text;
+  };
+  command.add_parsed("--directory", "DIR", "Holds client.toml and each server's files", parse)->required();
+}
+
+void add_racks_option(const Command& command, std::vector<std::string>& racks) {
+  command.add_list("--racks", "RACK", "The rack of each server; copies are spread over racks",
+                   [&racks](const auto& names) { racks = names; });
+}
+
+void add_server_ids_argument(const Command& command, std::vector<std::uint32_t>& servers,
+                             const char* description) {
+  const auto parse = [&servers](const std::vector<std::string>& texts) {
+    for (const std::string& text : texts) servers.push_back(parse_uint32("ID", text));
+  };
+  command.get_app()
+      .add_option_function<std::vector<std::string>>("ID", parse, description)
+      ->type_name("")
+      ->required();
+}
+
 void add_cluster_commands(CommandLine& command_line) {
-  CLI::App* parent = command_line.get_app().add_subcommand("cluster", "Start, stop and inspect a cluster");
+  CLI::App* parent =
+      command_line.get_app().add_subcommand("cluster", "Start, stop, inspect and resize a cluster");
   parent->group("Tools")->footer("")->require_subcommand(1);
   add_directory_commands(command_line, *parent);
   add_administration_commands(command_line, *parent);
+  add_membership_commands(command_line, *parent);
 }
 
 }  // namespace fieldlock::cli

@@ -33,6 +33,8 @@ std::string format_status_json(const ClusterStatus& status, bool includes_counte
   writer.write("lease_ms", status.lease_ms);
   writer.write("failure_tolerance", status.failure_tolerance);
   writer.write("shard_count", status.shard_count);
+  writer.write("membership_version", status.membership_version);
+  writer.write("is_membership_changing", status.is_membership_changing);
   writer.write("awaited_servers", status.awaited_servers);
   writer.write_key("servers");
   writer.begin_array();
@@ -55,6 +57,8 @@ std::string format_status_table(const ClusterStatus& status, bool includes_count
   }
   text += fmt::format("\n{} of {} shards serve. Failure tolerance: {}. Lease: {} ms.\n", serving_shard_count,
                       status.shard_count, status.failure_tolerance, status.lease_ms);
+  if (status.is_membership_changing)
+    text += "A change of membership is in progress. It needs each new server to be up.\n";
   if (!status.awaited_servers.empty()) {
     text += fmt::format(
         "Recovery is waiting for these servers: {0}\n"

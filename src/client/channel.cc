@@ -75,10 +75,10 @@ void Channel::receive(ServerId server, std::string_view frame) {
       return was_selected ? fail_over("malformed frame")
                           : selector_.fail_attempt(server, "malformed frame", false);
     }
-    if (was_selected) {
+    if (was_selected || std::holds_alternative<ServerAddresses>(message)) {
       dispatch(message);
       // After a failover, a new attempt on the same server must not see the rest of this frame.
-      if (server_ != server) return;
+      if (was_selected && server_ != server) return;
     } else if (const std::optional<Welcome> welcome = selector_.receive(server, message)) {
       open(server, *welcome, std::get<LeaseUpdate>(message).sent_time);
       dispatch(message);
@@ -102,19 +102,23 @@ void Channel::open(ServerId server, const Welcome& welcome, TimePoint renewal_ti
 
 void Channel::dispatch(ServerMessage& message) {
   last_receive_time_ = context_.get_time();
-  std::visit(Overloaded{
-                 [&](CallResult& result) {
-                   if (!observer_.handle_result(result)) fail_over("result does not match its call");
-                 },
-                 [&](LeaseUpdate& update) { update_lease(update); },
-                 [&](Revoke& revoke) {
-                   cache_.revoke(revoke.keys);
-                   queue_message(RevokeAcknowledgement{revoke.revoke_sequence});
-                 },
-                 [&](Rejection& rejection) { fail_over(rejection.reason); },
-                 [&](Welcome& /*welcome*/) { fail_over("second Welcome"); },
-             },
-             message);
+  std::visit(
+      Overloaded{
+          [&](CallResult& result) {
+            if (!observer_.handle_result(result)) fail_over("result does not match its call");
+          },
+          [&](LeaseUpdate& update) { update_lease(update); },
+          [&](Revoke& revoke) {
+            cache_.revoke(revoke.keys);
+            queue_message(RevokeAcknowledgement{revoke.revoke_sequence});
+          },
+          [&](ServerAddresses& servers) {
+            selector_.raise_server_count(context_.get_transport().learn_addresses(servers.client_addresses));
+          },
+          [&](Rejection& rejection) { fail_over(rejection.reason); },
+          [&](Welcome& /*welcome*/) { fail_over("second Welcome"); },
+      },
+      message);
 }
 
 void Channel::update_lease(const LeaseUpdate& update) {

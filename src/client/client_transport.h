@@ -1,6 +1,8 @@
 #pragma once
 
+#include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/ids.h"
 
@@ -22,6 +24,9 @@ class ClientTransport {  // NOLINT(cppcoreguidelines-special-member-functions)
   /// Delivers the frames already sent if it can. The host reports nothing more about this connection, even
   /// after another connect to `server`. Not called for a connection that was reported as disconnected.
   virtual void close(ServerId server) = 0;
+
+  /// Records the addresses of a ServerAddresses. Returns a number below which connect accepts every id.
+  virtual std::uint32_t learn_addresses(const std::vector<std::string>& /*addresses*/) { return 0; }
 
   /// SessionCore::flush has work. A host that flushes after every event can ignore this.
   virtual void request_flush() {}

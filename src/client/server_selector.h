@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <optional>
 #include <string>
@@ -22,6 +23,9 @@ class ServerSelector {
       : context_(context), server_count_(server_count), first_server_(first_server), limiter_(limiter) {}
 
   [[nodiscard]] bool is_running() const { return is_running_; }
+  void raise_server_count(std::uint32_t server_count) {
+    server_count_ = std::max(server_count_, server_count);
+  }
   void start();
   /// Closes all attempts.
   void stop();

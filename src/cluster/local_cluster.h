@@ -22,6 +22,8 @@ struct ClusterSettings {
   std::optional<std::uint32_t> base_port;
   std::optional<std::uint32_t> lease_ms;
   std::optional<std::uint32_t> failure_tolerance;  ///< Default: (server count - 1) / 2.
+  std::optional<std::uint32_t> shard_count;        ///< Default: 4 for each server.
+  std::vector<std::string> racks;                  ///< One for each server, or none.
 };
 
 struct StartOptions {
@@ -39,7 +41,8 @@ struct StartReport {
   std::vector<std::string> warnings;       ///< For standard error: options that differ from stored settings.
 };
 
-/// Writes client.toml, and server-ID/server.toml for each of `hosts`. Fails if `directory` holds a cluster.
+/// Writes client.toml, authority.toml, and server-ID/server.toml for each of `hosts`. Fails if `directory`
+/// holds a cluster.
 [[nodiscard]] OrError<> init_cluster(const std::filesystem::path& directory,
                                      const std::vector<std::string>& hosts, const ClusterSettings& settings);
 

@@ -115,6 +115,24 @@ OrError<> stop_processes(const std::vector<ServerProcess>& processes) {
   return {};
 }
 
+OrError<> stop_removed_servers(const std::filesystem::path& cluster_directory, const Membership& membership) {
+  std::vector<ServerProcess> processes;
+  for (std::uint32_t id = 0; id < membership.servers.size(); ++id) {
+    if (!membership.has_left(static_cast<ServerId>(id))) continue;
+    if (auto process = ServerProcess::find_server(get_server_directory(cluster_directory, id)))
+      processes.push_back(std::move(*process));
+  }
+  return stop_processes(processes);
+}
+
+OrError<std::filesystem::path> find_server_executable(std::filesystem::path path) {
+  std::error_code error;
+  if (path.empty())
+    path = std::filesystem::read_symlink("/proc/self/exe", error).replace_filename("fieldlockd");
+  if (access(path.c_str(), X_OK) != 0) return make_file_failure("run", path);
+  return path;
+}
+
 OrError<std::uint32_t> stop_cluster(const std::filesystem::path& directory) {
   const auto server_directories = list_server_directories(directory);
   if (server_directories.empty()) return make_failure("{} holds no cluster", directory.string());

@@ -11,6 +11,7 @@
 #include "base/clock.h"
 #include "net/descriptor.h"
 #include "net/or_error.h"
+#include "protocol/membership.h"
 
 namespace fieldlock {
 
@@ -45,5 +46,11 @@ class ServerProcess {
 
 /// Sends SIGTERM to all `processes`, then SIGKILL to those that do not exit in time, and waits.
 [[nodiscard]] OrError<> stop_processes(const std::vector<ServerProcess>& processes);
+/// Stops the servers that have left `membership` and run from `cluster_directory`.
+[[nodiscard]] OrError<> stop_removed_servers(const std::filesystem::path& cluster_directory,
+                                             const Membership& membership);
+
+/// Returns `path`, or if that is empty fieldlockd beside the running executable. Fails unless it can be run.
+[[nodiscard]] OrError<std::filesystem::path> find_server_executable(std::filesystem::path path);
 
 }  // namespace fieldlock

@@ -1,7 +1,5 @@
-#include <fcntl.h>
-#include <sys/file.h>
-
 #include <algorithm>
+#include <map>
 #include <thread>
 
 #include "cluster/cluster_files.h"
@@ -42,18 +40,8 @@ OrError<ClusterConfigs> create_local_cluster(const StartOptions& options) {
   return configs;
 }
 
-OrError<ClusterConfigs> read_local_cluster(const std::filesystem::path& directory) {
-  auto configs = read_cluster_configs(directory);
-  if (!configs) return configs;
-  for (const Address& address : configs->client.servers) {
-    if (const auto socket = open_listening_socket({.host = address.host}); !socket) {
-      return make_failure("{} is not an address of this machine; run fieldlockd on each host", address.host);
-    }
-  }
-  return configs;
-}
-
-std::vector<std::string> list_ignored_options(const StartOptions& options, const ServerConfig& stored) {
+std::vector<std::string> list_ignored_options(const StartOptions& options, const ClusterConfigs& configs) {
+  const ClusterMap& map = configs.current_map;
   std::vector<std::string> warnings;
   const auto compare_option = [&](std::string_view name, std::optional<std::uint32_t> given,
                                   std::int64_t value) {
@@ -61,11 +49,13 @@ std::vector<std::string> list_ignored_options(const StartOptions& options, const
       warnings.push_back(fmt::format("ignored {} {}: the existing cluster keeps {}", name, *given, value));
     }
   };
-  compare_option("--servers", options.server_count, stored.cluster_map.server_count);
-  compare_option("--base-port", options.settings.base_port, stored.client_listen_address.port);
-  compare_option("--lease-ms", options.settings.lease_ms, stored.cluster_map.lease_duration / 1ms);
-  compare_option("--failure-tolerance", options.settings.failure_tolerance,
-                 stored.cluster_map.failure_tolerance);
+  compare_option("--servers", options.server_count, std::ssize(configs.servers));
+  compare_option("--base-port", options.settings.base_port, configs.client.servers.front().port);
+  compare_option("--lease-ms", options.settings.lease_ms, map.lease_duration / 1ms);
+  compare_option("--failure-tolerance", options.settings.failure_tolerance, map.failure_tolerance);
+  compare_option("--shards", options.settings.shard_count, map.shard_count);
+  if (!options.settings.racks.empty() && map.membership.servers.empty())
+    warnings.emplace_back("ignored --racks: the existing cluster has none");
   return warnings;
 }
 
@@ -82,9 +72,10 @@ class Launcher {
       : options_(options),
         executable_(std::move(executable)),
         shard_count_(configs.servers.front().cluster_map.shard_count) {
-    for (std::uint32_t server = 0; server < configs.servers.size(); ++server) {
-      directories_.push_back(get_server_directory(options.directory, server));
-      if (is_present(directories_.back() / configs.servers[server].data_directory)) is_first_start_ = false;
+    for (const ServerConfig& config : configs.servers) {
+      const std::uint32_t server = std::to_underlying(config.server);
+      directories_[server] = get_server_directory(options.directory, server);
+      if (is_present(directories_[server] / config.data_directory)) is_first_start_ = false;
     }
   }
 
@@ -110,10 +101,9 @@ class Launcher {
  private:
   /// Runs in every round, because a server that was just killed may still have held its lock in the first.
   OrError<> launch_missing_servers() {
-    for (std::uint32_t server = 0; server < directories_.size(); ++server) {
-      if (std::ranges::count(launched_servers_, server) > 0 || find_running_server(directories_[server]))
-        continue;
-      auto process = ServerProcess::launch_server(executable_, directories_[server]);
+    for (const auto& [server, directory] : directories_) {
+      if (std::ranges::count(launched_servers_, server) > 0 || find_running_server(directory)) continue;
+      auto process = ServerProcess::launch_server(executable_, directory);
       if (!process) return std::unexpected(process.error());
       launched_servers_.push_back(server);
       processes_.push_back(std::move(*process));
@@ -126,7 +116,7 @@ class Launcher {
       if (!processes_[index].wait_for_exit(0s)) continue;
       const std::uint32_t server = launched_servers_[index];
       return make_failure("server {} exited; {} ends with: {}", server,
-                          get_server_log_path(directories_[server]).string(),
+                          get_server_log_path(directories_.at(server)).string(),
                           processes_[index].read_last_log_line());
     }
     return {};
@@ -145,10 +135,12 @@ class Launcher {
   /// A server that was not launched here counts too if it has since exited: the next round launches it.
   [[nodiscard]] bool have_launched_servers(const ClusterStatus& status,
                                            std::initializer_list<ServerState> states) const {
-    return std::ranges::all_of(directories_,
-                               [](const auto& path) { return find_running_server(path).has_value(); }) &&
+    return std::ranges::all_of(
+               directories_, [](const auto& item) { return find_running_server(item.second).has_value(); }) &&
            std::ranges::all_of(launched_servers_, [&](std::uint32_t server) {
-             return std::ranges::count(states, status.servers[server].state) > 0;
+             const ServerState state = status.servers[server].state;
+             return std::ranges::count(states, state) > 0 || state == ServerState::drained ||
+                    state == ServerState::removed;
            });
   }
 
@@ -166,18 +158,10 @@ class Launcher {
   std::filesystem::path executable_;
   std::uint32_t shard_count_;
   bool is_first_start_ = true;
-  std::vector<std::filesystem::path> directories_;
+  std::map<std::uint32_t, std::filesystem::path> directories_;  ///< By server id.
   std::vector<std::uint32_t> launched_servers_;
   std::vector<ServerProcess> processes_;  ///< Parallel to launched_servers_.
 };
-
-OrError<std::filesystem::path> find_server_executable(std::filesystem::path path) {
-  std::error_code error;
-  if (path.empty())
-    path = std::filesystem::read_symlink("/proc/self/exe", error).replace_filename("fieldlockd");
-  if (access(path.c_str(), X_OK) != 0) return make_file_failure("run", path);
-  return path;
-}
 
 }  // namespace
 
@@ -191,11 +175,11 @@ OrError<StartReport> start_cluster(const StartOptions& options) {
                                                              : create_local_cluster(options);
   if (!configs) return std::unexpected(configs.error());
   report.server_count = static_cast<std::uint32_t>(configs->servers.size());
-  report.warnings = list_ignored_options(options, configs->servers.front());
+  report.warnings = list_ignored_options(options, *configs);
 
   // Concurrent starts take turns; otherwise both would launch each server, and one would report a failure.
-  const Descriptor lock{open(options.directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC)};
-  if (!lock.is_open() || flock(lock.get(), LOCK_EX) != 0) return make_file_failure("lock", options.directory);
+  const auto lock = lock_cluster_directory(options.directory);
+  if (!lock) return std::unexpected(lock.error());
   const auto cluster = Cluster::open(report.client_config_path);
   if (!cluster) return std::unexpected(cluster.error().message);
   if (auto started = Launcher{options, *executable, *configs}.start_servers(*cluster, report); !started) {

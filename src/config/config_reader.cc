@@ -54,6 +54,10 @@ ConfigReader::ConfigReader(const std::filesystem::path& path) : document_(std::m
 
 ConfigReader::~ConfigReader() = default;
 
+bool ConfigReader::has_key(std::string_view key) const {
+  return document_->table.at_path(key).node() != nullptr;
+}
+
 std::uint32_t ConfigReader::read_integer(std::string_view key, std::uint32_t minimum, std::uint32_t maximum,
                                          std::optional<std::uint32_t> default_value) {
   const auto node = document_->find_value(key);
@@ -81,6 +85,17 @@ std::uint64_t ConfigReader::read_hexadecimal(std::string_view key) {
 }
 
 Address ConfigReader::read_address(std::string_view key) { return convert_address(key, read_string(key)); }
+
+std::vector<std::string> ConfigReader::read_strings(std::string_view key) {
+  std::vector<std::string> strings;
+  const toml::array* array = document_->find_value(key).as_array();
+  if (array == nullptr || !array->is_homogeneous<std::string>()) {
+    reject_value(key, "must be an array of one or more strings");
+    return strings;
+  }
+  for (const toml::node& element : *array) strings.push_back(element.ref<std::string>());
+  return strings;
+}
 
 std::vector<Address> ConfigReader::read_addresses(std::string_view key) {
   std::vector<Address> addresses;

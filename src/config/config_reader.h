@@ -22,6 +22,7 @@ class ConfigReader {
   ConfigReader& operator=(const ConfigReader&) = delete;
   ~ConfigReader();
 
+  [[nodiscard]] bool has_key(std::string_view key) const;
   /// The key is required unless it has a `default_value`.
   std::uint32_t read_integer(std::string_view key, std::uint32_t minimum, std::uint32_t maximum,
                              std::optional<std::uint32_t> default_value = std::nullopt);
@@ -29,6 +30,8 @@ class ConfigReader {
   std::string read_string(std::string_view key);
   std::uint64_t read_hexadecimal(std::string_view key);
   Address read_address(std::string_view key);
+  /// The array must not be empty.
+  std::vector<std::string> read_strings(std::string_view key);
   /// The array must not be empty.
   std::vector<Address> read_addresses(std::string_view key);
   /// Reads the table `tls`.

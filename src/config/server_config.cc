@@ -1,5 +1,7 @@
 #include "config/server_config.h"
 
+#include <xxhash.h>
+
 #include "config/config_reader.h"
 #include "config/files.h"
 
@@ -16,25 +18,40 @@ peer_listen_address = "{}"
 # The size of the block cache of the store.
 cache_mib = {}
 
-# The peer address of each server, in order of server id.
+# The peer address of each server, in order of server id. Servers that are added later need no entry.
 peer_addresses = {}
 
-# These values must be equal on all servers.
+# The cluster as it was created. These values must be equal on all servers.
 [cluster]
 id = {}
+server_count = {}
 shard_count = {}
 failure_tolerance = {}
 lease_ms = {}
 name_hash_seed = "{:016x}"
-
+{}
 {})";
 
-ClusterMap read_cluster_map(ConfigReader& reader, std::uint32_t server_count) {
-  return {.server_count = server_count,
-          .shard_count = reader.read_integer("cluster.shard_count", 1, max_shard_count),
-          .failure_tolerance = reader.read_integer("cluster.failure_tolerance", 0, max_server_count),
-          .lease_duration = reader.read_integer("cluster.lease_ms", min_lease_ms, max_lease_ms) * 1ms,
-          .name_hash_seed = reader.read_hexadecimal("cluster.name_hash_seed")};
+ClusterMap read_cluster_map(ConfigReader& reader, std::uint32_t address_count) {
+  ClusterMap map{.server_count = reader.read_integer("cluster.server_count", 1, address_count, address_count),
+                 .shard_count = reader.read_integer("cluster.shard_count", 1, max_shard_count),
+                 .failure_tolerance = reader.read_integer("cluster.failure_tolerance", 0, max_server_count),
+                 .lease_duration = reader.read_integer("cluster.lease_ms", min_lease_ms, max_lease_ms) * 1ms,
+                 .name_hash_seed = reader.read_hexadecimal("cluster.name_hash_seed")};
+  if (!reader.has_key("cluster.racks")) return map;
+  const std::vector<std::string> racks = reader.read_strings("cluster.racks");
+  if (racks.size() == map.server_count) {
+    map.set_membership(make_initial_membership(racks, map.failure_tolerance));
+  } else {
+    reader.reject_value("cluster.racks", "must have cluster.server_count elements");
+  }
+  return map;
+}
+
+std::string format_racks_line(const ClusterMap& map) {
+  std::vector<std::string> racks;
+  for (const ServerRecord& record : map.membership.servers) racks.push_back(format_toml_string(record.rack));
+  return racks.empty() ? "" : fmt::format("racks = [{}]\n", fmt::join(racks, ", "));
 }
 
 }  // namespace
@@ -62,20 +79,22 @@ OrError<ServerConfig> read_server_config(const std::filesystem::path& path) {
 
 OrError<> write_server_config(const std::filesystem::path& path, const ServerConfig& config) {
   const ClusterMap& map = config.cluster_map;
-  const std::string text =
-      fmt::format(file_layout, std::to_underlying(config.server), format_toml_string(config.data_directory),
-                  format_address(config.client_listen_address), format_address(config.peer_listen_address),
-                  config.cache_mib, format_toml_addresses(config.peer_addresses),
-                  format_toml_string(config.cluster_id), map.shard_count, map.failure_tolerance,
-                  map.lease_duration / 1ms, map.name_hash_seed, format_toml_credentials(config.credentials));
+  const std::string text = fmt::format(
+      file_layout, std::to_underlying(config.server), format_toml_string(config.data_directory),
+      format_address(config.client_listen_address), format_address(config.peer_listen_address),
+      config.cache_mib, format_toml_addresses(config.peer_addresses), format_toml_string(config.cluster_id),
+      map.server_count, map.shard_count, map.failure_tolerance, map.lease_duration / 1ms, map.name_hash_seed,
+      format_racks_line(map), format_toml_credentials(config.credentials));
   return replace_file(path, text, private_file_mode);
 }
 
 std::string describe_cluster(const ServerConfig& config) {
   const ClusterMap& map = config.cluster_map;
-  return fmt::format("cluster {:?} ({} servers, {} shards, failure_tolerance {}, name_hash_seed {:016x})",
-                     config.cluster_id, map.server_count, map.shard_count, map.failure_tolerance,
-                     map.name_hash_seed);
+  const std::string racks = format_racks_line(map);
+  return fmt::format(
+      "cluster {:?} ({} servers, {} shards, failure_tolerance {}, name_hash_seed {:016x}{})",
+      config.cluster_id, map.server_count, map.shard_count, map.failure_tolerance, map.name_hash_seed,
+      racks.empty() ? "" : fmt::format(", rack hash {:016x}", XXH3_64bits(racks.data(), racks.size())));
 }
 
 OrError<> validate_cluster_map(const ClusterMap& cluster_map) {
@@ -83,9 +102,9 @@ OrError<> validate_cluster_map(const ClusterMap& cluster_map) {
   if (server_count < 1 || server_count > max_server_count) {
     return make_failure("the server count is {}; it must be from 1 to {}", server_count, max_server_count);
   }
-  if (cluster_map.shard_count % server_count != 0) {
-    return make_failure("shard_count is {}; it must be a multiple of the server count, {}",
-                        cluster_map.shard_count, server_count);
+  if (cluster_map.shard_count < server_count || cluster_map.shard_count > max_shard_count) {
+    return make_failure("shard_count is {}; it must be from the server count, {}, to {}",
+                        cluster_map.shard_count, server_count, max_shard_count);
   }
   if (cluster_map.failure_tolerance > get_max_failure_tolerance(server_count)) {
     return make_failure("failure_tolerance is {}; {} servers allow at most {}", cluster_map.failure_tolerance,

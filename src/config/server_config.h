@@ -12,13 +12,8 @@
 
 namespace fieldlock {
 
-inline constexpr std::uint32_t max_server_count = 1024;
 inline constexpr std::uint32_t min_lease_ms = 100;
 inline constexpr std::uint32_t max_lease_ms = 60'000;
-
-constexpr std::uint32_t get_max_failure_tolerance(std::uint32_t server_count) {
-  return (server_count - 1) / 2;
-}
 
 /// The contents of server.toml.
 struct ServerConfig {
@@ -28,8 +23,8 @@ struct ServerConfig {
   Address peer_listen_address;
   std::uint32_t cache_mib = 256;
   std::string cluster_id;  ///< Random, chosen when the cluster is created.
-  ClusterMap cluster_map;
-  std::vector<Address> peer_addresses;  ///< Indexed by ServerId.
+  ClusterMap cluster_map;  ///< As the cluster was created; read_current_map adds the later changes.
+  std::vector<Address> peer_addresses;  ///< Indexed by ServerId, at least up to `server`.
   TlsCredentials credentials;
   bool operator==(const ServerConfig&) const = default;
 };

@@ -32,8 +32,12 @@ inline constexpr auto enum_names<XattrCondition> = std::to_array<EnumName<XattrC
     {{XattrCondition::any, "any"}, {XattrCondition::create, "create"}, {XattrCondition::replace, "replace"}});
 
 template <>
-inline constexpr auto enum_names<ServerState> = std::to_array<EnumName<ServerState>>(
-    {{ServerState::up, "up"}, {ServerState::catching_up, "catching_up"}, {ServerState::down, "down"}});
+inline constexpr auto enum_names<ServerState> =
+    std::to_array<EnumName<ServerState>>({{ServerState::up, "up"},
+                                          {ServerState::catching_up, "catching_up"},
+                                          {ServerState::down, "down"},
+                                          {ServerState::drained, "drained"},
+                                          {ServerState::removed, "removed"}});
 
 template <class Enum>
 concept NamedEnum = requires { enum_names<Enum>.size(); };

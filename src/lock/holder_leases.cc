@@ -19,9 +19,7 @@ HolderLeases::HolderLeases(ServerContext context, ShardId shard, ShardLog& log, 
       listener_(listener),
       inherited_lease_end_(log.get_predecessor_contact_bound() +
                            add_drift(context.cluster_map.lease_duration)) {
-  for (std::uint32_t server = 0; server < context.cluster_map.server_count; ++server) {
-    silent_servers_.insert(static_cast<ServerId>(server));
-  }
+  for (const ServerId server : context.cluster_map.get_members()) silent_servers_.insert(server);
 }
 
 void HolderLeases::start_recovery() {
@@ -58,6 +56,7 @@ HolderLeases::Holder& HolderLeases::add_holder(Peer peer) {
 
 std::optional<ReplicaLease> HolderLeases::renew(Peer peer, TimePoint sent_time) {
   if (silent_servers_.contains(peer.server) || !log_.has_read_lease()) return std::nullopt;
+  if (!context_.cluster_map.may_renew_replica_lease(peer.server)) return std::nullopt;
   const auto known = holder_ids_.find(peer);
   Holder& holder = known != holder_ids_.end() ? holders_.at(known->second) : add_holder(peer);
   TimePoint expiry = log_.get_quorum_contact_time() + context_.cluster_map.lease_duration;

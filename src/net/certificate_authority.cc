@@ -61,6 +61,25 @@ CertificateAuthority::CertificateAuthority(std::string_view name)
 
 CertificateAuthority::~CertificateAuthority() = default;
 
+OrError<std::unique_ptr<CertificateAuthority>> CertificateAuthority::load_authority(
+    const TlsCredentials& credentials) {
+  const auto open_text = [](const std::string& text) {
+    return OpensslPointer<BIO>{BIO_new_mem_buf(text.data(), static_cast<int>(text.size()))};
+  };
+  auto authority = std::make_unique<CertificateAuthority>("loaded");
+  auto& [key, certificate] = *authority->identity_;
+  certificate.reset(PEM_read_bio_X509(open_text(credentials.certificate).get(), nullptr, nullptr, nullptr));
+  key.reset(PEM_read_bio_PrivateKey(open_text(credentials.private_key).get(), nullptr, nullptr, nullptr));
+  if (!certificate || !key || X509_check_private_key(certificate.get(), key.get()) != 1)
+    return make_failure("the certificate and the private key are not a valid pair: {}", take_openssl_error());
+  return authority;
+}
+
+TlsCredentials CertificateAuthority::get_own_credentials() const {
+  const std::string certificate = format_pem(PEM_write_bio_X509, identity_->certificate.get());
+  return {certificate, certificate, format_pem(PEM_write_bio_PrivateKey, identity_->key.get())};
+}
+
 TlsCredentials CertificateAuthority::issue_server_credentials(ServerId server) const {
   return issue_credentials(get_server_certificate_name(server), "serverAuth,clientAuth");
 }

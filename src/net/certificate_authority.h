@@ -13,10 +13,14 @@ namespace fieldlock {
 class CertificateAuthority {
  public:
   explicit CertificateAuthority(std::string_view name);
+  /// Continues the authority whose get_own_credentials returned `credentials`.
+  [[nodiscard]] static OrError<std::unique_ptr<CertificateAuthority>> load_authority(
+      const TlsCredentials& credentials);
   CertificateAuthority(const CertificateAuthority&) = delete;
   CertificateAuthority& operator=(const CertificateAuthority&) = delete;
   ~CertificateAuthority();
 
+  [[nodiscard]] TlsCredentials get_own_credentials() const;
   /// The certificate is valid for both ends of a connection.
   [[nodiscard]] TlsCredentials issue_server_credentials(ServerId server) const;
   /// The certificate is valid only for the connecting end.

@@ -23,8 +23,7 @@ class Node::Components : public LeadershipListener, public Administration {
   Components(const NodeOptions& node_options, Scheduler& scheduler, Transport& transport, Storage storage)
       : options(node_options),
         random(options.random_seed),
-        mesh(scheduler, transport, {options.server, Incarnation{random() | 1U}},
-             options.cluster_map.server_count),
+        mesh(scheduler, transport, {options.server, Incarnation{random() | 1U}}, max_server_count),
         context{options.cluster_map, scheduler, mesh, counters, random},
         store(storage.store),
         router(context),
@@ -47,13 +46,18 @@ class Node::Components : public LeadershipListener, public Administration {
     if (Authority* authority = find_authority(shard)) authority->handle_progress();
   }
 
+  void on_membership_learned(const Membership& membership) override {
+    options.cluster_map.set_membership(membership);
+  }
+
   StatusResult get_status() override {
     const ClusterMap& cluster_map = options.cluster_map;
     StatusResult status{.is_up = replicator.is_confirmed(),
                         .lease_ms = static_cast<std::uint32_t>(cluster_map.lease_duration / 1ms),
                         .failure_tolerance = cluster_map.failure_tolerance,
                         .shard_count = cluster_map.shard_count,
-                        .awaited_servers = replicator.get_awaited_servers()};
+                        .awaited_servers = replicator.get_awaited_servers(),
+                        .membership = cluster_map.membership};
     for (const auto& [shard, authority] : authorities) {
       if (!authority.is_serving()) continue;
       ++status.led_shard_count;
@@ -64,6 +68,10 @@ class Node::Components : public LeadershipListener, public Administration {
   }
 
   void declare_lost(const std::vector<ServerId>& servers) override { replicator.declare_lost(servers); }
+
+  void request_membership_change(const MembershipChange& change) override {
+    replicator.request_membership_change(change);
+  }
 
   Authority* find_authority(ShardId shard) {
     const auto position = authorities.find(shard);
@@ -156,6 +164,12 @@ void Node::flush() { components_->flush(); }
 Counters& Node::get_counters() { return components_->counters; }
 
 StatusResult Node::get_status() { return components_->get_status(); }
+
+const ClusterMap& Node::get_cluster_map() const { return components_->options.cluster_map; }
+
+void Node::request_membership_change(const MembershipChange& change) {
+  components_->request_membership_change(change);
+}
 
 bool Node::is_quiescent() const {
   return std::ranges::all_of(components_->authorities,

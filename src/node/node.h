@@ -47,6 +47,9 @@ class Node {
 
   [[nodiscard]] Counters& get_counters();
   [[nodiscard]] StatusResult get_status();
+  [[nodiscard]] const ClusterMap& get_cluster_map() const;
+  /// See Replicator::request_membership_change.
+  void request_membership_change(const MembershipChange& change);
   /// Returns whether the shards that this server leads have no transaction, held lock or unreported total.
   [[nodiscard]] bool is_quiescent() const;
 

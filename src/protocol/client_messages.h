@@ -12,6 +12,7 @@
 
 #include "base/clock.h"
 #include "protocol/grant_key.h"
+#include "protocol/membership.h"
 #include "protocol/mutation.h"
 #include "protocol/reads.h"
 
@@ -77,6 +78,7 @@ struct StatusResult {
   std::uint32_t preferred_shard_count = 0;
   std::vector<ServerId> awaited_servers;
   std::vector<CounterValue> counters;
+  Membership membership;  ///< As in ClusterMap: version 0 may have no servers.
 };
 
 /// Answered with StatusResult.
@@ -84,8 +86,13 @@ struct DeclareLostCall {
   std::vector<ServerId> servers;
 };
 
-using CallBody =
-    std::variant<ReadCall, Mutation, ListCall, TotalsCall, LocateCall, StatusCall, DeclareLostCall>;
+/// Answered at once with StatusResult. Only the leader of the membership group acts on it.
+struct ChangeMembershipCall {
+  MembershipChange change;
+};
+
+using CallBody = std::variant<ReadCall, Mutation, ListCall, TotalsCall, LocateCall, StatusCall,
+                              DeclareLostCall, ChangeMembershipCall>;
 using ResultBody =
     std::variant<ReadResult, MutationResult, ListPage, TotalsResult, LocateResult, StatusResult>;
 
@@ -144,6 +151,11 @@ struct Revoke {
   std::vector<GrantKey> keys;
 };
 
-using ServerMessage = std::variant<Welcome, Rejection, CallResult, LeaseUpdate, Revoke>;
+/// Precedes a LeaseUpdate if servers were added that this connection has not announced.
+struct ServerAddresses {
+  std::vector<std::string> client_addresses;  ///< Indexed by ServerId; empty for the initial servers.
+};
+
+using ServerMessage = std::variant<Welcome, Rejection, CallResult, LeaseUpdate, Revoke, ServerAddresses>;
 
 }  // namespace fieldlock

@@ -6,6 +6,7 @@
 
 #include "base/clock.h"
 #include "base/ids.h"
+#include "protocol/membership.h"
 
 namespace fieldlock {
 
@@ -16,16 +17,36 @@ inline constexpr std::size_t max_server_frame_bytes = std::size_t{64} << 20U;
 
 /// The settings that all servers of a cluster share.
 struct ClusterMap {
-  std::uint32_t server_count = 1;
-  std::uint32_t shard_count = 4;  ///< A multiple of server_count.
+  std::uint32_t server_count = 1;  ///< The number of server ids, with those of removed servers.
+  std::uint32_t shard_count = 4;   ///< Never changes.
   std::uint32_t failure_tolerance = 0;
   Duration lease_duration = 1500ms;
   std::uint64_t name_hash_seed = 0;  ///< Random, chosen when the cluster is created.
+  /// Without servers, it stands for version 0 of `server_count` servers in no racks. Set by set_membership.
+  Membership membership;
+
+  [[nodiscard]] Membership get_membership() const;
+  /// Also updates server_count and failure_tolerance.
+  void set_membership(Membership new_membership);
+  /// Returns the Raft group, after those of the shards, that commits the versions of the membership.
+  [[nodiscard]] ShardId get_membership_group() const { return static_cast<ShardId>(shard_count); }
+
+  /// Returns whether `server` is among those that should lead shards and serve clients.
+  [[nodiscard]] bool is_active(ServerId server) const;
+  [[nodiscard]] std::uint32_t get_active_server_count() const;
+  /// Returns the servers that hold or are receiving shards. No other server has a replica lease.
+  [[nodiscard]] std::vector<ServerId> get_members() const;
+  /// Returns whether an authority may lease replicas to `server`: every later authority knows it as a member.
+  [[nodiscard]] bool may_renew_replica_lease(ServerId server) const;
 
   [[nodiscard]] ServerId get_preferred_leader(ShardId shard) const;
   /// Returns the 2 * failure_tolerance + 1 voters of `shard` in order of preference as its leader. The shards
   /// of one preferred leader have different second choices, so that its load spreads when it fails.
   [[nodiscard]] std::vector<ServerId> get_voters(ShardId shard) const;
+  /// Returns the previous voters of `shard` in the joint phase, and otherwise nothing.
+  [[nodiscard]] std::vector<ServerId> get_outgoing_voters(ShardId shard) const;
+  /// Returns the future voters of `shard` that do not vote yet.
+  [[nodiscard]] std::vector<ServerId> get_learners(ShardId shard) const;
   bool operator==(const ClusterMap&) const = default;
 };
 

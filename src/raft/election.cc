@@ -10,14 +10,16 @@ void Election::add_vote(ServerId server, Incarnation incarnation, const VoteResp
 }
 
 bool Election::has_confirmed_quorum() const {
-  const auto confirmed_count =
-      std::ranges::count_if(votes_, [](const auto& vote) { return vote.second.is_confirmed; });
-  return state_.is_confirmed && std::cmp_greater_equal(confirmed_count, state_.get_quorum_size());
+  return state_.is_confirmed && state_.configuration.has_quorum([&](ServerId voter) {
+    const auto vote = votes_.find(voter);
+    return vote != votes_.end() && vote->second.is_confirmed;
+  });
 }
 
 bool Election::is_unanimous() const {
   // Fewer than a quorum could commit nothing, and need not include a voter with a promise to a live leader.
-  return votes_.size() >= state_.get_quorum_size() && std::ranges::all_of(state_.voters, [&](ServerId voter) {
+  return state_.configuration.has_quorum([&](ServerId voter) { return votes_.contains(voter); }) &&
+         std::ranges::all_of(state_.configuration.get_all_voters(), [&](ServerId voter) {
            return votes_.contains(voter) ||
                   (lost_servers_.contains(voter) && !required_servers_.contains(voter));
          });

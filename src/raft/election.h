@@ -35,7 +35,8 @@ class Election {
   [[nodiscard]] bool is_won() const { return has_confirmed_quorum() || is_unanimous(); }
   /// Returns whether the election is won only because voters are declared lost.
   [[nodiscard]] bool excludes_lost_voters() const {
-    return !has_confirmed_quorum() && is_unanimous() && votes_.size() < state_.voters.size();
+    return !has_confirmed_quorum() && is_unanimous() &&
+           votes_.size() < state_.configuration.get_all_voters().size();
   }
 
  private:

@@ -5,7 +5,9 @@ namespace fieldlock {
 void Follower::handle_append(AppendRequest request, bool is_paused) {
   response_.send_time = request.send_time;
   response_.generation = request.generation;
-  if (request.confirmation && request.confirmation->incarnation == state_.incarnation)
+  // An earlier incarnation may have acknowledged the leader's configuration.
+  if (request.confirmation && request.confirmation->incarnation == state_.incarnation &&
+      state_.configuration.version >= request.configuration_version)
     confirmation_index_ = request.confirmation->index;
   if (is_paused) {
     response_.outcome = AppendOutcome::paused;
@@ -108,6 +110,7 @@ void Follower::respond(bool is_urgent) {
     context_.counters.record("raft.confirmed");
   }
   response_.is_confirmed = state_.is_confirmed;
+  response_.configuration_version = state_.configuration.version;
   context_.host.send(leader_, response_, is_urgent);
 }
 

@@ -23,6 +23,10 @@ struct FollowerProgress {
   LogIndex match_index = 0;
   bool is_eager = false;
 
+  bool is_voter = false;
+  bool is_outgoing_voter = false;
+  std::uint64_t configuration_version = 0;
+
   bool is_confirmed = false;
   /// The leader's last index and time when it first heard this incarnation.
   LogIndex confirmation_index = 0;

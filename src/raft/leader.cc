@@ -12,33 +12,39 @@ using Phase = FollowerProgress::Phase;
 /// Limits the outages that a target which cannot win its elections may cause.
 constexpr Duration transfer_backoff = 1s;
 
-/// Returns the greatest value that `quorum_size` voters have reached; only confirmed followers count.
-template <class Value>
-std::optional<Value> find_quorum_value(Value own_value, const std::vector<FollowerProgress>& followers,
-                                       Value FollowerProgress::* field, std::size_t quorum_size) {
-  absl::InlinedVector<Value, 16> values{own_value};
-  for (const FollowerProgress& follower : followers) {
-    if (follower.is_confirmed) values.push_back(follower.*field);
-  }
-  if (values.size() < quorum_size) return std::nullopt;
-  const auto quorum_value = values.begin() + quorum_size - 1;
-  std::ranges::nth_element(values, quorum_value, std::greater{});
-  return *quorum_value;
-}
-
 }  // namespace
+
+template <class Value>
+std::optional<Value> Leader::find_quorum_value(Value own_value, Value FollowerProgress::* field) const {
+  const auto find_majority_value = [&](const std::vector<ServerId>& voters,
+                                       bool FollowerProgress::* is_included) -> std::optional<Value> {
+    absl::InlinedVector<Value, 16> values;
+    if (RaftConfiguration::contains_server(voters, state_.self)) values.push_back(own_value);
+    for (const FollowerProgress& follower : followers_) {
+      if (follower.is_confirmed && follower.*is_included) values.push_back(follower.*field);
+    }
+    if (values.size() <= voters.size() / 2) return std::nullopt;
+    const auto majority_value = values.begin() + (voters.size() / 2);
+    std::ranges::nth_element(values, majority_value, std::greater{});
+    return *majority_value;
+  };
+  const RaftConfiguration& configuration = state_.configuration;
+  const std::optional<Value> value = find_majority_value(configuration.voters, &FollowerProgress::is_voter);
+  if (configuration.outgoing_voters.empty()) return value;
+  return std::min(value,
+                  find_majority_value(configuration.outgoing_voters, &FollowerProgress::is_outgoing_voter));
+}
 
 Leader::Leader(const RaftContext& context, RaftState& state, const Election& election)
     : context_(context),
       state_(state),
       no_op_index_(state.log.get_last_index() + 1),
+      configuration_index_(no_op_index_),
       predecessor_contact_bound_(election.get_contact_bound()),
       next_transfer_time_(get_time() + transfer_backoff) {
-  for (const ServerId server : state.voters) {
-    if (server == state.self) continue;
-    FollowerProgress& follower = followers_.emplace_back(
-        FollowerProgress{.server = server, .sent_index = no_op_index_ - 1, .last_response_time = get_time()});
-    const auto vote = election.get_votes().find(server);
+  update_followers();
+  for (FollowerProgress& follower : followers_) {
+    const auto vote = election.get_votes().find(follower.server);
     if (vote == election.get_votes().end() || !election.is_unanimous()) continue;
     follower.incarnation = vote->second.incarnation;
     follower.confirmation_index = no_op_index_;
@@ -47,13 +53,68 @@ Leader::Leader(const RaftContext& context, RaftState& state, const Election& ele
   propose(share_bytes({}));
 }
 
+void Leader::update_followers() {
+  const RaftConfiguration& configuration = state_.configuration;
+  std::erase_if(followers_,
+                [&](const FollowerProgress& follower) { return !configuration.is_member(follower.server); });
+  for (const auto* servers :
+       {&configuration.voters, &configuration.outgoing_voters, &configuration.learners}) {
+    for (const ServerId server : *servers) {
+      if (server == state_.self || find_follower(server) != nullptr) continue;
+      followers_.push_back(
+          {.server = server, .sent_index = state_.log.get_last_index(), .last_response_time = get_time()});
+    }
+  }
+  for (FollowerProgress& follower : followers_) {
+    follower.is_voter = RaftConfiguration::contains_server(configuration.voters, follower.server);
+    follower.is_outgoing_voter =
+        RaftConfiguration::contains_server(configuration.outgoing_voters, follower.server);
+  }
+}
+
+void Leader::reconfigure(RaftConfiguration configuration) {
+  quorum_contact_time_ = get_quorum_contact_time();
+  state_.configuration = std::move(configuration);
+  configuration_index_ = state_.log.get_last_index();
+  configuration_time_ = get_time();
+  ranking_version_ = 0;
+  update_followers();
+  const FollowerProgress* target = transfer_target_ ? find_follower(*transfer_target_) : nullptr;
+  if (target == nullptr || !target->is_voter) transfer_target_.reset();
+  // A later leader may have overwritten what a learner acknowledged, so earlier responses form no new quorum.
+  for (FollowerProgress& follower : followers_) {
+    follower.is_confirmed = false;
+    follower.contact_time = TimePoint::min();
+    send_append(follower, AppendMode::heartbeat);
+  }
+  // A leader that became the sole voter gets no response that would commit its last entries.
+  update_quorum();
+}
+
+bool Leader::is_configuration_settled() const {
+  const RaftConfiguration& configuration = state_.configuration;
+  const auto has_configuration = [&](ServerId server) {
+    if (server == state_.self) return state_.log.get_durable_index() >= configuration_index_;
+    const FollowerProgress& follower = *find_follower(server);
+    return is_caught_up(follower) && follower.match_index >= configuration_index_ &&
+           follower.configuration_version >= configuration.version;
+  };
+  return is_established_ && configuration.has_quorum(has_configuration) &&
+         std::ranges::all_of(configuration.learners, has_configuration);
+}
+
+const FollowerProgress* Leader::find_follower(ServerId server) const {
+  const auto follower = std::ranges::find(followers_, server, &FollowerProgress::server);
+  return follower == followers_.end() ? nullptr : &*follower;
+}
+
 bool Leader::is_ready_for_proposal() const {
   return state_.log.get_last_index() - state_.commit_index < context_.pipeline.max_in_flight_entry_count &&
          !transfer_target_ && context_.host.get_backlog() == Backlog::none;
 }
 
 TimePoint Leader::get_quorum_contact_time() const {
-  return followers_.empty() ? get_time() : quorum_contact_time_;
+  return state_.is_sole_voter() ? get_time() : quorum_contact_time_;
 }
 
 bool Leader::has_read_lease() const {
@@ -65,11 +126,12 @@ bool Leader::is_responsive(const FollowerProgress& follower) const {
 }
 
 bool Leader::has_responsive_quorum() const {
-  const auto follower_count = std::ranges::count_if(followers_, [&](const FollowerProgress& follower) {
+  return state_.configuration.has_quorum([&](ServerId server) {
+    if (server == state_.self) return true;
+    const FollowerProgress& follower = *find_follower(server);
     const bool is_unknown = follower.incarnation == Incarnation{};
     return is_responsive(follower) && (follower.is_confirmed || follower.is_confirmable || is_unknown);
   });
-  return std::cmp_greater_equal(follower_count + 1, state_.get_quorum_size());
 }
 
 bool Leader::is_caught_up(const FollowerProgress& follower) const {
@@ -78,8 +140,9 @@ bool Leader::is_caught_up(const FollowerProgress& follower) const {
 }
 
 bool Leader::is_caught_up(ServerId server) const {
-  const auto follower = std::ranges::find(followers_, server, &FollowerProgress::server);
-  return follower != followers_.end() && is_caught_up(*follower);
+  const FollowerProgress* follower = find_follower(server);
+  return follower != nullptr && is_caught_up(*follower) &&
+         follower->configuration_version == state_.configuration.version;
 }
 
 void Leader::propose(SharedBytes payload) {
@@ -102,9 +165,10 @@ void Leader::select_eager_followers() {
   }
   std::size_t vacancy_count = state_.get_quorum_size() - 1 + context_.pipeline.spare_eager_follower_count;
   for (FollowerProgress& follower : followers_) {
-    const bool is_selected = vacancy_count > 0 && is_caught_up(follower);
+    const bool is_selected = vacancy_count > 0 && follower.is_voter && is_caught_up(follower);
     if (is_selected) --vacancy_count;
-    follower.is_eager = is_selected || !follower.is_confirmed || follower.server == transfer_target_;
+    follower.is_eager = is_selected || !follower.is_confirmed || follower.is_outgoing_voter ||
+                        follower.server == transfer_target_;
   }
 }
 
@@ -142,7 +206,8 @@ void Leader::send_append(FollowerProgress& follower, AppendMode mode, std::vecto
                         .entries = std::move(entries),
                         .commit_index = state_.commit_index,
                         .last_index = log.get_last_index(),
-                        .replicated_index = state_.replicated_index};
+                        .replicated_index = state_.replicated_index,
+                        .configuration_version = state_.configuration.version};
   if (!follower.is_confirmed && follower.is_confirmable)
     request.confirmation = Confirmation{follower.incarnation, follower.confirmation_index};
   context_.host.send(follower.server, std::move(request), mode != AppendMode::lazy);
@@ -162,17 +227,20 @@ void Leader::send_heartbeats() {
       follower.reposition(Phase::probing, follower.sent_index);
     send_append(follower, AppendMode::heartbeat);
   }
-  if (followers_.empty() && is_established_) context_.host.on_progress();
+  if (state_.is_sole_voter() && is_established_) context_.host.on_progress();
 }
 
 void Leader::handle_response(ServerId server, Incarnation incarnation, const AppendResponse& response) {
-  FollowerProgress& follower = *std::ranges::find(followers_, server, &FollowerProgress::server);
+  const auto position = std::ranges::find(followers_, server, &FollowerProgress::server);
+  if (position == followers_.end()) return;
+  FollowerProgress& follower = *position;
   const LogIndex last_index = state_.log.get_last_index();
   if (response.match_index > last_index || response.send_time > get_time()) return;
   if (follower.incarnation != incarnation) reset_incarnation(follower, incarnation);
   follower.last_response_time = get_time();
   follower.match_index = response.match_index;
-  follower.is_confirmed = response.is_confirmed;
+  follower.configuration_version = response.configuration_version;
+  follower.is_confirmed = response.is_confirmed && response.send_time >= configuration_time_;
   if (follower.is_confirmed) follower.contact_time = std::max(follower.contact_time, response.send_time);
   if (response.generation == follower.generation) update_phase(follower, response);
   update_quorum();
@@ -219,9 +287,8 @@ void Leader::update_quorum() {
 
 bool Leader::update_commit_index() {
   if (state_.commit_index == state_.log.get_last_index()) return false;
-  const LogIndex index = find_quorum_value(state_.log.get_durable_index(), followers_,
-                                           &FollowerProgress::match_index, state_.get_quorum_size())
-                             .value_or(0);
+  const LogIndex index =
+      find_quorum_value(state_.log.get_durable_index(), &FollowerProgress::match_index).value_or(0);
   if (index < no_op_index_ || index <= state_.commit_index) return false;
   state_.raise_commit_index(index, context_.host);
   if (watch_.index != 0 && index >= watch_.index) finish_commit_watch();
@@ -230,8 +297,7 @@ bool Leader::update_commit_index() {
 
 bool Leader::update_contact_time() {
   const TimePoint time =
-      find_quorum_value(get_time(), followers_, &FollowerProgress::contact_time, state_.get_quorum_size())
-          .value_or(TimePoint::min());
+      find_quorum_value(get_time(), &FollowerProgress::contact_time).value_or(TimePoint::min());
   if (time <= quorum_contact_time_) return false;
   quorum_contact_time_ = time;
   // No later leader existed when these followers first responded, so this log had every committed entry.

@@ -29,6 +29,12 @@ class Leader {  // NOLINT(cppcoreguidelines-special-member-functions)
   /// Returns whether `server` is a confirmed follower that is at most a heartbeat interval behind.
   [[nodiscard]] bool is_caught_up(ServerId server) const;
 
+  /// Returns whether the next configuration may follow: a quorum has this one and every entry that an earlier
+  /// one may have committed, and all learners are caught up.
+  [[nodiscard]] bool is_configuration_settled() const;
+  /// Replaces the state's configuration. This server can vote in `configuration`.
+  void reconfigure(RaftConfiguration configuration);
+
   void propose(SharedBytes payload);
   /// Sends the proposed entries.
   void flush();
@@ -55,6 +61,13 @@ class Leader {  // NOLINT(cppcoreguidelines-special-member-functions)
   [[nodiscard]] TimePoint get_time() const { return context_.scheduler.get_time(); }
   [[nodiscard]] bool is_responsive(const FollowerProgress& follower) const;
   [[nodiscard]] bool is_caught_up(const FollowerProgress& follower) const;
+  [[nodiscard]] const FollowerProgress* find_follower(ServerId server) const;
+  /// Returns the greatest value that a quorum has reached; only confirmed followers count.
+  template <class Value>
+  [[nodiscard]] std::optional<Value> find_quorum_value(Value own_value,
+                                                       Value FollowerProgress::* field) const;
+  /// Makes `followers_` match the configuration.
+  void update_followers();
   void select_eager_followers();
   void send_entries(FollowerProgress& follower);
   void send_append(FollowerProgress& follower, AppendMode mode, std::vector<LogEntry> entries = {});
@@ -71,6 +84,8 @@ class Leader {  // NOLINT(cppcoreguidelines-special-member-functions)
   std::vector<FollowerProgress> followers_;  ///< In the order of the ranking at `ranking_version_`.
   std::uint64_t ranking_version_ = 0;
   LogIndex no_op_index_;
+  LogIndex configuration_index_;  ///< The last index when this leader began to use the configuration.
+  TimePoint configuration_time_ = TimePoint::min();  ///< Of the latest call of reconfigure.
   bool is_established_ = false;
   TimePoint predecessor_contact_bound_;
   TimePoint quorum_contact_time_ = TimePoint::min();

@@ -14,15 +14,14 @@ RaftGroup::RaftGroup(const RaftContext& context, RaftState state)
     : context_(context),
       state_(std::move(state)),
       // A sole voter has made no vote or promise that another server relies on.
-      start_wait_end_(get_time() +
-                      (state_.voters.size() == 1 ? Duration{} : context.timing.get_start_wait())),
+      start_wait_end_(get_time() + (state_.is_sole_voter() ? Duration{} : context.timing.get_start_wait())),
       leader_contact_time_(get_time()) {
   state_.log.begin_sync();
   state_.log.finish_sync();
   state_.commit_index = state_.log.get_base().index;
   state_.is_confirmed = false;
   // The other voters let the preferred one repeat the requests that they ignored during their start wait.
-  const bool is_preferred = state_.voters.front() == state_.self;
+  const bool is_preferred = state_.configuration.voters.front() == state_.self;
   set_election_deadline(start_wait_end_ + get_preference_delay() +
                         (is_preferred ? Duration{} : context.timing.promise_duration));
 }
@@ -32,14 +31,24 @@ bool RaftGroup::is_following(ServerId server, Term term) const {
 }
 
 bool RaftGroup::is_awaiting_recovery() const {
-  return !leader_ &&
+  return !leader_ && state_.configuration.can_vote(state_.self) &&
          get_time() >= std::max(start_wait_end_, leader_contact_time_ + 2 * context_.timing.promise_duration);
 }
 
+void RaftGroup::reconfigure(RaftConfiguration configuration) {
+  // The votes so far were requested for the previous quorums.
+  if (election_) set_election_deadline(std::min(election_deadline_, get_time() + draw_retry_delay()));
+  election_.reset();
+  if (!configuration.can_vote(state_.self) && leader_) end_role();
+  if (leader_) {
+    leader_->reconfigure(std::move(configuration));
+  } else {
+    state_.configuration = std::move(configuration);
+  }
+}
+
 void RaftGroup::receive(ServerId server, Incarnation incarnation, RaftMessage message) {
-  if (get_time() < start_wait_end_ || server == state_.self ||
-      state_.get_preference_index(server) == state_.voters.size())
-    return;
+  if (get_time() < start_wait_end_ || server == state_.self) return;
   std::visit(
       Overloaded{[&](AppendRequest& request) { handle_append_request(server, std::move(request)); },
                  [&](AppendResponse& response) { handle_append_response(server, incarnation, response); },
@@ -79,7 +88,8 @@ void RaftGroup::handle_append_response(ServerId server, Incarnation incarnation,
 }
 
 void RaftGroup::handle_transfer_request(ServerId server, const TransferRequest& request) {
-  if (is_following(server, request.term) && state_.is_confirmed && !is_installing_snapshot())
+  if (is_following(server, request.term) && state_.is_confirmed && !is_installing_snapshot() &&
+      state_.configuration.can_vote(state_.self))
     start_election(ElectionKind::transfer, false);
 }
 

@@ -29,7 +29,9 @@ class RaftGroup {  // NOLINT(cppcoreguidelines-special-member-functions)
   /// Returns whether a normal election would have found a leader by now, if one were possible.
   [[nodiscard]] bool is_awaiting_recovery() const;
 
-  /// Ignores a `server` that is no other voter.
+  /// `configuration` is durable, and newer than the current one.
+  void reconfigure(RaftConfiguration configuration);
+
   void receive(ServerId server, Incarnation incarnation, RaftMessage message);
   /// Called once in each heartbeat interval.
   void tick();

@@ -27,6 +27,7 @@ void RaftGroup::handle_vote_request(ServerId server, const VoteRequest& request)
   const bool is_term_open =
       request.term > state_.term || (!is_pre_vote && request.term == state_.term && !state_.voted_for);
   const bool is_granted = is_term_open && !is_bound_by_promise(request) &&
+                          request.configuration_version >= state_.configuration.version &&
                           request.last_position >= state_.log.get_last_position();
   if (is_pre_vote || !is_granted) {
     if (is_granted) yield_to_better_candidate(server, request.last_position);
@@ -64,7 +65,8 @@ void RaftGroup::handle_vote_response(ServerId server, Incarnation incarnation, c
     return;
   }
   if (!election_ || election_->get_term() != response.election_term ||
-      election_->get_kind() != response.kind || get_time() >= ballot_deadline_)
+      election_->get_kind() != response.kind || get_time() >= ballot_deadline_ ||
+      !state_.configuration.can_vote(server))
     return;
   if (response.is_granted) {
     election_->add_vote(server, incarnation, response, get_time());
@@ -99,12 +101,14 @@ void RaftGroup::start_election(ElectionKind kind, bool may_exclude_lost_voters) 
 }
 
 void RaftGroup::request_votes(Term term, ElectionKind kind, bool may_exclude_lost_voters) {
+  if (!state_.configuration.can_vote(state_.self)) return;
   Election& election = election_.emplace(state_, term, kind);
   ballot_deadline_ = get_time() + context_.timing.ballot_duration;
-  for (const ServerId voter : state_.voters) {
+  for (const ServerId voter : state_.configuration.get_all_voters()) {
     if (!may_exclude_lost_voters) election.require_vote(voter);
     if (voter != state_.self)
-      context_.host.send(voter, VoteRequest{term, kind, state_.log.get_last_position()}, true);
+      context_.host.send(
+          voter, VoteRequest{term, kind, state_.log.get_last_position(), state_.configuration.version}, true);
   }
   election.add_vote(state_.self, state_.incarnation, make_vote_response(term, kind, true), get_time());
   conclude_election();
@@ -129,7 +133,7 @@ void RaftGroup::conclude_election() {
 
 Duration RaftGroup::get_preference_delay() const {
   const Duration promise = context_.timing.promise_duration;
-  const auto voter_count = static_cast<Duration::rep>(state_.voters.size());
+  const auto voter_count = static_cast<Duration::rep>(state_.configuration.voters.size());
   const auto index = static_cast<Duration::rep>(state_.get_preference_index(state_.self));
   return (promise / 2 / std::max<Duration::rep>(voter_count, 4) * index) +
          (context_.host.is_disk_slow() ? promise / 2 : Duration{});

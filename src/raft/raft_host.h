@@ -54,11 +54,50 @@ struct RaftContext {
   PipelineOptions pipeline;
 };
 
+/// The servers of a group. All servers see the same sequence of configurations, possibly with gaps. One that
+/// changes the quorums follows only a configuration that a leader has reported as settled.
+struct RaftConfiguration {
+  std::uint64_t version = 0;
+  std::vector<ServerId> voters;           ///< In order of preference as leader.
+  std::vector<ServerId> outgoing_voters;  ///< If there are any, a quorum also needs a majority of them.
+  std::vector<ServerId> learners;         ///< They receive the log, and count toward no quorum.
+
+  /// Returns the voters, followed by the other outgoing voters.
+  [[nodiscard]] std::vector<ServerId> get_all_voters() const {
+    std::vector<ServerId> servers = voters;
+    for (const ServerId server : outgoing_voters) {
+      if (!contains_server(voters, server)) servers.push_back(server);
+    }
+    return servers;
+  }
+
+  [[nodiscard]] bool can_vote(ServerId server) const {
+    return contains_server(voters, server) || contains_server(outgoing_voters, server);
+  }
+
+  [[nodiscard]] bool is_member(ServerId server) const {
+    return can_vote(server) || contains_server(learners, server);
+  }
+
+  /// Returns whether the servers that satisfy `is_counted` form a quorum.
+  template <class Predicate>
+  [[nodiscard]] bool has_quorum(Predicate is_counted) const {
+    const auto has_majority = [&](const std::vector<ServerId>& servers) {
+      return std::cmp_greater(std::ranges::count_if(servers, is_counted), servers.size() / 2);
+    };
+    return has_majority(voters) && (outgoing_voters.empty() || has_majority(outgoing_voters));
+  }
+
+  static bool contains_server(const std::vector<ServerId>& servers, ServerId server) {
+    return std::ranges::find(servers, server) != servers.end();
+  }
+};
+
 /// The state that all roles of a voter share.
 struct RaftState {
   ServerId self{};
   Incarnation incarnation{};
-  std::vector<ServerId> voters;  ///< In order of preference as leader.
+  RaftConfiguration configuration;
   Term term{};
   std::optional<ServerId> voted_for;
   RaftLog log;
@@ -67,10 +106,17 @@ struct RaftState {
   /// Whether this incarnation is known to hold everything that an earlier one may have acknowledged.
   bool is_confirmed = false;
 
-  [[nodiscard]] std::size_t get_quorum_size() const { return (voters.size() / 2) + 1; }
+  [[nodiscard]] std::size_t get_quorum_size() const { return (configuration.voters.size() / 2) + 1; }
 
-  /// Returns the index of `server` in `voters`, or the voter count if it is no voter.
+  /// Returns whether this server is a quorum by itself.
+  [[nodiscard]] bool is_sole_voter() const {
+    return configuration.voters.size() == 1 &&
+           configuration.has_quorum([&](ServerId server) { return server == self; });
+  }
+
+  /// Returns the index of `server` among the voters, or their count if it is none of them.
   [[nodiscard]] std::size_t get_preference_index(ServerId server) const {
+    const std::vector<ServerId>& voters = configuration.voters;
     return static_cast<std::size_t>(std::ranges::find(voters, server) - voters.begin());
   }
 

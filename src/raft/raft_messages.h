@@ -35,6 +35,7 @@ struct VoteRequest {
   Term term{};  ///< The term of the election; for a pre-vote, the candidate's term + 1.
   ElectionKind kind = ElectionKind::pre_vote;
   LogPosition last_position;
+  std::uint64_t configuration_version = 0;
 };
 
 struct VoteResponse {
@@ -72,6 +73,7 @@ struct AppendRequest {
   LogIndex last_index = 0;
   LogIndex replicated_index = 0;  ///< Every voter holds the log up to here.
   std::optional<Confirmation> confirmation;
+  std::uint64_t configuration_version = 0;
 };
 
 enum class AppendOutcome : std::uint8_t {
@@ -91,6 +93,7 @@ struct AppendResponse {
   LogIndex probe_index = 0;
   LogIndex match_index = 0;  ///< The follower durably holds the leader's log up to here.
   bool is_confirmed = false;
+  std::uint64_t configuration_version = 0;  ///< The follower's.
 };
 
 /// The leader of `term` has stepped down, and asks the receiver to start an election at once.

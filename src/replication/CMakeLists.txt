@@ -1,1 +1,1 @@
-add_component(replication fieldlock_raft fieldlock_mesh)
+add_component(replication fieldlock_raft fieldlock_mesh fieldlock_storage)

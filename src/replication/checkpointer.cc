@@ -10,7 +10,8 @@ constexpr Duration stall_duration = 5s;
 /// checkpoints at once.
 template <class Period>
 Period stagger_period(Period period, const ServerContext& context) {
-  return period * (std::to_underlying(context.mesh.get_self().server) + 1) / context.cluster_map.server_count;
+  const std::uint32_t server_count = context.cluster_map.server_count;
+  return period * ((std::to_underlying(context.mesh.get_self().server) % server_count) + 1) / server_count;
 }
 
 /// Returns the last entry that may be checkpointed. A store that is ahead of the journal could meet stale

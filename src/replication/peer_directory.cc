@@ -2,11 +2,8 @@
 
 namespace fieldlock {
 
-PeerDirectory::PeerDirectory(ServerContext context, const RaftTiming& timing)
-    : scheduler_(context.scheduler),
-      timing_(timing),
-      peers_(context.cluster_map.server_count),
-      leaders_(context.cluster_map.shard_count) {}
+PeerDirectory::PeerDirectory(ServerContext context, const RaftTiming& timing, std::size_t group_count)
+    : scheduler_(context.scheduler), timing_(timing), peers_(max_server_count), leaders_(group_count) {}
 
 bool PeerDirectory::handle_status(ServerId server, const ServerStatus& status) {
   if (std::ranges::any_of(status.led_shards, [&](const LedShard& led) {
@@ -17,6 +14,7 @@ bool PeerDirectory::handle_status(ServerId server, const ServerStatus& status) {
   if (!status.can_lead || !is_heard(server)) peer.can_lead_since = TimePoint::max();
   if (status.can_lead) peer.can_lead_since = std::min(peer.can_lead_since, scheduler_.get_time());
   peer.status_time = scheduler_.get_time();
+  peer.membership_version = status.membership_version;
   peer.hears_self = status.hears_receiver;
   for (const LedShard& led : peer.led_shards) {
     std::optional<KnownLeader>& leader = leaders_[std::to_underlying(led.shard)];
@@ -33,6 +31,15 @@ bool PeerDirectory::handle_status(ServerId server, const ServerStatus& status) {
 std::optional<KnownLeader> PeerDirectory::find_leader(ShardId shard) const {
   const std::optional<KnownLeader>& leader = leaders_.at(std::to_underlying(shard));
   return leader && is_heard(leader->server) ? leader : std::nullopt;
+}
+
+bool PeerDirectory::is_settled(ShardId shard, std::uint64_t membership_version) const {
+  const std::optional<KnownLeader> leader = find_leader(shard);
+  if (!leader) return false;
+  const PeerState& peer = get_peer(leader->server);
+  return peer.membership_version == membership_version &&
+         std::ranges::any_of(peer.led_shards,
+                             [&](const LedShard& led) { return led.shard == shard && led.is_settled; });
 }
 
 bool PeerDirectory::is_heard(ServerId server) const {

@@ -17,12 +17,14 @@ struct KnownLeader {
 /// What the latest ServerStatus of each other server says.
 class PeerDirectory {
  public:
-  PeerDirectory(ServerContext context, const RaftTiming& timing);
+  PeerDirectory(ServerContext context, const RaftTiming& timing, std::size_t group_count);
 
   /// Returns false if `status` names a shard that does not exist.
   [[nodiscard]] bool handle_status(ServerId server, const ServerStatus& status);
 
   [[nodiscard]] std::optional<KnownLeader> find_leader(ShardId shard) const;
+  /// Returns whether another server leads `shard`, and reports it as settled in `membership_version`.
+  [[nodiscard]] bool is_settled(ShardId shard, std::uint64_t membership_version) const;
   [[nodiscard]] bool is_heard(ServerId server) const;
   /// Returns whether messages pass in both directions.
   [[nodiscard]] bool is_connected(ServerId server) const;
@@ -35,6 +37,7 @@ class PeerDirectory {
     TimePoint can_lead_since = TimePoint::max();
     bool hears_self = false;
     std::vector<LedShard> led_shards;
+    std::uint64_t membership_version = 0;
   };
 
   [[nodiscard]] const PeerState& get_peer(ServerId server) const {
@@ -44,7 +47,7 @@ class PeerDirectory {
   Scheduler& scheduler_;
   RaftTiming timing_;
   std::vector<PeerState> peers_;
-  std::vector<std::optional<KnownLeader>> leaders_;  ///< By shard.
+  std::vector<std::optional<KnownLeader>> leaders_;  ///< By group.
 };
 
 }  // namespace fieldlock

@@ -4,6 +4,7 @@
 #include <variant>
 #include <vector>
 
+#include "protocol/membership.h"
 #include "raft/raft_messages.h"
 
 namespace fieldlock {
@@ -16,14 +17,20 @@ struct GroupMessage {
 struct LedShard {
   ShardId shard{};
   Term term{};
+  bool is_settled = false;  ///< The group is ready for the version after the sender's membership.
 };
 
-/// Sent to every server in each heartbeat interval, and when the sender's leaderships change.
+/// Sent to every member in each heartbeat interval, and when the sender's leaderships change.
 struct ServerStatus {
   bool can_lead = false;  ///< The sender is confirmed, has a working disk and reaches a quorum.
   bool hears_receiver = false;
   std::vector<LedShard> led_shards;
+  std::uint64_t membership_version = 0;
+  bool is_reply = false;  ///< To the status of a server that is no member.
 };
+
+/// Answered with the receiver's Membership.
+struct MembershipRequest {};
 
 struct SnapshotChunk {
   ShardId shard{};
@@ -44,6 +51,7 @@ struct SnapshotAcknowledgement {
 /// A sender has at most this many chunks of one snapshot unacknowledged.
 inline constexpr std::size_t snapshot_window_chunk_count = 2;
 
-using ReplicationMessage = std::variant<GroupMessage, ServerStatus, SnapshotChunk, SnapshotAcknowledgement>;
+using ReplicationMessage = std::variant<GroupMessage, ServerStatus, SnapshotChunk, SnapshotAcknowledgement,
+                                        MembershipRequest, Membership>;
 
 }  // namespace fieldlock

@@ -5,6 +5,7 @@
 #include "base/overloaded.h"
 #include "replication/checkpointer.h"
 #include "replication/log_recovery.h"
+#include "replication/membership_coordinator.h"
 #include "replication/shard_replica.h"
 #include "replication/snapshot_receiver.h"
 #include "replication/snapshot_sender.h"
@@ -22,12 +23,16 @@ class Replicator::Components {
                      RaftTiming::from_lease(context.cluster_map.lease_duration),
                      listener,
                      SyncBatcher{context, storage.journal},
-                     FollowerRanking{context.cluster_map.server_count}},
-        peers_(context, environment_.timing),
+                     FollowerRanking{max_server_count}},
+        replicas_by_shard_(context.cluster_map.shard_count + (storage.membership_store != nullptr ? 1 : 0)),
+        peers_(context, environment_.timing, replicas_by_shard_.size()),
         checkpointer_(environment_, replicas_, storage.store),
         snapshot_sender_(environment_, replicas_, storage.store),
-        snapshot_receiver_(environment_, checkpointer_, storage.store) {
-    create_replicas(recover_raft_states(std::move(storage.recovered_journal), storage.recovered_store));
+        snapshot_receiver_(environment_, checkpointer_, storage.store),
+        learner_(environment_, storage.membership_store,
+                 std::bind_front(&Components::adopt_membership, this)),
+        coordinator_(context, storage.store, learner_, [this] { return are_groups_settled(); }) {
+    configure_replicas(recover_raft_states(std::move(storage.recovered_journal), storage.recovered_store));
     tick_timer_ = {context.scheduler, Duration{}, [this] { tick(); }};
   }
 
@@ -36,19 +41,24 @@ class Replicator::Components {
     if (!decoder.read(decoded)) return false;
     return std::visit(Overloaded{[&](GroupMessage& message) {
                                    ShardReplica* replica = find_replica(message.shard);
-                                   if (replica == nullptr) return false;
+                                   if (replica == nullptr) return is_group(message.shard);
                                    replica->get_group().receive(sender.server, sender.incarnation,
                                                                 std::move(message.message));
                                    return true;
                                  },
-                                 [&](ServerStatus& status) {
-                                   for (const auto& replica : replicas_)
-                                     replica->get_group().handle_server_heard(sender.server);
-                                   return peers_.handle_status(sender.server, status);
+                                 [&](ServerStatus& status) { return handle_status(sender.server, status); },
+                                 [&](MembershipRequest& /*request*/) {
+                                   environment_.send(sender.server, context_.cluster_map.get_membership());
+                                   return true;
+                                 },
+                                 [&](Membership& membership) {
+                                   if (!membership.is_valid()) return false;
+                                   learner_.learn_membership(membership);
+                                   return true;
                                  },
                                  [&](SnapshotChunk& chunk) {
                                    ShardReplica* replica = find_replica(chunk.shard);
-                                   if (replica == nullptr) return false;
+                                   if (replica == nullptr) return is_group(chunk.shard);
                                    snapshot_receiver_.handle_chunk(sender.server, *replica, std::move(chunk));
                                    return true;
                                  },
@@ -77,8 +87,9 @@ class Replicator::Components {
   }
 
   [[nodiscard]] bool is_confirmed() const {
-    return std::ranges::all_of(replicas_,
-                               [](const auto& replica) { return replica->get_state().is_confirmed; });
+    return std::ranges::all_of(replicas_, [](const auto& replica) {
+      return replica->get_state().is_confirmed || !replica->is_member();
+    });
   }
 
   [[nodiscard]] std::vector<ServerId> get_awaited_servers() const {
@@ -86,7 +97,7 @@ class Replicator::Components {
     for (const auto& replica : replicas_) {
       const RaftGroup& group = replica->get_group();
       if (!group.is_awaiting_recovery()) continue;
-      for (const ServerId voter : group.get_state().voters) {
+      for (const ServerId voter : group.get_state().configuration.get_all_voters()) {
         if (is_silent(voter) && !group.is_declared_lost(voter)) servers.insert(voter);
       }
     }
@@ -95,27 +106,79 @@ class Replicator::Components {
 
   void declare_lost(const std::vector<ServerId>& servers) {
     for (const auto& replica : replicas_) {
-      for (const ServerId voter : replica->get_state().voters) {
+      for (const ServerId voter : replica->get_state().configuration.get_all_voters()) {
         if (is_silent(voter) && std::ranges::count(servers, voter) != 0)
           replica->get_group().declare_lost(voter);
       }
     }
   }
 
+  void request_membership_change(const MembershipChange& change) {
+    if (ShardReplica* replica = find_replica(context_.cluster_map.get_membership_group()))
+      coordinator_.request_change(*replica, change);
+  }
+
  private:
-  void create_replicas(std::map<ShardId, RaftState> states) {
-    replicas_by_shard_.resize(context_.cluster_map.shard_count);
-    for (std::uint32_t index = 0; index < context_.cluster_map.shard_count; ++index) {
+  /// A group with a recovered state gets a replica even on a former member, which keeps its vote durable.
+  void configure_replicas(std::map<ShardId, RaftState> recovered_states) {
+    members_ = context_.cluster_map.get_members();
+    for (std::size_t index = 0; index < replicas_by_shard_.size(); ++index) {
       const auto shard = static_cast<ShardId>(index);
-      if (std::ranges::count(context_.cluster_map.get_voters(shard), self_) == 0) continue;
-      replicas_.push_back(std::make_unique<ShardReplica>(environment_, shard, std::move(states[shard])));
-      replicas_by_shard_[index] = replicas_.back().get();
+      RaftConfiguration configuration = make_raft_configuration(context_.cluster_map, shard);
+      if (ShardReplica* replica = replicas_by_shard_[index]) {
+        replica->get_group().reconfigure(std::move(configuration));
+      } else if (configuration.is_member(self_) || recovered_states.contains(shard)) {
+        replicas_.push_back(
+            std::make_unique<ShardReplica>(environment_, shard, std::move(recovered_states[shard])));
+        replicas_by_shard_[index] = replicas_.back().get();
+      }
     }
   }
 
+  void adopt_membership(const Membership& membership) {
+    environment_.listener.on_membership_learned(membership);
+    configure_replicas({});
+    broadcast_status();
+  }
+
+  bool handle_status(ServerId server, const ServerStatus& status) {
+    for (const auto& replica : replicas_) replica->get_group().handle_server_heard(server);
+    learner_.handle_version(server, status.membership_version);
+    // A server that is no member gets no broadcast. It learns the version and the leaders from these replies.
+    if (!std::ranges::binary_search(members_, server) && !status.is_reply) {
+      ServerStatus reply = make_status();
+      reply.is_reply = true;
+      environment_.send(server, reply);
+    }
+    return peers_.handle_status(server, status);
+  }
+
+  [[nodiscard]] bool is_leaving(const ShardReplica& replica) const {
+    return !RaftConfiguration::contains_server(replica.get_state().configuration.voters, self_);
+  }
+
+  /// A leader that is leaving transfers first, because the next configuration would depose it.
+  [[nodiscard]] bool is_settled(const ShardReplica& replica) const {
+    return context_.cluster_map.membership.phase != MembershipPhase::stable && replica.is_authority() &&
+           !is_leaving(replica) && replica.get_group().find_leader_role()->is_configuration_settled();
+  }
+
+  [[nodiscard]] bool are_groups_settled() const {
+    for (std::size_t index = 0; index < replicas_by_shard_.size(); ++index) {
+      const ShardReplica* replica = replicas_by_shard_[index];
+      if ((replica == nullptr || !is_settled(*replica)) &&
+          !peers_.is_settled(static_cast<ShardId>(index), context_.cluster_map.membership.version))
+        return false;
+    }
+    return true;
+  }
+
+  [[nodiscard]] bool is_group(ShardId shard) const {
+    return std::to_underlying(shard) < replicas_by_shard_.size();
+  }
+
   [[nodiscard]] ShardReplica* find_replica(ShardId shard) const {
-    const std::size_t index = std::to_underlying(shard);
-    return index < replicas_by_shard_.size() ? replicas_by_shard_[index] : nullptr;
+    return is_group(shard) ? replicas_by_shard_[std::to_underlying(shard)] : nullptr;
   }
 
   [[nodiscard]] bool is_silent(ServerId server) const { return server != self_ && !peers_.is_heard(server); }
@@ -126,8 +189,11 @@ class Replicator::Components {
     const bool must_give_up_leadership = is_disk_behind_followers();
     for (const auto& replica : replicas_) {
       replica->get_group().tick();
-      if (replica->is_authority()) rebalance_leadership(*replica, must_give_up_leadership);
+      if (replica->is_authority())
+        rebalance_leadership(*replica, must_give_up_leadership || is_leaving(*replica));
     }
+    if (ShardReplica* replica = find_replica(context_.cluster_map.get_membership_group()))
+      coordinator_.tick(*replica);
     snapshot_sender_.tick();
     snapshot_receiver_.tick();
     broadcast_status();
@@ -144,7 +210,7 @@ class Replicator::Components {
   /// Transfers to the preferred voter if it can lead, and with `must_give_up` to the best one that can.
   void rebalance_leadership(ShardReplica& replica, bool must_give_up) {
     Leader& leader = *replica.get_group().find_leader_role();
-    for (const ServerId voter : replica.get_state().voters) {
+    for (const ServerId voter : replica.get_state().configuration.voters) {
       if (voter != self_ && peers_.can_lead(voter) && leader.is_caught_up(voter)) {
         leader.prepare_transfer(voter);
         return;
@@ -155,24 +221,28 @@ class Replicator::Components {
 
   [[nodiscard]] bool can_lead() const {
     const auto reaches_quorum = [&](const auto& replica) {
-      const RaftState& state = replica->get_state();
+      const RaftConfiguration& configuration = replica->get_state().configuration;
       const auto is_connected = [&](ServerId voter) { return voter == self_ || peers_.is_connected(voter); };
-      return state.voters.front() != self_ ||
-             std::cmp_greater_equal(std::ranges::count_if(state.voters, is_connected),
-                                    state.get_quorum_size());
+      return configuration.voters.front() != self_ || configuration.has_quorum(is_connected);
     };
     return is_confirmed() && !environment_.journal.is_slow() && !checkpointer_.is_stalled() &&
            std::ranges::all_of(replicas_, reaches_quorum);
   }
 
+  [[nodiscard]] ServerStatus make_status() const {
+    ServerStatus status{.can_lead = can_lead(),
+                        .membership_version = context_.cluster_map.membership.version};
+    for (const auto& replica : replicas_) {
+      if (replica->is_authority())
+        status.led_shards.push_back({replica->get_shard(), replica->get_term(), is_settled(*replica)});
+    }
+    return status;
+  }
+
   void broadcast_status() {
     environment_.has_leadership_changed = false;
-    ServerStatus status{.can_lead = can_lead()};
-    for (const auto& replica : replicas_) {
-      if (replica->is_authority()) status.led_shards.push_back({replica->get_shard(), replica->get_term()});
-    }
-    for (std::uint32_t index = 0; index < context_.cluster_map.server_count; ++index) {
-      const auto server = static_cast<ServerId>(index);
+    ServerStatus status = make_status();
+    for (const ServerId server : members_) {
       if (server == self_) continue;
       status.hears_receiver = peers_.is_heard(server);
       environment_.send(server, status);
@@ -188,6 +258,9 @@ class Replicator::Components {
   Checkpointer checkpointer_;
   SnapshotSender snapshot_sender_;
   SnapshotReceiver snapshot_receiver_;
+  MembershipLearner learner_;
+  MembershipCoordinator coordinator_;
+  std::vector<ServerId> members_;  ///< In ascending order.
   Timer tick_timer_;
 };
 
@@ -210,5 +283,9 @@ bool Replicator::is_confirmed() const { return components_->is_confirmed(); }
 std::vector<ServerId> Replicator::get_awaited_servers() const { return components_->get_awaited_servers(); }
 
 void Replicator::declare_lost(const std::vector<ServerId>& servers) { components_->declare_lost(servers); }
+
+void Replicator::request_membership_change(const MembershipChange& change) {
+  components_->request_membership_change(change);
+}
 
 }  // namespace fieldlock

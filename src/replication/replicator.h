@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "mesh/server_context.h"
+#include "replication/membership_store.h"
 #include "replication/peer_directory.h"
 #include "replication/replication_options.h"
 #include "replication/shard_log.h"
@@ -19,6 +20,8 @@ struct Storage {
   Store& store;
   RecoveredJournal recovered_journal;
   RecoveredStore recovered_store;
+  /// If it is null, the membership is fixed and there is no membership group. It must be so on all servers.
+  MembershipStore* membership_store = nullptr;
 };
 
 /// Runs all Raft groups of a server on its one journal: messages, syncs, checkpoints, trimming and snapshots.
@@ -47,6 +50,8 @@ class Replicator {
   /// Lets the pending recovery elections of this server's shards proceed without those of `servers` that are
   /// silent. A server that is heard again counts again.
   void declare_lost(const std::vector<ServerId>& servers);
+  /// Starts `change` if this server leads the membership group and can. The membership shows the outcome.
+  void request_membership_change(const MembershipChange& change);
 
  private:
   class Components;

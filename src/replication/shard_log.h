@@ -5,6 +5,7 @@
 #include "base/bytes.h"
 #include "base/clock.h"
 #include "base/ids.h"
+#include "protocol/membership.h"
 
 namespace fieldlock {
 
@@ -48,6 +49,8 @@ class LeadershipListener {  // NOLINT(cppcoreguidelines-special-member-functions
   virtual void on_leadership_lost(ShardId shard) = 0;
   /// The commit index or the quorum contact time advanced.
   virtual void on_progress(ShardId shard) = 0;
+  /// The listener must pass `membership` to ClusterMap::set_membership of the server's cluster map.
+  virtual void on_membership_learned(const Membership& membership) = 0;
 };
 
 }  // namespace fieldlock

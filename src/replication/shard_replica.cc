@@ -8,11 +8,16 @@ namespace {
 RaftState assign_membership(RaftState state, ServerContext context, ShardId shard) {
   state.self = context.mesh.get_self().server;
   state.incarnation = context.mesh.get_self().incarnation;
-  state.voters = context.cluster_map.get_voters(shard);
+  state.configuration = make_raft_configuration(context.cluster_map, shard);
   return state;
 }
 
 }  // namespace
+
+RaftConfiguration make_raft_configuration(const ClusterMap& cluster_map, ShardId shard) {
+  return {cluster_map.membership.version, cluster_map.get_voters(shard),
+          cluster_map.get_outgoing_voters(shard), cluster_map.get_learners(shard)};
+}
 
 ShardReplica::ShardReplica(ReplicaEnvironment& environment, ShardId shard, RaftState state)
     : environment_(environment),
@@ -76,12 +81,12 @@ void ShardReplica::on_leadership_acquired() {
   is_authority_ = true;
   environment_.has_leadership_changed = true;
   environment_.context.counters.record("replication.leadership_acquired");
-  environment_.listener.on_leadership_acquired(shard_, *this);
+  if (has_listener()) environment_.listener.on_leadership_acquired(shard_, *this);
 }
 
 void ShardReplica::on_leadership_lost() {
   environment_.context.counters.record("replication.leadership_lost");
-  environment_.listener.on_leadership_lost(shard_);
+  if (has_listener()) environment_.listener.on_leadership_lost(shard_);
   is_authority_ = false;
   environment_.has_leadership_changed = true;
 }

@@ -38,6 +38,8 @@ struct ReplicaEnvironment {
   }
 };
 
+[[nodiscard]] RaftConfiguration make_raft_configuration(const ClusterMap& cluster_map, ShardId shard);
+
 /// Connects the Raft group of one shard to the mesh, the journal and the leadership listener.
 class ShardReplica final : public ShardLog, private RaftHost {
  public:
@@ -50,6 +52,8 @@ class ShardReplica final : public ShardLog, private RaftHost {
   [[nodiscard]] const RaftState& get_state() const { return group_.get_state(); }
   /// Returns whether the listener holds this shard's leadership.
   [[nodiscard]] bool is_authority() const { return is_authority_; }
+  /// Returns whether this server is a voter or a learner. A former one keeps its replica.
+  [[nodiscard]] bool is_member() const { return get_state().configuration.is_member(get_state().self); }
   void set_checkpoint_index(LogIndex index) { checkpoint_index_ = index; }
   /// Sends the proposed entries.
   void flush();
@@ -67,6 +71,10 @@ class ShardReplica final : public ShardLog, private RaftHost {
 
  private:
   [[nodiscard]] const Leader& get_leader_role() const;
+  /// The listener learns nothing about the membership group.
+  [[nodiscard]] bool has_listener() const {
+    return shard_ != environment_.context.cluster_map.get_membership_group();
+  }
 
   void send(ServerId server, RaftMessage message, bool is_urgent) override;
   void write_entry(LogIndex index, const LogEntry& entry) override;
@@ -80,7 +88,9 @@ class ShardReplica final : public ShardLog, private RaftHost {
   void on_commit(std::size_t byte_count) override { environment_.uncheckpointed_bytes += byte_count; }
   void on_leadership_acquired() override;
   void on_leadership_lost() override;
-  void on_progress() override { environment_.listener.on_progress(shard_); }
+  void on_progress() override {
+    if (has_listener()) environment_.listener.on_progress(shard_);
+  }
 
   ReplicaEnvironment& environment_;
   ShardId shard_;
@@ -92,7 +102,7 @@ class ShardReplica final : public ShardLog, private RaftHost {
   RaftGroup group_;
 };
 
-/// The replicas of the shards of which a server is a voter, in shard order.
+/// The replicas of the groups of which a server is or was a member.
 using ShardReplicas = std::vector<std::unique_ptr<ShardReplica>>;
 
 }  // namespace fieldlock

@@ -11,7 +11,8 @@ bool SnapshotSender::is_needed(ServerId server, const Transfer& transfer) {
   const Leader* leader = transfer.replica->get_group().find_leader_role();
   if (leader == nullptr || transfer.replica->get_term() != transfer.term) return false;
   const auto follower = std::ranges::find(leader->get_followers(), server, &FollowerProgress::server);
-  return follower->phase == FollowerProgress::Phase::snapshot && follower->generation == transfer.generation;
+  return follower != leader->get_followers().end() && follower->phase == FollowerProgress::Phase::snapshot &&
+         follower->generation == transfer.generation;
 }
 
 void SnapshotSender::tick() {

@@ -21,10 +21,9 @@ bool is_refusal(const ShardReplyBody& body) {
 }  // namespace
 
 Router::Router(ServerContext context)
-    : context_(context), routes_(context.cluster_map.shard_count), losses_(context.cluster_map.server_count) {
+    : context_(context), routes_(context.cluster_map.shard_count), losses_(max_server_count) {
   for (std::size_t index = 0; index < routes_.size(); ++index) {
-    routes_[index].voters = context.cluster_map.get_voters(static_cast<ShardId>(index));
-    routes_[index].leader = routes_[index].voters.front();
+    routes_[index].leader = context.cluster_map.get_preferred_leader(static_cast<ShardId>(index));
     routes_[index].last_probe_time = context.scheduler.get_time() - silence_timeout;
   }
 }
@@ -200,7 +199,7 @@ void Router::schedule_tick() {
 
 void Router::run_tick() {
   is_tick_scheduled_ = false;
-  for (std::size_t index = 0; index < losses_.size(); ++index) {
+  for (std::size_t index = 0; index < context_.cluster_map.server_count; ++index) {
     const std::uint64_t generation = context_.mesh.get_loss_generation(static_cast<ServerId>(index));
     if (generation != losses_[index].generation) losses_[index] = {generation, copy_count_};
   }
@@ -238,7 +237,8 @@ void Router::probe_leader(ShardId shard, Duration min_interval) {
       (std::to_underlying(shard) * RequestTable::id_step) + RequestTable::reserved_slot_index, shard, Term{},
       ShardLayout{}};
   context_.mesh.send(route.leader, Channel::shard_request, probe);
-  const ServerId voter = route.voters[route.probe_count++ % route.voters.size()];
+  const std::vector<ServerId> voters = context_.cluster_map.get_voters(shard);
+  const ServerId voter = voters[route.probe_count++ % voters.size()];
   if (voter != route.leader) context_.mesh.send(voter, Channel::shard_request, probe);
 }
 

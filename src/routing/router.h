@@ -90,7 +90,6 @@ class Router {
     bool is_serving = false;  ///< False before the first hint, and after `leader` answered NotLeader.
     RequestList in_flight;    ///< In the order of their latest copies.
     RequestList parked;       ///< Waiting for a serving leader.
-    std::vector<ServerId> voters;
     std::size_t probe_count = 0;
     TimePoint last_probe_time;
   };

@@ -23,6 +23,9 @@ class DataDirectory {
   [[nodiscard]] static OrError<DataDirectory> lock_directory(const std::filesystem::path& path,
                                                              const ServerConfig& config);
 
+  /// Replaces the failure tolerance of the configuration with that of the current membership.
+  void set_failure_tolerance(std::uint32_t failure_tolerance) { has_replicas_ = failure_tolerance > 0; }
+
   /// Moves damaged data to a `damaged-*` subdirectory and opens empty storage, unless the cluster has no
   /// other copy.
   [[nodiscard]] OrError<OpenedStorage> open_storage(const CompletionPoster& poster) const;

@@ -18,14 +18,15 @@ bool has_spare_cores(const ServerConfig& config) {
 
 }  // namespace
 
-NodeHost::NodeHost(EventLoop& loop, const ServerConfig& config, const TlsContext& tls,
-                   ListeningSockets sockets, OpenedStorage storage)
+NodeHost::NodeHost(EventLoop& loop, const ServerConfig& config, const StoredMap& stored_map,
+                   const TlsContext& tls, ListeningSockets sockets, OpenedStorage storage)
     : loop_(loop),
       storage_(std::move(storage)),
       peer_thread_(loop, has_spare_cores(config), std::bind_front(&NodeHost::receive_from_server, this),
                    std::bind_front(&NodeHost::write_to_server, this)),
       client_thread_(loop, has_spare_cores(config), std::bind_front(&NodeHost::receive_from_client, this),
                      std::bind_front(&NodeHost::write_to_client, this)),
+      membership_writer_(loop, stored_map.directory, config.cluster_map.name_hash_seed),
       peers_(peer_thread_.get_loop(), tls, config, std::move(sockets.peer),
              [this](ServerId server, std::string_view frame) {
                peer_thread_.get_input().push(std::to_underlying(server), frame);
@@ -39,12 +40,14 @@ NodeHost::NodeHost(EventLoop& loop, const ServerConfig& config, const TlsContext
                     [this](ConnectionId id) {
                       client_thread_.get_input().push(std::to_underlying(id), std::nullopt);
                     }}),
-      node_({.cluster_map = config.cluster_map, .server = config.server, .random_seed = read_random_seed()},
-            loop.get_scheduler(), *this,
-            {.journal = *storage_.journal.journal,
-             .store = *storage_.store.store,
-             .recovered_journal = std::move(storage_.journal.recovered),
-             .recovered_store = std::move(storage_.store.recovered)}) {
+      node_(
+          {.cluster_map = stored_map.cluster_map, .server = config.server, .random_seed = read_random_seed()},
+          loop.get_scheduler(), *this,
+          {.journal = *storage_.journal.journal,
+           .store = *storage_.store.store,
+           .recovered_journal = std::move(storage_.journal.recovered),
+           .recovered_store = std::move(storage_.store.recovered),
+           .membership_store = &membership_writer_}) {
   loop_.set_flush_hook([this] {
     node_.flush();
     peer_thread_.get_output().flush();
@@ -83,6 +86,10 @@ void NodeHost::write_to_client(std::uint64_t connection, OptionalFrame frame) {
 
 void NodeHost::log_status_change() {
   const StatusResult status = node_.get_status();
+  if (std::exchange(membership_version_, status.membership.version) != status.membership.version) {
+    peer_thread_.get_loop().post(
+        [this, membership = status.membership] { peers_.forget_removed_servers(membership); });
+  }
   std::string text =
       fmt::format("{}, leading {} shards", status.is_up ? "up" : "catching up", status.led_shard_count);
   if (!status.awaited_servers.empty()) text += ", waiting for servers";

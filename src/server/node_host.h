@@ -5,6 +5,7 @@
 #include "node/node.h"
 #include "server/client_connections.h"
 #include "server/data_directory.h"
+#include "server/membership_writer.h"
 #include "server/network_thread.h"
 #include "server/peer_links.h"
 
@@ -15,11 +16,17 @@ struct ListeningSockets {
   Descriptor peer;
 };
 
+/// The cluster map with the latest membership, and the directory whose membership file holds that.
+struct StoredMap {
+  ClusterMap cluster_map;
+  std::filesystem::path directory;
+};
+
 /// Connects a Node to real sockets and storage. It works while `loop` runs.
 class NodeHost final : public Transport {
  public:
-  NodeHost(EventLoop& loop, const ServerConfig& config, const TlsContext& tls, ListeningSockets sockets,
-           OpenedStorage storage);
+  NodeHost(EventLoop& loop, const ServerConfig& config, const StoredMap& stored_map, const TlsContext& tls,
+           ListeningSockets sockets, OpenedStorage storage);
   ~NodeHost() override;
 
   void send_to_server(ServerId server, std::string_view frame) override {
@@ -58,6 +65,7 @@ class NodeHost final : public Transport {
   OpenedStorage storage_;
   NetworkThread peer_thread_;
   NetworkThread client_thread_;
+  MembershipWriter membership_writer_;
   PeerLinks peers_;
   ClientConnections clients_;
   Node node_;
@@ -65,6 +73,7 @@ class NodeHost final : public Transport {
                         node_.get_counters().get("network.peer_bytes_sent")};
   Traffic client_traffic_{node_.get_counters().get("network.client_frames_sent"),
                           node_.get_counters().get("network.client_bytes_sent")};
+  std::uint64_t membership_version_ = 0;  ///< The latest that `peers_` was told.
   std::string logged_status_;
   Timer status_timer_;
 };

@@ -47,13 +47,22 @@ PeerLinks::PeerLinks(EventLoop& loop, TlsContext tls, const ServerConfig& config
 }
 
 void PeerLinks::send_frame(ServerId server, std::string_view frame) {
+  if (std::to_underlying(server) >= links_.size()) return;
   Link& link = get_link(server);
   if (!link.is_established || link.connection.get_queued_byte_count() > max_queued_bytes) return;
   link.connection.send(frame);
   link.has_sent_since_tick = true;
 }
 
+void PeerLinks::forget_removed_servers(const Membership& membership) {
+  for (std::size_t index = 0; index < membership.servers.size(); ++index) {
+    if (membership.has_left(static_cast<ServerId>(index)))
+      removed_servers_.insert(static_cast<ServerId>(index));
+  }
+}
+
 void PeerLinks::connect_link(ServerId server) {
+  if (removed_servers_.contains(server)) return;
   Connection& connection = get_link(server).connection;
   connection = Connection::connect(loop_, tls_, addresses_[std::to_underlying(server)],
                                    make_connection_options(get_server_certificate_name(server)),
@@ -88,10 +97,11 @@ void PeerLinks::accept_socket(OrError<Descriptor> socket, const SocketAddress& r
 std::optional<ServerId> PeerLinks::adopt_connection(std::uint64_t accept_sequence) {
   Connection connection = std::move(handshaking_connections_.extract(accept_sequence).mapped());
   const std::string name = connection.get_peer_name();
-  for (std::size_t index = std::to_underlying(self_) + 1U; index < links_.size(); ++index) {
+  for (std::size_t index = std::to_underlying(self_) + 1U; index < max_server_count; ++index) {
     const auto server = static_cast<ServerId>(index);
     if (name != get_server_certificate_name(server)) continue;
     connection.send(greeting_);
+    if (index >= links_.size()) links_.resize(index + 1);
     get_link(server) = Link{.connection = std::move(connection)};
     return server;
   }
@@ -126,8 +136,10 @@ void PeerLinks::close_link(ServerId server, const CloseReason& reason) {
   if (link.is_established) {
     log_info(fmt::format("disconnected from server {}: {}", std::to_underlying(server), reason.message));
   } else if (is_rejection || (delay == max_reconnect_delay && link.reconnect_delay < delay)) {
-    log_warning(fmt::format("cannot connect to server {} at {}: {}", std::to_underlying(server),
-                            format_address(addresses_[std::to_underlying(server)]), reason.message));
+    const std::size_t index = std::to_underlying(server);
+    log_warning(fmt::format("cannot connect to server {}{}: {}", index,
+                            index < addresses_.size() ? " at " + format_address(addresses_[index]) : "",
+                            reason.message));
   }
   link = Link{.reconnect_delay = delay};
   if (server < self_) {

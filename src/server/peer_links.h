@@ -1,9 +1,11 @@
 #pragma once
 
 #include <cstdint>
+#include <deque>
 #include <functional>
 #include <map>
 #include <optional>
+#include <set>
 #include <string_view>
 #include <vector>
 
@@ -28,6 +30,8 @@ class PeerLinks {
   void send_frame(ServerId server, std::string_view frame);
   /// Replaces the connection on which `server` sent a malformed frame.
   void reject_link(ServerId server) { close_link(server, {CloseCause::protocol, "malformed frame"}); }
+  /// Stops reconnecting to the servers that have left `membership` permanently.
+  void forget_removed_servers(const Membership& membership);
 
  private:
   struct Link {
@@ -54,10 +58,11 @@ class PeerLinks {
   TlsContext tls_;
   ServerId self_;
   std::vector<Address> addresses_;
+  std::set<ServerId> removed_servers_;
   std::string greeting_;
   FrameHandler handler_;
   ThrottledLog log_;
-  std::vector<Link> links_;
+  std::deque<Link> links_;  ///< Grows when a server with a new id connects.
   std::uint64_t accepted_count_ = 0;
   std::map<std::uint64_t, Connection> handshaking_connections_;  ///< By accept sequence.
   Timer tick_timer_;

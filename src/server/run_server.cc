@@ -7,6 +7,7 @@
 
 #include "base/check.h"
 #include "config/files.h"
+#include "config/membership_file.h"
 #include "config/server_lock.h"
 #include "server/node_host.h"
 
@@ -51,15 +52,15 @@ OrError<ListeningSockets> open_listening_sockets(const ServerConfig& config) {
   return ListeningSockets{std::move(*client), std::move(*peer)};
 }
 
-OrError<> run_node(const ServerConfig& config, const TlsContext& tls, ListeningSockets sockets,
-                   const DataDirectory& data_directory) {
+OrError<> run_node(const ServerConfig& config, const StoredMap& stored_map, const TlsContext& tls,
+                   ListeningSockets sockets, const DataDirectory& data_directory) {
   EventLoop loop;
   const auto stop_signal_watcher = std::make_shared<StopSignalWatcher>(loop);
   auto storage = data_directory.open_storage(std::bind_front(&EventLoop::post, &loop));
   if (!storage) return std::unexpected(storage.error());
   // The node counts its wait after a restart from this time, and opening the storage may have taken long.
   loop.get_scheduler().set_time(BootClock::now(), read_wall_time_ns());
-  NodeHost host{loop, config, tls, std::move(sockets), std::move(*storage)};
+  NodeHost host{loop, config, stored_map, tls, std::move(sockets), std::move(*storage)};
   loop.run();
   log_info("stopping");
   return {};
@@ -76,10 +77,13 @@ OrError<> run_server(const std::filesystem::path& config_path) {
   // The order of these steps lets each usual mistake fail before a file is created.
   const std::filesystem::path directory = std::filesystem::absolute(config_path).parent_path();
   if (auto vacant = wait_for_unlocked_directory(directory); !vacant) return vacant;
+  const auto cluster_map = read_current_map(directory, config->cluster_map);
+  if (!cluster_map) return std::unexpected(cluster_map.error());
   auto sockets = open_listening_sockets(*config);
   if (!sockets) return std::unexpected(sockets.error());
-  const auto data_directory = DataDirectory::lock_directory(directory / config->data_directory, *config);
+  auto data_directory = DataDirectory::lock_directory(directory / config->data_directory, *config);
   if (!data_directory) return std::unexpected(data_directory.error());
+  data_directory->set_failure_tolerance(cluster_map->failure_tolerance);
   const auto lock = lock_server_directory(directory);
   if (!lock) return std::unexpected(lock.error());
   if (auto written = replace_file(directory / "pid", fmt::format("{}\n", getpid()), public_file_mode);
@@ -91,7 +95,7 @@ OrError<> run_server(const std::filesystem::path& config_path) {
                        std::to_underlying(config->server), describe_cluster(*config), getpid(),
                        format_address(config->client_listen_address),
                        format_address(config->peer_listen_address)));
-  return run_node(*config, *tls, std::move(*sockets), *data_directory);
+  return run_node(*config, {*cluster_map, directory}, *tls, std::move(*sockets), *data_directory);
 }
 
 }  // namespace fieldlock

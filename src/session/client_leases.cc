@@ -134,6 +134,7 @@ TimePoint ClientLeases::compute_lease_end(ClientLease& lease) const {
 }
 
 bool ClientLeases::is_connected() const {
+  if (!context_.cluster_map.is_active(context_.mesh.get_self().server)) return false;
   // Only the voters of a shard exchange heartbeats, so the quorum of a shard is what can be expected.
   const TimePoint oldest_time = context_.scheduler.get_time() - context_.cluster_map.lease_duration;
   std::uint32_t heard_count = 0;
@@ -144,6 +145,11 @@ bool ClientLeases::is_connected() const {
 }
 
 void ClientLeases::send_lease_update(Session& session, TimePoint end_time) {
+  const Membership& membership = context_.cluster_map.membership;
+  if (membership.version > 0 && session.announced_server_count < membership.servers.size()) {
+    session.announced_server_count = membership.servers.size();
+    sessions_.send(session, ServerAddresses{membership.get_client_addresses()});
+  }
   ClientLease& lease = session.lease;
   lease.end_time = end_time;
   // The client counts from when it sent the renewal, which precedes renewal_time.

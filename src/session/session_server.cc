@@ -81,7 +81,10 @@ class SessionServer::Components {
       }
       administration_.declare_lost(declare_lost->servers);
     }
-    if (declare_lost != nullptr || std::holds_alternative<StatusCall>(call.body)) {
+    const auto* change_membership = std::get_if<ChangeMembershipCall>(&call.body);
+    if (change_membership != nullptr) administration_.request_membership_change(change_membership->change);
+    if (declare_lost != nullptr || change_membership != nullptr ||
+        std::holds_alternative<StatusCall>(call.body)) {
       sessions_.send(session, CallResult{call.call_id, administration_.get_status()});
     } else if (status != Status::ok) {
       sessions_.send(session, CallResult{call.call_id, make_failure(call.body, status)});

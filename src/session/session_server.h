@@ -18,6 +18,7 @@ class Administration {  // NOLINT(cppcoreguidelines-special-member-functions)
   virtual ~Administration() = default;
   [[nodiscard]] virtual StatusResult get_status() = 0;
   virtual void declare_lost(const std::vector<ServerId>& servers) = 0;
+  virtual void request_membership_change(const MembershipChange& change) = 0;
 };
 
 struct SessionServerOptions {

@@ -45,6 +45,7 @@ struct Session {
   std::optional<ClientId> client;  ///< Absent before Hello.
   bool is_closed = false;
   std::size_t call_count = 0;
+  std::size_t announced_server_count = 0;  ///< Of the latest ServerAddresses.
   ClientLease lease;
 
   std::string outbox;

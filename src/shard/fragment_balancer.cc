@@ -30,7 +30,8 @@ FragmentBalancer::FragmentBalancer(Coordinator& coordinator, GrantTable& grants,
       grants_(grants),
       options_(options),
       max_split_depth_(static_cast<std::uint8_t>(std::bit_width(
-          std::min(coordinator.context.cluster_map.server_count, max_automatic_fragment_count) - 1))) {}
+          std::min(coordinator.context.cluster_map.get_active_server_count(), max_automatic_fragment_count) -
+          1))) {}
 
 bool FragmentBalancer::count_change(InodeId directory) {
   const TimePoint time = coordinator_.context.scheduler.get_time();

@@ -46,19 +46,23 @@ Configuration draw_configuration(Random& random) {
   result.max_cached_grant_count = random.pick({8U, 65'536U, 65'536U});
   result.fault_duration = random.draw_duration(3s, 10s);
   result.has_startup_faults = random.draw_percent(5);
+  if (node.cluster_map.server_count <= 5 && random.draw_percent(20)) {
+    result.spare_server_count = random.draw_between(1, 4);
+    result.fault_duration *= 2;
+  }
   return result;
 }
 
 std::string describe_configuration(const Configuration& configuration) {
   const NodeOptions& node = configuration.node;
   return fmt::format(
-      "servers={} shards={} failure_tolerance={} lease_ms={} clients={} checkpoint_bytes={} "
+      "servers={} spare_servers={} shards={} failure_tolerance={} lease_ms={} clients={} checkpoint_bytes={} "
       "retained_log_bytes={} "
       "replicas={} granted_keys={} cached_rows={} mutations={} split_entries={} split_rate={} "
       "merge_delay_ms={}",
-      node.cluster_map.server_count, node.cluster_map.shard_count, node.cluster_map.failure_tolerance,
-      node.cluster_map.lease_duration / 1ms, configuration.client_count, node.replication.checkpoint_bytes,
-      node.replication.retained_log_bytes, node.session.max_replica_count,
+      node.cluster_map.server_count, configuration.spare_server_count, node.cluster_map.shard_count,
+      node.cluster_map.failure_tolerance, node.cluster_map.lease_duration / 1ms, configuration.client_count,
+      node.replication.checkpoint_bytes, node.replication.retained_log_bytes, node.session.max_replica_count,
       node.authority.max_granted_key_count, node.authority.max_cached_row_count,
       node.authority.max_mutation_count, node.authority.split_entry_count,
       node.authority.split_changes_per_second, node.authority.merge_delay / 1ms);

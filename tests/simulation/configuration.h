@@ -10,6 +10,7 @@ struct Configuration {
   NodeOptions node;
   SimulatedDiskOptions disk;
   Duration max_network_latency{};
+  std::uint32_t spare_server_count = 0;  ///< If there are any, the membership changes during the faults.
   std::uint32_t client_count = 0;
   std::size_t max_cached_grant_count = 0;
   Duration fault_duration{};

@@ -18,8 +18,12 @@ void ServerProcess::start() {
   journal_.emplace(scheduler, disk_, get_random().draw_seed(), disk_options_);
   store_.emplace(scheduler, disk_, get_random().draw_seed(), disk_options_);
   options_.random_seed = get_random().draw_seed();
-  node_.emplace(options_, scheduler, static_cast<Transport&>(*this),
-                Storage{*journal_, *store_, disk_.recover_journal(), disk_.recover_store()});
+  membership_store_.emplace(scheduler, disk_, options_.random_seed, disk_options_);
+  NodeOptions options = options_;
+  options.cluster_map = recover_cluster_map(options_.cluster_map, disk_);
+  node_.emplace(
+      options, scheduler, static_cast<Transport&>(*this),
+      Storage{*journal_, *store_, disk_.recover_journal(), disk_.recover_store(), &*membership_store_});
   node_->get_counters().set_observer([this](std::string_view probe) {
     get_world().get_counters().record(probe);
     get_world().trace("server {} {}", std::to_underlying(get_id()), probe);
@@ -32,6 +36,7 @@ void ServerProcess::crash(bool is_power_loss) {
   get_world().trace("server {} crashes", std::to_underlying(get_id()));
   is_crash_requested_ = is_output_dropped_ = true;
   node_.reset();
+  membership_store_.reset();
   store_.reset();
   journal_.reset();
   stop_loop();
@@ -48,6 +53,10 @@ void ServerProcess::stall_disk(Duration duration) {
     journal_->get_device().stall(duration);
     store_->get_device().stall(duration);
   });
+}
+
+void ServerProcess::request_membership_change(MembershipChange change) {
+  deliver([this, change = std::move(change)] { node_->request_membership_change(change); });
 }
 
 void ServerProcess::receive_from_server(ServerId server, std::string frame) {

@@ -4,6 +4,7 @@
 #include "simulation/network.h"
 #include "simulation/process.h"
 #include "support/simulated_journal.h"
+#include "support/simulated_membership.h"
 #include "support/simulated_store.h"
 
 namespace fieldlock::simulation {
@@ -22,10 +23,15 @@ class ServerProcess final : public Process, public ServerEndpoint, private Trans
   /// Crashes at the end of the current step, for use inside a ProbeObserver. The step may still send frames.
   void request_crash(bool is_output_sent);
   void stall_disk(Duration duration);
+  void request_membership_change(MembershipChange change);
 
   void set_probe_observer(ProbeObserver observer) { probe_observer_ = std::move(observer); }
   [[nodiscard]] ServerId get_id() const { return options_.server; }
   [[nodiscard]] SimulatedDisk& get_disk() { return disk_; }
+  /// Returns the initial map while it does not run.
+  [[nodiscard]] const ClusterMap& get_cluster_map() const {
+    return node_ ? node_->get_cluster_map() : options_.cluster_map;
+  }
   /// Returns whether it runs and is confirmed in all its shards.
   [[nodiscard]] bool is_up() { return is_running() && node_->get_status().is_up; }
   [[nodiscard]] bool is_quiescent() const { return is_running() && node_->is_quiescent(); }
@@ -53,6 +59,7 @@ class ServerProcess final : public Process, public ServerEndpoint, private Trans
   SimulatedDisk disk_;
   std::optional<SimulatedJournal> journal_;
   std::optional<SimulatedStore> store_;
+  std::optional<SimulatedMembershipStore> membership_store_;
   std::optional<Node> node_;
 };
 

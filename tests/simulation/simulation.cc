@@ -4,6 +4,7 @@
 
 #include "simulation/configuration.h"
 #include "simulation/fault_injector.h"
+#include "simulation/membership_changer.h"
 #include "simulation/tree_reader.h"
 
 namespace fieldlock::simulation {
@@ -27,7 +28,7 @@ class Simulation {
         world_(options.is_tracing),
         network_(world_, random_.draw_seed(), configuration_.max_network_latency) {
     const ClusterMap& map = configuration_.node.cluster_map;
-    for (std::uint32_t id = 0; id < map.server_count; ++id) {
+    for (std::uint32_t id = 0; id < map.server_count + configuration_.spare_server_count; ++id) {
       NodeOptions node = configuration_.node;
       node.server = static_cast<ServerId>(id);
       servers_.emplace_back(world_, network_, random_.draw_seed(), node, configuration_.disk);
@@ -37,6 +38,7 @@ class Simulation {
     injector_.emplace(world_, random_.draw_seed(),
                       FaultTargets{network_, *workload_, get_pointers(servers_), get_pointers(clients_),
                                    map.failure_tolerance});
+    changer_.emplace(world_, random_.draw_seed(), get_pointers(servers_), map.failure_tolerance);
   }
 
   SimulationResult run() {
@@ -65,7 +67,7 @@ class Simulation {
   ClientProcess& add_client() {
     return clients_.emplace_back(
         world_, network_, history_, random_.draw_seed(),
-        SessionCoreOptions{.server_count = configuration_.node.cluster_map.server_count,
+        SessionCoreOptions{.server_count = static_cast<std::uint32_t>(servers_.size()),
                            .max_cached_grant_count = configuration_.max_cached_grant_count});
   }
 
@@ -82,7 +84,7 @@ class Simulation {
     std::uint32_t led_shard_count = 0;
     for (ServerProcess& server : servers_) led_shard_count += server.get_led_shard_count();
     return led_shard_count == configuration_.node.cluster_map.shard_count &&
-           std::ranges::all_of(servers_, &ServerProcess::is_up);
+           std::ranges::all_of(servers_, &ServerProcess::is_up) && changer_->is_stable();
   }
 
   bool wait_for_setup() {
@@ -94,7 +96,9 @@ class Simulation {
     workload_->start();
     if (!configuration_.has_startup_faults && !wait_for_setup()) return false;
     if (options_.has_faults) injector_->start();
+    if (configuration_.spare_server_count > 0) changer_->start();
     world_.run_for(configuration_.fault_duration);
+    changer_->stop();
     injector_->heal();
     return true;
   }
@@ -134,6 +138,7 @@ class Simulation {
   std::deque<ClientProcess> clients_;
   std::optional<Workload> workload_;
   std::optional<FaultInjector> injector_;
+  std::optional<MembershipChanger> changer_;
   std::optional<TreeReader> tree_reader_;
   SimulationResult result_;
 };

@@ -8,6 +8,7 @@
 #include <string>
 
 #include "base/scheduler.h"
+#include "protocol/membership.h"
 #include "storage/journal.h"
 #include "storage/store.h"
 
@@ -24,6 +25,7 @@ struct SimulatedDisk {
   JournalSequence first_sequence = 1;
   std::deque<JournalRecord> records;
   std::map<ShardId, SimulatedShardState> shards;
+  Membership membership;  ///< Version 0 if the server has learned none.
 
   [[nodiscard]] RecoveredJournal recover_journal() const;
   [[nodiscard]] RecoveredStore recover_store() const;

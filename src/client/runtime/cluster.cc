@@ -35,6 +35,42 @@ void add_answer(const StatusResult& answer, ServerReport& report, ClusterStatus&
     report.counters.emplace_back(counter.name, counter.value);
 }
 
+/// Also asks the servers that the answers reveal.
+Result<std::vector<client::ServerAnswer>> survey_all_servers(Cluster::Runtime& runtime,
+                                                             std::chrono::milliseconds timeout) {
+  std::vector<client::ServerAnswer> answers;
+  while (answers.size() < runtime.get_server_count()) {
+    std::vector<ServerId> servers;
+    for (std::size_t id = answers.size(); id < runtime.get_server_count(); ++id)
+      servers.push_back(static_cast<ServerId>(id));
+    auto new_answers = client::survey_servers(runtime, servers, StatusCall{}, timeout);
+    if (!new_answers) return new_answers;
+    for (client::ServerAnswer& answer : *new_answers) {
+      if (answer.status) runtime.learn_addresses(answer.status->membership.get_client_addresses());
+      answers.push_back(std::move(answer));
+    }
+  }
+  return answers;
+}
+
+/// Reports the newest membership among `answers`.
+void add_membership(const std::vector<client::ServerAnswer>& answers, ClusterStatus& status) {
+  const StatusResult* newest = nullptr;
+  for (const client::ServerAnswer& answer : answers) {
+    if (!answer.status || answer.status->membership.version <= status.membership_version) continue;
+    newest = &*answer.status;
+    status.membership_version = newest->membership.version;
+  }
+  if (newest == nullptr) return;
+  status.failure_tolerance = newest->failure_tolerance;
+  status.is_membership_changing = newest->membership.phase != MembershipPhase::stable;
+  for (ServerReport& report : status.servers) {
+    const auto server = static_cast<ServerId>(report.id);
+    if (report.id >= newest->membership.servers.size() || newest->membership.is_member(server)) continue;
+    report.state = newest->membership.has_left(server) ? ServerState::removed : ServerState::drained;
+  }
+}
+
 }  // namespace
 
 Cluster::Cluster(std::shared_ptr<Runtime> runtime) : runtime_(std::move(runtime)) {}
@@ -63,21 +99,20 @@ Result<Client> Cluster::open_session(const SessionOptions& options) const {
   return Client{std::make_shared<Client::Session>(runtime_, options)};
 }
 
-std::uint32_t Cluster::get_server_count() const { return runtime_->get_addresses().size(); }
+std::uint32_t Cluster::get_server_count() const { return runtime_->get_server_count(); }
 
 Result<ClusterStatus> Cluster::get_status(std::chrono::milliseconds timeout) const {
-  std::vector<ServerId> servers;
-  for (std::uint32_t id = 0; id < get_server_count(); ++id) servers.push_back(static_cast<ServerId>(id));
-  const auto answers = client::survey_servers(*runtime_, servers, StatusCall{}, timeout);
+  const auto answers = survey_all_servers(*runtime_, timeout);
   if (!answers) return std::unexpected(answers.error());
 
   ClusterStatus status;
   std::set<std::uint32_t> awaited_servers;
   std::string rejection;
   bool has_answer = false;
-  for (std::uint32_t id = 0; id < servers.size(); ++id) {
+  for (std::uint32_t id = 0; id < answers->size(); ++id) {
     const client::ServerAnswer& answer = (*answers)[id];
-    status.servers.push_back({.id = id, .address = format_address(runtime_->get_addresses()[id])});
+    status.servers.push_back(
+        {.id = id, .address = format_address(runtime_->get_address(static_cast<ServerId>(id)))});
     if (!answer.rejection.empty()) rejection = fmt::format("server {}: {}", id, answer.rejection);
     if (!answer.status) continue;
     has_answer = true;
@@ -87,6 +122,7 @@ Result<ClusterStatus> Cluster::get_status(std::chrono::milliseconds timeout) con
   }
   // Servers that reject this client are running, so reporting all of them as down would mislead.
   if (!has_answer && !rejection.empty()) return make_error(Status::access_denied, rejection);
+  add_membership(*answers, status);
   status.awaited_servers.assign(awaited_servers.begin(), awaited_servers.end());
   return status;
 }
@@ -102,7 +138,7 @@ Result<void> Cluster::declare_lost(const std::vector<std::uint32_t>& servers) co
   if (!status) return std::unexpected(status.error());
   std::vector<ServerId> recipients;
   for (const ServerReport& report : status->servers) {
-    if (report.state == ServerState::down) continue;
+    if (report.state != ServerState::up && report.state != ServerState::catching_up) continue;
     if (std::ranges::count(servers, report.id) != 0) {
       return make_error(Status::busy, fmt::format("server {} is reachable, so it is not lost", report.id));
     }

@@ -21,16 +21,36 @@ Cluster::Runtime::~Runtime() {
   }
 }
 
+std::uint32_t Cluster::Runtime::get_server_count() const {
+  const std::scoped_lock lock{addresses_mutex_};
+  return static_cast<std::uint32_t>(addresses_.size());
+}
+
+Address Cluster::Runtime::get_address(ServerId server) const {
+  const std::scoped_lock lock{addresses_mutex_};
+  return addresses_[std::to_underlying(server)];
+}
+
+std::uint32_t Cluster::Runtime::learn_addresses(const std::vector<std::string>& addresses) {
+  const std::scoped_lock lock{addresses_mutex_};
+  while (addresses_.size() < std::min<std::size_t>(addresses.size(), max_server_count)) {
+    auto address = parse_address(addresses[addresses_.size()]);
+    if (!address) break;
+    addresses_.push_back(std::move(*address));
+  }
+  return static_cast<std::uint32_t>(addresses_.size());
+}
+
 client::IoThread& Cluster::Runtime::select_thread() { return *threads_[next_thread_++ % threads_.size()]; }
 
 ServerId Cluster::Runtime::select_server() {
-  return static_cast<ServerId>(next_server_++ % addresses_.size());
+  return static_cast<ServerId>(next_server_++ % get_server_count());
 }
 
 Connection Cluster::Runtime::connect(EventLoop& loop, ServerId server, ConnectionCallbacks callbacks) const {
   // Every call in flight may carry the largest xattr value.
   constexpr std::size_t max_output_bytes = max_session_call_count * max_xattr_value_bytes * 2;
-  return Connection::connect(loop, tls_, addresses_[std::to_underlying(server)],
+  return Connection::connect(loop, tls_, get_address(server),
                              {.peer_name = get_server_certificate_name(server),
                               .max_frame_bytes = max_server_frame_bytes,
                               .max_output_bytes = max_output_bytes},

@@ -3,6 +3,7 @@
 #include <atomic>
 #include <cstdint>
 #include <memory>
+#include <mutex>
 #include <vector>
 
 #include "client/runtime/io_thread.h"
@@ -19,7 +20,11 @@ class Cluster::Runtime {
   Runtime& operator=(const Runtime&) = delete;
   ~Runtime();
 
-  [[nodiscard]] const std::vector<Address>& get_addresses() const { return addresses_; }
+  /// It grows when the cluster does.
+  [[nodiscard]] std::uint32_t get_server_count() const;
+  [[nodiscard]] Address get_address(ServerId server) const;
+  /// Adds those of `addresses`, which are indexed by ServerId, that are new. Returns the server count.
+  std::uint32_t learn_addresses(const std::vector<std::string>& addresses);
   /// Returns the I/O threads in turn.
   [[nodiscard]] client::IoThread& select_thread();
   /// Returns the servers in turn, from a random first one.
@@ -29,6 +34,7 @@ class Cluster::Runtime {
   [[nodiscard]] Connection connect(EventLoop& loop, ServerId server, ConnectionCallbacks callbacks) const;
 
  private:
+  mutable std::mutex addresses_mutex_;
   std::vector<Address> addresses_;
   TlsContext tls_;
   std::atomic<std::uint32_t> next_thread_ = 0;

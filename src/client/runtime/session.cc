@@ -12,7 +12,7 @@ SessionCoreOptions make_core_options(Cluster::Runtime& runtime, client::IoThread
                                      const SessionOptions& options) {
   return {
       .seed = read_random_seed(),
-      .server_count = static_cast<std::uint32_t>(runtime.get_addresses().size()),
+      .server_count = runtime.get_server_count(),
       .first_server =
           options.session_server ? static_cast<ServerId>(*options.session_server) : runtime.select_server(),
       .max_cached_grant_count = options.max_cached_grant_count,
@@ -93,7 +93,7 @@ void Client::Session::handle_close(ServerId server, const CloseReason& reason) {
 }
 
 bool Client::Session::is_rejected_by_all_servers() const {
-  return rejecting_servers_.size() == runtime_->get_addresses().size();
+  return rejecting_servers_.size() == runtime_->get_server_count();
 }
 
 void Client::Session::send(ServerId server, std::string_view frame) { connections_.at(server).send(frame); }

@@ -28,6 +28,9 @@ class Client::Session final : private ClientTransport {
   void connect(ServerId server) override;
   void send(ServerId server, std::string_view frame) override;
   void close(ServerId server) override;
+  std::uint32_t learn_addresses(const std::vector<std::string>& addresses) override {
+    return runtime_->learn_addresses(addresses);
+  }
   void request_flush() override { thread_.request_flush(*core_); }
   void handle_close(ServerId server, const CloseReason& reason);
   [[nodiscard]] bool is_rejected_by_all_servers() const;

@@ -19,7 +19,7 @@ Layout make_layout(const ClusterMap& cluster_map, ShardId home, const MkdirOpera
       operation.fragment_count != 0 ? operation.fragment_count : std::bit_ceil(operation.server_count);
   const std::uint32_t server_count = operation.server_count != 0
                                          ? operation.server_count
-                                         : std::min(fragment_count, cluster_map.server_count);
+                                         : std::min(fragment_count, cluster_map.get_active_server_count());
   Layout layout{.min_depth = static_cast<std::uint8_t>(std::countr_zero(fragment_count))};
   for (std::uint32_t index = 0; index < fragment_count; ++index) {
     const std::uint32_t shard = (std::to_underlying(home) + (index % server_count)) % cluster_map.shard_count;

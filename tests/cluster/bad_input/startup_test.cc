@@ -61,7 +61,7 @@ TEST_F(StartupTest, FilesWithPrivateKeysAreReadableOnlyByTheirOwner) {
     ++key_count;
     EXPECT_EQ(std::filesystem::status(path).permissions(), perms::owner_read | perms::owner_write) << path;
   }
-  EXPECT_EQ(key_count, 4);
+  EXPECT_EQ(key_count, 5);
 }
 
 TEST_F(StartupTest, InitKeepsAnExistingCluster) {

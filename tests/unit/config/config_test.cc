@@ -80,7 +80,7 @@ TEST_F(ConfigTest, NamesABadValue) {
   EXPECT_THAT(get_error(R"(= \[[^=]*\n\])", "= []"), HasSubstr("peer_addresses must be an array"));
   EXPECT_THAT(get_error("f{16}", "0x1"), HasSubstr("name_hash_seed must have"));
   EXPECT_THAT(get_error("tolerance = 1", "tolerance = 2"), HasSubstr("failure_tolerance is 2"));
-  EXPECT_THAT(get_error("shard_count = 12", "shard_count = 13"), HasSubstr("shard_count is 13"));
+  EXPECT_THAT(get_error("shard_count = 12", "shard_count = 2"), HasSubstr("shard_count is 2"));
 }
 
 TEST_F(ConfigTest, ReportsAnUnreadableFile) {

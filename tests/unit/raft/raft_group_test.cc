@@ -111,8 +111,9 @@ class RaftGroupTest : public testing::Test, public RaftHost {
   std::vector<std::pair<ServerId, RaftMessage>> sent_messages;
   std::vector<Action> sync_callbacks;
   bool is_authority = false;
-  RaftGroup group{{*this, scheduler, counters, random, ranking, timing, {}},
-                  {.incarnation = own_incarnation, .voters = {ServerId{0}, second, third}}};
+  RaftGroup group{
+      {*this, scheduler, counters, random, ranking, timing, {}},
+      {.incarnation = own_incarnation, .configuration = {.voters = {ServerId{0}, second, third}}}};
 };
 
 TEST_F(RaftGroupTest, IsSilentDuringStartWait) {

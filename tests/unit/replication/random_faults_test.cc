@@ -29,6 +29,7 @@ ClusterOptions draw_options(std::uint64_t seed) {
                                       .max_message_bytes = std::size_t{100} << (random() % 6),
                                       .max_unacknowledged_bytes = std::size_t{500} << (random() % 6)}};
   options.disk.max_latency = random() % 3 == 0 ? 30ms : 2ms;
+  if (seed % 2 == 1) options.spare_server_count = 1 + (random() % 6);
   return options;
 }
 
@@ -60,6 +61,16 @@ class FaultInjector {
     }
   }
 
+  void change_membership() {
+    ClusterEnvironment& environment = cluster_.get_environment();
+    const Membership membership = environment.cluster_map.get_membership();
+    if (!environment.has_membership_group || (membership.phase != MembershipPhase::stable && draw(8) != 0))
+      return;
+    cluster_.request_membership_change(draw_membership_change(membership, cluster_.get_server_count(),
+                                                              environment.initial_map.failure_tolerance,
+                                                              environment.random()));
+  }
+
   void recover() {
     cluster_.heal_network();
     cluster_.get_network() = {};
@@ -77,7 +88,7 @@ class FaultInjector {
     cluster_.crash_server(server);
     const bool is_tolerated =
         outdated_servers_.contains(server) ||
-        outdated_servers_.size() < cluster_.get_environment().cluster_map.failure_tolerance;
+        outdated_servers_.size() < cluster_.get_environment().initial_map.failure_tolerance;
     if (is_tolerated && draw(3) != 0) {
       outdated_servers_.insert(server);
       cluster_.get_disk(server) = draw(2) == 0 ? SimulatedDisk{} : backups_[server];
@@ -125,9 +136,12 @@ void run_seed(std::uint64_t seed, Counters& totals) {
   cluster.set_load(seed % 4 == 0 ? 11ms : 47ms, 3);
   for (int index = 0; index < fault_count && !testing::Test::HasFailure(); ++index) {
     cluster.run_for(injector.draw_duration());
+    injector.change_membership();
     injector.inject_fault();
   }
   injector.recover();
+  // A change that was proposed may still be unknown to every server.
+  if (cluster.get_environment().has_membership_group) cluster.run_for(10s);
   ASSERT_TRUE(cluster.run_until_balanced(40s));
   const std::size_t entry_count = cluster.get_committed_entry_count(0);
   EXPECT_TRUE(cluster.run_until([&] { return cluster.get_committed_entry_count(0) > entry_count; }, 10s));
@@ -147,7 +161,8 @@ TEST(RandomFaultsTest, KeepsGuaranteesAndConverges) {
   for (const char* event :
        {"raft.election_won", "raft.recovery_election_won", "raft.log_truncated", "raft.follower_restarted",
         "raft.quorum_lost", "raft.transfer_started", "raft.transfer_abandoned", "raft.commit_hedged",
-        "replication.slow_sync", "replication.snapshot_installed", "replication.snapshot_chunks_resent"})
+        "replication.slow_sync", "replication.snapshot_installed", "replication.snapshot_chunks_resent",
+        "test.membership_changed"})
     EXPECT_GT(totals.get(event), 0) << event;
 }
 

@@ -11,13 +11,15 @@ constexpr Duration polling_interval = 5ms;
 
 ReplicatorCluster::ReplicatorCluster(const ClusterOptions& options)
     : environment_{.cluster_map = options.cluster_map,
+                   .initial_map = options.cluster_map,
+                   .has_membership_group = options.spare_server_count > 0,
                    .replication = options.replication,
                    .disk = options.disk,
                    .random = std::mt19937_64{options.seed},
                    .histories = std::vector<CommitHistory>(options.cluster_map.shard_count),
                    .send_frame = std::bind_front(&ReplicatorCluster::send_frame, this),
                    .on_acquisition = std::bind_front(&ReplicatorCluster::expect_no_earlier_lease, this)},
-      servers_(options.cluster_map.server_count) {
+      servers_(options.cluster_map.server_count + options.spare_server_count) {
   for (std::size_t server = 0; server < servers_.size(); ++server) start_server(server);
 }
 
@@ -47,6 +49,15 @@ void ReplicatorCluster::set_load(Duration interval, std::size_t shard_count) {
   proposal_interval_ = interval;
   loaded_shard_count_ = std::min(shard_count, environment_.histories.size());
   next_proposal_time_ = environment_.time;
+}
+
+void ReplicatorCluster::request_membership_change(const MembershipChange& change) {
+  for (Server& server : servers_) {
+    if (!server.process || server.pause_end > environment_.time) continue;
+    server.process->run();
+    server.process->get_replicator().request_membership_change(change);
+    server.process->run();
+  }
 }
 
 void ReplicatorCluster::send_frame(ServerId sender, ServerId receiver, std::string_view frame) {
@@ -137,10 +148,11 @@ bool ReplicatorCluster::run_until_balanced(Duration timeout) {
   return run_until(
       [&] {
         for (std::size_t shard = 0; shard < environment_.histories.size(); ++shard) {
-          const std::size_t server = shard % servers_.size();
+          const std::size_t server =
+              std::to_underlying(environment_.cluster_map.get_preferred_leader(static_cast<ShardId>(shard)));
           if (find_lease_holder(shard) != server || !is_confirmed(server)) return false;
         }
-        return true;
+        return environment_.cluster_map.membership.phase == MembershipPhase::stable;
       },
       timeout);
 }
@@ -194,7 +206,9 @@ std::size_t ReplicatorCluster::get_committed_entry_count(std::size_t shard) cons
 }
 
 bool ReplicatorCluster::is_confirmed(std::size_t server) {
-  return is_running(server) && get_process(server).get_replicator().is_confirmed();
+  return is_running(server) && get_process(server).get_replicator().is_confirmed() &&
+         get_process(server).get_cluster_map().membership.version ==
+             environment_.cluster_map.membership.version;
 }
 
 }  // namespace fieldlock

@@ -25,6 +25,8 @@ struct ClusterOptions {
   ReplicationOptions replication;
   SimulatedDiskOptions disk;
   std::uint64_t seed = 1;
+  /// Servers that run from the start, and that a change can add. With none, the membership is fixed.
+  std::size_t spare_server_count = 0;
 };
 
 /// A deterministic cluster of Replicators that checks the guarantees of ShardLog as it runs. Servers and
@@ -43,10 +45,14 @@ class ReplicatorCluster {
   void set_load(Duration interval, std::size_t shard_count = max_shard_count);
   void stop_load() { next_proposal_time_ = TimePoint::max(); }
 
+  /// Sends `change` to every running server, as the command does.
+  void request_membership_change(const MembershipChange& change);
+
   void run_for(Duration duration);
   /// Returns whether `condition` held within `timeout`.
   [[nodiscard]] bool run_until(const std::function<bool()>& condition, Duration timeout);
-  /// Returns whether all servers were confirmed, and all shards at their preferred leaders, within `timeout`.
+  /// Returns whether the membership was stable, and all shards at their confirmed preferred leaders, within
+  /// `timeout`.
   [[nodiscard]] bool run_until_balanced(Duration timeout);
   /// Stops the load, and expects that every voter's store comes to hold exactly the committed entries.
   void expect_convergence();
@@ -59,6 +65,7 @@ class ReplicatorCluster {
     return environment_.counters.get(counter);
   }
   [[nodiscard]] bool is_running(std::size_t server) const { return servers_.at(server).process != nullptr; }
+  /// Returns whether `server` has the latest membership, and is confirmed in all its groups.
   [[nodiscard]] bool is_confirmed(std::size_t server);
   [[nodiscard]] ReplicatorProcess& get_process(std::size_t server) { return *servers_.at(server).process; }
   [[nodiscard]] SimulatedDisk& get_disk(std::size_t server) { return servers_.at(server).disk; }

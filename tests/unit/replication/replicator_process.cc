@@ -27,16 +27,19 @@ ReplicatorProcess::ReplicatorProcess(ClusterEnvironment& environment, ServerId s
       clock_rate_(draw_clock_rate(environment.random)),
       random_(environment.random()),
       journal_(scheduler_, disk, random_(), environment.disk),
-      store_(scheduler_, disk, random_(), environment.disk) {
+      store_(scheduler_, disk, random_(), environment.disk),
+      membership_store_(scheduler_, disk, random_(), environment.disk),
+      cluster_map_(recover_cluster_map(environment.initial_map, disk)) {
   update_clock();
   Transport& transport = *this;
   LeadershipListener& listener = *this;
   mesh_ = std::make_unique<Mesh>(scheduler_, transport, Peer{server, Incarnation{random_() | 1U}},
-                                 environment.cluster_map.server_count);
+                                 max_server_count);
   replicator_ = std::make_unique<Replicator>(
-      ServerContext{environment.cluster_map, scheduler_, *mesh_, environment.counters, random_},
-      Storage{journal_, store_, disk.recover_journal(), disk.recover_store()}, listener,
-      environment.replication);
+      ServerContext{cluster_map_, scheduler_, *mesh_, environment.counters, random_},
+      Storage{journal_, store_, disk.recover_journal(), disk.recover_store(),
+              environment.has_membership_group ? &membership_store_ : nullptr},
+      listener, environment.replication);
 }
 
 void ReplicatorProcess::update_clock() {
@@ -104,6 +107,15 @@ void ReplicatorProcess::on_leadership_acquired(ShardId shard, ShardLog& log) {
 }
 
 void ReplicatorProcess::on_leadership_lost(ShardId shard) { EXPECT_EQ(leaderships_.erase(shard), 1); }
+
+void ReplicatorProcess::on_membership_learned(const Membership& membership) {
+  cluster_map_.set_membership(membership);
+  const Membership& latest = environment_.cluster_map.membership;
+  EXPECT_TRUE(membership.version != latest.version || membership == latest) << "a version has two values";
+  if (membership.version <= latest.version) return;
+  environment_.cluster_map.set_membership(membership);
+  if (membership.phase == MembershipPhase::stable) environment_.counters.record("test.membership_changed");
+}
 
 void ReplicatorProcess::on_progress(ShardId shard) {
   auto& [log, proposals] = leaderships_.at(shard);

@@ -7,6 +7,7 @@
 
 #include "replication/replicator.h"
 #include "support/simulated_journal.h"
+#include "support/simulated_membership.h"
 #include "support/simulated_store.h"
 #include "unit/replication/commit_history.h"
 
@@ -14,7 +15,9 @@ namespace fieldlock {
 
 /// What the processes of a simulated cluster share.
 struct ClusterEnvironment {
-  ClusterMap cluster_map;
+  ClusterMap cluster_map;  ///< The latest that any server has learned.
+  ClusterMap initial_map;
+  bool has_membership_group = false;
   ReplicationOptions replication;
   SimulatedDiskOptions disk;
   TimePoint time;
@@ -42,6 +45,7 @@ class ReplicatorProcess final : private Transport, private LeadershipListener {
   /// Returns the log of `shard` at the current time, or null unless this server leads it.
   [[nodiscard]] const ShardLog* find_log(ShardId shard);
 
+  [[nodiscard]] const ClusterMap& get_cluster_map() const { return cluster_map_; }
   [[nodiscard]] Replicator& get_replicator() { return *replicator_; }
   [[nodiscard]] SimulatedJournal& get_journal() { return journal_; }
   [[nodiscard]] SimulatedStore& get_store() { return store_; }
@@ -67,6 +71,7 @@ class ReplicatorProcess final : private Transport, private LeadershipListener {
   void on_leadership_acquired(ShardId shard, ShardLog& log) override;
   void on_leadership_lost(ShardId shard) override;
   void on_progress(ShardId shard) override;
+  void on_membership_learned(const Membership& membership) override;
 
   ClusterEnvironment& environment_;
   ServerId server_;
@@ -78,6 +83,8 @@ class ReplicatorProcess final : private Transport, private LeadershipListener {
   Scheduler scheduler_;
   SimulatedJournal journal_;
   SimulatedStore store_;
+  SimulatedMembershipStore membership_store_;
+  ClusterMap cluster_map_;
   std::unique_ptr<Mesh> mesh_;
   std::map<ShardId, Leadership> leaderships_;
   std::unique_ptr<Replicator> replicator_;

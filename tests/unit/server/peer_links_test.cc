@@ -91,7 +91,8 @@ TEST_F(PeerLinksTest, RefusesOtherSettings) {
 
 TEST_F(PeerLinksTest, RefusesACertificateThatIsNotOfAPeer) {
   start_server(0);
-  for (const TlsContext& tls : {create_admin_tls(), create_server_tls(0), create_server_tls(2)}) {
+  for (const TlsContext& tls :
+       {create_admin_tls(), create_server_tls(0), create_server_tls(max_server_count)}) {
     EXPECT_TRUE(is_closed_after_sending(tls, {get_greeting(), "frame"}));
   }
   EXPECT_EQ(last_frames[0], "");

@@ -210,6 +210,7 @@ class SessionFixture : public testing::Test, public ScriptedCluster, Transport, 
   void declare_lost(const std::vector<ServerId>& /*servers*/) override {
     counters.record("test.declared_lost");
   }
+  void request_membership_change(const MembershipChange& /*change*/) override {}
 
   std::uint64_t call_count_ = 0;
   std::uint64_t recall_count_ = 0;

@@ -1,0 +1,49 @@
+# Change of membership
+
+## Problem
+
+Servers must join and leave under load. Any restart may be a disk rollback, so a voter can return with an old
+configuration, and read leases and grant recovery both assume a known set of servers.
+
+## Where the configuration lives
+
+| Option | Cost |
+|---|---|
+| Single-voter changes in each shard's log | Growing from 8 to 16 servers takes at least 8 changes in each of 32 shards. Entries, truncation, checkpoints and snapshots must all carry the configuration, and a wiped `data/` forgets it |
+| The operator's files are the only source | Two copies of the directory can issue different values for one version |
+| One sequence of versions for the cluster, outside the shards' logs (chosen) | One more Raft group, and a barrier across all shards between phases |
+
+With one agreed sequence, a shard's configuration is a function of a version number. The log, the store and the
+snapshots are unchanged. The version is kept in a file outside `data/`: after growth from 3 to 7 servers, three
+wiped disks are tolerated, and the three initial servers must not then win a recovery election as a new cluster.
+
+Joint quorums replace single-voter steps. A change of any size is four versions, and replacing a crashed server
+never passes through an even or a smaller set of voters.
+
+The barrier has a price: one shard without a quorum, or one absent learner, delays the change for all shards.
+A change can be amended while it is learning, because the quorums have not changed yet.
+
+## A leader can skip versions
+
+Versions arrive by gossip, so a deposed leader that does not know it yet can jump from learning to retiring. Its
+learners may have acknowledged entries that the next leader overwrote, and they would form a quorum of the new
+configuration. It therefore counts only responses to requests that it sent after it learned the version. This
+costs each shard one round trip for each version.
+
+## Shards
+
+Inode numbers contain their shard, so adding shards would spread only new directories. The count stays fixed, and
+the default of 4 for each server lets leadership spread over a cluster four times as large.
+
+Placement is a function of the ordered list of servers, because layouts rely on consecutive shards having different
+leaders. A change of the list's length therefore reassigns most shards. At the default tolerance that moves
+little, since nearly every server has every shard; at a low tolerance it copies most of the data.
+
+## Failures
+
+The random simulation found two liveness bugs and no safety violation:
+
+- A leader that became the sole voter never committed the entry that was in flight, because only a response or a
+  sync recomputed the commit index.
+- A new server starts with version 0, in which its id exceeds the server count, so the stagger of its first
+  checkpoint was several intervals.

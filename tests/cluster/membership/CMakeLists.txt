@@ -1,0 +1,1 @@
+add_test_suite(membership_test fieldlock_cluster_test_support)

@@ -1,0 +1,1 @@
+add_test_suite(protocol_test fieldlock_protocol)

@@ -1,0 +1,89 @@
+#include <gmock/gmock.h>
+
+#include <map>
+#include <set>
+
+#include "protocol/cluster_map.h"
+
+namespace fieldlock {
+namespace {
+
+using ::testing::HasSubstr;
+
+ClusterMap make_map(const std::vector<std::string>& racks, std::uint32_t failure_tolerance) {
+  ClusterMap map{.shard_count = static_cast<std::uint32_t>(4 * racks.size())};
+  map.set_membership(make_initial_membership(racks, failure_tolerance));
+  return map;
+}
+
+TEST(PlacementTest, ImplicitMembershipPlacesLikeVersionZero) {
+  const ClusterMap implicit_map{.server_count = 7, .shard_count = 28, .failure_tolerance = 2};
+  const ClusterMap explicit_map = make_map(std::vector<std::string>(7), 2);
+  for (std::uint16_t shard = 0; shard <= 28; ++shard)
+    EXPECT_EQ(implicit_map.get_voters(ShardId{shard}), explicit_map.get_voters(ShardId{shard}));
+}
+
+TEST(PlacementTest, CopiesAreInDifferentRacksAndBalanced) {
+  const std::vector<std::string> racks{"a", "a", "a", "b", "b", "b", "c", "c", "c"};
+  const ClusterMap map = make_map(racks, 1);
+  std::map<ServerId, int> copy_counts;
+  for (std::uint32_t shard = 0; shard < map.shard_count; ++shard) {
+    std::set<std::string> used_racks;
+    for (const ServerId voter : map.get_voters(static_cast<ShardId>(shard))) {
+      used_racks.insert(racks[std::to_underlying(voter)]);
+      ++copy_counts[voter];
+    }
+    EXPECT_EQ(used_racks.size(), 3);
+  }
+  EXPECT_THAT(copy_counts, ::testing::Each(::testing::Pair(::testing::_, 12)));
+}
+
+TEST(PlacementTest, ReplacementMovesOnlyTheCopiesOfTheOldServer) {
+  ClusterMap map = make_map(std::vector<std::string>(9), 1);
+  map.set_membership(
+      begin_change(map.membership,
+                   {.added_servers = {{}}, .removed_servers = {ServerId{4}}, .failure_tolerance = 1})
+          .value());
+  std::multiset<ServerId> learners;
+  for (std::uint32_t shard = 0; shard < map.shard_count; ++shard) {
+    for (const ServerId learner : map.get_learners(static_cast<ShardId>(shard))) learners.insert(learner);
+  }
+  EXPECT_EQ(learners.size(), 12);
+  EXPECT_EQ(learners.count(ServerId{9}), 12);
+}
+
+TEST(PlacementTest, ReplicaLeasesNestInMembership) {
+  constexpr ServerId old_server{0};
+  constexpr ServerId new_server{1};
+  ClusterMap map = make_map({""}, 0);
+  map.set_membership(
+      begin_change(map.membership, {.added_servers = {{}}, .removed_servers = {old_server}}).value());
+  EXPECT_THAT(map.get_members(), ::testing::ElementsAre(old_server, new_server));
+  EXPECT_FALSE(map.may_renew_replica_lease(new_server));
+  map.set_membership(advance_phase(map.membership));
+  EXPECT_TRUE(map.may_renew_replica_lease(old_server) && map.may_renew_replica_lease(new_server));
+  map.set_membership(advance_phase(map.membership));
+  EXPECT_THAT(map.get_members(), ::testing::ElementsAre(old_server, new_server));
+  EXPECT_FALSE(map.may_renew_replica_lease(old_server));
+  map.set_membership(advance_phase(map.membership));
+  EXPECT_THAT(map.get_members(), ::testing::ElementsAre(new_server));
+}
+
+TEST(PlacementTest, ImpossibleChangesAreRefused) {
+  const Membership membership = make_initial_membership({"", "", ""}, 1);
+  const auto get_error = [&](const MembershipChange& change) {
+    const auto result = begin_change(membership, change);
+    return result ? "" : result.error();
+  };
+  EXPECT_THAT(get_error({.base_version = 1}), HasSubstr("another change"));
+  EXPECT_THAT(get_error({.resumed_servers = {ServerId{0}}}), HasSubstr("server 0 is not drained"));
+  EXPECT_THAT(get_error({.drained_servers = {ServerId{3}}}), HasSubstr("server 3 does not exist"));
+  EXPECT_THAT(get_error({.drained_servers = {ServerId{0}}, .removed_servers = {ServerId{0}}}),
+              HasSubstr("twice"));
+  EXPECT_THAT(get_error({.removed_servers = {ServerId{0}, ServerId{1}, ServerId{2}}}),
+              HasSubstr("no server"));
+  EXPECT_THAT(get_error({.removed_servers = {ServerId{0}}, .failure_tolerance = 1}), HasSubstr("at most 0"));
+}
+
+}  // namespace
+}  // namespace fieldlock

@@ -1,0 +1,118 @@
+#include <gtest/gtest.h>
+
+#include "unit/replication/replicator_cluster.h"
+
+namespace fieldlock {
+namespace {
+
+class MembershipTest : public testing::Test {
+ protected:
+  void start_cluster(std::uint32_t server_count, std::size_t spare_server_count) {
+    cluster_ = std::make_unique<ReplicatorCluster>(
+        ClusterOptions{.cluster_map = {server_count, 16, get_max_failure_tolerance(server_count)},
+                       .replication = {.checkpoint_bytes = 4000, .checkpoint_interval = 1s},
+                       .spare_server_count = spare_server_count});
+    cluster_->set_load(50ms, 4);
+    ASSERT_TRUE(cluster_->run_until_balanced(10s));
+    cluster_->run_for(3s);
+  }
+
+  [[nodiscard]] const ClusterMap& get_map() const { return cluster_->get_environment().cluster_map; }
+
+  void begin_change(MembershipChange change) {
+    change.base_version = get_map().membership.version;
+    ASSERT_TRUE(cluster_->run_until(
+        [&] {
+          cluster_->request_membership_change(change);
+          return get_map().membership.version > change.base_version;
+        },
+        5s));
+  }
+
+  void complete_change(MembershipChange change) {
+    begin_change(std::move(change));
+    ASSERT_TRUE(cluster_->run_until_balanced(30s));
+    cluster_->run_for(1s);
+  }
+
+  void expect_commit() {
+    cluster_->run_for(2s);
+    const std::size_t entry_count = cluster_->get_committed_entry_count(0);
+    EXPECT_TRUE(cluster_->run_until(
+        [&] { return cluster_->has_all_leases() && cluster_->get_committed_entry_count(0) > entry_count; },
+        5s));
+  }
+
+  [[nodiscard]] ReplicatorCluster& get_cluster() { return *cluster_; }
+
+ private:
+  std::unique_ptr<ReplicatorCluster> cluster_;
+};
+
+TEST_F(MembershipTest, GrownClusterSurvivesLossOfSevenServers) {
+  start_cluster(8, 9);
+  complete_change({.added_servers = std::vector<ServerRecord>(8)});
+  complete_change({.added_servers = {{}}, .removed_servers = {ServerId{3}}});
+  EXPECT_EQ(get_map().failure_tolerance, 7);
+  EXPECT_EQ(get_cluster().find_lease_holder(3), 16);
+  EXPECT_EQ(get_cluster().get_count("raft.quorum_lost"), 0);
+  for (std::size_t server = 0; server < 8; ++server) get_cluster().crash_server(server);
+  expect_commit();
+}
+
+TEST_F(MembershipTest, SoleServerIsReplaced) {
+  start_cluster(1, 1);
+  complete_change({.added_servers = {{}}, .removed_servers = {ServerId{0}}});
+  get_cluster().crash_server(0);
+  expect_commit();
+  get_cluster().expect_convergence();
+}
+
+TEST_F(MembershipTest, CrashedServerIsReplacedAndReturnsWithOldMembership) {
+  start_cluster(3, 1);
+  get_cluster().crash_server(0);
+  complete_change({.added_servers = {{}}, .removed_servers = {ServerId{0}}});
+  const std::uint64_t election_count = get_cluster().get_count("raft.election_started");
+  get_cluster().start_server(0);
+  expect_commit();
+  EXPECT_TRUE(get_cluster().get_process(0).get_cluster_map() == get_map());
+  EXPECT_EQ(get_cluster().get_count("raft.election_started"), election_count);
+}
+
+TEST_F(MembershipTest, AbsentLearnerKeepsOldVotersUntilItIsRemoved) {
+  start_cluster(3, 2);
+  get_cluster().crash_server(4);
+  begin_change({.added_servers = {{}, {}}});
+  get_cluster().run_for(10s);
+  EXPECT_EQ(get_map().membership.phase, MembershipPhase::learning);
+  expect_commit();
+  complete_change({.removed_servers = {ServerId{4}}});
+  EXPECT_EQ(get_map().get_active_server_count(), 4);
+}
+
+TEST_F(MembershipTest, InitialServersWithWipedDataFormNoSecondCluster) {
+  start_cluster(3, 4);
+  complete_change({.added_servers = std::vector<ServerRecord>(4)});
+  for (std::size_t server = 0; server < 3; ++server) {
+    get_cluster().crash_server(server);
+    get_cluster().get_disk(server) = {.membership = get_map().membership};
+    for (std::size_t other = 3; other < 7; ++other) get_cluster().block_link(other, server);
+    get_cluster().start_server(server);
+  }
+  get_cluster().run_for(10s);
+  expect_commit();
+  get_cluster().heal_network();
+  get_cluster().expect_convergence();
+}
+
+TEST_F(MembershipTest, DrainedServerResumes) {
+  start_cluster(4, 1);
+  complete_change({.drained_servers = {ServerId{1}}});
+  for (std::size_t shard = 0; shard < 16; ++shard) EXPECT_NE(get_cluster().find_lease_holder(shard), 1);
+  complete_change({.resumed_servers = {ServerId{1}}});
+  EXPECT_EQ(get_cluster().find_lease_holder(3), 1);
+  get_cluster().expect_convergence();
+}
+
+}  // namespace
+}  // namespace fieldlock
