@@ -42,7 +42,8 @@ class MountSubject : public Subject {
   bool can_take_precedence(const AnyRequest& request, Status actual, Status expected) override {
     if (expected != Status::access_denied && expected != Status::not_permitted) return false;
     if (std::holds_alternative<Link>(request)) return actual == Status::not_permitted;
-    if (std::holds_alternative<Unlink>(request)) return actual == Status::is_directory;
+    if (std::holds_alternative<Unlink>(request) || std::holds_alternative<Create>(request))
+      return actual == Status::is_directory;
     if (std::holds_alternative<Rmdir>(request))
       return actual == Status::not_directory || actual == Status::busy;
     return std::holds_alternative<Rename>(request) &&
