@@ -1,0 +1,67 @@
+# Faults on real processes
+
+## Problem
+
+The simulator runs the protocol, but not the sockets, TLS, threads, journal files or RocksDB. An hour of faults on real
+processes has to fit in bounded memory and disk, run without privileges, and still give a history that the checker can
+decide.
+
+## Decisions
+
+**A new cluster for each round.** The checker needs every mutation since the cluster began and holds them in memory. A
+45 s round of `hot-directory` at 400 jobs/s has about 420,000 calls. The cost is that no round sees an old cluster:
+deep compactions and the expiry of results after 15 minutes are not reached.
+
+**A TCP relay for partitions.** nftables in a network namespace drops real packets, but needs a package and user
+namespaces, which many containers refuse. A server reads its peers' addresses from its own file and connects only to
+lower ids, so one relay port for each pair identifies both ends. A blocked direction holds bytes and delivers them
+later, as TCP retransmission would. It does not reproduce TCP's backoff or an unanswered SYN. Two threads for each
+connection are 240 threads on 16 servers; tests that measure latency without a partition do not use it.
+
+**Several client processes.** SIGSTOP of `fieldlock-bench` stops its writers along with its caches, so it tests little
+of P3. The `conflicts` workload runs the simulator's generator in three processes that share the monotonic clock.
+
+**No upper bounds in tests.** "Never early" is asserted against a client that speaks the wire protocol, renews every
+20 ms, ignores revokes and computes its own expiry. "Does not wait" is asserted as order: the other calls end while the
+chmod is still pending.
+
+**A crash inside a gather.** A gather takes about a millisecond, so a random kill proves nothing. The test blocks one
+contributor's traffic to the authority, which keeps both their quorums, and kills only when the authority's counters show
+a started gather with missing answers.
+
+## What went wrong
+
+- `rename-storm` with 201 sessions gave 61,912 calls, of which 20,709 had several explanations. The check took over a
+  minute and was undecided. With 8 sessions, 4 of 5 rounds were decided, in seconds. The scale of S3 is therefore tested
+  by the generator's own verification, and its atomicity by the checker at 8 sessions.
+- 11 of the first 19 rounds on 3 and 5 servers were undecided, nearly all of them `conflicts`: an outage makes many
+  renames of one file overlap. A later version of the checker decided 5 of the 7 histories that were kept.
+- The first gather test unblocked the relay right after the kill. The dead contributor's held answer then arrived, and
+  the read took 16 ms instead of an election's 500 ms. It now unblocks after the read.
+- The first S1 test had stuck holders on every server. Their expiry would hide a new authority that does not wait for
+  its predecessor's grants, so `SoleHolderTest` has exactly one holder.
+- A run with 5,000 holders counted 94 elections, which looked like the revoke storm starving heartbeats. The count
+  included the set-up on an overloaded machine. Counted from the start of the chmod, a second run had none.
+
+## Planted bugs
+
+Each was compiled into `fieldlockd` alone, and the named tests failed on 3 servers.
+
+| Bug | Caught by |
+|---|---|
+| The journal does not sync | `DiskErrorTest.NothingIsAcknowledgedWithoutAQuorumOfWorkingDisks/FailedSync` |
+| A revoke names the wrong key | All five of `FreshnessTest` |
+| A stuck client is released after 3/4 of its lease | `LeaseExpiryTest`, `SoleHolderTest`, `RevokeStormTest` |
+| No lease wait after failover | `SoleHolderTest.ChmodWaitsForAGrantOfACrashedAuthority`, and the restart variant |
+| No wait for the clients of a restarted server's previous process | `SoleHolderTest.ChmodWaitsForAGrantOfAnAuthorityThatRestartsAtOnce` |
+| Unconfirmed votes count | `RecoveryTest.OldDisksLoseNothingWhileTheOnlyCurrentCopiesAreUnreachable` |
+| A report of totals is added without subtracting the previous one | `GatherCrashTest`, `CrashUnderLoadTest.KillingAllServersLosesNothing` |
+
+## Results
+
+The first campaigns, on 3, 5 and 16 servers, found no violation and no server that exited by itself.
+
+After a crash, creates in the dead server's shards wait about 1.5 s, not just the 0.5 s of an election, because a new
+authority waits out the grants that the dead server may have issued. With 7 of 16 disks lost, the longest wait was 1.9 s
+at 2,000 jobs/s. At 10,000 jobs/s it was 19.3 s, on a machine with a load average of 74 that completed 2,900 jobs/s while
+7 servers copied 2 million files. That run does not separate overload from the cost of the snapshots.
