@@ -39,6 +39,20 @@ Placement is a function of the ordered list of servers, because layouts rely on 
 leaders. A change of the list's length therefore reassigns most shards. At the default tolerance that moves
 little, since nearly every server has every shard; at a low tolerance it copies most of the data.
 
+## Measurement
+
+`hot-directory` at 1,000 jobs/s, with the initial `client.toml`, on one 32-core machine whose load average was 60
+to 80 from other work:
+
+| Step | Duration | Job p99 of the worst second |
+|---|---|---|
+| 8 servers, before the change | | 41 ms |
+| Growth to 16 servers | 6.4 s | 124 ms |
+| Replacement of one | 6.0 s | 85 ms |
+| SIGKILL of 7, all that the client's file listed | | 1,535 ms |
+
+No request failed, and 71.7 million checks found no violation.
+
 ## Failures
 
 The random simulation found two liveness bugs and no safety violation:
@@ -47,3 +61,7 @@ The random simulation found two liveness bugs and no safety violation:
   sync recomputed the commit index.
 - A new server starts with version 0, in which its id exceeds the server count, so the stagger of its first
   checkpoint was several intervals.
+
+With the vote rule removed, the simulation fails at seed 339, and without joint quorums at seed 49. Without the test
+for a settled group it passes 400 seeds, probably because the wait of one lease usually has the same effect. A unit
+test covers that rule.

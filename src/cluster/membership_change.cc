@@ -1,6 +1,7 @@
 #include "cluster/membership_change.h"
 
-#include <algorithm>
+#include <array>
+#include <map>
 #include <thread>
 
 #include "client/runtime/server_survey.h"
@@ -13,7 +14,8 @@ namespace fieldlock {
 namespace {
 
 constexpr Duration poll_interval = 200ms;
-constexpr std::chrono::milliseconds survey_timeout = 2s;
+/// The second applies only if no server answers, so that one silent server delays each survey little.
+constexpr std::array<std::chrono::milliseconds, 2> survey_timeouts{2s, 20s};
 constexpr std::chrono::seconds commit_timeout = 60s;
 
 /// Returns the newest membership that a server reports after it has handled `call`.
@@ -22,34 +24,44 @@ OrError<Membership> survey_membership(const ClusterConfigs& configs, const CallB
   if (!tls) return std::unexpected(tls.error());
   Cluster::Runtime runtime{configs.client.servers, std::move(*tls), 1};
   std::vector<ServerId> servers;
+  servers.reserve(configs.servers.size());
   for (const ServerConfig& config : configs.servers) servers.push_back(config.server);
-  const auto answers = client::survey_servers(runtime, servers, call, survey_timeout);
-  if (!answers) return std::unexpected(answers.error().message);
-  ClusterMap newest_map = configs.current_map;
-  bool has_answer = false;
-  for (const client::ServerAnswer& answer : *answers) {
-    has_answer = has_answer || answer.status;
-    if (answer.status && answer.status->membership.version > newest_map.membership.version &&
-        answer.status->membership.is_valid())
-      newest_map.set_membership(answer.status->membership);
+  for (const std::chrono::milliseconds timeout : survey_timeouts) {
+    const auto answers = client::survey_servers(runtime, servers, call, timeout);
+    if (!answers) return std::unexpected(answers.error().message);
+    Membership newest = configs.current_map.get_membership();
+    bool has_answer = false;
+    for (const client::ServerAnswer& answer : *answers) {
+      if (!answer.status) continue;
+      has_answer = true;
+      const Membership& membership = answer.status->membership;
+      if (membership.version > newest.version && membership.is_valid()) newest = membership;
+    }
+    if (has_answer) return newest;
   }
-  if (!has_answer) return make_failure("no server answers; start the cluster first");
-  return newest_map.get_membership();
+  return make_failure("no server answers; start the cluster first");
 }
 
-/// Repeats `call` until `is_done` accepts the membership, and keeps the files of `directory` current. Returns
-/// the last membership, also after `timeout`.
-OrError<Membership> poll_membership(const std::filesystem::path& directory, const CallBody& call,
-                                    const std::function<bool(const Membership&)>& is_done, Duration timeout) {
-  for (const TimePoint deadline = BootClock::now() + timeout;; std::this_thread::sleep_for(poll_interval)) {
-    const auto configs = read_cluster_configs(directory);
-    if (!configs) return std::unexpected(configs.error());
-    auto membership = survey_membership(*configs, call);
-    if (!membership) return membership;
-    if (auto updated = update_cluster_files(directory, *configs, *membership); !updated)
-      return std::unexpected(updated.error());
-    if (is_done(*membership) || BootClock::now() >= deadline) return membership;
+/// Sends `call` to all servers, and updates the files of `directory` with the newest membership.
+OrError<Membership> refresh_membership(const std::filesystem::path& directory, const CallBody& call) {
+  const auto configs = read_cluster_configs(directory);
+  if (!configs) return std::unexpected(configs.error());
+  auto membership = survey_membership(*configs, call);
+  if (!membership) return membership;
+  if (auto updated = update_cluster_files(directory, *configs, *membership); !updated)
+    return std::unexpected(updated.error());
+  return membership;
+}
+
+/// Repeats `change` until some version follows its base, and returns that version.
+OrError<Membership> submit_change(const std::filesystem::path& directory, const MembershipChange& change) {
+  for (const TimePoint deadline = BootClock::now() + commit_timeout; BootClock::now() < deadline;
+       std::this_thread::sleep_for(poll_interval)) {
+    auto membership = refresh_membership(directory, ChangeMembershipCall{change});
+    if (!membership || membership->version > change.base_version) return membership;
   }
+  return make_failure("the change is not committed after {} s; it needs a quorum, and may still take effect",
+                      commit_timeout.count());
 }
 
 OrError<std::vector<ServerRecord>> make_server_records(const ChangeOptions& options,
@@ -118,22 +130,14 @@ OrError<ChangeReport> commit_change(const ChangeOptions& options) {
   if (!authority) return std::unexpected(authority.error());
   if (auto checked = check_prerequisites(options, *authority); !checked)
     return std::unexpected(checked.error());
-  const auto base =
-      poll_membership(options.directory, StatusCall{}, [](const Membership&) { return true; }, 0s);
+  const auto base = refresh_membership(options.directory, StatusCall{});
   if (!base) return std::unexpected(base.error());
   const auto change = make_change(options, *base, *authority);
   if (!change) return std::unexpected(change.error());
   const auto expected = begin_change(*base, *change);
   if (!expected) return std::unexpected(expected.error());
-  const auto is_newer = [&](const Membership& membership) { return membership.version > base->version; };
-  const auto committed =
-      poll_membership(options.directory, ChangeMembershipCall{*change}, is_newer, commit_timeout);
+  const auto committed = submit_change(options.directory, *change);
   if (!committed) return std::unexpected(committed.error());
-  if (!is_newer(*committed)) {
-    return make_failure(
-        "the change is not committed after {} s; it needs a quorum, and may still take effect",
-        commit_timeout.count());
-  }
   if (committed->servers != expected->servers || committed->target != expected->target)
     return make_failure("another change of membership came first; repeat the command after it");
   ChangeReport report{.membership = *committed};
@@ -142,44 +146,39 @@ OrError<ChangeReport> commit_change(const ChangeOptions& options) {
   return report;
 }
 
-OrError<> launch_servers(const ChangeOptions& options, const std::vector<std::uint32_t>& servers) {
+using LaunchedServers = std::map<std::uint32_t, ServerProcess>;
+
+OrError<LaunchedServers> launch_servers(const ChangeOptions& options,
+                                        const std::vector<std::uint32_t>& servers) {
+  LaunchedServers processes;
   for (const std::uint32_t server : servers) {
     const auto executable = find_server_executable(options.server_executable);
     if (!executable) return std::unexpected(executable.error());
-    const auto process =
-        ServerProcess::launch_server(*executable, get_server_directory(options.directory, server));
+    auto process = ServerProcess::launch_server(*executable, get_server_directory(options.directory, server));
     if (!process) return std::unexpected(process.error());
+    processes.emplace(server, std::move(*process));
   }
-  return {};
+  return processes;
 }
 
-}  // namespace
-
-OrError<ChangeReport> change_membership(const ChangeOptions& options) {
-  auto report = commit_change(options);
-  if (!report || !options.hosts.empty()) return report;
-  if (auto launched = launch_servers(options, report->added_servers); !launched)
-    return std::unexpected(launched.error());
-  auto completed = wait_for_change(options);
-  if (completed) completed->added_servers = report->added_servers;
-  return completed;
-}
-
-OrError<ChangeReport> wait_for_change(const ChangeOptions& options) {
-  const auto is_stable = [](const Membership& membership) {
-    return membership.phase == MembershipPhase::stable;
-  };
+OrError<ChangeReport> wait_until_stable(const ChangeOptions& options,
+                                        const LaunchedServers& launched_servers) {
   const TimePoint deadline = BootClock::now() + options.timeout;
   // The lock is released between polls, because another command may have to remove a server that is absent.
   for (;; std::this_thread::sleep_for(poll_interval)) {
     const auto lock = lock_cluster_directory(options.directory);
     if (!lock) return std::unexpected(lock.error());
-    const auto membership = poll_membership(options.directory, StatusCall{}, is_stable, 0s);
+    const auto membership = refresh_membership(options.directory, StatusCall{});
     if (!membership) return std::unexpected(membership.error());
-    if (is_stable(*membership)) {
+    if (membership->phase == MembershipPhase::stable) {
       if (auto stopped = stop_removed_servers(options.directory, *membership); !stopped)
         return std::unexpected(stopped.error());
       return ChangeReport{.membership = *membership};
+    }
+    for (const auto& [server, process] : launched_servers) {
+      if (!process.wait_for_exit(0s)) continue;
+      return make_failure("the change waits until server {} is started or removed; it exited with: {}",
+                          server, process.read_last_log_line());
     }
     if (BootClock::now() >= deadline) {
       return make_failure(
@@ -188,5 +187,19 @@ OrError<ChangeReport> wait_for_change(const ChangeOptions& options) {
     }
   }
 }
+
+}  // namespace
+
+OrError<ChangeReport> change_membership(const ChangeOptions& options) {
+  auto report = commit_change(options);
+  if (!report || !options.hosts.empty()) return report;
+  const auto launched_servers = launch_servers(options, report->added_servers);
+  if (!launched_servers) return std::unexpected(launched_servers.error());
+  auto completed = wait_until_stable(options, *launched_servers);
+  if (completed) completed->added_servers = report->added_servers;
+  return completed;
+}
+
+OrError<ChangeReport> wait_for_change(const ChangeOptions& options) { return wait_until_stable(options, {}); }
 
 }  // namespace fieldlock

@@ -168,6 +168,12 @@ void RaftGroup::begin_snapshot_installation() {
   election_.reset();
 }
 
+void RaftGroup::begin_log_removal() {
+  end_role();
+  state_.is_confirmed = false;
+  begin_snapshot_installation();
+}
+
 void RaftGroup::finish_snapshot_installation(LogPosition position) {
   state_.log = RaftLog{position};
   state_.commit_index = position.index;

@@ -50,6 +50,8 @@ class RaftGroup {  // NOLINT(cppcoreguidelines-special-member-functions)
   [[nodiscard]] bool offer_snapshot(LogPosition position);
   /// Freezes the log until finish_snapshot_installation.
   void begin_snapshot_installation();
+  /// As begin_snapshot_installation, for an empty snapshot on a server that is no member.
+  void begin_log_removal();
   void finish_snapshot_installation(LogPosition position);
   [[nodiscard]] bool is_installing_snapshot() const { return installation_term_.has_value(); }
 

@@ -136,8 +136,17 @@ class Replicator::Components {
   }
 
   void adopt_membership(const Membership& membership) {
+    const bool is_change_complete = membership.phase == MembershipPhase::stable &&
+                                    membership.version == context_.cluster_map.membership.version + 1;
     environment_.listener.on_membership_learned(membership);
     configure_replicas({});
+    // A server that skipped versions may have learned an outdated one, in which it lacks shards that it
+    // holds.
+    if (is_change_complete && context_.cluster_map.is_active(self_)) {
+      for (const auto& replica : replicas_) {
+        if (!replica->is_member()) snapshot_receiver_.erase_replica_state(*replica);
+      }
+    }
     broadcast_status();
   }
 

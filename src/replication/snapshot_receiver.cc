@@ -52,7 +52,6 @@ void SnapshotReceiver::write_next_chunk(Transfer& transfer) {
   });
 }
 
-// The log is dropped first: after a crash, its entries must not appear to continue the snapshot.
 void SnapshotReceiver::begin_installation(Transfer& transfer) {
   RaftGroup& group = transfer.replica->get_group();
   if (!group.is_following(transfer.sender, transfer.term) || !group.offer_snapshot(transfer.position)) {
@@ -60,6 +59,23 @@ void SnapshotReceiver::begin_installation(Transfer& transfer) {
     return;
   }
   group.begin_snapshot_installation();
+  reset_journal_and_install(transfer);
+}
+
+void SnapshotReceiver::erase_replica_state(ShardReplica& replica) {
+  if (replica.get_last_index() == 0 || replica.get_group().is_installing_snapshot()) return;
+  environment_.context.counters.record("membership.replica_erased");
+  const ShardId shard = replica.get_shard();
+  transfers_.erase(shard);
+  Transfer& transfer = transfers_[shard];
+  transfer = {
+      .replica = &replica, .sender = replica.get_state().self, .writer = store_.open_snapshot_writer(shard)};
+  replica.get_group().begin_log_removal();
+  reset_journal_and_install(transfer);
+}
+
+// The log is dropped first: after a crash, its entries must not appear to continue the snapshot.
+void SnapshotReceiver::reset_journal_and_install(Transfer& transfer) {
   SyncBatcher& journal = environment_.journal;
   journal.append(ResetRecord{transfer.replica->get_shard()});
   journal.request_sync();
@@ -84,7 +100,7 @@ void SnapshotReceiver::acknowledge(const Transfer& transfer, bool is_finished) {
 }
 
 void SnapshotReceiver::finish_transfer(Transfer& transfer) {
-  acknowledge(transfer, true);
+  if (transfer.sender != transfer.replica->get_state().self) acknowledge(transfer, true);
   finished_writers_.push_back(std::move(transfer.writer));
   transfers_.erase(transfer.replica->get_shard());
 }

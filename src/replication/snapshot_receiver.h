@@ -17,6 +17,8 @@ class SnapshotReceiver {
       : environment_(environment), checkpointer_(checkpointer), store_(store) {}
 
   void handle_chunk(ServerId server, ShardReplica& replica, SnapshotChunk chunk);
+  /// Frees the log and the stored state of `replica`, which is no member, by installing an empty snapshot.
+  void erase_replica_state(ShardReplica& replica);
   /// Discards the transfers that their senders have abandoned.
   void tick();
 
@@ -24,7 +26,7 @@ class SnapshotReceiver {
   struct Transfer {
     std::uint64_t id = 0;
     ShardReplica* replica = nullptr;
-    ServerId sender{};
+    ServerId sender{};  ///< This server for an empty snapshot.
     Term term{};
     LogPosition position;
     std::unique_ptr<SnapshotWriter> writer;
@@ -37,6 +39,7 @@ class SnapshotReceiver {
   Transfer* find_or_start_transfer(ServerId server, ShardReplica& replica, const SnapshotChunk& chunk);
   void write_next_chunk(Transfer& transfer);
   void begin_installation(Transfer& transfer);
+  void reset_journal_and_install(Transfer& transfer);
   void install(Transfer& transfer);
   void acknowledge(const Transfer& transfer, bool is_finished);
   void finish_transfer(Transfer& transfer);

@@ -132,6 +132,73 @@ TEST_F(RaftGroupTest, UnconfirmedCandidateNeedsEveryVote) {
   EXPECT_NE(group.find_leader_role(), nullptr);
 }
 
+TEST_F(RaftGroupTest, RefusesCandidateWithOlderConfiguration) {
+  advance_time(timing.get_start_wait());
+  group.reconfigure({.version = 3, .voters = {second, third}});
+  EXPECT_FALSE(request_vote(second, {Term{1}, ElectionKind::vote, {}, 2}));
+  EXPECT_TRUE(request_vote(second, {Term{1}, ElectionKind::vote, {}, 3}));
+}
+
+TEST_F(RaftGroupTest, StaysUnconfirmedWithoutTheLeadersConfiguration) {
+  advance_time(timing.get_start_wait());
+  const AppendRequest request{
+      .term = Term{1}, .confirmation = Confirmation{own_incarnation, 0}, .configuration_version = 1};
+  group.receive(second, first_incarnation, request);
+  EXPECT_FALSE(group.get_state().is_confirmed);
+  group.reconfigure({.version = 1, .voters = {ServerId{0}, second, third}});
+  group.receive(second, first_incarnation, request);
+  EXPECT_TRUE(group.get_state().is_confirmed);
+}
+
+TEST_F(RaftGroupTest, JointConfigurationCommitsWithBothMajorities) {
+  become_authority();
+  group.reconfigure({.version = 2, .voters = {ServerId{0}, third}, .outgoing_voters = {ServerId{0}, second}});
+  for (const auto& [early_server, late_server] : {std::pair{second, third}, std::pair{third, second}}) {
+    group.find_leader_role()->propose(share_bytes(""));
+    sync_journal();
+    const LogIndex index = group.get_state().log.get_last_index();
+    acknowledge(early_server, index, true);
+    EXPECT_EQ(group.get_state().commit_index, index - 1);
+    acknowledge(late_server, index, true);
+    EXPECT_EQ(group.get_state().commit_index, index);
+  }
+}
+
+TEST_F(RaftGroupTest, ConfigurationSettlesOnceAQuorumHasItAndTheEarlierEntries) {
+  become_authority();
+  group.find_leader_role()->propose(share_bytes(""));
+  sync_journal();
+  group.reconfigure({.version = 2, .voters = {ServerId{0}, third}, .outgoing_voters = {ServerId{0}, second}});
+  const auto is_settled_after = [&](ServerId server, LogIndex match_index, std::uint64_t version) {
+    const auto request = get_last_sent<AppendRequest>(server);
+    group.receive(server, first_incarnation,
+                  AppendResponse{request.term, request.send_time, request.generation, AppendOutcome::accepted,
+                                 0, match_index, true, version});
+    return group.find_leader_role()->is_configuration_settled();
+  };
+  EXPECT_FALSE(is_settled_after(second, 2, 2));
+  EXPECT_FALSE(is_settled_after(third, 1, 2));
+  EXPECT_FALSE(is_settled_after(third, 2, 1));
+  EXPECT_TRUE(is_settled_after(third, 2, 2));
+}
+
+TEST_F(RaftGroupTest, AcknowledgementOfLearnerDoesNotCountAfterItsPromotion) {
+  become_authority();
+  group.reconfigure({.version = 1, .voters = {ServerId{0}, second}, .learners = {third}});
+  group.find_leader_role()->propose(share_bytes(""));
+  sync_journal();
+  acknowledge(third, 2, true);
+  const auto old_request = get_last_sent<AppendRequest>(third);
+  advance_time(1ms);
+  group.reconfigure({.version = 3, .voters = {ServerId{0}, third}});
+  group.receive(
+      third, first_incarnation,
+      AppendResponse{old_request.term, old_request.send_time, 0, AppendOutcome::accepted, 0, 2, true});
+  EXPECT_EQ(group.get_state().commit_index, 1);
+  acknowledge(third, 2, true);
+  EXPECT_EQ(group.get_state().commit_index, 2);
+}
+
 TEST_F(RaftGroupTest, IgnoresVotesAfterBallotDuration) {
   win_pre_vote();
   grant_vote(second, true);

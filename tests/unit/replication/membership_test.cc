@@ -105,6 +105,17 @@ TEST_F(MembershipTest, InitialServersWithWipedDataFormNoSecondCluster) {
   get_cluster().expect_convergence();
 }
 
+TEST_F(MembershipTest, FormerVotersEraseTheirCopies) {
+  start_cluster(3, 3);
+  complete_change({.added_servers = std::vector<ServerRecord>(3), .failure_tolerance = 1});
+  get_cluster().expect_convergence();
+  for (std::uint16_t server = 0; server < 6; ++server) {
+    const auto& shards = get_cluster().get_disk(server).shards;
+    const bool has_copy = shards.contains(ShardId{2}) && !shards.at(ShardId{2}).pairs.empty();
+    EXPECT_EQ(has_copy, server >= 2 && server <= 4) << server;
+  }
+}
+
 TEST_F(MembershipTest, DrainedServerResumes) {
   start_cluster(4, 1);
   complete_change({.drained_servers = {ServerId{1}}});

@@ -162,7 +162,7 @@ TEST(RandomFaultsTest, KeepsGuaranteesAndConverges) {
        {"raft.election_won", "raft.recovery_election_won", "raft.log_truncated", "raft.follower_restarted",
         "raft.quorum_lost", "raft.transfer_started", "raft.transfer_abandoned", "raft.commit_hedged",
         "replication.slow_sync", "replication.snapshot_installed", "replication.snapshot_chunks_resent",
-        "test.membership_changed"})
+        "test.membership_changed", "membership.replica_erased"})
     EXPECT_GT(totals.get(event), 0) << event;
 }
 
