@@ -11,3 +11,7 @@ target_link_libraries(publish_file PRIVATE fieldlock::client)
 
 add_executable(publish_file_c publish_file.c)
 target_link_libraries(publish_file_c PRIVATE fieldlock::c)
+if(FIELDLOCK_SANITIZERS)
+  # The instrumented library needs the C++ part of the sanitizer's runtime.
+  set_target_properties(publish_file_c PROPERTIES LINKER_LANGUAGE CXX)
+endif()
