@@ -149,3 +149,13 @@ void RocksDatabase::wait_for_compaction() const {
 }
 
 }  // namespace fieldlock
+
+#if __has_feature(thread_sanitizer)
+/// Debian's RocksDB is not instrumented, so ThreadSanitizer misses the guards of its function-local statics,
+/// and reports two threads that open their first table files together. Those statics are the registry of
+/// cache deleters and a std::unordered_set of strings, a type that Fieldlock does not use.
+extern "C" const char* __tsan_default_suppressions() {  // NOLINT(readability-identifier-naming)
+  return "race:rocksdb::RegisterCacheDeleterRole\n"
+         "race:^std::_Hashtable<std::__cxx11::basic_string*std::__detail::_Identity\n";
+}
+#endif
