@@ -72,6 +72,28 @@ bool Model::stop_tracking_links(InodeId inode) {
   return true;
 }
 
+void Model::expire_contradicted_links(Register& links, Time now) {
+  const auto binds_inode = [&](const Version* version) {
+    return std::get<InodeId>(version->value) == links.get_key().inode;
+  };
+  Links possible_links;
+  for (const Version* version : links.get_live_versions()) {
+    for (const ParentLink& link : std::get<Links>(version->value)) {
+      if (std::ranges::count(possible_links, link) == 0) possible_links.push_back(link);
+    }
+  }
+  for (const ParentLink& link : possible_links) {
+    const auto& bindings = get_register({link.directory, Field::name, link.name}).get_live_versions();
+    const bool may_exist = std::ranges::any_of(bindings, binds_inode);
+    if (bindings.empty() || may_exist != std::ranges::all_of(bindings, binds_inode)) continue;
+    for (Version* version : std::vector{links.get_live_versions()}) {
+      const bool has_link = std::ranges::count(std::get<Links>(version->value), link) != 0;
+      // An uncommitted version can still become current, after the name has changed again.
+      if (version->is_committed && has_link != may_exist) links.expire(*version, now, now);
+    }
+  }
+}
+
 InodeId Model::normalize(InodeId inode) const {
   return has_untracked_file_ && inode != InodeId{} && get_inode(inode).is_untracked ? any_file : inode;
 }

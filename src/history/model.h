@@ -70,6 +70,8 @@ class Model {
   bool stop_tracking(InodeId inode);
   /// Returns false if `inode` is a directory, or its links are already untracked.
   bool stop_tracking_links(InodeId inode);
+  /// Expires the versions of a non-directory's `links` that disagree with a name whose binding is certain.
+  void expire_contradicted_links(Register& links, Time now);
   [[nodiscard]] bool has_untracked_links(InodeId inode) const { return get_inode(inode).has_untracked_links; }
   /// Returns whether `key` is an attribute of an untracked file.
   [[nodiscard]] bool is_untracked(const RegisterKey& key) const {

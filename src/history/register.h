@@ -71,6 +71,7 @@ class Register {
 
   [[nodiscard]] const RegisterKey& get_key() const { return key_; }
   [[nodiscard]] std::size_t get_live_count() const { return live_.size(); }
+  [[nodiscard]] const std::vector<Version*>& get_live_versions() const { return live_; }
   void add_version(Version& version) { live_.push_back(&version); }
 
   /// Calls `visit` with each version that may have been current at `since` or later.

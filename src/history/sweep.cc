@@ -10,7 +10,7 @@ namespace {
 /// Each possible set of links costs every open mutation time, so an inode with too many loses precision.
 void limit_link_versions(Model& model, const Register& links, std::size_t open_mutation_count) {
   if (open_mutation_count > 64 && links.get_live_count() > 16) model.stop_tracking(links.get_key().inode);
-  if (links.get_live_count() > 64) model.stop_tracking_links(links.get_key().inode);
+  if (links.get_live_count() > 512) model.stop_tracking_links(links.get_key().inode);
 }
 
 bool is_refusal(Status status) { return status == Status::retry || status == Status::lock_lost; }
@@ -64,6 +64,7 @@ void Sweep::run() {
       ends.pop();
     }
     run_queues();
+    expire_contradicted_links();
   }
   report_.get_counts(Check::name).undecided_count +=
       calls_.size() - next + ends.size() + (is_stopped_ ? 1 : 0);
@@ -163,8 +164,10 @@ void Sweep::announce(CallIndex index, OpenMutation& mutation, const Evaluation& 
     } else if (changed->attribution && changed->attribution->check != Check::unknown) {
       changed->attribution.reset();
     }
-    if (changed->get_key().field == Field::links)
+    if (changed->get_key().field == Field::links) {
       limit_link_versions(model_, *changed, open_mutations_.size());
+      watch_links(*changed);
+    }
     std::erase_if(changed->subscribers, [&](CallIndex subscriber) {
       const auto position = open_mutations_.find(subscriber);
       if (position == open_mutations_.end() || position->second.is_committed) return true;
@@ -174,6 +177,22 @@ void Sweep::announce(CallIndex index, OpenMutation& mutation, const Evaluation& 
       return false;
     });
   }
+}
+
+void Sweep::watch_links(Register& links) {
+  constexpr std::size_t max_watched_count = 16;
+  std::erase(ambiguous_links_, &links);
+  if (ambiguous_links_.size() == max_watched_count) ambiguous_links_.erase(ambiguous_links_.begin());
+  ambiguous_links_.push_back(&links);
+}
+
+void Sweep::expire_contradicted_links() {
+  std::erase_if(ambiguous_links_, [&](const Register* links) {
+    const InodeId inode = links->get_key().inode;
+    return links->get_live_count() <= 1 || model_.has_untracked_links(inode) ||
+           model_.get_inode(inode).type == FileType::directory;
+  });
+  for (Register* links : ambiguous_links_) model_.expire_contradicted_links(*links, now_);
 }
 
 void Sweep::subscribe(CallIndex index, OpenMutation& mutation, Register& source) {

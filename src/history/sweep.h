@@ -42,6 +42,9 @@ class Sweep {
   void attribute_refused_writes(CallIndex index);
 
   void announce(CallIndex index, OpenMutation& mutation, const Evaluation& evaluation);
+  void watch_links(Register& links);
+  /// Requires empty queues, because only then has every name all its possible versions.
+  void expire_contradicted_links();
   void subscribe(CallIndex index, OpenMutation& mutation, Register& source);
   void commit(CallIndex index, const Version* observed);
   void run_queues();
@@ -60,7 +63,9 @@ class Sweep {
   std::vector<InodeId> subjects_;
   absl::node_hash_map<CallIndex, OpenMutation> open_mutations_;
   std::deque<CallIndex> announce_queue_;
-  std::deque<const Version*> commit_queue_;  ///< Observed versions of open mutations.
+  std::deque<const Version*> commit_queue_;
+  std::vector<Register*> ambiguous_links_;  ///< Recently written, and with several live versions.  ///<
+                                            ///< Observed versions of open mutations.
   std::map<std::pair<std::uint64_t, std::string_view>, Traversal> traversals_;  ///< By session and cursor.
 };
 

@@ -55,6 +55,9 @@ TEST(StatisticsCheck, ReplacingRenameChangesTheBytesOfEachFileSeparately) {
                            .with(5, 6, SetSize{"/g", 3})
                            .with(10, 40, Rename{"/g", "/d/f"});
   EXPECT_TRUE(history.with(20, 30, Stat{"/d"}, make_dirstat(1, 0)).passes(Check::direct_statistics));
+  EXPECT_TRUE(history.with(20, 30, Stat{"/d"}, make_dirstat(1, 4)).passes(Check::direct_statistics));
+  EXPECT_TRUE(history.with(20, 30, Stat{"/d"}, make_dirstat(0, 1)).violates(Check::direct_statistics));
+  EXPECT_TRUE(history.with(20, 30, Stat{"/d"}, make_dirstat(2, 1)).violates(Check::direct_statistics));
   EXPECT_TRUE(history.with(20, 30, Stat{"/d"}, make_dirstat(1, 5)).violates(Check::direct_statistics));
   EXPECT_TRUE(history.with(50, 60, Stat{"/d"}, make_dirstat(1, 0)).violates(Check::direct_statistics));
 }

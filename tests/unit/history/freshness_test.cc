@@ -59,6 +59,19 @@ TEST(FieldGroupCheck, AllLinksShareOneInode) {
   EXPECT_TRUE(history.with(50, 60, ListXattr{"/d/f"}, ListXattrReply{}).violates(Check::field_group));
 }
 
+TEST(FieldGroupCheck, CertainNameDecidesTheLinkCount) {
+  const auto history = HistoryBuilder{}
+                           .with(1, 2, Create{"/g"}, InodeReply{other_inode})
+                           .with(10, 20, Rename{"/g", "/d/f"})
+                           .with(10, 20, Link{"/d/f", "/h"})
+                           .with(30, 40, Stat{"/h", Groups::none}, make_stat(other_inode));
+  const auto make_reply = [](std::uint32_t count) {
+    return StatReply{{.inode = other_inode, .link = LinkGroup{count}}};
+  };
+  EXPECT_TRUE(history.with(50, 60, Stat{"/h"}, make_reply(2)).passes(Check::field_group));
+  EXPECT_EQ(history.with(50, 60, Stat{"/h"}, make_reply(1)).check().get_verdict(), Verdict::violated);
+}
+
 TEST(PathCheck, RenameOfAnAncestorGovernsThePath) {
   const auto history = HistoryBuilder{}.with(10, 20, Rename{"/d", "/e"});
   EXPECT_TRUE(history.with(30, 40, Stat{"/e/../e/f"}, make_stat(file_inode)).passes(Check::path));
