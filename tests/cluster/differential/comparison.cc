@@ -123,7 +123,8 @@ class Comparison {
     const std::string expected_text =
         format_normalized(expected, [&](InodeId inode) { return inodes_[inode]; });
     const std::string actual_text = format_normalized(actual, std::identity{});
-    if (expected_text != actual_text && !is_other_rename_error(request, expected_text, actual_text)) {
+    if (expected_text != actual_text &&
+        !is_older_kernel_error(request, credentials, expected_text, actual_text)) {
       ADD_FAILURE() << format_call(addressed, credentials) << "\n  kernel:    " << expected_text
                     << "\n  fieldlock: " << actual_text;
       ++difference_count_;
@@ -139,15 +140,18 @@ class Comparison {
     if (subject_->has_handles()) std::ignore = compare_call(request, {}, inodes_.at(entry.attributes.inode));
   }
 
-  /// Renaming a non-directory onto its ancestor with a trailing slash has two errors. Linux versions differ
-  /// in which one they report.
-  bool is_other_rename_error(const AnyRequest& request, std::string_view expected, std::string_view actual) {
-    const auto* rename = std::get_if<Rename>(&request);
-    if (rename == nullptr || expected != "ENOTEMPTY" || actual != "ENOTDIR") return false;
-    const std::string& path = rename->location.path;
-    if (!path.ends_with('/') && !rename->new_location.path.ends_with('/')) return false;
-    const Stat stat{path.substr(0, path.find_last_not_of('/') + 1), Groups::none, false};
-    return std::get<StatReply>(kernel_->execute(stat, {}).value()).attributes.type != FileType::directory;
+  /// Renaming a non-directory onto its ancestor with a trailing slash is ENOTEMPTY, but ENOTDIR on older
+  /// kernels. Without the slash every kernel reports ENOTEMPTY, which identifies that case.
+  bool is_older_kernel_error(const AnyRequest& request, const Credentials& credentials,
+                             std::string_view expected, std::string_view actual) {
+    if (!std::holds_alternative<Rename>(request) || expected != "ENOTDIR" || actual != "ENOTEMPTY")
+      return false;
+    Rename rename = std::get<Rename>(request);
+    for (std::string* path : {&rename.location.path, &rename.new_location.path}) {
+      while (path->size() > 1 && path->ends_with('/')) path->pop_back();
+    }
+    const Result<AnyReply> result = kernel_->execute(rename, credentials);
+    return !result && result.error().status == Status::not_empty;
   }
 
   void audit_xattrs(const std::string& path) {

@@ -46,6 +46,19 @@ TEST_P(Differential, AgreesWithTheKernel) {
   compare_with_kernel(subject, cluster.get_temporary_directory() / "kernel", GetParam());
 }
 
+/// Older kernels report ENOTDIR here, so the comparison alone would not detect that error on them.
+TEST(RenameErrors, AncestryPrecedesTheTrailingSlash) {
+  const TestCluster cluster{{.server_count = 1}};
+  Client client = cluster.open_session(0);
+  ASSERT_TRUE(client.call(Mkdir{"/d"}));
+  ASSERT_TRUE(client.call(Create{"/d/f"}));
+  for (const Rename& rename : {Rename{"/d/f/", "/d"}, Rename{"/d/f", "/d/"}}) {
+    const auto result = client.call(rename);
+    ASSERT_FALSE(result);
+    EXPECT_EQ(result.error().status, Status::not_empty);
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, Differential, testing::Range(0, 4));
 
 }  // namespace
