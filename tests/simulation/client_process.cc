@@ -26,6 +26,7 @@ void ClientProcess::crash() {
   core_.reset();
   for (HistoryRecord& record : std::exchange(open_calls_, {})) {
     record.result = std::unexpected(Error{is_read_request(record.request) ? Status::retry : Status::unknown});
+    record.end_ns = get_world().get_time().count();
     add_record(std::move(record));
   }
   for (const auto& [server, connection] : std::exchange(connections_, {})) {
@@ -62,6 +63,7 @@ Callback<AnyReply> ClientProcess::begin_call(HistoryRecord record, Continuation 
     HistoryRecord finished = std::move(*position);
     open_calls_.erase(position);
     finished.result = std::move(result);
+    finished.end_ns = get_world().get_time().count();
     add_record(finished);
     deliver([finished = std::move(finished), continuation = std::move(continuation)]() mutable {
       continuation(finished);
@@ -70,7 +72,6 @@ Callback<AnyReply> ClientProcess::begin_call(HistoryRecord record, Continuation 
 }
 
 void ClientProcess::add_record(HistoryRecord record) {
-  record.end_ns = get_world().get_time().count();
   if (!record.result) record.result.error().pending.reset();
   if (get_world().is_tracing()) {
     std::string line;

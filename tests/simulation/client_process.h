@@ -39,6 +39,9 @@ class ClientProcess final : public Process, public ClientEndpoint, private Clien
   void resend(const HistoryRecord& unknown, std::chrono::milliseconds timeout, Continuation continuation);
 
   [[nodiscard]] Network::Host get_host() const { return host_; }
+  [[nodiscard]] std::optional<ServerId> get_server() const {
+    return core_ ? core_->get_server() : std::nullopt;
+  }
 
   void receive(ServerId server, ConnectionId connection, std::optional<std::string> frame) override;
 

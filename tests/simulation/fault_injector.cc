@@ -22,6 +22,7 @@ FaultInjector::FaultInjector(World& world, std::uint64_t seed, FaultTargets targ
               {"server_crash", 4, &FaultInjector::crash_server},
               {"minority_crash", 1, &FaultInjector::crash_minority},
               {"power_loss", 1, &FaultInjector::cut_power},
+              {"stalled_power_loss", 1, &FaultInjector::cut_power_after_stall},
               {"disk_replacement", 4, &FaultInjector::replace_disk},
               {"server_pause", 3, &FaultInjector::pause_server},
               {"disk_stall", 2, &FaultInjector::stall_disk},
@@ -29,6 +30,7 @@ FaultInjector::FaultInjector(World& world, std::uint64_t seed, FaultTargets targ
               {"partition", 3, &FaultInjector::partition_servers},
               {"server_isolation", 3, &FaultInjector::isolate_server},
               {"blocked_link", 3, &FaultInjector::block_link},
+              {"holder_isolation", 4, &FaultInjector::isolate_holder},
               {"client_pause", 3, &FaultInjector::pause_client},
               {"client_cut_off", 3, &FaultInjector::cut_off_client},
               {"connection_reset", 3, &FaultInjector::reset_client_connections},
@@ -104,8 +106,22 @@ void FaultInjector::cut_power() {
   }
 }
 
+void FaultInjector::cut_power_after_stall() {
+  // Shorter than the stall after which a leader steps down, so that writes continue until the power loss.
+  const Duration duration = random_.draw_duration(50ms, 300ms);
+  for (ServerProcess* server : targets_.servers) server->stall_disk(duration + 1ms);
+  world_.schedule(duration, [this] {
+    if (is_active_) cut_power();
+  });
+}
+
 void FaultInjector::replace_disk() {
-  std::erase_if(bad_disks_, [&](ServerId id) { return targets_.servers.at(get_host(id))->is_up(); });
+  std::erase_if(bad_disks_, [&](ServerId id) {
+    ServerProcess& candidate = *targets_.servers.at(get_host(id));
+    return candidate.is_up() && std::ranges::all_of(targets_.servers, [&](ServerProcess* other) {
+             return other->get_disk().membership.version <= candidate.get_cluster_map().membership.version;
+           });
+  });
   ServerProcess& server = draw_server();
   if (!bad_disks_.contains(server.get_id()) && bad_disks_.size() >= targets_.failure_tolerance) return;
   bad_disks_.insert(server.get_id());
@@ -175,6 +191,22 @@ void FaultInjector::isolate(ServerId server) {
 }
 
 void FaultInjector::isolate_server() { isolate(draw_server().get_id()); }
+
+void FaultInjector::isolate_holder() {
+  // The last client may be the one that polls the root directory, whose preferred leader is the first server.
+  const ClientProcess& holder = random_.draw_percent(70) ? *targets_.clients.back() : draw_client();
+  const ServerId isolated = holder.get_server().value_or(ServerId{});
+  std::vector<Network::Host> inside{get_host(isolated)};
+  std::vector<Network::Host> servers;
+  for (const ClientProcess* client : targets_.clients) {
+    if (client->get_server() == isolated) inside.push_back(client->get_host());
+  }
+  for (const ServerProcess* server : targets_.servers) servers.push_back(get_host(server->get_id()));
+  block_between(inside, servers);
+  if (random_.draw_percent(40)) return;
+  targets_.servers.front()->crash(false);
+  restart_later(*targets_.servers.front());
+}
 
 void FaultInjector::block_link() {
   const Network::Host from = get_host(draw_server().get_id());

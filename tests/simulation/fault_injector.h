@@ -38,12 +38,15 @@ class FaultInjector {
   void crash_server();
   void crash_minority();
   void cut_power();
+  void cut_power_after_stall();
   void replace_disk();
   void pause_server();
   void stall_disk();
   void step_wall_clock();
   void partition_servers();
   void isolate_server();
+  /// Cuts off a session server and its clients, which then keep their grants, and may crash an authority.
+  void isolate_holder();
   void block_link();
   void degrade_links();
   void pause_client();

@@ -118,6 +118,12 @@ AnyRequest RequestGenerator::draw_cacheable_read() {
   return Stat{path, draw_groups(Groups::simple)};
 }
 
+AnyRequest RequestGenerator::make_polled_read() { return GetXattr{"/", "user.polled"}; }
+
+AnyRequest RequestGenerator::draw_polled_write() {
+  return SetXattr{"/", "user.polled", std::to_string(++value_count_)};
+}
+
 Lock RequestGenerator::draw_lock() {
   return {random_.pick_from(watched_paths_), random_.pick({Groups::xattr, Groups::ownership, Groups::simple}),
           random_.draw_percent(75)};

@@ -21,6 +21,9 @@ class RequestGenerator {
   [[nodiscard]] AnyRequest draw_request();
   /// Returns a read of one of the few paths that clients keep in their caches.
   [[nodiscard]] AnyRequest draw_cacheable_read();
+  /// These two address an xattr of the root directory that no other request writes.
+  [[nodiscard]] static AnyRequest make_polled_read();
+  [[nodiscard]] AnyRequest draw_polled_write();
   [[nodiscard]] Lock draw_lock();
   /// Returns a write to a group that `lock` covers.
   [[nodiscard]] AnyRequest draw_fenced_write(const Lock& lock);

@@ -14,7 +14,7 @@ CampaignResult run_seeds(std::uint64_t first_seed, std::uint64_t last_seed, bool
 void expect_no_failure(const CampaignResult& result) {
   for (const auto& [seed, failure] : result.failures) ADD_FAILURE() << "seed " << seed << ": " << failure;
   // An undecided seed is no pass, so the checker must decide nearly all of them.
-  EXPECT_LE(result.undecided_seeds.size() * 10, result.seed_count);
+  EXPECT_LE(result.undecided_seeds.size() * 25, result.seed_count);
 }
 
 void expect_counters(const CampaignResult& result, std::initializer_list<std::string_view> prefixes) {
@@ -48,7 +48,8 @@ TEST(Simulation, PromisesHoldUnderFaults) {
   expect_counters(
       result, {"fault.asymmetric_block", "fault.client_crash", "fault.client_cut_off", "fault.client_pause",
                "fault.disk_rolled_back", "fault.disk_wiped", "fault.frame_delayed", "fault.frame_duplicated",
-               "fault.frame_lost", "fault.partition", "fault.power_loss", "fault.server_pause"});
+               "fault.frame_lost", "fault.holder_isolation", "fault.stalled_power_loss", "fault.partition",
+               "fault.power_loss", "fault.server_pause"});
   expect_counters(result, {"crash_at.gather.", "crash_at.merge.", "crash_at.recall.", "crash_at.report.",
                            "crash_at.split.", "crash_at.txn."});
   expect_counters(result,

@@ -31,7 +31,14 @@ Workload::Workload(World& world, std::uint64_t seed, std::vector<ClientProcess*>
       burst_interval_(random_.pick<Duration>({100ms, 200ms, 500ms})),
       abandon_percent_(random_.pick({0U, 0U, 0U, 15U})) {
   const bool has_lockers = random_.draw_percent(40);
+  // A client with calls in flight leaves a silent server and drops its grants, which hides an early expiry.
+  const bool has_polling_client = clients_.size() > 2 && random_.draw_percent(60);
+  if (has_polling_client) workers_.push_back({clients_.front(), Role::polled_writer});
   for (ClientProcess* client : clients_) {
+    if (has_polling_client && client == clients_.back()) {
+      workers_.push_back({client, Role::polled_reader});
+      continue;
+    }
     const std::uint64_t worker_count = random_.draw_between(1, 3);
     for (std::uint64_t index = 0; index < worker_count; ++index) workers_.push_back({client, Role::mixed});
     if (random_.draw_percent(60)) workers_.push_back({client, Role::cached_reader});
@@ -83,7 +90,8 @@ void Workload::start_worker(Worker& worker) {
 
 Duration Workload::draw_think_time(Role role) {
   if (is_finishing_) return random_.draw_duration(0ms, 5ms);
-  if (role == Role::cached_reader) return random_.draw_duration(0ms, 50ms);
+  if (role == Role::cached_reader || role == Role::polled_reader) return random_.draw_duration(0ms, 50ms);
+  if (role == Role::polled_writer) return random_.draw_duration(300ms, 1500ms);
   if (role == Role::locker) return random_.draw_duration(0ms, 1500ms);
   if (random_.draw_percent(65)) return random_.draw_duration(0ms, 2ms);
   // All workers resume together, so that few calls give many races.
@@ -107,6 +115,9 @@ void Workload::run_step(Worker& worker) {
     worker.is_stopped = true;
     return;
   }
+  if (worker.role == Role::polled_reader)
+    return run_request(worker, RequestGenerator::make_polled_read(), {});
+  if (worker.role == Role::polled_writer) return run_request(worker, generator_.draw_polled_write(), {});
   if (worker.role != Role::locker) {
     AnyRequest request =
         worker.role == Role::mixed ? generator_.draw_request() : generator_.draw_cacheable_read();

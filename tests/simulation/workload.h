@@ -27,7 +27,7 @@ class Workload {
   [[nodiscard]] const std::vector<std::string>& get_failures() const { return failures_; }
 
  private:
-  enum class Role : std::uint8_t { mixed, cached_reader, locker };
+  enum class Role : std::uint8_t { mixed, cached_reader, locker, polled_reader, polled_writer };
 
   struct Worker {
     ClientProcess* client = nullptr;
