@@ -18,8 +18,13 @@ removals. The test fails if any operation never succeeds or a listed error never
 ## Findings
 
 In the first eight seeds on a real cluster, the only difference was a rename of a non-directory onto one of its ancestors
-with a trailing slash (4 of 32,000 calls). Linux 7.3 reports `ENOTEMPTY`; Fieldlock reports
-`ENOTDIR`, the order of the checks in older kernels. The test accepts either error for exactly that case.
+with a trailing slash (4 of 32,000 calls). Linux 7.3 reports `ENOTEMPTY`; Fieldlock reported
+`ENOTDIR`, the order of the checks in older kernels, and now reports `ENOTEMPTY`.
+
+An independent review rejected the test's first exception for that case. It accepted `ENOTDIR` from Fieldlock, which
+would have hidden a regression, and it would have failed the right answer on an older kernel. Now only the kernel may
+report `ENOTDIR`, and only if it reports `ENOTEMPTY` for the same rename without the slash. A separate test requires
+`ENOTEMPTY` from Fieldlock on every kernel. The exception has not run on an older kernel.
 
 The test used only paths, and so missed that `readlink` by handle returned an empty target; `ls -l` exposed it. The
 audit now also reads every inode by handle.

@@ -30,3 +30,29 @@ histories with thousands of calls in flight. It must raise no false alarm.
 - Six of 30,000 seeds showed a `byte_count` below both the value before and the value after a replacing
   rename. The two files' bytes change on their own shards, and a gather may include either change alone. The checker
   had treated the rename as one change, and now treats its bytes as two. Entry counts remain one change.
+
+## Undecided seeds
+
+10 of 450 seeds were undecided, all because one file had more than 64 possible sets of links. The links register did not
+learn from the name registers, so it kept sets with names that were known to be absent, and each open mutation
+multiplied them.
+
+- A limit of 512 alone decided 7 of those 10. A limit of 4,096 decided no more, and two seeds then took over 8 s.
+- In addition, a committed set of links now expires when it contradicts a name whose binding is certain. That also finds
+  violations that passed before (`FieldGroupCheck.CertainNameDecidesTheLinkCount`). With both changes 9 of 1,500 seeds
+  were undecided.
+
+Of those 9, six passed the limit with sets that came mostly from uncommitted writers, and three passed the limit of 2,000
+executions for one call. Expiring uncommitted sets needs a way to revive them when the name changes again, which is not
+built.
+
+## Independent review: the bytes of a replacing rename
+
+Accepted. A file's bytes change on its own shard, and a gather reads each shard at a different time without stopping
+writers. It can read one shard before the prepare and the other after the commit. P2 requires every change that was
+acknowledged before the read, and the checker still requires the exact value once the rename has returned. The earlier
+check demanded a snapshot across shards, which the design does not promise.
+
+The relaxation covers only `byte_count`, and only reads that overlap the rename. The unit test now also shows both
+extremes, and that `file_count` does not move. Two costs remain. The checker does not know the placement, so it allows
+the same for two files on one shard. And a user can see a `byte_count` that the directory never had.

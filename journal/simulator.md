@@ -17,19 +17,7 @@
 
 ## Planted bugs
 
-Each bug alone, on seeds 1 to 300, none of which fails without it.
-
-| Bug | Failed seeds | Most frequent first violation |
-|---|---|---|
-| Raft counts an entry as synced when the sync starts | 1 | `cache_hit` |
-| A client ignores every 16th revoke | 153 | `cache_hit` |
-| No lease wait after failover | 1 | `cache_hit` |
-| Some reports of totals are acknowledged and not accounted | 287 | `recursive_totals` |
-| No resend check | 283 | `resend` |
-| A restarted voter counts as confirmed | 4 | `name` |
-| An authority expires a holder half a lease early | 0; 6 of the next 1,200 | `path`, `cache_hit`, `field_group` |
-
-The bugs in durability and in lease waits fail about one seed in 300, so only a long run excludes them.
+See [planted-bugs.md](planted-bugs.md).
 
 ## Found in the product
 
