@@ -63,5 +63,16 @@ The first campaigns, on 3, 5 and 16 servers, found no violation and no server th
 
 After a crash, creates in the dead server's shards wait about 1.5 s, not just the 0.5 s of an election, because a new
 authority waits out the grants that the dead server may have issued. With 7 of 16 disks lost, the longest wait was 1.9 s
-at 2,000 jobs/s. At 10,000 jobs/s it was 19.3 s, on a machine with a load average of 74 that completed 2,900 jobs/s while
-7 servers copied 2 million files. That run does not separate overload from the cost of the snapshots.
+at 2,000 jobs/s. At 10,000 jobs/s it was 19.3, 23.7 and 23.2 s, at load averages from 20 to 74.
+
+The first guess was plain overload from other work. The counters of the third run say more. With 7 servers down, all 64
+shards had leaders again within 3 s. Once the 7 restarted, 330 snapshots began within 4 s, the machine had 1 to 2% idle
+time, and in 18 s the servers counted 71 slow syncs, 27 lost quorums, 37 transfers and 134 elections. No job completed
+for 13 s. Snapshots are limited for each leader, not for each receiver or by rate, and a shard with 7 voters missing needs
+all of the other 8. The untried remedies are a limit on concurrent snapshots at the receiver, and slowing snapshots while
+syncs are slow. Separate machines would not share the receivers' load, and were not measured.
+
+ThreadSanitizer reported races when a restarted server opened its first table files on two threads. One was in
+RocksDB's registry of cache deleters and one in a set of strings, under two different RocksDB mutexes. The registry is a
+function-local static, whose guard is invisible in the uninstrumented library; the set is presumed to be one too. Both are
+suppressed by name.
