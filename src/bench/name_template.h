@@ -7,6 +7,8 @@
 
 namespace fieldlock::bench {
 
+inline constexpr std::string_view default_name_template = "korvath_cohort_{run}_lane04_shard_{index}.bam";
+
 /// One file has a final name, may have a temporary name first, and has a similar name that never exists.
 enum class NameForm : std::uint8_t { final, temporary, absent };
 

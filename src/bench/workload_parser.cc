@@ -11,7 +11,6 @@
 namespace fieldlock::bench {
 namespace {
 
-constexpr std::string_view default_name_template = "korvath_cohort_{run}_lane04_shard_{index}.bam";
 constexpr std::uint64_t max_file_count = 1'000'000'000;
 constexpr double max_rate = 1e8;
 constexpr double max_seconds = 1e6;
