@@ -80,6 +80,7 @@ void EventLoop::remove_watcher(int descriptor) {
 }
 
 void EventLoop::run_iteration() {
+  if (throttled_actions_.empty()) std::this_thread::sleep_for(pacer_.get_delay(BootClock::now()));
   poll_watchers(prepare_sleep());
   {
     const std::scoped_lock lock{mutex_};
@@ -110,6 +111,7 @@ void EventLoop::poll_watchers(Duration timeout) {
   const timespec time{.tv_sec = timeout / 1s, .tv_nsec = (timeout % 1s).count()};
   const int event_count = epoll_pwait2(epoll_.get(), events.data(), events.size(), &time, nullptr);
   check(event_count >= 0 || errno == EINTR, "epoll_pwait2 succeeds (it needs Linux 5.11)");
+  pacer_.record_poll(BootClock::now(), std::max(event_count, 0));
   buffers_->received_byte_count = 0;
   for (int index = 0; index < event_count; ++index) {
     auto* watcher = static_cast<Watcher*>(events[index].data.ptr);

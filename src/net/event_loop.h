@@ -10,6 +10,7 @@
 
 #include "base/scheduler.h"
 #include "net/descriptor.h"
+#include "net/poll_pacer.h"
 
 namespace fieldlock {
 
@@ -84,6 +85,7 @@ class EventLoop {
   Descriptor epoll_;
   Descriptor wake_event_;
   Scheduler scheduler_;
+  PollPacer pacer_;
   std::unique_ptr<LoopBuffers> buffers_;
   std::atomic<std::thread::id> thread_id_;
   bool is_stopped_ = false;
