@@ -5,6 +5,12 @@
 #include "server/log.h"
 #include "server/run_server.h"
 
+/// jemalloc's settings. The event loop is bound by cache and TLB misses, and a page fault in a virtual
+/// machine stalls it for long, so the heap uses huge pages and keeps freed ones for a while.
+extern "C" const char* malloc_conf;
+const char* malloc_conf =
+    "thp:always,narenas:4,dirty_decay_ms:30000";  // NOLINT(*-non-const-global-variables)
+
 int main(int argument_count, char** arguments) {
   CLI::App app{
       "Runs one Fieldlock server in the foreground, until SIGTERM or SIGINT. It logs to standard error.",
