@@ -35,8 +35,19 @@ struct SortKey {
   const NetChanges::value_type* entry;
 };
 
+/// Key order is random order in memory.
+void prefetch_changes(std::span<const SortKey> keys) {
+  constexpr std::size_t distance = 4;
+  if (keys.size() <= 2 * distance) return;
+  __builtin_prefetch(keys[2 * distance].entry);
+  __builtin_prefetch(keys[distance].entry->first.data());
+  __builtin_prefetch(keys[distance].entry->second.value.data());
+}
+
 class Coalescer {
  public:
+  explicit Coalescer(std::size_t expected_key_count) { changes_.reserve(expected_key_count); }
+
   void apply(const Change& change) {
     const auto entry = changes_.lazy_emplace(change.key, [&](const auto& construct) {
       construct(copy_bytes(change.key), NetChange{.was_absent = change.kind == ChangeKind::insert});
@@ -53,8 +64,9 @@ class Coalescer {
   void visit_in_key_order(absl::FunctionRef<void(const Change&)> visit) const {
     std::vector<SortKey> keys(changes_.begin(), changes_.end());
     std::sort(keys.begin(), keys.end());
-    for (const SortKey& sort_key : keys) {
-      const auto& [key, change] = *sort_key.entry;
+    for (std::size_t index = 0; index < keys.size(); ++index) {
+      prefetch_changes(std::span{keys}.subspan(index));
+      const auto& [key, change] = *keys[index].entry;
       visit({.kind = change.is_erased ? ChangeKind::erase : ChangeKind::put,
              .key = key,
              .value = change.value});
@@ -87,7 +99,11 @@ void prefetch_payloads(std::span<const SharedBytes> payloads) {
 
 bool for_each_net_change(std::span<const SharedBytes> payloads,
                          absl::FunctionRef<void(const Change&)> visit) {
-  Coalescer coalescer;
+  // Growing the table would hash every key again, each with a cache miss.
+  constexpr std::size_t typical_payload_bytes_per_key = 64;
+  std::size_t byte_count = 0;
+  for (const SharedBytes& payload : payloads) byte_count += payload ? payload->size() : 0;
+  Coalescer coalescer{byte_count / typical_payload_bytes_per_key};
   for (std::size_t index = 0; index < payloads.size(); ++index) {
     prefetch_payloads(payloads.subspan(index));
     const SharedBytes& payload = payloads[index];
