@@ -22,6 +22,11 @@ class FollowerRanking {
   [[nodiscard]] std::uint64_t get_rank(ServerId server) const { return ranks_[std::to_underlying(server)]; }
   /// Changes whenever a rank does.
   [[nodiscard]] std::uint64_t get_version() const { return version_; }
+  /// Restores the common order, which demotions after a stall of a shared disk would scramble for good.
+  void reset() {
+    std::iota(ranks_.begin(), ranks_.end(), 0);
+    ++version_;
+  }
   void demote(ServerId server) { ranks_[std::to_underlying(server)] = ++version_; }
 
   /// Returns how long an entry may stay uncommitted before the lazy followers are asked to sync it.

@@ -147,11 +147,13 @@ bool Leader::is_caught_up(ServerId server) const {
 
 void Leader::propose(SharedBytes payload) {
   state_.append_entry({state_.term, std::move(payload)}, context_.host);
-  context_.host.request_sync();
+  if (is_eager_) context_.host.request_sync();
 }
 
 void Leader::flush() {
+  const bool was_eager = is_eager_;
   select_eager_followers();
+  if (is_eager_ && !was_eager) context_.host.request_sync();
   for (FollowerProgress& follower : followers_) send_entries(follower);
   last_flush_time_ = get_time();
   watch_commit();
@@ -163,7 +165,13 @@ void Leader::select_eager_followers() {
     std::ranges::sort(followers_, {},
                       [&](const FollowerProgress& follower) { return ranking.get_rank(follower.server); });
   }
-  std::size_t vacancy_count = state_.get_quorum_size() - 1 + context_.pipeline.spare_eager_follower_count;
+  std::size_t vacancy_count = state_.get_quorum_size() + context_.pipeline.spare_eager_follower_count;
+  const auto better_count = std::ranges::count_if(followers_, [&](const FollowerProgress& follower) {
+    return follower.is_voter && is_caught_up(follower) &&
+           ranking.get_rank(follower.server) < ranking.get_rank(state_.self);
+  });
+  is_eager_ = std::cmp_less(better_count, vacancy_count);
+  if (is_eager_) --vacancy_count;
   for (FollowerProgress& follower : followers_) {
     const bool is_selected = vacancy_count > 0 && follower.is_voter && is_caught_up(follower);
     if (is_selected) --vacancy_count;
@@ -310,7 +318,7 @@ bool Leader::update_contact_time() {
 
 void Leader::watch_commit() {
   if (watch_.index != 0 || state_.commit_index == state_.log.get_last_index() ||
-      std::ranges::all_of(followers_, &FollowerProgress::is_eager))
+      (is_eager_ && std::ranges::all_of(followers_, &FollowerProgress::is_eager)))
     return;
   watch_ = {state_.log.get_last_index(), last_flush_time_, false,
             Timer{context_.scheduler, last_flush_time_ + context_.ranking.get_hedge_delay(),
@@ -320,6 +328,7 @@ void Leader::watch_commit() {
 void Leader::hedge_commit() {
   context_.counters.record("raft.commit_hedged");
   watch_.is_hedged = true;
+  if (state_.log.needs_sync()) context_.host.request_sync();
   for (FollowerProgress& follower : followers_) {
     if (!follower.is_eager && follower.phase == Phase::streaming) send_append(follower, AppendMode::eager);
   }

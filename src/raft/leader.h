@@ -86,6 +86,7 @@ class Leader {  // NOLINT(cppcoreguidelines-special-member-functions)
   LogIndex no_op_index_;
   LogIndex configuration_index_;  ///< The last index when this leader began to use the configuration.
   TimePoint configuration_time_ = TimePoint::min();  ///< Of the latest call of reconfigure.
+  bool is_eager_ = true;                             ///< Whether this server syncs its own entries at once.
   bool is_established_ = false;
   TimePoint predecessor_contact_bound_;
   TimePoint quorum_contact_time_ = TimePoint::min();

@@ -11,6 +11,11 @@
 #include "replication/snapshot_sender.h"
 
 namespace fieldlock {
+namespace {
+
+constexpr std::uint64_t ranking_reset_tick_count = 5;
+
+}  // namespace
 
 class Replicator::Components {
  public:
@@ -195,6 +200,7 @@ class Replicator::Components {
   /// One timer serves all groups, so that their heartbeats share frames.
   void tick() {
     tick_timer_ = {context_.scheduler, environment_.timing.heartbeat_interval, [this] { tick(); }};
+    if (++tick_count_ % ranking_reset_tick_count == 0) environment_.ranking.reset();
     const bool must_give_up_leadership = is_disk_behind_followers();
     for (const auto& replica : replicas_) {
       replica->get_group().tick();
@@ -271,6 +277,7 @@ class Replicator::Components {
   MembershipCoordinator coordinator_;
   std::vector<ServerId> members_;  ///< In ascending order.
   Timer tick_timer_;
+  std::uint64_t tick_count_ = 0;
 };
 
 Replicator::Replicator(ServerContext context, Storage storage, LeadershipListener& listener,
