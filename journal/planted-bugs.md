@@ -9,7 +9,7 @@ sync and a missing lease wait each failed 1 simulation seed in 300, and an early
 
 Each bug ran alone. A scenario is a test in `tests/simulation/scenario_test.cc`; each one named here failed in all 12 of
 its seeds, or aborted. The last column counts the failures among the 400 seeds of `Simulation.PromisesHoldUnderFaults`,
-which all pass without a bug. Other suites were not run.
+none of which failed without a bug. Later changes to the fault mix shift these counts. Other suites were not run.
 
 | Bug | Change | Scenario | Seeds |
 |---|---|---|---|

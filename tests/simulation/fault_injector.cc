@@ -246,9 +246,12 @@ void FaultInjector::restart_client() {
 }
 
 void FaultInjector::handle_probe(ServerProcess& server, std::string_view probe) {
-  if (!is_active_ || world_.get_time() < next_probe_fault_time_ ||
-      XXH3_64bits_withSeed(probe.data(), probe.size(), probe_salt_) % probe_selection_divisor != 0 ||
-      !random_.draw_percent(probe_fault_percent_)) {
+  // Few runs split or merge fragments during their fault phase, so every run selects those probes.
+  const bool is_selected =
+      probe.starts_with("merge.") || probe.starts_with("split.") ||
+      XXH3_64bits_withSeed(probe.data(), probe.size(), probe_salt_) % probe_selection_divisor == 0;
+  if (!is_active_ || world_.get_time() < next_probe_fault_time_ || !is_selected ||
+      !random_.draw_percent(probe.starts_with("merge.") ? 50 : probe_fault_percent_)) {
     return;
   }
   next_probe_fault_time_ = world_.get_time() + random_.draw_duration(500ms, 4s);
