@@ -16,5 +16,11 @@ function(add_test_suite name)
   add_executable(${name} ${sources})
   target_include_directories(${name} PRIVATE ${PROJECT_SOURCE_DIR}/tests)
   target_link_libraries(${name} PRIVATE ${ARGN} external::gtest)
-  gtest_discover_tests(${name} DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60 PROPERTIES LABELS ${name} TIMEOUT 600)
+  # A cluster test runs several server processes.
+  set(processor_count 1)
+  if(CMAKE_CURRENT_SOURCE_DIR MATCHES "/tests/cluster/")
+    set(processor_count 2)
+  endif()
+  gtest_discover_tests(${name} DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60
+                       PROPERTIES LABELS ${name} TIMEOUT 600 PROCESSORS ${processor_count})
 endfunction()

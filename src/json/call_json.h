@@ -52,8 +52,8 @@ struct HistoryRecord {
   Credentials credentials;
   AnyRequest request;
   Result<AnyReply> result;
-  std::int64_t start_ns = 0;  ///< Monotonic time before the call.
-  std::int64_t end_ns = 0;    ///< Monotonic time after it.
+  std::int64_t start_ns = 0;    ///< Monotonic time before the call.
+  std::int64_t end_ns = 0;      ///< Monotonic time after it.
   std::uint64_t resend_id = 0;  ///< If not zero, shared by a call and its resends in this session.
 };
 
