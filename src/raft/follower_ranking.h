@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cstdint>
 #include <numeric>
+#include <optional>
+#include <utility>
 #include <vector>
 
 #include "base/clock.h"
@@ -38,12 +40,22 @@ class FollowerRanking {
     constexpr int smoothing_divisor = 16;
     // The cap keeps one stall from delaying the next hedges.
     mean_commit_latency_ += (std::min(latency, get_hedge_delay()) - mean_commit_latency_) / smoothing_divisor;
+    recent_latency_sum_ += latency;
+    ++recent_commit_count_;
+  }
+
+  /// Returns the mean commit latency since the previous call, if anything committed.
+  [[nodiscard]] std::optional<Duration> take_recent_commit_latency() {
+    if (recent_commit_count_ == 0) return std::nullopt;
+    return std::exchange(recent_latency_sum_, {}) / std::exchange(recent_commit_count_, 0);
   }
 
  private:
   std::vector<std::uint64_t> ranks_;
   std::uint64_t version_;
   Duration mean_commit_latency_ = 1ms;
+  Duration recent_latency_sum_{};
+  std::int64_t recent_commit_count_ = 0;
 };
 
 }  // namespace fieldlock

@@ -317,15 +317,14 @@ bool Leader::update_contact_time() {
 }
 
 void Leader::watch_commit() {
-  if (watch_.index != 0 || state_.commit_index == state_.log.get_last_index() ||
-      (is_eager_ && std::ranges::all_of(followers_, &FollowerProgress::is_eager)))
-    return;
+  if (watch_.index != 0 || state_.commit_index == state_.log.get_last_index()) return;
   watch_ = {state_.log.get_last_index(), last_flush_time_, false,
             Timer{context_.scheduler, last_flush_time_ + context_.ranking.get_hedge_delay(),
                   [this] { hedge_commit(); }}};
 }
 
 void Leader::hedge_commit() {
+  if (is_eager_ && std::ranges::all_of(followers_, &FollowerProgress::is_eager)) return;
   context_.counters.record("raft.commit_hedged");
   watch_.is_hedged = true;
   if (state_.log.needs_sync()) context_.host.request_sync();

@@ -3,7 +3,8 @@
 namespace fieldlock {
 namespace {
 
-constexpr std::ptrdiff_t max_transfer_count_per_follower = 4;
+/// Few, so that each ends before its shard has committed much more.
+constexpr std::size_t max_transfer_count = 4;
 
 }  // namespace
 
@@ -17,7 +18,10 @@ bool SnapshotSender::is_needed(ServerId server, const Transfer& transfer) {
 
 void SnapshotSender::tick() {
   std::erase_if(transfers_, [](const auto& item) { return !is_needed(item.first.first, item.second); });
+  throttle_.refill(environment_.ranking.take_recent_commit_latency(),
+                   !transfers_.empty() || std::exchange(has_finished_transfer_, false));
   for (auto& [key, transfer] : transfers_) {
+    if (transfer.reader) read_next_chunk(key, transfer);
     if (environment_.context.scheduler.get_time() < transfer.resend_time) continue;
     environment_.context.counters.record("replication.snapshot_chunks_resent");
     for (std::size_t index = 0; index < transfer.unacknowledged_chunks.size(); ++index)
@@ -34,9 +38,7 @@ void SnapshotSender::tick() {
 
 void SnapshotSender::start_transfer(const ShardReplica& replica, const FollowerProgress& follower) {
   const TransferKey key{follower.server, replica.get_shard()};
-  const auto transfer_count = std::ranges::count_if(
-      transfers_, [&](const auto& item) { return item.first.first == follower.server; });
-  if (transfer_count >= max_transfer_count_per_follower || transfers_.contains(key)) return;
+  if (transfers_.size() >= max_transfer_count || transfers_.contains(key)) return;
   environment_.context.counters.record("replication.snapshot_started");
   const std::uint64_t id = environment_.context.random();
   transfers_[key] = {
@@ -50,10 +52,11 @@ void SnapshotSender::start_transfer(const ShardReplica& replica, const FollowerP
 }
 
 void SnapshotSender::read_next_chunk(TransferKey key, Transfer& transfer) {
-  if (transfer.is_reading || transfer.is_read_complete ||
+  if (transfer.is_reading || transfer.is_read_complete || !throttle_.has_budget() ||
       transfer.unacknowledged_chunks.size() == snapshot_window_chunk_count)
     return;
   transfer.is_reading = true;
+  throttle_.charge_chunk();
   transfer.reader->read_chunk(environment_.options.snapshot_chunk_bytes,
                               [this, key, &transfer](SharedBytes bytes) {
                                 transfer.is_reading = false;
@@ -81,6 +84,7 @@ void SnapshotSender::handle_acknowledgement(ServerId server, const SnapshotAckno
   Transfer& transfer = position->second;
   if (acknowledgement.is_finished || !transfer.reader) {
     transfers_.erase(position);
+    has_finished_transfer_ = true;
     return;
   }
   while (transfer.acknowledged_chunk_count < acknowledgement.written_chunk_count &&

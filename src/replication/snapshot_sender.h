@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "replication/shard_replica.h"
+#include "replication/snapshot_throttle.h"
 #include "storage/store.h"
 
 namespace fieldlock {
@@ -44,6 +45,8 @@ class SnapshotSender {
   const ShardReplicas& replicas_;
   Store& store_;
   std::map<TransferKey, Transfer> transfers_;
+  SnapshotThrottle throttle_;
+  bool has_finished_transfer_ = false;  ///< Since the last tick.
 };
 
 }  // namespace fieldlock

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <algorithm>
+#include <cstddef>
+#include <optional>
+
+#include "base/clock.h"
+
+namespace fieldlock {
+
+/// Limits the snapshot bytes that a server sends, so that catching servers up takes only what the clients
+/// leave. The budget grows while this server's commits stay as fast as before, and halves when they slow
+/// down.
+class SnapshotThrottle {
+ public:
+  /// Starts the next period. `commit_latency` is absent if nothing committed during the last one.
+  void refill(std::optional<Duration> commit_latency, bool has_transfers) {
+    if (!has_transfers) {
+      if (commit_latency) calm_latency_ += (*commit_latency - calm_latency_) / calm_smoothing_divisor;
+      period_chunk_count_ = initial_chunk_count;
+    } else if (commit_latency && *commit_latency > 2 * calm_latency_ + latency_tolerance) {
+      period_chunk_count_ = std::max(period_chunk_count_ / 2, min_chunk_count);
+    } else if (!has_budget()) {
+      period_chunk_count_ *= commit_latency ? 1.125 : 2;
+    }
+    available_chunk_count_ = std::min(available_chunk_count_, 0.0) + period_chunk_count_;
+  }
+
+  [[nodiscard]] bool has_budget() const { return available_chunk_count_ > 0; }
+  /// Every chunk counts as a full one, because a transfer's last chunk causes several syncs.
+  void charge_chunk() { available_chunk_count_ -= 1; }
+
+ private:
+  static constexpr double min_chunk_count = 0.5;
+  static constexpr double initial_chunk_count = 2;
+  static constexpr int calm_smoothing_divisor = 32;
+  static constexpr Duration latency_tolerance = 3ms;
+
+  Duration calm_latency_ = 2ms;
+  double period_chunk_count_ = initial_chunk_count;
+  double available_chunk_count_ = initial_chunk_count;
+};
+
+}  // namespace fieldlock

@@ -1,0 +1,37 @@
+#include "replication/snapshot_throttle.h"
+
+#include <gtest/gtest.h>
+
+namespace fieldlock {
+namespace {
+
+/// Returns how many chunks a sender with unlimited data sends in `period_count` periods.
+int count_chunks(SnapshotThrottle& throttle, std::optional<Duration> commit_latency, int period_count) {
+  int chunk_count = 0;
+  for (int period = 0; period < period_count; ++period) {
+    throttle.refill(commit_latency, true);
+    for (; throttle.has_budget(); throttle.charge_chunk()) ++chunk_count;
+  }
+  return chunk_count;
+}
+
+TEST(SnapshotThrottle, GrowsQuicklyOnAnIdleServer) {
+  SnapshotThrottle throttle;
+  EXPECT_GT(count_chunks(throttle, std::nullopt, 10), 1000);
+}
+
+TEST(SnapshotThrottle, YieldsToSlowCommitsButNeverStops) {
+  SnapshotThrottle throttle;
+  count_chunks(throttle, std::nullopt, 10);
+  count_chunks(throttle, 50ms, 20);
+  EXPECT_EQ(count_chunks(throttle, 50ms, 20), 10);
+}
+
+TEST(SnapshotThrottle, ComparesWithTheLatencyBeforeTheTransfers) {
+  SnapshotThrottle throttle;
+  for (int period = 0; period < 200; ++period) throttle.refill(50ms, false);
+  EXPECT_GT(count_chunks(throttle, 50ms, 20), 100);
+}
+
+}  // namespace
+}  // namespace fieldlock
