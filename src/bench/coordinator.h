@@ -1,5 +1,7 @@
 #pragma once
 
+#include <deque>
+#include <iterator>
 #include <memory>
 #include <optional>
 #include <string>
@@ -46,10 +48,11 @@ class Coordinator {
       send_bytes(get_path(topic, options_.process.index), encode(message));
       return {};
     }
-    std::vector<Message> messages(options_.process.count - 1);
+    // The elements of a std::vector<bool> share words, so threads cannot write them concurrently.
+    std::deque<Message> messages(options_.process.count - 1);
     run_in_parallel(messages.size(),
                     [&](std::size_t index) { messages[index] = receive_message<Message>(topic, index + 1); });
-    return messages;
+    return std::vector<Message>(std::move_iterator{messages.begin()}, std::move_iterator{messages.end()});
   }
 
   /// Returns when all processes have called it.
