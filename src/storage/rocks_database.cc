@@ -151,13 +151,12 @@ void RocksDatabase::wait_for_compaction() const {
 }  // namespace fieldlock
 
 #if __has_feature(thread_sanitizer)
-/// Debian's RocksDB is not instrumented, so ThreadSanitizer misses the guards of its function-local statics,
-/// and reports two threads that open their first table files together. Those statics are the registry of
-/// cache deleters and a std::unordered_set of strings, a type that Fieldlock does not use. It also misses
-/// the atomic reference count that orders a read before Version::Unref frees the metadata of a table file.
+/// Debian's RocksDB is not instrumented, so ThreadSanitizer misses its atomic reference counts and the guards
+/// of its function-local statics. A report with a RocksDB frame is thus unreliable: it pairs a read with the
+/// later release of a table file, for example. One such static is a std::unordered_set of strings, a type
+/// that Fieldlock does not use.
 extern "C" const char* __tsan_default_suppressions() {  // NOLINT(readability-identifier-naming)
-  return "race:rocksdb::RegisterCacheDeleterRole\n"
-         "race:^rocksdb::Version::Unref\n"
+  return "race:^rocksdb::\n"
          "race:^std::_Hashtable<std::__cxx11::basic_string*std::__detail::_Identity\n";
 }
 #endif
