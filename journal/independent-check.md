@@ -8,8 +8,8 @@ A Python harness, which shares no code with the project and is kept outside it, 
 `fieldlock batch`. It recorded each request and reply with monotonic times, and checked the record afterwards.
 
 Clusters of 5 servers (f = 2) and 16 servers (f = 7) ran for 210 s each, with the default lease of 1.5 s. They answered
-920,000 calls from about 130 concurrent sessions in four `batch` processes, plus short-lived lease holders. Many
-mutations had timeouts of 2 to 400 ms, to provoke `retry` and `unknown`. The load average was about 70 to 90 on 32 cores.
+920,000 calls from about 115 concurrent sessions in four `batch` processes, plus short-lived lease holders. Many
+mutations had timeouts of 2 to 400 ms, to provoke `retry` and `unknown`. The load average was 64 to 93 on 32 cores.
 
 The 59 faults cycled through: SIGSTOP of f servers; f deleted data directories; SIGKILL of all servers; f data
 directories restored from older copies; SIGSTOP and SIGKILL of clients; SIGKILL of f servers; SIGKILL of all with f
@@ -60,7 +60,8 @@ other checks, and is not counted above.
 ## Interface and input
 
 - `cluster start`, `init`, `stop`, `status` and `declare-lost`, every `batch` operation, and `fieldlock-bench` with
-  its flags worked with the specified names. With 2 of 5 servers gone after a SIGKILL of all, `status` named them,
+  its flags accepted the specified names (`unlink`, `rmdir` and `remove_xattr` were tried on error cases only).
+  With 2 of 5 servers gone after a SIGKILL of all, `status` named them,
   reads returned `retry`, and `declare-lost` restored service with the data.
 - 13 invalid or extreme requests got `bad_request`, an errno or `retry`, and processing continued.
 - 64 reformatted variants of `client.toml` (18), a workload file (26) and a batch file (20) caused no crash and no
