@@ -2,7 +2,6 @@
 
 #include <sys/epoll.h>
 #include <sys/eventfd.h>
-#include <sys/resource.h>
 
 #include <algorithm>
 #include <array>
@@ -55,7 +54,6 @@ void EventLoop::post(Action action) {
 }
 
 void EventLoop::run() {
-  if (getenv("FL_SLICE")) { struct {uint32_t size,policy; uint64_t flags; int32_t nice; uint32_t prio; uint64_t runtime,deadline,period;} a{48,0,0,0,0,(uint64_t)atoi(getenv("FL_SLICE"))*1000}; if (syscall(314,0,&a,0)) perror("setattr"); }
   thread_id_ = std::this_thread::get_id();
   // The first iteration calls the flush hook for the work that was prepared outside run.
   post([] {});
@@ -82,33 +80,21 @@ void EventLoop::remove_watcher(int descriptor) {
 }
 
 void EventLoop::run_iteration() {
-  static const int spin = atoi(getenv("FL_SPIN")?:"0");
-  if (spin && pacer_.is_pacing_) {
-    while (pacer_.get_delay(BootClock::now()) > 0s) if (spin == 2) sched_yield(); else __builtin_ia32_pause();
-    poll_watchers(0s);
-  } else {
   if (throttled_actions_.empty()) std::this_thread::sleep_for(pacer_.get_delay(BootClock::now()));
   poll_watchers(prepare_sleep());
-  }
   {
     const std::scoped_lock lock{mutex_};
     needs_wake_ = false;
     running_actions_.swap(posted_actions_);
   }
   update_time();
-  rusage r0; getrusage(RUSAGE_THREAD,&r0); const auto t0=BootClock::now(); const auto nw=ready_watchers_.size();
   for (const auto& watcher : ready_watchers_) watcher->deliver_input();
   ready_watchers_.clear();
   for (Action& action : running_actions_) std::exchange(action, nullptr)();
   running_actions_.clear();
-  const auto t1=BootClock::now();
   scheduler_.run_ready();
-  const auto t2=BootClock::now();
   if (flush_hook_) flush_hook_();
-  const auto t3=BootClock::now();
   flush_watchers();
-  const auto t4=BootClock::now();
-  if (t4-t0>4ms) { rusage r1; getrusage(RUSAGE_THREAD,&r1); fprintf(stderr,"STALL %.3f total %ld deliver %ld ready %ld hook %ld write %ld n %zu faults %ld vcs %ld ivcs %ld\n",t0.time_since_epoch().count()/1e9,(t4-t0)/1us,(t1-t0)/1us,(t2-t1)/1us,(t3-t2)/1us,(t4-t3)/1us,nw,r1.ru_minflt-r0.ru_minflt,r1.ru_nvcsw-r0.ru_nvcsw,r1.ru_nivcsw-r0.ru_nivcsw);}
   run_throttled_actions();
 }
 

@@ -3,10 +3,10 @@
 namespace fieldlock {
 namespace {
 
-const Duration poll_interval = 1us * atoi(getenv("FL_PACE")?:"200");
+constexpr Duration poll_interval = 200us;
 constexpr Duration window = 5ms;
 /// 20,000 events/s, more than one client with one call outstanding can cause.
-const std::size_t min_window_event_count = atoi(getenv("FL_EVENTS")?:"100");
+constexpr std::size_t min_window_event_count = 100;
 
 }  // namespace
 

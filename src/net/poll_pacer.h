@@ -15,7 +15,7 @@ class PollPacer {
   [[nodiscard]] Duration get_delay(TimePoint time) const;
   void record_poll(TimePoint time, std::size_t event_count);
 
- public:
+ private:
   TimePoint last_poll_time_;
   TimePoint window_start_;
   std::size_t window_event_count_ = 0;

@@ -18,7 +18,6 @@ void configure_socket(const Descriptor& socket) {
     setsockopt(socket.get(), level, name, &value, sizeof(value));
   };
   set_option(IPPROTO_TCP, TCP_NODELAY, 1);
-  if (getenv("FL_RENO")) setsockopt(socket.get(), IPPROTO_TCP, TCP_CONGESTION, "reno", 4);
   set_option(IPPROTO_TCP, TCP_KEEPIDLE, 60);
   set_option(IPPROTO_TCP, TCP_KEEPINTVL, 10);
   set_option(IPPROTO_TCP, TCP_KEEPCNT, 3);

@@ -36,9 +36,6 @@ void SyncBatcher::flush() {
       lazy_timer_ = {scheduler_, *first_append_time_ + lazy_sync_delay, [this] { request_sync(); }};
     return;
   }
-  static const Duration gap = 1us * atoi(getenv("FL_SYNCGAP")?:"0"); static TimePoint next; static Timer* gap_timer = new Timer;
-  if (scheduler_.get_time() < next) { if (!gap_timer->is_pending()) *gap_timer = {scheduler_, next, []{}}; return; }
-  next = scheduler_.get_time() + gap;
   lazy_timer_.cancel();
   is_lazy_timer_set_ = false;
   is_sync_due_ = false;

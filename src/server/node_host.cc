@@ -9,7 +9,7 @@ namespace {
 
 /// Network threads take the system calls off the node's loop, but add a wake-up to each hop. They pay only
 /// where they need not compete with other servers on the same host for cores.
-[[maybe_unused]] bool has_spare_cores(const ServerConfig& config) {
+bool has_spare_cores(const ServerConfig& config) {
   constexpr std::ptrdiff_t min_core_count = 4;
   const std::string& host = config.peer_addresses.at(std::to_underlying(config.server)).host;
   return std::thread::hardware_concurrency() >=
@@ -22,9 +22,9 @@ NodeHost::NodeHost(EventLoop& loop, const ServerConfig& config, const StoredMap&
                    const TlsContext& tls, ListeningSockets sockets, OpenedStorage storage)
     : loop_(loop),
       storage_(std::move(storage)),
-      peer_thread_(loop, atoi(getenv("FL_THREADS")?:"0")&1, std::bind_front(&NodeHost::receive_from_server, this),
+      peer_thread_(loop, has_spare_cores(config), std::bind_front(&NodeHost::receive_from_server, this),
                    std::bind_front(&NodeHost::write_to_server, this)),
-      client_thread_(loop, atoi(getenv("FL_THREADS")?:"0")&2, std::bind_front(&NodeHost::receive_from_client, this),
+      client_thread_(loop, has_spare_cores(config), std::bind_front(&NodeHost::receive_from_client, this),
                      std::bind_front(&NodeHost::write_to_client, this)),
       membership_writer_(loop, stored_map.directory, config.cluster_map.name_hash_seed),
       peers_(peer_thread_.get_loop(), tls, config, std::move(sockets.peer),
@@ -41,7 +41,7 @@ NodeHost::NodeHost(EventLoop& loop, const ServerConfig& config, const StoredMap&
                       client_thread_.get_input().push(std::to_underlying(id), std::nullopt);
                     }}),
       node_(
-          {.cluster_map = stored_map.cluster_map, .server = config.server, .random_seed = read_random_seed(), .replication={.checkpoint_bytes=(size_t)atoi(getenv("FL_CKPT")?:"16")<<20,.pipeline={(size_t)atoi(getenv("FL_INFLIGHT")?:"2"), (size_t)atoi(getenv("FL_SPARE")?:"2")}}},
+          {.cluster_map = stored_map.cluster_map, .server = config.server, .random_seed = read_random_seed()},
           loop.get_scheduler(), *this,
           {.journal = *storage_.journal.journal,
            .store = *storage_.store.store,

@@ -23,13 +23,8 @@ void JournalWriter::write_batch(const std::vector<JournalRecord>& records, Journ
   encode_batch(segment_.identity,
                {.offset = offset_, .first_sequence = first_sequence, .trim_sequence = trim_sequence}, body_,
                blocks_);
-  const auto t0=BootClock::now();
   segment_.file.write_at(offset_, blocks_.get_bytes());
-  const auto t1=BootClock::now();
   segment_.file.sync_data();
-  const auto t2=BootClock::now();
-  static long n=0,w=0,s=0; w+=(t1-t0)/1us; s+=(t2-t1)/1us; if(++n==2000){fprintf(stderr,"SYNCAVG %ld %ld\n",w/n,s/n); n=w=s=0;}
-  if (t2-t0>4ms) fprintf(stderr,"SYNC %.3f %ld %ld ext %d\n",t0.time_since_epoch().count()/1e9,(t1-t0)/1us,(t2-t1)/1us, offset_+batch_size>segment_.byte_count);
   if (offset_ == journal_block_size) used_segments_.push_back({.generation = segment_.identity.generation});
   used_segments_.back().end_sequence = first_sequence + records.size();
   offset_ += batch_size;

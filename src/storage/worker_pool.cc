@@ -24,8 +24,7 @@ WorkerPool::WorkerPool(const std::string& name, unsigned thread_count, ThreadPri
     threads_.emplace_back([this, name, priority] {
       ::pthread_setname_np(::pthread_self(), name.c_str());
       if (priority == ThreadPriority::background) lower_thread_priority();
-if (priority != ThreadPriority::background) {  if (getenv("FL_WSLICE")) { struct {uint32_t size,policy; uint64_t flags; int32_t nice; uint32_t prio; uint64_t runtime,deadline,period;} a{48,0,0,0,0,(uint64_t)atoi(getenv("FL_WSLICE"))*1000}; if (syscall(314,0,&a,0)) perror("setattr"); }
-}      run_jobs();
+      run_jobs();
     });
   }
 }
