@@ -5,6 +5,7 @@
 // vectors have a length prefix; a variant has an index prefix. An enum with an enumerator `last` is
 // range-checked.
 
+#include <array>
 #include <boost/pfr/core.hpp>
 #include <chrono>
 #include <concepts>
@@ -28,12 +29,15 @@ template <template <class...> class Template, class... Arguments>
 inline constexpr bool is_instance<Template<Arguments...>, Template> = true;
 }  // namespace codec_detail
 
+inline constexpr std::size_t max_varint_bytes = 10;
+
 inline void append_varint(std::string& output, std::uint64_t value) {
-  while (value >= 0x80U) {
-    output.push_back(static_cast<char>(value | 0x80U));
-    value >>= 7U;
-  }
-  output.push_back(static_cast<char>(value));
+  if (value < 0x80U) return output.push_back(static_cast<char>(value));
+  std::array<char, max_varint_bytes> bytes{};
+  char* end = bytes.data();
+  for (; value >= 0x80U; value >>= 7U) *end++ = static_cast<char>(value | 0x80U);
+  *end++ = static_cast<char>(value);
+  output.append(bytes.data(), static_cast<std::size_t>(end - bytes.data()));
 }
 
 /// Appends the encoding of `value` to `output`.
@@ -135,12 +139,16 @@ class Decoder {
   }
 
   bool read_varint(std::uint64_t& value) {
-    value = 0;
-    for (unsigned shift = 0; shift < 64 && !input_.empty(); shift += 7) {
-      const auto byte = static_cast<std::uint8_t>(input_.front());
-      input_.remove_prefix(1);
-      value |= std::uint64_t{byte & 0x7FU} << shift;
-      if (byte < 0x80U) return true;
+    // Locals stay in registers; `value` and input_ could alias the input.
+    const std::string_view bytes = input_.substr(0, max_varint_bytes);
+    std::uint64_t number = 0;
+    for (std::size_t index = 0; index < bytes.size(); ++index) {
+      const auto byte = static_cast<std::uint8_t>(bytes[index]);
+      number |= std::uint64_t{byte & 0x7FU} << (7 * index);
+      if (byte >= 0x80U) continue;
+      input_.remove_prefix(index + 1);
+      value = number;
+      return true;
     }
     return false;
   }
@@ -179,7 +187,7 @@ class Decoder {
   template <class Element>
   bool read_vector(std::vector<Element>& elements) {
     // A larger reservation would let a short input allocate much memory.
-    constexpr std::size_t max_reserved_count = 1024;
+    constexpr std::size_t max_reserved_count = 16384;
     Length length;
     if (!read(length)) return false;
     elements.clear();

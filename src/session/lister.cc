@@ -40,6 +40,7 @@ Task<> Lister::append_entries(const ListCall& call, ListPage& page) {
         ShardList{call.directory, *page.next, static_cast<std::uint32_t>(call.limit - first_index)});
     page.status = part.status;
     page.next = std::move(part.next);
+    if (page.next) page.entries.reserve(std::min<std::size_t>(call.limit, 8 * part.entries.size()));
     std::ranges::move(part.entries, std::back_inserter(page.entries));
     request_attributes(call.groups & Groups::simple, page, first_index, reads);
   }

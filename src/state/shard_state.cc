@@ -80,6 +80,7 @@ Task<BulkRead> ShardState::read_in_bulk(const std::vector<std::string>& keys) {
                [chunk = chunks.emplace_back(scheduler_)](auto values) { chunk.set(std::move(values)); });
   }
   BulkRead read;
+  read.values.reserve(keys.size());
   for (const auto& chunk : chunks) std::ranges::move(co_await chunk, std::back_inserter(read.values));
   for (std::size_t index = 0; index < keys.size(); ++index) {
     if (const CachedRow* row = rows_.find(keys[index])) {
@@ -97,6 +98,7 @@ Task<ScanPage> ShardState::scan(std::string begin, std::string end, std::size_t 
   std::vector<KeyValue> stored = co_await read;
 
   ScanPage page;
+  page.rows.reserve(stored.size());
   if (stored.size() == limit) {
     page.resume_after = stored.back().key;
     end = stored.back().key + '\0';
