@@ -50,3 +50,10 @@ rename) come from each operation having its own locking code. Creates must also 
   later split would move more data.
 - **The scatter lock has no `exclusive` state of its own.** rmdir and set_times take each part's lock in an ordinary
   transaction, which is already journaled on both sides.
+
+## Found by the first 100,000 seeds
+
+Seed 16496: `locate` on the handle of a file said that it existed after its unlink was acknowledged. The removal was
+still only prepared on the inode's shard, and a request that expects a directory waited for the directory's locks
+alone. Lookups, listings and mutations beneath a file's handle had the same gap, with `ENOTDIR` for `ESTALE`. They now
+wait for the inode's ownership lock, which every removal holds.

@@ -36,6 +36,10 @@ std::expected<NameSlot, Status> MutationPlanner::look_up(const Target& target, L
       planner_.get_inputs().invalidate_layout(target.inode);
     return std::unexpected(Status::retry);
   }
+  if (name.placement == Placement::not_directory) {
+    // Its removal may be acknowledged already.
+    planner_.lock(LockKey::for_group(target.inode, Groups::ownership), LockMode::shared);
+  }
   if (name.placement != Placement::here) return std::unexpected(get_placement_error(name.placement));
 
   const auto ownership = check_search(target.inode);

@@ -32,6 +32,7 @@ Task<ShardReplyBody> list_fragment(ShardNamespace& space, ShardList request) {
   const ListPosition& position = request.position;
   if (position.name_hash >= name_hash_end) co_return ListPage{};
   co_await space.locks.wait_for_prepared_holders(LockKey::for_part(request.directory, space.shard));
+  co_await space.locks.wait_for_prepared_holders(LockKey::for_group(request.directory, Groups::ownership));
   auto found = co_await find_range(space, request.directory, position.name_hash);
   if (auto* reply = std::get_if<ShardReplyBody>(&found)) co_return std::move(*reply);
   const std::uint64_t range_end = std::get<HashRange>(found).get_end();

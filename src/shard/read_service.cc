@@ -42,8 +42,10 @@ ReadService::Evaluation ReadService::evaluate(Workspace& workspace, const ShardR
              name.placement != Placement::here) {
     evaluation.is_wrong_shard = name.placement == Placement::elsewhere;
     result.status = get_placement_error(name.placement);
-    evaluation.prepared_writer =
-        space_.locks.find_prepared_writer(LockKey::for_part(read.inode, space_.shard), arrival);
+    const LockKey key = name.placement == Placement::not_directory
+                            ? LockKey::for_group(read.inode, Groups::ownership)
+                            : LockKey::for_part(read.inode, space_.shard);
+    evaluation.prepared_writer = space_.locks.find_prepared_writer(key, arrival);
   } else {
     evaluation.name_key =
         LockKey::for_name(read.inode, space_.shard, space_.hash_name(read.inode, read.name));
@@ -150,10 +152,14 @@ void ReadService::add_grants(Peer sender, TimePoint sent_time, Evaluation& evalu
 }
 
 template <class Result, class Computation>
-Task<ShardReplyBody> ReadService::read_directory(InodeId directory, LockKey key, Computation compute) {
+Task<ShardReplyBody> ReadService::read_directory(InodeId directory, Computation compute) {
   const LockTable::PrepareSequence arrival = space_.locks.get_prepare_sequence();
-  while (LockOwner* writer = space_.locks.find_prepared_writer(key, arrival))
-    co_await writer->wait_for_release();
+  // The ownership guards the existence of the inode, which may be a file.
+  for (const LockKey& key :
+       {LockKey::for_group(directory, Groups::ownership), LockKey::for_layout(directory)}) {
+    while (LockOwner* writer = space_.locks.find_prepared_writer(key, arrival))
+      co_await writer->wait_for_release();
+  }
   Workspace workspace{space_};
   Result result = co_await compute_with_rows(workspace, [&](Workspace& rows) {
     std::optional<Result> found = compute(rows);
@@ -167,24 +173,21 @@ Task<ShardReplyBody> ReadService::read_directory(InodeId directory, LockKey key,
 
 Task<ShardReplyBody> ReadService::handle(ShardTotals read) {
   const InodeId directory = read.directory;
-  return read_directory<TotalsResult>(
-      directory, LockKey::for_group(directory, Groups::ownership),
-      [directory](Workspace& rows) -> std::optional<TotalsResult> {
-        const std::optional<DirectoryRow> row = read_contributions(rows, directory);
-        if (!row) return std::nullopt;
-        return TotalsResult{Status::ok, sum_recursive_totals(*row).counts.clamp_for_reply()};
-      });
+  return read_directory<TotalsResult>(directory, [directory](Workspace& rows) -> std::optional<TotalsResult> {
+    const std::optional<DirectoryRow> row = read_contributions(rows, directory);
+    if (!row) return std::nullopt;
+    return TotalsResult{Status::ok, sum_recursive_totals(*row).counts.clamp_for_reply()};
+  });
 }
 
 Task<ShardReplyBody> ReadService::handle(ShardLayout read) {
   const InodeId directory = read.directory;
-  return read_directory<ShardLayoutResult>(directory, LockKey::for_layout(directory),
-                                           [directory](Workspace& rows) -> std::optional<ShardLayoutResult> {
-                                             std::optional<Layout> layout =
-                                                 rows.read<Layout>(make_key(RowKind::layout, directory));
-                                             if (!layout) return std::nullopt;
-                                             return ShardLayoutResult{Status::ok, std::move(*layout)};
-                                           });
+  return read_directory<ShardLayoutResult>(
+      directory, [directory](Workspace& rows) -> std::optional<ShardLayoutResult> {
+        std::optional<Layout> layout = rows.read<Layout>(make_key(RowKind::layout, directory));
+        if (!layout) return std::nullopt;
+        return ShardLayoutResult{Status::ok, std::move(*layout)};
+      });
 }
 
 }  // namespace fieldlock

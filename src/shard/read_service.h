@@ -41,7 +41,7 @@ class ReadService {
   void add_grants(Peer sender, TimePoint sent_time, Evaluation& evaluation);
   /// Yields what `compute` does, or the error that says why `directory` is none.
   template <class Result, class Computation>
-  Task<ShardReplyBody> read_directory(InodeId directory, LockKey key, Computation compute);
+  Task<ShardReplyBody> read_directory(InodeId directory, Computation compute);
 
   ShardNamespace& space_;
   GrantTable& grants_;

@@ -1,6 +1,8 @@
 #include <gtest/gtest.h>
 
 #include "namespace/rows.h"
+#include "namespace/step_applier.h"
+#include "shard/read_service.h"
 #include "txn/coordinator.h"
 #include "txn/participant.h"
 #include "unit/lock/test_server.h"
@@ -50,6 +52,26 @@ class TwoPhaseCommitTest : public testing::Test {
   Participant participant{server.context, router, shard.space, barrier};
   Coordinator coordinator{server.context, router, replicas, shard.space, barrier};
 };
+
+TEST_F(TwoPhaseCommitTest, ReadsThatNeedADirectoryWaitForThePreparedRemovalOfAFile) {
+  const InodeId file{10};
+  Workspace workspace{shard.space};
+  workspace.put_inode(file, make_inode(FileType::file, directory, {}, 0));
+  workspace.commit();
+  const PreparedWork work{
+      0, {{LockKey::for_group(file, Groups::ownership), LockMode::exclusive}}, {RemoveLinkStep{file}}};
+  participant.restore(id, work);
+  Gatherer gatherer{server.context, router, shard.space};
+  ReadService reads{shard.space, grants, gatherer};
+  const StartedTask layout{reads.handle(ShardLayout{file})};
+  const StartedTask lookup{reads.handle({}, ShardRead{file, "name"})};
+  const StartedTask listing{list_fragment(shard.space, ShardList{file})};
+  shard.commit();
+  finish({id, Decision::commit});
+  EXPECT_EQ(std::get<ShardLayoutResult>(layout.get_result()).status, Status::stale);
+  EXPECT_EQ(std::get<ShardReadResult>(lookup.get_result()).status, Status::stale);
+  EXPECT_EQ(std::get<ListPage>(listing.get_result()).status, Status::stale);
+}
 
 TEST_F(TwoPhaseCommitTest, RepeatedRequestsApplyOnce) {
   EXPECT_EQ(prepare(id), Vote::prepared);
