@@ -26,6 +26,8 @@ class Leader {  // NOLINT(cppcoreguidelines-special-member-functions)
   /// Returns whether the voters that respond, and are or can become confirmed, form a quorum.
   [[nodiscard]] bool has_responsive_quorum() const;
   [[nodiscard]] const std::vector<FollowerProgress>& get_followers() const { return followers_; }
+  /// Returns whether `follower` has responded within the silence timeout.
+  [[nodiscard]] bool is_responsive(const FollowerProgress& follower) const;
   /// Returns whether `server` is a confirmed follower that is at most a heartbeat interval behind.
   [[nodiscard]] bool is_caught_up(ServerId server) const;
 
@@ -59,7 +61,6 @@ class Leader {  // NOLINT(cppcoreguidelines-special-member-functions)
   };
 
   [[nodiscard]] TimePoint get_time() const { return context_.scheduler.get_time(); }
-  [[nodiscard]] bool is_responsive(const FollowerProgress& follower) const;
   [[nodiscard]] bool is_caught_up(const FollowerProgress& follower) const;
   [[nodiscard]] const FollowerProgress* find_follower(ServerId server) const;
   /// Returns the greatest value that a quorum has reached; only confirmed followers count.

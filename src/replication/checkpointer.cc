@@ -26,14 +26,13 @@ std::size_t get_retained_bytes(const ShardReplica& replica) {
   return replica.get_state().log.get_byte_count(0, replica.get_checkpoint_index());
 }
 
-/// Returns whether a reachable follower is receiving a snapshot or checkpointed entries. Compacting the log
-/// would make it start again.
+/// Returns whether a responsive follower lacks checkpointed entries. Compacting the log would make it start
+/// again. Its phase is irrelevant: a follower whose backlog pauses its appends is probed while it catches up.
 bool has_recovering_follower(const ShardReplica& replica) {
   const Leader* leader = replica.get_group().find_leader_role();
   return leader != nullptr &&
          std::ranges::any_of(leader->get_followers(), [&](const FollowerProgress& follower) {
-           return follower.phase != FollowerProgress::Phase::probing &&
-                  follower.match_index < replica.get_checkpoint_index();
+           return leader->is_responsive(follower) && follower.match_index < replica.get_checkpoint_index();
          });
 }
 

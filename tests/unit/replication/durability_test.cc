@@ -111,6 +111,18 @@ TEST(DurabilityTest, EmptyDiskCatchesUpBySnapshotUnderLoadAndLoss) {
   cluster.expect_convergence();
 }
 
+TEST(DurabilityTest, FollowerThatPausesAppendsNeedsNoSnapshot) {
+  ReplicatorCluster cluster{{.replication = {.checkpoint_bytes = 2000, .retained_log_bytes = 4000}}};
+  ASSERT_TRUE(cluster.run_until_balanced(2s));
+  cluster.get_process(2).get_store().get_device().stall(4s);
+  cluster.set_load(2ms, 1);
+  cluster.run_for(3s);
+  // Far more than the 16 checkpoints of entries at which server 2 stops appending.
+  EXPECT_GT(cluster.get_committed_entry_count(0), 1000);
+  cluster.expect_convergence();
+  EXPECT_EQ(cluster.get_count("replication.snapshot_started"), 0);
+}
+
 TEST(DurabilityTest, CrashDuringSnapshotInstallationRecovers) {
   for (int delay_us = 0; delay_us < 4000; delay_us += 250) {
     ReplicatorCluster cluster{small_checkpoints};
