@@ -39,6 +39,11 @@ class LockTable {
   Task<> wait_for_prepared_owners();
   /// Ends when the holders of `key` that are prepared now have released it.
   Task<> wait_for_prepared_holders(LockKey key);
+  /// A new link to `inode` awaits this once before it prepares or applies. Links age in the order in which
+  /// they apply, and a prepared one may already have been acknowledged by its coordinator.
+  Task<> wait_for_older_links(InodeId inode) {
+    return wait_for_prepared_holders(LockKey::for_group(inode, Groups::link));
+  }
 
  private:
   friend class LockOwner;

@@ -50,6 +50,8 @@ Task<ShardReplyBody> MutationService::handle(ShardMutation request) {
   if (running_.size() >= max_mutation_count_) co_return MutationResult{.outcome = MutationOutcome::refused};
 
   running_.try_emplace(id);
+  if (const auto* link = std::get_if<LinkOperation>(&mutation.operation))
+    co_await coordinator_.space.locks.wait_for_older_links(link->inode);
   PlannableMutation operation{mutation};
   const LogIndex required_index = co_await Transaction{coordinator_, operation, mutation.client}.run();
   running_.extract(id).mapped().notify_all();

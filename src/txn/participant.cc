@@ -87,6 +87,11 @@ Task<PrepareResult> Participant::handle(PrepareRequest request) {
     co_return PrepareResult{Vote::conflict};
   }
   const std::shared_ptr<Branch> branch = get_branch(request.transaction);
+  for (const Step& step : request.work.steps) {
+    // A repeated request must not wait for its own branch.
+    const auto* link = std::get_if<AddLinkStep>(&step);
+    if (link != nullptr && !branch->prepared) co_await space_.locks.wait_for_older_links(link->inode);
+  }
   Workspace workspace{space_};
   PrepareResult result =
       co_await compute_with_rows(workspace, [&](Workspace& rows) { return vote(rows, *branch, request); });

@@ -92,6 +92,25 @@ TEST_F(TwoPhaseCommitTest, APreparedLockConflictsUntilItsAbort) {
   EXPECT_EQ(prepare(other_id), Vote::prepared);
 }
 
+TEST_F(TwoPhaseCommitTest, ALinkPreparesAfterTheLinksThatWerePreparedWhenItArrived) {
+  const InodeId file{10};
+  const auto make_request = [&](const TransactionId& transaction, std::uint64_t link_id) {
+    const LockRequest lock{LockKey::for_group(file, Groups::link), LockMode::update};
+    return PrepareRequest{.transaction = transaction,
+                          .work = {0, {lock}, {AddLinkStep{file, link_id, directory}}}};
+  };
+  const StartedTask first{participant.handle(make_request(id, 1))};
+  const StartedTask repeated{participant.handle(make_request(id, 1))};
+  const StartedTask second{participant.handle(make_request({ShardId{2}, Term{1}, 1}, 2))};
+  shard.commit();
+  EXPECT_EQ(first.get_result().vote, Vote::prepared);
+  EXPECT_EQ(repeated.get_result().vote, Vote::prepared);
+  EXPECT_FALSE(second.is_finished());
+  finish({id, Decision::abort});
+  shard.commit();
+  EXPECT_EQ(second.get_result().vote, Vote::prepared);
+}
+
 TEST_F(TwoPhaseCommitTest, ALeaderWithoutALeaseDoesNotAcknowledgeAnUnknownCommit) {
   shard.log.has_lease = false;
   const StartedTask reply{participant.handle(FinishRequest{id, Decision::commit})};
