@@ -6,8 +6,8 @@
 namespace fieldlock::history {
 namespace {
 
-/// The (directory, symlink) pairs whose targets each ended with the next one.
-using Chain = std::vector<std::pair<InodeId, InodeId>>;
+/// The (directory, target) pairs of the symlinks whose targets each ended with the next one.
+using Chain = std::vector<std::pair<InodeId, std::string_view>>;
 
 class PathWalk {
  public:
@@ -65,6 +65,22 @@ class PathWalk {
     return execution_.require_strictly(false, is_removed ? Status::not_found : Status::access_denied);
   }
 
+  /// Symlinks with equal targets continue the walk in the same way, so the first represents all of them.
+  InodeId look_up_followed(const Entry& entry, Check check) {
+    Model& model = execution_.get_model();
+    absl::InlinedVector<std::pair<std::string_view, InodeId>, 4> symlinks;
+    const auto get_representative = [&](InodeId inode) {
+      if (inode == InodeId{} || execution_.get_type(inode) != FileType::symlink)
+        return model.normalize(inode);
+      const std::string_view target = model.get_inode(inode).link_target;
+      const auto* known = std::ranges::find(symlinks, target, &std::pair<std::string_view, InodeId>::first);
+      return known != symlinks.end() ? known->second : symlinks.emplace_back(target, inode).second;
+    };
+    return execution_
+        .observe<InodeId>({entry.directory, Field::name, entry.name}, check, false, get_representative)
+        .value_or(InodeId{});
+  }
+
   InodeId look_up(const Entry& entry, Check check) {
     if (entry.has_plain_name()) return execution_.look_up(entry.directory, entry.name, check);
     if (entry.name != "..") return entry.directory;
@@ -76,12 +92,13 @@ class PathWalk {
   }
 
   std::optional<InodeId> step(const Entry& entry, bool follow, Check check, Chain chain = {}) {
-    std::optional<InodeId> inode = look_up(entry, check);
+    const bool is_followed = entry.has_plain_name() && (follow || entry.has_trailing_slash);
+    std::optional<InodeId> inode = is_followed ? look_up_followed(entry, check) : look_up(entry, check);
     if (!execution_.require_strictly(*inode != InodeId{}, Status::not_found)) return std::nullopt;
     const InodeModel& model = execution_.get_model().get_inode(*inode);
-    if (model.type == FileType::symlink && !entry.name.empty() && (follow || entry.has_trailing_slash)) {
+    if (model.type == FileType::symlink && is_followed) {
       // A walk that leaves a cycle later has the result of one that never repeats it, so that one suffices.
-      const std::pair link{entry.directory, *inode};
+      const std::pair link{entry.directory, model.link_target};
       const bool may_follow =
           ++follow_count_ <= max_symlink_follow_count && std::ranges::count(chain, link) == 0;
       if (!execution_.require_strictly(may_follow, Status::symlink_loop)) return std::nullopt;

@@ -93,6 +93,17 @@ TEST(PathCheck, SymlinksAreFollowed) {
   EXPECT_TRUE(history.with(30, 40, Stat{"/s/f"}, not_found).violates(Check::name));
 }
 
+TEST(PathCheck, SymlinksWithEqualTargetsAreOneChoice) {
+  HistoryBuilder history;
+  for (std::int64_t index = 0; index < 12; ++index) {
+    history.add(10 + 4 * index, 11 + 4 * index, Symlink{"/s", "s"},
+                InodeReply{static_cast<InodeId>(100 + index)});
+    history.add(12 + 4 * index, 13 + 4 * index, Unlink{"/s"});
+  }
+  EXPECT_TRUE(history.with(0, 90, Stat{"/s/f"}, make_error(Status::symlink_loop)).passes(Check::name));
+  EXPECT_TRUE(history.with(80, 90, Stat{"/s/f"}, make_error(Status::symlink_loop)).violates(Check::path));
+}
+
 TEST(PathCheck, OpposingDirectoryMovesCannotBothSucceed) {
   const auto history =
       HistoryBuilder{}.with(1, 2, Mkdir{"/e"}, InodeReply{other_inode}).with(10, 20, Rename{"/d", "/e/d"});
