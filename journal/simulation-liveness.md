@@ -14,3 +14,19 @@ snapshots instead of 54 and 60, and pass. A responsive follower whose store is s
 to `recovery_log_bytes`.
 
 **Wrong guess.** The snapshot throttle was the first suspect, but the transfers did finish. It is unchanged.
+
+# Snapshots that stay at the minimum rate
+
+**Symptom.** `RandomFaultsTest` timed out for 8 of seeds 1 to 3000: 244, 651, 704, 1132, 1232, 1996, 2621 and 2824.
+
+**Cause.** The snapshot throttle learned its baseline latency only while no transfer ran, starting from 2 ms. In
+the four seeds that were traced, a leader began a transfer with a baseline of 2 to 4 ms on a disk whose commits take
+about 30 ms. Every commit counted as slow, so the rate stayed at its minimum for as long as the load lasted. In seed
+244, a snapshot took over 17 s and left the follower 1300 entries behind.
+
+**Fix.** After 50 consecutive slow periods (5 s), their lowest latency becomes the baseline. Seeds 1 to 5000 pass.
+Seeding the baseline with the first sample would not suffice: the leader in seed 704 had no sample before its
+transfer. The effect on client latency while real servers rejoin was not measured.
+
+**Wrong guess.** The rate of 220 entries/s after the snapshot looked like the fault, but it follows from the
+seed's `max_unacknowledged_bytes` of 500: six entries for each sync.

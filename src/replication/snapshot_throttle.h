@@ -15,10 +15,14 @@ class SnapshotThrottle {
  public:
   /// Starts the next period. `commit_latency` is absent if nothing committed during the last one.
   void refill(std::optional<Duration> commit_latency, bool has_transfers) {
+    const bool is_slow =
+        has_transfers && commit_latency && *commit_latency > 2 * calm_latency_ + latency_tolerance;
+    if (!is_slow) slow_period_count_ = 0;
     if (!has_transfers) {
       if (commit_latency) calm_latency_ += (*commit_latency - calm_latency_) / calm_smoothing_divisor;
       period_chunk_count_ = initial_chunk_count;
-    } else if (commit_latency && *commit_latency > 2 * calm_latency_ + latency_tolerance) {
+    } else if (is_slow) {
+      record_slow_period(*commit_latency);
       period_chunk_count_ = std::max(period_chunk_count_ / 2, min_chunk_count);
     } else if (!has_budget()) {
       period_chunk_count_ *= commit_latency ? 1.125 : 2;
@@ -31,12 +35,25 @@ class SnapshotThrottle {
   void charge_chunk() { available_chunk_count_ -= 1; }
 
  private:
+  /// Latency that persists at the minimum budget has another cause than the transfers, so it becomes the
+  /// baseline. Taking the lowest one keeps a stall from disabling the throttle.
+  void record_slow_period(Duration commit_latency) {
+    min_slow_latency_ =
+        slow_period_count_ == 0 ? commit_latency : std::min(min_slow_latency_, commit_latency);
+    if (++slow_period_count_ < max_slow_period_count) return;
+    calm_latency_ = min_slow_latency_;
+    slow_period_count_ = 0;
+  }
+
   static constexpr double min_chunk_count = 0.5;
   static constexpr double initial_chunk_count = 2;
   static constexpr int calm_smoothing_divisor = 32;
+  static constexpr int max_slow_period_count = 50;
   static constexpr Duration latency_tolerance = 3ms;
 
   Duration calm_latency_ = 2ms;
+  int slow_period_count_ = 0;    ///< Consecutive periods with transfers and slow commits.
+  Duration min_slow_latency_{};  ///< Of those periods.
   double period_chunk_count_ = initial_chunk_count;
   double available_chunk_count_ = initial_chunk_count;
 };

@@ -33,5 +33,14 @@ TEST(SnapshotThrottle, ComparesWithTheLatencyBeforeTheTransfers) {
   EXPECT_GT(count_chunks(throttle, 50ms, 20), 100);
 }
 
+TEST(SnapshotThrottle, AdoptsTheLowestLatencyThatPersistsAtTheMinimumBudget) {
+  SnapshotThrottle throttle;
+  count_chunks(throttle, 30ms, 49);
+  count_chunks(throttle, 1s, 1);
+  EXPECT_GT(count_chunks(throttle, 30ms, 40), 100);
+  count_chunks(throttle, 100ms, 20);
+  EXPECT_EQ(count_chunks(throttle, 100ms, 20), 10);
+}
+
 }  // namespace
 }  // namespace fieldlock
