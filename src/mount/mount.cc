@@ -5,8 +5,10 @@
 #include <unistd.h>
 
 #include <array>
+#include <condition_variable>
 #include <csignal>
 #include <memory>
+#include <thread>
 
 #include "config/files.h"
 #include "mount/file_system.h"
@@ -52,6 +54,20 @@ OrError<> check_mount_point(const std::filesystem::path& path) {
   return make_file_failure("mount on", path);
 }
 
+/// libfuse's loop ends only when a signal interrupts its own thread's wait, but another thread may take the
+/// signal, or it may arrive just before that wait. The returned thread repeats it to the caller's thread.
+std::jthread start_exit_signal_repeater(fuse_session* session) {
+  return std::jthread{[session, loop_thread = pthread_self()](const std::stop_token& stop_token) {
+    std::mutex mutex;
+    std::unique_lock lock{mutex};
+    std::condition_variable_any stop_condition;
+    while (!stop_condition.wait_for(lock, stop_token, std::chrono::milliseconds{200},
+                                    [&] { return stop_token.stop_requested(); })) {
+      if (fuse_session_exited(session) != 0) pthread_kill(loop_thread, SIGINT);
+    }
+  }};
+}
+
 OrError<> serve_session(fuse_session* session, const std::filesystem::path& mount_point) {
   if (fuse_session_mount(session, mount_point.c_str()) != 0)
     return make_failure("cannot mount on {}", mount_point.string());
@@ -62,6 +78,7 @@ OrError<> serve_session(fuse_session* session, const std::filesystem::path& moun
   const std::unique_ptr<fuse_loop_config, void (*)(fuse_loop_config*)> config{fuse_loop_cfg_create(),
                                                                               fuse_loop_cfg_destroy};
   fuse_loop_cfg_set_max_threads(config.get(), max_thread_count);
+  const std::jthread repeater = start_exit_signal_repeater(session);
   // A positive result is the number of the signal that ended the loop.
   const int result = fuse_session_loop_mt(session, config.get());
   if (result < 0) return make_failure("cannot read /dev/fuse: {}", describe_errno(-result));
