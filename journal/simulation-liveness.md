@@ -24,7 +24,8 @@ the four seeds that were traced, a leader began a transfer with a baseline of 2 
 about 30 ms. Every commit counted as slow, so the rate stayed at its minimum for as long as the load lasted. In seed
 244, a snapshot took over 17 s and left the follower 1300 entries behind.
 
-**Fix.** After 50 consecutive slow periods (5 s), their lowest latency becomes the baseline. Seeds 1 to 5000 pass.
+**Fix.** After 50 consecutive slow periods (5 s), their median latency becomes the baseline. These seeds pass.
+The minimum latency was too low for seed 5277: with 11 ms as the baseline, commits of 13 to 40 ms kept halving the rate.
 Seeding the baseline with the first sample would not suffice: the leader in seed 704 had no sample before its
 transfer. The effect on client latency while real servers rejoin was not measured.
 

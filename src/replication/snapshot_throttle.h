@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <cstddef>
 #include <optional>
 
@@ -36,24 +37,24 @@ class SnapshotThrottle {
 
  private:
   /// Latency that persists at the minimum budget has another cause than the transfers, so it becomes the
-  /// baseline. Taking the lowest one keeps a stall from disabling the throttle.
+  /// baseline. Taking the median keeps a stall from disabling the throttle.
   void record_slow_period(Duration commit_latency) {
-    min_slow_latency_ =
-        slow_period_count_ == 0 ? commit_latency : std::min(min_slow_latency_, commit_latency);
+    slow_latencies_.at(slow_period_count_) = commit_latency;
     if (++slow_period_count_ < max_slow_period_count) return;
-    calm_latency_ = min_slow_latency_;
+    std::ranges::sort(slow_latencies_);
+    calm_latency_ = slow_latencies_[max_slow_period_count / 2];
     slow_period_count_ = 0;
   }
 
   static constexpr double min_chunk_count = 0.5;
   static constexpr double initial_chunk_count = 2;
   static constexpr int calm_smoothing_divisor = 32;
-  static constexpr int max_slow_period_count = 50;
+  static constexpr std::size_t max_slow_period_count = 50;
   static constexpr Duration latency_tolerance = 3ms;
 
   Duration calm_latency_ = 2ms;
-  int slow_period_count_ = 0;    ///< Consecutive periods with transfers and slow commits.
-  Duration min_slow_latency_{};  ///< Of those periods.
+  std::size_t slow_period_count_ = 0;  ///< Consecutive periods with transfers and slow commits.
+  std::array<Duration, max_slow_period_count> slow_latencies_{};  ///< Of those periods.
   double period_chunk_count_ = initial_chunk_count;
   double available_chunk_count_ = initial_chunk_count;
 };

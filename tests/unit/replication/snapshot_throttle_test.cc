@@ -33,9 +33,10 @@ TEST(SnapshotThrottle, ComparesWithTheLatencyBeforeTheTransfers) {
   EXPECT_GT(count_chunks(throttle, 50ms, 20), 100);
 }
 
-TEST(SnapshotThrottle, AdoptsTheLowestLatencyThatPersistsAtTheMinimumBudget) {
+TEST(SnapshotThrottle, AdoptsTheMedianLatencyThatPersistsAtTheMinimumBudget) {
   SnapshotThrottle throttle;
-  count_chunks(throttle, 30ms, 49);
+  count_chunks(throttle, 10ms, 1);
+  count_chunks(throttle, 30ms, 48);
   count_chunks(throttle, 1s, 1);
   EXPECT_GT(count_chunks(throttle, 30ms, 40), 100);
   count_chunks(throttle, 100ms, 20);
