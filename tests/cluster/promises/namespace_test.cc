@@ -1,6 +1,7 @@
 // P4 and S3 without server faults: totals after concurrent changes, and renames that conflict.
 
 #include <csignal>
+#include <thread>
 
 #include "cluster/promises/holders.h"
 
@@ -28,6 +29,8 @@ class ConcurrentChangeTest : public ScenarioTest {
     require_condition("the totals are exact",
                       [&] { return take_value(admin.call(Totals{path})).totals == expected; });
     print_duration("time to exact totals", BootClock::now() - start_time);
+    // Until 5 s of quiet, lagging totals may pass through the expected value and leave it again.
+    std::this_thread::sleep_until(start_time + 5s);
     for (std::uint32_t server = 0; server < server_count; ++server) {
       EXPECT_EQ(take_value(cluster.open_session(server).call(Totals{path})).totals, expected) << server;
     }
