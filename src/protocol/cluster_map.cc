@@ -69,11 +69,17 @@ ServerId ClusterMap::get_preferred_leader(ShardId shard) const {
 }
 
 std::vector<ServerId> ClusterMap::get_voters(ShardId shard) const {
-  if (!membership.servers.empty())
-    return place_shard(shard, get_leading_placement(membership), membership.servers);
   std::vector<ServerId> voters;
-  for (std::uint32_t index = 0; index <= 2 * failure_tolerance; ++index)
-    voters.push_back(static_cast<ServerId>(get_candidate(shard, index, server_count)));
+  if (membership.servers.empty()) {
+    for (std::uint32_t index = 0; index <= 2 * failure_tolerance; ++index)
+      voters.push_back(static_cast<ServerId>(get_candidate(shard, index, server_count)));
+  } else {
+    voters = place_shard(shard, get_leading_placement(membership), membership.servers);
+  }
+  // In ring order, the shards of several adjacent servers that fail together would all move to the next one.
+  std::ranges::sort(voters.begin() + 1, voters.end(), {}, [&](ServerId server) {
+    return XXH3_64bits_withSeed(&server, sizeof(server), std::to_underlying(shard));
+  });
   return voters;
 }
 

@@ -40,8 +40,8 @@ struct ClusterMap {
   [[nodiscard]] bool may_renew_replica_lease(ServerId server) const;
 
   [[nodiscard]] ServerId get_preferred_leader(ShardId shard) const;
-  /// Returns the 2 * failure_tolerance + 1 voters of `shard` in order of preference as its leader. The shards
-  /// of one preferred leader have different second choices, so that its load spreads when it fails.
+  /// Returns the 2 * failure_tolerance + 1 voters of `shard` in order of preference as its leader. The order
+  /// after the first is pseudo-random, so that the load of failed servers spreads over the others.
   [[nodiscard]] std::vector<ServerId> get_voters(ShardId shard) const;
   /// Returns the previous voters of `shard` in the joint phase, and otherwise nothing.
   [[nodiscard]] std::vector<ServerId> get_outgoing_voters(ShardId shard) const;
