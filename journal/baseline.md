@@ -1,7 +1,9 @@
 # Baseline
 
 The tag `baseline` is commit 6d5d7cacad28: the first that has the tests of freshness, lease expiry and crashes on real
-processes, and passes them. It sustains 10,000 files/s with no violation, but not within the latency limits.
+processes, and passes them. (One other test of its suite failed once, because it compared totals too early; 135ac97
+corrects the test.)
+It sustains 10,000 files/s with no violation, but not within the latency limits.
 
 ```
 fieldlock cluster start --directory DIR

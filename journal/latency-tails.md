@@ -68,3 +68,12 @@ Busy polling halved the create p99 in five of six runs, but never reached 10 ms,
 - Run a server's shards, or one hot shard's planning, on several threads.
 - Fewer hops: a create crosses six event loops. Direct routing would remove two, and was not built.
 - Repeat on a kernel that does not pack threads, before tuning further for this one.
+
+## Listing
+
+The target is 200,000 entries/s with attributes during writes. Batched attribute reads gave 235,000 on an idle cluster,
+189,000 beside 5,000 files/s and 141,000 to 154,000 beside 20,000. A page of 10,000 is a serial chain: three scans of
+one fragment, the attribute reads, and the encoding, mostly on the thread of one authority. No function has more than
+5% of it. Parts of 2,048 or 5,000 entries instead of 4,096, reserved vectors and faster varints gave 129,000 and
+140,000, so no gain. Reading the next page ahead would return attributes older than the call, which P2 forbids. What is
+left is to list several hash ranges of a page at once.

@@ -16,6 +16,13 @@ With that, on 16 machines of 4 cores, 2 million files and 5,000 files/s: 7 machi
 among them, and restarted with empty disks. The longest wait of a call was 2.1 s, all 7 were up 13 s after their
 restart, and 9,363,137 checks found no violation (one run, commit da07169).
 
+**The snapshots were not the main cause.** With the throttle, the run on one idle machine at 10,000 files/s still waited
+14 and 18 s, and throughput fell before any server had restarted, with half the cores idle and no extra election. Voters
+were preferred in ring order. A directory's shards are on adjacent servers, so when those 7 failed, one server took all
+their shards and its thread was the limit, near 5,000 files/s; the run above had just fit. With the order after the
+preferred server pseudo-random, the same run had a longest wait of 2.1 s and was back at full rate after 2 s (one run).
+The throttle's gain by itself was not measured again.
+
 ## Power loss and clock steps
 
 One run of `hot-directory` at 1,000 files/s for 100 s with `--history`, on the same machines and commit:
