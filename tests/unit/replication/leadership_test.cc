@@ -90,9 +90,12 @@ TEST(LeadershipTest, PreferredServerWithoutQuorumGetsNoTransfer) {
   ASSERT_TRUE(cluster.run_until_balanced(2s));
   cluster.isolate_server(0);
   ASSERT_TRUE(cluster.run_until([&] { return has_other_lease_holder(cluster, 0); }, 1s));
-  ASSERT_EQ(cluster.find_lease_holder(0), 1);
+  const std::size_t successor = std::to_underlying(five_servers.get_voters(ShardId{0}).at(1));
+  ASSERT_EQ(cluster.find_lease_holder(0), successor);
   cluster.heal_network();
-  for (std::size_t server = 2; server < 5; ++server) cluster.block_link(0, server);
+  for (std::size_t server = 1; server < 5; ++server) {
+    if (server != successor) cluster.block_link(0, server);
+  }
   cluster.run_for(5s);
   EXPECT_EQ(cluster.get_count("raft.transfer_started"), 0);
 }
