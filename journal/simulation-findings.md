@@ -18,3 +18,13 @@ rest of the history. The walk branched on each symlink's inode at each step of a
 executions whenever one of those names changed. Symlinks with equal targets in one name are now one choice, and a cycle
 ends at the first repeated (directory, target). Both explain the same results as before. The seed takes 10 s instead of
 over 60 s, and ends undecided with no violation.
+
+## The runs on commit 882b4dd
+
+Seeds 1..104000: 103,582 passed, 414 undecided and no violation, with 104.6 million calls and 1.27 million faults besides
+damaged frames. Seeds 13537, 31235, 90218 and 93003 have no verdict: the cluster converged, but the history checker ran
+out of CPU time, which the simulator reports as a failure. That is not fixed.
+
+The fault campaign ran for 63 minutes on 135ac97, as seven parallel runs of 9 minutes (six with 16 servers, one with 5):
+1,671 faults, 7,264,812 calls, 59 rounds passed, 3 undecided and none failed. 882b4dd differs only in the order of
+successors. An earlier 67 minutes on b6799fc had 1,673 faults, 57 rounds passed, 6 undecided and none failed.
