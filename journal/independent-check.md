@@ -85,3 +85,15 @@ fieldlock cluster status --config demo/client.toml --json
 - Upper limits on time, the 1 s lag of totals, a quiet subtree beside a busy one, a holder that renews without
   releasing, and starvation of other inodes during S1.
 - Peak load: each cluster served about 2,000 calls per second. Crashes were not aimed at a gather.
+
+## Final commit `882b4dd`
+
+**The check was not repeated on `882b4dd`**, so there are no counts and no verdict for it. The counts above apply only
+to `57ec1bd`. Two changes to tests were reviewed from their diffs, without running them:
+
+- `135ac97` (totals after 5 s of quiet): the change matches P4, which permits any lag before 5 s. The comparison through
+  every server is still exact. The preceding wait can delay it past 5 s if its timeout is longer; that timeout was not
+  checked.
+- `f30cf4b` (equal symlink targets): no loss of strictness found. Only followed symlinks are merged, and the walk
+  depends only on the directory and the target. A repeated pair is a loop that a real walk could also report.
+  `Execution::observe` was not reviewed.
