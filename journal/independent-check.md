@@ -88,8 +88,11 @@ fieldlock cluster status --config demo/client.toml --json
 
 ## Final commit `882b4dd`
 
-**The check was not repeated on `882b4dd`**, so there are no counts and no verdict for it. The counts above apply only
-to `57ec1bd`. Two changes to tests were reviewed from their diffs, without running them:
+The unchanged harness ran again on this commit, with 5 and 16 servers. All 41 checks passed and 0 failed, and each still
+rejected its corrupted case. They covered 35,302 acknowledged creates and 23,222 resent mutations, and the chmod under
+5,000 holders took 1.52 s. The interface and input checks were not repeated.
+
+Two changes to tests were reviewed from their diffs, without running them:
 
 - `135ac97` (totals after 5 s of quiet): the change matches P4, which permits any lag before 5 s. The comparison through
   every server is still exact. The preceding wait can delay it past 5 s if its timeout is longer; that timeout was not
