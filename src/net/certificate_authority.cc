@@ -3,22 +3,19 @@
 #include <openssl/rand.h>
 
 #include "base/check.h"
-#include "net/openssl.h"
+#include "net/certificate_subject.h"
 
 namespace fieldlock {
 
 struct CertificateAuthority::Identity {
-  /// Creates a key, and a certificate that lacks an issuer, extensions and a signature.
-  explicit Identity(std::string_view name) {
+  /// Creates a key, and a certificate that lacks a subject, an issuer, extensions and a signature.
+  Identity() {
     std::uint64_t serial_number = 0;
     check(key && RAND_bytes(reinterpret_cast<unsigned char*>(&serial_number), sizeof(serial_number)) == 1 &&
               X509_set_version(certificate.get(), X509_VERSION_3) == 1 &&
               ASN1_INTEGER_set_uint64(X509_get_serialNumber(certificate.get()), serial_number) == 1 &&
               ASN1_TIME_set_string_X509(X509_getm_notBefore(certificate.get()), "19700101000000Z") == 1 &&
               ASN1_TIME_set_string_X509(X509_getm_notAfter(certificate.get()), "99991231235959Z") == 1 &&
-              X509_NAME_add_entry_by_NID(X509_get_subject_name(certificate.get()), NID_commonName,
-                                         MBSTRING_UTF8, reinterpret_cast<const unsigned char*>(name.data()),
-                                         static_cast<int>(name.size()), -1, 0) == 1 &&
               X509_set_pubkey(certificate.get(), key.get()) == 1,
           "OpenSSL creates a P-256 key and a certificate");
   }
@@ -52,8 +49,8 @@ std::string format_pem(int (*write)(BIO*, const Object*, Parameters...), const O
 
 }  // namespace
 
-CertificateAuthority::CertificateAuthority(std::string_view name)
-    : identity_(std::make_unique<Identity>(name)) {
+CertificateAuthority::CertificateAuthority(std::string_view name) : identity_(std::make_unique<Identity>()) {
+  add_subject_attribute(identity_->certificate.get(), NID_commonName, name);
   identity_->add_extension(NID_basic_constraints, "critical,CA:TRUE,pathlen:0");
   identity_->add_extension(NID_key_usage, "critical,keyCertSign");
   identity_->sign_certificate(*identity_);
@@ -81,17 +78,19 @@ TlsCredentials CertificateAuthority::get_own_credentials() const {
 }
 
 TlsCredentials CertificateAuthority::issue_server_credentials(ServerId server) const {
-  return issue_credentials(get_server_certificate_name(server), "serverAuth,clientAuth");
+  return issue_credentials({Role::server, get_server_certificate_name(server)});
 }
 
 TlsCredentials CertificateAuthority::issue_admin_credentials() const {
-  return issue_credentials(admin_certificate_name, "clientAuth");
+  return issue_credentials({Role::admin, "admin"});
 }
 
-TlsCredentials CertificateAuthority::issue_credentials(std::string_view name, const char* key_usage) const {
-  const Identity subject{name};
+TlsCredentials CertificateAuthority::issue_credentials(const Principal& principal) const {
+  const Identity subject;
+  write_subject(subject.certificate.get(), principal);
   subject.add_extension(NID_basic_constraints, "critical,CA:FALSE");
-  subject.add_extension(NID_ext_key_usage, key_usage);
+  subject.add_extension(NID_ext_key_usage,
+                        principal.role == Role::server ? "serverAuth,clientAuth" : "clientAuth");
   subject.sign_certificate(*identity_);
   return {.authority_certificate = format_pem(PEM_write_bio_X509, identity_->certificate.get()),
           .certificate = format_pem(PEM_write_bio_X509, subject.certificate.get()),

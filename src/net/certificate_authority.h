@@ -25,10 +25,11 @@ class CertificateAuthority {
   [[nodiscard]] TlsCredentials issue_server_credentials(ServerId server) const;
   /// The certificate is valid only for the connecting end.
   [[nodiscard]] TlsCredentials issue_admin_credentials() const;
+  /// principal.name has 1 to 64 ASCII characters. The certificate gets a new serial number.
+  [[nodiscard]] TlsCredentials issue_credentials(const Principal& principal) const;
 
  private:
   struct Identity;
-  [[nodiscard]] TlsCredentials issue_credentials(std::string_view name, const char* key_usage) const;
   std::unique_ptr<Identity> identity_;
 };
 

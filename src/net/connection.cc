@@ -37,6 +37,8 @@ bool Connection::is_open() const { return stream_ && stream_->is_open(); }
 
 std::string Connection::get_peer_name() const { return stream_->get_peer_name(); }
 
+std::optional<Principal> Connection::get_peer_principal() const { return stream_->get_peer_principal(); }
+
 std::size_t Connection::get_queued_byte_count() const { return stream_->get_queued_byte_count(); }
 
 std::uint64_t Connection::get_received_byte_count() const { return stream_->get_received_byte_count(); }

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -83,6 +84,8 @@ class Connection {
   [[nodiscard]] bool is_open() const;
   /// Returns the common name of the peer's certificate. Valid while is_open.
   [[nodiscard]] std::string get_peer_name() const;
+  /// Returns nothing if the certificate has no role. Valid while is_open.
+  [[nodiscard]] std::optional<Principal> get_peer_principal() const;
   [[nodiscard]] std::size_t get_queued_byte_count() const;
   /// Grows while a large frame arrives, so it shows that the peer is alive.
   [[nodiscard]] std::uint64_t get_received_byte_count() const;

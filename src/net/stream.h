@@ -26,6 +26,7 @@ class Connection::Stream final : public Watcher {
 
   [[nodiscard]] bool is_open() const { return state_ == State::open; }
   [[nodiscard]] std::string get_peer_name() const { return tls_.get_peer_name(); }
+  [[nodiscard]] std::optional<Principal> get_peer_principal() const { return tls_.get_peer_principal(); }
   [[nodiscard]] std::size_t get_queued_byte_count() const {
     return plaintext_.size() + unsent_ciphertext_.size() - unsent_offset_;
   }

@@ -1,7 +1,7 @@
 #include "net/tls_context.h"
 
 #include "base/check.h"
-#include "net/openssl.h"
+#include "net/certificate_subject.h"
 
 namespace fieldlock {
 namespace {
@@ -45,11 +45,21 @@ std::string get_server_certificate_name(ServerId server) {
   return fmt::format("server-{}", std::to_underlying(server));
 }
 
+OrError<Principal> parse_principal(const std::string& certificate) {
+  const auto parsed = parse_pem(certificate, PEM_read_bio_X509);
+  if (!parsed) return make_failure("certificate is not a PEM certificate");
+  std::optional<Principal> principal = read_principal(parsed.get());
+  if (!principal)
+    return make_failure("certificate has no role: it names {:?}", get_common_name(parsed.get()));
+  return std::move(*principal);
+}
+
 OrError<TlsContext> TlsContext::create(const TlsCredentials& credentials) {
   const auto authority = parse_pem(credentials.authority_certificate, PEM_read_bio_X509);
   if (!authority) return make_failure("authority_certificate is not a PEM certificate");
+  if (auto principal = parse_principal(credentials.certificate); !principal)
+    return std::unexpected(principal.error());
   const auto certificate = parse_pem(credentials.certificate, PEM_read_bio_X509);
-  if (!certificate) return make_failure("certificate is not a PEM certificate");
   const auto key = parse_pem(credentials.private_key, PEM_read_bio_PrivateKey);
   if (!key) return make_failure("private_key is not an unencrypted PEM private key");
 
@@ -67,8 +77,19 @@ OrError<TlsContext> TlsContext::create(const TlsCredentials& credentials) {
   return TlsContext{std::move(context)};
 }
 
-std::string TlsContext::get_certificate_name() const {
-  return get_common_name(SSL_CTX_get0_certificate(handle_.get()));
+void TlsContext::replace_credentials(const TlsContext& source) {
+  std::shared_ptr<SSL_CTX> handle = source.get_handle();
+  const std::scoped_lock lock{state_->mutex};
+  state_->handle = std::move(handle);
+}
+
+Principal TlsContext::get_principal() const {
+  return read_principal(SSL_CTX_get0_certificate(get_handle().get())).value_or(Principal{});
+}
+
+std::shared_ptr<SSL_CTX> TlsContext::get_handle() const {
+  const std::scoped_lock lock{state_->mutex};
+  return state_->handle;
 }
 
 }  // namespace fieldlock

@@ -1,9 +1,11 @@
 #pragma once
 
 #include <memory>
+#include <mutex>
 #include <string>
 
 #include "base/ids.h"
+#include "base/principal.h"
 #include "net/or_error.h"
 
 struct ssl_ctx_st;
@@ -18,8 +20,8 @@ struct TlsCredentials {
   bool operator==(const TlsCredentials&) const = default;
 };
 
-/// The common name of a client's certificate.
-inline constexpr std::string_view admin_certificate_name = "admin";
+/// Returns the holder of the PEM text `certificate`. It checks no signature.
+[[nodiscard]] OrError<Principal> parse_principal(const std::string& certificate);
 
 /// Returns the common name of the certificate of `server`.
 [[nodiscard]] std::string get_server_certificate_name(ServerId server);
@@ -30,13 +32,21 @@ class TlsContext {
   /// Fails unless the key matches the certificate and the authority signed the certificate.
   [[nodiscard]] static OrError<TlsContext> create(const TlsCredentials& credentials);
 
-  /// Returns the common name of this end's certificate.
-  [[nodiscard]] std::string get_certificate_name() const;
-  [[nodiscard]] ssl_ctx_st* get_handle() const { return handle_.get(); }
+  /// Makes the later connections of all copies use the credentials of `source`.
+  void replace_credentials(const TlsContext& source);
+
+  /// Returns the holder of this end's certificate.
+  [[nodiscard]] Principal get_principal() const;
+  [[nodiscard]] std::shared_ptr<ssl_ctx_st> get_handle() const;
 
  private:
-  explicit TlsContext(std::shared_ptr<ssl_ctx_st> handle) : handle_(std::move(handle)) {}
-  std::shared_ptr<ssl_ctx_st> handle_;
+  struct State {
+    std::mutex mutex;
+    std::shared_ptr<ssl_ctx_st> handle;
+  };
+
+  explicit TlsContext(std::shared_ptr<ssl_ctx_st> handle) { state_->handle = std::move(handle); }
+  std::shared_ptr<State> state_ = std::make_shared<State>();
 };
 
 }  // namespace fieldlock

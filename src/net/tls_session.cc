@@ -3,6 +3,7 @@
 #include <sys/socket.h>
 
 #include "base/check.h"
+#include "net/certificate_subject.h"
 
 namespace fieldlock {
 namespace {
@@ -12,7 +13,7 @@ constexpr std::uint32_t max_record_count_per_key = 1U << 23U;
 
 }  // namespace
 
-TlsSession::TlsSession(const TlsContext& context, TlsRole role) : ssl_(SSL_new(context.get_handle())) {
+TlsSession::TlsSession(const TlsContext& context, TlsRole role) : ssl_(SSL_new(context.get_handle().get())) {
   static const BIO_METHOD* const method = create_bio_method();
   BIO* bio = BIO_new(method);
   check(ssl_ && bio != nullptr, "OpenSSL allocates a session");
@@ -122,6 +123,10 @@ bool TlsSession::encrypt(std::string_view plaintext, std::string& ciphertext) {
   output_ = nullptr;
   if (!is_written) ERR_clear_error();
   return is_written;
+}
+
+std::optional<Principal> TlsSession::get_peer_principal() const {
+  return read_principal(SSL_get0_peer_certificate(ssl_.get()));
 }
 
 std::string TlsSession::get_peer_name() const {

@@ -33,6 +33,7 @@ class TlsSession {
   [[nodiscard]] bool encrypt(std::string_view plaintext, std::string& ciphertext);
 
   [[nodiscard]] std::string get_peer_name() const;
+  [[nodiscard]] std::optional<Principal> get_peer_principal() const;
 
  private:
   static BIO_METHOD* create_bio_method();

@@ -151,6 +151,10 @@ bool Node::receive_from_server(ServerId server, std::string_view frame) {
   return components_->mesh.receive(server, frame, components_->handler);
 }
 
+void Node::handle_client_connect(ConnectionId connection, Principal principal) {
+  components_->sessions.handle_client_connect(connection, std::move(principal));
+}
+
 void Node::receive_from_client(ConnectionId connection, std::string_view frame) {
   components_->sessions.receive_from_client(connection, frame);
 }

@@ -39,6 +39,8 @@ class Node {
 
   /// Returns false if the frame is malformed; the host then closes the connection.
   [[nodiscard]] bool receive_from_server(ServerId server, std::string_view frame);
+  /// Precedes the frames of `connection`.
+  void handle_client_connect(ConnectionId connection, Principal principal);
   void receive_from_client(ConnectionId connection, std::string_view frame);
   void handle_client_disconnect(ConnectionId connection);
 

@@ -57,9 +57,13 @@ struct ChownOperation {
   std::optional<std::uint32_t> uid;
   std::optional<std::uint32_t> gid;
 };
+/// The files for which is_open_for_writing replaces the permission check: those whose owner the sender may
+/// be.
+enum class OpenFileScope : std::uint8_t { all_files, non_root_files, own_files, last = own_files };
 struct SetSizeOperation {
   std::uint64_t size = 0;
   bool is_open_for_writing = false;
+  OpenFileScope open_file_scope = OpenFileScope::all_files;  ///< Set by the session server.
 };
 struct SetTimesOperation {
   TimeUpdate atime;

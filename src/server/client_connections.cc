@@ -42,6 +42,7 @@ void ClientConnections::accept_socket(OrError<Descriptor> socket, const SocketAd
   }
   const ConnectionId id{++accepted_count_};
   ConnectionCallbacks callbacks{
+      .on_open = [this, id] { admit_connection(id); },
       .on_frame = [this, id](std::string_view frame) { callbacks_.on_frame(id, frame); },
       .on_close =
           [this, id, remote](const CloseReason& reason) {
@@ -52,10 +53,18 @@ void ClientConnections::accept_socket(OrError<Descriptor> socket, const SocketAd
             connections_.erase(id);
             callbacks_.on_disconnect(id);
           }};
-  ConnectionOptions options{.peer_name = std::string{admin_certificate_name},
-                            .max_frame_bytes = max_client_frame_bytes};
+  ConnectionOptions options{.max_frame_bytes = max_client_frame_bytes};
   connections_.emplace(
       id, Connection::accept(loop_, tls_, std::move(*socket), std::move(options), std::move(callbacks)));
+}
+
+void ClientConnections::admit_connection(ConnectionId id) {
+  Connection& connection = connections_.at(id);
+  std::optional<Principal> principal = connection.get_peer_principal();
+  if (principal && principal->role != Role::server) return callbacks_.on_connect(id, std::move(*principal));
+  log_warning(
+      fmt::format("refused a client: the certificate {:?} is not a client's", connection.get_peer_name()));
+  connection.close();
 }
 
 void ClientConnections::log_warning(std::string_view message) {

@@ -16,6 +16,8 @@ namespace fieldlock {
 class ClientConnections {
  public:
   struct Callbacks {
+    /// Precedes the frames of the connection.
+    std::function<void(ConnectionId, Principal)> on_connect;
     std::function<void(ConnectionId, std::string_view frame)> on_frame;
     /// Called once for each connection, also after close_connection or without any frame.
     std::function<void(ConnectionId)> on_disconnect;
@@ -29,6 +31,7 @@ class ClientConnections {
 
  private:
   void accept_socket(OrError<Descriptor> socket, const SocketAddress& remote);
+  void admit_connection(ConnectionId id);
   void log_warning(std::string_view message);
 
   EventLoop& loop_;

@@ -32,7 +32,8 @@ NodeHost::NodeHost(EventLoop& loop, const ServerConfig& config, const StoredMap&
                peer_thread_.get_input().push(std::to_underlying(server), frame);
              }),
       clients_(client_thread_.get_loop(), tls, std::move(sockets.client),
-               {.on_frame =
+               {.on_connect = std::bind_front(&NodeHost::announce_client, this),
+                .on_frame =
                     [this](ConnectionId id, std::string_view frame) {
                       client_thread_.get_input().push(std::to_underlying(id), frame);
                     },
@@ -72,6 +73,15 @@ void NodeHost::receive_from_server(std::uint64_t server, OptionalFrame frame) {
 void NodeHost::receive_from_client(std::uint64_t connection, OptionalFrame frame) {
   if (!frame) return node_.handle_client_disconnect(ConnectionId{connection});
   node_.receive_from_client(ConnectionId{connection}, *frame);
+}
+
+void NodeHost::announce_client(ConnectionId connection, Principal principal) {
+  Action announce = [this, connection, principal = std::move(principal)]() mutable {
+    node_.handle_client_connect(connection, std::move(principal));
+  };
+  // Posted actions run in order, so this one precedes the batch with the connection's first frame.
+  if (&client_thread_.get_loop() == &loop_) return announce();
+  loop_.post(std::move(announce));
 }
 
 void NodeHost::write_to_server(std::uint64_t server, OptionalFrame frame) {

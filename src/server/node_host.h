@@ -56,6 +56,7 @@ class NodeHost final : public Transport {
   void receive_from_server(std::uint64_t server, OptionalFrame frame);
   void receive_from_client(std::uint64_t connection, OptionalFrame frame);
   // These run on the loop of their connections.
+  void announce_client(ConnectionId connection, Principal principal);
   void write_to_server(std::uint64_t server, OptionalFrame frame);
   void write_to_client(std::uint64_t connection, OptionalFrame frame);
 

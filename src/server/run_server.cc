@@ -37,8 +37,8 @@ class StopSignalWatcher final : public Watcher {
 OrError<TlsContext> create_tls_context(const ServerConfig& config) {
   auto tls = TlsContext::create(config.credentials);
   const std::string expected_name = get_server_certificate_name(config.server);
-  if (tls && tls->get_certificate_name() != expected_name) {
-    return make_failure("certificate names {:?}, but server_id requires {:?}", tls->get_certificate_name(),
+  if (tls && (tls->get_principal().role != Role::server || tls->get_principal().name != expected_name)) {
+    return make_failure("certificate names {:?}, but server_id requires {:?}", tls->get_principal().name,
                         expected_name);
   }
   return tls;

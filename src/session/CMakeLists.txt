@@ -1,1 +1,1 @@
-add_component(session fieldlock_routing)
+add_component(session fieldlock_routing external::openssl)

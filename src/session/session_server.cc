@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "session/authorization.h"
 #include "session/call_runner.h"
 #include "session/call_validation.h"
 
@@ -19,6 +20,10 @@ class SessionServer::Components {
         holder_(context, router, replicas_, leases_),
         reader_(context, router, replicas_, holder_),
         calls_(context, options, router, sessions_, replicas_, reader_) {}
+
+  void handle_client_connect(ConnectionId connection, Principal principal) {
+    sessions_.find_or_add(connection).principal = std::move(principal);
+  }
 
   void receive_from_client(ConnectionId connection, std::string_view frame) {
     Session& session = sessions_.find_or_add(connection);
@@ -66,14 +71,20 @@ class SessionServer::Components {
                                          hello.version, protocol_version));
     }
     if (hello.client == ClientId{}) return reject(session, "the client id must not be 0");
-    session.client = hello.client;
+    session.claimed_client = hello.client;
+    session.client = bind_client_id(session.principal.serial, hello.client);
     sessions_.send(session, Welcome{context_.cluster_map.name_hash_seed, context_.cluster_map.lease_duration,
                                     context_.mesh.get_request_epoch()});
     return true;
   }
 
   bool handle_message(Session& session, Call& call) {
-    const Status status = validate_call(context_.cluster_map, session.client.value_or(ClientId{}), call.body);
+    if (!is_call_permitted(session.principal, call.body)) {
+      return reject(session, fmt::format("this request needs an admin certificate, but the role is {}",
+                                         get_role_name(session.principal.role)));
+    }
+    const Status status = validate_call(context_.cluster_map, session.claimed_client, call.body);
+    restrict_call(session.principal, session.client.value_or(ClientId{}), call.body);
     const auto* declare_lost = std::get_if<DeclareLostCall>(&call.body);
     if (declare_lost != nullptr) {
       if (status != Status::ok) {
@@ -128,6 +139,10 @@ SessionServer::SessionServer(ServerContext context, Transport& transport, Router
     : components_(std::make_unique<Components>(context, transport, router, administration, options)) {}
 
 SessionServer::~SessionServer() = default;
+
+void SessionServer::handle_client_connect(ConnectionId connection, Principal principal) {
+  components_->handle_client_connect(connection, std::move(principal));
+}
 
 void SessionServer::receive_from_client(ConnectionId connection, std::string_view frame) {
   components_->receive_from_client(connection, frame);

@@ -4,6 +4,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/principal.h"
 #include "mesh/server_context.h"
 #include "protocol/client_messages.h"
 #include "protocol/grant_messages.h"
@@ -41,6 +42,8 @@ class SessionServer {
   SessionServer& operator=(SessionServer&&) = delete;
   ~SessionServer();
 
+  /// Precedes the frames of `connection`. `principal` is the holder of its verified certificate.
+  void handle_client_connect(ConnectionId connection, Principal principal);
   /// The first frame of a connection opens its session. A malformed frame gets a Rejection.
   void receive_from_client(ConnectionId connection, std::string_view frame);
   /// The session's grants stay until its lease expires.

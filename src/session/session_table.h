@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "base/principal.h"
 #include "base/scheduler.h"
 #include "mesh/mesh.h"
 #include "protocol/client_messages.h"
@@ -42,7 +43,9 @@ struct ClientLease {
 
 struct Session {
   ConnectionId connection{};
-  std::optional<ClientId> client;  ///< Absent before Hello.
+  Principal principal;
+  ClientId claimed_client{};       ///< From Hello.
+  std::optional<ClientId> client;  ///< From bind_client_id; absent before Hello.
   bool is_closed = false;
   std::size_t call_count = 0;
   std::size_t announced_server_count = 0;  ///< Of the latest ServerAddresses.

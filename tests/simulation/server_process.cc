@@ -68,6 +68,8 @@ void ServerProcess::receive_from_server(ServerId server, std::string frame) {
 void ServerProcess::receive_from_client(ConnectionId connection, std::optional<std::string> frame) {
   deliver([this, connection, frame = std::move(frame)] {
     if (closed_connections_.contains(connection)) return;
+    if (accepted_connections_.insert(connection).second)
+      node_->handle_client_connect(connection, {Role::admin});
     if (frame) return node_->receive_from_client(connection, *frame);
     closed_connections_.insert(connection);
     node_->handle_client_disconnect(connection);

@@ -55,6 +55,7 @@ class ServerProcess final : public Process, public ServerEndpoint, private Trans
   ProbeObserver probe_observer_;
   bool is_crash_requested_ = false;
   bool is_output_dropped_ = false;
+  std::set<ConnectionId> accepted_connections_;
   std::set<ConnectionId> closed_connections_;
   SimulatedDisk disk_;
   std::optional<SimulatedJournal> journal_;

@@ -181,7 +181,7 @@ TEST_F(ConnectionTest, ServerRejectsACertificateOfAnotherClusterThatTrustsIt) {
   // The client trusts both authorities, so that only the server's check can fail.
   const TlsContext trusted = client_tls;
   client_tls = TlsContext::create(CertificateAuthority{"other"}.issue_admin_credentials()).value();
-  SSL_CTX_set1_cert_store(client_tls.get_handle(), SSL_CTX_get_cert_store(trusted.get_handle()));
+  SSL_CTX_set1_cert_store(client_tls.get_handle().get(), SSL_CTX_get_cert_store(trusted.get_handle().get()));
   Endpoint& client = connect_client();
   client.connection.send("request");
   EXPECT_THAT(wait_for_close(client).message, HasSubstr("rejected our certificate"));

@@ -80,7 +80,8 @@ class SessionFixture : public testing::Test, public ScriptedCluster, Transport, 
     settle();
   }
   void renew(ConnectionId connection) { send(connection, RenewLease{get_time()}); }
-  void connect(ConnectionId connection) {
+  void connect(ConnectionId connection, Principal principal = {Role::admin}) {
+    server->handle_client_connect(connection, std::move(principal));
     send(connection, Hello{protocol_version, ClientId{std::to_underlying(connection)}});
     renew(connection);
   }
