@@ -52,14 +52,15 @@ struct SetUpMessage {
 
 struct ResultMessage {
   Measurements measurements;
-  std::vector<DirectoryChanges> changes;  ///< In the order of Tree::get_directories.
+  std::vector<DirectoryChanges> changes;        ///< In the order of Tree::get_directories.
+  std::vector<NamePool::Changes> pool_changes;  ///< In the order of Tree::get_pools.
 };
 
 class Run {
  public:
   Run(const Workload& workload, Service& service, const RunOptions& options)
       : workload_(workload),
-        service_(service),
+        service_(options.history != nullptr ? *options.history : service),
         options_(options),
         process_(options.coordination.process),
         coordinator_(service, options.coordination),
@@ -104,7 +105,7 @@ class Run {
     for (std::size_t index = 0; index < workload_.directories.size(); ++index)
       preload_directory(index, message.server_count);
     std::ranges::for_each(tree_.get_directories(), &TrackedDirectory::adopt_foreign_preload);
-    if (process_.index == 0) fill_pools(workload_, *service_.open_session({}), tree_);
+    fill_pools(workload_, service_, tree_, process_);
     coordinator_.wait_for_all("preloaded");
   }
 
@@ -132,22 +133,29 @@ class Run {
         directories[index]->import_changes(message.changes.at(index));
       verifier_.record(directories[index]->get_path(), directories[index]->finish_import());
     }
+    const std::vector<NamePool*> pools = tree_.get_pools();
+    for (std::size_t index = 0; index < pools.size(); ++index) {
+      for (const ResultMessage& message : messages)
+        pools[index]->import_changes(message.pool_changes.at(index));
+    }
     options_.report_progress("recounting");
-    result_.audit = audit.run(options_.is_recording_history);
-    copy_verifier_results();
+    result_.audit = audit.run(options_.history != nullptr);
+    copy_check_results();
     for (const ResultMessage& message : messages) result_.merge(message.measurements);
   }
 
   void send_result() {
-    copy_verifier_results();
+    copy_check_results();
     ResultMessage message{static_cast<const Measurements&>(result_)};
     for (const TrackedDirectory* directory : tree_.get_directories())
       message.changes.push_back(directory->export_changes());
+    for (const NamePool* pool : tree_.get_pools()) message.pool_changes.push_back(pool->export_changes());
     coordinator_.gather("result", message);
     std::ranges::for_each(groups_, &ActorGroup::close_sessions);
   }
 
-  void copy_verifier_results() {
+  void copy_check_results() {
+    if (options_.history != nullptr) result_.clock_uncertainties = options_.history->finish_history();
     result_.checked_count = verifier_.get_checked_count();
     result_.violation_count = verifier_.get_violation_count();
     result_.violations = verifier_.get_messages();
@@ -186,7 +194,7 @@ class Run {
     // Spinning threads would starve the servers of a small machine.
     const bool lacks_cores = actor.has_dedicated_threads && 4 * actor.get_worker_count() > get_core_count();
     const bool is_paced =
-        actor.session_count > 0 && !actor.is_open_loop() && (options_.is_recording_history || lacks_cores);
+        actor.session_count > 0 && !actor.is_open_loop() && (options_.history != nullptr || lacks_cores);
     return std::make_unique<ActorGroup>(
         context_, actor, service_,
         ActorGroup::Options{.creator_index = preload_creator_index + 1 + groups_.size(),

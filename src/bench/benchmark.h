@@ -8,6 +8,7 @@
 
 #include "bench/audit.h"
 #include "bench/coordinator.h"
+#include "bench/history_service.h"
 #include "bench/measurements.h"
 #include "bench/service.h"
 #include "bench/workload.h"
@@ -15,7 +16,8 @@
 namespace fieldlock::bench {
 
 struct RunOptions {
-  bool is_recording_history = false;
+  /// Records the calls on the run's tree. The messages between processes bypass it.
+  HistoryService* history = nullptr;
   CoordinatorOptions coordination;
   Duration totals_deadline = default_totals_deadline;
   std::function<void(std::string_view)> report_progress = [](std::string_view /*line*/) {};

@@ -20,8 +20,7 @@ JobRunner::CallReport JobRunner::end_call(const Result<AnyReply>& result, TimePo
   CallReport report{get_call_metric(*call_.step, result),
                     result ? Completion::ok : Completion::expected_error};
   end_changes(status, now);
-  Violation violation =
-      call_.pool != nullptr ? call_.pool->end_move(call_.move, status) : check_status(status);
+  Violation violation = call_.pool != nullptr ? check_pool_status(status) : check_status(status);
   if (!violation && result) violation = check_reply(*result, start_time, report);
   if (!is_service_failure(status)) context_->verifier.record(path_, violation);
   if (violation || is_service_failure(status)) report.completion = Completion::failed;
@@ -60,6 +59,13 @@ Violation JobRunner::check_status(Status status) const {
   return lacks_xattr ? check_xattr_value(std::nullopt) : std::nullopt;
 }
 
+// Only the history checker can judge which inode a stat may find at a name of a pool.
+Violation JobRunner::check_pool_status(Status status) const {
+  if (call_.step->operation == Metric::rename) return call_.pool->end_move(call_.move, status);
+  if (status == Status::ok || status == Status::not_found || is_service_failure(status)) return std::nullopt;
+  return fmt::format("stat returned {}", get_status_name(status));
+}
+
 Violation JobRunner::check_reply(const AnyReply& reply, TimePoint start_time, CallReport& report) {
   if (const auto* stat = std::get_if<StatReply>(&reply)) return check_stat(stat->attributes);
   if (const auto* xattr = std::get_if<GetXattrReply>(&reply)) return check_xattr_value(xattr->value);
@@ -77,6 +83,7 @@ Violation JobRunner::check_reply(const AnyReply& reply, TimePoint start_time, Ca
 
 Violation JobRunner::check_stat(const Attributes& attributes) const {
   if (Violation violation = check_groups(attributes, call_.step->groups)) return violation;
+  if (call_.pool != nullptr) return std::nullopt;
   return call_.directory != nullptr
              ? call_.directory->check_directory(call_.directory_before, attributes)
              : file_.directory->check_file(file_.name.index, call_.file_before, attributes);

@@ -28,7 +28,8 @@ std::optional<AnyRequest> JobRunner::begin_call() {
     const StepSpec& step = job_->steps[step_index_];
     if (listing_) return make_request(step);
     call_ = {.step = &step};
-    if (step.target == Target::pool) return make_pool_move(step);
+    if (step.target == Target::pool)
+      return step.operation == Metric::stat ? make_pool_stat(step) : make_pool_move(step);
     if (select_target(step)) return make_request(step);
   }
   for (const File& file : own_files_) file.directory->release_file(file.name.index);
@@ -149,6 +150,12 @@ AnyRequest JobRunner::make_pool_move(const StepSpec& step) {
                    : call_.pool->begin_shared_move(random_, step.opposing_share, step.no_replace);
   path_ = call_.pool->get_path(*call_.move.source);
   return Rename{path_, call_.pool->get_path(call_.move.destination), call_.move.no_replace};
+}
+
+AnyRequest JobRunner::make_pool_stat(const StepSpec& step) {
+  call_.pool = context_->tree.sets[step.directory].pool.get();
+  path_ = call_.pool->get_path({random_.draw_index(call_.pool->get_slot_count())});
+  return Stat{path_, step.groups};
 }
 
 AnyRequest JobRunner::make_link(const StepSpec& step) {

@@ -73,6 +73,7 @@ class JobRunner {
   [[nodiscard]] AnyRequest make_set_size();
   [[nodiscard]] AnyRequest make_rename(const StepSpec& step);
   [[nodiscard]] AnyRequest make_pool_move(const StepSpec& step);
+  [[nodiscard]] AnyRequest make_pool_stat(const StepSpec& step);
   [[nodiscard]] AnyRequest make_link(const StepSpec& step);
   void begin_change(const File& file, Change change);
   [[nodiscard]] std::uint32_t begin_write(Field field);
@@ -80,6 +81,7 @@ class JobRunner {
   // job_replies.cc
   void end_changes(Status status, TimePoint now);
   [[nodiscard]] Violation check_status(Status status) const;
+  [[nodiscard]] Violation check_pool_status(Status status) const;
   [[nodiscard]] Violation check_reply(const AnyReply& reply, TimePoint start_time, CallReport& report);
   [[nodiscard]] Violation check_stat(const Attributes& attributes) const;
   [[nodiscard]] Violation check_xattr_value(std::optional<std::string_view> value) const;

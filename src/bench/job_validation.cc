@@ -30,6 +30,8 @@ bool accepts_target(Metric operation, Target target) {
       return is_any_of(target, {current, pool});
     case Metric::unlink:
       return is_any_of(target, {current, oldest});
+    case Metric::stat:
+      return is_any_of(target, {current, existing, directory, pool});
     case Metric::list:
       return target == directory;
     case Metric::totals:

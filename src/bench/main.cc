@@ -23,6 +23,7 @@ struct Arguments {
   std::string config_path;
   std::string workload_path;
   std::string history_path;
+  std::string clock_address;
   Overrides overrides;
   CoordinatorOptions coordination;
   double coordination_timeout_seconds = 600;
@@ -66,8 +67,7 @@ void add_process_options(CLI::App& app, Arguments& arguments) {
   };
   CLI::Option* count =
       app.add_option("--process-count", coordination.process.count, "Processes that share the run")
-          ->check(CLI::Range(1, 10'000))
-          ->excludes("--history");
+          ->check(CLI::Range(1, 10'000));
   CLI::Option* index = app.add_option("--process-index", coordination.process.index,
                                       "This process, from 0. Process 0 prints the report");
   CLI::Option* run_id = app.add_option("--run-id", coordination.run_id,
@@ -79,13 +79,32 @@ void add_process_options(CLI::App& app, Arguments& arguments) {
       ->check(CLI::Range(1e-3, 1e6))
       ->capture_default_str()
       ->needs(count);
+  app.add_option("--clock-address", arguments.clock_address,
+                 "HOST:PORT at which process 0 serves its clock over UDP, for a history of several processes")
+      ->needs(count, "--history");
+}
+
+std::expected<std::unique_ptr<HistoryClock>, std::string> open_clock(const Arguments& arguments) {
+  const CoordinatorOptions& coordination = arguments.coordination;
+  if (arguments.history_path.empty() || coordination.process.count == 1)
+    return std::make_unique<HistoryClock>();
+  const OrError<Address> address = parse_address(arguments.clock_address);
+  if (!address) return std::unexpected("--history in several processes needs --clock-address HOST:PORT");
+  const ClockOptions options{*address, coordination.run_id,
+                             convert_seconds(arguments.coordination_timeout_seconds)};
+  try {
+    return coordination.process.index == 0 ? serve_clock(options) : follow_clock(options);
+  } catch (const RunError& error) {
+    return std::unexpected(error.what());
+  }
 }
 
 /// Omits the seed, which process 0 chooses for all.
-std::uint64_t compute_fingerprint(std::string_view text, const Workload& workload) {
-  return std::hash<std::string>{}(fmt::format(
-      "{} {} {} {} {} {}", text, workload.rate, workload.duration.count(), workload.warmup.count(),
-      workload.directories.front().preload_count, workload.actors.front().session_count));
+std::uint64_t compute_fingerprint(std::string_view text, const Workload& workload, bool has_history) {
+  return std::hash<std::string>{}(fmt::format("{} {} {} {} {} {} {}", text, has_history, workload.rate,
+                                              workload.duration.count(), workload.warmup.count(),
+                                              workload.directories.front().preload_count,
+                                              workload.actors.front().session_count));
 }
 
 int report_error(std::string_view message) {
@@ -108,19 +127,21 @@ int run_command(const Arguments& arguments) {
   if (!cluster) return report_error(cluster.error().message);
   const std::unique_ptr<Service> service = make_cluster_service(std::move(*cluster));
 
-  RunOptions options{.is_recording_history = !arguments.history_path.empty(),
-                     .coordination = arguments.coordination};
-  options.coordination.fingerprint = compute_fingerprint(*text, *workload);
+  const bool has_history = !arguments.history_path.empty();
+  RunOptions options{.coordination = arguments.coordination};
+  options.coordination.fingerprint = compute_fingerprint(*text, *workload, has_history);
   options.coordination.timeout = convert_seconds(arguments.coordination_timeout_seconds);
   options.report_progress = [](std::string_view line) { fmt::print(stderr, "{}\n", line); };
   std::ofstream history;
-  if (options.is_recording_history) history.open(arguments.history_path);
+  if (has_history) history.open(arguments.history_path);
   if (!history)
     return report_error(fmt::format("cannot write {}: {}", arguments.history_path, std::strerror(errno)));
-  HistoryService history_service{*service, history};
+  const auto clock = open_clock(arguments);
+  if (!clock) return report_error(clock.error());
+  HistoryService history_service{*service, history, **clock, process};
+  if (has_history) options.history = &history_service;
 
-  const auto result =
-      run_benchmark(*workload, options.is_recording_history ? history_service : *service, options);
+  const auto result = run_benchmark(*workload, *service, options);
   if (!result) return report_error(result.error());
   const int exit_code = result->violation_count == 0 ? 0 : violation_exit_code;
   if (process.index != 0) return exit_code;
@@ -128,9 +149,6 @@ int run_command(const Arguments& arguments) {
   fmt::print("{}", arguments.is_json
                        ? report.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace) + "\n"
                        : format_report(report));
-  if (options.is_recording_history && !history.flush())
-    return report_error(
-        fmt::format("a write to {} failed, so the history is incomplete", arguments.history_path));
   return exit_code;
 }
 

@@ -24,6 +24,7 @@ void Measurements::merge(const Measurements& other) {
   for (std::size_t index = 0; index < jobs_by_second.size(); ++index)
     jobs_by_second[index] += other.jobs_by_second.at(index);
   processes.insert(processes.end(), other.processes.begin(), other.processes.end());
+  clock_uncertainties.merge(other.clock_uncertainties);
   checked_count += other.checked_count;
   violation_count += other.violation_count;
   violations.insert(violations.end(), other.violations.begin(), other.violations.end());

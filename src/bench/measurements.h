@@ -33,6 +33,7 @@ struct Measurements {
   std::vector<GroupResult> groups;            ///< In the order of Workload::actors.
   std::vector<std::uint64_t> jobs_by_second;  ///< Of the first group.
   std::vector<ProcessUsage> processes;
+  Histogram clock_uncertainties;  ///< One sample for each call in the history.
   std::uint64_t checked_count = 0;
   std::uint64_t violation_count = 0;
   std::vector<std::string> violations;

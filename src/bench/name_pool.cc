@@ -8,17 +8,27 @@
 
 namespace fieldlock::bench {
 
-NamePool::NamePool(std::vector<std::string> paths, std::size_t directory_count, FileType type)
-    : paths_(std::move(paths)), directory_count_(directory_count), type_(type), slots_(paths_.size()) {}
+NamePool::NamePool(std::vector<std::string> paths, std::size_t directory_count, FileType type,
+                   bool has_foreign_moves)
+    : paths_(std::move(paths)),
+      directory_count_(directory_count),
+      type_(type),
+      has_foreign_moves_(has_foreign_moves),
+      slots_(paths_.size()) {}
 
 std::string NamePool::get_path(Position position) const {
   return position.is_nested ? fmt::format("{}/{}", paths_[position.slot], nested_name)
                             : paths_[position.slot];
 }
 
-void NamePool::record_initial_inode(std::size_t slot, InodeId inode) {
+void NamePool::record_initial_occupancy(std::size_t slot) {
   const std::lock_guard lock{mutex_};
   slots_[slot] = {.arrival = {1, 1}, .departure = {}, .is_occupied = true};
+}
+
+void NamePool::record_initial_inode(std::size_t slot, InodeId inode) {
+  record_initial_occupancy(slot);
+  const std::lock_guard lock{mutex_};
   initial_inodes_.insert(inode);
 }
 
@@ -80,8 +90,8 @@ NamePool::Move NamePool::begin_move(Move move) {
   get_prediction(*move.source) = false;
   if (move.source->is_nested) return move;
   Slot& source = slots_[move.source->slot];
-  move.is_source_certain =
-      source.pending_departure_count == 0 && source.arrival.start_time > source.departure.end_time;
+  move.is_source_certain = !has_foreign_moves_ && source.pending_departure_count == 0 &&
+                           source.arrival.start_time > source.departure.end_time;
   ++source.pending_departure_count;
   source.last_departure_attempt_time = move.start_time;
   return move;
@@ -90,13 +100,14 @@ NamePool::Move NamePool::begin_move(Move move) {
 Violation NamePool::end_move(const Move& move, Status status) {
   const std::lock_guard lock{mutex_};
   const Outcome outcome = get_outcome(status);
-  if (!move.destination.is_nested) update_interval(slots_[move.destination.slot].arrival, move, outcome);
+  Slot& destination = slots_[move.destination.slot];
+  if (!move.destination.is_nested) update_interval(destination, destination.arrival, move, outcome);
   if (move.source && !move.source->is_nested) {
     Slot& source = slots_[move.source->slot];
     --source.pending_departure_count;
-    update_interval(source.departure, move, outcome);
+    update_interval(source, source.departure, move, outcome);
     if (status == Status::ok && !move.destination.is_nested) {
-      slots_[move.destination.slot].is_nested_occupied = std::exchange(source.is_nested_occupied, false);
+      destination.is_nested_occupied = std::exchange(source.is_nested_occupied, false);
     }
   }
   if (move.source && outcome == Outcome::rejected) {
@@ -106,7 +117,8 @@ Violation NamePool::end_move(const Move& move, Status status) {
   return check_status(move, status);
 }
 
-void NamePool::update_interval(Interval& interval, const Move& move, Outcome outcome) {
+void NamePool::update_interval(Slot& slot, Interval& interval, const Move& move, Outcome outcome) {
+  if (outcome != Outcome::rejected) slot.writer_count = 1;
   if (outcome == Outcome::unknown) interval.end_time = std::numeric_limits<std::uint64_t>::max();
   if (outcome != Outcome::applied) return;
   interval.start_time = std::max(interval.start_time, move.start_time);
@@ -126,10 +138,30 @@ Violation NamePool::check_status(const Move& move, Status status) const {
   return std::nullopt;
 }
 
+NamePool::Changes NamePool::export_changes() const {
+  const std::lock_guard lock{mutex_};
+  Changes changes{.is_conserved = is_conserved_};
+  for (std::size_t index = 0; index < slots_.size(); ++index) {
+    const Slot& slot = slots_[index];
+    if (slot.writer_count > 0) changes.slots.push_back({index, slot.arrival, slot.departure});
+  }
+  return changes;
+}
+
+void NamePool::import_changes(const Changes& changes) {
+  const std::lock_guard lock{mutex_};
+  is_conserved_ = is_conserved_ && changes.is_conserved;
+  for (const auto& [index, arrival, departure] : changes.slots) {
+    Slot& slot = slots_.at(index);
+    slot = {.arrival = arrival, .departure = departure, .writer_count = slot.writer_count + 1};
+  }
+}
+
 void NamePool::check_contents(const std::map<std::string, InodeId>& contents, Verifier& verifier) const {
   const std::lock_guard lock{mutex_};
   for (std::size_t index = 0; index < slots_.size(); ++index) {
     const Slot& slot = slots_[index];
+    if (slot.writer_count > 1) continue;
     Violation violation;
     if (contents.contains(paths_[index])) {
       if (slot.departure.start_time > slot.arrival.end_time)

@@ -16,6 +16,8 @@ namespace fieldlock::bench {
 
 /// A fixed set of names between which workers rename files or directories. A directory at a name can also
 /// hold another one under `nested_name`, so that concurrent moves try to form cycles. Thread-safe.
+///
+/// Each of several processes knows only its own moves. Process 0 imports the others' before the recount.
 class NamePool {
  public:
   static constexpr std::string_view nested_name = "nested";
@@ -32,11 +34,31 @@ class NamePool {
     bool is_source_certain = false;
   };
 
-  /// Consecutive `paths` are in different directories, of which there are `directory_count`.
-  NamePool(std::vector<std::string> paths, std::size_t directory_count, FileType type);
+  /// When the latest successful change of one kind started, and when the latest possible one ended.
+  struct Interval {
+    std::uint64_t start_time = 0;
+    std::uint64_t end_time = 0;
+  };
+  /// What the moves of one process did.
+  struct Changes {
+    struct SlotChange {
+      std::uint64_t slot = 0;
+      Interval arrival;
+      Interval departure;
+    };
+    std::vector<SlotChange> slots;
+    bool is_conserved = true;
+  };
+
+  /// Consecutive `paths` are in different directories, of which there are `directory_count`. With
+  /// `has_foreign_moves`, other processes use the same names as this one.
+  NamePool(std::vector<std::string> paths, std::size_t directory_count, FileType type,
+           bool has_foreign_moves = false);
 
   [[nodiscard]] std::size_t get_slot_count() const { return paths_.size(); }
   [[nodiscard]] std::string get_path(Position position) const;
+  void record_initial_occupancy(std::size_t slot);
+  /// Also records the occupancy.
   void record_initial_inode(std::size_t slot, InodeId inode);
 
   /// Chooses a move between directories that is likely to succeed. With a probability of `opposing_share` it
@@ -47,20 +69,20 @@ class NamePool {
   [[nodiscard]] Move begin_insertion(Random& random);
   [[nodiscard]] Violation end_move(const Move& move, Status status);
 
+  [[nodiscard]] Changes export_changes() const;
+  void import_changes(const Changes& changes);
+
   /// Checks the inodes at all paths in the pool's directories, after the last move.
   void check_contents(const std::map<std::string, InodeId>& contents, Verifier& verifier) const;
 
  private:
-  /// When the latest successful change of one kind started, and when the latest possible one ended.
-  struct Interval {
-    std::uint64_t start_time = 0;
-    std::uint64_t end_time = 0;
-  };
   struct Slot {
     Interval arrival;
     Interval departure{1, 1};
     std::uint32_t pending_departure_count = 0;
     std::uint64_t last_departure_attempt_time = 0;
+    /// Processes that may have changed it. Their logical clocks cannot be compared.
+    std::uint32_t writer_count = 0;
     /// Predictions that assume that moves apply in the order of their starts. No check uses them.
     bool is_occupied = false;
     bool is_nested_occupied = false;
@@ -70,12 +92,13 @@ class NamePool {
   [[nodiscard]] Position draw_position(Random& random, std::optional<bool> is_occupied,
                                        std::optional<Position> other);
   [[nodiscard]] Move begin_move(Move move);
-  void update_interval(Interval& interval, const Move& move, Outcome outcome);
+  void update_interval(Slot& slot, Interval& interval, const Move& move, Outcome outcome);
   [[nodiscard]] Violation check_status(const Move& move, Status status) const;
 
   std::vector<std::string> paths_;
   std::size_t directory_count_;
   FileType type_;
+  bool has_foreign_moves_;
   mutable std::mutex mutex_;
   std::vector<Slot> slots_;
   std::set<InodeId> initial_inodes_;

@@ -192,6 +192,12 @@ Json build_report(const Workload& workload, const RunResult& result, bool is_acr
               {"directory", result.top_path},
               {"duration_seconds", get_seconds(workload.duration)},
               {"jobs_by_second", result.jobs_by_second}};
+  if (const Histogram& uncertainties = result.clock_uncertainties; uncertainties.get_count() > 0) {
+    report["history"] = {{"call_count", uncertainties.get_count()},
+                         {"clock_uncertainty_p50_ms", get_milliseconds(uncertainties.get_quantile(0.5))},
+                         {"clock_uncertainty_p99_ms", get_milliseconds(uncertainties.get_quantile(0.99))},
+                         {"clock_uncertainty_max_ms", get_milliseconds(uncertainties.get_max())}};
+  }
   if (const auto& counts = result.jobs_by_second; counts.size() >= 120) {
     report["last_minute_share"] = divide(std::reduce(counts.end() - 60, counts.end()),
                                          std::reduce(counts.begin(), counts.begin() + 60));

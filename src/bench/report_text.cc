@@ -85,6 +85,13 @@ std::string format_report(const Json& report) {
                       get_number(report, "longest_service_gap_ms"), get_number(report, "longest_wait_ms"));
   if (report.contains("last_minute_share"))
     text += fmt::format("Last minute: {:.1f}% of the first\n", get_number(report, "last_minute_share") * 100);
+  if (report.contains("history")) {
+    const Json& history = report["history"];
+    text += fmt::format(
+        "History: {:.0f} calls; clock uncertainty p50 {:.2f} ms, p99 {:.2f} ms, max {:.2f} ms\n",
+        get_number(history, "call_count"), get_number(history, "clock_uncertainty_p50_ms"),
+        get_number(history, "clock_uncertainty_p99_ms"), get_number(history, "clock_uncertainty_max_ms"));
+  }
   text += format_verification(report["verification"]);
   text += fmt::format("\n{:.1f} jobs/s, job p99 {:.2f} ms. {}\n", get_number(report, "jobs_per_second"),
                       get_number(report, "job_p99_ms"),

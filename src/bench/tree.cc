@@ -89,14 +89,25 @@ TrackedDirectory::Options get_model_options(const Workload& workload, std::size_
   return options;
 }
 
-std::unique_ptr<NamePool> make_pool(const Workload& workload, const PoolSpec& spec, const DirectorySet& set) {
-  std::size_t name_count = spec.name_count;
-  if (spec.is_private)
-    name_count = 2 * std::ranges::max(workload.actors, {}, &ActorSpec::get_worker_count).get_worker_count();
-  std::vector<std::string> paths(name_count);
+/// Returns the worker count of the largest group that renames in the pool, and at least 1.
+std::size_t count_renamers(const Workload& workload, std::size_t set_index) {
+  std::size_t count = 1;
+  for (const ActorSpec& actor : workload.actors) {
+    const bool is_renamer = actor.has_step([&](const StepSpec& step) {
+      return step.operation == Metric::rename && step.target == Target::pool && step.directory == set_index;
+    });
+    if (is_renamer) count = std::max(count, actor.get_worker_count());
+  }
+  return count;
+}
+
+std::unique_ptr<NamePool> make_pool(const Workload& workload, std::size_t set_index, const PoolSpec& spec,
+                                    const DirectorySet& set, Process process) {
+  std::vector<std::string> paths(spec.is_private ? 2 * count_renamers(workload, set_index) : spec.name_count);
   for (std::size_t slot = 0; slot < paths.size(); ++slot)
     set.copies[slot % set.copies.size()]->write_file_path(paths[slot], {slot});
-  return std::make_unique<NamePool>(std::move(paths), set.copies.size(), spec.type);
+  return std::make_unique<NamePool>(std::move(paths), set.copies.size(), spec.type,
+                                    process.count > 1 && !spec.is_private);
 }
 
 InodeId move_new_file(Session& session, TrackedDirectory& origin, const std::string& destination) {
@@ -122,6 +133,14 @@ std::vector<TrackedDirectory*> Tree::get_directories() const {
     for (const auto& copy : set.copies) directories.push_back(copy.get());
   }
   return directories;
+}
+
+std::vector<NamePool*> Tree::get_pools() const {
+  std::vector<NamePool*> pools;
+  for (const DirectorySet& set : sets) {
+    if (set.pool) pools.push_back(set.pool.get());
+  }
+  return pools;
 }
 
 TreeLayout create_directories(const Workload& workload, Session& session, std::uint32_t server_count) {
@@ -154,27 +173,29 @@ Tree build_tree(const Workload& workload, const TreeLayout& layout, Process proc
       options.path = path;
       set.copies.push_back(std::make_unique<TrackedDirectory>(options));
     }
-    if (spec.pool) set.pool = make_pool(workload, *spec.pool, set);
+    if (spec.pool) set.pool = make_pool(workload, tree.sets.size() - 1, *spec.pool, set, process);
   }
   return tree;
 }
 
-void fill_pools(const Workload& workload, Session& session, Tree& tree) {
+void fill_pools(const Workload& workload, Service& service, Tree& tree, Process process) {
+  const std::unique_ptr<Session> session = service.open_session({});
   for (std::size_t set_index = 0; set_index < tree.sets.size(); ++set_index) {
     const std::optional<PoolSpec>& spec = workload.directories[set_index].pool;
     if (!spec) continue;
     NamePool& pool = *tree.sets[set_index].pool;
     const auto& origins = tree.sets[spec->origin].copies;
+    const auto fill_slot = [&](std::size_t index) {
+      const std::size_t slot = spec->is_private ? 2 * index : index;
+      if (process.index != 0) return pool.record_initial_occupancy(slot);
+      const std::string path = pool.get_path({slot});
+      pool.record_initial_inode(slot,
+                                spec->type == FileType::directory
+                                    ? session->call(Mkdir{path, encode_mode(FileType::directory, 0)}).inode
+                                    : move_new_file(*session, *origins[index % origins.size()], path));
+    };
     const double share = spec->is_private ? 0.5 : spec->occupied_share;
-    run_in_parallel(static_cast<std::size_t>(share * static_cast<double>(pool.get_slot_count())),
-                    [&](std::size_t index) {
-                      const std::size_t slot = spec->is_private ? 2 * index : index;
-                      const std::string path = pool.get_path({slot});
-                      pool.record_initial_inode(
-                          slot, spec->type == FileType::directory
-                                    ? session.call(Mkdir{path, encode_mode(FileType::directory, 0)}).inode
-                                    : move_new_file(session, *origins[index % origins.size()], path));
-                    });
+    run_in_parallel(static_cast<std::size_t>(share * static_cast<double>(pool.get_slot_count())), fill_slot);
   }
 }
 

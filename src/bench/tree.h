@@ -26,6 +26,7 @@ struct Tree {
 
   /// Returns the copies of all sets.
   [[nodiscard]] std::vector<TrackedDirectory*> get_directories() const;
+  [[nodiscard]] std::vector<NamePool*> get_pools() const;
 };
 
 /// The directories that process 0 has created, from which each process builds its Tree.
@@ -51,7 +52,7 @@ inline constexpr std::size_t preload_creator_index = 0;
 /// Returns the empty models of the directories in `layout`.
 [[nodiscard]] Tree build_tree(const Workload& workload, const TreeLayout& layout, Process process);
 
-/// Puts the initial files and directories into the pools.
-void fill_pools(const Workload& workload, Session& session, Tree& tree);
+/// Puts the initial files and directories into the pools. Only process 0 makes calls.
+void fill_pools(const Workload& workload, Service& service, Tree& tree, Process process);
 
 }  // namespace fieldlock::bench

@@ -2,6 +2,7 @@
 
 // A workload file in memory. docs/benchmarks.md describes each key.
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
 #include <expected>
@@ -110,6 +111,12 @@ struct ActorSpec {
   [[nodiscard]] std::size_t get_worker_count() const {
     return std::size_t{session_count} * workers_per_session;
   }
+  /// Returns whether any step satisfies `predicate`.
+  template <class Predicate>
+  [[nodiscard]] bool has_step(Predicate predicate) const {
+    return std::ranges::any_of(jobs,
+                               [&](const JobSpec& job) { return std::ranges::any_of(job.steps, predicate); });
+  }
 };
 
 /// Values of command-line flags. They replace those of the file.
@@ -134,14 +141,7 @@ struct Workload {
   /// Returns whether any step satisfies `predicate`.
   template <class Predicate>
   [[nodiscard]] bool has_step(Predicate predicate) const {
-    for (const ActorSpec& actor : actors) {
-      for (const JobSpec& job : actor.jobs) {
-        for (const StepSpec& step : job.steps) {
-          if (predicate(step)) return true;
-        }
-      }
-    }
-    return false;
+    return std::ranges::any_of(actors, [&](const ActorSpec& actor) { return actor.has_step(predicate); });
   }
 };
 

@@ -134,7 +134,7 @@ StepSpec read_step(TableReader& table, const Workload& workload, std::size_t act
     step.absent_share = table.read_number("absent_share", 0.0, 0.0, 1.0);
     step.busiest_count = table.read_number<std::uint64_t>("busiest", 0, 1, max_file_count);
   }
-  if (step.target == Target::pool) {
+  if (step.target == Target::pool && step.operation == Metric::rename) {
     step.opposing_share = table.read_number("opposing_share", 0.0, 0.0, 1.0);
     step.no_replace = table.read_flag("no_replace");
   }

@@ -47,8 +47,6 @@ std::optional<std::string> find_split_error(const Workload& workload) {
   const auto describe_error = [](std::string_view feature) {
     return fmt::format("a workload with {} cannot run in several processes", feature);
   };
-  if (std::ranges::any_of(workload.directories, [](const auto& spec) { return spec.pool.has_value(); }))
-    return describe_error("a pool");
   if (workload.has_step([](const StepSpec& step) { return step.target == Target::oldest; }))
     return describe_error(R"(target = "oldest")");
   if (workload.has_step([&](const StepSpec& step) {

@@ -183,9 +183,10 @@ TEST(BenchmarkTest, ReportsAFailedSetUp) {
 TEST(BenchmarkTest, HistoryHasEveryCall) {
   FakeService service{{}};
   std::stringstream output;
-  HistoryService history{service, output};
-  ASSERT_TRUE(run_benchmark(load_small_workload("hot-directory"), history,
-                            {.is_recording_history = true, .totals_deadline = 50ms}));
+  const HistoryClock clock;
+  HistoryService history{service, output, clock, {}};
+  ASSERT_TRUE(run_benchmark(load_small_workload("hot-directory"), service,
+                            {.history = &history, .totals_deadline = 50ms}));
   std::uint64_t line_count = 0;
   for (std::string line; std::getline(output, line); ++line_count) {
     const auto record = parse_history_record(line);

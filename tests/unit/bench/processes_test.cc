@@ -70,7 +70,8 @@ TEST(ProcessesTest, EveryDivisibleWorkloadAcceptsRightAnswersAndUnknownOutcomes)
     EXPECT_THAT(result.violations, IsEmpty()) << name;
   }
   EXPECT_THAT(divisible_names,
-              ::testing::IsSupersetOf({"hot-directory", "many-sessions", "scale-out", "revoke-storm-wide"}));
+              ::testing::IsSupersetOf({"hot-directory", "many-sessions", "scale-out", "revoke-storm-wide",
+                                       "rename-storm", "rename-disjoint", "three-storms"}));
 }
 
 TEST(ProcessesTest, ReportCoversAllProcesses) {
@@ -97,6 +98,23 @@ TEST(ProcessesTest, RecountFindsALostRenameOfAnotherProcess) {
   EXPECT_THAT(
       run_split_workload(load_small_workload("hot-directory"), drop_in_last_process<Rename>).violations,
       Contains(HasSubstr("exists after its removal")));
+}
+
+TEST(ProcessesTest, RecountFindsALostRenameInAPoolOfAnotherProcess) {
+  const Workload workload = load_small_workload("rename-disjoint");
+  const std::uint64_t first_slot =
+      2 * get_process_workload(workload, {1, process_count}).actors[0].first_worker_index;
+  std::set<std::uint64_t> moved_pairs;
+  // Drops the first rename of a pair and refuses the later ones, so that only the recount can notice.
+  const auto bug = [&](const AnyRequest& request, const Apply& apply) -> Result<AnyReply> {
+    const auto* rename = std::get_if<Rename>(&request);
+    if (rename == nullptr || !is_job_mutation(request)) return apply(request);
+    const std::uint64_t slot = parse_file_index(rename->location.path).value();
+    if (slot < first_slot) return apply(request);
+    if (moved_pairs.insert(slot / 2).second) return drop_request<Rename>(request, apply);
+    return std::unexpected(Error{Status::retry});
+  };
+  EXPECT_THAT(run_split_workload(workload, bug).violations, Contains(HasSubstr("the name is lost")));
 }
 
 TEST(ProcessesTest, RecountFindsALostChmodOfAnotherProcess) {
@@ -170,7 +188,7 @@ TEST(ProcessesTest, DifferentWorkloadsEndAllProcesses) {
   }
 }
 
-TEST(ProcessesTest, RejectsAMissingProcessAReusedRunIdAndAPool) {
+TEST(ProcessesTest, RejectsAMissingProcessAReusedRunIdAndACleaner) {
   FakeService service{{}};
   RunOptions options = make_options(1);
   options.coordination.timeout = 10ms;
@@ -178,8 +196,8 @@ TEST(ProcessesTest, RejectsAMissingProcessAReusedRunIdAndAPool) {
   EXPECT_THAT(run_benchmark(workload, service, options).error(),
               HasSubstr("from-process-0.0 did not appear"));
   EXPECT_THAT(run_benchmark(workload, service, options).error(), HasSubstr("needs a new run id"));
-  EXPECT_THAT(run_benchmark(load_small_workload("rename-storm"), service, options).error(),
-              HasSubstr("a pool"));
+  EXPECT_THAT(run_benchmark(load_small_workload("gather-crash"), service, options).error(),
+              HasSubstr("oldest"));
 }
 
 TEST(CoordinatorTest, DeliversLongMessagesDespiteUnknownOutcomes) {
