@@ -23,7 +23,7 @@ enum class RowKind : char {
   link = 'L',            ///< inode, link id: LinkRow
   explicit_locks = 'X',  ///< inode: std::vector<ExplicitHold>
   layout = 'Y',          ///< directory: Layout
-  // A new authority reads all rows of the following kinds, which are few.
+  // A new authority reads all rows of the following kinds, which are few. Nothing reads them later.
   allocator = 'a',      ///< The first counter value that is not reserved.
   decision = 'd',       ///< transaction: the participants of a commit that are not known to have applied it
   expired_epoch = 'e',  ///< The latest request epoch whose results were dropped.

@@ -14,8 +14,9 @@ concept OneOf = (std::same_as<Type, Candidates> || ...);
 
 Authority::Authority(const AuthorityEnvironment& environment, ShardId shard, ShardLog& log)
     : context_(environment.context),
-      state_(context_.scheduler, environment.store, shard, log,
-             {environment.options.max_cached_row_count, make_key(RowKind::entry)}),
+      state_(
+          context_.scheduler, environment.store, shard, log,
+          {environment.options.max_cached_bytes, make_key(RowKind::entry), std::string{recovered_row_kinds}}),
       locks_(context_.scheduler),
       space_{.cluster_map = context_.cluster_map,
              .shard = shard,
@@ -37,8 +38,7 @@ Authority::Authority(const AuthorityEnvironment& environment, ShardId shard, Sha
 }
 
 Task<> Authority::recover() {
-  co_await state_.replay_log(std::string{recovered_row_kinds});
-  for (const KeyValue& row : co_await state_.scan_all(make_key(RowKind::allocator), "\xff")) restore_row(row);
+  for (const KeyValue& row : co_await state_.replay_log(make_key(RowKind::allocator))) restore_row(row);
   context_.mesh.raise_request_epoch(space_.results.get_expired_epoch() + 1);
   if (space_.shard == get_home_shard(root_inode)) co_await create_root();
   is_serving_ = true;

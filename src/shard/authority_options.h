@@ -11,8 +11,8 @@ namespace fieldlock {
 struct AuthorityOptions {
   /// Keys with replicas. Above this, the oldest are recalled.
   std::size_t max_granted_key_count = 65'536;
-  /// Rows that were read from the store, or written and checkpointed, and stay in memory.
-  std::size_t max_cached_row_count = 131'072;
+  /// Memory for rows that were read from the store, and as much again for checkpointed writes.
+  std::size_t max_cached_bytes = std::size_t{8} << 20U;
   /// Mutations in progress. More are refused.
   std::size_t max_mutation_count = 32'768;
   /// A fragment splits at this size, until its directory is spread over the servers.

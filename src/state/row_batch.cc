@@ -14,15 +14,15 @@ std::optional<std::string_view> RowBatch::read_bytes(std::string_view key) {
     missing_keys_.emplace_back(key);
     return std::nullopt;
   }
-  required_index_ = std::max(required_index_, row->index);
-  return row->value;
+  required_index_ = std::max(required_index_, row->get_index());
+  return row->get_value();
 }
 
 void RowBatch::apply() {
   check(is_complete(), "only a complete batch is applied");
   state_->begin_change();
-  for (Write& write : unread_writes_) state_->write(std::move(write.key), std::move(write.value));
-  for (Write& write : writes_) state_->write(std::move(write.key), std::move(write.value), write.is_new);
+  for (const Write& write : unread_writes_) state_->write(write.key, write.value);
+  for (const Write& write : writes_) state_->write(write.key, write.value, write.is_new);
 }
 
 }  // namespace fieldlock

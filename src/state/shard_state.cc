@@ -1,6 +1,7 @@
 #include "state/shard_state.h"
 
 #include <algorithm>
+#include <map>
 #include <utility>
 
 #include "base/check.h"
@@ -12,8 +13,8 @@ namespace {
 /// How long writes that nobody waits for stay pending.
 constexpr Duration max_proposal_delay = 20ms;
 constexpr std::size_t max_pending_bytes = std::size_t{2} << 20U;
-/// The replay yields to other work after this many changes.
-constexpr std::size_t replay_slice_change_count = 4096;
+/// Replaying and ordering yield to other work after this many rows.
+constexpr std::size_t slice_row_count = 2048;
 constexpr std::size_t scan_all_page_size = 4096;
 /// Chunks of one read run in parallel.
 constexpr std::ptrdiff_t bulk_read_chunk_size = 256;
@@ -32,43 +33,57 @@ class ShardState::EvictionGuard {  // NOLINT(cppcoreguidelines-special-member-fu
 };
 
 ShardState::ShardState(Scheduler& scheduler, Store& store, ShardId shard, ShardLog& log, Options options)
-    : scheduler_(scheduler), store_(store), shard_(shard), log_(log), options_(std::move(options)) {}
+    : scheduler_(scheduler),
+      store_(store),
+      shard_(shard),
+      log_(log),
+      options_(std::move(options)),
+      rows_(options_.max_cached_bytes) {}
 
-Task<> ShardState::replay_log(std::string recovered_prefixes) {
+Task<std::vector<KeyValue>> ShardState::replay_log(std::string recovered_begin) {
+  const EvictionGuard guard{*this};
+  // The changes to recovered rows bypass the cache, where later writes of unread rows would not replace them.
+  std::map<std::string, std::optional<std::string>, std::less<>> recovered;
   LogIndex index = log_.get_checkpoint_index();
   std::size_t change_count = 0;
   for (const SharedBytes& payload : log_.get_payloads_after_checkpoint()) {
     ++index;
     if (!payload) continue;
     const bool is_valid = for_each_change(*payload, [&](const Change& change) {
-      std::optional<std::string> value;
-      if (change.kind != ChangeKind::erase) value.emplace(change.value);
-      CachedRow& row = overlay(std::string{change.key}, std::move(value), index, false);
-      if (recovered_prefixes.contains(row.key.front())) rows_.add_to_ordered(row);
+      const RowValue value = change.kind == ChangeKind::erase ? std::nullopt : RowValue{change.value};
+      if (change.key >= recovered_begin) recovered[std::string{change.key}] = value;
+      if (!options_.unread_prefixes.contains(change.key.front()))
+        rows_.write(change.key, value, index, scheduler_.get_time());
       ++change_count;
     });
     check(is_valid, "a committed entry is a well-formed change batch");
-    if (change_count < replay_slice_change_count) continue;
+    if (change_count < slice_row_count) continue;
     change_count = 0;
     co_await sleep_for(scheduler_, 1us);
   }
+  for (KeyValue& row : co_await scan_all(recovered_begin, "\xff"))
+    recovered.try_emplace(std::move(row.key), std::move(row.value));
+  std::vector<KeyValue> rows;
+  for (auto& [key, value] : recovered) {
+    if (value) rows.push_back({key, std::move(*value)});
+  }
+  co_return rows;
 }
 
 const CachedRow* ShardState::find(std::string_view key) {
   if (const CachedRow* row = rows_.find(key)) return row;
-  std::optional<std::string> value{std::in_place};
-  const Store::Lookup lookup = store_.try_get(shard_, key, *value);
+  check(!options_.unread_prefixes.contains(key.front()), "a row with an unread prefix is not read");
+  std::string value;
+  const Store::Lookup lookup = store_.try_get(shard_, key, value);
   if (lookup == Store::Lookup::needs_io) return nullptr;
-  if (lookup == Store::Lookup::absent) value.reset();
-  return &rows_.insert(std::string{key}, std::move(value), scheduler_.get_time());
+  return &rows_.insert_stored(key, lookup == Store::Lookup::absent ? std::nullopt : RowValue{value},
+                              scheduler_.get_time());
 }
 
 Task<> ShardState::load(std::vector<std::string> keys) {
-  BulkRead read = co_await read_in_bulk(keys);
-  for (std::size_t index = 0; index < keys.size(); ++index) {
-    if (rows_.find(keys[index]) != nullptr) continue;
-    rows_.insert(std::move(keys[index]), std::move(read.values[index]), scheduler_.get_time());
-  }
+  const BulkRead read = co_await read_in_bulk(keys);
+  for (std::size_t index = 0; index < keys.size(); ++index)
+    rows_.insert_stored(keys[index], read.values[index], scheduler_.get_time());
 }
 
 Task<BulkRead> ShardState::read_in_bulk(const std::vector<std::string>& keys) {
@@ -84,8 +99,8 @@ Task<BulkRead> ShardState::read_in_bulk(const std::vector<std::string>& keys) {
   for (const auto& chunk : chunks) std::ranges::move(co_await chunk, std::back_inserter(read.values));
   for (std::size_t index = 0; index < keys.size(); ++index) {
     if (const CachedRow* row = rows_.find(keys[index])) {
-      read.values[index] = row->value;
-      read.required_index = std::max(read.required_index, row->index);
+      read.values[index] = row->get_value();
+      read.required_index = std::max(read.required_index, row->get_index());
     }
   }
   co_return read;
@@ -96,6 +111,12 @@ Task<ScanPage> ShardState::scan(std::string begin, std::string end, std::size_t 
   const Future<std::vector<KeyValue>> read{scheduler_};
   store_.scan(shard_, begin, end, limit, [read](auto rows) { read.set(std::move(rows)); });
   std::vector<KeyValue> stored = co_await read;
+  // The slices grow, so that they outpace any rate of writes.
+  for (std::size_t row_count = slice_row_count;
+       !rows_.order_rows(options_.scanned_prefixes, get_stored_index(), row_count);
+       row_count += slice_row_count / 4) {
+    co_await sleep_for(scheduler_, 1us);
+  }
 
   ScanPage page;
   page.rows.reserve(stored.size());
@@ -104,18 +125,19 @@ Task<ScanPage> ShardState::scan(std::string begin, std::string end, std::size_t 
     end = stored.back().key + '\0';
   }
   auto next_stored = stored.begin();
-  auto next_written = rows_.get_ordered().lower_bound(RowCache::OrderedRow{CachedRow{.key = begin}});
+  auto next_written = rows_.get_ordered().lower_bound(std::string_view{begin});
   while (page.rows.size() < limit) {
-    const bool has_written = next_written != rows_.get_ordered().end() && next_written->row->key < end;
+    const bool has_written = next_written != rows_.get_ordered().end() && next_written->row->get_key() < end;
     if (!has_written && next_stored == stored.end()) co_return page;
-    if (!has_written || (next_stored != stored.end() && next_stored->key < next_written->row->key)) {
+    if (!has_written || (next_stored != stored.end() && next_stored->key < next_written->row->get_key())) {
       page.rows.push_back(std::move(*next_stored++));
       continue;
     }
     const CachedRow& row = *next_written++->row;
-    page.required_index = std::max(page.required_index, row.index);
-    if (next_stored != stored.end() && next_stored->key == row.key) ++next_stored;
-    if (row.value) page.rows.push_back({row.key, *row.value});
+    page.required_index = std::max(page.required_index, row.get_index());
+    if (next_stored != stored.end() && next_stored->key == row.get_key()) ++next_stored;
+    if (const RowValue value = row.get_value())
+      page.rows.push_back({std::string{row.get_key()}, std::string{*value}});
   }
   page.resume_after = page.rows.back().key;
   co_return page;
@@ -132,43 +154,23 @@ Task<std::vector<KeyValue>> ShardState::scan_all(std::string begin, std::string 
 }
 
 void ShardState::begin_change() {
-  if (pending_bytes_ >= max_pending_bytes) propose();
+  if (pending_.get_byte_count() >= max_pending_bytes) propose();
 }
 
-CachedRow& ShardState::overlay(std::string key, std::optional<std::string> value, LogIndex index,
-                               bool is_new) {
-  CachedRow* row = rows_.find(key);
-  const bool is_absent = row != nullptr ? !row->value : is_new;
-  if (row == nullptr) row = &rows_.insert(std::move(key), std::nullopt, scheduler_.get_time());
-  if (std::exchange(row->index, index) != index) {
-    row->was_absent = is_absent;
-    if (index > log_.get_last_index()) pending_rows_.push_back(row);
-  }
-  row->value = std::move(value);
-  if (options_.scanned_prefixes.contains(row->key.front())) rows_.add_to_ordered(*row);
-  return *row;
-}
-
-void ShardState::write(std::string key, std::optional<std::string> value, bool is_new) {
-  pending_bytes_ += key.size() + (value ? value->size() : 0);
-  overlay(std::move(key), std::move(value), log_.get_last_index() + 1, is_new);
+void ShardState::write(std::string_view key, RowValue value, bool is_new) {
+  if (options_.unread_prefixes.contains(key.front())) return pending_.add_copy(key, value, is_new);
+  const auto [new_row, old_row] = rows_.write(key, value, log_.get_last_index() + 1, scheduler_.get_time());
+  if (new_row != nullptr) pending_.add(*new_row, old_row != nullptr ? !old_row->get_value() : is_new);
 }
 
 void ShardState::propose() {
-  std::ranges::sort(pending_rows_, {}, &CachedRow::key);
-  ChangeBatchBuilder builder;
-  for (const CachedRow* row : pending_rows_) {
-    if (row->value) {
-      builder.add({row->was_absent ? ChangeKind::insert : ChangeKind::put, row->key, *row->value});
-    } else if (!row->was_absent) {
-      builder.add({ChangeKind::erase, row->key, {}});
-    }
-  }
-  pending_rows_.clear();
-  pending_bytes_ = 0;
   is_proposal_due_ = false;
   proposal_timer_.cancel();
-  log_.propose(builder.finish());
+  log_.propose(pending_.finish());
+}
+
+LogIndex ShardState::get_stored_index() const {
+  return guarded_indexes_.empty() ? log_.get_checkpoint_index() : *guarded_indexes_.begin();
 }
 
 Future<> ShardState::wait_for_commit(LogIndex index) {
@@ -200,12 +202,10 @@ void ShardState::handle_progress() {
 void ShardState::flush() {
   if (is_proposal_due_) {
     if (log_.is_ready_for_proposal()) propose();
-  } else if (!pending_rows_.empty() && !proposal_timer_.is_pending()) {
+  } else if (!pending_.is_empty() && !proposal_timer_.is_pending()) {
     proposal_timer_ = {scheduler_, max_proposal_delay, [this] { is_proposal_due_ = true; }};
   }
-  const LogIndex max_index =
-      guarded_indexes_.empty() ? log_.get_checkpoint_index() : *guarded_indexes_.begin();
-  rows_.evict(options_.max_cached_row_count, max_index, scheduler_.get_time());
+  rows_.evict(get_stored_index(), scheduler_.get_time());
 }
 
 }  // namespace fieldlock

@@ -9,6 +9,7 @@
 
 #include "base/future.h"
 #include "replication/shard_log.h"
+#include "state/pending_entry.h"
 #include "state/row_cache.h"
 #include "storage/store.h"
 
@@ -31,14 +32,15 @@ struct BulkRead {
 class ShardState {
  public:
   struct Options {
-    std::size_t max_cached_row_count = 0;
-    std::string scanned_prefixes;  ///< First bytes of the keys that scan may cover at any time.
+    std::size_t max_cached_bytes = 0;  ///< Of written rows, and again of rows read from the store.
+    std::string scanned_prefixes;      ///< First bytes of the keys that scan may cover at any time.
+    std::string unread_prefixes;       ///< First bytes of the keys that are read only after replay_log.
   };
 
   ShardState(Scheduler& scheduler, Store& store, ShardId shard, ShardLog& log, Options options);
 
-  /// Overlays the log after the checkpoint. Scans of `recovered_prefixes` then work until the first write.
-  Task<> replay_log(std::string recovered_prefixes);
+  /// Overlays the log after the checkpoint. Returns all rows from the key `recovered_begin` on.
+  Task<std::vector<KeyValue>> replay_log(std::string recovered_begin);
 
   /// Returns nullptr if the row must be loaded first. The pointer is valid until the next flush.
   [[nodiscard]] const CachedRow* find(std::string_view key);
@@ -54,11 +56,11 @@ class ShardState {
   /// Starts a group of writes, which stays within one entry until the next call or flush.
   void begin_change();
   /// An absent `value` erases the key. `is_new` promises that an uncached key is absent from the store.
-  void write(std::string key, std::optional<std::string> value, bool is_new = false);
+  void write(std::string_view key, RowValue value, bool is_new = false);
 
   /// Returns the index of the entry with the latest write.
   [[nodiscard]] LogIndex get_latest_index() const {
-    return log_.get_last_index() + (pending_rows_.empty() ? 0 : 1);
+    return log_.get_last_index() + (pending_.is_empty() ? 0 : 1);
   }
   [[nodiscard]] Term get_term() const { return log_.get_term(); }
   [[nodiscard]] bool is_committed(LogIndex index) const { return index <= log_.get_commit_index(); }
@@ -81,7 +83,8 @@ class ShardState {
   /// Keeps the rows that a store read in flight may predate.
   class EvictionGuard;
 
-  CachedRow& overlay(std::string key, std::optional<std::string> value, LogIndex index, bool is_new);
+  /// Returns the index up to which every store read, in flight or later, sees all changes.
+  [[nodiscard]] LogIndex get_stored_index() const;
   void propose();
 
   Scheduler& scheduler_;
@@ -91,8 +94,7 @@ class ShardState {
   Options options_;
   RowCache rows_;
   std::multiset<LogIndex> guarded_indexes_;
-  std::vector<CachedRow*> pending_rows_;
-  std::size_t pending_bytes_ = 0;
+  PendingEntry pending_;
   bool is_proposal_due_ = false;
   Timer proposal_timer_;
   absl::btree_map<LogIndex, WaitQueue> commit_waiters_;

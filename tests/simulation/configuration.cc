@@ -32,7 +32,7 @@ Configuration draw_configuration(Random& random) {
   shrink(random, node.replication.snapshot_chunk_bytes, {128, 1024});
   shrink(random, node.session.max_replica_count, {8, 32});
   shrink(random, node.authority.max_granted_key_count, {4, 16});
-  shrink(random, node.authority.max_cached_row_count, {2, 16});
+  shrink(random, node.authority.max_cached_bytes, {128, 1024, 16384});
   shrink(random, node.authority.split_entry_count, {3, 6});
   shrink(random, node.authority.split_changes_per_second, {8, 30});
   shrink(random, node.authority.merge_delay, {100ms, 600ms});
@@ -58,12 +58,12 @@ std::string describe_configuration(const Configuration& configuration) {
   return fmt::format(
       "servers={} spare_servers={} shards={} failure_tolerance={} lease_ms={} clients={} checkpoint_bytes={} "
       "retained_log_bytes={} "
-      "replicas={} granted_keys={} cached_rows={} mutations={} split_entries={} split_rate={} "
+      "replicas={} granted_keys={} cached_bytes={} mutations={} split_entries={} split_rate={} "
       "merge_delay_ms={}",
       node.cluster_map.server_count, configuration.spare_server_count, node.cluster_map.shard_count,
       node.cluster_map.failure_tolerance, node.cluster_map.lease_duration / 1ms, configuration.client_count,
       node.replication.checkpoint_bytes, node.replication.retained_log_bytes, node.session.max_replica_count,
-      node.authority.max_granted_key_count, node.authority.max_cached_row_count,
+      node.authority.max_granted_key_count, node.authority.max_cached_bytes,
       node.authority.max_mutation_count, node.authority.split_entry_count,
       node.authority.split_changes_per_second, node.authority.merge_delay / 1ms);
 }

@@ -73,6 +73,51 @@ TEST_F(ShardStateTest, AnEntryHoldsTheLastWriteOfEachKey) {
       (Changes{{ChangeKind::insert, "a", "3"}, {ChangeKind::put, "b", "2"}, {ChangeKind::erase, "c", ""}}));
 }
 
+TEST_F(ShardStateTest, UnreadRowsCoalesceWithinAnEntry) {
+  state.write("u-replaced", std::nullopt);
+  state.write("u-replaced", "1", true);
+  state.write("u-temporary", "2", true);
+  state.write("u-temporary", std::nullopt);
+  shard.commit();
+
+  std::vector<std::tuple<ChangeKind, std::string, std::string>> changes;
+  ASSERT_TRUE(for_each_change(*shard.log.payloads.front(), [&](const Change& change) {
+    changes.emplace_back(change.kind, change.key, change.value);
+  }));
+  EXPECT_EQ(changes, (decltype(changes){{ChangeKind::put, "u-replaced", "1"}}));
+}
+
+TEST(ShardStateChunkTest, ReadsAndScansMatchAModelWhileChunksAreEvicted) {
+  ManualScheduler scheduler;
+  TestState shard{scheduler, 20'000};
+  std::mt19937 random{2};
+  Rows expected;
+  for (int round = 0; round < 400; ++round) {
+    for (int count = 0; count < 40; ++count) {
+      const std::string key = "E" + std::to_string(random() % 500);
+      const RowValue value = shard.state.find(key)->get_value();
+      ASSERT_EQ(value, expected.contains(key) ? RowValue{expected[key]} : std::nullopt) << "round " << round;
+      if (random() % 3 == 0) {
+        shard.state.write(key, std::nullopt);
+        expected.erase(key);
+      } else {
+        const std::size_t size = random() % 300 == 0 ? RowLog::max_chunk_bytes : random() % 3;
+        shard.state.write(key, expected[key] = std::string(size, 'x') + std::to_string(random() % 10));
+      }
+    }
+    if (random() % 2 == 0) shard.commit();
+    if (random() % 4 == 0) shard.write_checkpoint();
+    scheduler.advance(60ms);
+    shard.state.flush();
+    if (random() % 3 != 0) continue;
+    const StartedTask scan{shard.state.scan_all("E", "F")};
+    scheduler.advance(10ms);
+    Rows rows;
+    for (const auto& [key, value] : scan.get_result()) rows.emplace(key, value);
+    ASSERT_TRUE(rows == expected) << "round " << round;
+  }
+}
+
 TEST_F(ShardStateTest, AWriteWithoutAWaiterIsProposedAfterADelay) {
   state.write("a", "1");
   state.flush();
@@ -85,12 +130,12 @@ TEST_F(ShardStateTest, AWriteWithoutAWaiterIsProposedAfterADelay) {
 TEST_F(ShardStateTest, StateIsReadableAfterItsCommitAndUnderALease) {
   state.write("a", "1");
   shard.log.has_lease = false;
-  const StartedTask read{state.wait_until_readable(state.find("a")->index)};
+  const StartedTask read{state.wait_until_readable(state.find("a")->get_index())};
   shard.commit();
   EXPECT_FALSE(read.is_finished());
   shard.log.has_lease = true;
   state.write("a", "2");
-  const StartedTask later_read{state.wait_until_readable(state.find("a")->index)};
+  const StartedTask later_read{state.wait_until_readable(state.find("a")->get_index())};
   state.handle_progress();
   scheduler.advance();
   EXPECT_TRUE(read.is_finished());
@@ -128,7 +173,7 @@ TEST_F(ShardStateTest, OnlyCheckpointedRowsAreEvicted) {
   EXPECT_FALSE(is_cached("checkpointed"));
   EXPECT_TRUE(is_cached("committed"));
   EXPECT_TRUE(is_cached("pending"));
-  EXPECT_EQ(state.find("checkpointed")->value, "1");
+  EXPECT_EQ(state.find("checkpointed")->get_value(), "1");
 }
 
 TEST_F(ShardStateTest, AStoreReadInFlightKeepsNewerRowsCached) {
@@ -140,7 +185,7 @@ TEST_F(ShardStateTest, AStoreReadInFlightKeepsNewerRowsCached) {
   evict_rows();
   scheduler.advance(10s);
   ASSERT_TRUE(load.is_finished());
-  EXPECT_EQ(state.find("a")->value, "new");
+  EXPECT_EQ(state.find("a")->get_value(), "new");
 }
 
 TEST_F(ShardStateTest, ANewLeaderReplaysTheLogOverTheStore) {
@@ -152,13 +197,13 @@ TEST_F(ShardStateTest, ANewLeaderReplaysTheLogOverTheStore) {
   shard.commit();
 
   ShardState successor{scheduler, shard.store, ShardId{}, shard.log, {}};
-  const StartedTask replay{successor.replay_log("ekl")};
-  ASSERT_TRUE(replay.is_finished());
-  const StartedTask scan{successor.scan_all("a", "z")};
+  const StartedTask replay{successor.replay_log("e")};
   scheduler.advance(10ms);
   Rows rows;
-  for (const auto& [key, value] : scan.get_result()) rows.emplace(key, value);
+  for (const auto& [key, value] : replay.get_result()) rows.emplace(key, value);
   EXPECT_EQ(rows, (Rows{{"kept", "2"}, {"logged", "3"}}));
+  EXPECT_EQ(successor.find("erased")->get_value(), std::nullopt);
+  EXPECT_EQ(successor.find("logged")->get_value(), "3");
 }
 
 TEST_F(ShardStateTest, ABatchSeesItsOwnWritesAndTracksTheEntriesThatItRead) {
@@ -170,9 +215,9 @@ TEST_F(ShardStateTest, ABatchSeesItsOwnWritesAndTracksTheEntriesThatItRead) {
   EXPECT_EQ(batch.get_required_index(), 0);
   EXPECT_EQ(batch.read<std::uint32_t>("a"), 1);
   EXPECT_EQ(batch.get_required_index(), 1);
-  EXPECT_EQ(state.find("b")->value, std::nullopt);
+  EXPECT_EQ(state.find("b")->get_value(), std::nullopt);
   batch.apply();
-  EXPECT_EQ(state.find("b")->value, encode(std::uint32_t{2}));
+  EXPECT_EQ(state.find("b")->get_value(), encode(std::uint32_t{2}));
 }
 
 TEST_F(ShardStateTest, ARowThatNeededIoStaysAbsentWithinItsBatch) {
