@@ -5,6 +5,7 @@
 // vectors have a length prefix; a variant has an index prefix. An enum with an enumerator `last` is
 // range-checked.
 
+#include <algorithm>
 #include <array>
 #include <boost/pfr/core.hpp>
 #include <chrono>
@@ -22,56 +23,100 @@
 
 namespace fieldlock {
 
+inline constexpr std::size_t max_varint_bytes = 10;
+
 namespace codec_detail {
 template <class Value, template <class...> class Template>
 inline constexpr bool is_instance = false;
 template <template <class...> class Template, class... Arguments>
 inline constexpr bool is_instance<Template<Arguments...>, Template> = true;
-}  // namespace codec_detail
 
-inline constexpr std::size_t max_varint_bytes = 10;
+/// The output of a dry run, which is an upper bound of the encoded size.
+struct SizeBound {
+  std::size_t byte_count = 0;
+  [[nodiscard]] SizeBound put(std::uint64_t /*number*/) const { return {byte_count + max_varint_bytes}; }
+  [[nodiscard]] SizeBound put(std::string_view bytes) const { return {byte_count + bytes.size()}; }
+};
 
-inline void append_varint(std::string& output, std::uint64_t value) {
-  if (value < 0x80U) return output.push_back(static_cast<char>(value));
-  std::array<char, max_varint_bytes> bytes{};
-  char* end = bytes.data();
-  for (; value >= 0x80U; value >>= 7U) *end++ = static_cast<char>(value | 0x80U);
-  *end++ = static_cast<char>(value);
-  output.append(bytes.data(), static_cast<std::size_t>(end - bytes.data()));
+/// An output with enough room. It is passed by value, so that it stays in a register.
+struct WritePosition {
+  char* next = nullptr;
+  [[nodiscard]] WritePosition put(std::uint64_t number) const {
+    char* end = next;
+    for (; number >= 0x80U; number >>= 7U) *end++ = static_cast<char>(number | 0x80U);
+    *end++ = static_cast<char>(number);
+    return {end};
+  }
+  [[nodiscard]] WritePosition put(std::string_view bytes) const {
+    return {std::ranges::copy(bytes, next).out};
+  }
+};
+
+template <class Output, class Value>
+Output write(Output output, const Value& value);
+
+template <class Output, class Value, std::size_t... Indexes>
+Output write_fields(Output output, const Value& value, std::index_sequence<Indexes...> /*indexes*/) {
+  ((output = write(output, boost::pfr::get<Indexes>(value))), ...);
+  return output;
 }
+
+template <class Output, class Value>
+Output write(Output output, const Value& value) {
+  if constexpr (std::is_enum_v<Value>) {
+    return write(output, std::to_underlying(value));
+  } else if constexpr (std::unsigned_integral<Value>) {
+    return output.put(value);
+  } else if constexpr (std::signed_integral<Value>) {
+    const auto doubled = static_cast<std::uint64_t>(static_cast<std::int64_t>(value)) << 1U;
+    return output.put(value < 0 ? ~doubled : doubled);
+  } else if constexpr (std::same_as<Value, std::string> || std::same_as<Value, std::string_view>) {
+    return output.put(value.size()).put(std::string_view{value});
+  } else if constexpr (std::same_as<Value, SharedBytes>) {
+    return write(output, value ? std::string_view{*value} : std::string_view{});
+  } else if constexpr (is_instance<Value, std::chrono::duration>) {
+    return write(output, value.count());
+  } else if constexpr (is_instance<Value, std::chrono::time_point>) {
+    return write(output, value.time_since_epoch());
+  } else if constexpr (is_instance<Value, std::optional>) {
+    output = write(output, value.has_value());
+    return value ? write(output, *value) : output;
+  } else if constexpr (is_instance<Value, std::vector>) {
+    output = output.put(value.size());
+    for (const auto& element : value) output = write(output, element);
+    return output;
+  } else if constexpr (is_instance<Value, std::variant>) {
+    output = output.put(value.index());
+    return std::visit([output](const auto& alternative) { return write(output, alternative); }, value);
+  } else if constexpr (std::is_empty_v<Value>) {
+    return output;
+  } else {
+    return write_fields(output, value, std::make_index_sequence<boost::pfr::tuple_size_v<Value>>{});
+  }
+}
+}  // namespace codec_detail
 
 /// Appends the encoding of `value` to `output`.
 template <class Value>
 void append_encoded(std::string& output, const Value& value) {
-  using codec_detail::is_instance;
-  if constexpr (std::is_enum_v<Value>) {
-    append_encoded(output, std::to_underlying(value));
-  } else if constexpr (std::unsigned_integral<Value>) {
-    append_varint(output, value);
-  } else if constexpr (std::signed_integral<Value>) {
-    const auto doubled = static_cast<std::uint64_t>(static_cast<std::int64_t>(value)) << 1U;
-    append_varint(output, value < 0 ? ~doubled : doubled);
-  } else if constexpr (std::same_as<Value, std::string> || std::same_as<Value, std::string_view>) {
-    append_varint(output, value.size());
-    output.append(value);
-  } else if constexpr (std::same_as<Value, SharedBytes>) {
-    append_encoded(output, value ? std::string_view{*value} : std::string_view{});
-  } else if constexpr (is_instance<Value, std::chrono::duration>) {
-    append_encoded(output, value.count());
-  } else if constexpr (is_instance<Value, std::chrono::time_point>) {
-    append_encoded(output, value.time_since_epoch());
-  } else if constexpr (is_instance<Value, std::optional>) {
-    append_encoded(output, value.has_value());
-    if (value) append_encoded(output, *value);
-  } else if constexpr (is_instance<Value, std::vector>) {
-    append_varint(output, value.size());
-    for (const auto& element : value) append_encoded(output, element);
-  } else if constexpr (is_instance<Value, std::variant>) {
-    append_varint(output, value.index());
-    std::visit([&](const auto& alternative) { append_encoded(output, alternative); }, value);
-  } else if constexpr (!std::is_empty_v<Value>) {
-    boost::pfr::for_each_field(value, [&](const auto& field) { append_encoded(output, field); });
+  using codec_detail::WritePosition;
+  const std::size_t max_size = codec_detail::write(codec_detail::SizeBound{}, value).byte_count;
+  // A small value is copied once more, so that `output` grows only by its real size.
+  std::array<char, 1024> buffer;
+  if (max_size <= buffer.size()) {
+    const char* end = codec_detail::write(WritePosition{buffer.data()}, value).next;
+    output.append(buffer.data(), static_cast<std::size_t>(end - buffer.data()));
+    return;
   }
+  const std::size_t old_size = output.size();
+  output.resize_and_overwrite(old_size + max_size, [&](char* bytes, std::size_t /*size*/) {
+    return codec_detail::write(WritePosition{bytes + old_size}, value).next - bytes;
+  });
+}
+
+inline void append_varint(std::string& output, std::uint64_t value) {
+  if (value < 0x80U) return output.push_back(static_cast<char>(value));
+  append_encoded(output, value);
 }
 
 template <class Value>
@@ -120,9 +165,7 @@ class Decoder {
     } else if constexpr (std::is_empty_v<Value>) {
       return true;
     } else {
-      bool is_valid = true;
-      boost::pfr::for_each_field(value, [&](auto& field) { is_valid = is_valid && read(field); });
-      return is_valid;
+      return read_fields(value, std::make_index_sequence<boost::pfr::tuple_size_v<Value>>{});
     }
   }
 
@@ -138,7 +181,21 @@ class Decoder {
     return bytes;
   }
 
+  template <class Value, std::size_t... Indexes>
+  bool read_fields(Value& value, std::index_sequence<Indexes...> /*indexes*/) {
+    return (read(boost::pfr::get<Indexes>(value)) && ...);
+  }
+
   bool read_varint(std::uint64_t& value) {
+    if (!input_.empty() && static_cast<std::uint8_t>(input_.front()) < 0x80U) [[likely]] {
+      value = static_cast<std::uint8_t>(input_.front());
+      input_.remove_prefix(1);
+      return true;
+    }
+    return read_long_varint(value);
+  }
+
+  [[gnu::noinline]] bool read_long_varint(std::uint64_t& value) {
     // Locals stay in registers; `value` and input_ could alias the input.
     const std::string_view bytes = input_.substr(0, max_varint_bytes);
     std::uint64_t number = 0;

@@ -1,7 +1,8 @@
 #pragma once
 
+#include <boost/smart_ptr/intrusive_ptr.hpp>
+#include <boost/smart_ptr/intrusive_ref_counter.hpp>
 #include <coroutine>
-#include <memory>
 #include <optional>
 #include <utility>
 #include <variant>
@@ -14,28 +15,30 @@ namespace fieldlock {
 
 /// A value that arrives later, for one awaiting task. Copies share the value, so a callback keeps a copy and
 /// calls set. The task resumes through the scheduler, never inside set, and not at all if it was destroyed.
+/// All copies stay on one thread.
 template <class Value = std::monostate>
 class Future {
-  struct State {
-    Scheduler* scheduler = nullptr;
+  struct State : boost::intrusive_ref_counter<State, boost::thread_unsafe_counter> {
+    explicit State(Scheduler& state_scheduler) : scheduler(&state_scheduler) {}
+    Scheduler* scheduler;
     std::optional<Value> value;
     std::coroutine_handle<> waiter;
   };
 
   class Awaiter {  // NOLINT(cppcoreguidelines-special-member-functions)
    public:
-    explicit Awaiter(std::shared_ptr<State> state) : state_(std::move(state)) {}
+    explicit Awaiter(boost::intrusive_ptr<State> state) : state_(std::move(state)) {}
     ~Awaiter() { state_->waiter = nullptr; }
     [[nodiscard]] bool await_ready() const { return state_->value.has_value(); }
     void await_suspend(std::coroutine_handle<> waiter) { state_->waiter = waiter; }
     Value await_resume() { return std::move(*state_->value); }  // NOLINT(bugprone-unchecked-optional-access)
 
    private:
-    std::shared_ptr<State> state_;
+    boost::intrusive_ptr<State> state_;
   };
 
  public:
-  explicit Future(Scheduler& scheduler) : state_(std::make_shared<State>(State{&scheduler})) {}
+  explicit Future(Scheduler& scheduler) : state_(new State{scheduler}) {}
 
   /// The first call provides the value; later calls do nothing.
   void set(Value value = {}) const {
@@ -49,11 +52,11 @@ class Future {
 
   [[nodiscard]] bool is_set() const { return state_->value.has_value(); }
   /// Returns whether no other copy exists, so that nothing can await the value.
-  [[nodiscard]] bool is_abandoned() const { return state_.use_count() == 1; }
+  [[nodiscard]] bool is_abandoned() const { return state_->use_count() == 1; }
   Awaiter operator co_await() const { return Awaiter{state_}; }
 
  private:
-  std::shared_ptr<State> state_;
+  boost::intrusive_ptr<State> state_;
 };
 
 /// Tasks that wait for one condition. They resume in arrival order.

@@ -6,9 +6,10 @@
 #include <coroutine>
 #include <cstddef>
 #include <exception>
-#include <list>
 #include <optional>
 #include <utility>
+
+#include "base/intrusive_list.h"
 
 namespace fieldlock {
 
@@ -79,33 +80,33 @@ class TaskScope {
 
   /// Destroys all tasks, newest first.
   void cancel_all() {
-    while (!roots_.empty()) roots_.back().destroy();
+    while (!roots_.empty()) std::coroutine_handle<Root::promise_type>::from_promise(roots_.back()).destroy();
   }
 
-  [[nodiscard]] std::size_t get_task_count() const { return roots_.size(); }
+  [[nodiscard]] std::size_t get_task_count() const { return task_count_; }
 
  private:
-  using RootList = std::list<std::coroutine_handle<>>;
-
   struct Root {
     struct promise_type {  // NOLINT(cppcoreguidelines-special-member-functions)
-      promise_type(TaskScope& scope, Task<>& /*task*/)
-          : roots(&scope.roots_),
-            position(roots->insert(roots->end(), std::coroutine_handle<promise_type>::from_promise(*this))) {}
-      ~promise_type() { roots->erase(position); }
+      promise_type(TaskScope& owner, Task<>& /*task*/) : scope(&owner) {
+        scope->roots_.push_back(*this);
+        ++scope->task_count_;
+      }
+      ~promise_type() { --scope->task_count_; }
       Root get_return_object() { return {}; }
       std::suspend_never initial_suspend() { return {}; }
       std::suspend_never final_suspend() noexcept { return {}; }
       void return_void() {}
       void unhandled_exception() { std::terminate(); }
-      RootList* roots;
-      RootList::iterator position;
+      TaskScope* scope;
+      ListHook hook;
     };
   };
 
   Root run_root(Task<> task) { co_await task; }
 
-  RootList roots_;
+  IntrusiveList<Root::promise_type, &Root::promise_type::hook> roots_;
+  std::size_t task_count_ = 0;
 };
 // NOLINTEND(readability-identifier-naming,readability-convert-member-functions-to-static)
 

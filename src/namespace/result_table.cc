@@ -1,6 +1,7 @@
 #include "namespace/result_table.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "state/row_batch.h"
 
@@ -43,19 +44,24 @@ void ResultTable::add_row(ClientId client, std::uint64_t sequence, ResultRow row
   ClientResults& results = clients_[client];
   row.sequence_floor = results.sequence_floor = std::max(results.sequence_floor, row.sequence_floor);
   row.epoch = results.epoch = std::max(results.epoch, row.epoch);
-  while (!results.rows.empty() && results.rows.begin()->first < results.sequence_floor) {
-    results.free_slots.push_back(results.rows.begin()->second.slot);
-    state_.write(make_result_key(client, results.free_slots.back()), std::nullopt);
-    results.rows.erase(results.rows.begin());
-  }
+  const std::size_t erased_slot_count = results.free_slots.size();
+  const auto first_unconfirmed = results.rows.lower_bound(results.sequence_floor);
+  for (const auto& [confirmed_sequence, confirmed] :
+       std::ranges::subrange{results.rows.begin(), first_unconfirmed})
+    results.free_slots.push_back(confirmed.slot);
+  results.rows.erase(results.rows.begin(), first_unconfirmed);
+  const bool replaces_confirmed = results.free_slots.size() > erased_slot_count;
   const auto [stored, is_new] = results.rows.try_emplace(sequence);
   if (is_new) {
     if (results.free_slots.empty()) results.free_slots.push_back(results.slot_count++);
     stored->second.slot = results.free_slots.back();
     results.free_slots.pop_back();
   }
+  for (const std::uint64_t slot : results.free_slots | std::views::drop(erased_slot_count))
+    state_.write(make_result_key(client, slot), std::nullopt);
   stored->second.row = row;
-  state_.write(make_result_key(client, stored->second.slot), encode(SlotValue{sequence, row}), is_new);
+  state_.write(make_result_key(client, stored->second.slot), encode(SlotValue{sequence, row}),
+               is_new && !replaces_confirmed);
 }
 
 void ResultTable::record(const Mutation& mutation, const MutationResult& result) {
@@ -69,9 +75,17 @@ void ResultTable::install(const ResultHandover& handover) {
     add_row(record.client, record.sequence, record.row);
 }
 
+std::vector<ClientId> ResultTable::get_clients() const {
+  std::vector<ClientId> clients;
+  for (const auto& [client, results] : clients_) clients.push_back(client);
+  std::ranges::sort(clients);
+  return clients;
+}
+
 ResultHandover ResultTable::collect(InodeId directory, bool with_floors) const {
   ResultHandover handover{.expired_epoch = expired_epoch_};
-  for (const auto& [client, results] : clients_) {
+  for (const ClientId client : get_clients()) {
+    const ClientResults& results = clients_.at(client);
     if (with_floors) handover.records.push_back({client, 0, {results.sequence_floor, results.epoch}});
     for (const auto& [sequence, stored] : results.rows) {
       if (stored.row.directory == directory) handover.records.push_back({client, sequence, stored.row});
@@ -87,17 +101,14 @@ void ResultTable::raise_expired_epoch(std::uint32_t epoch) {
 }
 
 void ResultTable::expire(std::uint32_t current_epoch) {
-  for (auto position = clients_.begin(); position != clients_.end();) {
-    const auto& [client, results] = *position;
-    if (std::uint64_t{results.epoch} + retained_epoch_count >= current_epoch) {
-      ++position;
-      continue;
-    }
+  for (const ClientId client : get_clients()) {
+    const ClientResults& results = clients_.at(client);
+    if (std::uint64_t{results.epoch} + retained_epoch_count >= current_epoch) continue;
     state_.begin_change();
     raise_expired_epoch(results.epoch);
     for (const auto& [sequence, stored] : results.rows)
       state_.write(make_result_key(client, stored.slot), std::nullopt);
-    position = clients_.erase(position);
+    clients_.erase(client);
   }
 }
 

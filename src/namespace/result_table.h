@@ -1,7 +1,9 @@
 #pragma once
 
-#include <absl/container/btree_map.h>
+#include <absl/container/node_hash_map.h>
 
+#include <boost/container/flat_map.hpp>
+#include <boost/container/small_vector.hpp>
 #include <cstdint>
 #include <optional>
 #include <vector>
@@ -43,16 +45,18 @@ class ResultTable {
   struct ClientResults {
     std::uint64_t sequence_floor = 0;
     std::uint32_t epoch = 0;
-    absl::btree_map<std::uint64_t, StoredResult> rows;  ///< By sequence.
-    std::vector<std::uint64_t> free_slots;
     std::uint64_t slot_count = 0;
+    boost::container::small_flat_map<std::uint64_t, StoredResult, 2> rows;  ///< By sequence.
+    boost::container::small_vector<std::uint64_t, 4> free_slots;
   };
 
   void add_row(ClientId client, std::uint64_t sequence, ResultRow row);
+  /// In ascending order, because the order of the hash table differs between processes.
+  [[nodiscard]] std::vector<ClientId> get_clients() const;
   void raise_expired_epoch(std::uint32_t epoch);
 
   ShardState& state_;
-  absl::btree_map<ClientId, ClientResults> clients_;
+  absl::node_hash_map<ClientId, ClientResults> clients_;
   std::uint32_t expired_epoch_ = 0;
 };
 

@@ -115,7 +115,7 @@ Task<> Authority::serve(Requester requester, Request request) {
   } else if constexpr (OneOf<Request, ShardAttributes>) {
     reply = co_await read_attributes(space_, std::move(request));
   } else if constexpr (OneOf<Request, ShardMutation>) {
-    reply = co_await mutations_.handle(std::move(request));
+    reply = co_await mutations_.handle(request);
   } else if constexpr (OneOf<Request, DecisionRequest>) {
     reply = co_await coordinator_.handle(request);
   } else if constexpr (OneOf<Request, MergeRequest>) {

@@ -40,37 +40,45 @@ Status MutationService::validate(const Mutation& mutation) const {
   return validate_mutation(mutation);
 }
 
-Task<ShardReplyBody> MutationService::handle(ShardMutation request) {
+Task<MutationService::Execution> MutationService::execute(const Mutation& mutation) {
+  ShardState& state = coordinator_.space.state;
+  if (const auto* link = std::get_if<LinkOperation>(&mutation.operation))
+    co_await coordinator_.space.locks.wait_for_older_links(link->inode);
+  PlannableMutation operation{mutation};
+  const LogIndex required_index = co_await Transaction{coordinator_, operation, mutation.client}.run();
+  if (!operation.result) co_return {};
+
+  const MutationResult result = *operation.result;
+  if (operation.is_repeated) {
+    coordinator_.context.counters.record("mutation.repeated");
+    co_return {result, state.get_latest_index()};
+  }
+  const bool is_success = result.outcome == MutationOutcome::decided && result.status == Status::ok;
+  // The error of a resent mutation is journaled too, so that a delayed first copy cannot apply later.
+  if (!is_success && !mutation.is_resent) co_return {result, required_index};
+  ++executed_count_;
+  coordinator_.space.results.record(mutation, result);
+  co_return {result, state.get_latest_index(), true};
+}
+
+Task<ShardReplyBody> MutationService::handle(const ShardMutation& request) {
   const Mutation& mutation = request.mutation;
   if (const Status status = validate(mutation); status != Status::ok)
     co_return MutationResult{.status = status};
-  ShardState& state = coordinator_.space.state;
   const MutationId id{mutation.client, mutation.sequence};
   while (running_.contains(id)) co_await running_.at(id).wait(coordinator_.context.scheduler);
   if (running_.size() >= max_mutation_count_) co_return MutationResult{.outcome = MutationOutcome::refused};
 
   running_.try_emplace(id);
-  if (const auto* link = std::get_if<LinkOperation>(&mutation.operation))
-    co_await coordinator_.space.locks.wait_for_older_links(link->inode);
-  PlannableMutation operation{mutation};
-  const LogIndex required_index = co_await Transaction{coordinator_, operation, mutation.client}.run();
+  const Execution execution = co_await execute(mutation);
   running_.extract(id).mapped().notify_all();
-  if (!operation.result) co_return WrongShard{};
-
-  const MutationResult result = *operation.result;
-  const bool is_success = result.outcome == MutationOutcome::decided && result.status == Status::ok;
-  if (operation.is_repeated) {
-    coordinator_.context.counters.record("mutation.repeated");
-    co_await state.wait_until_readable(state.get_latest_index());
-  } else if (is_success || mutation.is_resent) {
-    // The error of a resent mutation is journaled too, so that a delayed first copy cannot apply later.
-    ++executed_count_;
-    coordinator_.space.results.record(mutation, result);
-    co_await state.wait_for_commit(state.get_latest_index());
+  if (!execution.result) co_return WrongShard{};
+  if (execution.is_journaled) {
+    co_await coordinator_.space.state.wait_for_commit(execution.required_index);
   } else {
-    co_await state.wait_until_readable(required_index);
+    co_await coordinator_.space.state.wait_until_readable(execution.required_index);
   }
-  co_return result;
+  co_return *execution.result;
 }
 
 }  // namespace fieldlock

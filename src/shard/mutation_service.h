@@ -18,13 +18,22 @@ class MutationService {
         max_mutation_count_(max_mutation_count),
         executed_count_(coordinator.context.counters.get("mutation.executed")) {}
 
-  Task<ShardReplyBody> handle(ShardMutation request);
+  /// `request` must outlive the task.
+  Task<ShardReplyBody> handle(const ShardMutation& request);
   [[nodiscard]] bool is_idle() const { return running_.empty(); }
 
  private:
   using MutationId = std::pair<ClientId, std::uint64_t>;
 
+  struct Execution {
+    std::optional<MutationResult> result;  ///< Absent on the wrong shard.
+    LogIndex required_index = 0;
+    bool is_journaled = false;
+  };
+
   [[nodiscard]] Status validate(const Mutation& mutation) const;
+  /// A coroutine of its own, so that the next mutation reuses its large frame while that is in the CPU cache.
+  Task<Execution> execute(const Mutation& mutation);
 
   Coordinator& coordinator_;
   std::size_t max_mutation_count_;
