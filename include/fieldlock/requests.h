@@ -117,6 +117,8 @@ struct SetSize {
   std::uint64_t size = 0;
   /// The caller checked write permission when it opened the file, as for ftruncate. Needs a handle.
   bool is_open_for_writing = false;
+  /// The caller's content store holds all `size` bytes. See SizeGroup::written_size.
+  bool is_written = false;
 };
 struct SetTimes {
   using Reply = EmptyReply;

@@ -76,6 +76,9 @@ struct SizeGroup {
   std::int64_t mtime_ns = 0;
   std::int64_t atime_ns = 0;
   std::int64_t ctime_ns = 0;
+  /// The count of leading bytes that a content store holds; the rest of the file reads as zeros. It is the
+  /// lowest size since the last SetSize with `is_written`.
+  std::uint64_t written_size = 0;
   bool operator==(const SizeGroup&) const = default;
 };
 

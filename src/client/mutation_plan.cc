@@ -35,7 +35,9 @@ MutationPlan make_plan(const Chown& chown) {
           chown.follow};
 }
 MutationPlan make_plan(const SetSize& set) {
-  return {&set.location, SetSizeOperation{set.size, set.is_open_for_writing}};
+  return {&set.location, SetSizeOperation{.size = set.size,
+                                          .is_open_for_writing = set.is_open_for_writing,
+                                          .is_written = set.is_written}};
 }
 MutationPlan make_plan(const SetTimes& set) {
   return {&set.location, SetTimesOperation{set.atime, set.mtime}, nullptr, set.follow};

@@ -16,7 +16,7 @@ namespace fieldlock::mount {
 /// The byte of a content file that a mount locks, shared, while it is in that state.
 enum class ContentLock : std::uint8_t {
   open,     ///< The mount has the file open, so it must not be removed.
-  writing,  ///< The mount has changed the file since it opened it, so it must not be trimmed.
+  writing,  ///< The mount has changes that the cluster does not know yet, so it must not be trimmed.
   dirty,    ///< The mount will publish the file's length.
 };
 

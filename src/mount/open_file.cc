@@ -44,13 +44,18 @@ std::size_t OpenFile::read_bytes(std::span<char> buffer, std::uint64_t offset) {
   std::unique_lock lock{mutex_};
   open_contents(/*should_create=*/false);
   const std::uint64_t size = is_dirty_ ? contents_.get_length() : attributes_->size->size;
+  const std::uint64_t written_size = is_dirty_ ? size : attributes_->size->written_size;
   const int descriptor = contents_.get_descriptor();
   lock.unlock();
 
-  buffer = buffer.first(std::min<std::uint64_t>(buffer.size(), size - std::min(size, offset)));
+  const auto count_bytes_before = [&](std::uint64_t end) {
+    return std::min<std::uint64_t>(buffer.size(), end - std::min(end, offset));
+  };
+  buffer = buffer.first(count_bytes_before(size));
+  const std::size_t stored_bytes = count_bytes_before(written_size);
   std::size_t byte_count = 0;
-  while (descriptor >= 0 && byte_count < buffer.size()) {
-    const ssize_t part_bytes = check_call(::pread(descriptor, &buffer[byte_count], buffer.size() - byte_count,
+  while (descriptor >= 0 && byte_count < stored_bytes) {
+    const ssize_t part_bytes = check_call(::pread(descriptor, &buffer[byte_count], stored_bytes - byte_count,
                                                   static_cast<off_t>(offset + byte_count)));
     if (part_bytes == 0) break;
     byte_count += part_bytes;
@@ -63,9 +68,7 @@ std::size_t OpenFile::write_bytes(std::span<const char> bytes, std::optional<std
   const std::scoped_lock lock{mutex_};
   if (!writer_options_) throw_errno(EBADF);
   open_contents(/*should_create=*/true);
-  begin_writing(*writer_options_);
-  if (!is_dirty_) contents_.lock_shared(ContentLock::dirty);
-  is_dirty_ = true;
+  if (!is_dirty_) begin_writing(*writer_options_);
   const iovec vector{const_cast<char*>(bytes.data()), bytes.size()};
   return check_call(::pwritev2(contents_.get_descriptor(), &vector, 1, static_cast<off_t>(offset.value_or(0)),
                                offset ? 0 : RWF_APPEND));
@@ -96,10 +99,7 @@ void OpenFile::change_attributes(const AttributeChange& change, const CallOption
   const std::scoped_lock lock{mutex_};
   publish_writes();
   const auto* set_size = std::get_if<SetSize>(&change);
-  if (set_size != nullptr) {
-    open_contents(/*should_create=*/false);
-    if (contents_.is_open()) begin_writing(options);
-  }
+  if (set_size != nullptr) open_contents(/*should_create=*/false);
   Status status =
       std::visit([&](const auto& request) { return get_status(client_.call(request, options)); }, change);
   // Before a write, the kernel clears setuid with a chmod by the writer, who need not be the owner. A
@@ -111,14 +111,16 @@ void OpenFile::change_attributes(const AttributeChange& change, const CallOption
     if (status == Status::access_denied) status = Status::not_permitted;
   }
   if (!accept_status(status)) change_orphan(change, options.credentials);
-  if (set_size != nullptr && contents_.is_open()) contents_.set_length(set_size->size);
+  // A mount that is writing will publish the length of the contents, so that must be the new size.
+  if (set_size != nullptr && contents_.is_open() && !try_repair_contents(options))
+    contents_.set_length(set_size->size);
 }
 
 void OpenFile::refresh_attributes(const CallOptions& options) {
   publish_writes();
   const Result<StatReply> reply = client_.stat(inode_, Groups::simple, options);
   if (!accept_status(get_status(reply))) return;
-  if (reply->attributes.size->size != 0) {
+  if (reply->attributes.size->written_size != 0) {
     open_contents(/*should_create=*/false);
     // An absent content file stands for zeros only if it was not reclaimed since the stat.
     if (!contents_.is_open() && !accept_status(get_status(client_.stat(inode_, Groups::none, options))))
@@ -134,25 +136,35 @@ void OpenFile::open_contents(bool should_create) {
   contents_ = std::move(contents);
 }
 
-// The length differs from the size after a set_size through the library, or if a mount crashed before it
-// published. The first writer restores it; with another writer, the difference is that one's unpublished
-// data.
-void OpenFile::begin_writing(const CallOptions& options) {
-  if (is_writing_) return;
-  const auto has_wrong_length = [&] {
-    refresh_attributes(options);
-    return contents_.get_length() != attributes_->size->size;
-  };
-  if (has_wrong_length() && contents_.try_lock_exclusive(ContentLock::writing)) {
-    try {
-      if (has_wrong_length()) contents_.set_length(attributes_->size->size);
-    } catch (const std::system_error&) {
-      contents_.unlock(ContentLock::writing);
-      throw;
+// The contents differ from the file after a truncation, or if a mount crashed before it published. While
+// another mount is writing, the difference is that one's unpublished data.
+bool OpenFile::try_repair_contents(const CallOptions& options) {
+  if (!contents_.try_lock_exclusive(ContentLock::writing)) return false;
+  try {
+    if (needs_repair(options)) {
+      contents_.set_length(attributes_->size->written_size);
+      contents_.set_length(attributes_->size->size);
     }
+  } catch (const std::system_error&) {
+    contents_.unlock(ContentLock::writing);
+    throw;
   }
+  contents_.unlock(ContentLock::writing);
+  return true;
+}
+
+bool OpenFile::needs_repair(const CallOptions& options) {
+  refresh_attributes(options);
+  const SizeGroup& group = *attributes_->size;
+  return group.written_size != group.size || contents_.get_length() != group.size;
+}
+
+void OpenFile::begin_writing(const CallOptions& options) {
+  // The first check keeps the exclusive lock, with which a paused mount blocks others, off the usual path.
+  if (needs_repair(options)) try_repair_contents(options);
   contents_.lock_shared(ContentLock::writing);
-  is_writing_ = true;
+  contents_.lock_shared(ContentLock::dirty);
+  is_dirty_ = true;
 }
 
 // The publications of two mounts can apply in either order. So each one repeats until it has published the
@@ -163,13 +175,14 @@ void OpenFile::publish_writes() {
   contents_.unlock(ContentLock::dirty);
   SizeGroup& published = *attributes_->size;
   while (true) {
-    published.size = contents_.get_length();
+    published.size = published.written_size = contents_.get_length();
     published.mtime_ns = read_wall_time_ns();
-    const SetSize request{inode_, published.size, /*is_open_for_writing=*/true};
+    const SetSize request{inode_, published.size, /*is_open_for_writing=*/true, /*is_written=*/true};
     if (!accept_status(get_status(client_.call(request, *writer_options_)))) break;
     if (contents_.is_locked_elsewhere(ContentLock::dirty) || contents_.get_length() == published.size) break;
   }
   is_dirty_ = false;
+  contents_.unlock(ContentLock::writing);
 }
 
 void OpenFile::change_orphan(const AttributeChange& change, const Credentials& credentials) {
@@ -183,6 +196,7 @@ void OpenFile::change_orphan(const AttributeChange& change, const Credentials& c
                           require(request.is_open_for_writing ||
                                   has_access(credentials, FileType::file, ownership, write_access));
                           size.size = request.size;
+                          size.written_size = std::min(size.written_size, request.size);
                           size.mtime_ns = read_wall_time_ns();
                         },
                         [&](const Chown& request) {

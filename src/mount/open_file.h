@@ -16,10 +16,10 @@ using AttributeChange = std::variant<SetSize, Chown, Chmod, SetTimes>;
 
 /// The state that all descriptors of one regular file share on this mount.
 ///
-/// The cluster's size is the file's size, and bytes beyond the content file are zeros. Writes go to the
-/// content file; publishing makes its length the size and sets the mtime. Every read or change of attributes
-/// publishes first, so a late publication cannot undo a utimes or a chmod. Once the inode is gone, its
-/// attributes continue here. Methods are thread-safe and throw std::system_error.
+/// The cluster's size is the file's size, and bytes beyond its written size are zeros. Writes go to the
+/// content file; publishing makes its length both sizes and sets the mtime. Every read or change of
+/// attributes publishes first, so a late publication cannot undo a utimes or a chmod. Once the inode is gone,
+/// its attributes continue here. Methods are thread-safe and throw std::system_error.
 class OpenFile {
  public:
   OpenFile(InodeId inode, Client& client, const ContentStore& store)
@@ -48,6 +48,9 @@ class OpenFile {
   // These need `mutex_`.
   void refresh_attributes(const CallOptions& options);
   void open_contents(bool should_create);
+  [[nodiscard]] bool needs_repair(const CallOptions& options);
+  /// Makes the content file equal to the published file. Returns false if another mount is writing.
+  bool try_repair_contents(const CallOptions& options);
   void begin_writing(const CallOptions& options);
   void publish_writes();
   void change_orphan(const AttributeChange& change, const Credentials& credentials);
@@ -64,7 +67,6 @@ class OpenFile {
   std::optional<Attributes> attributes_;       ///< The latest that this mount has seen.
   std::optional<CallOptions> writer_options_;  ///< Of the latest caller that opened the file for writing.
   ContentFile contents_;                       ///< Never replaced once it is open.
-  bool is_writing_ = false;
   bool is_dirty_ = false;
   bool is_name_synced_ = false;
 };

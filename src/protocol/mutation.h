@@ -64,6 +64,7 @@ struct SetSizeOperation {
   std::uint64_t size = 0;
   bool is_open_for_writing = false;
   OpenFileScope open_file_scope = OpenFileScope::all_files;  ///< Set by the session server.
+  bool is_written = false;
 };
 struct SetTimesOperation {
   TimeUpdate atime;

@@ -1,3 +1,5 @@
+#include <algorithm>
+
 #include "fieldlock/limits.h"
 #include "namespace/mutation_planner.h"
 #include "protocol/permissions.h"
@@ -29,7 +31,8 @@ Status plan_operation(MutationPlanner& planner, const SetSizeOperation& operatio
   add_bytes(plan.get_workspace(), row.link.parent,
             static_cast<std::int64_t>(operation.size) - static_cast<std::int64_t>(row.size.size));
   row.size = {operation.size, plan.get_time_ns(), row.size.atime_ns,
-              advance_ctime(row.size.ctime_ns, plan.get_time_ns())};
+              advance_ctime(row.size.ctime_ns, plan.get_time_ns()),
+              operation.is_written ? operation.size : std::min(operation.size, row.size.written_size)};
   plan.get_workspace().put_inode(inode->id, row);
   return Status::ok;
 }

@@ -92,6 +92,36 @@ TEST_F(Mount, TruncatedBytesNeverReturn) {
   EXPECT_EQ(read_path(second_->get_path("file")), "abx\0\0"s);
 }
 
+TEST_F(Mount, BytesThatTheLibraryTruncatedNeverReturn) {
+  Client client = cluster_->open_session();
+  const auto shrink_and_grow = [&](std::uint64_t small_size, std::uint64_t large_size) {
+    return client.call(SetSize{"/file", small_size}) && client.call(SetSize{"/file", large_size});
+  };
+  // The reader keeps the first mount's state of the file across all the writes.
+  const Descriptor reader = open_path(first_->get_path("file"), O_RDONLY | O_CREAT);
+  write_path(first_->get_path("file"), "abcdef");
+  ASSERT_TRUE(shrink_and_grow(4, 6));
+  EXPECT_EQ(read_path(first_->get_path("file")), "abcd\0\0"s);
+  write_text(open_path(first_->get_path("file"), O_WRONLY | O_APPEND), "x");
+  EXPECT_EQ(read_path(second_->get_path("file")), "abcd\0\0x"s);
+
+  ASSERT_TRUE(shrink_and_grow(2, 7));
+  write_text(open_path(second_->get_path("file"), O_WRONLY), "y");
+  EXPECT_EQ(read_path(first_->get_path("file")), "yb\0\0\0\0\0"s);
+  ASSERT_TRUE(shrink_and_grow(0, 3));
+  EXPECT_EQ(read_path(second_->get_path("file")), "\0\0\0"s);
+}
+
+TEST_F(Mount, ATruncationDiscardsTheUnpublishedBytesOfAnotherMount) {
+  {
+    const Descriptor log = open_path(first_->get_path("log"), O_WRONLY | O_CREAT | O_APPEND);
+    write_text(log, "old line");
+    ASSERT_EQ(::truncate(second_->get_path("log").c_str(), 0), 0);
+    write_text(log, "new");
+  }
+  EXPECT_EQ(read_path(second_->get_path("log")), "new");
+}
+
 TEST_F(Mount, AnUnlinkedFileStaysUsableUntilItsLastClose) {
   {
     const Descriptor file = open_path(first_->get_path("file"), O_RDWR | O_CREAT);
