@@ -140,6 +140,23 @@ TEST_F(Mount, LocksAndAclsAreRefused) {
             EOPNOTSUPP);
 }
 
+// Pins a documented limit. If it fails, the kernel has started to forward these locks.
+TEST_F(Mount, TheKernelDecidesDirectoryLocksWithoutTheMount) {
+  const Descriptor first = open_path(first_->get_root(), O_RDONLY | O_DIRECTORY);
+  const Descriptor second = open_path(second_->get_root(), O_RDONLY | O_DIRECTORY);
+  ASSERT_EQ(::flock(first.get(), LOCK_EX), 0);
+  second_->send_signal(SIGSTOP);
+  auto result = std::async(std::launch::async, ::flock, second.get(), LOCK_EX | LOCK_NB);
+  EXPECT_EQ(result.wait_for(120s), std::future_status::ready);
+  second_->send_signal(SIGCONT);
+  EXPECT_EQ(result.get(), 0);
+
+  // No fcntl lock on a directory excludes another, because a write lock needs a writable descriptor.
+  struct flock lock{.l_type = F_WRLCK};
+  EXPECT_EQ(get_error_number(::fcntl(first.get(), F_SETLK, &lock)), EBADF);
+  EXPECT_EQ(get_error_number(::open(first_->get_root().c_str(), O_RDWR)), EISDIR);
+}
+
 TEST_F(Mount, ReportsTheDataDirectorysCapacity) {
   struct statvfs expected{};
   struct statvfs actual{};
