@@ -108,7 +108,8 @@ class Comparison {
   Result<AnyReply> compare_call(const AnyRequest& request, const Credentials& credentials,
                                 std::optional<InodeId> handle = std::nullopt) {
     Result<AnyReply> expected = kernel_->execute(request, credentials);
-    if (!expected && !subject_->can_reproduce_error(request, expected.error().status)) return expected;
+    if (!expected && !subject_->can_reproduce_error(request, credentials, expected.error().status))
+      return expected;
     AnyRequest addressed = request;
     if (handle) std::visit([&](auto& typed) { typed.location = *handle; }, addressed);
     const Result<AnyReply> actual = subject_->execute(addressed, credentials);
