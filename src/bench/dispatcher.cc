@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "base/thread_placement.h"
 #include "bench/arrivals.h"
 #include "bench/resource_usage.h"
 
@@ -43,6 +44,7 @@ std::vector<std::uint64_t> Dispatcher::wait_for_end() {
 }
 
 void Dispatcher::run_share(std::size_t share_index) {
+  place_thread(ThreadRole::generator);
   struct Source {
     std::size_t group_index;
     double rate;

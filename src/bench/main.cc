@@ -6,10 +6,12 @@
 #include <fstream>
 #include <functional>
 
+#include "base/thread_placement.h"
 #include "bench/benchmark.h"
 #include "bench/history_service.h"
 #include "bench/report.h"
 #include "bench/resource_usage.h"
+#include "config/client_config.h"
 #include "config/files.h"
 #include "net/descriptor.h"
 
@@ -30,6 +32,7 @@ struct Arguments {
   std::uint32_t io_thread_count = std::clamp(get_core_count() / 5, 1U, 16U);
   bool is_across_machines = false;
   bool is_json = false;
+  bool has_normal_priority = false;
 };
 
 void add_options(CLI::App& app, Arguments& arguments) {
@@ -52,6 +55,8 @@ void add_options(CLI::App& app, Arguments& arguments) {
   app.add_option("--seed", overrides.seed, "Seed of all random choices (default: random)");
   app.add_option("--history", arguments.history_path,
                  "Write every call to this file; slows loops of cache hits");
+  app.add_flag("--normal-priority", arguments.has_normal_priority,
+               "Beside servers on this host, do not use real-time priority or choose cores");
   app.add_option("--io-threads", arguments.io_thread_count, "I/O threads of the client library")
       ->check(CLI::Range(1, 256))
       ->capture_default_str();
@@ -112,6 +117,21 @@ int report_error(std::string_view message) {
   return error_exit_code;
 }
 
+/// Beside local servers, the I/O threads stay off the servers' cores, and their delays must not count as
+/// latency.
+Result<Cluster> open_cluster(const Arguments& arguments) {
+  const auto config = read_client_config(arguments.config_path);
+  const bool is_beside_servers = config && std::ranges::all_of(config->servers, [](const Address& address) {
+                                   return address.host == "127.0.0.1";
+                                 });
+  if (is_beside_servers && !arguments.has_normal_priority && arguments.coordination.process.count == 1)
+    enable_thread_placement(arguments.io_thread_count);
+  place_thread(ThreadRole::generator);
+  Result<Cluster> cluster = Cluster::open(arguments.config_path, {arguments.io_thread_count});
+  place_thread(ThreadRole::worker);
+  return cluster;
+}
+
 int run_command(const Arguments& arguments) {
   const Process process = arguments.coordination.process;
   if (process.index >= process.count)
@@ -123,7 +143,7 @@ int run_command(const Arguments& arguments) {
   if (!workload) return report_error(fmt::format("{}: {}", arguments.workload_path, workload.error()));
 
   raise_descriptor_limit();  // Each session needs a descriptor.
-  Result<Cluster> cluster = Cluster::open(arguments.config_path, {arguments.io_thread_count});
+  Result<Cluster> cluster = open_cluster(arguments);
   if (!cluster) return report_error(cluster.error().message);
   const std::unique_ptr<Service> service = make_cluster_service(std::move(*cluster));
 

@@ -1,6 +1,5 @@
 #include "bench/resource_usage.h"
 
-#include <sched.h>
 #include <sys/resource.h>
 #include <unistd.h>
 
@@ -8,6 +7,8 @@
 #include <array>
 #include <fstream>
 #include <string>
+
+#include "base/thread_placement.h"
 
 namespace fieldlock::bench {
 
@@ -30,10 +31,6 @@ ResourceUsage read_resource_usage() {
           static_cast<std::uint64_t>(usage.ru_maxrss)};
 }
 
-std::uint32_t get_core_count() {
-  cpu_set_t cores{};
-  sched_getaffinity(0, sizeof cores, &cores);
-  return std::max(CPU_COUNT(&cores), 1);
-}
+std::uint32_t get_core_count() { return get_usable_core_count(); }
 
 }  // namespace fieldlock::bench

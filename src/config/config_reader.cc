@@ -68,6 +68,12 @@ std::uint32_t ConfigReader::read_integer(std::string_view key, std::uint32_t min
   return minimum;
 }
 
+bool ConfigReader::read_boolean(std::string_view key, bool default_value) {
+  const auto node = document_->find_value(key);
+  if (node && !node.is_boolean()) reject_value(key, "must be true or false");
+  return node.value_or(default_value);
+}
+
 std::string ConfigReader::read_string(std::string_view key) {
   std::string value = document_->find_value(key).value_or(std::string{});
   if (value.empty()) reject_value(key, "must be a string that is not empty");

@@ -26,6 +26,7 @@ class ConfigReader {
   /// The key is required unless it has a `default_value`.
   std::uint32_t read_integer(std::string_view key, std::uint32_t minimum, std::uint32_t maximum,
                              std::optional<std::uint32_t> default_value = std::nullopt);
+  bool read_boolean(std::string_view key, bool default_value);
   /// The string must not be empty.
   std::string read_string(std::string_view key);
   std::uint64_t read_hexadecimal(std::string_view key);

@@ -17,6 +17,8 @@ client_listen_address = "{}"
 peer_listen_address = "{}"
 # The size of the block cache of the store.
 cache_mib = {}
+# Event loops and the journal get real-time priority on cores of their own, if the host has enough.
+realtime_threads = {}
 
 # The peer address of each server, in order of server id. Servers that are added later need no entry.
 peer_addresses = {}
@@ -67,6 +69,7 @@ OrError<ServerConfig> read_server_config(const std::filesystem::path& path) {
   config.client_listen_address = reader.read_address("client_listen_address");
   config.peer_listen_address = reader.read_address("peer_listen_address");
   config.cache_mib = reader.read_integer("cache_mib", 8, max_cache_mib, config.cache_mib);
+  config.uses_realtime_threads = reader.read_boolean("realtime_threads", config.uses_realtime_threads);
   config.cluster_id = reader.read_string("cluster.id");
   config.cluster_map = read_cluster_map(reader, server_count);
   config.credentials = reader.read_credentials();
@@ -79,12 +82,13 @@ OrError<ServerConfig> read_server_config(const std::filesystem::path& path) {
 
 OrError<> write_server_config(const std::filesystem::path& path, const ServerConfig& config) {
   const ClusterMap& map = config.cluster_map;
-  const std::string text = fmt::format(
-      file_layout, std::to_underlying(config.server), format_toml_string(config.data_directory),
-      format_address(config.client_listen_address), format_address(config.peer_listen_address),
-      config.cache_mib, format_toml_addresses(config.peer_addresses), format_toml_string(config.cluster_id),
-      map.server_count, map.shard_count, map.failure_tolerance, map.lease_duration / 1ms, map.name_hash_seed,
-      format_racks_line(map), format_toml_credentials(config.credentials));
+  const std::string text =
+      fmt::format(file_layout, std::to_underlying(config.server), format_toml_string(config.data_directory),
+                  format_address(config.client_listen_address), format_address(config.peer_listen_address),
+                  config.cache_mib, config.uses_realtime_threads,
+                  format_toml_addresses(config.peer_addresses), format_toml_string(config.cluster_id),
+                  map.server_count, map.shard_count, map.failure_tolerance, map.lease_duration / 1ms,
+                  map.name_hash_seed, format_racks_line(map), format_toml_credentials(config.credentials));
   return replace_file(path, text, private_file_mode);
 }
 

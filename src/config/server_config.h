@@ -22,7 +22,8 @@ struct ServerConfig {
   Address client_listen_address;
   Address peer_listen_address;
   std::uint32_t cache_mib = 256;
-  std::string cluster_id;  ///< Random, chosen when the cluster is created.
+  bool uses_realtime_threads = true;  ///< See base/thread_placement.h.
+  std::string cluster_id;             ///< Random, chosen when the cluster is created.
   ClusterMap cluster_map;  ///< As the cluster was created; read_current_map adds the later changes.
   std::vector<Address> peer_addresses;  ///< Indexed by ServerId, at least up to `server`.
   TlsCredentials credentials;

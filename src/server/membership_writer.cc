@@ -2,6 +2,7 @@
 
 #include <cstdlib>
 
+#include "base/thread_placement.h"
 #include "config/membership_file.h"
 #include "server/log.h"
 
@@ -13,6 +14,7 @@ void MembershipWriter::write_membership(const Membership& membership, Action on_
                        membership.target.failure_tolerance,
                        membership.phase == MembershipPhase::stable ? "" : ", in progress"));
   thread_ = std::jthread{[this, membership, on_durable = std::move(on_durable)]() mutable {
+    place_thread(ThreadRole::worker);
     if (const auto written = write_membership_file(directory_, name_hash_seed_, membership); !written) {
       log_warning(written.error() + "; exiting");
       std::_Exit(EXIT_FAILURE);

@@ -2,6 +2,8 @@
 
 #include <pthread.h>
 
+#include "base/thread_placement.h"
+
 namespace fieldlock {
 namespace {
 
@@ -20,7 +22,10 @@ NetworkThread::NetworkThread(EventLoop& node_loop, bool has_own_thread, FrameCha
 void NetworkThread::start(const char* thread_name) {
   if (!own_loop_) return;
   loop_.set_flush_hook([this] { flush_input(); });
-  thread_ = std::thread{[this] { loop_.run(); }};
+  thread_ = std::thread{[this] {
+    place_thread(ThreadRole::event_loop);
+    loop_.run();
+  }};
   pthread_setname_np(thread_.native_handle(), thread_name);
 }
 

@@ -3,28 +3,17 @@
 #include <algorithm>
 
 #include "net/random_seed.h"
+#include "server/thread_plan.h"
 
 namespace fieldlock {
-namespace {
-
-/// Network threads take the system calls off the node's loop, but add a wake-up to each hop. They pay only
-/// where they need not compete with other servers on the same host for cores.
-bool has_spare_cores(const ServerConfig& config) {
-  constexpr std::ptrdiff_t min_core_count = 4;
-  const std::string& host = config.peer_addresses.at(std::to_underlying(config.server)).host;
-  return std::thread::hardware_concurrency() >=
-         min_core_count * std::ranges::count(config.peer_addresses, host, &Address::host);
-}
-
-}  // namespace
 
 NodeHost::NodeHost(EventLoop& loop, const ServerConfig& config, const StoredMap& stored_map,
                    const TlsContext& tls, ListeningSockets sockets, OpenedStorage storage)
     : loop_(loop),
       storage_(std::move(storage)),
-      peer_thread_(loop, has_spare_cores(config), std::bind_front(&NodeHost::receive_from_server, this),
+      peer_thread_(loop, has_network_threads(config), std::bind_front(&NodeHost::receive_from_server, this),
                    std::bind_front(&NodeHost::write_to_server, this)),
-      client_thread_(loop, has_spare_cores(config), std::bind_front(&NodeHost::receive_from_client, this),
+      client_thread_(loop, has_network_threads(config), std::bind_front(&NodeHost::receive_from_client, this),
                      std::bind_front(&NodeHost::write_to_client, this)),
       membership_writer_(loop, stored_map.directory, config.cluster_map.name_hash_seed),
       peers_(peer_thread_.get_loop(), tls, config, std::move(sockets.peer),

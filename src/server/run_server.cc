@@ -6,10 +6,12 @@
 #include <csignal>
 
 #include "base/check.h"
+#include "base/thread_placement.h"
 #include "config/files.h"
 #include "config/membership_file.h"
 #include "config/server_lock.h"
 #include "server/node_host.h"
+#include "server/thread_plan.h"
 
 namespace fieldlock {
 namespace {
@@ -54,6 +56,7 @@ OrError<ListeningSockets> open_listening_sockets(const ServerConfig& config) {
 
 OrError<> run_node(const ServerConfig& config, const StoredMap& stored_map, const TlsContext& tls,
                    ListeningSockets sockets, const DataDirectory& data_directory) {
+  set_up_thread_placement(config);
   EventLoop loop;
   const auto stop_signal_watcher = std::make_shared<StopSignalWatcher>(loop);
   auto storage = data_directory.open_storage(std::bind_front(&EventLoop::post, &loop));
@@ -61,7 +64,9 @@ OrError<> run_node(const ServerConfig& config, const StoredMap& stored_map, cons
   // The node counts its wait after a restart from this time, and opening the storage may have taken long.
   loop.get_scheduler().set_time(BootClock::now(), read_wall_time_ns());
   NodeHost host{loop, config, stored_map, tls, std::move(sockets), std::move(*storage)};
+  place_thread(ThreadRole::event_loop);
   loop.run();
+  place_thread(ThreadRole::worker);
   log_info("stopping");
   return {};
 }

@@ -18,7 +18,7 @@ struct FileJournal::State {
   std::vector<JournalRecord> buffered_records;
   bool is_syncing = false;
   JobDispatcher dispatcher{poster};
-  WorkerPool sync_thread{"journal-sync", 1, ThreadPriority::normal};
+  WorkerPool sync_thread{"journal-sync", 1, ThreadRole::journal};
 };
 
 std::expected<FileJournal::Opened, OpenError> FileJournal::open(const std::filesystem::path& directory,

@@ -32,7 +32,7 @@ class JournalWriter {
   std::future<PreparedSegment> next_segment_;
   std::string body_;
   BlockBuffer blocks_;
-  WorkerPool directory_thread_{"journal-recycle", 1, ThreadPriority::normal};
+  WorkerPool directory_thread_{"journal-recycle", 1, ThreadRole::worker};
 };
 
 }  // namespace fieldlock

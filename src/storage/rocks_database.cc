@@ -10,11 +10,11 @@
 #include <utility>
 
 #include "base/check.h"
+#include "base/thread_placement.h"
 #include "storage/nonblocking_file_system.h"
 #include "storage/posix_file.h"
 #include "storage/rocks_tuning.h"
 #include "storage/storage_exception.h"
-#include "storage/worker_pool.h"
 
 namespace fieldlock {
 namespace {
@@ -56,7 +56,7 @@ class BackgroundListener final : public rocksdb::EventListener {
   explicit BackgroundListener(fs::path directory) : directory_(std::move(directory)) {}
 
   void OnCompactionBegin(rocksdb::DB* /*database*/, const rocksdb::CompactionJobInfo& /*job*/) override {
-    lower_thread_priority();
+    place_thread(ThreadRole::background);
   }
 
   void OnBackgroundError(rocksdb::BackgroundErrorReason /*reason*/, rocksdb::Status* status) override {

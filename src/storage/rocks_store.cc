@@ -17,15 +17,15 @@ struct RocksStore::State {
         const RocksStoreOptions& options)
       : poster(std::move(completion_poster)),
         database(directory, make_rocks_options(options.cache_byte_count)),
-        read_threads("store-read", options.read_thread_count, ThreadPriority::normal) {}
+        read_threads("store-read", options.read_thread_count, ThreadRole::worker) {}
 
   CompletionPoster poster;
   RocksDatabase database;
   std::string key_buffer;
   // The pools follow what their jobs use, so that they stop first.
   WorkerPool read_threads;
-  WorkerPool checkpoint_thread{"checkpoint", 1, ThreadPriority::background};
-  WorkerPool snapshot_thread{"snapshot", 1, ThreadPriority::background};
+  WorkerPool checkpoint_thread{"checkpoint", 1, ThreadRole::background};
+  WorkerPool snapshot_thread{"snapshot", 1, ThreadRole::background};
   SnapshotContext snapshot_context{.database = &database, .thread = &snapshot_thread, .poster = &poster};
   // A pending callback may own a snapshot writer, whose destructor needs snapshot_thread.
   JobDispatcher dispatcher{poster};

@@ -1,8 +1,6 @@
 #include "storage/worker_pool.h"
 
 #include <pthread.h>
-#include <sys/resource.h>
-#include <unistd.h>
 
 #include <exception>
 #include <utility>
@@ -11,19 +9,12 @@
 
 namespace fieldlock {
 
-void lower_thread_priority() {
-  // A moderate value: background threads take RocksDB mutexes that an event loop may wait for.
-  constexpr int background_niceness = 5;
-  // It fails only if the process is already nicer, which is as good.
-  ::setpriority(PRIO_PROCESS, static_cast<id_t>(::gettid()), background_niceness);
-}
-
-WorkerPool::WorkerPool(const std::string& name, unsigned thread_count, ThreadPriority priority) {
+WorkerPool::WorkerPool(const std::string& name, unsigned thread_count, ThreadRole role) {
   check(thread_count > 0, "thread_count is positive");
   for (unsigned index = 0; index < thread_count; ++index) {
-    threads_.emplace_back([this, name, priority] {
+    threads_.emplace_back([this, name, role] {
       ::pthread_setname_np(::pthread_self(), name.c_str());
-      if (priority == ThreadPriority::background) lower_thread_priority();
+      place_thread(role);
       run_jobs();
     });
   }

@@ -9,20 +9,16 @@
 #include <vector>
 
 #include "base/scheduler.h"
+#include "base/thread_placement.h"
 
 namespace fieldlock {
-
-enum class ThreadPriority : std::uint8_t { normal, background };
-
-/// Makes the calling thread yield most of a contended core to event loops.
-void lower_thread_priority();
 
 /// Starts jobs in order of submission. An exception from a job stops the process. The destructor waits for
 /// running jobs and discards queued ones. The queue is bounded by the submitters' requests in flight.
 class WorkerPool {
  public:
   /// `name` appears in profiles and has at most 15 bytes.
-  WorkerPool(const std::string& name, unsigned thread_count, ThreadPriority priority);
+  WorkerPool(const std::string& name, unsigned thread_count, ThreadRole role);
   WorkerPool(const WorkerPool&) = delete;
   WorkerPool& operator=(const WorkerPool&) = delete;
   WorkerPool(WorkerPool&&) = delete;

@@ -1,0 +1,81 @@
+#include "base/thread_placement.h"
+
+#include <sched.h>
+#include <sys/resource.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <atomic>
+#include <vector>
+
+namespace fieldlock {
+namespace {
+
+constexpr std::size_t min_core_count = 4;
+/// A moderate value: background threads take RocksDB mutexes that an event loop may wait for.
+constexpr int background_niceness = 5;
+
+std::atomic<bool> is_enabled = false;
+
+const std::vector<int>& get_usable_cores() {
+  static const std::vector<int> cores = [] {
+    std::vector<int> found;
+    cpu_set_t set{};
+    sched_getaffinity(getpid(), sizeof(set), &set);
+    for (int core = 0; core < CPU_SETSIZE; ++core) {
+      if (CPU_ISSET(core, &set)) found.push_back(core);
+    }
+    return found;
+  }();
+  return cores;
+}
+
+/// The lowest real-time priority, which yields to the kernel's interrupt threads.
+bool set_realtime(bool is_realtime) {
+  const sched_param parameters{.sched_priority = is_realtime ? 1 : 0};
+  return sched_setscheduler(0, is_realtime ? SCHED_RR : SCHED_OTHER, &parameters) == 0;
+}
+
+}  // namespace
+
+CoreRange get_core_range(ThreadRole role, std::size_t core_count) {
+  const std::size_t middle = core_count / 2;
+  const std::size_t first_journal_core = core_count - std::max<std::size_t>(core_count / 8, 1);
+  switch (role) {
+    case ThreadRole::event_loop:
+      return {0, middle};
+    case ThreadRole::generator:
+      return {middle, first_journal_core};
+    case ThreadRole::journal:
+      return {first_journal_core, core_count};
+    default:
+      return {middle, core_count};
+  }
+}
+
+std::size_t get_usable_core_count() { return std::max<std::size_t>(get_usable_cores().size(), 1); }
+
+bool enable_thread_placement(std::size_t event_loop_count) {
+  if (get_usable_core_count() < std::max(min_core_count, 2 * event_loop_count) || !set_realtime(true))
+    return false;
+  is_enabled = true;
+  place_thread(ThreadRole::worker);
+  return true;
+}
+
+void place_thread(ThreadRole role) {
+  // It fails only if the process is already nicer, which is as good.
+  if (role == ThreadRole::background)
+    setpriority(PRIO_PROCESS, static_cast<id_t>(gettid()), background_niceness);
+  if (!is_enabled) return;
+  const std::vector<int>& cores = get_usable_cores();
+  const CoreRange range = get_core_range(role, cores.size());
+  cpu_set_t set{};
+  for (std::size_t index = range.begin; index < range.end; ++index) CPU_SET(cores[index], &set);
+  // It fails if those cores have left the process's cpuset. The thread then must not displace others
+  // anywhere.
+  const bool is_confined = sched_setaffinity(0, sizeof(set), &set) == 0;
+  set_realtime(is_confined && role < ThreadRole::worker);
+}
+
+}  // namespace fieldlock

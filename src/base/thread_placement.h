@@ -1,0 +1,42 @@
+#pragma once
+
+// Assigns the threads of a process to cores and scheduling classes. A request crosses several event loops and
+// a journal sync, and waits whenever one of those threads waits for a core. The kernel also continues a disk
+// flush on the core that submitted it, so a busy event loop there delays every journal on that disk.
+// journal/thread-placement.md has the measurements.
+
+#include <cstddef>
+#include <cstdint>
+
+namespace fieldlock {
+
+enum class ThreadRole : std::uint8_t {
+  event_loop,  ///< Real-time priority, on the first half of the cores.
+  generator,   ///< A load generator's event loop: real-time priority, between the other two.
+  journal,     ///< Real-time priority, on the last eighth of the cores.
+  worker,      ///< Normal priority, on the second half of the cores.
+  background,  ///< Like worker, with a lower priority.
+};
+
+/// The cores [begin, end), counted among those that the process may use.
+struct CoreRange {
+  std::size_t begin = 0;
+  std::size_t end = 0;
+  bool operator==(const CoreRange&) const = default;
+};
+
+/// `core_count` must be at least 4.
+[[nodiscard]] CoreRange get_core_range(ThreadRole role, std::size_t core_count);
+
+/// Returns the number of cores that the process could use when it started.
+[[nodiscard]] std::size_t get_usable_core_count();
+
+/// Turns placement on, unless the host's `event_loop_count` loops need more than half of the cores or the
+/// process may not use real-time priority. Returns whether it is on. Call it before any thread starts.
+bool enable_thread_placement(std::size_t event_loop_count);
+
+/// Applies `role` to the calling thread; threads that it starts inherit that. Without placement, it only
+/// lowers the priority of a background thread.
+void place_thread(ThreadRole role);
+
+}  // namespace fieldlock
