@@ -7,6 +7,26 @@
 #include "history/sweep.h"
 
 namespace fieldlock::history {
+namespace {
+
+/// Adds the results of one sweep to `report`.
+Report check_calls(const std::vector<Call>& calls, const CheckOptions& options, const SearchLimits& limits,
+                   Report report) {
+  Sweep sweep{calls, options, limits, report};
+  sweep.run();
+  check_fencing(calls, sweep.get_subjects(), report);
+  audit_final_state(calls, sweep, options, report);
+  return report;
+}
+
+SearchLimits make_wide_limits(std::size_t call_count) {
+  return {.max_link_version_count = 8192,
+          .max_crowded_link_version_count = 256,
+          .max_tracked_execution_count = 50'000,
+          .remaining_step_count = 60'000'000 + (1000 * call_count)};
+}
+
+}  // namespace
 
 std::string_view get_check_name(Check check) {
   constexpr std::array<std::string_view, check_count> names{
@@ -46,11 +66,11 @@ Report check_history(std::span<const HistoryRecord> records, const CheckOptions&
   Report report;
   const std::vector<Call> calls = collect_calls(records, report);
   report.call_count = calls.size();
-  Sweep sweep{calls, options, report};
-  sweep.run();
-  check_fencing(calls, sweep.get_subjects(), report);
-  audit_final_state(calls, sweep, options, report);
-  return report;
+  Report first = check_calls(calls, options, {}, report);
+  if (first.get_verdict() != Verdict::undecided) return first;
+  // Both sweeps are sound. Wide limits decide more, but often exceed any affordable time.
+  Report second = check_calls(calls, options, make_wide_limits(calls.size()), report);
+  return second.get_verdict() != Verdict::undecided ? second : first;
 }
 
 std::string format_violation(const Violation& violation) {

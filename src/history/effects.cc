@@ -7,18 +7,18 @@ bool is_always_written(const std::vector<Trace>& explanations, const Register* d
                              [&](const Trace& trace) { return trace.find_write(destination) != nullptr; });
 }
 
-std::vector<Register*> Effects::announce(const std::vector<Trace>& explanations, Time now) {
-  std::vector<Register*> changed;
+std::vector<Version*> Effects::announce(const std::vector<Trace>& explanations, Time now) {
+  std::vector<Version*> added;
   for (const Trace& trace : explanations) {
     for (const Write& write : trace.writes) {
-      const auto is_same = [&](const Version* version) {
-        return version->owner == write.destination && model_.is_same_value(version->value, write.value);
-      };
-      auto version = std::ranges::find_if(versions_, is_same);
-      if (version == versions_.end()) {
+      std::vector<Version*>& bucket = get_bucket(write);
+      auto version = std::ranges::find_if(
+          bucket, [&](const Version* each) { return model_.is_same_value(each->value, write.value); });
+      if (version == bucket.end()) {
         version =
-            versions_.insert(version, &model_.add_version(*write.destination, write.value, index_, start_));
-        changed.push_back(write.destination);
+            bucket.insert(version, &model_.add_version(*write.destination, write.value, index_, start_));
+        versions_.push_back(*version);
+        added.push_back(*version);
       }
       std::vector<Links>& old_links = (*version)->old_links;
       if (!write.old_links.empty() && std::ranges::count(old_links, write.old_links) == 0) {
@@ -33,12 +33,12 @@ std::vector<Register*> Effects::announce(const std::vector<Trace>& explanations,
       effect->announced = effect->committed = widened;
     }
   }
-  return changed;
+  return added;
 }
 
-bool Effects::is_written(const Version& version, const Trace& trace) const {
-  const Write* write = trace.find_write(version.owner);
-  return write != nullptr && model_.is_same_value(write->value, version.value);
+std::vector<Version*>& Effects::get_bucket(const Write& write) {
+  const auto* links = std::get_if<Links>(&write.value);
+  return buckets_[{write.destination, links != nullptr ? *links : Links{}}];
 }
 
 void Effects::commit(const std::vector<Trace>& explanations, Time now) {
@@ -47,10 +47,16 @@ void Effects::commit(const std::vector<Trace>& explanations, Time now) {
     version->is_committed = true;
   }
   if (explanations.empty()) return;
-  for (Version* version : versions_) {
-    if (std::ranges::none_of(explanations, [&](const Trace& trace) { return is_written(*version, trace); })) {
-      version->owner->expire(*version, min_time, now);
+  absl::flat_hash_set<const Version*> written;
+  for (const Trace& trace : explanations) {
+    for (const Write& write : trace.writes) {
+      for (const Version* version : get_bucket(write)) {
+        if (model_.is_same_value(version->value, write.value)) written.insert(version);
+      }
     }
+  }
+  for (Version* version : versions_) {
+    if (!written.contains(version)) version->owner->expire(*version, min_time, now);
   }
   for (const Write& write : explanations.front().writes) {
     if (!is_always_written(explanations, write.destination)) continue;

@@ -9,8 +9,8 @@ class Effects {
  public:
   Effects(Model& model, CallIndex index, Time start) : model_(model), index_(index), start_(start) {}
 
-  /// Adds the writes and deltas of `explanations` as possible. Returns the registers that gained a version.
-  std::vector<Register*> announce(const std::vector<Trace>& explanations, Time now);
+  /// Adds the writes and deltas of `explanations` as possible. Returns the new versions.
+  std::vector<Version*> announce(const std::vector<Trace>& explanations, Time now);
 
   /// The mutation has applied by `now`, as one of `explanations`, which were announced. Withdraws the other
   /// versions, and supersedes older versions of the registers that every explanation writes.
@@ -26,12 +26,16 @@ class Effects {
     Range committed;
   };
 
-  [[nodiscard]] bool is_written(const Version& version, const Trace& trace) const;
+  /// Returns the announced versions that may equal `write`.
+  [[nodiscard]] std::vector<Version*>& get_bucket(const Write& write);
 
   Model& model_;
   CallIndex index_;
   Time start_;
   std::vector<Version*> versions_;
+  /// Sets of links are too many for a linear search. Other values are not in the key, because two inodes
+  /// become equal once both are untracked.
+  std::map<std::pair<const Register*, Links>, std::vector<Version*>> buckets_;
   std::vector<CounterEffect> counters_;
 };
 

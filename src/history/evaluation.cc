@@ -5,11 +5,10 @@
 namespace fieldlock::history {
 namespace {
 
-/// Above this, following files costs more than a large history can afford.
-constexpr std::size_t max_tracked_execution_count = 2000;
 constexpr std::size_t max_execution_count = 200'000;
 
-Evaluation enumerate(Model& model, const ExecutionInput& input, std::size_t limit) {
+Evaluation enumerate(Model& model, const ExecutionInput& input, std::size_t limit,
+                     std::uint64_t& remaining_count) {
   Evaluation evaluation;
   Execution execution{model, input};
   std::size_t execution_count = 0;
@@ -17,10 +16,12 @@ Evaluation enumerate(Model& model, const ExecutionInput& input, std::size_t limi
     std::visit([&](const auto& request) { execute(execution, request); }, *input.call.request);
     Trace& trace = execution.get_trace();
     if (trace.oversized_file != InodeId{}) model.stop_tracking(trace.oversized_file);
-    if (trace.is_unbounded || trace.oversized_file != InodeId{} || ++execution_count > limit) {
+    if (trace.is_unbounded || trace.oversized_file != InodeId{} || ++execution_count > limit ||
+        remaining_count == 0) {
       evaluation.is_complete = false;
       break;
     }
+    remaining_count -= std::min(remaining_count, execution.take_step_count());
     if (!input.is_final) {
       for (const Observation& observation : trace.observations) {
         if (std::ranges::count(evaluation.sources, observation.source) == 0) {
@@ -64,11 +65,13 @@ void unite_observations(Observation& observation, const Observation& other) {
 
 }  // namespace
 
-Evaluation evaluate(Model& model, const ExecutionInput& input) {
+Evaluation evaluate(Model& model, const ExecutionInput& input, SearchLimits& limits) {
+  std::uint64_t& remaining_count = limits.remaining_step_count;
   while (true) {
-    Evaluation evaluation = enumerate(model, input, max_tracked_execution_count);
-    if (evaluation.is_complete) return evaluation;
-    if (!stop_tracking_moved_files(model, evaluation)) return enumerate(model, input, max_execution_count);
+    Evaluation evaluation = enumerate(model, input, limits.max_tracked_execution_count, remaining_count);
+    if (evaluation.is_complete || remaining_count == 0) return evaluation;
+    if (!stop_tracking_moved_files(model, evaluation))
+      return enumerate(model, input, max_execution_count, remaining_count);
   }
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "history/execution.h"
+#include "history/search_limits.h"
 
 namespace fieldlock::history {
 
@@ -18,6 +19,6 @@ struct Evaluation {
 };
 
 /// Enumerates the executions. Where they are too many, it first stops tracking the files that they move.
-[[nodiscard]] Evaluation evaluate(Model& model, const ExecutionInput& input);
+[[nodiscard]] Evaluation evaluate(Model& model, const ExecutionInput& input, SearchLimits& limits);
 
 }  // namespace fieldlock::history

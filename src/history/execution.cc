@@ -12,14 +12,38 @@ const Write* Trace::find_write(const Register* destination) const {
 bool Execution::advance() {
   while (!choices_.empty() && ++choices_.back().index == choices_.back().count) choices_.pop_back();
   choice_position_ = 0;
+  read_position_ = 0;
+  walk_results_.clear();
   trace_ = {};
-  return !choices_.empty();
+  if (choices_.empty()) return false;
+  reads_.resize(choices_.back().read_count);
+  return true;
 }
 
 std::size_t Execution::choose(std::size_t count) {
   if (count == 1) return 0;
-  if (choice_position_ == choices_.size()) choices_.push_back({0, count});
+  if (choice_position_ == choices_.size()) choices_.push_back({0, count, read_position_});
   return choices_[choice_position_++].index;
+}
+
+const Observation& Execution::choose_observation() {
+  const Alternatives& alternatives = reads_[read_position_++];
+  const Observation& observation = alternatives[choose(alternatives.size())];
+  step_count_ += observation.versions.size();
+  trace_.last_check = observation.check;
+  return trace_.observations.emplace_back(observation);
+}
+
+bool Execution::is_state_visited(std::initializer_list<std::uint64_t> state) {
+  // Before its last choice, an execution repeats the previous one.
+  if (input_.is_final || choices_.empty() || choice_position_ < choices_.size()) return false;
+  std::vector<std::uint64_t> key = walk_results_;
+  key.insert(key.end(), state);
+  return !visited_states_.insert(std::move(key)).second;
+}
+
+void Execution::record_walk_result(InodeId result) {
+  if (!input_.is_final) walk_results_.push_back(std::to_underlying(result));
 }
 
 bool Execution::guess(Check check) {
@@ -49,6 +73,21 @@ bool Execution::is_existing(InodeId inode) {
   if (model_.has_untracked_links(inode)) return guess(Check::field_group);
   const auto has_link = [](const Links& links) { return !links.empty(); };
   return observe<Links>({inode, Field::links}, Check::field_group, false, has_link).value_or(false);
+}
+
+const std::vector<InodeId>& Execution::list_possible_parents(InodeId directory) {
+  const RegisterKey key{directory, Field::links};
+  trace_.observations.push_back({&model_.get_register(key), {}, get_start(), Check::path});
+  trace_.last_check = Check::path;
+  const auto [position, is_new] = possible_parents_.try_emplace(directory);
+  std::vector<InodeId>& parents = position->second;
+  if (!is_new) return parents;
+  visit_versions(key, get_start(), [&](const Version& version) {
+    const Links& links = std::get<Links>(version.value);
+    if (!links.empty() && std::ranges::count(parents, links.front().directory) == 0)
+      parents.push_back(links.front().directory);
+  });
+  return parents;
 }
 
 bool Execution::require(bool condition, Status error) {

@@ -4,6 +4,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include <functional>
+#include <map>
 
 #include "history/model.h"
 
@@ -80,36 +81,29 @@ class Execution {
   [[nodiscard]] Time get_start() const { return input_.call.start; }
   [[nodiscard]] FileType get_type(InodeId inode) const { return model_.get_inode(inode).type; }
 
+  /// Returns a measure of the CPU time since the last call: the versions that were visited or copied.
+  std::uint64_t take_step_count() { return std::exchange(step_count_, 0); }
+
   /// Returns a number below `count`.
   std::size_t choose(std::size_t count);
   /// Chooses the result of a test that the model cannot evaluate.
   bool guess(Check check);
 
+  /// Returns true, and the execution must end, if an earlier one has continued from `state` of a path walk.
+  /// Always false in the final evaluation, which also needs the reads that lead to the state.
+  bool is_state_visited(std::initializer_list<std::uint64_t> state);
+  /// Makes `result` of a finished walk a part of all later states.
+  void record_walk_result(InodeId result);
+
   /// Reads `key`, and branches only where `project` gives different results. Absent: it has no version yet.
   template <class Stored, class Projection>
   auto observe(const RegisterKey& key, Check check, bool is_update, Projection project) {
     using Result = std::invoke_result_t<Projection, const Stored&>;
-    absl::InlinedVector<std::pair<Result, Observation>, 2> results;
-    Register& source = visit_versions(key, get_start(), [&](Version& version) {
-      Result result = project(std::get<Stored>(version.value));
-      auto position = std::ranges::find(results, result, &std::pair<Result, Observation>::first);
-      if (position != results.end()) {
-        position->second.versions.push_back(&version);
-        position->second.is_consumed = position->second.is_consumed && version.is_consumed;
-        return;
-      }
-      results.emplace_back(
-          std::move(result),
-          Observation{version.owner, {&version}, get_start(), check, is_update, version.is_consumed});
-    });
-    trace_.last_check = check;
-    if (results.empty()) {
-      trace_.observations.push_back({&source, {}, get_start(), check});
-      return std::optional<Result>{};
-    }
-    auto& [result, observation] = results[choose(results.size())];
-    trace_.observations.push_back(observation);
-    return std::optional<Result>{std::move(result)};
+    if (read_position_ == reads_.size())
+      reads_.push_back(group_versions<Stored>(key, check, is_update, project));
+    const Observation& observation = choose_observation();
+    if (observation.versions.empty()) return std::optional<Result>{};
+    return std::optional<Result>{project(std::get<Stored>(observation.versions.front()->value))};
   }
 
   /// Returns whether a version of `key` that was current at `since` or later satisfies `predicate`.
@@ -129,6 +123,8 @@ class Execution {
   bool test_ownership(InodeId inode, const std::function<bool(const OwnershipGroup&)>& predicate);
   bool has_permission(InodeId inode, std::uint32_t access_mask);
   bool is_existing(InodeId inode);
+  /// A read that proves nothing, because `directory` may never have been on the call's path.
+  const std::vector<InodeId>& list_possible_parents(InodeId directory);
 
   /// A precondition that fails with `error`. Returns false if the execution ends here. The order of errors is
   /// not checked: an execution that must explain another error continues.
@@ -147,12 +143,40 @@ class Execution {
   struct Choice {
     std::size_t index = 0;
     std::size_t count = 0;
+    std::size_t read_count = 0;  ///< Reads that do not depend on this choice.
   };
+
+  using Alternatives = absl::InlinedVector<Observation, 1>;
+
+  /// Returns one observation for each result of `project`, or one without versions.
+  template <class Stored, class Projection>
+  Alternatives group_versions(const RegisterKey& key, Check check, bool is_update, Projection project) {
+    Alternatives alternatives;
+    std::map<std::invoke_result_t<Projection, const Stored&>, std::size_t> indexes;
+    const auto get_index = [&](const Version& version, std::size_t new_index) {
+      return indexes.try_emplace(project(std::get<Stored>(version.value)), new_index).first->second;
+    };
+    Register& source = visit_versions(key, get_start(), [&](Version& version) {
+      // Most registers have one version, and need no table.
+      if (!alternatives.empty() && indexes.empty()) get_index(*alternatives.front().versions.front(), 0);
+      const std::size_t index = alternatives.empty() ? 0 : get_index(version, alternatives.size());
+      if (index == alternatives.size())
+        alternatives.push_back({version.owner, {}, get_start(), check, is_update, true});
+      alternatives[index].versions.push_back(&version);
+      alternatives[index].is_consumed &= version.is_consumed;
+    });
+    if (alternatives.empty()) alternatives.push_back({&source, {}, get_start(), check});
+    return alternatives;
+  }
+
+  /// Adds one alternative of the next read to the trace.
+  const Observation& choose_observation();
 
   template <class Visitor>
   Register& visit_versions(const RegisterKey& key, Time since, Visitor visit) {
     Register& source = model_.get_register(key);
     source.visit_candidates(since, [&](Version& version) {
+      ++step_count_;
       if (version.writer != input_.index) visit(version);
     });
     return source;
@@ -162,6 +186,13 @@ class Execution {
   const ExecutionInput& input_;
   std::vector<Choice> choices_;
   std::size_t choice_position_ = 0;
+  /// The reads of the current execution. The next one repeats a prefix of them.
+  std::vector<Alternatives> reads_;
+  std::size_t read_position_ = 0;
+  absl::flat_hash_set<std::vector<std::uint64_t>> visited_states_;
+  std::vector<std::uint64_t> walk_results_;
+  std::map<InodeId, std::vector<InodeId>> possible_parents_;  ///< The same in all executions.
+  std::uint64_t step_count_ = 0;
   Trace trace_;
 };
 

@@ -154,15 +154,9 @@ bool may_reach(Execution& execution, InodeId directory, InodeId goal, InodeId ex
   for (std::size_t index = 0; index < reached.size(); ++index) {
     if (reached[index] == excluded) continue;
     if (reached[index] == goal) return true;
-    const auto add_parent = [&](const Links& links) {
-      if (!links.empty() && std::ranges::count(reached, links.front().directory) == 0) {
-        reached.push_back(links.front().directory);
-      }
-      return true;
-    };
-    execution.verify<Links>({reached[index], Field::links}, Check::path, execution.get_start(), add_parent);
-    // The search also visits directories that were never ancestors, so it proves nothing about them.
-    execution.get_trace().observations.back().versions.clear();
+    for (const InodeId parent : execution.list_possible_parents(reached[index])) {
+      if (std::ranges::count(reached, parent) == 0) reached.push_back(parent);
+    }
   }
   return false;
 }

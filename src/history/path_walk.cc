@@ -36,6 +36,9 @@ class PathWalk {
       const std::optional<InodeId> child = step({directory, name, true}, true, Check::path);
       if (!child) return std::nullopt;
       directory = *child;
+      if (symlink_depth_ == 0 &&
+          execution_.is_state_visited({std::to_underlying(directory), path.size(), follow_count_}))
+        return std::nullopt;
     }
     return Entry{directory};
   }
@@ -103,7 +106,9 @@ class PathWalk {
           ++follow_count_ <= max_symlink_follow_count && std::ranges::count(chain, link) == 0;
       if (!execution_.require_strictly(may_follow, Status::symlink_loop)) return std::nullopt;
       chain.push_back(link);
+      ++symlink_depth_;
       inode = walk(entry.directory, model.link_target, true, check, std::move(chain));
+      --symlink_depth_;
     }
     if (inode && entry.has_trailing_slash && !require_directory(*inode)) return std::nullopt;
     return inode;
@@ -111,21 +116,29 @@ class PathWalk {
 
   Execution& execution_;
   std::size_t follow_count_ = 0;
+  std::size_t symlink_depth_ = 0;  ///< Symlinks whose targets are being walked.
 };
+
+/// Returns false if an earlier execution has continued from the same result.
+bool finish_walk(Execution& execution, InodeId result) {
+  execution.record_walk_result(result);
+  return !execution.is_state_visited({});
+}
 
 }  // namespace
 
 std::optional<Entry> resolve_parent(Execution& execution, const Location& location) {
   PathWalk walk{execution};
   const std::optional<InodeId> base = walk.resolve_base(location);
-  return base ? walk.walk_to_parent(*base, location.path) : std::nullopt;
+  const std::optional<Entry> entry = base ? walk.walk_to_parent(*base, location.path) : std::nullopt;
+  return entry && finish_walk(execution, entry->directory) ? entry : std::nullopt;
 }
 
 std::optional<InodeId> resolve_inode(Execution& execution, const Location& location, bool follow) {
   PathWalk walk{execution};
   const std::optional<InodeId> base = walk.resolve_base(location);
   const std::optional<InodeId> inode = base ? walk.walk(*base, location.path, follow, Check::name) : base;
-  if (!inode) return std::nullopt;
+  if (!inode || !finish_walk(execution, *inode)) return std::nullopt;
   // A mutation is bound to the inode that it resolved, which can go before it applies. A read by path must
   // not fail for that reason: a name that a rename replaces is never absent.
   const ExecutionInput& input = execution.get_input();

@@ -1,6 +1,10 @@
 #include "history/register.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include <algorithm>
+#include <functional>
+#include <map>
 
 namespace fieldlock::history {
 
@@ -32,14 +36,19 @@ std::vector<Version*> Register::list_underived(CallIndex writer, Time start) con
   visit_candidates(
       start, [&](Version& version) { (version.writer == writer ? derived : others).push_back(&version); });
   if (derived.empty()) return {};
-  for (std::size_t index = 0; index < derived.size(); ++index) {
-    const Links& links = std::get<Links>(derived[index]->value);
-    std::erase_if(others, [&](Version* version) {
-      if (std::ranges::count(version->old_links, links) == 0) return false;
-      derived.push_back(version);
-      return true;
-    });
+  std::map<std::reference_wrapper<const Links>, std::vector<Version*>, std::less<Links>> successors;
+  for (Version* version : others) {
+    for (const Links& links : version->old_links) successors[links].push_back(version);
   }
+  absl::flat_hash_set<const Version*> reached;
+  for (std::size_t index = 0; index < derived.size(); ++index) {
+    const auto node = successors.extract(std::get<Links>(derived[index]->value));
+    if (node.empty()) continue;
+    for (Version* version : node.mapped()) {
+      if (reached.insert(version).second) derived.push_back(version);
+    }
+  }
+  std::erase_if(others, [&](const Version* version) { return reached.contains(version); });
   return others;
 }
 

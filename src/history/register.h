@@ -28,14 +28,14 @@ struct Ownership {
   std::uint32_t uid = 0;
   std::uint32_t gid = 0;
   std::uint32_t mode = 0;
-  bool operator==(const Ownership&) const = default;
+  auto operator<=>(const Ownership&) const = default;
 };
 
 /// `name` is empty in the link of a directory, which has only one.
 struct ParentLink {
   InodeId directory{};
   std::string_view name;
-  bool operator==(const ParentLink&) const = default;
+  auto operator<=>(const ParentLink&) const = default;
 };
 
 /// Oldest first. Empty: the inode no longer exists.

@@ -7,12 +7,6 @@
 namespace fieldlock::history {
 namespace {
 
-/// Each possible set of links costs every open mutation time, so an inode with too many loses precision.
-void limit_link_versions(Model& model, const Register& links, std::size_t open_mutation_count) {
-  if (open_mutation_count > 64 && links.get_live_count() > 16) model.stop_tracking(links.get_key().inode);
-  if (links.get_live_count() > 512) model.stop_tracking_links(links.get_key().inode);
-}
-
 bool is_refusal(Status status) { return status == Status::retry || status == Status::lock_lost; }
 
 /// Returns whether the semantics covers `status`. Other errors concern arguments or limits, and change
@@ -123,7 +117,7 @@ void Sweep::end_read(CallIndex index) {
     if (!earlier.empty()) traversal = std::move(earlier.mapped());
     input.traversal = &traversal;
   }
-  const Evaluation evaluation = evaluate(model_, input);
+  const Evaluation evaluation = evaluate(model_, input, limits_);
   conclude(index, evaluation);
   const InodeId subject = subjects_[index];
   if (list == nullptr) return learn_from_stat(call, subject);
@@ -150,7 +144,7 @@ void Sweep::learn_from_stat(const Call& call, InodeId subject) {
 }
 
 void Sweep::attribute_refused_writes(CallIndex index) {
-  for (const Trace& trace : evaluate(model_, make_input(index, true)).explanations) {
+  for (const Trace& trace : evaluate(model_, make_input(index, true), limits_).explanations) {
     for (const Write& write : trace.writes) write.destination->attribution = {Check::retry};
   }
 }
@@ -158,25 +152,48 @@ void Sweep::attribute_refused_writes(CallIndex index) {
 void Sweep::announce(CallIndex index, OpenMutation& mutation, const Evaluation& evaluation) {
   if (!evaluation.is_complete) is_stopped_ = true;
   for (Register* source : evaluation.sources) subscribe(index, mutation, *source);
-  for (Register* changed : mutation.effects.announce(evaluation.explanations, now_)) {
+  for (const Version* added : mutation.effects.announce(evaluation.explanations, now_)) {
+    Register* changed = added->owner;
     if (const std::optional<Check> check = find_attribution(calls_[index])) {
       changed->attribution = {*check};
     } else if (changed->attribution && changed->attribution->check != Check::unknown) {
       changed->attribution.reset();
     }
     if (changed->get_key().field == Field::links) {
-      limit_link_versions(model_, *changed, open_mutations_.size());
+      limit_link_versions(*changed);
       watch_links(*changed);
     }
-    std::erase_if(changed->subscribers, [&](CallIndex subscriber) {
-      const auto position = open_mutations_.find(subscriber);
-      if (position == open_mutations_.end() || position->second.is_committed) return true;
-      if (subscriber != index && !std::exchange(position->second.is_queued, true)) {
-        announce_queue_.push_back(subscriber);
-      }
-      return false;
-    });
+    notify_subscribers(*added);
   }
+}
+
+void Sweep::notify_subscribers(const Version& added) {
+  std::erase_if(added.owner->subscribers, [&](CallIndex subscriber) {
+    const auto position = open_mutations_.find(subscriber);
+    if (position == open_mutations_.end() || position->second.is_committed) return true;
+    bool& is_queued = position->second.is_queued;
+    if (is_queued || subscriber == added.writer || has_equivalent_version(added, subscriber)) return false;
+    is_queued = true;
+    announce_queue_.push_back(subscriber);
+    return false;
+  });
+}
+
+bool Sweep::has_equivalent_version(const Version& added, CallIndex reader) const {
+  bool is_found = false;
+  added.owner->visit_candidates(calls_[reader].start, [&](const Version& version) {
+    is_found = is_found || (version.writer != added.writer && version.writer != reader &&
+                            !version.is_consumed && version.value == added.value);
+  });
+  return is_found;
+}
+
+void Sweep::limit_link_versions(const Register& links) {
+  const bool is_crowded = open_mutations_.size() > 64;
+  if (is_crowded && links.get_live_count() > limits_.max_crowded_link_version_count)
+    model_.stop_tracking(links.get_key().inode);
+  if (links.get_live_count() > limits_.max_link_version_count)
+    model_.stop_tracking_links(links.get_key().inode);
 }
 
 void Sweep::watch_links(Register& links) {
@@ -205,7 +222,7 @@ void Sweep::commit(CallIndex index, const Version* observed) {
   const auto position = open_mutations_.find(index);
   if (position == open_mutations_.end() || position->second.is_committed) return;
   OpenMutation& mutation = position->second;
-  Evaluation evaluation = evaluate(model_, make_input(index, true));
+  Evaluation evaluation = evaluate(model_, make_input(index, true), limits_);
   if (observed != nullptr && !model_.is_untracked(observed->owner->get_key())) {
     std::erase_if(evaluation.explanations, [&](const Trace& trace) {
       const Write* write = trace.find_write(observed->owner);
@@ -232,7 +249,7 @@ void Sweep::run_queues() {
     announce_queue_.pop_front();
     OpenMutation& mutation = open_mutations_.at(index);
     mutation.is_queued = false;
-    announce(index, mutation, evaluate(model_, make_input(index, false)));
+    announce(index, mutation, evaluate(model_, make_input(index, false), limits_));
   }
 }
 

@@ -12,8 +12,9 @@ namespace fieldlock::history {
 /// explain its result. The model always contains the true state, so a violation is never a false alarm.
 class Sweep {
  public:
-  Sweep(const std::vector<Call>& calls, const CheckOptions& options, Report& report)
-      : calls_(calls), options_(options), report_(report), subjects_(calls.size()) {}
+  Sweep(const std::vector<Call>& calls, const CheckOptions& options, const SearchLimits& limits,
+        Report& report)
+      : calls_(calls), options_(options), limits_(limits), report_(report), subjects_(calls.size()) {}
 
   /// After a mutation whose effects it cannot enumerate, it counts all remaining calls as undecided.
   void run();
@@ -42,6 +43,10 @@ class Sweep {
   void attribute_refused_writes(CallIndex index);
 
   void announce(CallIndex index, OpenMutation& mutation, const Evaluation& evaluation);
+  void notify_subscribers(const Version& added);
+  /// Returns whether `reader` could already read the value of `added`, which then gives it no new execution.
+  [[nodiscard]] bool has_equivalent_version(const Version& added, CallIndex reader) const;
+  void limit_link_versions(const Register& links);
   void watch_links(Register& links);
   /// Requires empty queues, because only then has every name all its possible versions.
   void expire_contradicted_links();
@@ -56,6 +61,7 @@ class Sweep {
 
   const std::vector<Call>& calls_;
   const CheckOptions& options_;
+  SearchLimits limits_;
   Report& report_;
   Model model_;
   Time now_ = min_time;
@@ -63,9 +69,8 @@ class Sweep {
   std::vector<InodeId> subjects_;
   absl::node_hash_map<CallIndex, OpenMutation> open_mutations_;
   std::deque<CallIndex> announce_queue_;
-  std::deque<const Version*> commit_queue_;
-  std::vector<Register*> ambiguous_links_;  ///< Recently written, and with several live versions.  ///<
-                                            ///< Observed versions of open mutations.
+  std::deque<const Version*> commit_queue_;  ///< Observed versions of open mutations.
+  std::vector<Register*> ambiguous_links_;   ///< Recently written, and with several live versions.
   std::map<std::pair<std::uint64_t, std::string_view>, Traversal> traversals_;  ///< By session and cursor.
 };
 

@@ -117,6 +117,26 @@ TEST(LargeHistory, ConflictingRenamesRaiseNoFalseAlarm) {
   }
 }
 
+TEST(LargeHistory, LinksInEveryPossibleOrderAreDecided) {
+  HistoryBuilder history;
+  for (int index = 0; index < 6; ++index) history.add(1, 2, Link{"/d/f", fmt::format("/d/link{}", index)});
+  EXPECT_TRUE(history.with(3, 4, Stat{"/d/f"}, make_link_stat(7)).passes(Check::field_group));
+  EXPECT_TRUE(history.with(3, 4, Stat{"/d/f"}, make_link_stat(6)).violates(Check::field_group));
+}
+
+TEST(LargeHistory, AnUnknownMutationFollowsEachValueOfAName) {
+  HistoryBuilder history;
+  history.add(1, 2, Chmod{"/d/g", 0600}, make_error(Status::unknown));
+  history.add(3, 4, Rename{"/d/f", "/d/g"});
+  history.add(5, 6, Unlink{"/d/g"});
+  history.add(7, 8, Create{"/d/g", 0666}, InodeReply{other_inode});
+  const auto make_mode_stat = [](std::uint16_t mode) {
+    return StatReply{{.inode = other_inode, .ownership = OwnershipGroup{.mode = mode}}};
+  };
+  EXPECT_EQ(history.with(9, 10, Stat{"/d/g"}, make_mode_stat(0600)).check().get_verdict(), Verdict::passed);
+  EXPECT_EQ(history.with(9, 10, Stat{"/d/g"}, make_mode_stat(0640)).check().get_verdict(), Verdict::violated);
+}
+
 TEST(LargeHistory, RenameStormStillChecksNamesAndCounts) {
   const Report report = run_renames(1, 500, 100, 1000).get_history().check();
   EXPECT_EQ(report.get_verdict(), Verdict::undecided) << format_report(report);

@@ -1,0 +1,22 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <limits>
+
+namespace fieldlock::history {
+
+/// When a sweep gives up precision for time. The defaults keep any history affordable.
+struct SearchLimits {
+  /// With more possible sets of links, a file's links become untracked.
+  std::size_t max_link_version_count = 512;
+  /// The same while many mutations are open, because each set costs each of them time. The whole file then
+  /// becomes untracked.
+  std::size_t max_crowded_link_version_count = 16;
+  /// With more executions of one call, the files that it moves become untracked.
+  std::size_t max_tracked_execution_count = 2000;
+  /// Steps of Execution::take_step_count that all calls together may still take. The sweep stops at zero.
+  std::uint64_t remaining_step_count = std::numeric_limits<std::uint64_t>::max();
+};
+
+}  // namespace fieldlock::history
