@@ -6,12 +6,15 @@
 #include <string>
 #include <string_view>
 
+#include "base/latency_histogram.h"
+
 namespace fieldlock {
 
 /// Named event counts of one server. They are its metrics, and the simulator's proof that a rare branch ran.
 class Counters {
  public:
   using Map = std::map<std::string, std::uint64_t, std::less<>>;
+  using HistogramMap = std::map<std::string, LatencyHistogram, std::less<>>;
 
   /// The reference stays valid, so a hot path looks its counter up once.
   std::uint64_t& get(std::string_view name) {
@@ -30,8 +33,13 @@ class Counters {
 
   [[nodiscard]] const Map& get_all() const { return counts_; }
 
+  /// The reference stays valid.
+  LatencyHistogram& get_histogram(const std::string& name) { return histograms_[name]; }
+  [[nodiscard]] const HistogramMap& get_histograms() const { return histograms_; }
+
  private:
   Map counts_;
+  HistogramMap histograms_;
   std::function<void(std::string_view)> observer_;
 };
 

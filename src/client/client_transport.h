@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/ids.h"
+#include "fieldlock/monitoring.h"
 
 namespace fieldlock {
 
@@ -27,6 +28,8 @@ class ClientTransport {  // NOLINT(cppcoreguidelines-special-member-functions)
 
   /// Records the addresses of a ServerAddresses. Returns a number below which connect accepts every id.
   virtual std::uint32_t learn_addresses(const std::vector<std::string>& /*addresses*/) { return 0; }
+
+  [[nodiscard]] virtual ClientProcess get_process() const { return {}; }
 
   /// SessionCore::flush has work. A host that flushes after every event can ignore this.
   virtual void request_flush() {}

@@ -43,6 +43,17 @@ class GrantTable : private HolderLeases::Listener {
   /// If a write of `key` is imminent, waits briefly for it, so that the reader can get a replica.
   Task<> wait_for_imminent_write(GrantKey key);
 
+  /// Calls visit(server, is_recalled) for each holder of `key`. Returns its state, if the table has it.
+  std::optional<SimpleLockState> visit_replicas(const GrantKey& key, auto visit) {
+    const auto position = locks_.find(key);
+    if (position == locks_.end()) return std::nullopt;
+    refresh(position->second);
+    for (const Holding& holding : position->second.holdings) {
+      if (leases_.is_live(holding.holder)) visit(leases_.get_server(holding.holder), holding.is_recalled);
+    }
+    return position->second.state;
+  }
+
  private:
   struct Holding {
     HolderId holder{};

@@ -41,6 +41,8 @@ class HolderLeases {
   /// Starts or extends the lease of `peer`. Returns nothing if it can have none now.
   [[nodiscard]] std::optional<ReplicaLease> renew(Peer peer, TimePoint sent_time);
   [[nodiscard]] bool is_live(HolderId holder) const { return holders_.contains(holder); }
+  /// `holder` must be live.
+  [[nodiscard]] ServerId get_server(HolderId holder) const { return holders_.at(holder).peer.server; }
 
   /// `holder` must be live. The listener learns of the end, never inside this call.
   void send_recall(HolderId holder, const GrantKey& key, bool retains_replica);

@@ -31,6 +31,14 @@ class LockTable {
   /// Returns how many owners acquired `key` before `owner`; all of its holders if `owner` is not one.
   [[nodiscard]] std::size_t count_earlier_holders(const LockKey& key, const LockOwner* owner) const;
 
+  /// Calls visit(key, owner, mode, start_time) in no particular order. Only a waiter has a start time.
+  void visit_owners(auto visit) const {
+    for (const auto& [key, lock] : locks_) {
+      for (const LockOwner* holder : lock.holders) visit(key, holder, lock.mode, std::nullopt);
+      for (const Waiter& waiter : lock.waiters) visit(key, waiter.owner, waiter.mode, waiter.start_time);
+    }
+  }
+
   /// A read notes this when it arrives. Owners that prepare later are concurrent with it.
   [[nodiscard]] PrepareSequence get_prepare_sequence() const { return prepare_sequence_; }
   /// Returns an owner that was prepared by `sequence` and holds `key` for writing, if there is one.
@@ -103,6 +111,8 @@ class LockOwner {
   void mark_prepared(bool may_change_counts = true);
   /// Is set at release_all.
   [[nodiscard]] Future<> wait_for_release() { return release_waiters_.wait(table_.scheduler_); }
+
+  ClientId client{};  ///< For monitoring.
 
  private:
   friend class LockTable;

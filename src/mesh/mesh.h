@@ -31,7 +31,8 @@ enum class Channel : std::uint8_t {
   shard_reply,    ///< ShardReply
   holder,         ///< HolderMessage
   issuer,         ///< IssuerMessage
-  last = issuer,
+  inspection,     ///< InspectionMessage
+  last = inspection,
 };
 
 /// A running server process.

@@ -73,6 +73,12 @@ class Node::Components : public LeadershipListener, public Administration {
     replicator.request_membership_change(change);
   }
 
+  void query_shards(const PeerQuery& query, PeerAnswer& answer) {
+    for (auto& [shard, authority] : authorities) {
+      if (authority.is_serving()) authority.get_inspector().answer_query(query, answer);
+    }
+  }
+
   Authority* find_authority(ShardId shard) {
     const auto position = authorities.find(shard);
     return position == authorities.end() ? nullptr : &position->second;
@@ -105,6 +111,9 @@ class Node::Components : public LeadershipListener, public Administration {
       case Channel::holder:
         return dispatch_message<HolderMessage>(
             decoder, [&](const auto& message) { sessions.receive(sender, message); });
+      case Channel::inspection:
+        return dispatch_message<InspectionMessage>(
+            decoder, [&](auto& message) { inspector.receive(sender, message); });
       case Channel::issuer:
         return dispatch_message<IssuerMessage>(decoder, [&](const auto& message) {
           if (Authority* authority = find_authority(message.shard)) authority->receive(sender, message);
@@ -137,6 +146,12 @@ class Node::Components : public LeadershipListener, public Administration {
   SessionServer sessions;
   Replicator replicator;
   std::map<ShardId, Authority> authorities;
+  Inspector inspector{context,
+                      options.slow_operations,
+                      sessions.get_inspector(),
+                      router,
+                      replicator,
+                      std::bind_front(&Components::query_shards, this)};
   Mesh::Handler handler = [this](Peer sender, Channel channel, Decoder& decoder) {
     return receive(sender, channel, decoder);
   };
@@ -168,6 +183,8 @@ void Node::flush() { components_->flush(); }
 Counters& Node::get_counters() { return components_->counters; }
 
 StatusResult Node::get_status() { return components_->get_status(); }
+
+NodeMetrics Node::get_metrics() { return components_->inspector.get_metrics(get_status()); }
 
 const ClusterMap& Node::get_cluster_map() const { return components_->options.cluster_map; }
 

@@ -6,6 +6,7 @@
 
 #include "base/counters.h"
 #include "base/scheduler.h"
+#include "inspection/inspector.h"
 #include "mesh/mesh.h"
 #include "protocol/cluster_map.h"
 #include "replication/replicator.h"
@@ -21,6 +22,7 @@ struct NodeOptions {
   ReplicationOptions replication;
   SessionServerOptions session;
   AuthorityOptions authority;
+  SlowOperationOptions slow_operations;
 };
 
 /// All protocol logic of one server. It performs no I/O, reads no clock and runs on one thread, in fieldlockd
@@ -49,6 +51,7 @@ class Node {
 
   [[nodiscard]] Counters& get_counters();
   [[nodiscard]] StatusResult get_status();
+  [[nodiscard]] NodeMetrics get_metrics();
   [[nodiscard]] const ClusterMap& get_cluster_map() const;
   /// See Replicator::request_membership_change.
   void request_membership_change(const MembershipChange& change);

@@ -12,6 +12,7 @@
 
 #include "base/clock.h"
 #include "protocol/grant_key.h"
+#include "protocol/inspection_calls.h"
 #include "protocol/membership.h"
 #include "protocol/mutation.h"
 #include "protocol/reads.h"
@@ -22,6 +23,7 @@ namespace fieldlock {
 struct Hello {
   std::uint32_t version = 0;
   ClientId client{};
+  ClientProcess process;
 };
 
 /// Reads an inode, or looks a name up (which needs search permission) and reads its inode.
@@ -92,9 +94,9 @@ struct ChangeMembershipCall {
 };
 
 using CallBody = std::variant<ReadCall, Mutation, ListCall, TotalsCall, LocateCall, StatusCall,
-                              DeclareLostCall, ChangeMembershipCall>;
-using ResultBody =
-    std::variant<ReadResult, MutationResult, ListPage, TotalsResult, LocateResult, StatusResult>;
+                              DeclareLostCall, ChangeMembershipCall, InspectCall>;
+using ResultBody = std::variant<ReadResult, MutationResult, ListPage, TotalsResult, LocateResult,
+                                StatusResult, InspectResult>;
 
 /// The server answers once, unless `timeout` passes first; it then stops working on the call, silently.
 struct Call {

@@ -43,7 +43,8 @@ struct AcquireRequest {
   std::optional<LockKey> release_from;
   std::vector<LockRequest> locks;
   std::vector<Query> queries;
-  Duration age{};  ///< Of the operation. Unlike a time, it needs no agreement of clocks.
+  Duration age{};     ///< Of the operation. Unlike a time, it needs no agreement of clocks.
+  ClientId client{};  ///< For monitoring.
 };
 
 /// A participant's share of a transaction, as it is journaled.

@@ -91,6 +91,13 @@ class Replicator::Components {
     return KnownLeader{self_, replica->get_term()};
   }
 
+  [[nodiscard]] ReplicationMetrics get_metrics() const {
+    ReplicationMetrics metrics{environment_.journal.get_sync_age(), environment_.uncheckpointed_bytes};
+    for (const auto& replica : replicas_)
+      replica->add_metrics(metrics, find_leader(replica->get_shard()).has_value());
+    return metrics;
+  }
+
   [[nodiscard]] bool is_confirmed() const {
     return std::ranges::all_of(replicas_, [](const auto& replica) {
       return replica->get_state().is_confirmed || !replica->is_member();
@@ -293,6 +300,8 @@ void Replicator::flush() { components_->flush(); }
 std::optional<KnownLeader> Replicator::find_leader(ShardId shard) const {
   return components_->find_leader(shard);
 }
+
+ReplicationMetrics Replicator::get_metrics() const { return components_->get_metrics(); }
 
 bool Replicator::is_confirmed() const { return components_->is_confirmed(); }
 

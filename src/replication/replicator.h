@@ -7,6 +7,7 @@
 #include "mesh/server_context.h"
 #include "replication/membership_store.h"
 #include "replication/peer_directory.h"
+#include "replication/replication_metrics.h"
 #include "replication/replication_options.h"
 #include "replication/shard_log.h"
 #include "storage/journal.h"
@@ -47,6 +48,7 @@ class Replicator {
   [[nodiscard]] bool is_confirmed() const;
   /// Returns the silent servers that a recovery election of one of this server's shards is waiting for.
   [[nodiscard]] std::vector<ServerId> get_awaited_servers() const;
+  [[nodiscard]] ReplicationMetrics get_metrics() const;
   /// Lets the pending recovery elections of this server's shards proceed without those of `servers` that are
   /// silent. A server that is heard again counts again.
   void declare_lost(const std::vector<ServerId>& servers);

@@ -53,6 +53,7 @@ void ShardReplica::propose(SharedBytes payload) {
   check(is_authority_, "an entry is proposed only until on_leadership_lost");
   ++proposal_counter_;
   group_.find_leader_role()->propose(payload ? std::move(payload) : share_bytes({}));
+  if (!timed_entry_) timed_entry_ = {get_last_index(), environment_.context.scheduler.get_time()};
   if (!std::exchange(has_unflushed_proposals_, true)) environment_.proposing_replicas.push_back(this);
 }
 
@@ -84,7 +85,27 @@ void ShardReplica::on_leadership_acquired() {
   if (has_listener()) environment_.listener.on_leadership_acquired(shard_, *this);
 }
 
+void ShardReplica::on_progress() {
+  if (timed_entry_ && timed_entry_->first <= get_commit_index()) {
+    commit_durations_.record(environment_.context.scheduler.get_time() - timed_entry_->second);
+    timed_entry_.reset();
+  }
+  if (has_listener()) environment_.listener.on_progress(shard_);
+}
+
+void ShardReplica::add_metrics(ReplicationMetrics& metrics, bool has_leader) const {
+  if (!has_listener() || !is_member()) return;
+  if (!has_leader) ++metrics.leaderless_shard_count;
+  if (!is_authority_) return;
+  metrics.commit_ages[shard_] =
+      timed_entry_ ? environment_.context.scheduler.get_time() - timed_entry_->second : 0s;
+  for (const FollowerProgress& follower : get_leader_role().get_followers())
+    metrics.follower_lags[follower.server] +=
+        get_commit_index() - std::min(follower.match_index, get_commit_index());
+}
+
 void ShardReplica::on_leadership_lost() {
+  timed_entry_.reset();
   environment_.context.counters.record("replication.leadership_lost");
   if (has_listener()) environment_.listener.on_leadership_lost(shard_);
   is_authority_ = false;

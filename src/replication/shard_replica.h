@@ -6,6 +6,7 @@
 #include "mesh/server_context.h"
 #include "raft/raft_group.h"
 #include "replication/replication_messages.h"
+#include "replication/replication_metrics.h"
 #include "replication/replication_options.h"
 #include "replication/shard_log.h"
 #include "replication/sync_batcher.h"
@@ -57,6 +58,7 @@ class ShardReplica final : public ShardLog, private RaftHost {
   void set_checkpoint_index(LogIndex index) { checkpoint_index_ = index; }
   /// Sends the proposed entries.
   void flush();
+  void add_metrics(ReplicationMetrics& metrics, bool has_leader) const;
 
   [[nodiscard]] Term get_term() const override { return get_state().term; }
   [[nodiscard]] LogIndex get_last_index() const override { return get_state().log.get_last_index(); }
@@ -88,14 +90,15 @@ class ShardReplica final : public ShardLog, private RaftHost {
   void on_commit(std::size_t byte_count) override { environment_.uncheckpointed_bytes += byte_count; }
   void on_leadership_acquired() override;
   void on_leadership_lost() override;
-  void on_progress() override {
-    if (has_listener()) environment_.listener.on_progress(shard_);
-  }
+  void on_progress() override;
 
   ReplicaEnvironment& environment_;
   ShardId shard_;
   LogIndex checkpoint_index_;
   std::uint64_t& proposal_counter_;
+  LatencyHistogram& commit_durations_ = environment_.context.counters.get_histogram("commit");
+  /// The index and the proposal time of the one entry whose commit is being timed.
+  std::optional<std::pair<LogIndex, TimePoint>> timed_entry_;
   std::uint64_t watched_sync_number_ = 0;
   bool is_authority_ = false;
   bool has_unflushed_proposals_ = false;

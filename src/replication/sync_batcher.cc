@@ -49,6 +49,7 @@ void SyncBatcher::flush() {
 }
 
 void SyncBatcher::finish_sync() {
+  sync_durations_.record(get_sync_age());
   if (is_stalled()) {
     slow_period_end_ = scheduler_.get_time() + slow_period_duration;
     counters_.record("replication.slow_sync");

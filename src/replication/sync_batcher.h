@@ -32,6 +32,10 @@ class SyncBatcher {
   [[nodiscard]] bool is_stalled() const;
   /// Returns whether any recent sync has taken too long.
   [[nodiscard]] bool is_slow() const;
+  /// Returns how long the sync in flight has taken; 0 without one.
+  [[nodiscard]] Duration get_sync_age() const {
+    return scheduler_.get_time() - sync_start_time_.value_or(scheduler_.get_time());
+  }
 
  private:
   struct Batch {
@@ -45,6 +49,7 @@ class SyncBatcher {
   Counters& counters_;
   Journal& journal_;
   std::uint64_t& sync_counter_;
+  LatencyHistogram& sync_durations_ = counters_.get_histogram("journal_sync");
   std::uint64_t started_sync_count_ = 0;
   Batch next_batch_;
   Batch syncing_batch_;

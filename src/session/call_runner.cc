@@ -51,6 +51,7 @@ void CallRunner::start_call(Session& session, Call call) {
   total_weight_ += position->weight;
   ++session.call_count;
   ++started_call_count_;
+  monitor_.begin_call(position->trace, session.client.value_or(ClientId{}), call.body);
   TaskScope& scope = position->scope;
   std::visit(
       Overloaded{
@@ -89,6 +90,7 @@ Task<> CallRunner::run_read(CallPosition call, ReadCall read) {
     found.inode.status = directory.status;
     if (directory.status == Status::ok) found = co_await reader_.read_name(read.target, read.selection);
   }
+  monitor_.end_call(call->trace, found.inode.status);
   // Nothing may suspend between the grants and the result that carries them.
   Session* session = end_call(call);
   if (session == nullptr) co_return;
@@ -137,6 +139,7 @@ Session* CallRunner::end_call(CallPosition call) {
 }
 
 void CallRunner::send_result(CallPosition call, ResultBody result) {
+  monitor_.end_call(call->trace, result);
   if (Session* session = end_call(call))
     sessions_.send(*session, CallResult{call->call_id, std::move(result)});
 }
@@ -151,6 +154,7 @@ void CallRunner::cancel_abandoned_calls() {
     const Session* session = sessions_.find(call->connection);
     if (session != nullptr && !session->is_closed && context_.scheduler.get_time() < call->deadline) continue;
     context_.counters.record("session.call_abandoned");
+    monitor_.end_call(call->trace, Status::unknown);
     router_.cancel(call->request_id);
     end_call(call);
   }

@@ -2,6 +2,7 @@
 
 #include <list>
 
+#include "session/call_monitor.h"
 #include "session/lister.h"
 
 namespace fieldlock {
@@ -17,6 +18,7 @@ class CallRunner {  // NOLINT(cppcoreguidelines-special-member-functions)
   void start_call(Session& session, Call call);
   /// Frees the calls that have ended. It must not run inside a call's task.
   void release_finished_calls();
+  [[nodiscard]] CallMonitor& get_monitor() { return monitor_; }
 
  private:
   struct ActiveCall {
@@ -25,6 +27,7 @@ class CallRunner {  // NOLINT(cppcoreguidelines-special-member-functions)
     TimePoint deadline;
     std::size_t weight = 0;        ///< Its share of SessionServerOptions::max_call_count.
     std::uint64_t request_id = 0;  ///< The router's id of a mutation.
+    CallTrace trace;
     TaskScope scope;
   };
   using CallPosition = std::list<ActiveCall>::iterator;
@@ -50,6 +53,7 @@ class CallRunner {  // NOLINT(cppcoreguidelines-special-member-functions)
   ReplicaTable& replicas_;
   Reader& reader_;
   Lister lister_;
+  CallMonitor monitor_{context_};
   std::uint64_t& started_call_count_;
   std::uint64_t& refused_call_count_;
   std::size_t total_weight_ = 0;

@@ -49,6 +49,7 @@ struct CallValidator {
   Status operator()(const TotalsCall& call) const { return validate_inode(call.directory); }
   Status operator()(const LocateCall& call) const { return validate_inode(call.inode); }
   Status operator()(const StatusCall& /*call*/) const { return Status::ok; }
+  Status operator()(const InspectCall& /*call*/) const { return Status::ok; }
   Status operator()(const ChangeMembershipCall& /*call*/) const { return Status::ok; }
 
   Status operator()(const DeclareLostCall& call) const {

@@ -77,6 +77,7 @@ void ClientLeases::revoke(const ShardKey& key, std::span<const ClientGrant> gran
     add_revoke(*session, key, replica_expiry);
     holders.push_back(grant.connection);
   }
+  revoke_count_ += holders.size();
   if (holders.empty()) return;
   revocations_[key].holder_count += holders.size();
   unnotified_holders_.push_back(std::move(holders));

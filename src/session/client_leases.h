@@ -57,15 +57,17 @@ class ClientLeases {
   /// Queues frames for a bounded number of clients with unsent revokes, round robin over the keys.
   void queue_revoke_batch();
 
+  [[nodiscard]] TimePoint get_release_time(const ClientLease& lease) const;
+  [[nodiscard]] bool is_connected() const;
+  [[nodiscard]] std::size_t get_revoking_key_count() const { return revocations_.size(); }
+
  private:
   struct Revocation {
     std::size_t holder_count = 0;
     std::vector<RecallOrigin> recalls;
   };
 
-  [[nodiscard]] TimePoint get_release_time(const ClientLease& lease) const;
   [[nodiscard]] TimePoint compute_lease_end(ClientLease& lease) const;
-  [[nodiscard]] bool is_connected() const;
   void send_lease_update(Session& session, TimePoint end_time);
   void add_revoke(Session& session, const ShardKey& key, TimePoint replica_expiry);
   void release_oldest_revoke(ClientLease& lease);
@@ -79,6 +81,7 @@ class ClientLeases {
   absl::btree_map<ShardKey, Revocation> revocations_;
   std::deque<std::vector<ConnectionId>> unnotified_holders_;  ///< One element per revoked key.
   Timer batch_timer_;
+  std::uint64_t& revoke_count_ = context_.counters.get("session.revokes");
 };
 
 }  // namespace fieldlock

@@ -76,6 +76,9 @@ class ReplicaTable {
   /// does a bounded amount of work, and schedules itself for the rest.
   void sweep();
 
+  [[nodiscard]] std::size_t get_replica_count() const { return replicas_.size(); }
+  [[nodiscard]] std::size_t get_client_grant_count() const { return client_grant_count_; }
+
  private:
   [[nodiscard]] bool is_valid(const Replica& replica) const;
   [[nodiscard]] bool is_lease_ending(const ReplicaSet& set) const;

@@ -5,6 +5,7 @@
 #include "session/authorization.h"
 #include "session/call_runner.h"
 #include "session/call_validation.h"
+#include "session/session_inspector.h"
 
 namespace fieldlock {
 
@@ -53,6 +54,7 @@ class SessionServer::Components {
 
   ReplicaHolder& get_holder() { return holder_; }
   Reader& get_reader() { return reader_; }
+  SessionInspector& get_inspector() { return inspector_; }
 
  private:
   // These return whether the session is still open. If it is not, it may have been destroyed.
@@ -73,6 +75,8 @@ class SessionServer::Components {
     if (hello.client == ClientId{}) return reject(session, "the client id must not be 0");
     session.claimed_client = hello.client;
     session.client = bind_client_id(session.principal.serial, hello.client);
+    if (auto refusal = inspector_.register_client(session, hello.process))
+      return reject(session, std::move(*refusal));
     sessions_.send(session, Welcome{context_.cluster_map.name_hash_seed, context_.cluster_map.lease_duration,
                                     context_.mesh.get_request_epoch()});
     return true;
@@ -97,6 +101,8 @@ class SessionServer::Components {
     if (declare_lost != nullptr || change_membership != nullptr ||
         std::holds_alternative<StatusCall>(call.body)) {
       sessions_.send(session, CallResult{call.call_id, administration_.get_status()});
+    } else if (auto* inspect = std::get_if<InspectCall>(&call.body)) {
+      inspector_.start_call({session.connection, call.call_id}, std::move(*inspect));
     } else if (status != Status::ok) {
       sessions_.send(session, CallResult{call.call_id, make_failure(call.body, status)});
     } else {
@@ -132,6 +138,7 @@ class SessionServer::Components {
   ReplicaHolder holder_;
   Reader reader_;
   CallRunner calls_;
+  SessionInspector inspector_{context_, sessions_, leases_, replicas_, calls_.get_monitor()};
 };
 
 SessionServer::SessionServer(ServerContext context, Transport& transport, Router& router,
@@ -159,5 +166,7 @@ void SessionServer::receive(Peer sender, const HolderMessage& message) {
 void SessionServer::flush() { components_->flush(); }
 
 OwnershipReplicas& SessionServer::get_ownership_replicas() { return components_->get_reader(); }
+
+SessionInspector& SessionServer::get_inspector() { return components_->get_inspector(); }
 
 }  // namespace fieldlock

@@ -13,6 +13,8 @@
 
 namespace fieldlock {
 
+class SessionInspector;
+
 /// The administrative calls, which the session server passes to its server.
 class Administration {  // NOLINT(cppcoreguidelines-special-member-functions)
  public:
@@ -56,6 +58,7 @@ class SessionServer {
   void flush();
 
   [[nodiscard]] OwnershipReplicas& get_ownership_replicas();
+  [[nodiscard]] SessionInspector& get_inspector();
 
  private:
   class Components;

@@ -46,6 +46,8 @@ struct Session {
   Principal principal;
   ClientId claimed_client{};       ///< From Hello.
   std::optional<ClientId> client;  ///< From bind_client_id; absent before Hello.
+  ClientProcess process;
+  TimePoint start_time;
   bool is_closed = false;
   std::size_t call_count = 0;
   std::size_t announced_server_count = 0;  ///< Of the latest ServerAddresses.
@@ -65,6 +67,8 @@ class SessionTable {
   [[nodiscard]] Session* find(ConnectionId connection);
   Session& find_or_add(ConnectionId connection);
   void erase(ConnectionId connection) { sessions_.erase(connection); }
+  /// In no particular order.
+  [[nodiscard]] const auto& get_all() const { return sessions_; }
 
   /// Queues `message` behind the keys that were revoked so far.
   void send(Session& session, const ServerMessage& message);

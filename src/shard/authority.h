@@ -5,6 +5,7 @@
 #include "shard/fragment_balancer.h"
 #include "shard/mutation_service.h"
 #include "shard/read_service.h"
+#include "shard/shard_inspector.h"
 #include "totals/reporter.h"
 #include "txn/participant.h"
 
@@ -34,6 +35,7 @@ class Authority {
   void receive(Peer sender, const IssuerMessage& message) { grants_.get_leases().receive(sender, message); }
   void handle_progress() { state_.handle_progress(); }
   void flush() { state_.flush(); }
+  [[nodiscard]] ShardInspector& get_inspector() { return inspector_; }
 
   /// Tells the senders of unanswered requests to look for the next leader. Precedes destruction.
   void refuse_unanswered_requests();
@@ -67,6 +69,7 @@ class Authority {
   Reporter reporter_;
   ReadService reads_;
   MutationService mutations_;
+  ShardInspector inspector_{context_, space_, grants_, barrier_, gatherer_};
   bool is_serving_ = false;
   std::list<Requester> unanswered_;
   TaskScope tasks_;

@@ -75,6 +75,7 @@ class ShardState {
   [[nodiscard]] Future<> wait_for_commit_lazily(LogIndex index);
   Task<> wait_until_readable(LogIndex index);
 
+  [[nodiscard]] bool is_reading_store() const { return !guarded_indexes_.empty(); }
   void handle_progress();
   /// Proposes the pending entry if it is due, and evicts rows.
   void flush();

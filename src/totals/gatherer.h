@@ -21,6 +21,7 @@ class Gatherer {
   [[nodiscard]] Future<std::optional<DirstatGroup>> read_statistics(InodeId directory);
 
   Task<Contribution> handle(ContributionRead request);
+  [[nodiscard]] bool is_gathering(InodeId directory) const { return locks_.contains(directory); }
 
  private:
   struct ScatterLock {

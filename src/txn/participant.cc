@@ -49,6 +49,7 @@ Task<Facts> Participant::handle(AcquireRequest request) {
   std::shared_ptr<Branch> branch;
   if (request.release_from || !request.locks.empty()) {
     branch = get_branch(request.transaction);
+    branch->locks.client = request.client;
     if (request.release_from) branch->locks.release_from(*request.release_from);
     const TimePoint start_time = context_.scheduler.get_time() - request.age;
     for (const LockRequest& lock : request.locks) {
@@ -87,6 +88,7 @@ Task<PrepareResult> Participant::handle(PrepareRequest request) {
     co_return PrepareResult{Vote::conflict};
   }
   const std::shared_ptr<Branch> branch = get_branch(request.transaction);
+  branch->locks.client = request.client;
   for (const Step& step : request.work.steps) {
     // A repeated request must not wait for its own branch.
     const auto* link = std::get_if<AddLinkStep>(&step);

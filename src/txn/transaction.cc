@@ -24,7 +24,9 @@ Transaction::Transaction(Coordinator& coordinator, Plannable& operation, ClientI
       start_time_(coordinator.context.scheduler.get_time()),
       inputs_(coordinator),
       local_locks_(coordinator.space.locks),
-      plan_(coordinator.space, inputs_, local_locks_, 0) {}
+      plan_(coordinator.space, inputs_, local_locks_, 0) {
+  local_locks_.client = client;
+}
 
 Task<LogIndex> Transaction::run() {
   for (std::size_t attempt_count = 1;; ++attempt_count) {
@@ -156,9 +158,12 @@ Task<> Transaction::acquire_run(const LockRequest* first) {
   const std::vector<Query>& queries = plan_.get_remote_work().at(key.shard).queries;
   contacted_shards_.insert(key.shard);
   Facts facts = co_await coordinator_.router.call(
-      key.shard,
-      AcquireRequest{
-          get_id(), {}, {first, end}, queries, coordinator_.context.scheduler.get_time() - start_time_});
+      key.shard, AcquireRequest{get_id(),
+                                {},
+                                {first, end},
+                                queries,
+                                coordinator_.context.scheduler.get_time() - start_time_,
+                                client_});
   inputs_.learn(key.shard, queries, std::move(facts));
   for (const LockRequest& request : std::span{first, end}) remote_locks_.emplace(request.key, request.mode);
 }

@@ -9,11 +9,6 @@ bool concerns_explicit_locks(const LockRequest& request) {
   return request.intent != LockIntent::none && request.key.get_group() != Groups::none;
 }
 
-bool conflicts(const ExplicitHold& hold, ClientId client, const LockRequest& request) {
-  return hold.client != client && has_any(hold.groups, request.key.get_group()) &&
-         (hold.is_exclusive || request.intent != LockIntent::hold_shared);
-}
-
 /// Takes from `holds` whatever conflicts with `locks`. Returns whether there was any such hold.
 bool drop_conflicting_holds(std::vector<ExplicitHold>& holds, ClientId client,
                             std::span<const LockRequest> locks) {
@@ -29,6 +24,11 @@ bool drop_conflicting_holds(std::vector<ExplicitHold>& holds, ClientId client,
 }
 
 }  // namespace
+
+bool conflicts(const ExplicitHold& hold, ClientId client, const LockRequest& request) {
+  return hold.client != client && has_any(hold.groups, request.key.get_group()) &&
+         (hold.is_exclusive || request.intent != LockIntent::hold_shared);
+}
 
 class WriteBarrier::QueuePosition {  // NOLINT(cppcoreguidelines-special-member-functions)
  public:
@@ -69,6 +69,8 @@ bool WriteBarrier::is_blocked(Workspace& workspace, ClientId client,
 }
 
 Task<> WriteBarrier::clear(ClientId client, std::vector<LockRequest> locks) {
+  Wait wait{client, locks, context_.scheduler.get_time()};
+  waits_.push_back(wait);
   const auto is_written = [](const LockRequest& request) { return request.get_written_key().has_value(); };
   if (std::ranges::any_of(locks, is_written)) co_await grants_.get_leases().wait_for_recovery();
   std::vector<GrantKey> keys;

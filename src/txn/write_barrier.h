@@ -5,15 +5,26 @@
 #include <span>
 #include <vector>
 
+#include "base/intrusive_list.h"
 #include "lock/grant_table.h"
 #include "namespace/workspace.h"
 
 namespace fieldlock {
 
+[[nodiscard]] bool conflicts(const ExplicitHold& hold, ClientId client, const LockRequest& request);
+
 /// Keeps writes away from keys on which clients have grants or explicit locks, and takes those away. An
 /// operation waits here only while it holds no lock, so that a paused client delays nobody else.
 class WriteBarrier {
  public:
+  /// A call of clear that is in progress.
+  struct Wait {
+    ClientId client{};
+    std::span<const LockRequest> locks;
+    TimePoint start_time;
+    ListHook hook;
+  };
+
   WriteBarrier(ServerContext context, ShardNamespace& space, GrantTable& grants)
       : context_(context), space_(space), grants_(grants) {}
 
@@ -29,6 +40,7 @@ class WriteBarrier {
   void record_writes(std::span<const LockRequest> locks);
   /// Returns whether a request for an explicit lock among `locks` would overtake a waiter.
   [[nodiscard]] bool has_earlier_waiters(std::span<const LockRequest> locks) const;
+  [[nodiscard]] const IntrusiveList<Wait, &Wait::hook>& get_waits() const { return waits_; }
 
  private:
   struct Waiter {
@@ -45,6 +57,7 @@ class WriteBarrier {
   ShardNamespace& space_;
   GrantTable& grants_;
   std::map<InodeId, std::list<Waiter>> queues_;
+  IntrusiveList<Wait, &Wait::hook> waits_;
 };
 
 }  // namespace fieldlock

@@ -6,6 +6,7 @@
 #include <mutex>
 #include <vector>
 
+#include "client/runtime/client_process.h"
 #include "client/runtime/io_thread.h"
 #include "fieldlock/client.h"
 #include "net/connection.h"
@@ -29,6 +30,7 @@ class Cluster::Runtime {
   [[nodiscard]] client::IoThread& select_thread();
   /// Returns the servers in turn, from a random first one.
   [[nodiscard]] ServerId select_server();
+  [[nodiscard]] const ClientProcess& get_process() const { return process_; }
 
   /// Runs on the thread of `loop`.
   [[nodiscard]] Connection connect(EventLoop& loop, ServerId server, ConnectionCallbacks callbacks) const;
@@ -37,6 +39,7 @@ class Cluster::Runtime {
   mutable std::mutex addresses_mutex_;
   std::vector<Address> addresses_;
   TlsContext tls_;
+  ClientProcess process_ = client::read_client_process();
   std::atomic<std::uint32_t> next_thread_ = 0;
   std::atomic<std::uint32_t> next_server_;
   std::vector<std::unique_ptr<client::IoThread>> threads_;

@@ -77,7 +77,7 @@ Result<std::vector<ServerAnswer>> survey_servers(Cluster::Runtime& runtime,
                                                  std::chrono::milliseconds timeout) {
   timeout = std::clamp(timeout, 1ms, max_timeout);
   std::string frame;
-  append_message(frame, Hello{protocol_version, ClientId{read_random_seed() | 1U}});
+  append_message(frame, Hello{protocol_version, ClientId{read_random_seed() | 1U}, runtime.get_process()});
   append_message(frame,
                  Call{.call_id = 1, .timeout_ms = static_cast<std::uint32_t>(timeout.count()), .body = body});
   EventLoop& loop = runtime.select_thread().get_loop();

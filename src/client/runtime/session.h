@@ -31,6 +31,7 @@ class Client::Session final : private ClientTransport {
   std::uint32_t learn_addresses(const std::vector<std::string>& addresses) override {
     return runtime_->learn_addresses(addresses);
   }
+  [[nodiscard]] ClientProcess get_process() const override { return runtime_->get_process(); }
   void request_flush() override { thread_.request_flush(*core_); }
   void handle_close(ServerId server, const CloseReason& reason);
   [[nodiscard]] bool is_rejected_by_all_servers() const;

@@ -1,0 +1,1 @@
+add_component(inspection fieldlock_shard fieldlock_session fieldlock_replication)

@@ -1,0 +1,23 @@
+#pragma once
+
+#include <string>
+
+#include "inspection/peer_survey.h"
+
+namespace fieldlock {
+
+struct WaitingCall {
+  ClientId client{};
+  GrantKey target;  ///< A name, or an inode with Groups::all.
+  ShardId shard{};  ///< That decides the call.
+};
+
+struct WaitDiagnosis {
+  WaitReason reason = WaitReason::other;
+  std::string detail;
+};
+
+/// Finds what `call` waits for from the present state of all servers, so that calls need not record it.
+Task<WaitDiagnosis> diagnose_wait(PeerSurvey& survey, WaitingCall call);
+
+}  // namespace fieldlock
