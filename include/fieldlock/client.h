@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "fieldlock/limits.h"
+#include "fieldlock/monitoring.h"
 #include "fieldlock/requests.h"
 #include "fieldlock/status.h"
 #include "fieldlock/types.h"
@@ -141,6 +142,19 @@ class Cluster {
 
   /// Lets recovery elections proceed without `servers`, which must be down.
   [[nodiscard]] Result<void> declare_lost(const std::vector<std::uint32_t>& servers) const;
+
+  // The monitoring calls need an admin certificate, and no quorum. docs/monitoring.md describes them.
+
+  [[nodiscard]] Result<Surveyed<std::vector<SessionReport>>> list_sessions() const;
+  /// Closes and returns the sessions of `client`. The servers that answer reject it for `duration`. Its
+  /// grants still last until its lease expires.
+  [[nodiscard]] Result<Surveyed<std::vector<SessionReport>>> evict_client(
+      std::uint64_t client, std::chrono::seconds duration) const;
+  /// Blocks for `interval`, which is at most a minute.
+  [[nodiscard]] Result<Surveyed<Activity>> sample_activity(std::chrono::milliseconds interval) const;
+  [[nodiscard]] Result<Surveyed<std::vector<LockReport>>> inspect_locks(const LockSelection& selection) const;
+  /// Returns the latest entries of each server's log of slow operations, oldest first.
+  [[nodiscard]] Result<Surveyed<std::vector<SlowOperation>>> list_slow_operations() const;
 
  private:
   explicit Cluster(std::shared_ptr<Runtime> runtime);

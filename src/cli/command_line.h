@@ -108,5 +108,6 @@ void add_cluster_commands(CommandLine& command_line);
 void add_batch_command(CommandLine& command_line);
 void add_mount_command(CommandLine& command_line);
 void add_history_command(CommandLine& command_line);
+void add_monitoring_commands(CommandLine& command_line);
 
 }  // namespace fieldlock::cli

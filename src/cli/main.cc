@@ -11,6 +11,7 @@ int main(int argument_count, char** arguments) {
   try {
     CommandLine command_line;
     add_cluster_commands(command_line);
+    add_monitoring_commands(command_line);
     add_batch_command(command_line);
     add_mount_command(command_line);
     add_history_command(command_line);

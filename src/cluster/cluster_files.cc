@@ -16,7 +16,7 @@ namespace fieldlock {
 namespace {
 
 constexpr std::uint32_t shard_count_per_server = 4;
-constexpr std::uint32_t port_count_per_server = 2;
+constexpr std::uint32_t port_count_per_server = 3;  // Clients, peers and metrics.
 constexpr std::string_view server_directory_prefix = "server-";
 
 /// On its own machine a host name often resolves to a loopback address, which no other machine can reach.
@@ -42,6 +42,7 @@ void assign_identity(ServerConfig& config, const Address& client_address,
                      const CertificateAuthority& authority) {
   config.client_listen_address = get_listen_address(client_address);
   config.peer_listen_address = get_listen_address(config.peer_addresses[std::to_underlying(config.server)]);
+  config.metrics_listen_address = Address{"127.0.0.1", static_cast<std::uint16_t>(client_address.port + 2)};
   config.credentials = authority.issue_server_credentials(config.server);
 }
 

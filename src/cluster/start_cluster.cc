@@ -28,7 +28,8 @@ OrError<ClusterConfigs> create_local_cluster(const StartOptions& options) {
   if (!configs) return configs;
   // Stored settings are kept, so a busy port must be found before they are written.
   for (const ServerConfig& config : configs->servers) {
-    for (const Address& address : {config.client_listen_address, config.peer_listen_address}) {
+    for (const Address& address : {config.client_listen_address, config.peer_listen_address,
+                                   config.metrics_listen_address.value_or(config.peer_listen_address)}) {
       if (const auto socket = open_listening_socket(address); !socket) {
         return make_failure("{}; choose another --base-port", socket.error());
       }

@@ -15,6 +15,10 @@ server_id = {}
 data_directory = {}
 client_listen_address = "{}"
 peer_listen_address = "{}"
+# HTTP without authentication: /metrics, /livez and /readyz. Without this key, nothing listens.
+{}
+# An operation is logged when it has waited this long.
+slow_operation_ms = {}
 # The size of the block cache of the store.
 cache_mib = {}
 # Event loops and the journal get real-time priority on cores of their own, if the host has enough.
@@ -56,6 +60,10 @@ std::string format_racks_line(const ClusterMap& map) {
   return racks.empty() ? "" : fmt::format("racks = [{}]\n", fmt::join(racks, ", "));
 }
 
+std::string format_metrics_line(const std::optional<Address>& address) {
+  return address ? fmt::format("metrics_listen_address = {:?}", format_address(*address)) : "";
+}
+
 }  // namespace
 
 OrError<ServerConfig> read_server_config(const std::filesystem::path& path) {
@@ -68,6 +76,9 @@ OrError<ServerConfig> read_server_config(const std::filesystem::path& path) {
   config.data_directory = reader.read_string("data_directory");
   config.client_listen_address = reader.read_address("client_listen_address");
   config.peer_listen_address = reader.read_address("peer_listen_address");
+  if (reader.has_key("metrics_listen_address"))
+    config.metrics_listen_address = reader.read_address("metrics_listen_address");
+  config.slow_operation_ms = reader.read_integer("slow_operation_ms", 1, 3'600'000, config.slow_operation_ms);
   config.cache_mib = reader.read_integer("cache_mib", 8, max_cache_mib, config.cache_mib);
   config.uses_realtime_threads = reader.read_boolean("realtime_threads", config.uses_realtime_threads);
   config.cluster_id = reader.read_string("cluster.id");
@@ -85,6 +96,7 @@ OrError<> write_server_config(const std::filesystem::path& path, const ServerCon
   const std::string text =
       fmt::format(file_layout, std::to_underlying(config.server), format_toml_string(config.data_directory),
                   format_address(config.client_listen_address), format_address(config.peer_listen_address),
+                  format_metrics_line(config.metrics_listen_address), config.slow_operation_ms,
                   config.cache_mib, config.uses_realtime_threads,
                   format_toml_addresses(config.peer_addresses), format_toml_string(config.cluster_id),
                   map.server_count, map.shard_count, map.failure_tolerance, map.lease_duration / 1ms,

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -21,6 +22,8 @@ struct ServerConfig {
   std::filesystem::path data_directory = "data";  ///< Relative to the directory of server.toml.
   Address client_listen_address;
   Address peer_listen_address;
+  std::optional<Address> metrics_listen_address;
+  std::uint32_t slow_operation_ms = 500;
   std::uint32_t cache_mib = 256;
   bool uses_realtime_threads = true;  ///< See base/thread_placement.h.
   std::string cluster_id;             ///< Random, chosen when the cluster is created.

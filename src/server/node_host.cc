@@ -30,14 +30,16 @@ NodeHost::NodeHost(EventLoop& loop, const ServerConfig& config, const StoredMap&
                     [this](ConnectionId id) {
                       client_thread_.get_input().push(std::to_underlying(id), std::nullopt);
                     }}),
-      node_(
-          {.cluster_map = stored_map.cluster_map, .server = config.server, .random_seed = read_random_seed()},
-          loop.get_scheduler(), *this,
-          {.journal = *storage_.journal.journal,
-           .store = *storage_.store.store,
-           .recovered_journal = std::move(storage_.journal.recovered),
-           .recovered_store = std::move(storage_.store.recovered),
-           .membership_store = &membership_writer_}) {
+      node_({.cluster_map = stored_map.cluster_map,
+             .server = config.server,
+             .random_seed = read_random_seed(),
+             .slow_operations = {config.slow_operation_ms * 1ms, log_warning}},
+            loop.get_scheduler(), *this,
+            {.journal = *storage_.journal.journal,
+             .store = *storage_.store.store,
+             .recovered_journal = std::move(storage_.journal.recovered),
+             .recovered_store = std::move(storage_.store.recovered),
+             .membership_store = &membership_writer_}) {
   loop_.set_flush_hook([this] {
     node_.flush();
     peer_thread_.get_output().flush();

@@ -14,6 +14,7 @@ namespace fieldlock {
 struct ListeningSockets {
   Descriptor client;
   Descriptor peer;
+  Descriptor metrics;  ///< Closed if none is configured.
 };
 
 /// The cluster map with the latest membership, and the directory whose membership file holds that.
@@ -28,6 +29,8 @@ class NodeHost final : public Transport {
   NodeHost(EventLoop& loop, const ServerConfig& config, const StoredMap& stored_map, const TlsContext& tls,
            ListeningSockets sockets, OpenedStorage storage);
   ~NodeHost() override;
+
+  [[nodiscard]] NodeMetrics get_metrics() { return node_.get_metrics(); }
 
   void send_to_server(ServerId server, std::string_view frame) override {
     peer_traffic_.record(frame);

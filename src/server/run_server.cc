@@ -10,6 +10,7 @@
 #include "config/files.h"
 #include "config/membership_file.h"
 #include "config/server_lock.h"
+#include "metrics/metrics_service.h"
 #include "server/node_host.h"
 #include "server/thread_plan.h"
 
@@ -51,7 +52,10 @@ OrError<ListeningSockets> open_listening_sockets(const ServerConfig& config) {
   if (!client) return std::unexpected(client.error());
   auto peer = open_listening_socket(config.peer_listen_address);
   if (!peer) return std::unexpected(peer.error());
-  return ListeningSockets{std::move(*client), std::move(*peer)};
+  auto metrics =
+      config.metrics_listen_address ? open_listening_socket(*config.metrics_listen_address) : Descriptor{};
+  if (!metrics) return std::unexpected(metrics.error());
+  return ListeningSockets{std::move(*client), std::move(*peer), std::move(*metrics)};
 }
 
 OrError<> run_node(const ServerConfig& config, const StoredMap& stored_map, const TlsContext& tls,
@@ -59,11 +63,17 @@ OrError<> run_node(const ServerConfig& config, const StoredMap& stored_map, cons
   set_up_thread_placement(config);
   EventLoop loop;
   const auto stop_signal_watcher = std::make_shared<StopSignalWatcher>(loop);
+  std::optional<MetricsService> metrics;
+  if (sockets.metrics.is_open())
+    metrics.emplace(std::move(sockets.metrics), stored_map.directory / config.data_directory);
   auto storage = data_directory.open_storage(std::bind_front(&EventLoop::post, &loop));
   if (!storage) return std::unexpected(storage.error());
   // The node counts its wait after a restart from this time, and opening the storage may have taken long.
   loop.get_scheduler().set_time(BootClock::now(), read_wall_time_ns());
   NodeHost host{loop, config, stored_map, tls, std::move(sockets), std::move(*storage)};
+  const auto metrics_timer =
+      metrics ? metrics->start_publishing(loop.get_scheduler(), [&host] { return host.get_metrics(); })
+              : nullptr;
   place_thread(ThreadRole::event_loop);
   loop.run();
   place_thread(ThreadRole::worker);

@@ -54,7 +54,7 @@ void add_campaign_options(CLI::App& app, CampaignOptions& options) {
   app.add_option("--renamers", round.renamer_count,
                  "Sessions of rename-storm. With many, the history is undecided")
       ->check(CLI::Range(1, 1000));
-  app.add_option("--base-port", round.base_port, "First of 2 ports for each server")
+  app.add_option("--base-port", round.base_port, "First of 3 ports for each server")
       ->check(CLI::Range(1, 65'000));
 }
 

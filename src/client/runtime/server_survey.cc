@@ -46,6 +46,8 @@ class Survey {
       if (auto* result = std::get_if<CallResult>(&message)) {
         if (auto* status = std::get_if<StatusResult>(&result->body))
           answers_[index].status = std::move(*status);
+        if (auto* inspection = std::get_if<InspectResult>(&result->body))
+          answers_[index].inspection = std::move(*inspection);
         connections_[index].send(encode(ClientMessage{Goodbye{}}));
         return close(index);
       }

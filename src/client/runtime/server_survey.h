@@ -13,6 +13,7 @@ namespace fieldlock::client {
 struct ServerAnswer {
   std::optional<StatusResult> status;  ///< Empty if the server did not answer.
   std::string rejection;               ///< Why the server and this client cannot talk, if that is the cause.
+  std::optional<InspectResult> inspection;  ///< In place of `status`, for an InspectCall.
 };
 
 /// Sends `body`, a StatusCall or DeclareLostCall, to each of `servers` on a connection of its own. Blocks

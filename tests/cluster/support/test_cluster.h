@@ -19,7 +19,7 @@ namespace fieldlock {
 class ClusterSandbox {
  public:
   /// Enough for 16 servers.
-  static constexpr std::uint32_t port_count = 32;
+  static constexpr std::uint32_t port_count = 48;
 
   ClusterSandbox();
   ClusterSandbox(const ClusterSandbox&) = delete;

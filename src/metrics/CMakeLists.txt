@@ -1,0 +1,1 @@
+add_component(metrics fieldlock_inspection fieldlock_net)
