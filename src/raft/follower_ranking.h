@@ -16,7 +16,8 @@ namespace fieldlock {
 /// their messages share frames. Every server starts with the same order, so that few journals sync eagerly.
 class FollowerRanking {
  public:
-  explicit FollowerRanking(std::uint32_t server_count) : ranks_(server_count), version_(server_count) {
+  explicit FollowerRanking(std::uint32_t server_count)
+      : ranks_(server_count), proposed_bytes_(server_count), version_(2 * server_count) {
     std::iota(ranks_.begin(), ranks_.end(), 0);
   }
 
@@ -24,9 +25,17 @@ class FollowerRanking {
   [[nodiscard]] std::uint64_t get_rank(ServerId server) const { return ranks_[std::to_underlying(server)]; }
   /// Changes whenever a rank does.
   [[nodiscard]] std::uint64_t get_version() const { return version_; }
-  /// Restores the common order, which demotions after a stall of a shared disk would scramble for good.
+  /// Counts the payload of an entry that `leader` proposed.
+  void record_proposal(ServerId leader, std::size_t byte_count) {
+    proposed_bytes_[std::to_underlying(leader)] += byte_count;
+  }
+  /// Restores the common order, which demotions after a stall of a shared disk would scramble for good. The
+  /// busiest leaders since the last call come last: their event loops are slow to acknowledge.
   void reset() {
-    std::iota(ranks_.begin(), ranks_.end(), 0);
+    constexpr std::size_t min_busy_bytes = std::size_t{32} << 10U;
+    const std::size_t busy_bytes = std::max(min_busy_bytes, std::ranges::max(proposed_bytes_) / 3);
+    for (std::size_t index = 0; index < ranks_.size(); ++index)
+      ranks_[index] = std::exchange(proposed_bytes_[index], 0) < busy_bytes ? index : ranks_.size() + index;
     ++version_;
   }
   void demote(ServerId server) { ranks_[std::to_underlying(server)] = ++version_; }
@@ -52,6 +61,7 @@ class FollowerRanking {
 
  private:
   std::vector<std::uint64_t> ranks_;
+  std::vector<std::size_t> proposed_bytes_;
   std::uint64_t version_;
   Duration mean_commit_latency_ = 1ms;
   Duration recent_latency_sum_{};

@@ -146,6 +146,7 @@ bool Leader::is_caught_up(ServerId server) const {
 }
 
 void Leader::propose(SharedBytes payload) {
+  context_.ranking.record_proposal(state_.self, payload->size());
   state_.append_entry({state_.term, std::move(payload)}, context_.host);
   if (is_eager_) context_.host.request_sync();
 }

@@ -38,9 +38,9 @@ struct RaftTiming {
 /// How a leader pipelines entries.
 struct PipelineOptions {
   /// With this many uncommitted entries, further changes accumulate into the next one.
-  std::size_t max_in_flight_entry_count = 2;
+  std::size_t max_in_flight_entry_count = 3;
   /// Followers that get entries at once although a quorum does not need them. They hide a slow sync.
-  std::size_t spare_eager_follower_count = 2;
+  std::size_t spare_eager_follower_count = 1;
   std::size_t max_message_bytes = std::size_t{512} << 10U;
   /// Of one follower in one group.
   std::size_t max_unacknowledged_bytes = std::size_t{2} << 20U;
