@@ -74,22 +74,43 @@ AuditReport Audit::run(bool reads_after_deadline) {
 
 RecursiveTotals Audit::recount_directory(const std::string& path, PoolContents* pool_contents) {
   const Attributes attributes = session_->call(Stat{path}).attributes;
-  const bool is_first_visit = visited_directories_.insert(attributes.inode).second;
-  context_->verifier.record(path, is_first_visit ? Violation{} : "the directory has a second name");
-  if (!is_first_visit) return {};
+  if (!record_visit(path, attributes.inode)) return {};
   if (const auto pool = pool_directories_.find(path); pool != pool_directories_.end())
-    pool_contents = &pool_contents_[pool->second];
+    pool_contents = &pool_contents_.at(pool->second);
+  std::vector<std::string> subdirectories;
+  RecursiveTotals totals = recount_entries(path, attributes, pool_contents, subdirectories);
+  check_statistics(path, attributes, totals);
+  run_in_parallel(subdirectories.size(), [&](std::size_t index) {
+    const RecursiveTotals child = recount_directory(subdirectories[index], pool_contents);
+    const std::lock_guard lock{mutex_};
+    totals.file_count += child.file_count;
+    totals.subdirectory_count += child.subdirectory_count;
+    totals.byte_count += child.byte_count;
+  });
+  const std::lock_guard lock{mutex_};
+  return expected_totals_[path] = totals;
+}
+
+bool Audit::record_visit(const std::string& path, InodeId directory) {
+  const std::lock_guard lock{mutex_};
+  const bool is_first_visit = visited_directories_.insert(directory).second;
+  context_->verifier.record(path, is_first_visit ? Violation{} : "the directory has a second name");
+  return is_first_visit;
+}
+
+RecursiveTotals Audit::recount_entries(const std::string& path, const Attributes& attributes,
+                                       PoolContents* pool_contents,
+                                       std::vector<std::string>& subdirectories) {
   std::optional<ListingCheck> listing;
   if (const auto tracked = tracked_directories_.find(path); tracked != tracked_directories_.end()) {
     listing.emplace(*tracked->second, context_->verifier, true);
     context_->verifier.record(
         path, tracked->second->check_directory(tracked->second->get_snapshot(Groups::all), attributes));
   }
-
   RecursiveTotals totals;
-  std::vector<std::string> subdirectories;
   for (std::optional<std::string> cursor = ""; cursor;) {
     ListReply page = session_->call(List{path, *cursor, max_list_entry_count, listed_groups});
+    const std::lock_guard lock{mutex_};
     for (const DirectoryEntry& entry : page.entries) {
       if (listing) listing->check_entry(entry, listed_groups);
       if (pool_contents != nullptr) pool_contents->emplace(path + "/" + entry.name, entry.attributes.inode);
@@ -105,15 +126,7 @@ RecursiveTotals Audit::recount_directory(const std::string& path, PoolContents* 
   }
   if (listing) listing->check_omissions();
   totals.subdirectory_count = subdirectories.size();
-  check_statistics(path, attributes, totals);
-
-  for (const std::string& subdirectory : subdirectories) {
-    const RecursiveTotals child = recount_directory(subdirectory, pool_contents);
-    totals.file_count += child.file_count;
-    totals.subdirectory_count += child.subdirectory_count;
-    totals.byte_count += child.byte_count;
-  }
-  return expected_totals_[path] = totals;
+  return totals;
 }
 
 std::uint64_t Audit::count_file(const std::string& path, const Attributes& file, InodeId directory) {
@@ -157,8 +170,12 @@ bool Audit::wait_for_totals(const std::string& path, const RecursiveTotals& expe
 }
 
 void Audit::check_recursive_totals() {
-  bool are_exact = true;
-  for (const auto& [path, expected] : expected_totals_) are_exact &= wait_for_totals(path, expected);
+  const std::vector<std::pair<std::string, RecursiveTotals>> subtrees{expected_totals_.begin(),
+                                                                      expected_totals_.end()};
+  std::atomic<bool> are_exact{true};
+  run_in_parallel(subtrees.size(), [&](std::size_t index) {
+    if (!wait_for_totals(subtrees[index].first, subtrees[index].second)) are_exact = false;
+  });
   const TotalsWatch::Observations observations = watch_.stop();
   if (!are_exact) return;
   report_.time_to_exact_totals = Duration::zero();

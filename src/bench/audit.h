@@ -5,6 +5,7 @@
 
 #include <cstdint>
 #include <map>
+#include <mutex>
 #include <optional>
 
 #include "bench/job_runner.h"
@@ -23,7 +24,8 @@ struct AuditReport {
 };
 
 /// The recount after a run. A new session lists the whole tree and compares it with the model, and the
-/// statistics, totals and link counts with the listing.
+/// statistics, totals and link counts with the listing. It reads many directories at once, because each takes
+/// several round trips.
 class Audit {
  public:
   /// Construct it as soon as the last job has ended.
@@ -43,7 +45,12 @@ class Audit {
 
   /// Checks the subtree of `path`. `pool_contents` is set below a directory that has a pool.
   RecursiveTotals recount_directory(const std::string& path, PoolContents* pool_contents);
-  /// Returns the bytes that the name adds to `directory`.
+  /// Checks the entries of `path`, and returns its direct counts.
+  RecursiveTotals recount_entries(const std::string& path, const Attributes& attributes,
+                                  PoolContents* pool_contents, std::vector<std::string>& subdirectories);
+  /// Returns false if `directory` was visited before.
+  bool record_visit(const std::string& path, InodeId directory);
+  /// Needs mutex_. Returns the bytes that the name adds to `directory`.
   std::uint64_t count_file(const std::string& path, const Attributes& file, InodeId directory);
   void check_statistics(const std::string& path, const Attributes& observed, const RecursiveTotals& direct);
   /// Returns whether the totals of `path` equal `expected` by the deadline.
@@ -58,6 +65,7 @@ class Audit {
   bool has_links_;
   std::map<std::string, const TrackedDirectory*> tracked_directories_;
   std::map<std::string, const NamePool*> pool_directories_;
+  std::mutex mutex_;  ///< Guards the members below it during the listing.
   std::map<const NamePool*, PoolContents> pool_contents_;
   std::map<std::string, RecursiveTotals> expected_totals_;
   absl::flat_hash_map<InodeId, LinkedInode> linked_inodes_;
