@@ -9,3 +9,7 @@ foreach(experiment client_throughput rate_worker)
   add_executable(${experiment} EXCLUDE_FROM_ALL ${experiment}/main.cc)
   target_link_libraries(${experiment} PRIVATE fieldlock_client)
 endforeach()
+
+add_executable(call_monitoring EXCLUDE_FROM_ALL call_monitoring/main.cc)
+target_include_directories(call_monitoring PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+target_link_libraries(call_monitoring PRIVATE fieldlock_metrics external::allocator)

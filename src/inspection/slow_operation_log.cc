@@ -10,8 +10,9 @@ namespace {
 
 constexpr Duration check_interval = 100ms;
 constexpr Duration survey_timeout = 200ms;
-/// One line in this time, in bursts of burst_line_count.
-constexpr Duration line_interval = 1s;
+/// Each line surveys all servers, so a larger cluster logs less often: each server answers as many surveys.
+constexpr Duration min_line_interval = 1s;
+constexpr Duration line_interval_per_server = min_line_interval / 16;
 constexpr int burst_line_count = 5;
 constexpr std::size_t max_recent_count = 128;
 
@@ -43,6 +44,8 @@ void SlowOperationLog::check_calls() {
 
 bool SlowOperationLog::take_permit() {
   const TimePoint time = context_.scheduler.get_time();
+  const Duration line_interval =
+      std::max(min_line_interval, line_interval_per_server * context_.cluster_map.server_count);
   permit_time_ = std::max(permit_time_, time - ((burst_line_count - 1) * line_interval));
   if (permit_time_ > time) return false;
   permit_time_ += line_interval;

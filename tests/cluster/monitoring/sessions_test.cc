@@ -1,0 +1,57 @@
+#include "cluster/monitoring/monitoring_fixture.h"
+
+namespace fieldlock {
+namespace {
+
+class SessionsTest : public MonitoringTest {
+ protected:
+  [[nodiscard]] json find_session(pid_t pid) const {
+    return find_object(run_json({"sessions"}).at("sessions"), "pid", pid);
+  }
+};
+
+TEST_F(SessionsTest, EvictionNeverEndsAGrantEarly) {
+  const InodeId inode = take_value(admin.call(Create{"/file"})).inode;
+  UnresponsiveHolder holder{cluster.get_client_config_path(), 1};
+  holder.acquire_grant(inode);
+  // This holder does not describe its process.
+  const json evicted = run_json({"sessions", "--evict", find_session(0).at("client")}).at("sessions").at(0);
+  EXPECT_EQ(evicted.at("is_connected"), false);
+  ASSERT_GT(evicted.at("lease_remaining_ms"), 0);
+
+  take_value(admin.call(Chmod{inode, 0600}));
+  EXPECT_GE(BootClock::now(), holder.get_grant_end_time());
+  require_condition("the session ends with its lease", [&] { return find_session(0).is_null(); });
+  wait_for_metric(1, "fieldlock_evictions_total", 1);
+}
+
+TEST_F(SessionsTest, AllServersRejectAnEvictedClientUntilTheBlockEnds) {
+  BatchProcess client{cluster.get_client_config_path()};
+  ASSERT_EQ(client.call({{"op", "create"}, {"path", "/a"}, {"session_server", 2}}).at("status"), "ok");
+  const json session = find_session(client.get_pid());
+  EXPECT_EQ(session.at("server"), 2);
+  EXPECT_EQ(session.at("is_connected"), true);
+  const std::string id = session.at("client");
+  EXPECT_THAT(run_text({"sessions"}), HasSubstr(id));
+
+  EXPECT_THAT(run_text({"sessions", "--evict", id}), HasSubstr("3600 s"));
+  const json reply = client.call({{"op", "create"}, {"path", "/b"}, {"timeout_ms", 2000}});
+  EXPECT_NE(reply.at("status"), "ok");
+  EXPECT_THAT(reply.dump(), HasSubstr("evicted"));
+  EXPECT_EQ(get_result_status(admin.stat("/b")), Status::not_found);
+
+  std::ignore = run_text({"sessions", "--evict", id, "--block-seconds", "0"});
+  EXPECT_EQ(client.call({{"op", "create"}, {"path", "/c"}}).at("status"), "ok");
+}
+
+TEST_F(SessionsTest, EvictionFailsIfAServerMissedIt) {
+  EXPECT_THAT(cluster.run_cli({"sessions", "--evict", "12ab"}).standard_error,
+              HasSubstr("16 hexadecimal digits"));
+  cluster.kill_server(2);
+  const CommandResult result = cluster.run_cli({"sessions", "--evict", "00000000000012ab"});
+  EXPECT_EQ(result.exit_code, 1);
+  EXPECT_THAT(result.standard_error, HasSubstr("did not answer: 2"));
+}
+
+}  // namespace
+}  // namespace fieldlock

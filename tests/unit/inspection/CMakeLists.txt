@@ -1,0 +1,1 @@
+add_test_suite(inspection_test fieldlock_inspection)
