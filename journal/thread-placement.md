@@ -1,0 +1,53 @@
+# Thread placement
+
+## Problem
+
+`hot-directory` missed its create p99 of 10 ms at every rate ([latency-tails.md](latency-tails.md)). The guess had been
+that 15 copies on one disk make slow syncs unavoidable. But nine concurrent syncs of a microbenchmark took 0.5 ms at p50
+and 1.1 ms at p99, while a commit took 3 to 5 ms at p50.
+
+## Method
+
+Each server wrote timestamps of every proposal, append, journal write, flush, completion and commit to shared memory.
+A script followed each entry to the eighth copy that completed. All runs are single runs of 8 to 10 s with 500,000
+preloaded files and no directory chmod, on a machine that was also compiling (load 28 to 80). They show proportions,
+not headline figures.
+
+## The flush tail was the guest's scheduler
+
+| At 30,000 files/s, ms | `fdatasync` p50 / p90 / p99 | Commit p50 / p99 | create p50 / p99 |
+|---|---|---|---|
+| Real-time priority, no placement | 0.79 / 3.12 / 7.66 | 3.6 / 13.9 | 9.0 / 35.4 |
+| The same, journal threads on three cores of their own | 0.44 / 0.78 / 2.04 | 2.2 / 6.2 | 5.1 / 16.6 |
+| Also one core for each loop, background threads apart, 3 entries in flight | 0.37 / 0.66 / 1.60 | 2.0 / 4.8 | 4.2 / 14.4 |
+| That layout with normal priority | 0.31 / 0.95 / 2.91 | 3.5 / 9.3 | 16.5 / 158 |
+
+The likely mechanism: the block layer continues a flush in a kernel worker on the core of the submitter, and keeps one
+flush in flight for the whole disk. A busy event loop on that core then delays all 16 journals. It was inferred from
+this table, not traced in the kernel.
+
+## Choice
+
+- **Sets of cores, not one core for each thread.** Several clusters on one machine would pin their loops to the same
+  cores. The real-time scheduler spreads threads over a set by itself.
+- **Real-time priority, on half of the cores at most.** Pinning without it is the worst row above as soon as anything
+  else runs. The other half stays usable whatever the loops do.
+- **No placement without the privilege,** for the same reason.
+
+The cost: a busy cluster displaces other programs from its half. `realtime_threads = false` turns it off.
+
+## Eager followers
+
+With that, the commit still waited for a hot server's loop in three stages, because servers 0 to 9 were eager whether
+or not they led a hot shard. Leaders that proposed at least a third of the busiest one's bytes now rank last.
+
+| At 50,000 files/s, p50 in ms | Wait for a slot | To the follower | Its previous sync | Sync | Back | create |
+|---|---|---|---|---|---|---|
+| Fixed order, 2 spares, 2 in flight | 1.30 | 0.61 | 0.55 | 1.15 | 0.70 | 7.7 |
+| Busy leaders last, 1 spare | 1.03 | 0.51 | 0.39 | 0.97 | 0.58 | 6.7 |
+| No busy spare, the leader eager itself | 1.10 | 0.52 | 0.41 | 1.00 | 0.60 | 7.0 |
+| The same with 3 in flight | 0.62 | 0.51 | 0.39 | 0.94 | 0.68 | 7.1 |
+
+The second rule was kept, with 3 entries in flight, which had the best p99 (15.3 against 17.2 and 19.5 ms). Polling
+every 300 or 500 µs from 6,000 events/s on saved 5 to 11% of the frames and gave p50 7.7 and 8.6 against 7.5, so the
+pacer is unchanged.
