@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <variant>
 #include <vector>
 
@@ -35,10 +36,12 @@ struct MembershipRequest {};
 struct SnapshotChunk {
   ShardId shard{};
   Term term{};
-  std::uint64_t transfer_id = 0;
+  std::uint64_t snapshot_id = 0;
+  std::uint64_t transfer_id = 0;  ///< Changes when the snapshot is resumed.
   LogPosition position;
-  std::uint64_t chunk_index = 0;
-  SharedBytes bytes;  ///< Empty in the last chunk.
+  std::uint64_t first_segment_index = 0;  ///< Where this transfer starts.
+  std::uint64_t chunk_index = 0;          ///< Within this transfer.
+  SharedBytes bytes;                      ///< Empty in the last chunk.
 };
 
 struct SnapshotAcknowledgement {
@@ -46,10 +49,12 @@ struct SnapshotAcknowledgement {
   std::uint64_t transfer_id = 0;
   std::uint64_t written_chunk_count = 0;
   bool is_finished = false;  ///< The receiver has installed or discarded the snapshot.
+  /// Asks for a new transfer of the same snapshot, which starts at this segment.
+  std::optional<std::uint64_t> resume_segment_index;
 };
 
 /// A sender has at most this many chunks of one snapshot unacknowledged.
-inline constexpr std::size_t snapshot_window_chunk_count = 2;
+inline constexpr std::size_t snapshot_window_chunk_count = 4;
 
 using ReplicationMessage = std::variant<GroupMessage, ServerStatus, SnapshotChunk, SnapshotAcknowledgement,
                                         MembershipRequest, Membership>;

@@ -4,6 +4,7 @@ namespace fieldlock {
 namespace {
 
 constexpr Duration idle_timeout = 30s;
+constexpr std::uint64_t empty_snapshot_id = 0;
 
 }  // namespace
 
@@ -13,16 +14,31 @@ SnapshotReceiver::Transfer* SnapshotReceiver::find_or_start_transfer(ServerId se
   const auto position = transfers_.find(chunk.shard);
   if (position != transfers_.end() && position->second.id == chunk.transfer_id) return &position->second;
   if (group.is_installing_snapshot()) return nullptr;
-  if (chunk.chunk_index != 0 || !group.is_following(server, chunk.term) ||
-      !group.offer_snapshot(chunk.position)) {
+  if (!group.is_following(server, chunk.term) || !group.offer_snapshot(chunk.position)) {
     environment_.send(server, SnapshotAcknowledgement{chunk.shard, chunk.transfer_id, 0, true});
     return nullptr;
   }
   transfers_.erase(chunk.shard);
   Transfer& transfer = transfers_[chunk.shard];
   transfer = {chunk.transfer_id, &replica,       server,
-              chunk.term,        chunk.position, store_.open_snapshot_writer(chunk.shard)};
+              chunk.term,        chunk.position, store_.open_snapshot_writer(chunk.shard, chunk.snapshot_id)};
+  transfer.writer->count_segments([this, &transfer, chunk](std::size_t segment_count) {
+    accept_or_redirect(transfer, chunk, segment_count);
+  });
   return &transfer;
+}
+
+void SnapshotReceiver::accept_or_redirect(Transfer& transfer, const SnapshotChunk& first_chunk,
+                                          std::size_t segment_count) {
+  transfer.is_accepted = first_chunk.chunk_index == 0 && first_chunk.first_segment_index == segment_count;
+  if (transfer.is_accepted) {
+    write_next_chunk(transfer);
+    return;
+  }
+  environment_.send(transfer.sender, SnapshotAcknowledgement{.shard = first_chunk.shard,
+                                                             .transfer_id = transfer.id,
+                                                             .resume_segment_index = segment_count});
+  remove_transfer(transfer);
 }
 
 void SnapshotReceiver::handle_chunk(ServerId server, ShardReplica& replica, SnapshotChunk chunk) {
@@ -36,7 +52,7 @@ void SnapshotReceiver::handle_chunk(ServerId server, ShardReplica& replica, Snap
     return;
   }
   chunks.push_back(std::move(chunk.bytes));
-  if (chunks.size() == 1) write_next_chunk(*transfer);
+  if (chunks.size() == 1 && transfer->is_accepted) write_next_chunk(*transfer);
 }
 
 void SnapshotReceiver::write_next_chunk(Transfer& transfer) {
@@ -68,8 +84,9 @@ void SnapshotReceiver::erase_replica_state(ShardReplica& replica) {
   const ShardId shard = replica.get_shard();
   transfers_.erase(shard);
   Transfer& transfer = transfers_[shard];
-  transfer = {
-      .replica = &replica, .sender = replica.get_state().self, .writer = store_.open_snapshot_writer(shard)};
+  transfer = {.replica = &replica,
+              .sender = replica.get_state().self,
+              .writer = store_.open_snapshot_writer(shard, empty_snapshot_id)};
   replica.get_group().begin_log_removal();
   reset_journal_and_install(transfer);
 }
@@ -101,6 +118,10 @@ void SnapshotReceiver::acknowledge(const Transfer& transfer, bool is_finished) {
 
 void SnapshotReceiver::finish_transfer(Transfer& transfer) {
   if (transfer.sender != transfer.replica->get_state().self) acknowledge(transfer, true);
+  remove_transfer(transfer);
+}
+
+void SnapshotReceiver::remove_transfer(Transfer& transfer) {
   finished_writers_.push_back(std::move(transfer.writer));
   transfers_.erase(transfer.replica->get_shard());
 }

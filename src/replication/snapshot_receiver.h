@@ -30,6 +30,7 @@ class SnapshotReceiver {
     Term term{};
     LogPosition position;
     std::unique_ptr<SnapshotWriter> writer;
+    bool is_accepted = false;  ///< The transfer starts where the stored segments end.
     std::uint64_t written_chunk_count = 0;
     std::deque<SharedBytes> unwritten_chunks;  ///< The first one is being written or installed.
     TimePoint last_chunk_time;
@@ -37,6 +38,8 @@ class SnapshotReceiver {
 
   /// Returns the transfer of `chunk`, which may be new; null if the sender must stop or wait.
   Transfer* find_or_start_transfer(ServerId server, ShardReplica& replica, const SnapshotChunk& chunk);
+  void accept_or_redirect(Transfer& transfer, const SnapshotChunk& first_chunk, std::size_t segment_count);
+  void remove_transfer(Transfer& transfer);
   void write_next_chunk(Transfer& transfer);
   void begin_installation(Transfer& transfer);
   void reset_journal_and_install(Transfer& transfer);

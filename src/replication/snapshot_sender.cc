@@ -1,19 +1,16 @@
 #include "replication/snapshot_sender.h"
 
 namespace fieldlock {
-namespace {
 
-/// Few, so that each ends before its shard has committed much more.
-constexpr std::size_t max_transfer_count = 4;
-
-}  // namespace
-
+// A follower that has restarted is probed before it asks for a snapshot again, and the transfer outlasts
+// that.
 bool SnapshotSender::is_needed(ServerId server, const Transfer& transfer) {
   const Leader* leader = transfer.replica->get_group().find_leader_role();
   if (leader == nullptr || transfer.replica->get_term() != transfer.term) return false;
   const auto follower = std::ranges::find(leader->get_followers(), server, &FollowerProgress::server);
-  return follower != leader->get_followers().end() && follower->phase == FollowerProgress::Phase::snapshot &&
-         follower->generation == transfer.generation;
+  return follower != leader->get_followers().end() && follower->phase != FollowerProgress::Phase::streaming &&
+         (!transfer.reader ||
+          transfer.reader->get_position().index >= transfer.replica->get_state().log.get_base().index);
 }
 
 void SnapshotSender::tick() {
@@ -31,21 +28,20 @@ void SnapshotSender::tick() {
     const Leader* leader = replica->get_group().find_leader_role();
     if (leader == nullptr) continue;
     for (const FollowerProgress& follower : leader->get_followers()) {
-      if (follower.phase == FollowerProgress::Phase::snapshot) start_transfer(*replica, follower);
+      if (follower.phase == FollowerProgress::Phase::snapshot) start_transfer(*replica, follower.server);
     }
   }
 }
 
-void SnapshotSender::start_transfer(const ShardReplica& replica, const FollowerProgress& follower) {
-  const TransferKey key{follower.server, replica.get_shard()};
-  if (transfers_.size() >= max_transfer_count || transfers_.contains(key)) return;
+void SnapshotSender::start_transfer(const ShardReplica& replica, ServerId server) {
+  const TransferKey key{server, replica.get_shard()};
+  if (transfers_.size() >= max_snapshot_transfer_count || transfers_.contains(key)) return;
   environment_.context.counters.record("replication.snapshot_started");
   const std::uint64_t id = environment_.context.random();
-  transfers_[key] = {
-      .id = id, .replica = &replica, .term = replica.get_term(), .generation = follower.generation};
+  transfers_[key] = {.id = id, .snapshot_id = id, .replica = &replica, .term = replica.get_term()};
   store_.open_snapshot_reader(replica.get_shard(), [this, key, id](std::unique_ptr<SnapshotReader> reader) {
     const auto position = transfers_.find(key);
-    if (position == transfers_.end() || position->second.id != id) return;
+    if (position == transfers_.end() || position->second.snapshot_id != id) return;
     position->second.reader = std::move(reader);
     read_next_chunk(key, position->second);
   });
@@ -55,24 +51,40 @@ void SnapshotSender::read_next_chunk(TransferKey key, Transfer& transfer) {
   if (transfer.is_reading || transfer.is_read_complete || !throttle_.has_budget() ||
       transfer.unacknowledged_chunks.size() == snapshot_window_chunk_count)
     return;
+  if (std::exchange(transfer.must_seek, false)) transfer.reader->seek_segment(transfer.first_segment_index);
   transfer.is_reading = true;
   throttle_.charge_chunk();
   transfer.reader->read_chunk(environment_.options.snapshot_chunk_bytes,
                               [this, key, &transfer](SharedBytes bytes) {
                                 transfer.is_reading = false;
-                                transfer.is_read_complete = !bytes || bytes->empty();
-                                transfer.unacknowledged_chunks.push_back(std::move(bytes));
-                                send_chunk(key, transfer, transfer.unacknowledged_chunks.size() - 1);
+                                if (!transfer.must_seek) {
+                                  transfer.is_read_complete = !bytes || bytes->empty();
+                                  transfer.unacknowledged_chunks.push_back(std::move(bytes));
+                                  send_chunk(key, transfer, transfer.unacknowledged_chunks.size() - 1);
+                                }
                                 read_next_chunk(key, transfer);
                               });
+}
+
+// The new id keeps delayed chunks of the previous transfer out of this one.
+void SnapshotSender::resume_transfer(Transfer& transfer, std::uint64_t segment_index) {
+  if (segment_index > 0) environment_.context.counters.record("replication.snapshot_resumed");
+  transfer.id = environment_.context.random();
+  transfer.first_segment_index = segment_index;
+  transfer.must_seek = true;
+  transfer.is_read_complete = false;
+  transfer.acknowledged_chunk_count = 0;
+  transfer.unacknowledged_chunks.clear();
 }
 
 void SnapshotSender::send_chunk(TransferKey key, Transfer& transfer, std::size_t window_index) {
   const AppliedPosition position = transfer.reader->get_position();
   environment_.send(key.first, SnapshotChunk{key.second,
                                              transfer.term,
+                                             transfer.snapshot_id,
                                              transfer.id,
                                              {position.term, position.index},
+                                             transfer.first_segment_index,
                                              transfer.acknowledged_chunk_count + window_index,
                                              transfer.unacknowledged_chunks[window_index]});
   transfer.resend_time = environment_.context.scheduler.get_time() + environment_.timing.promise_duration / 2;
@@ -87,6 +99,7 @@ void SnapshotSender::handle_acknowledgement(ServerId server, const SnapshotAckno
     has_finished_transfer_ = true;
     return;
   }
+  if (acknowledgement.resume_segment_index) resume_transfer(transfer, *acknowledgement.resume_segment_index);
   while (transfer.acknowledged_chunk_count < acknowledgement.written_chunk_count &&
          !transfer.unacknowledged_chunks.empty()) {
     transfer.unacknowledged_chunks.pop_front();

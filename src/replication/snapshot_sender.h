@@ -25,9 +25,11 @@ class SnapshotSender {
 
   struct Transfer {
     std::uint64_t id = 0;
+    std::uint64_t snapshot_id = 0;
+    std::uint64_t first_segment_index = 0;
+    bool must_seek = false;  ///< The reader is not at `first_segment_index` yet.
     const ShardReplica* replica = nullptr;
     Term term{};
-    std::uint64_t generation = 0;  ///< Of the follower's progress.
     std::unique_ptr<SnapshotReader> reader;
     bool is_reading = false;
     bool is_read_complete = false;
@@ -37,7 +39,8 @@ class SnapshotSender {
   };
 
   static bool is_needed(ServerId server, const Transfer& transfer);
-  void start_transfer(const ShardReplica& replica, const FollowerProgress& follower);
+  void start_transfer(const ShardReplica& replica, ServerId server);
+  void resume_transfer(Transfer& transfer, std::uint64_t segment_index);
   void read_next_chunk(TransferKey key, Transfer& transfer);
   void send_chunk(TransferKey key, Transfer& transfer, std::size_t window_index);
 

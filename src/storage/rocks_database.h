@@ -36,17 +36,17 @@ class RocksDatabase {
   [[nodiscard]] std::string make_staging_path();
   /// Moves the files into the database, atomically and durably. Waits first if compaction is behind.
   void ingest_files(const std::vector<std::string>& paths);
+  void wait_for_compaction() const;
   /// Ends waits for compaction, for a shutdown.
   void disable_backpressure() { has_backpressure_ = false; }
 
+  [[nodiscard]] const std::filesystem::path& get_directory() const { return directory_; }
   [[nodiscard]] const rocksdb::Options& get_options() const { return options_; }
 
   /// Throws unless `status` is OK. After corruption, every later open fails as damaged.
   void check_status(const rocksdb::Status& status) const;
 
  private:
-  void wait_for_compaction() const;
-
   std::filesystem::path directory_;
   rocksdb::Options options_;
   std::unique_ptr<rocksdb::DB> database_;

@@ -1,6 +1,6 @@
 #pragma once
 
-// Streams a shard's state between stores. A chunk is a change batch of puts, in key order.
+// Streams a shard's state between stores. A segment is one table file.
 
 #include <memory>
 
@@ -13,7 +13,8 @@ namespace fieldlock {
 /// What readers and writers borrow from their store.
 struct SnapshotContext {
   RocksDatabase* database = nullptr;
-  WorkerPool* thread = nullptr;  ///< Has one thread, so jobs run in order.
+  WorkerPool* read_threads = nullptr;
+  WorkerPool* write_thread = nullptr;  ///< Has one thread, so jobs run in order.
   const CompletionPoster* poster = nullptr;
 };
 
@@ -22,6 +23,7 @@ struct SnapshotContext {
                                                                          ShardId shard);
 
 [[nodiscard]] std::unique_ptr<SnapshotWriter> make_rocks_snapshot_writer(const SnapshotContext& context,
-                                                                         ShardId shard);
+                                                                         ShardId shard,
+                                                                         std::uint64_t snapshot_id);
 
 }  // namespace fieldlock

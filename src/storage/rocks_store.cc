@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "storage/job_dispatcher.h"
+#include "storage/received_segments.h"
 #include "storage/rocks_database.h"
 #include "storage/rocks_snapshot.h"
 #include "storage/rocks_tuning.h"
@@ -25,9 +26,13 @@ struct RocksStore::State {
   // The pools follow what their jobs use, so that they stop first.
   WorkerPool read_threads;
   WorkerPool checkpoint_thread{"checkpoint", 1, ThreadRole::background};
-  WorkerPool snapshot_thread{"snapshot", 1, ThreadRole::background};
-  SnapshotContext snapshot_context{.database = &database, .thread = &snapshot_thread, .poster = &poster};
-  // A pending callback may own a snapshot writer, whose destructor needs snapshot_thread.
+  WorkerPool snapshot_read_threads{"snapshot-read", max_snapshot_transfer_count, ThreadRole::background};
+  WorkerPool snapshot_write_thread{"snapshot-write", 1, ThreadRole::background};
+  SnapshotContext snapshot_context{.database = &database,
+                                   .read_threads = &snapshot_read_threads,
+                                   .write_thread = &snapshot_write_thread,
+                                   .poster = &poster};
+  // A pending callback may own a snapshot writer, whose destructor needs snapshot_write_thread.
   JobDispatcher dispatcher{poster};
 };
 
@@ -37,6 +42,7 @@ std::expected<RocksStore::Opened, OpenError> RocksStore::open(const std::filesys
   return catch_open_error([&] {
     auto state = std::make_unique<State>(directory, std::move(poster), options);
     RecoveredStore recovered = recover_shards(state->database);
+    delete_abandoned_segments(state->database);
     return Opened{.store = std::unique_ptr<RocksStore>{new RocksStore{std::move(state)}},
                   .recovered = std::move(recovered)};
   });
@@ -87,13 +93,13 @@ void RocksStore::write_checkpoint(std::vector<ShardCheckpoint> checkpoints, Acti
 void RocksStore::open_snapshot_reader(
     ShardId shard, std::move_only_function<void(std::unique_ptr<SnapshotReader>)> on_open) {
   state_->dispatcher.dispatch(
-      state_->snapshot_thread,
+      state_->snapshot_read_threads,
       [context = state_->snapshot_context, shard] { return open_rocks_snapshot_reader(context, shard); },
       std::move(on_open));
 }
 
-std::unique_ptr<SnapshotWriter> RocksStore::open_snapshot_writer(ShardId shard) {
-  return make_rocks_snapshot_writer(state_->snapshot_context, shard);
+std::unique_ptr<SnapshotWriter> RocksStore::open_snapshot_writer(ShardId shard, std::uint64_t snapshot_id) {
+  return make_rocks_snapshot_writer(state_->snapshot_context, shard, snapshot_id);
 }
 
 }  // namespace fieldlock

@@ -46,7 +46,8 @@ class RocksStore final : public Store {
   void write_checkpoint(std::vector<ShardCheckpoint> checkpoints, Action on_durable) override;
   void open_snapshot_reader(ShardId shard,
                             std::move_only_function<void(std::unique_ptr<SnapshotReader>)> on_open) override;
-  [[nodiscard]] std::unique_ptr<SnapshotWriter> open_snapshot_writer(ShardId shard) override;
+  [[nodiscard]] std::unique_ptr<SnapshotWriter> open_snapshot_writer(ShardId shard,
+                                                                     std::uint64_t snapshot_id) override;
 
  private:
   struct State;

@@ -16,7 +16,9 @@ namespace fieldlock {
 /// throw. The destructor deletes files that were not committed.
 class StagedTables {
  public:
-  explicit StagedTables(RocksDatabase& database) : database_(&database) {}
+  /// `paths` are finished table files in the staging directory, which precede all keys that follow.
+  explicit StagedTables(RocksDatabase& database, std::vector<std::string> paths = {})
+      : database_(&database), paths_(std::move(paths)) {}
   StagedTables(const StagedTables&) = delete;
   StagedTables& operator=(const StagedTables&) = delete;
   StagedTables(StagedTables&&) = delete;

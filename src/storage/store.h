@@ -36,20 +36,30 @@ struct ShardCheckpoint {
       payloads;  ///< The change batches since the shard's previous position, in log order.
 };
 
-/// A shard's state at one position. Destroying it cancels its pending callback.
+/// Snapshots that a server sends at once. Few, so that each ends before its shard has committed much more.
+inline constexpr unsigned max_snapshot_transfer_count = 4;
+
+/// A shard's state at one position, as a sequence of segments, each of one or more chunks. Destroying it
+/// cancels its pending callback.
 class SnapshotReader {  // NOLINT(cppcoreguidelines-special-member-functions)
  public:
   virtual ~SnapshotReader() = default;
   [[nodiscard]] virtual AppliedPosition get_position() const = 0;
   /// Reads the next chunk of about `byte_count` bytes; an empty chunk is the end. One read at a time.
   virtual void read_chunk(std::size_t byte_count, std::move_only_function<void(SharedBytes)> on_read) = 0;
+  /// Continues at the start of a segment, all of whose predecessors were read. No read may be in flight. A
+  /// segment that is read again holds the same pairs, but its chunks may differ.
+  virtual void seek_segment(std::size_t index) = 0;
 };
 
 /// Replaces a shard's state. Destroying it before install cancels its pending callback and changes nothing.
 class SnapshotWriter {  // NOLINT(cppcoreguidelines-special-member-functions)
  public:
   virtual ~SnapshotWriter() = default;
-  /// Stages the next chunk of a SnapshotReader. One write at a time.
+  /// Returns how many segments earlier writers of this snapshot have completed, even before a restart. The
+  /// first chunk must start the next segment.
+  virtual void count_segments(std::move_only_function<void(std::size_t)> on_counted) = 0;
+  /// Stages the next chunk of a SnapshotReader, which is not empty. One write at a time.
   virtual void write_chunk(SharedBytes chunk, Action on_written) = 0;
   /// Durably replaces the state. After a crash meanwhile, the shard has its old state, the new state, or no
   /// state. No checkpoint of the shard may be in flight, and the writer must live until `on_installed`.
@@ -81,7 +91,9 @@ class Store {  // NOLINT(cppcoreguidelines-special-member-functions)
 
   virtual void open_snapshot_reader(
       ShardId shard, std::move_only_function<void(std::unique_ptr<SnapshotReader>)> on_open) = 0;
-  [[nodiscard]] virtual std::unique_ptr<SnapshotWriter> open_snapshot_writer(ShardId shard) = 0;
+  /// `snapshot_id` identifies the SnapshotReader. The shard's segments of any other snapshot are deleted.
+  [[nodiscard]] virtual std::unique_ptr<SnapshotWriter> open_snapshot_writer(ShardId shard,
+                                                                             std::uint64_t snapshot_id) = 0;
 };
 
 }  // namespace fieldlock

@@ -19,12 +19,19 @@ struct SimulatedShardState {
   std::map<std::string, std::string, std::less<>> pairs;
 };
 
+/// The complete segments of a snapshot that is not installed yet.
+struct SimulatedSegments {
+  std::uint64_t snapshot_id = 0;
+  std::vector<std::string> segments;
+};
+
 /// The durable state of a server. Assign `{}` to wipe it, or an earlier copy to roll it back, while no
 /// SimulatedJournal or SimulatedStore uses it.
 struct SimulatedDisk {
   JournalSequence first_sequence = 1;
   std::deque<JournalRecord> records;
   std::map<ShardId, SimulatedShardState> shards;
+  std::map<ShardId, SimulatedSegments> received_segments;
   Membership membership;  ///< Version 0 if the server has learned none.
 
   [[nodiscard]] RecoveredJournal recover_journal() const;

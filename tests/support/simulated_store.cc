@@ -10,6 +10,12 @@ namespace fieldlock {
 namespace {
 
 constexpr int checkpoint_latency_factor = 10;
+constexpr std::size_t chunks_per_segment = 3;
+
+struct Chunk {
+  bool ends_segment = false;
+  std::string encoded_pairs;
+};
 
 /// Submits operations whose completions are dropped if it is destroyed first.
 class CancellableSubmitter {
@@ -36,38 +42,62 @@ class SimulatedStore::Reader final : public SnapshotReader {
   [[nodiscard]] AppliedPosition get_position() const override { return state_.position; }
 
   void read_chunk(std::size_t byte_count, std::move_only_function<void(SharedBytes)> on_read) override {
-    std::string chunk;
-    while (!state_.pairs.empty() && (chunk.empty() || chunk.size() < byte_count)) {
-      const auto pair = state_.pairs.extract(state_.pairs.begin());
-      append_encoded(chunk, KeyValue{pair.key(), pair.mapped()});
-    }
+    Chunk piece{.ends_segment = ++chunk_index_ % chunks_per_segment == 0};
+    for (; next_pair_ != state_.pairs.end() && piece.encoded_pairs.size() < byte_count; ++next_pair_)
+      append_encoded(piece.encoded_pairs, KeyValue{next_pair_->first, next_pair_->second});
+    piece.ends_segment |= next_pair_ == state_.pairs.end();
+    std::string chunk = piece.encoded_pairs.empty() ? "" : encode(piece);
+    if (!chunk.empty() && piece.ends_segment &&
+        (chunk_index_ - 1) / chunks_per_segment + 1 == segment_starts_.size())
+      segment_starts_.push_back(next_pair_);
     submitter_.submit(
         [chunk = share_bytes(std::move(chunk)), on_read = std::move(on_read)]() mutable { on_read(chunk); });
   }
 
+  void seek_segment(std::size_t index) override {
+    next_pair_ = segment_starts_.at(index);
+    chunk_index_ = index * chunks_per_segment;
+  }
+
  private:
+  using PairIterator = decltype(SimulatedShardState::pairs)::const_iterator;
+
   CancellableSubmitter submitter_;
   SimulatedShardState state_;
+  PairIterator next_pair_ = state_.pairs.begin();
+  std::vector<PairIterator> segment_starts_{next_pair_};
+  std::size_t chunk_index_ = 0;
 };
 
 class SimulatedStore::Writer final : public SnapshotWriter {
  public:
-  Writer(SimulatedStore& store, ShardId shard) : store_(store), shard_(shard), submitter_(store.device_) {}
+  Writer(SimulatedStore& store, ShardId shard, std::uint64_t snapshot_id)
+      : store_(store),
+        shard_(shard),
+        submitter_(store.device_),
+        received_(store.disk_.received_segments[shard]) {
+    if (received_.snapshot_id != snapshot_id) received_ = {.snapshot_id = snapshot_id};
+  }
+
+  void count_segments(std::move_only_function<void(std::size_t)> on_counted) override {
+    submitter_.submit(
+        [this, on_counted = std::move(on_counted)]() mutable { on_counted(received_.segments.size()); });
+  }
 
   void write_chunk(SharedBytes chunk, Action on_written) override {
-    Decoder decoder{*chunk};
-    while (!decoder.is_at_end()) {
-      KeyValue pair;
-      check(decoder.read(pair), "a snapshot chunk is well-formed");
-      state_.pairs.emplace(std::move(pair.key), std::move(pair.value));
-    }
+    const Chunk piece = decode<Chunk>(*chunk).value_or(Chunk{});
+    check(!piece.encoded_pairs.empty(), "a snapshot chunk is well-formed");
+    partial_segment_ += piece.encoded_pairs;
+    if (piece.ends_segment) received_.segments.push_back(std::exchange(partial_segment_, {}));
     submitter_.submit(std::move(on_written));
   }
 
   void install(AppliedPosition position, Action on_installed) override {
     check(!store_.checkpoint_shards_ || std::ranges::count(*store_.checkpoint_shards_, shard_) == 0,
           "no checkpoint of a shard is in flight while its snapshot is installed");
+    check(partial_segment_.empty(), "a snapshot ends with a complete segment");
     state_.position = position;
+    for (const std::string& segment : std::exchange(received_.segments, {})) add_pairs(segment);
     // Separate steps let a crash leave the old state, no state or the new state.
     submitter_.submit([this, on_installed = std::move(on_installed)]() mutable {
       store_.disk_.shards.erase(shard_);
@@ -79,9 +109,19 @@ class SimulatedStore::Writer final : public SnapshotWriter {
   }
 
  private:
+  void add_pairs(std::string_view segment) {
+    for (Decoder decoder{segment}; !decoder.is_at_end();) {
+      KeyValue pair;
+      check(decoder.read(pair) && state_.pairs.emplace(std::move(pair.key), std::move(pair.value)).second,
+            "a snapshot holds each key once");
+    }
+  }
+
   SimulatedStore& store_;
   ShardId shard_;
   CancellableSubmitter submitter_;
+  SimulatedSegments& received_;
+  std::string partial_segment_;
   SimulatedShardState state_;
 };
 
@@ -175,8 +215,9 @@ void SimulatedStore::open_snapshot_reader(
   });
 }
 
-std::unique_ptr<SnapshotWriter> SimulatedStore::open_snapshot_writer(ShardId shard) {
-  return std::make_unique<Writer>(*this, shard);
+std::unique_ptr<SnapshotWriter> SimulatedStore::open_snapshot_writer(ShardId shard,
+                                                                     std::uint64_t snapshot_id) {
+  return std::make_unique<Writer>(*this, shard, snapshot_id);
 }
 
 }  // namespace fieldlock

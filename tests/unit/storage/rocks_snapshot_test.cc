@@ -2,6 +2,7 @@
 
 #include "storage/rocks_tuning.h"
 #include "storage/shard_state.h"
+#include "storage/snapshot_cursor.h"
 #include "unit/storage/store_fixture.h"
 
 namespace fieldlock {
@@ -10,6 +11,8 @@ namespace {
 constexpr ShardId previous_shard{1};
 constexpr ShardId shard{2};
 constexpr ShardId next_shard{3};
+constexpr std::uint64_t snapshot_id = 7;
+constexpr std::size_t chunk_byte_count = 100;
 
 Pairs make_old_pairs() { return {{"", "old"}, {"key1", "old"}, {"stale", "old"}}; }
 
@@ -31,14 +34,27 @@ class RocksSnapshotTest : public StoreFixture {
     wait_for_completion([&](Action on_written) { writer.write_chunk(chunk, std::move(on_written)); });
   }
 
-  /// Installs the snapshot as the state of `shard`, and returns the chunk count.
+  SharedBytes read_chunk(SnapshotReader& reader) {
+    return wait_for_result<SharedBytes>([&](auto on_read) { reader.read_chunk(chunk_byte_count, on_read); });
+  }
+
+  std::size_t count_segments(SnapshotWriter& writer) {
+    return wait_for_result<std::size_t>([&](auto on_counted) { writer.count_segments(on_counted); });
+  }
+
+  /// Writes a complete segment and one more chunk of the snapshot, and abandons the writer.
+  void copy_first_segment(SnapshotReader& reader) {
+    const auto writer = get_store().open_snapshot_writer(shard, snapshot_id);
+    while (count_segments(*writer) == 0) write_chunk(*writer, read_chunk(reader));
+    write_chunk(*writer, read_chunk(reader));
+  }
+
+  /// Installs the rest of the snapshot as the state of `shard`, and returns the chunk count.
   int copy_snapshot(SnapshotReader& reader) {
-    const auto read_chunk = [&] {
-      return wait_for_result<SharedBytes>([&](auto on_read) { reader.read_chunk(1000, on_read); });
-    };
-    const auto writer = get_store().open_snapshot_writer(shard);
+    const auto writer = get_store().open_snapshot_writer(shard, snapshot_id);
+    reader.seek_segment(count_segments(*writer));
     int chunk_count = 0;
-    for (SharedBytes chunk = read_chunk(); !chunk->empty(); chunk = read_chunk(), ++chunk_count) {
+    for (SharedBytes chunk = read_chunk(reader); !chunk->empty(); chunk = read_chunk(reader), ++chunk_count) {
       write_chunk(*writer, chunk);
     }
     wait_for_completion(
@@ -55,6 +71,11 @@ class RocksSnapshotTest : public StoreFixture {
     operation(database);
   }
 
+  void expect_segment_count_after_restart(std::size_t segment_count) {
+    EXPECT_EQ(reopen_store().at(shard).index, 1);
+    EXPECT_EQ(count_segments(*get_store().open_snapshot_writer(shard, snapshot_id)), segment_count);
+  }
+
   void expect_state_after_restart(std::optional<LogIndex> index, const Pairs& pairs) {
     const RecoveredStore recovered = reopen_store();
     EXPECT_EQ(recovered.contains(shard) ? std::optional{recovered.at(shard).index} : std::nullopt, index);
@@ -62,6 +83,7 @@ class RocksSnapshotTest : public StoreFixture {
     EXPECT_EQ(scan_pairs(previous_shard), make_old_pairs());
     EXPECT_EQ(scan_pairs(next_shard), make_old_pairs());
     EXPECT_TRUE(std::filesystem::is_empty(get_directory() / "staging"));
+    EXPECT_TRUE(std::filesystem::is_empty(get_directory() / "received"));
   }
 };
 
@@ -84,6 +106,39 @@ TEST_F(RocksSnapshotTest, ReplacesAShardWithTheStateAtTheReadersPosition) {
   expect_state_after_restart(8, pairs);
 }
 
+TEST_F(RocksSnapshotTest, ResumesAfterTheSegmentsThatSurviveARestart) {
+  constexpr ShardId source{0};
+  const Pairs pairs = make_pairs("key", 20'000);
+  write_checkpoint({make_checkpoint(source, 8, pairs)});
+  copy_first_segment(*open_reader(source));
+  expect_segment_count_after_restart(1);
+
+  // A new reader of the same pairs stands for the one that the sender keeps.
+  auto reader = open_reader(source);
+  int total_chunk_count = 0;
+  while (!read_chunk(*reader)->empty()) ++total_chunk_count;
+  EXPECT_LE(copy_snapshot(*reader) + chunks_per_segment, total_chunk_count);
+  reader.reset();
+  expect_state_after_restart(8, pairs);
+}
+
+TEST_F(RocksSnapshotTest, AnotherSnapshotDeletesTheSegmentsOfItsShardOnly) {
+  write_checkpoint({make_checkpoint(ShardId{0}, 8, make_pairs("key", 20'000))});
+  copy_first_segment(*open_reader(ShardId{0}));
+  EXPECT_EQ(count_segments(*get_store().open_snapshot_writer(ShardId{20}, snapshot_id + 1)), 0);
+  expect_segment_count_after_restart(1);
+  EXPECT_EQ(count_segments(*get_store().open_snapshot_writer(shard, snapshot_id + 1)), 0);
+  expect_state_after_restart(1, make_old_pairs());
+}
+
+TEST_F(RocksSnapshotTest, OpeningDeletesAbandonedSegments) {
+  write_checkpoint({make_checkpoint(ShardId{0}, 8, make_pairs("key", 20'000))});
+  copy_first_segment(*open_reader(ShardId{0}));
+  for (const auto& entry : std::filesystem::directory_iterator{get_directory() / "received"})
+    std::filesystem::last_write_time(entry, entry.last_write_time() - 25h);
+  expect_segment_count_after_restart(0);
+}
+
 TEST_F(RocksSnapshotTest, InstallsAnEmptySnapshot) {
   EXPECT_EQ(copy_snapshot(*open_reader(ShardId{9})), 0);
   expect_state_after_restart(0, {});
@@ -104,10 +159,12 @@ TEST_F(RocksSnapshotTest, InstallsSeveralFiles) {
 
 TEST_F(RocksSnapshotTest, DestroyedWriterCancelsItsCallbackAndChangesNothing) {
   bool has_run = false;
-  get_store().open_snapshot_writer(shard)->write_chunk(make_batch({{ChangeKind::put, "key1", "new"}}),
-                                                       [&] { has_run = true; });
+  get_store()
+      .open_snapshot_writer(shard, snapshot_id)
+      ->write_chunk(read_chunk(*open_reader(next_shard)), [&] { has_run = true; });
   wait_for_action()();
   EXPECT_FALSE(has_run);
+  EXPECT_EQ(count_segments(*get_store().open_snapshot_writer(shard, snapshot_id)), 0);
   EXPECT_EQ(open_reader(shard)->get_position().index, 1);
   EXPECT_TRUE(std::filesystem::is_empty(get_directory() / "staging"));
   expect_state_after_restart(1, make_old_pairs());
