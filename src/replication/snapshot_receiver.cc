@@ -63,6 +63,7 @@ void SnapshotReceiver::write_next_chunk(Transfer& transfer) {
   transfer.writer->write_chunk(transfer.unwritten_chunks.front(), [this, &transfer] {
     transfer.unwritten_chunks.pop_front();
     ++transfer.written_chunk_count;
+    environment_.context.counters.record("replication.snapshot_chunk_written");
     acknowledge(transfer, false);
     if (!transfer.unwritten_chunks.empty()) write_next_chunk(transfer);
   });

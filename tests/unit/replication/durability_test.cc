@@ -140,6 +140,54 @@ TEST(DurabilityTest, CrashDuringSnapshotInstallationRecovers) {
   }
 }
 
+std::size_t count_received_segments(ReplicatorCluster& cluster, std::size_t server) {
+  return cluster.get_disk(server).received_segments[ShardId{0}].segments.size();
+}
+
+/// Empties server 2, and runs until it holds three segments of shard 0.
+void start_long_snapshot(ReplicatorCluster& cluster) {
+  commit_entries(cluster, 2000);
+  cluster.expect_convergence();
+  restart_with_disk(cluster, 2, {});
+  ASSERT_TRUE(cluster.run_until([&] { return count_received_segments(cluster, 2) >= 3; }, 10s));
+  ASSERT_EQ(cluster.get_count("replication.snapshot_installing"), 0);
+}
+
+const ClusterOptions small_chunks{
+    .cluster_map = {.server_count = 3, .shard_count = 1, .failure_tolerance = 1},
+    .replication = {.checkpoint_bytes = 2000, .retained_log_bytes = 4000, .snapshot_chunk_bytes = 10}};
+
+TEST(DurabilityTest, SnapshotResumesAfterItsReceiverRestarts) {
+  ReplicatorCluster cluster{small_chunks};
+  start_long_snapshot(cluster);
+  cluster.crash_server(2);
+  cluster.run_for(5s);
+  cluster.start_server(2);
+  cluster.expect_convergence();
+  EXPECT_EQ(cluster.get_count("replication.snapshot_started"), 1);
+  EXPECT_GT(cluster.get_count("replication.snapshot_resumed"), 0);
+}
+
+TEST(DurabilityTest, SnapshotResumesAfterALongPartition) {
+  ReplicatorCluster cluster{small_chunks};
+  start_long_snapshot(cluster);
+  cluster.isolate_server(2);
+  cluster.run_for(40s);
+  cluster.heal_network();
+  cluster.expect_convergence();
+  EXPECT_EQ(cluster.get_count("replication.snapshot_started"), 1);
+  EXPECT_GT(cluster.get_count("replication.snapshot_resumed"), 0);
+}
+
+TEST(DurabilityTest, SnapshotOfANewLeaderReplacesTheReceivedSegments) {
+  ReplicatorCluster cluster{small_chunks};
+  start_long_snapshot(cluster);
+  cluster.crash_server(0);
+  cluster.start_server(0);
+  cluster.expect_convergence();
+  EXPECT_GT(cluster.get_count("replication.snapshot_started"), 1);
+}
+
 TEST(DurabilityTest, RetainedLogSparesRestartedFollowerSnapshot) {
   ReplicatorCluster cluster{{.replication = {.checkpoint_bytes = 2000}}};
   commit_entries(cluster, 50);

@@ -34,6 +34,14 @@ class RocksSnapshotTest : public StoreFixture {
     wait_for_completion([&](Action on_written) { writer.write_chunk(chunk, std::move(on_written)); });
   }
 
+  /// Adds pairs to `shard` at index 8, and returns its state.
+  Pairs extend_shard(int pair_count) {
+    Pairs pairs = make_pairs("key", pair_count);
+    write_checkpoint({make_checkpoint(shard, 8, pairs)});
+    pairs.merge(make_old_pairs());
+    return pairs;
+  }
+
   SharedBytes read_chunk(SnapshotReader& reader) {
     return wait_for_result<SharedBytes>([&](auto on_read) { reader.read_chunk(chunk_byte_count, on_read); });
   }
@@ -72,7 +80,7 @@ class RocksSnapshotTest : public StoreFixture {
   }
 
   void expect_segment_count_after_restart(std::size_t segment_count) {
-    EXPECT_EQ(reopen_store().at(shard).index, 1);
+    EXPECT_EQ(reopen_store().at(shard).index, 8);
     EXPECT_EQ(count_segments(*get_store().open_snapshot_writer(shard, snapshot_id)), segment_count);
   }
 
@@ -93,12 +101,10 @@ void stage_pairs(StagedTables& tables, const Pairs& pairs) {
 }
 
 TEST_F(RocksSnapshotTest, ReplacesAShardWithTheStateAtTheReadersPosition) {
-  constexpr ShardId source{0};
-  const Pairs pairs = make_pairs("key", 2000);
-  write_checkpoint({make_checkpoint(source, 8, pairs)});
-  auto reader = open_reader(source);
+  const Pairs pairs = extend_shard(2000);
+  auto reader = open_reader(shard);
   for (LogIndex index = 9; index < 9 + max_level0_file_count; ++index) {
-    write_checkpoint({make_checkpoint(source, index, {{"key1", "later"}, {"later", "later"}})});
+    write_checkpoint({make_checkpoint(shard, index, {{"key1", "later"}, {"later", "later"}})});
   }
   EXPECT_GT(copy_snapshot(*reader), 10);
   reader.reset();
@@ -107,14 +113,13 @@ TEST_F(RocksSnapshotTest, ReplacesAShardWithTheStateAtTheReadersPosition) {
 }
 
 TEST_F(RocksSnapshotTest, ResumesAfterTheSegmentsThatSurviveARestart) {
-  constexpr ShardId source{0};
-  const Pairs pairs = make_pairs("key", 20'000);
-  write_checkpoint({make_checkpoint(source, 8, pairs)});
-  copy_first_segment(*open_reader(source));
+  const Pairs pairs = extend_shard(20'000);
+  copy_first_segment(*open_reader(shard));
   expect_segment_count_after_restart(1);
 
   // A new reader of the same pairs stands for the one that the sender keeps.
-  auto reader = open_reader(source);
+  auto reader = open_reader(shard);
+  write_checkpoint({make_checkpoint(shard, 9, {{"key1", "later"}, {"later", "later"}})});
   int total_chunk_count = 0;
   while (!read_chunk(*reader)->empty()) ++total_chunk_count;
   EXPECT_LE(copy_snapshot(*reader) + chunks_per_segment, total_chunk_count);
@@ -123,17 +128,17 @@ TEST_F(RocksSnapshotTest, ResumesAfterTheSegmentsThatSurviveARestart) {
 }
 
 TEST_F(RocksSnapshotTest, AnotherSnapshotDeletesTheSegmentsOfItsShardOnly) {
-  write_checkpoint({make_checkpoint(ShardId{0}, 8, make_pairs("key", 20'000))});
-  copy_first_segment(*open_reader(ShardId{0}));
+  const Pairs pairs = extend_shard(20'000);
+  copy_first_segment(*open_reader(shard));
   EXPECT_EQ(count_segments(*get_store().open_snapshot_writer(ShardId{20}, snapshot_id + 1)), 0);
   expect_segment_count_after_restart(1);
   EXPECT_EQ(count_segments(*get_store().open_snapshot_writer(shard, snapshot_id + 1)), 0);
-  expect_state_after_restart(1, make_old_pairs());
+  expect_state_after_restart(8, pairs);
 }
 
 TEST_F(RocksSnapshotTest, OpeningDeletesAbandonedSegments) {
-  write_checkpoint({make_checkpoint(ShardId{0}, 8, make_pairs("key", 20'000))});
-  copy_first_segment(*open_reader(ShardId{0}));
+  extend_shard(20'000);
+  copy_first_segment(*open_reader(shard));
   for (const auto& entry : std::filesystem::directory_iterator{get_directory() / "received"})
     std::filesystem::last_write_time(entry, entry.last_write_time() - 25h);
   expect_segment_count_after_restart(0);
@@ -159,9 +164,9 @@ TEST_F(RocksSnapshotTest, InstallsSeveralFiles) {
 
 TEST_F(RocksSnapshotTest, DestroyedWriterCancelsItsCallbackAndChangesNothing) {
   bool has_run = false;
-  get_store()
-      .open_snapshot_writer(shard, snapshot_id)
-      ->write_chunk(read_chunk(*open_reader(next_shard)), [&] { has_run = true; });
+  get_store().open_snapshot_writer(shard, snapshot_id)->write_chunk(read_chunk(*open_reader(shard)), [&] {
+    has_run = true;
+  });
   wait_for_action()();
   EXPECT_FALSE(has_run);
   EXPECT_EQ(count_segments(*get_store().open_snapshot_writer(shard, snapshot_id)), 0);
