@@ -31,6 +31,14 @@ constexpr InodeId make_inode_id(ShardId home, ShardId allocator, std::uint64_t c
   return InodeId{(shards << inode_counter_bit_count) | counter};
 }
 
+constexpr ShardId get_allocator_shard(InodeId inode) {
+  return static_cast<ShardId>((std::to_underlying(inode) >> inode_counter_bit_count) % max_shard_count);
+}
+
+constexpr std::uint64_t get_inode_counter(InodeId inode) {
+  return std::to_underlying(inode) % (std::uint64_t{1} << inode_counter_bit_count);
+}
+
 constexpr ShardId get_home_shard(InodeId inode) {
   return static_cast<ShardId>(std::to_underlying(inode) >> (shard_id_bit_count + inode_counter_bit_count));
 }

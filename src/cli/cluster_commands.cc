@@ -32,7 +32,7 @@ void add_settings_options(const Command& command, ClusterSettings& settings) {
   command.add_count("--failure-tolerance", settings.failure_tolerance,
                     "Servers that may fail at once (default: any minority)");
   command.add_count("--shards", settings.shard_count,
-                    "Number of shards; it never changes (default: 4 for each server)");
+                    "Number of shards; it never changes (default: 4 for each server, at least 32)");
   add_racks_option(command, settings.racks);
 }
 

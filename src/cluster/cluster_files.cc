@@ -17,6 +17,8 @@ namespace {
 
 constexpr std::uint32_t shard_count_per_server = 4;
 constexpr std::uint32_t port_count_per_server = 3;  // Clients, peers and metrics.
+/// The shard count never changes, and a cluster can grow to one leading server for each shard.
+constexpr std::uint32_t min_default_shard_count = 32;
 constexpr std::string_view server_directory_prefix = "server-";
 
 /// On its own machine a host name often resolves to a loopback address, which no other machine can reach.
@@ -28,7 +30,8 @@ Address get_listen_address(const Address& address) {
 ClusterMap create_cluster_map(std::uint32_t server_count, const ClusterSettings& settings) {
   ClusterMap map{
       .server_count = server_count,
-      .shard_count = settings.shard_count.value_or(server_count * shard_count_per_server),
+      .shard_count = settings.shard_count.value_or(
+          std::max(min_default_shard_count, server_count * shard_count_per_server)),
       .failure_tolerance = settings.failure_tolerance.value_or(get_max_failure_tolerance(server_count)),
       .lease_duration = settings.lease_ms.value_or(default_lease_ms) * 1ms,
       .name_hash_seed = read_random_seed()};

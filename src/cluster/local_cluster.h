@@ -22,7 +22,7 @@ struct ClusterSettings {
   std::optional<std::uint32_t> base_port;
   std::optional<std::uint32_t> lease_ms;
   std::optional<std::uint32_t> failure_tolerance;  ///< Default: (server count - 1) / 2.
-  std::optional<std::uint32_t> shard_count;        ///< Default: 4 for each server.
+  std::optional<std::uint32_t> shard_count;        ///< Default: 4 for each server, at least 32.
   std::vector<std::string> racks;                  ///< One for each server, or none.
 };
 

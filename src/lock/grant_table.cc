@@ -60,7 +60,8 @@ GrantTable::SimpleLock& GrantTable::get_lock(const GrantKey& key) {
   return lock;
 }
 
-GrantScope GrantTable::grant(const GrantKey& key, HolderId holder, GrantScope min_scope) {
+GrantScope GrantTable::grant(const GrantKey& key, HolderId holder, GrantScope min_scope,
+                             bool is_absent_name) {
   if (key.group == Groups::none && blocked_directories_.contains(key.inode)) return GrantScope::none;
   if (locks_.size() >= 2 * max_key_count_ && !locks_.contains(key)) return GrantScope::none;
   SimpleLock& lock = get_lock(key);
@@ -69,12 +70,17 @@ GrantScope GrantTable::grant(const GrantKey& key, HolderId holder, GrantScope mi
   if (scope < min_scope || is_being_dropped) return GrantScope::none;
   auto* holding = std::ranges::find(lock.holdings, holder, &Holding::holder);
   if (holding == lock.holdings.end()) holding = &lock.holdings.emplace_back(Holding{holder});
+  lock.may_be_absent_name = lock.may_be_absent_name || is_absent_name;
   holding->scope = std::max(holding->scope, scope);
   return scope;
 }
 
-bool GrantTable::needs_recall(const GrantKey& key) const {
-  if (leases_.is_recovering()) return true;
+bool GrantTable::needs_recall(const GrantKey& key, PriorValue prior_value) const {
+  // A valid grant has the key's current value, so a name that is absent can be granted only as absent.
+  if (leases_.is_recovering() &&
+      (prior_value == PriorValue::unknown ||
+       (prior_value == PriorValue::absent_name && inherited_absent_name_directories_.contains(key.inode))))
+    return true;
   const auto position = locks_.find(key);
   return position != locks_.end() &&
          std::ranges::any_of(position->second.holdings,
@@ -87,10 +93,13 @@ void GrantTable::transition(SimpleLock& lock, SimpleLockEvent event) {
 }
 
 void GrantTable::refresh(SimpleLock& lock) const {
-  const auto expired = std::ranges::remove_if(lock.holdings, [&](const Holding& holding) {
-    return !holding.is_recalled && !leases_.is_live(holding.holder);
-  });
-  lock.holdings.erase(expired.begin(), expired.end());
+  // A key such as the root's ownership has a holding for every server.
+  if (std::exchange(lock.expired_holder_count, leases_.get_expired_count()) != leases_.get_expired_count()) {
+    const auto expired = std::ranges::remove_if(lock.holdings, [&](const Holding& holding) {
+      return !holding.is_recalled && !leases_.is_live(holding.holder);
+    });
+    lock.holdings.erase(expired.begin(), expired.end());
+  }
   const bool can_time_out =
       lock.state == SimpleLockState::exclusive || lock.state == SimpleLockState::cooling;
   if (can_time_out && context_.scheduler.get_time() >= lock.state_end)
@@ -129,7 +138,7 @@ void GrantTable::on_recall_ended(HolderId holder, const Recall& recall) {
   SimpleLock& lock = locks_.at(recall.key);
   auto* holding = std::ranges::find(lock.holdings, holder, &Holding::holder);
   check(holding != lock.holdings.end(), "a recalled holder stays in the table until its recall ends");
-  if (recall.retains_replica) {
+  if (recall.retains_replica && leases_.is_live(holder)) {
     *holding = {holder, GrantScope::server, false};
   } else {
     lock.holdings.erase(holding);
@@ -139,7 +148,9 @@ void GrantTable::on_recall_ended(HolderId holder, const Recall& recall) {
 }
 
 void GrantTable::on_reasserted(HolderId holder, const GrantKey& key) {
-  auto& holdings = get_lock(key).holdings;
+  SimpleLock& lock = get_lock(key);
+  lock.may_be_absent_name = key.group == Groups::none;
+  auto& holdings = lock.holdings;
   if (std::ranges::count(holdings, holder, &Holding::holder) == 0)
     holdings.push_back({holder, GrantScope::clients});
 }
@@ -153,11 +164,21 @@ Task<> GrantTable::wait_for_recall(GrantKey key) {
 }
 
 Task<> GrantTable::recall_names(InodeId directory, HashRange range) {
-  co_await leases_.wait_for_recovery();
-  std::vector<GrantKey> keys;
-  std::ranges::copy_if(sweep_queue_, std::back_inserter(keys), [&](const GrantKey& key) {
+  return recall_keys([directory, range](const GrantKey& key) {
     return key.inode == directory && key.group == Groups::none && range.contains(key.name_hash);
   });
+}
+
+Task<> GrantTable::recall_absent_names(InodeId directory) {
+  return recall_keys([this, directory](const GrantKey& key) {
+    return key.inode == directory && locks_.at(key).may_be_absent_name;
+  });
+}
+
+Task<> GrantTable::recall_keys(std::function<bool(const GrantKey&)> is_selected) {
+  co_await leases_.wait_for_recovery();
+  std::vector<GrantKey> keys;
+  std::ranges::copy_if(sweep_queue_, std::back_inserter(keys), is_selected);
   for (const GrantKey& key : keys) start_recall(key, false);
   for (const GrantKey& key : keys) co_await wait_for_recall(key);
 }

@@ -11,6 +11,7 @@
 #include "lock/holder_leases.h"
 #include "lock/simple_lock.h"
 #include "protocol/layout.h"
+#include "protocol/lock_key.h"
 
 namespace fieldlock {
 
@@ -27,10 +28,13 @@ class GrantTable : private HolderLeases::Listener {
   /// Returns whether a key that was just read is worth granting: the shard is idle, or the key is popular.
   [[nodiscard]] bool admit(const GrantKey& key);
   /// Grants `key` to `holder` if its state permits a scope of at least `min_scope`.
-  [[nodiscard]] GrantScope grant(const GrantKey& key, HolderId holder, GrantScope min_scope);
+  [[nodiscard]] GrantScope grant(const GrantKey& key, HolderId holder, GrantScope min_scope,
+                                 bool is_absent_name = false);
 
   /// Returns whether a grant on `key` may exist, so that it must not be written.
-  [[nodiscard]] bool needs_recall(const GrantKey& key) const;
+  [[nodiscard]] bool needs_recall(const GrantKey& key, PriorValue prior_value = PriorValue::unknown) const;
+  /// An earlier authority may have granted absent names of `directory`. Precedes the recovery.
+  void inherit_absent_names(InodeId directory) { inherited_absent_name_directories_.insert(directory); }
   /// Starts to recall `key`. Requires a finished recovery. Grants stay suspended until record_write or a
   /// timeout.
   void start_recall(const GrantKey& key, bool retains_replicas);
@@ -38,6 +42,8 @@ class GrantTable : private HolderLeases::Listener {
   Task<> wait_for_recall(GrantKey key);
   /// Recalls every granted name of `directory` in `range`. The caller holds a NameGrantBlock.
   Task<> recall_names(InodeId directory, HashRange range);
+  /// Recalls every name of `directory` that may be granted as absent. The caller grants no more of them.
+  Task<> recall_absent_names(InodeId directory);
   void record_write(const GrantKey& key);
 
   /// If a write of `key` is imminent, waits briefly for it, so that the reader can get a replica.
@@ -64,6 +70,9 @@ class GrantTable : private HolderLeases::Listener {
     SimpleLockState state = SimpleLockState::shared;
     bool retains_replicas = false;
     bool has_writer = false;  ///< False while the key is only being evicted.
+    bool may_be_absent_name = false;
+    std::size_t expired_holder_count =
+        0;  ///< HolderLeases::get_expired_count when `holdings` was last checked.
     absl::InlinedVector<Holding, 2> holdings;
     TimePoint state_end;  ///< In the states that time out.
     TimePoint last_write_time = TimePoint::min();
@@ -73,6 +82,7 @@ class GrantTable : private HolderLeases::Listener {
   void on_reasserted(HolderId holder, const GrantKey& key) override;
   void on_recall_ended(HolderId holder, const Recall& recall) override;
 
+  Task<> recall_keys(std::function<bool(const GrantKey&)> is_selected);
   static void transition(SimpleLock& lock, SimpleLockEvent event);
   /// Drops expired holders, and applies a timeout that is due.
   void refresh(SimpleLock& lock) const;
@@ -88,6 +98,7 @@ class GrantTable : private HolderLeases::Listener {
   HolderLeases leases_;
   absl::node_hash_map<GrantKey, SimpleLock> locks_;
   std::multiset<InodeId> blocked_directories_;
+  std::set<InodeId> inherited_absent_name_directories_;
   std::deque<GrantKey> sweep_queue_;  ///< Every key of locks_.
   Timer sweep_timer_;
   std::vector<std::uint32_t> recent_read_tags_;

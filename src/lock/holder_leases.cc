@@ -18,21 +18,23 @@ HolderLeases::HolderLeases(ServerContext context, ShardId shard, ShardLog& log, 
       log_(log),
       listener_(listener),
       inherited_lease_end_(log.get_predecessor_contact_bound() +
-                           add_drift(context.cluster_map.lease_duration)) {
-  for (const ServerId server : context.cluster_map.get_members()) silent_servers_.insert(server);
-}
+                           add_drift(context.cluster_map.lease_duration)) {}
 
-void HolderLeases::start_recovery() {
-  for (const ServerId server : silent_servers_) send({server, {}}, Announcement{});
-  const TimePoint deadline =
-      std::min(context_.scheduler.get_time() + announcement_period, inherited_lease_end_);
-  recovery_timer_ = {context_.scheduler, deadline, [this] { continue_recovery(); }};
+void HolderLeases::start_recovery(const std::vector<ServerId>& registered_servers) {
+  silent_servers_.insert(registered_servers.begin(), registered_servers.end());
+  continue_recovery();
+  if (context_.cluster_map.is_large()) return;
+  for (const ServerId server : context_.cluster_map.get_members()) {
+    if (!silent_servers_.contains(server)) send({server, {}}, Announcement{});
+  }
 }
 
 void HolderLeases::continue_recovery() {
   const TimePoint time = context_.scheduler.get_time();
   if (time < inherited_lease_end_ && (!silent_servers_.empty() || time < earlier_incarnation_end_)) {
-    start_recovery();
+    for (const ServerId server : silent_servers_) send({server, {}}, Announcement{});
+    recovery_timer_ = {context_.scheduler, std::min(time + announcement_period, inherited_lease_end_),
+                       [this] { continue_recovery(); }};
     return;
   }
   context_.counters.record(silent_servers_.empty() ? "recall.recovered_by_reassertion"
@@ -45,6 +47,11 @@ void HolderLeases::continue_recovery() {
 
 Task<> HolderLeases::wait_for_recovery() {
   if (is_recovering_) co_await recovery_waiters_.wait(context_.scheduler);
+}
+
+bool HolderLeases::may_have_lease(ServerId server) const {
+  const auto position = holder_ids_.lower_bound({server, {}});
+  return is_recovering_ || (position != holder_ids_.end() && position->first.server == server);
 }
 
 HolderLeases::Holder& HolderLeases::add_holder(Peer peer) {
@@ -95,11 +102,13 @@ void HolderLeases::handle(Peer sender, const Reassertion& reassertion) {
     }
     if (silent_servers_.empty()) continue_recovery();
   }
-  if (!reassertion.keys.empty()) handle(sender, ReplicaRenewal{reassertion.sent_time});
+  if (reassertion.keys.empty()) return;
+  if (const std::optional<ReplicaLease> lease = renew(sender, reassertion.sent_time)) send(sender, *lease);
 }
 
 void HolderLeases::handle(Peer sender, const ReplicaRenewal& renewal) {
-  if (const std::optional<ReplicaLease> lease = renew(sender, renewal.sent_time)) send(sender, *lease);
+  if (const std::optional<ReplicaLease> lease = renew(sender, renewal.sent_time))
+    send(sender, *lease, context_.cluster_map.get_renewal_deferral());
 }
 
 void HolderLeases::handle(Peer sender, const RecallAcknowledgement& acknowledgement) {
@@ -113,9 +122,9 @@ void HolderLeases::handle(Peer sender, const RecallAcknowledgement& acknowledgem
   }
 }
 
-void HolderLeases::send(Peer peer, decltype(HolderMessage::body) body) {
-  context_.mesh.send(peer.server, Channel::holder,
-                     HolderMessage{shard_, log_.get_term(), peer.incarnation, body});
+void HolderLeases::send(Peer peer, decltype(HolderMessage::body) body, Duration max_delay) {
+  context_.mesh.send_within(max_delay, peer.server, Channel::holder,
+                            HolderMessage{shard_, log_.get_term(), peer.incarnation, body});
 }
 
 void HolderLeases::check_holders() {

@@ -7,6 +7,7 @@
 #include <map>
 #include <optional>
 #include <set>
+#include <vector>
 
 #include "base/future.h"
 #include "mesh/server_context.h"
@@ -32,8 +33,8 @@ class HolderLeases {
 
   HolderLeases(ServerContext context, ShardId shard, ShardLog& log, Listener& listener);
 
-  /// Announces this authority. Call it once the authority can serve.
-  void start_recovery();
+  /// Announces this authority, once it can serve. Only `registered_servers` may hold earlier grants.
+  void start_recovery(const std::vector<ServerId>& registered_servers);
   /// Returns whether grants may exist that no holder has reasserted.
   [[nodiscard]] bool is_recovering() const { return is_recovering_; }
   Task<> wait_for_recovery();
@@ -43,6 +44,10 @@ class HolderLeases {
   [[nodiscard]] bool is_live(HolderId holder) const { return holders_.contains(holder); }
   /// `holder` must be live.
   [[nodiscard]] ServerId get_server(HolderId holder) const { return holders_.at(holder).peer.server; }
+  /// Returns whether any incarnation of `server` may have a lease of this or of an earlier authority.
+  [[nodiscard]] bool may_have_lease(ServerId server) const;
+  /// Returns the number of holders whose lease has expired.
+  [[nodiscard]] std::size_t get_expired_count() const { return holder_count_ - holders_.size(); }
 
   /// `holder` must be live. The listener learns of the end, never inside this call.
   void send_recall(HolderId holder, const GrantKey& key, bool retains_replica);
@@ -67,7 +72,7 @@ class HolderLeases {
   void handle(Peer sender, const Reassertion& reassertion);
   void handle(Peer sender, const ReplicaRenewal& renewal);
   void handle(Peer sender, const RecallAcknowledgement& acknowledgement);
-  void send(Peer peer, decltype(HolderMessage::body) body);
+  void send(Peer peer, decltype(HolderMessage::body) body, Duration max_delay = {});
   /// Ends the recovery if it can, and otherwise announces again to the servers that have not answered.
   void continue_recovery();
   /// Expires holders and repeats recalls.

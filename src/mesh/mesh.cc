@@ -19,7 +19,7 @@ Mesh::Mesh(Scheduler& scheduler, Transport& transport, Peer self, std::uint32_t 
   schedule_epoch_advance();
 }
 
-std::string& Mesh::prepare_outbox(ServerId server, Urgency urgency) {
+std::string& Mesh::prepare_outbox(ServerId server, Duration max_delay) {
   PeerState& peer = peers_.at(std::to_underlying(server));
   if (server == self_.server) return peer.outbox;
   if (peer.outbox.size() >= max_outbox_bytes) send_frame(server);
@@ -28,8 +28,8 @@ std::string& Mesh::prepare_outbox(ServerId server, Urgency urgency) {
                    FrameHeader{self_.incarnation, ++peer.sent_frame_count, peer.gap_count, request_epoch_});
   }
   if (peer.send_deadline == TimePoint::max()) pending_servers_.push_back(server);
-  const Duration delay = urgency == Urgency::deferred ? max_deferral : Duration{};
-  peer.send_deadline = std::min(peer.send_deadline, scheduler_.get_time() + delay);
+  ++sent_message_count_;
+  peer.send_deadline = std::min(peer.send_deadline, scheduler_.get_time() + max_delay);
   return peer.outbox;
 }
 
@@ -52,8 +52,10 @@ void Mesh::flush() {
     return true;
   });
   // The timer only wakes the host, which flushes after every run of the scheduler.
-  if (!pending_servers_.empty() && !deferral_timer_.is_pending())
-    deferral_timer_ = {scheduler_, next_deadline, [] {}};
+  if (pending_servers_.empty() || (deferral_timer_.is_pending() && deferral_deadline_ <= next_deadline))
+    return;
+  deferral_deadline_ = next_deadline;
+  deferral_timer_ = {scheduler_, next_deadline, [] {}};
 }
 
 bool Mesh::accept_header(PeerState& peer, const FrameHeader& header) {

@@ -62,7 +62,13 @@ class Mesh {
 
   template <class Message>
   void send(ServerId server, Channel channel, const Message& message, Urgency urgency = Urgency::immediate) {
-    std::string& buffer = prepare_outbox(server, urgency);
+    send_within(urgency == Urgency::deferred ? max_deferral : Duration{}, server, channel, message);
+  }
+
+  /// The message leaves with the next frame to `server`, or after `max_delay`.
+  template <class Message>
+  void send_within(Duration max_delay, ServerId server, Channel channel, const Message& message) {
+    std::string& buffer = prepare_outbox(server, max_delay);
     append_encoded(buffer, channel);
     append_encoded(buffer, message);
   }
@@ -77,6 +83,9 @@ class Mesh {
   void flush();
 
   [[nodiscard]] Peer get_self() const { return self_; }
+
+  /// Returns the number of messages sent to other servers.
+  [[nodiscard]] std::uint64_t get_sent_message_count() const { return sent_message_count_; }
 
   /// Returns when a frame from `server` last arrived; TimePoint::min() if none has.
   [[nodiscard]] TimePoint get_last_receive_time(ServerId server) const;
@@ -114,7 +123,7 @@ class Mesh {
     TimePoint last_receive_time = TimePoint::min();
   };
 
-  std::string& prepare_outbox(ServerId server, Urgency urgency);
+  std::string& prepare_outbox(ServerId server, Duration max_delay);
   void send_frame(ServerId server);
   static bool accept_header(PeerState& peer, const FrameHeader& header);
   static bool dispatch(Peer sender, Decoder& decoder, const Handler& handler);
@@ -128,6 +137,8 @@ class Mesh {
   std::string local_frame_;
   std::uint32_t request_epoch_ = 1;
   Timer epoch_timer_;
+  std::uint64_t sent_message_count_ = 0;
+  TimePoint deferral_deadline_;  ///< Of deferral_timer_.
   Timer deferral_timer_;
 };
 

@@ -100,11 +100,19 @@ Status MutationPlanner::check_removal(const NameSlot& slot, bool is_directory) {
 
 namespace {
 
+PriorValue get_prior_value(Planner& planner, const NameSlot& slot) {
+  if (!slot.entry) return PriorValue::absent_name;
+  const ShardNamespace& space = planner.get_workspace().get_namespace();
+  return slot.shard == space.shard && space.is_created_in_term(slot.entry->inode)
+             ? PriorValue::created_in_term
+             : PriorValue::unknown;
+}
+
 void lock_name_for_write(Planner& planner, const NameSlot& slot) {
   const std::uint64_t name_hash =
       planner.get_workspace().get_namespace().hash_name(slot.target->inode, slot.target->name);
   planner.lock(LockKey::for_name(slot.target->inode, slot.shard, name_hash), LockMode::exclusive,
-               LockIntent::write);
+               LockIntent::write, get_prior_value(planner, slot));
 }
 
 }  // namespace

@@ -4,14 +4,17 @@
 
 namespace fieldlock {
 
-void Planner::lock(const LockKey& key, LockMode mode, LockIntent intent) {
+void Planner::lock(const LockKey& key, LockMode mode, LockIntent intent, PriorValue prior_value) {
   if (key.shard != get_shard()) remote_work_[key.shard];
   auto* position = std::ranges::lower_bound(locks_, key, {}, &LockRequest::key);
   if (position == locks_.end() || position->key != key) {
-    locks_.insert(position, {key, mode, intent});
+    locks_.insert(position, {key, mode, intent, prior_value});
     return;
   }
   if (position->mode != mode) position->mode = LockMode::exclusive;
+  // A key is written twice only for two names with one hash.
+  if (intent >= LockIntent::write)
+    position->prior_value = position->intent < LockIntent::write ? prior_value : PriorValue::unknown;
   position->intent = std::max(position->intent, intent);
 }
 

@@ -64,7 +64,8 @@ class Planner {
   [[nodiscard]] PlanInputs& get_inputs() { return *inputs_; }
 
   /// Requests on one key combine into the strongest.
-  void lock(const LockKey& key, LockMode mode, LockIntent intent = LockIntent::none);
+  void lock(const LockKey& key, LockMode mode, LockIntent intent = LockIntent::none,
+            PriorValue prior_value = PriorValue::unknown);
 
   /// A `guess` that is usually right saves the round trip that would fetch a remote fact.
   template <class TypedQuery, class Fact = typename TypedQuery::Fact>

@@ -58,6 +58,16 @@ std::string make_key(RowKind kind, const TransactionId& transaction) {
   return key;
 }
 
+std::string make_holder_key(ServerId server) {
+  std::string key = make_key(RowKind::holder);
+  append_big_endian(key, std::to_underlying(server), sizeof(server));
+  return key;
+}
+
+ServerId parse_holder_key(std::string_view key) {
+  return static_cast<ServerId>(parse_big_endian(key.substr(1)));
+}
+
 std::string make_link_key(InodeId inode, std::uint64_t link_id) {
   std::string key = make_key(RowKind::link, inode);
   append_big_endian(key, link_id);

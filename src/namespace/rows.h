@@ -27,11 +27,13 @@ enum class RowKind : char {
   allocator = 'a',      ///< The first counter value that is not reserved.
   decision = 'd',       ///< transaction: the participants of a commit that are not known to have applied it
   expired_epoch = 'e',  ///< The latest request epoch whose results were dropped.
+  holder = 'h',         ///< server: nothing; present while the server may hold replicas of the shard
+  absent_names = 'n',   ///< directory: nothing; present while absent names of it may be granted
   prepared = 'p',       ///< transaction: PreparedWork
   result = 'r',         ///< client, slot: sequence, ResultRow
   unreported = 'u',     ///< directory: nothing; present while PartRow::is_unreported
 };
-inline constexpr std::string_view recovered_row_kinds = "adepru";
+inline constexpr std::string_view recovered_row_kinds = "adehnpru";
 
 struct InodeRow {
   FileType type = FileType::file;
@@ -97,12 +99,14 @@ struct DirectoryRow {
 std::string make_key(RowKind kind);
 std::string make_key(RowKind kind, InodeId inode);
 std::string make_key(RowKind kind, const TransactionId& transaction);
+std::string make_holder_key(ServerId server);
 std::string make_link_key(InodeId inode, std::uint64_t link_id);
 std::string make_result_key(ClientId client, std::uint64_t slot);
 /// `name_hash` may be name_hash_end, for the end of a range.
 std::string make_entry_key(InodeId directory, std::uint64_t name_hash, std::string_view name);
 
 InodeId parse_inode_key(std::string_view key);
+ServerId parse_holder_key(std::string_view key);
 TransactionId parse_transaction_key(std::string_view key);
 std::pair<ClientId, std::uint64_t> parse_result_key(std::string_view key);
 ListPosition parse_entry_key(std::string_view key);

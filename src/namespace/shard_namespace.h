@@ -15,22 +15,26 @@ class NumberAllocator {
  public:
   explicit NumberAllocator(ShardState& state) : state_(state) {}
 
-  void restore(std::uint64_t reserved_end) { next_ = reserved_end_ = reserved_end; }
+  void restore(std::uint64_t reserved_end) { first_ = next_ = reserved_end_ = reserved_end; }
   /// The value is greater than any that a committed change of this shard used.
   [[nodiscard]] std::uint64_t allocate();
+  /// Returns the lowest value of this term.
+  [[nodiscard]] std::uint64_t get_first() const { return first_; }
 
  private:
   ShardState& state_;
   std::uint64_t next_ = std::to_underlying(root_inode) + 1;
   std::uint64_t reserved_end_ = next_;
+  std::uint64_t first_ = next_;
 };
 
 /// What a change did to one part, for the background work that follows it.
 struct PartChange {
   InodeId directory{};
   bool became_unreported = false;
-  /// The fragment that gained or lost a name, if any.
+  /// The fragment that gained or lost a name, or accounted the totals of a subdirectory, if any.
   std::optional<PartRow::OwnedFragment> fragment;
+  bool is_totals_report = false;
 };
 
 /// One shard's share of the namespace, during one term of its leader.
@@ -45,6 +49,11 @@ struct ShardNamespace {
   std::uint64_t layout_change_count = 0;
   /// Runs in the middle of a change, so it must not write to the state.
   std::function<void(const PartChange&)> on_part_changed;
+
+  /// Returns whether this authority chose the number `inode`, which no earlier one can have granted.
+  [[nodiscard]] bool is_created_in_term(InodeId inode) const {
+    return get_allocator_shard(inode) == shard && get_inode_counter(inode) >= numbers.get_first();
+  }
 
   [[nodiscard]] std::uint64_t hash_name(InodeId directory, std::string_view name) const {
     return fieldlock::hash_name(cluster_map.name_hash_seed, directory, name);

@@ -182,6 +182,8 @@ void Node::flush() { components_->flush(); }
 
 Counters& Node::get_counters() { return components_->counters; }
 
+std::uint64_t Node::get_sent_message_count() const { return components_->mesh.get_sent_message_count(); }
+
 StatusResult Node::get_status() { return components_->get_status(); }
 
 NodeMetrics Node::get_metrics() { return components_->inspector.get_metrics(get_status()); }

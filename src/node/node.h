@@ -50,6 +50,8 @@ class Node {
   void flush();
 
   [[nodiscard]] Counters& get_counters();
+  /// Returns the number of messages sent to other servers.
+  [[nodiscard]] std::uint64_t get_sent_message_count() const;
   [[nodiscard]] StatusResult get_status();
   [[nodiscard]] NodeMetrics get_metrics();
   [[nodiscard]] const ClusterMap& get_cluster_map() const;

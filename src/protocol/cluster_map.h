@@ -14,6 +14,7 @@ namespace fieldlock {
 inline constexpr std::uint32_t protocol_version = 1;
 inline constexpr std::size_t max_client_frame_bytes = std::size_t{8} << 20U;
 inline constexpr std::size_t max_server_frame_bytes = std::size_t{64} << 20U;
+inline constexpr std::uint32_t max_small_cluster_server_count = 32;
 
 /// The settings that all servers of a cluster share.
 struct ClusterMap {
@@ -34,9 +35,16 @@ struct ClusterMap {
   /// Returns whether `server` is among those that should lead shards and serve clients.
   [[nodiscard]] bool is_active(ServerId server) const;
   [[nodiscard]] std::uint32_t get_active_server_count() const;
+  /// Returns whether most pairs of servers exchange few frames, so that background messages must be sparing.
+  [[nodiscard]] bool is_large() const { return get_active_server_count() > max_small_cluster_server_count; }
+  /// Returns how long a renewal of a replica lease, and its reply, may wait for a frame with other messages.
+  [[nodiscard]] Duration get_renewal_deferral() const {
+    return is_large() ? lease_duration / 30 : Duration{};
+  }
   /// Returns the servers that hold or are receiving shards. No other server has a replica lease.
   [[nodiscard]] std::vector<ServerId> get_members() const;
-  /// Returns whether an authority may lease replicas to `server`: every later authority knows it as a member.
+  /// Returns whether an authority may lease replicas to `server`. A departing server gets no lease, so that
+  /// no write waits for it once it is stopped.
   [[nodiscard]] bool may_renew_replica_lease(ServerId server) const;
 
   [[nodiscard]] ServerId get_preferred_leader(ShardId shard) const;

@@ -26,7 +26,8 @@ struct ReplicaLease {
   Duration duration{};
 };
 
-/// Authority to every server, from its election until that server has reasserted.
+/// Authority to each server that may hold grants, from its election until that server has reasserted. In a
+/// small cluster the other servers get one too, which spares them the search for the leader.
 struct Announcement {};
 
 /// Holder to authority, in answer to each Announcement. From now on the holder rejects leases and grants of

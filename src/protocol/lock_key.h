@@ -74,10 +74,19 @@ enum class LockIntent : std::uint8_t {
   last = write_retained,
 };
 
+/// What is known of a key before it is written. It shows which grants of earlier authorities may exist.
+enum class PriorValue : std::uint8_t {
+  unknown,
+  absent_name,
+  created_in_term,  ///< An inode that the shard's current authority created, or a name that is bound to one.
+  last = created_in_term,
+};
+
 struct LockRequest {
   LockKey key;
   LockMode mode = LockMode::shared;
   LockIntent intent = LockIntent::none;
+  PriorValue prior_value = PriorValue::unknown;  ///< Of a written name.
 
   /// Returns the grant that must be recalled first, if there is one.
   [[nodiscard]] std::optional<GrantKey> get_written_key() const {

@@ -14,7 +14,7 @@ struct KnownLeader {
   Term term{};
 };
 
-/// What the latest ServerStatus of each other server says.
+/// What the latest ServerStatus of other servers says.
 class PeerDirectory {
  public:
   PeerDirectory(ServerContext context, const RaftTiming& timing, std::size_t group_count);

@@ -21,13 +21,14 @@ struct LedShard {
   bool is_settled = false;  ///< The group is ready for the version after the sender's membership.
 };
 
-/// Sent to every member in each heartbeat interval, and when the sender's leaderships change.
+/// Sent to the StatusPeers in each heartbeat interval, and when the sender's leaderships change.
 struct ServerStatus {
   bool can_lead = false;  ///< The sender is confirmed, has a working disk and reaches a quorum.
   bool hears_receiver = false;
   std::vector<LedShard> led_shards;
   std::uint64_t membership_version = 0;
-  bool is_reply = false;  ///< To the status of a server that is no member.
+  bool expects_reply =
+      false;  ///< From a receiver that would not send its own status to the sender otherwise.
 };
 
 /// Answered with the receiver's Membership.

@@ -9,11 +9,14 @@
 #include "replication/shard_replica.h"
 #include "replication/snapshot_receiver.h"
 #include "replication/snapshot_sender.h"
+#include "replication/status_peers.h"
 
 namespace fieldlock {
 namespace {
 
 constexpr std::uint64_t ranking_reset_tick_count = 5;
+/// Below the silence timeout, after which the membership coordinator disregards a status.
+constexpr std::uint64_t progress_report_tick_count = 4;
 
 }  // namespace
 
@@ -31,6 +34,7 @@ class Replicator::Components {
                      FollowerRanking{max_server_count}},
         replicas_by_shard_(context.cluster_map.shard_count + (storage.membership_store != nullptr ? 1 : 0)),
         peers_(context, environment_.timing, replicas_by_shard_.size()),
+        status_peers_(context, peers_, environment_.timing),
         checkpointer_(environment_, replicas_, storage.store),
         snapshot_sender_(environment_, replicas_, storage.store),
         snapshot_receiver_(environment_, checkpointer_, storage.store),
@@ -133,7 +137,6 @@ class Replicator::Components {
  private:
   /// A group with a recovered state gets a replica even on a former member, which keeps its vote durable.
   void configure_replicas(std::map<ShardId, RaftState> recovered_states) {
-    members_ = context_.cluster_map.get_members();
     for (std::size_t index = 0; index < replicas_by_shard_.size(); ++index) {
       const auto shard = static_cast<ShardId>(index);
       RaftConfiguration configuration = make_raft_configuration(context_.cluster_map, shard);
@@ -145,6 +148,7 @@ class Replicator::Components {
         replicas_by_shard_[index] = replicas_.back().get();
       }
     }
+    status_peers_.configure(replicas_);
   }
 
   void adopt_membership(const Membership& membership) {
@@ -165,12 +169,7 @@ class Replicator::Components {
   bool handle_status(ServerId server, const ServerStatus& status) {
     for (const auto& replica : replicas_) replica->get_group().handle_server_heard(server);
     learner_.handle_version(server, status.membership_version);
-    // A server that is no member gets no broadcast. It learns the version and the leaders from these replies.
-    if (!std::ranges::binary_search(members_, server) && !status.is_reply) {
-      ServerStatus reply = make_status();
-      reply.is_reply = true;
-      environment_.send(server, reply);
-    }
+    if (status.expects_reply && !status_peers_.contains(server)) environment_.send(server, make_status());
     return peers_.handle_status(server, status);
   }
 
@@ -218,7 +217,9 @@ class Replicator::Components {
       coordinator_.tick(*replica);
     snapshot_sender_.tick();
     snapshot_receiver_.tick();
+    status_peers_.tick();
     broadcast_status();
+    if (tick_count_ % progress_report_tick_count == 0) report_membership_progress();
   }
 
   /// A stall that also delays the followers, as on a shared device, is no reason to move leadership.
@@ -264,10 +265,20 @@ class Replicator::Components {
   void broadcast_status() {
     environment_.has_leadership_changed = false;
     ServerStatus status = make_status();
-    for (const ServerId server : members_) {
-      if (server == self_) continue;
+    status.expects_reply = true;
+    for (const ServerId server : status_peers_.get_servers()) {
       status.hears_receiver = peers_.is_heard(server);
       environment_.send(server, status);
+    }
+  }
+
+  /// During a change of membership, its coordinator must learn from every leader that its groups are settled.
+  void report_membership_progress() {
+    const ClusterMap& cluster_map = context_.cluster_map;
+    if (std::ranges::none_of(replicas_, [&](const auto& replica) { return is_settled(*replica); })) return;
+    const ServerStatus status = make_status();
+    for (const ServerId voter : cluster_map.get_voters(cluster_map.get_membership_group())) {
+      if (voter != self_ && !status_peers_.contains(voter)) environment_.send(voter, status);
     }
   }
 
@@ -277,12 +288,12 @@ class Replicator::Components {
   ShardReplicas replicas_;
   std::vector<ShardReplica*> replicas_by_shard_;
   PeerDirectory peers_;
+  StatusPeers status_peers_;
   Checkpointer checkpointer_;
   SnapshotSender snapshot_sender_;
   SnapshotReceiver snapshot_receiver_;
   MembershipLearner learner_;
   MembershipCoordinator coordinator_;
-  std::vector<ServerId> members_;  ///< In ascending order.
   Timer tick_timer_;
   std::uint64_t tick_count_ = 0;
 };

@@ -42,7 +42,8 @@ class Replicator {
   /// Sends what was proposed, and starts a journal sync or a checkpoint if one is due. Precedes Mesh::flush.
   void flush();
 
-  /// Returns the server, possibly this one, that has acquired `shard`, whether or not this server is a voter.
+  /// Returns the server, possibly this one, that has acquired `shard`. Only a member of its group is sure to
+  /// learn of it.
   [[nodiscard]] std::optional<KnownLeader> find_leader(ShardId shard) const;
   /// Returns whether this server is confirmed in all its shards.
   [[nodiscard]] bool is_confirmed() const;

@@ -84,7 +84,7 @@ void Router::dispatch(RoutedRequest& request) {
     send_copy(request, route);
   } else {
     request.move_to(route.parked);
-    probe_leader(shard, tick_interval);
+    probe_leader(shard, get_search_interval());
   }
 }
 
@@ -209,7 +209,7 @@ void Router::run_tick() {
     ShardRoute& route = routes_[index];
     resend_lost_requests(route);
     if (!route.parked.empty()) {
-      probe_leader(static_cast<ShardId>(index), tick_interval);
+      probe_leader(static_cast<ShardId>(index), get_search_interval());
     } else if (!route.in_flight.empty() && route.in_flight.front().sent_time <= silent_since) {
       probe_leader(static_cast<ShardId>(index), silence_timeout);
     }
@@ -228,6 +228,13 @@ void Router::resend_lost_requests(ShardRoute& route) {
   }
 }
 
+// Every server may be searching for the same leader, so the interval bounds the probes that a voter receives.
+Duration Router::get_search_interval() const {
+  const std::uint32_t factor =
+      context_.cluster_map.get_active_server_count() / max_small_cluster_server_count;
+  return std::clamp(tick_interval * factor, tick_interval, silence_timeout);
+}
+
 void Router::probe_leader(ShardId shard, Duration min_interval) {
   ShardRoute& route = get_route(shard);
   if (context_.scheduler.get_time() < route.last_probe_time + min_interval) return;
@@ -237,9 +244,10 @@ void Router::probe_leader(ShardId shard, Duration min_interval) {
       (std::to_underlying(shard) * RequestTable::id_step) + RequestTable::reserved_slot_index, shard, Term{},
       ShardLayout{}};
   context_.mesh.send(route.leader, Channel::shard_request, probe);
-  const std::vector<ServerId> voters = context_.cluster_map.get_voters(shard);
-  const ServerId voter = voters[route.probe_count++ % voters.size()];
-  if (voter != route.leader) context_.mesh.send(voter, Channel::shard_request, probe);
+  std::vector<ServerId> voters = context_.cluster_map.get_voters(shard);
+  std::erase(voters, route.leader);
+  if (!voters.empty())
+    context_.mesh.send(voters[route.probe_count++ % voters.size()], Channel::shard_request, probe);
 }
 
 }  // namespace fieldlock

@@ -114,6 +114,8 @@ class Router {
   void schedule_tick();
   void run_tick();
   void resend_lost_requests(ShardRoute& route);
+  /// Returns the probe interval for a shard without a serving leader.
+  [[nodiscard]] Duration get_search_interval() const;
   void probe_leader(ShardId shard, Duration min_interval);
 
   ServerContext context_;

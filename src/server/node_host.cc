@@ -89,7 +89,7 @@ void NodeHost::log_status_change() {
   const StatusResult status = node_.get_status();
   if (std::exchange(membership_version_, status.membership.version) != status.membership.version) {
     peer_thread_.get_loop().post(
-        [this, membership = status.membership] { peers_.forget_removed_servers(membership); });
+        [this, membership = status.membership] { peers_.update_membership(membership); });
   }
   std::string text =
       fmt::format("{}, leading {} shards", status.is_up ? "up" : "catching up", status.led_shard_count);

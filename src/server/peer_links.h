@@ -16,38 +16,57 @@
 
 namespace fieldlock {
 
-/// One connection to each other server; the server with the higher id connects. Each end first sends its
-/// protocol version and cluster settings. An empty frame is a keepalive, and a silent connection is replaced,
-/// because after a partition TCP's own backoff would keep it silent long after the network has healed.
+/// At most one connection to each other server, opened by the first frame from either end and closed when it
+/// is idle. Each end first sends its protocol version and cluster settings. An empty frame acknowledges
+/// frames that get no other answer. A connection without an answer is replaced, because after a partition
+/// TCP's own backoff would keep it silent long after the network has healed.
 class PeerLinks {
  public:
   using FrameHandler = std::function<void(ServerId, std::string_view frame)>;
 
   PeerLinks(EventLoop& loop, TlsContext tls, const ServerConfig& config, Descriptor listening_socket,
-            FrameHandler handler);
+            FrameHandler handler, Duration idle_timeout = 120s);
 
-  /// Drops `frame` if the link is down or its queue is full.
+  /// Drops `frame` if `server` is unreachable or its queue is full.
   void send_frame(ServerId server, std::string_view frame);
   /// Replaces the connection on which `server` sent a malformed frame.
   void reject_link(ServerId server) { close_link(server, {CloseCause::protocol, "malformed frame"}); }
-  /// Stops reconnecting to the servers that have left `membership` permanently.
-  void forget_removed_servers(const Membership& membership);
+  /// Learns the addresses of added servers, and stops connecting to those that have left permanently.
+  void update_membership(const Membership& membership);
 
  private:
+  /// Ticks are counted, so that a pause of this process does not count as silence of its peers.
+  struct Activity {
+    std::uint64_t received_byte_count = 0;  ///< At the last tick.
+    bool has_received_frame = false;        ///< Since the last tick.
+    bool has_received_keepalive = false;    ///< Since the last tick.
+    /// Since the first frame that the peer has not answered, and that this server has not answered.
+    std::optional<std::uint32_t> silent_tick_count;
+    std::optional<std::uint32_t> unanswered_tick_count;
+    std::uint32_t idle_tick_count = 0;
+  };
+
   struct Link {
     Connection connection;
     bool is_established = false;  ///< The peer's greeting was accepted.
-    bool has_sent_since_tick = false;
-    std::uint32_t silent_tick_count = 0;
-    std::uint64_t received_byte_count = 0;  ///< At the last tick.
-    Duration reconnect_delay{};
+    /// When this server began to connect; absent for an accepted connection.
+    std::optional<TimePoint> connect_time;
+    std::vector<std::string> pending_frames;  ///< They wait for the greeting.
+    std::size_t pending_byte_count = 0;
+    Activity activity;
+    Duration reconnect_delay{};  ///< Zero unless the last connection failed.
     Timer reconnect_timer;
   };
 
-  Link& get_link(ServerId server) { return links_[std::to_underlying(server)]; }
+  Link& get_link(ServerId server);
+  [[nodiscard]] ConnectionOptions make_connection_options(std::string peer_name) const;
+  void queue_pending_frame(ServerId server, std::string_view frame);
+  /// Returns whether the connection that this server opened is preferred to one that `server` opened.
+  [[nodiscard]] bool keeps_own_connection(ServerId server);
+  void check_link(ServerId server);
   void connect_link(ServerId server);
   void accept_socket(OrError<Descriptor> socket, const SocketAddress& remote);
-  /// Moves an authenticated connection to its link. Returns nothing if its certificate is not of such a peer.
+  /// Moves an authenticated connection to its link. Returns nothing if it is refused.
   std::optional<ServerId> adopt_connection(std::uint64_t accept_sequence);
   void receive_frame(ServerId server, std::string_view frame);
   void close_link(ServerId server, const CloseReason& reason);
@@ -61,8 +80,9 @@ class PeerLinks {
   std::set<ServerId> removed_servers_;
   std::string greeting_;
   FrameHandler handler_;
+  Duration idle_timeout_;
   ThrottledLog log_;
-  std::deque<Link> links_;  ///< Grows when a server with a new id connects.
+  std::deque<Link> links_;  ///< By server; grows on demand.
   std::uint64_t accepted_count_ = 0;
   std::map<std::uint64_t, Connection> handshaking_connections_;  ///< By accept sequence.
   Timer tick_timer_;

@@ -8,6 +8,9 @@ namespace fieldlock {
 namespace {
 
 constexpr int renewal_count_per_lease = 10;
+constexpr int large_cluster_renewal_count_per_lease = 5;
+/// With leases from more shards than this, client grants keep no unused replicas. That bounds the renewals.
+constexpr std::size_t max_idle_leased_shard_count = 256;
 /// Larger xattrs are read from the authority each time, which bounds the size of a replica.
 constexpr std::size_t max_replicated_xattr_bytes = 2048;
 
@@ -150,12 +153,15 @@ void ReplicaHolder::send_reassertion(ServerId leader, ShardId shard, Term term) 
 }
 
 void ReplicaHolder::renew_leases() {
+  const bool keeps_client_grants = std::exchange(leased_shard_count_, 0) <= max_idle_leased_shard_count;
   for (std::size_t index = 0; index < shards_.size(); ++index) {
     const auto shard = static_cast<ShardId>(index);
     discard_if_lapsed(shard);
+    replicas_.discard_set_if_idle(shard, keeps_client_grants);
     if (replicas_.get_set(shard).is_empty() && !leases_.has_revocations(shard)) continue;
-    context_.mesh.send(
-        router_.get_leader(shard), Channel::issuer,
+    ++leased_shard_count_;
+    context_.mesh.send_within(
+        context_.cluster_map.get_renewal_deferral(), router_.get_leader(shard), Channel::issuer,
         IssuerMessage{shard, shards_[index].term, ReplicaRenewal{context_.scheduler.get_time()}});
   }
   replicas_.sweep();
@@ -163,8 +169,9 @@ void ReplicaHolder::renew_leases() {
 }
 
 void ReplicaHolder::schedule_renewal() {
-  renewal_timer_ = {context_.scheduler, context_.cluster_map.lease_duration / renewal_count_per_lease,
-                    [this] { renew_leases(); }};
+  const ClusterMap& cluster_map = context_.cluster_map;
+  const int count = cluster_map.is_large() ? large_cluster_renewal_count_per_lease : renewal_count_per_lease;
+  renewal_timer_ = {context_.scheduler, cluster_map.lease_duration / count, [this] { renew_leases(); }};
 }
 
 }  // namespace fieldlock

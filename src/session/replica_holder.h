@@ -49,6 +49,7 @@ class ReplicaHolder {
   ClientLeases& leases_;
   TimePoint start_time_;
   std::vector<ShardState> shards_;
+  std::size_t leased_shard_count_ = 0;  ///< At the last renewal.
   Timer renewal_timer_;
 };
 

@@ -11,6 +11,8 @@ constexpr std::size_t max_sweep_item_count = 4096;
 constexpr Duration sweep_interval = 200us;
 /// A replica lease with less than 1 / ending_lease_divisor of lease_duration left supports no client grants.
 constexpr int ending_lease_divisor = 3;
+/// A set is idle after this many lease durations without a use.
+constexpr int max_unused_lease_count = 2;
 
 }  // namespace
 
@@ -95,6 +97,25 @@ void ReplicaTable::discard_set(ShardId shard) {
   schedule_sweep();
 }
 
+void ReplicaTable::discard_set_if_idle(ShardId shard, bool keeps_client_grants) {
+  ReplicaSet& set = get_set(shard);
+  const TimePoint time = context_.scheduler.get_time();
+  if (set.is_empty() ||
+      time < set.last_use_time + max_unused_lease_count * context_.cluster_map.lease_duration)
+    return;
+  const auto has_holder = [&](const Replica& replica) {
+    return std::ranges::any_of(replica.client_grants, [&](const ClientGrant& grant) {
+      return leases_.find_holder(grant) != nullptr;
+    });
+  };
+  if (keeps_client_grants && std::ranges::any_of(set.granted, has_holder)) {
+    set.last_use_time = time;
+    return;
+  }
+  context_.counters.record("session.idle_replicas_discarded");
+  discard_set(shard);
+}
+
 void ReplicaTable::append_keys(ShardId shard, std::vector<GrantKey>& keys) const {
   const auto append_list = [&](const auto& replicas) {
     for (const Replica& replica : replicas) keys.push_back(replica.key);
@@ -146,6 +167,7 @@ bool ReplicaTable::is_lease_ending(const ReplicaSet& set) const {
 }
 
 void ReplicaTable::mark_used(Replica& replica) {
+  replica.set->last_use_time = context_.scheduler.get_time();
   replica.eviction_hook.unlink();
   eviction_order_.push_back(replica);
 }

@@ -41,6 +41,7 @@ using GroupReplicas = std::array<ReplicaReference, simple_groups.size()>;
 struct ReplicaSet {
   ShardId shard{};
   TimePoint expiry = TimePoint::min();
+  TimePoint last_use_time;
   bool is_discarded = false;
   IntrusiveList<Replica, &Replica::set_hook> granted;  ///< Those with client grants.
   IntrusiveList<Replica, &Replica::set_hook> ungranted;
@@ -69,6 +70,9 @@ class ReplicaTable {
   [[nodiscard]] ReplicaSet& get_set(ShardId shard) { return *sets_.at(std::to_underlying(shard)); }
   /// Invalidates the replicas of `shard` at once. The sweep erases them.
   void discard_set(ShardId shard);
+  /// Discards the replicas of `shard` if none was used for a while, which ends their renewals. With
+  /// `keeps_client_grants`, a grant to a client that has a lease counts as a use.
+  void discard_set_if_idle(ShardId shard, bool keeps_client_grants);
   /// Appends the keys of the shard's valid replicas, and of discarded ones that still have client grants.
   void append_keys(ShardId shard, std::vector<GrantKey>& keys) const;
 

@@ -24,6 +24,8 @@ Authority::Authority(const AuthorityEnvironment& environment, ShardId shard, Sha
              .locks = locks_,
              .on_part_changed = [this](const PartChange& change) { handle_part_change(change); }},
       grants_(context_, shard, log, environment.options.max_granted_key_count),
+      holders_(context_, state_, grants_.get_leases()),
+      absent_names_(context_, state_, grants_, environment.options),
       barrier_(context_, space_, grants_),
       participant_(context_, environment.router, space_, barrier_),
       coordinator_(context_, environment.router, environment.replicas, space_, barrier_),
@@ -32,7 +34,7 @@ Authority::Authority(const AuthorityEnvironment& environment, ShardId shard, Sha
       reporter_(
           context_, environment.router, space_,
           [this](InodeId directory, const DirectoryRow& row) { balancer_.consider_merge(directory, row); }),
-      reads_(space_, grants_, gatherer_),
+      reads_(space_, grants_, holders_, absent_names_, gatherer_),
       mutations_(coordinator_, environment.options.max_mutation_count) {
   tasks_.spawn(recover());
 }
@@ -43,7 +45,7 @@ Task<> Authority::recover() {
   if (space_.shard == get_home_shard(root_inode)) co_await create_root();
   is_serving_ = true;
   context_.counters.record("shard.authority_started");
-  grants_.get_leases().start_recovery();
+  grants_.get_leases().start_recovery(holders_.get_servers());
   co_await expire_results();
 }
 
@@ -56,6 +58,10 @@ void Authority::restore_row(const KeyValue& row) {
                                   decode_row<std::vector<ShardId>>(row.value));
     case RowKind::expired_epoch:
       return space_.results.restore_expired_epoch(decode_row<std::uint32_t>(row.value));
+    case RowKind::holder:
+      return holders_.restore(row.key);
+    case RowKind::absent_names:
+      return absent_names_.restore(parse_inode_key(row.key));
     case RowKind::prepared:
       return participant_.restore(parse_transaction_key(row.key), decode_row<PreparedWork>(row.value));
     case RowKind::result:
@@ -89,7 +95,9 @@ Task<> Authority::expire_results() {
 
 void Authority::handle_part_change(const PartChange& change) {
   if (change.became_unreported) reporter_.start_reporting(change.directory);
-  if (change.fragment) balancer_.consider_split(change.directory, *change.fragment);
+  if (!change.fragment) return;
+  if (!change.is_totals_report) absent_names_.record_name_change(change.directory);
+  balancer_.consider_split(change.directory, *change.fragment);
 }
 
 bool Authority::is_quiescent() const {

@@ -61,6 +61,8 @@ class Authority {
   LockTable locks_;
   ShardNamespace space_;
   GrantTable grants_;
+  HolderRegistry holders_;
+  AbsentNameRegistry absent_names_;
   WriteBarrier barrier_;
   Participant participant_;
   Coordinator coordinator_;

@@ -13,6 +13,8 @@ struct AuthorityOptions {
   std::size_t max_granted_key_count = 65'536;
   /// Memory for rows that were read from the store, and as much again for checkpointed writes.
   std::size_t max_cached_bytes = std::size_t{8} << 20U;
+  /// A directory's absent names are not granted while its names on the shard change more often than this.
+  std::uint32_t max_absent_grant_changes_per_second = 32;
   /// Mutations in progress. More are refused.
   std::size_t max_mutation_count = 32'768;
   /// A fragment splits at this size, until its directory is spread over the servers.

@@ -26,12 +26,13 @@ std::optional<Fragment> find_mergeable_fragment(const Layout& layout) {
 
 FragmentBalancer::FragmentBalancer(Coordinator& coordinator, GrantTable& grants,
                                    const AuthorityOptions& options)
-    : coordinator_(coordinator),
-      grants_(grants),
-      options_(options),
-      max_split_depth_(static_cast<std::uint8_t>(std::bit_width(
-          std::min(coordinator.context.cluster_map.get_active_server_count(), max_automatic_fragment_count) -
-          1))) {}
+    : coordinator_(coordinator), grants_(grants), options_(options) {}
+
+// Follows the membership, so that directories spread over the servers that a cluster gains.
+int FragmentBalancer::get_max_split_depth() const {
+  const std::uint32_t server_count = coordinator_.context.cluster_map.get_active_server_count();
+  return std::bit_width(std::min(server_count, max_automatic_fragment_count) - 1);
+}
 
 bool FragmentBalancer::count_change(InodeId directory) {
   const TimePoint time = coordinator_.context.scheduler.get_time();
@@ -43,7 +44,7 @@ bool FragmentBalancer::count_change(InodeId directory) {
 }
 
 void FragmentBalancer::consider_split(InodeId directory, const PartRow::OwnedFragment& fragment) {
-  if (fragment.range.depth >= max_split_depth_) return;
+  if (fragment.range.depth >= get_max_split_depth()) return;
   const bool is_busy = count_change(directory);
   if ((is_busy || fragment.entry_count >= options_.split_entry_count) && moving_.insert(directory).second) {
     tasks_.spawn(move_fragment(FragmentMove::Kind::split, directory, fragment.range));

@@ -25,6 +25,7 @@ class FragmentBalancer {
   [[nodiscard]] bool is_idle() const { return moving_.empty(); }
 
  private:
+  [[nodiscard]] int get_max_split_depth() const;
   [[nodiscard]] bool count_change(InodeId directory);
   [[nodiscard]] bool is_nearly_empty(const DirectoryRow& row) const;
   /// The caller has added `directory` to moving_.
@@ -34,7 +35,6 @@ class FragmentBalancer {
   Coordinator& coordinator_;
   GrantTable& grants_;
   AuthorityOptions options_;
-  std::uint8_t max_split_depth_;
   std::set<InodeId> moving_;
   absl::flat_hash_map<InodeId, std::uint64_t> change_counts_;  ///< Since change_window_start_.
   TimePoint change_window_start_;

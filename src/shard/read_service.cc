@@ -82,6 +82,11 @@ Task<ReadService::Evaluation> ReadService::evaluate_decided(const ShardRead& rea
 
 Task<ShardReplyBody> ReadService::handle(Peer sender, ShardRead read) {
   Evaluation evaluation = co_await evaluate_decided(read);
+  if (const LogIndex index = read.sent_time ? register_grants(sender.server, evaluation) : 0;
+      !space_.state.is_committed(index)) {
+    co_await space_.state.wait_for_commit(index);
+    evaluation = co_await evaluate_decided(read);
+  }
   if (evaluation.is_wrong_shard) co_return WrongShard{};
 
   std::optional<DirstatGroup> statistics;
@@ -116,9 +121,17 @@ Task<ShardReplyBody> ReadService::handle(Peer sender, ShardRead read) {
   co_return std::move(evaluation.result);
 }
 
+LogIndex ReadService::register_grants(ServerId server, const Evaluation& evaluation) {
+  const LogIndex index = holders_.register_server(server);
+  if (!evaluation.name_key || evaluation.result.binding) return index;
+  return std::max(index, absent_names_.register_directory(evaluation.name_key->inode));
+}
+
 void ReadService::add_grants(Peer sender, TimePoint sent_time, Evaluation& evaluation) {
   ShardReadResult& result = evaluation.result;
-  if (!evaluation.name_key && !result.value) return;
+  if ((!evaluation.name_key && !result.value) || !holders_.may_grant_to(sender.server)) return;
+  const bool is_absent_name = evaluation.name_key && !result.binding;
+  if (is_absent_name && !absent_names_.may_grant_in(evaluation.name_key->inode)) return;
   const auto is_directory = [](const auto& inode) { return inode.type == FileType::directory; };
   const bool is_on_path =
       result.binding ? is_directory(*result.binding) : result.value && is_directory(result.value->attributes);
@@ -136,7 +149,8 @@ void ReadService::add_grants(Peer sender, TimePoint sent_time, Evaluation& evalu
   if (name) {
     // Under a name that is about to change, a grant on the inode would only have to be recalled too.
     if (space_.locks.has_writer(*evaluation.name_key)) return;
-    result.is_name_granted = grants_.grant(*name, holder, GrantScope::clients) != GrantScope::none;
+    result.is_name_granted =
+        grants_.grant(*name, holder, GrantScope::clients, is_absent_name) != GrantScope::none;
   }
   if (!result.value) return;
   const Attributes& attributes = result.value->attributes;

@@ -5,6 +5,8 @@
 #include "lock/grant_table.h"
 #include "namespace/workspace.h"
 #include "protocol/shard_messages.h"
+#include "shard/absent_name_registry.h"
+#include "shard/holder_registry.h"
 #include "totals/gatherer.h"
 
 namespace fieldlock {
@@ -16,8 +18,9 @@ namespace fieldlock {
 /// coordinators may have acknowledged them. A reply must be sent without suspension, to precede any recall.
 class ReadService {
  public:
-  ReadService(ShardNamespace& space, GrantTable& grants, Gatherer& gatherer)
-      : space_(space), grants_(grants), gatherer_(gatherer) {}
+  ReadService(ShardNamespace& space, GrantTable& grants, HolderRegistry& holders,
+              AbsentNameRegistry& absent_names, Gatherer& gatherer)
+      : space_(space), grants_(grants), holders_(holders), absent_names_(absent_names), gatherer_(gatherer) {}
 
   Task<ShardReplyBody> handle(Peer sender, ShardRead read);
   Task<ShardReplyBody> handle(ShardTotals read);
@@ -38,6 +41,8 @@ class ReadService {
                       LockTable::PrepareSequence arrival, Evaluation& evaluation) const;
   /// Evaluates `read` once no earlier transaction is undecided on its keys.
   Task<Evaluation> evaluate_decided(const ShardRead& read);
+  /// Returns the index whose commit permits grants of `evaluation` to `server`.
+  LogIndex register_grants(ServerId server, const Evaluation& evaluation);
   void add_grants(Peer sender, TimePoint sent_time, Evaluation& evaluation);
   /// Yields what `compute` does, or the error that says why `directory` is none.
   template <class Result, class Computation>
@@ -45,6 +50,8 @@ class ReadService {
 
   ShardNamespace& space_;
   GrantTable& grants_;
+  HolderRegistry& holders_;
+  AbsentNameRegistry& absent_names_;
   Gatherer& gatherer_;
 };
 

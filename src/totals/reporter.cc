@@ -143,6 +143,11 @@ Task<std::optional<ReportOutcome>> Reporter::handle(TotalsReport report) {
   if (outcome != ReportOutcome::accounted) co_return outcome;
   workspace.commit();
   context_.counters.record("report.totals_accounted");
+  // Reports count as load, so that a directory with many busy subdirectories splits over the servers.
+  if (std::optional<PartRow> part = workspace.read_part(report.parent)) {
+    if (const auto* fragment = part->find_fragment(space_.hash_name(report.parent, report.name)))
+      space_.on_part_changed({report.parent, false, *fragment, true});
+  }
   co_await space_.state.wait_for_commit_lazily(space_.state.get_latest_index());
   co_return outcome;
 }

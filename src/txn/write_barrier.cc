@@ -59,7 +59,11 @@ class WriteBarrier::QueuePosition {  // NOLINT(cppcoreguidelines-special-member-
 bool WriteBarrier::is_blocked(Workspace& workspace, ClientId client,
                               std::span<const LockRequest> locks) const {
   return std::ranges::any_of(locks, [&](const LockRequest& request) {
-    if (const auto key = request.get_written_key(); key && grants_.needs_recall(*key)) return true;
+    if (const auto key = request.get_written_key()) {
+      const bool is_new_inode = key->group != Groups::none && space_.is_created_in_term(key->inode);
+      if (grants_.needs_recall(*key, is_new_inode ? PriorValue::created_in_term : request.prior_value))
+        return true;
+    }
     if (!concerns_explicit_locks(request)) return false;
     const std::optional<InodeRow> row = workspace.read_inode(request.key.inode);
     return row &&

@@ -4,13 +4,15 @@ namespace fieldlock::simulation {
 namespace {
 
 ClusterMap draw_cluster_map(Random& random) {
-  constexpr std::array<std::uint32_t, 6> server_counts{1, 3, 4, 5, 7, 16};
+  constexpr std::array<std::uint32_t, 8> server_counts{1, 3, 4, 5, 7, 12, 16, 36};
   ClusterMap map;
-  map.server_count = server_counts.at(random.pick_weighted({10, 100, 6, 72, 11, 1}));
+  map.server_count = server_counts.at(random.pick_weighted({10, 100, 6, 72, 11, 8, 1, 1}));
   map.shard_count = map.server_count * (map.server_count <= 3 ? random.pick({1U, 1U, 2U}) : 1U);
   if (map.server_count == 1) map.shard_count = 4;
   map.failure_tolerance = (map.server_count - 1) / 2;
   if (map.failure_tolerance > 1 && random.draw_percent(20)) map.failure_tolerance = 1;
+  // These sizes have servers that share no group, and 36 is a large cluster.
+  if (map.server_count == 12 || map.server_count == 36) map.failure_tolerance = 1;
   map.lease_duration = random.pick<Duration>({map.lease_duration, 600ms});
   map.name_hash_seed = random.draw_seed();
   return map;
@@ -33,6 +35,7 @@ Configuration draw_configuration(Random& random) {
   shrink(random, node.session.max_replica_count, {8, 32});
   shrink(random, node.authority.max_granted_key_count, {4, 16});
   shrink(random, node.authority.max_cached_bytes, {128, 1024, 16384});
+  shrink(random, node.authority.max_absent_grant_changes_per_second, {0, 2});
   shrink(random, node.authority.split_entry_count, {3, 6});
   shrink(random, node.authority.split_changes_per_second, {8, 30});
   shrink(random, node.authority.merge_delay, {100ms, 600ms});
@@ -46,7 +49,8 @@ Configuration draw_configuration(Random& random) {
   result.max_cached_grant_count = random.pick({8U, 65'536U, 65'536U});
   result.fault_duration = random.draw_duration(3s, 10s);
   result.has_startup_faults = random.draw_percent(5);
-  if (node.cluster_map.server_count <= 5 && random.draw_percent(20)) {
+  if ((node.cluster_map.server_count <= 5 && random.draw_percent(20)) ||
+      (node.cluster_map.server_count == 12 && random.draw_percent(50))) {
     result.spare_server_count = random.draw_between(1, 4);
     result.fault_duration *= 2;
   }

@@ -5,7 +5,9 @@
 #include <fstream>
 #include <thread>
 
+#include "protocol/membership.h"
 #include "simulation/campaign.h"
+#include "simulation/traffic.h"
 
 namespace fieldlock::simulation {
 namespace {
@@ -65,6 +67,25 @@ int run_seed_range(const CampaignOptions& options) {
   return result.failures.empty() ? 0 : 1;
 }
 
+int print_traffic(const std::vector<std::uint32_t>& server_counts, TrafficOptions options) {
+  fmt::print("Sent by each server to other servers, per second: mean (maximum)\n");
+  fmt::print("{:>7}  {:<15} {:>16} {:>16} {:>20} {:>18} {:>12}\n", "servers", "phase", "frames", "messages",
+             "bytes", "slowest create ms", "failed calls");
+  for (const std::uint32_t server_count : server_counts) {
+    options.server_count = server_count;
+    for (const TrafficPhase& phase : measure_traffic(options)) {
+      const auto format_rate = [&](double TrafficRates::* rate) {
+        return fmt::format("{:.0f} ({:.0f})", phase.mean.*rate, phase.maximum.*rate);
+      };
+      fmt::print("{:>7}  {:<15} {:>16} {:>16} {:>20} {:>18} {:>12}\n", server_count, phase.name,
+                 format_rate(&TrafficRates::frames), format_rate(&TrafficRates::messages),
+                 format_rate(&TrafficRates::bytes), phase.max_create_duration / 1ms, phase.failed_call_count);
+    }
+    std::fflush(stdout);
+  }
+  return 0;
+}
+
 int run_command(int argument_count, char** arguments) {
   CLI::App app{"Runs whole clusters under seeded faults and checks their histories.", "fieldlock-simulate"};
   SimulationOptions simulation;
@@ -72,10 +93,23 @@ int run_command(int argument_count, char** arguments) {
   std::string seed_range;
   std::string history_path;
   bool is_fault_free = false;
-  CLI::App* selection = app.add_option_group("Seeds")->require_option(1);
+  CLI::App* selection = app.add_option_group("Mode")->require_option(1);
   CLI::Option* seed = selection->add_option("--seed", simulation.seed, "Run one seed in this process");
   CLI::Option* seeds =
       selection->add_option("--seeds", seed_range, "Run the seeds FIRST..LAST, each in a child process");
+  std::vector<std::uint32_t> server_counts;
+  TrafficOptions traffic;
+  CLI::Option* sizes =
+      selection
+          ->add_option("--traffic", server_counts, "Report the traffic per server at these server counts")
+          ->delimiter(',')
+          ->check(CLI::Range(3U, max_server_count));
+  app.add_option("--calls-per-second", traffic.calls_per_second, "The load of each server's client")
+      ->check(CLI::Range(1, 100'000))
+      ->needs(sizes);
+  app.add_option("--directories", traffic.directory_count_per_client, "Directories that each client uses")
+      ->check(CLI::Range(1U, max_server_count))
+      ->needs(sizes);
   app.add_option("--jobs", campaign.job_count, "Seeds that run at once")
       ->check(CLI::Range(1, 256))
       ->needs(seeds);
@@ -83,6 +117,7 @@ int run_command(int argument_count, char** arguments) {
   app.add_option("--history", history_path, "Write the calls to this file")->needs(seed);
   app.add_flag("--no-faults", is_fault_free, "Run the same workloads without faults");
   CLI11_PARSE(app, argument_count, arguments);
+  if (sizes->count() != 0) return print_traffic(server_counts, traffic);
   simulation.has_faults = campaign.has_faults = !is_fault_free;
   if (seed->count() != 0) return run_one_seed(simulation, history_path);
   if (parse_seed_range(seed_range, campaign)) return run_seed_range(campaign);

@@ -15,6 +15,7 @@ void ServerProcess::start() {
   get_world().trace("server {} starts", std::to_underlying(get_id()));
   Scheduler& scheduler = start_loop();
   is_crash_requested_ = is_output_dropped_ = false;
+  sent_traffic_ = {};
   journal_.emplace(scheduler, disk_, get_random().draw_seed(), disk_options_);
   store_.emplace(scheduler, disk_, get_random().draw_seed(), disk_options_);
   options_.random_seed = get_random().draw_seed();
@@ -78,10 +79,13 @@ void ServerProcess::receive_from_client(ConnectionId connection, std::optional<s
 
 void ServerProcess::flush() {
   node_->flush();
+  sent_traffic_.message_count = node_->get_sent_message_count();
   if (is_crash_requested_) crash(false);
 }
 
 void ServerProcess::send_to_server(ServerId server, std::string_view frame) {
+  ++sent_traffic_.frame_count;
+  sent_traffic_.byte_count += frame.size();
   if (!is_output_dropped_) network_.send_between_servers(get_id(), server, frame);
 }
 

@@ -9,6 +9,13 @@
 
 namespace fieldlock::simulation {
 
+/// What one incarnation has sent to other servers.
+struct SentTraffic {
+  std::uint64_t frame_count = 0;
+  std::uint64_t message_count = 0;
+  std::uint64_t byte_count = 0;
+};
+
 /// Hosts a Node on a simulated disk, as fieldlockd does on a real one.
 class ServerProcess final : public Process, public ServerEndpoint, private Transport {
  public:
@@ -28,6 +35,7 @@ class ServerProcess final : public Process, public ServerEndpoint, private Trans
   void set_probe_observer(ProbeObserver observer) { probe_observer_ = std::move(observer); }
   [[nodiscard]] ServerId get_id() const { return options_.server; }
   [[nodiscard]] SimulatedDisk& get_disk() { return disk_; }
+  [[nodiscard]] SentTraffic get_sent_traffic() const { return sent_traffic_; }
   /// Returns the initial map while it does not run.
   [[nodiscard]] const ClusterMap& get_cluster_map() const {
     return node_ ? node_->get_cluster_map() : options_.cluster_map;
@@ -57,6 +65,7 @@ class ServerProcess final : public Process, public ServerEndpoint, private Trans
   bool is_output_dropped_ = false;
   std::set<ConnectionId> accepted_connections_;
   std::set<ConnectionId> closed_connections_;
+  SentTraffic sent_traffic_;
   SimulatedDisk disk_;
   std::optional<SimulatedJournal> journal_;
   std::optional<SimulatedStore> store_;

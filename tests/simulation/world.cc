@@ -11,8 +11,6 @@ namespace fieldlock::simulation {
 namespace {
 
 constexpr Duration poll_interval = 20ms;
-/// Far above any run that makes progress.
-constexpr std::uint64_t max_event_count = 30'000'000;
 
 constexpr auto is_later = [](const auto& left, const auto& right) {
   return std::pair{left.time, left.sequence} > std::pair{right.time, right.sequence};
@@ -28,7 +26,7 @@ std::size_t Random::pick_weighted(const std::vector<std::uint32_t>& weights) {
 }
 
 void World::schedule(Duration delay, Action action) {
-  check(++event_count_ < max_event_count, "a simulation ends within max_event_count events");
+  check(++event_count_ < max_event_count_, "a simulation ends within max_event_count events");
   events_.push_back({time_ + delay, event_count_, std::move(action)});
   std::ranges::push_heap(events_, is_later);
 }

@@ -45,7 +45,9 @@ class Random {
 /// True time, its event queue, and what a run reports.
 class World {
  public:
-  explicit World(bool is_tracing) : is_tracing_(is_tracing) {}
+  /// The default of `max_event_count` is far above any seed that makes progress.
+  explicit World(bool is_tracing, std::uint64_t max_event_count = 30'000'000)
+      : is_tracing_(is_tracing), max_event_count_(max_event_count) {}
 
   [[nodiscard]] Duration get_time() const { return time_; }
   void schedule(Duration delay, Action action);
@@ -78,6 +80,7 @@ class World {
   void print_trace(std::string_view text) const;
 
   bool is_tracing_;
+  std::uint64_t max_event_count_;
   Duration time_{};
   std::uint64_t event_count_ = 0;
   std::uint64_t digest_ = 0;

@@ -26,7 +26,10 @@ TEST_F(LifecycleTest, FirstStartEndsWithEachShardOnItsPreferredLeader) {
   const ClusterStatus status = cluster.open_cluster().get_status().value();
   EXPECT_EQ(status.failure_tolerance, 1U);
   EXPECT_EQ(status.lease_ms, default_lease_ms);
-  EXPECT_THAT(status.servers, ::testing::Each(::testing::Field(&ServerReport::preferred_shard_count, 4U)));
+  EXPECT_THAT(status.servers,
+              ::testing::ElementsAre(::testing::Field(&ServerReport::preferred_shard_count, 11U),
+                                     ::testing::Field(&ServerReport::preferred_shard_count, 11U),
+                                     ::testing::Field(&ServerReport::preferred_shard_count, 10U)));
 }
 
 TEST_F(LifecycleTest, StartLaunchesOnlyTheMissingServerAndKeepsTheSettings) {

@@ -119,7 +119,7 @@ TEST_F(MembershipTest, NamedHostsJoinOnceTheyAreStarted) {
   cluster.restart_server(3);
   expect_success({"remove-server", "4"});
   expect_success({"wait"});
-  EXPECT_TRUE(wait_until([&] { return get_status().servers.at(3).preferred_shard_count == 3; }));
+  EXPECT_TRUE(wait_until([&] { return get_status().servers.at(3).preferred_shard_count == 8; }));
 }
 
 TEST_F(MembershipTest, BadInputChangesNothing) {

@@ -43,11 +43,10 @@ ControlledCluster::ControlledCluster(StartOptions options, bool is_relayed) : op
 void ControlledCluster::write_relayed_configs() {
   ClusterConfigs configs = take_value(
       create_cluster_configs(std::vector<std::string>(get_server_count(), "127.0.0.1"), options_.settings));
-  // A server connects only to servers with lower ids.
   for (std::uint32_t server = 0; server < get_server_count(); ++server) {
     std::vector<Address>& addresses = configs.servers[server].peer_addresses;
-    for (std::uint32_t peer = 0; peer < server; ++peer) {
-      addresses[peer] = relay_.add_route({server, peer}, addresses[peer]);
+    for (std::uint32_t peer = 0; peer < get_server_count(); ++peer) {
+      if (peer != server) addresses[peer] = relay_.add_route({server, peer}, addresses[peer]);
     }
   }
   take_value(write_cluster_configs(options_.directory, configs));

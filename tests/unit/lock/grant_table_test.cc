@@ -15,7 +15,7 @@ constexpr std::size_t max_key_count = 4;
 
 class GrantRecoveryTest : public testing::Test {
  protected:
-  GrantRecoveryTest() { leases.start_recovery(); }
+  GrantRecoveryTest() { leases.start_recovery({local_peer.server, remote_peer.server}); }
 
   void receive(Peer peer, decltype(IssuerMessage::body) body) {
     leases.receive(peer, {ShardId{}, log.term, std::move(body)});
@@ -78,6 +78,28 @@ TEST_F(GrantRecoveryTest, ASilentServerDelaysWritesUntilTheInheritedLeaseEnds) {
 
   receive(remote_peer, Reassertion{scheduler.get_time(), {key}});
   EXPECT_FALSE(leases.renew(remote_peer, scheduler.get_time()).value().keeps_reasserted);
+}
+
+TEST_F(GrantRecoveryTest, OnlyRegisteredServersAreWaitedFor) {
+  GrantTable other_grants{server.context, ShardId{}, log, max_key_count};
+  other_grants.get_leases().start_recovery({local_peer.server});
+  EXPECT_TRUE(other_grants.needs_recall(key));
+  other_grants.get_leases().receive(local_peer, {ShardId{}, log.term, Reassertion{}});
+  EXPECT_FALSE(other_grants.needs_recall(key));
+}
+
+TEST_F(GrantRecoveryTest, AKeyThatNoEarlierAuthorityCanHaveGrantedIsWrittenDuringRecovery) {
+  const GrantKey name = GrantKey::for_name(InodeId{8}, 1);
+  const GrantKey name_in_registered_directory = GrantKey::for_name(InodeId{9}, 1);
+  grants.inherit_absent_names(name_in_registered_directory.inode);
+  EXPECT_TRUE(grants.needs_recall(name));
+  EXPECT_FALSE(grants.needs_recall(name, PriorValue::absent_name));
+  EXPECT_TRUE(grants.needs_recall(name_in_registered_directory, PriorValue::absent_name));
+  EXPECT_FALSE(grants.needs_recall(key, PriorValue::created_in_term));
+
+  receive(local_peer, Reassertion{});
+  ASSERT_EQ(request_grant(key), GrantScope::clients);
+  EXPECT_TRUE(grants.needs_recall(key, PriorValue::created_in_term));
 }
 
 TEST_F(GrantRecoveryTest, ARestartedServerDelaysWritesForItsEarlierClients) {

@@ -7,7 +7,6 @@
 namespace fieldlock {
 namespace {
 
-/// Server 1 connects to server 0.
 class PeerLinksTest : public LoopFixture {
  protected:
   PeerLinksTest() {
@@ -17,15 +16,16 @@ class PeerLinksTest : public LoopFixture {
     }
   }
 
-  void start_server(std::uint16_t server) {
+  void start_server(std::uint16_t server, Duration idle_timeout = 1h) {
     config.server = ServerId{server};
-    links.at(server).emplace(loop, create_server_tls(server), config,
-                             Descriptor{dup(sockets.at(server).get())},
-                             [this, server](ServerId sender, std::string_view frame) {
-                               EXPECT_EQ(std::to_underlying(sender), 1 - server);
-                               last_frames.at(server) = frame;
-                               return true;
-                             });
+    links.at(server).emplace(
+        loop, create_server_tls(server), config, Descriptor{dup(sockets.at(server).get())},
+        [this, server](ServerId sender, std::string_view frame) {
+          EXPECT_EQ(std::to_underlying(sender), 1 - server);
+          last_frames.at(server) = frame;
+          return true;
+        },
+        idle_timeout);
   }
 
   /// Resends `frame` in both directions until both servers have received it.
@@ -66,19 +66,54 @@ TEST_F(PeerLinksTest, ReconnectsAfterEitherServerRestarts) {
   EXPECT_TRUE(exchange_frames("third"));
 }
 
-TEST_F(PeerLinksTest, ClosesASilentConnection) {
+TEST_F(PeerLinksTest, TheFirstFrameOfEitherServerOpensAConnection) {
+  for (const std::uint16_t sender : {0, 1}) {
+    start_server(0);
+    start_server(1);
+    links.at(sender)->send_frame(static_cast<ServerId>(1 - sender), "first");
+    EXPECT_TRUE(run_until([&] { return last_frames.at(1 - sender) == "first"; }));
+  }
+}
+
+TEST_F(PeerLinksTest, SimultaneousConnectionsLoseNoFrame) {
   start_server(0);
+  start_server(1);
+  links[0]->send_frame(ServerId{1}, "from 0");
+  links[1]->send_frame(ServerId{0}, "from 1");
+  EXPECT_TRUE(run_until([&] { return last_frames[0] == "from 1" && last_frames[1] == "from 0"; }));
+}
+
+TEST_F(PeerLinksTest, ClosesAConnectionThatDoesNotAnswer) {
+  start_server(0);
+  bool is_closed = false;
+  Connection connection = Connection::connect(loop, create_server_tls(1), config.peer_addresses[0], {},
+                                              {.on_close = [&](const CloseReason&) { is_closed = true; }});
+  for (const std::string& frame : {get_greeting(), std::string{"frame"}}) connection.send(frame);
+  ASSERT_TRUE(run_until([&] { return last_frames[0] == "frame"; }));
+  EXPECT_TRUE(run_until([&] {
+    links[0]->send_frame(ServerId{1}, "request");
+    return is_closed;
+  }));
+}
+
+TEST_F(PeerLinksTest, ClosesAConnectionAfterTheIdleTimeout) {
+  start_server(0, 1s);
   EXPECT_TRUE(is_closed_after_sending(create_server_tls(1), {get_greeting(), "frame"}));
   EXPECT_EQ(last_frames[0], "frame");
 }
 
-TEST_F(PeerLinksTest, KeepsAnIdleConnection) {
+TEST_F(PeerLinksTest, KeepsAConnectionWithTrafficInOneDirection) {
   start_server(0);
   start_server(1);
   ASSERT_TRUE(exchange_frames("first"));
   // Without the listening socket, a closed connection could not be replaced.
-  shutdown(sockets[0].get(), SHUT_RDWR);
-  ASSERT_FALSE(run_until([] { return false; }, 3s));
+  for (const Descriptor& socket : sockets) shutdown(socket.get(), SHUT_RDWR);
+  ASSERT_FALSE(run_until(
+      [&] {
+        links[0]->send_frame(ServerId{1}, "unanswered");
+        return false;
+      },
+      3s));
   EXPECT_TRUE(exchange_frames("second"));
 }
 

@@ -110,6 +110,16 @@ TEST_F(OperationLocksTest, CreateAndSymlinkLockOnlyTheNameAndTheParentsOwnership
             join_locks({write_name({local, "b"}), read_ownership(local)}));
 }
 
+TEST_F(OperationLocksTest, AWrittenNameIsKnownToBeAbsentOrCreatedInThisTerm) {
+  using Values = std::vector<PriorValue>;
+  EXPECT_EQ(cluster.execute({local, "a"}, CreateOperation{}).prior_values, Values{PriorValue::absent_name});
+  EXPECT_EQ(cluster.execute({local, "a"}, UnlinkOperation{}).prior_values,
+            Values{PriorValue::created_in_term});
+  // Another shard chose the number of `file`, possibly in an earlier term of this one.
+  cluster.execute({remote, "b"}, LinkOperation{file});
+  EXPECT_EQ(cluster.execute({remote, "b"}, UnlinkOperation{}).prior_values, Values{});
+}
+
 TEST_F(OperationLocksTest, AReplicaReplacesTheLockOnARemoteParentsOwnership) {
   EXPECT_EQ(execute({spread, "a"}, CreateOperation{}), write_name({spread, "a"}));
   cluster.has_replicas = false;

@@ -13,7 +13,8 @@ class PlanningCluster : public PlanInputs {
  public:
   struct Plan {
     MutationResult result;
-    std::vector<LockRequest> locks;
+    std::vector<LockRequest> locks;        ///< Without their prior values.
+    std::vector<PriorValue> prior_values;  ///< Those that are known, in the order of the locks.
   };
 
   PlanningCluster() {
@@ -44,7 +45,12 @@ class PlanningCluster : public PlanInputs {
     for (const auto& [shard, work] : planner.get_remote_work()) {
       for (const Step& step : work.steps) apply_step(shard, step);
     }
-    return {result, {planner.get_locks().begin(), planner.get_locks().end()}};
+    Plan finished{result, {planner.get_locks().begin(), planner.get_locks().end()}};
+    for (LockRequest& lock : finished.locks) {
+      if (lock.prior_value != PriorValue::unknown)
+        finished.prior_values.push_back(std::exchange(lock.prior_value, PriorValue::unknown));
+    }
+    return finished;
   }
 
   ShardId get_shard(const Target& target) {

@@ -62,7 +62,9 @@ TEST_F(TwoPhaseCommitTest, ReadsThatNeedADirectoryWaitForThePreparedRemovalOfAFi
       0, {{LockKey::for_group(file, Groups::ownership), LockMode::exclusive}}, {RemoveLinkStep{file}}};
   participant.restore(id, work);
   Gatherer gatherer{server.context, router, shard.space};
-  ReadService reads{shard.space, grants, gatherer};
+  HolderRegistry holders{server.context, shard.state, grants.get_leases()};
+  AbsentNameRegistry absent_names{server.context, shard.state, grants, {}};
+  ReadService reads{shard.space, grants, holders, absent_names, gatherer};
   const StartedTask layout{reads.handle(ShardLayout{file})};
   const StartedTask lookup{reads.handle({}, ShardRead{file, "name"})};
   const StartedTask listing{list_fragment(shard.space, ShardList{file})};

@@ -1,0 +1,25 @@
+#include "simulation/traffic.h"
+
+#include <gtest/gtest.h>
+
+namespace fieldlock::simulation {
+namespace {
+
+TEST(Traffic, AnIdleServerSendsNoMoreInALargerCluster) {
+  // Each client uses every directory, so that every server has held replicas from most others.
+  const std::vector<TrafficPhase> small = measure_traffic({16, 10, 16});
+  const std::vector<TrafficPhase> large = measure_traffic({64, 10, 64});
+  for (std::size_t index = 0; index < large.size(); ++index) {
+    SCOPED_TRACE(large[index].name);
+    EXPECT_EQ(large[index].failed_call_count, 0);
+    if (!large[index].name.starts_with("idle")) continue;
+    EXPECT_GT(small[index].mean.frames, 0);
+    EXPECT_LT(large[index].mean.frames, 1.15 * small[index].mean.frames);
+    EXPECT_LT(large[index].mean.messages, 1.15 * small[index].mean.messages);
+    EXPECT_LT(large[index].mean.bytes, 1.15 * small[index].mean.bytes);
+    EXPECT_LT(large[index].maximum.messages, 1.3 * small[index].maximum.messages);
+  }
+}
+
+}  // namespace
+}  // namespace fieldlock::simulation
