@@ -1,5 +1,6 @@
 /* One key, granted by an authority to a session server and from there to a client, and written once.
- * Follows src/lock/{grant_table,holder_leases}.cc and src/session/{replica_holder,client_leases}.cc.
+ * Follows src/lock/{grant_table,holder_leases}.cc, src/shard/{holder,absent_name}_registry.cc and
+ * src/session/{replica_holder,client_leases}.cc. With ABSENT_NAME, the key is an absent name.
  * Every expiry is a count of remaining ticks, also inside a message, so time is unbounded. */
 #include "common.pml"
 
@@ -55,6 +56,8 @@ byte inherited_ticks, earlier_incarnation_ticks;
 bool is_holder_live, keeps_reasserted, is_recalled, is_receipt_missing;
 byte holder_epoch, holder_ticks, holder_scope, missing_receipt_age;
 byte dead_holder_ticks;  /* The lease of the server's previous incarnation, if that held the key. */
+bool has_holder_row;     /* The committed rows of the two registries. */
+bool has_absent_names_row = true;
 
 /* The session server. */
 byte server_term = 1, lease_term, lease_epoch, replica_ticks, replica_scope, restart_ticks;
@@ -83,6 +86,16 @@ inline send_lease(scope) {
   holder_scope = MAX(holder_scope, scope);
   PUSH(to_server, lease, authority_term, holder_epoch, holder_ticks, scope, keeps_reasserted)
 }
+#ifdef GRANT_UNREGISTERED
+#define CAN_GRANT has_absent_names_row
+#else
+#define CAN_GRANT (has_holder_row && has_absent_names_row)
+#endif
+#ifdef UNREGISTER_LIVE_HOLDER
+#define CAN_UNREGISTER true
+#else
+#define CAN_UNREGISTER (!is_recovering && !is_holder_live && dead_holder_ticks == 0)
+#endif
 #define NEEDS_RECALL (state == recalling && holder_scope == CLIENTS || state == fencing && holder_scope != NONE)
 
 inline drop_holder() {
@@ -108,7 +121,7 @@ inline receive_at_authority() {
 
 inline fail_over() {
   authority_term = 2; state = (state == written -> written : shared); retains_replica = false;
-  is_recovering = true; is_server_silent = true; inherited_ticks = LEASE;
+  is_recovering = true; is_server_silent = has_holder_row; inherited_ticks = LEASE;
   drop_holder(); holder_epoch = (has_restarted -> MAX_EPOCH : 0); dead_holder_ticks = 0;
   clear_message(to_authority);
   move_message(from_old_leader, to_server[0]); clear_message(to_server[1])
@@ -244,6 +257,11 @@ inline advance_time() {
 #else
 #define IS_RECOVERED (inherited_ticks == 0 || !is_server_silent && earlier_incarnation_ticks == 0)
 #endif
+#ifdef UNREGISTER_BEFORE_RECALL
+#define ARE_ABSENT_NAMES_RECALLED (state == shared)
+#else
+#define ARE_ABSENT_NAMES_RECALLED (state == fencing && !NEEDS_RECALL && dead_holder_ticks == 0)
+#endif
 /* Revoke sequence numbers make an acknowledgement unambiguous; the model grants again only after it. */
 #define CAN_GRANT_TO_CLIENT (replica_scope == CLIENTS && is_connected && !is_revoking && \
                              !is_acknowledging && to_client[0].kind != revoke)
@@ -253,7 +271,13 @@ active proctype system() {
   :: d_step { advance_time() }
 
   :: d_step { CAN_RENEW -> send_lease(NONE) }
-  :: d_step { CAN_RENEW && GRANTABLE_SCOPE != NONE -> send_lease(GRANTABLE_SCOPE) }
+  :: d_step { CAN_RENEW && CAN_GRANT && GRANTABLE_SCOPE != NONE -> send_lease(GRANTABLE_SCOPE) }
+  :: d_step { !has_holder_row -> has_holder_row = true }
+  :: d_step { has_holder_row && CAN_UNREGISTER -> has_holder_row = false }
+#ifdef ABSENT_NAME
+  :: d_step { has_absent_names_row && ARE_ABSENT_NAMES_RECALLED -> has_absent_names_row = false; state = shared }
+  :: d_step { state == shared && is_recovering && !has_absent_names_row && holder_scope == NONE -> state = written }
+#endif
   :: d_step { state == shared && !is_recovering -> state = recalling }
   :: d_step { state == shared && !is_recovering -> state = recalling; retains_replica = true }
   :: d_step { NEEDS_RECALL && CAN_SEND_TO_SERVER ->

@@ -15,8 +15,10 @@ endfunction()
 
 add_model_test(leases verified)
 add_model_test(leases verified PIPELINE_TO_CLIENT)
+add_model_test(leases verified ABSENT_NAME)
 add_broken_variants(leases no_stale_replica ACCEPT_OLD_TERM COUNT_FROM_RECEIPT)
-add_broken_variants(leases no_stale_client_cache NO_WAIT_AFTER_FAILOVER
+add_model_test(leases no_stale_client_cache ABSENT_NAME UNREGISTER_BEFORE_RECALL)
+add_broken_variants(leases no_stale_client_cache NO_WAIT_AFTER_FAILOVER GRANT_UNREGISTERED UNREGISTER_LIVE_HOLDER
   SKIP_REVOKE UNNESTED_CLIENT_LEASE RENEW_PAST_REVOKE OMIT_REVOKED_KEYS FORGET_EARLIER_INCARNATION)
 add_broken_variants(leases lost_recall_ends_within_a_lease RENEW_PAST_RECALL)
 
