@@ -17,4 +17,36 @@ process could check all files, and the skew would have to be restored by discard
 process 0: 3,000 calls/s at 100,000 jobs/s. The other processes cannot detect a stale attribute. "Versions never
 decrease" is no substitute, because concurrent writes apply in any order.
 
-**Left out.** Pools and the cleaner remove names that other processes use, so no process could predict an answer.
+**Pools.** A private pool divides by worker. In a shared pool a process cannot predict the names, so 14% of its renames
+succeed in `three-storms`; the others still contend for locks. The recount checks that every inode survives once, and
+the state of each name that only one process changed. The rest is left to the history checker. The cleaner still
+needs a single process.
+
+**Recount.** It read one directory at a time, with three round trips each. For the 4,360 directories of `scale-out`
+that is a projected 200 s at 15 ms a call, so it now reads up to 64 siblings at once.
+
+**The generator's own CPU.** In a profile of `hot-directory` at 22,000 jobs/s on a busy machine, `src/bench` had 9% of
+the process's samples and no function above 1.1%. The kernel had 39%, and the client library most of the rest. Nothing
+was changed.
+
+## One history from many clocks
+
+| Option | Verdict |
+|---|---|
+| Trust NTP | An unknown error turns into false violations, and the fault tests step the clocks |
+| Bound offsets by messages through the cluster | Needs no address. But a write and a read take about ten round trips, and none arrive during the faults that matter |
+| Write local times and samples, and convert them in the checker | Later samples would halve the drift term, and one process's calls would keep their order. It needs a new record type and a checker that handles partial orders |
+| Sample process 0 over UDP, and write widened intervals | Chosen. The checker is unchanged, and `cat` merges the files |
+
+A sample bounds the reference clock from below at its arrival and from above at its departure. The best sample for
+each side is kept, and decays by the drift limit. No symmetry is assumed.
+
+The worry was that widening makes one worker's consecutive calls overlap, and so makes the history undecidable. It did
+not. 60 local processes in time namespaces that were up to 9 hours apart, with two servers out for 15 s, gave 418,703
+calls:
+
+| Extra widening on each side | Calls with several explanations | Verdict | Check time |
+|---|---|---|---|
+| None (uncertainty p50 1.7 ms) | 1,556 | passed | 9 s |
+| 10 ms | 2,235 | passed | 13 s |
+| 50 ms | 5,202 | passed | 19 s |

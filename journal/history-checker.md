@@ -46,6 +46,34 @@ Of those 9, six passed the limit with sets that came mostly from uncommitted wri
 executions for one call. Expiring uncommitted sets needs a way to revive them when the name changes again, which is not
 built.
 
+## CPU timeouts
+
+Four of 100,000 seeds exceeded the simulator's 60 s of CPU, nearly all of it in the checker. Each has mutations that
+stay `unknown` for many seconds on names that change all the time. Seconds of CPU on a busy machine, one run each:
+
+| Change, cumulative | 13537 | 31235 | 90218 | 93003 |
+|---|---|---|---|---|
+| Before, with the simulation | 90 | 46 | 133 | about 200 |
+| An open mutation is reevaluated only for a value that is new to it | over 37 | over 37 | over 37 | over 37 |
+| Executions share the reads of their prefix; announcements merge path walks that reach one state | over 19 | 7.0 | 4.6 | 6.5 |
+| Possible parents are listed once; sets of links are indexed; the second sweep below is added | 26 | 11 | 3.2 | 17 |
+
+The wrong guess was that repeated evaluations were the cost. It was each evaluation: an execution grouped all versions
+of every register again, and symlinks multiplied the walks. The final evaluation of a call does not merge walks,
+because what all explanations read would then be wrong. All four seeds are still undecided.
+
+With evaluation cheap, wider limits became affordable for most undecided seeds, but not as defaults: they made three of
+the four above slower. So an undecided history gets a second sweep with 8,192 sets of links and 50,000 executions, and
+counts only if it ends with a verdict. A budget of executions let it run for over 50 s, so the budget counts visited
+versions. It decides 6 of the 10 undecided histories of seeds 1 to 3,000. Of seeds 1 to 10,000, 34 were undecided
+before and 19 after, on protocol versions a few commits apart; the old checker decides none of those 19.
+
+The old and the new checker gave the same verdict on 1,800 histories: 300 seeds, each intact and five times with one
+successful mutation deleted. 1,108 of them were violated.
+
+What remains is the order of a file's links: seven concurrent links have 5,040 orders, and no reply shows more than the
+oldest. Tracking unordered sets would decide them, but would not check which directory holds the bytes.
+
 ## Independent review: the bytes of a replacing rename
 
 Accepted. A file's bytes change on its own shard, and a gather reads each shard at a different time without stopping
