@@ -39,17 +39,17 @@ std::vector<GrantKey> list_target_keys(const GrantKey& target) {
   return keys;
 }
 
+/// The detail lacks its subject, the lock, whose path needs another survey.
 WaitDiagnosis describe_lock_wait(const LockReport& lock, WaitReason reason,
                                  const std::vector<LockHolder>& blockers) {
-  std::string detail =
-      fmt::format("the {} lock of inode {} ", get_lock_name(lock.group), std::to_underlying(lock.inode));
+  const GrantKey key{lock.inode, lock.group};
   if (blockers.empty())
-    return {reason, detail + "has a new authority, which awaits the grants of its predecessor"};
+    return {reason, "has a new authority, which awaits the grants of its predecessor", key};
   std::vector<std::string> descriptions;
   for (std::size_t index = 0; index < std::min(blockers.size(), max_described_blocker_count); ++index)
     descriptions.push_back(describe_holder(blockers[index]));
   if (blockers.size() > descriptions.size()) descriptions.emplace_back("and others");
-  return {reason, fmt::format("{}is held by: {}", detail, fmt::join(descriptions, "; "))};
+  return {reason, fmt::format("is held by: {}", fmt::join(descriptions, "; ")), key};
 }
 
 std::optional<WaitDiagnosis> find_lock_wait(const std::vector<LockReport>& locks, ClientId client) {
@@ -121,6 +121,13 @@ Task<WaitDiagnosis> find_cause(PeerSurvey& survey, WaitingCall call) {
 
 Task<WaitDiagnosis> diagnose_wait(PeerSurvey& survey, WaitingCall call) {
   WaitDiagnosis diagnosis = co_await find_cause(survey, call);
+  if (const std::optional<GrantKey> lock = diagnosis.lock) {
+    const std::vector<std::string> paths = co_await survey_paths(survey, {lock->inode}, PathKind::inode);
+    const std::string subject = lock->group == Groups::none
+                                    ? "the lock of a name in"
+                                    : fmt::format("the {} lock of", get_lock_name(lock->group));
+    diagnosis.detail = fmt::format("{} {:?} {}", subject, paths.front(), diagnosis.detail);
+  }
   if (!survey.get_silent_servers().empty())
     diagnosis.detail +=
         fmt::format("; servers that did not answer: {}", fmt::join(survey.get_silent_servers(), " "));

@@ -15,6 +15,7 @@ struct WaitingCall {
 struct WaitDiagnosis {
   WaitReason reason = WaitReason::other;
   std::string detail;
+  std::optional<GrantKey> lock;  ///< Without the hash of a name.
 };
 
 /// Finds what `call` waits for from the present state of all servers, so that calls need not record it.

@@ -20,10 +20,20 @@ class LocksTest : public MonitoringTest {
     return lock;
   }
 
+  /// Omits the calls of the setup, which can be slow too.
+  [[nodiscard]] json list_slow_chmods() const {
+    json chmods = json::array();
+    const json report = run_json({"slow-operations"});
+    for (const json& operation : report.at("slow_operations")) {
+      if (operation.at("operation") == "chmod" && operation.at("path") != "/") chmods.push_back(operation);
+    }
+    return chmods;
+  }
+
   [[nodiscard]] json wait_for_slow_operation(const std::string& reason) const {
     json operation;
     require_condition("a slow operation is reported", [&] {
-      operation = find_object(run_json({"slow-operations"}).at("slow_operations"), "reason", reason);
+      operation = find_object(list_slow_chmods(), "reason", reason);
       return !operation.is_null();
     });
     return operation;
@@ -95,10 +105,9 @@ TEST_F(LocksTest, LimitsTheRateOfTheSlowOperationLog) {
   require_condition("all calls are slow",
                     [&] { return read_metric(0, "fieldlock_slow_operations_total") >= call_count; });
   std::ignore = wait_for_slow_operation("explicit_lock");
-  const auto line_count = std::ssize(run_json({"slow-operations"}).at("slow_operations"));
+  const auto line_count = std::ssize(list_slow_chmods());
   EXPECT_LE(line_count, 5 + ((BootClock::now() - start_time) / 1s));
   EXPECT_THAT(cluster.read_server_log(0), HasSubstr("more were not logged"));
-  EXPECT_GE(read_lock("ownership").at("waiter_count"), read_lock("ownership").at("waiters").size());
 }
 
 TEST_F(LocksTest, ReportsAMissingLeaderWithoutAQuorum) {

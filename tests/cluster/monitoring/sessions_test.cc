@@ -1,4 +1,7 @@
 #include "cluster/monitoring/monitoring_fixture.h"
+#include "config/authority_config.h"
+#include "config/client_config.h"
+#include "net/certificate_authority.h"
 
 namespace fieldlock {
 namespace {
@@ -51,6 +54,25 @@ TEST_F(SessionsTest, EvictionFailsIfAServerMissedIt) {
   const CommandResult result = cluster.run_cli({"sessions", "--evict", "00000000000012ab"});
   EXPECT_EQ(result.exit_code, 1);
   EXPECT_THAT(result.standard_error, HasSubstr("did not answer: 2"));
+}
+
+TEST_F(SessionsTest, EveryMonitoringCommandNeedsAnAdminCertificate) {
+  const auto authority = CertificateAuthority::load_authority(
+      read_authority_config(cluster.get_cluster_directory() / "authority.toml").value().credentials);
+  ClientConfig config = read_client_config(cluster.get_client_config_path()).value();
+  config.credentials = authority.value()->issue_credentials({.role = Role::compute_node, .name = "worker"});
+  const std::string config_path = cluster.get_temporary_directory() / "worker.toml";
+  ASSERT_TRUE(write_client_config(config_path, config));
+  for (std::vector<std::string> arguments : {std::vector<std::string>{"top"},
+                                             {"locks", "/"},
+                                             {"sessions"},
+                                             {"sessions", "--evict", "00000000000012ab"},
+                                             {"slow-operations"}}) {
+    arguments.insert(arguments.end(), {"--config", config_path});
+    const CommandResult result = cluster.run_cli(arguments);
+    EXPECT_EQ(result.exit_code, 1) << arguments.front();
+    EXPECT_THAT(result.standard_error, HasSubstr("needs an admin certificate")) << arguments.front();
+  }
 }
 
 }  // namespace

@@ -63,6 +63,7 @@ TEST_F(SurveyTest, NamesTheOwnerOfATransactionLockAfterLostQueries) {
   answer.locks = {{.waiters = {{{7}, WaitReason::transaction_lock, 600, {holder}}}}};
   answer.clients = {{9, ClientProcess{"host\n", 42, "ana", "mv"}}};
   expect_diagnosis(WaitReason::transaction_lock, R"(("mv", pid 42 on "host\n", user "ana"))");
+  expect_diagnosis(WaitReason::transaction_lock, R"(the lock of a name in "/" is held by)");
 }
 
 TEST_F(SurveyTest, APathEndsAtACycleOrAtAnUnknownInode) {
