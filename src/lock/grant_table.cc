@@ -35,11 +35,11 @@ GrantTable::GrantTable(ServerContext context, ShardId shard, ShardLog& log, std:
       writer_timeout_(add_drift(context.cluster_map.lease_duration) + writer_timeout_margin),
       leases_(context, shard, log, *this) {}
 
-bool GrantTable::admit(const GrantKey& key) {
+bool GrantTable::admit(const GrantKey& key, bool is_absent_name) {
   if (locks_.contains(key)) return true;
   const TimePoint time = context_.scheduler.get_time();
   free_admission_time_ = std::max(free_admission_time_, time - free_admission_burst);
-  if (free_admission_time_ < time) {
+  if (!is_absent_name && free_admission_time_ < time) {
     free_admission_time_ += free_admission_cost;
     return true;
   }

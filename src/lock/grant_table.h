@@ -26,7 +26,8 @@ class GrantTable : private HolderLeases::Listener {
   [[nodiscard]] HolderLeases& get_leases() { return leases_; }
 
   /// Returns whether a key that was just read is worth granting: the shard is idle, or the key is popular.
-  [[nodiscard]] bool admit(const GrantKey& key);
+  /// An absent name must be popular, because its first lookup usually precedes its create.
+  [[nodiscard]] bool admit(const GrantKey& key, bool is_absent_name);
   /// Grants `key` to `holder` if its state permits a scope of at least `min_scope`.
   [[nodiscard]] GrantScope grant(const GrantKey& key, HolderId holder, GrantScope min_scope,
                                  bool is_absent_name = false);

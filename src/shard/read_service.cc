@@ -140,7 +140,7 @@ void ReadService::add_grants(Peer sender, TimePoint sent_time, Evaluation& evalu
   if (!is_on_path) {
     const Groups groups = result.value ? result.value->attributes.get_groups() : Groups::none;
     const GrantKey key = name ? *name : GrantKey::for_group(result.value->attributes.inode, groups);
-    if (!grants_.admit(key)) return;
+    if (!grants_.admit(key, /*is_absent_name=*/name && !result.binding)) return;
   }
   result.lease = grants_.get_leases().renew(sender, sent_time);
   if (!result.lease) return;
