@@ -76,11 +76,11 @@ Attributes Request::read_attributes(InodeId inode) const {
   return check_result(file_system.client.stat(inode, Groups::all, options)).attributes;
 }
 
-Attributes Request::look_up_name(InodeId directory, const char* name) const {
+std::optional<Attributes> Request::look_up_name(InodeId directory, const char* name) const {
   const CallOptions options = get_caller_options();
   Result<StatReply> reply =
       file_system.client.call(Stat{{directory, name}, Groups::simple, /*follow=*/false}, options);
-  if (has_status(reply, Status::stale)) throw_errno(ENOENT);
+  if (has_status(reply, Status::not_found) || has_status(reply, Status::stale)) return std::nullopt;
   const Attributes attributes = check_result(std::move(reply)).attributes;
   const auto file = file_system.open_files.find_file(attributes.inode);
   return file ? file->read_attributes(options) : attributes;

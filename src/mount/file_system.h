@@ -64,7 +64,8 @@ struct Request {
   /// Includes this mount's unpublished writes and its open files without a name.
   [[nodiscard]] Attributes read_attributes(InodeId inode) const;
   /// Omits a directory's statistics, which need a gather: the kernel asks again before it reports them.
-  [[nodiscard]] Attributes look_up_name(InodeId directory, const char* name) const;
+  /// Returns nothing for an absent name, which precedes every create and is too frequent for an exception.
+  [[nodiscard]] std::optional<Attributes> look_up_name(InodeId directory, const char* name) const;
   /// Returns the attributes of an inode that this request has created, without a further call. The kernel
   /// reports none of them, so the gid and the times need not be exact.
   [[nodiscard]] Attributes make_new_attributes(InodeId inode, FileType type, std::uint32_t mode) const;

@@ -26,7 +26,9 @@ void remove_name(const Request& request, const Location& location, Call call) {
 }
 
 void handle_lookup(const Request& request, fuse_ino_t directory, const char* name) {
-  request.reply_entry(request.look_up_name(InodeId{directory}, name));
+  if (const auto attributes = request.look_up_name(InodeId{directory}, name))
+    return request.reply_entry(*attributes);
+  fuse_reply_err(request.handle, ENOENT);
 }
 
 void handle_mknod(const Request& request, fuse_ino_t directory, const char* name, mode_t mode,
