@@ -42,9 +42,29 @@ directory's lock exclusively across the lookup and the create.
 
 ## Create rate
 
-The target is 10,000 creates/s with 64 processes. The best run reached 6,601/s, on a machine that was never quiet; 64
-sequential library sessions reached 5,715 to 10,789/s beside it. In one profile the mount used 0.3 s of CPU in 3 s at
-about 1,100 creates/s, so the rate follows the cluster's latency. The target is not shown.
+The target is 10,000 creates/s with 64 processes. A create is five FUSE requests (the lookups of the directory and of the
+name, create, flush, release), of which two reach the cluster. It makes no content file and no getattr. All runs have
+16 servers and one directory per process, on a machine with other work.
+
+| Change | Creates/s in three alternating runs of 1 s |
+|---|---|
+| Before | 4,206, 421, 7,806 |
+| An absent name is granted only at its second read | 6,015, 442, 8,728 |
+| Also: an absent name is answered without a C++ exception | 7,884, 4,664, 8,849 |
+
+Other work starved the runs below 500, so only the last column compares well. The counters found the first change: 5,343
+recalls beside about 5,200 creates through the mount. The kernel's lookup got a grant on the absent name, and the create then
+had to recall it.
+
+| Tried | Result |
+|---|---|
+| One `/dev/fuse` descriptor per thread (`clone_fd`) | 8,687 against 8,586 in the calmer of two pairs. Three quarters of the mount's CPU time was a spin lock under `fuse_dev_do_read` and `fuse_dev_queue_req`, the input queue that clones share. Not kept |
+| Eight sessions chosen by the caller's pid, on one or four I/O threads | 4,252 to 5,348 against 5,015 and 5,457, on a busy machine. My guess that the one session was the limit was wrong. Not kept |
+| The mount and the processes on the cores without the servers' event loops | 10,060 and 10,935, against 7,333 and 9,465 unpinned, and 7,083 and 8,490 on the loops' cores. A create wakes about 14 threads, and each can wait behind a real-time loop |
+
+The flush cannot be dropped, because `FOPEN_NOFLUSH` is decided before the first write, and the lookup cannot, because it
+looks the same as that of a `stat`. In one shared directory the kernel holds the directory's lock across both calls to the
+cluster, about 2.6 ms. Only a reply before the commit would shorten that, and it would acknowledge a create that can be lost.
 
 ## Contents and sizes
 
@@ -58,14 +78,46 @@ about 1,100 creates/s, so the rate follows the cluster's latency. The target is 
 - An absent content file means zeros, but it also results from reclamation. The first version opened the contents only
   at `open` and `read`, so a reader that opened an empty file, saw it grow and read after its removal got zeros. Now
   a non-zero size counts only with an open content file, or if the inode still exists after the open failed.
+- A file that the library shrank and grew showed its old bytes, because only the final size reached a mount. The size
+  group now has `written_size`: a publication sets it, and any other `set_size` can only lower it. A truncation
+  generation would also have needed a stored copy beside each content file. The same review found that a mount repaired
+  the contents only at the first write of its `OpenFile`, so a long-lived reader kept later writers from doing it.
 - A sweep deletes every file whose inode is `ESTALE`. With the wrong `client.toml` that is every file, hence
   `cluster-identity`.
 
 ## Locks
 
 Explicit locks end one lease after a waiter arrives, so they cannot back `flock`. Locks on the content files could,
-but a blocking request would need interrupt handling and an owner table. They are refused. FUSE has no lock request for
-directories, so those stay local to a mount and are documented.
+but a blocking request would need interrupt handling and an owner table. They are refused.
+
+A lock on a directory should work across mounts or fail too. A FUSE server can do neither:
+
+1. `flock` (`fs/locks.c`) calls `security_file_lock`, then the file's `flock` method if it has one, and otherwise takes
+   a local lock.
+2. `fuse_init_dir` (`fs/fuse/dir.c`) gives every directory the constant table `fuse_dir_operations`, which has no `flock`
+   and no `lock` method. No flag of `INIT` or `OPENDIR` selects another table.
+3. `TheKernelDecidesDirectoryLocksWithoutTheMount` confirms it on Linux 7.3: `flock` succeeds while the mount's process
+   is stopped. It also shows that `fcntl` locks on a directory are harmless, since no write lock can be taken.
+
+| Option | Why not |
+|---|---|
+| Refuse `opendir` | It looks the same as that of `ls` |
+| The mount holds a lock on each open directory | A blocking `flock` would hang instead of failing |
+| Poll `/proc/locks` | It learns of a lock after the caller has it |
+| A BPF program on `security_file_lock` that returns `ENOLCK` for the mount's device | Written, but the test machine refuses to load it (`EPERM` for root, with an empty verifier log), so it never ran and was not kept. It would need root, BTF and a GPL-compatible licence for the program. It is the one remaining candidate |
+
+## Review of the differential test
+
+A reviewer (a model) that did not write the test checked its accepted differences. All have one cause: without
+`default_permissions` the kernel makes its own checks before the mount makes any. None can be removed without the gather
+for each path component described above. Two rules were wider than that cause, and are now narrower:
+
+| Rule before | Rule now | Calls with seeds 0, 1, 2 (about 7,600 each) |
+|---|---|---|
+| Skip any `EACCES` on a path with `.`, `..` or any symlink. This hid every permission bug behind a symlink | Skip only if the first directory that cannot be searched is followed by `.` or `..`, in the path or in a symlink's target | 4, 1, 0 |
+| Accept a listed error in place of `EACCES` or `EPERM`, whether or not it applies | Root must get that error from the local file system for the same call | 49, 46, 45 |
+
+The narrower rules found no new difference.
 
 ## Replacing a name under a reader
 
