@@ -8,7 +8,7 @@ endif()
 
 add_compile_options(-Wall -Wextra -Werror -Wno-missing-field-initializers -Wno-missing-designated-field-initializers
                     -fno-omit-frame-pointer -fvisibility-inlines-hidden)
-add_link_options(-fuse-ld=lld-19)
+add_link_options(-fuse-ld=lld-19 -Wl,--build-id)
 if(FIELDLOCK_SANITIZERS)
   add_compile_options(-fsanitize=${FIELDLOCK_SANITIZERS} -fno-sanitize-recover=all)
   add_link_options(-fsanitize=${FIELDLOCK_SANITIZERS})

@@ -61,8 +61,10 @@ struct ServerReport {
   std::uint32_t led_shard_count = 0;        ///< Shards that the server leads and serves.
   std::uint32_t preferred_shard_count = 0;  ///< Those among them whose preferred leader it is.
   std::vector<std::pair<std::string, std::uint64_t>> counters;  ///< Cumulative since the server started.
+  std::string build_version;                                    ///< Empty if the server did not answer.
 };
 
+/// If no server answered, shard_count is 0 and only `servers` is known.
 struct ClusterStatus {
   std::uint32_t lease_ms = 0;
   std::uint32_t failure_tolerance = 0;
@@ -112,6 +114,10 @@ class Client {
   /// Sends a mutation that ended with Status::unknown again. It applies once and returns its first result.
   [[nodiscard]] Result<AnyReply> resend(const std::shared_ptr<PendingMutation>& pending,
                                         std::chrono::milliseconds timeout = std::chrono::seconds{30});
+
+  /// Returns the credentials that a call acts under if it asserts `credentials`. The role of the certificate
+  /// can squash root, or fix the user.
+  [[nodiscard]] Credentials get_effective_credentials(Credentials credentials) const;
 
  private:
   template <class Reply>

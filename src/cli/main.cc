@@ -12,6 +12,7 @@ int main(int argument_count, char** arguments) {
     CommandLine command_line;
     add_cluster_commands(command_line);
     add_monitoring_commands(command_line);
+    add_certificate_commands(command_line);
     add_batch_command(command_line);
     add_mount_command(command_line);
     add_history_command(command_line);

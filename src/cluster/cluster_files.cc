@@ -7,6 +7,7 @@
 #include <limits>
 #include <map>
 
+#include "cluster/certificates.h"
 #include "config/files.h"
 #include "config/membership_file.h"
 #include "net/listener.h"
@@ -52,15 +53,15 @@ void assign_identity(ServerConfig& config, const Address& client_address,
 OrError<> write_server_directory(const std::filesystem::path& cluster_directory, const ServerConfig& config) {
   const auto directory = get_server_directory(cluster_directory, std::to_underlying(config.server));
   if (auto created = create_directory_tree(directory); !created) return created;
+  if (auto serial = record_certificate(cluster_directory, config.credentials.certificate); !serial)
+    return std::unexpected(serial.error());
   return write_server_config(get_server_config_path(directory), config);
 }
 
 OrError<> write_added_server(const std::filesystem::path& cluster_directory, ServerConfig config,
                              const Address& client_address, const Membership& membership) {
   const auto directory = get_server_directory(cluster_directory, std::to_underlying(config.server));
-  const auto authority_config = read_authority_config(get_authority_config_path(cluster_directory));
-  if (!authority_config) return std::unexpected(authority_config.error());
-  const auto authority = CertificateAuthority::load_authority(authority_config->credentials);
+  const auto authority = load_cluster_authority(cluster_directory);
   if (!authority) return std::unexpected(authority.error());
   assign_identity(config, client_address, **authority);
   if (auto written = write_server_directory(cluster_directory, config); !written) return written;
@@ -133,6 +134,16 @@ OrError<> validate_racks(const std::vector<std::string>& racks, std::size_t serv
   return make_failure("--racks must have one name for each of the {} servers", server_count);
 }
 
+OrError<std::unique_ptr<CertificateAuthority>> load_cluster_authority(
+    const std::filesystem::path& cluster_directory) {
+  const std::filesystem::path path = get_authority_config_path(cluster_directory);
+  const auto config = read_authority_config(path);
+  if (!config) return std::unexpected(config.error());
+  auto authority = CertificateAuthority::load_authority(config->credentials);
+  if (!authority) return make_failure("{}: {}", path.string(), authority.error());
+  return authority;
+}
+
 OrError<Descriptor> lock_cluster_directory(const std::filesystem::path& cluster_directory) {
   Descriptor lock{open(cluster_directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC)};
   if (!lock.is_open() || flock(lock.get(), LOCK_EX) != 0) return make_file_failure("lock", cluster_directory);
@@ -179,6 +190,8 @@ OrError<> write_cluster_configs(const std::filesystem::path& cluster_directory,
   if (auto written = write_authority_config(get_authority_config_path(cluster_directory), configs.authority);
       !written)
     return written;
+  if (auto serial = record_certificate(cluster_directory, configs.client.credentials.certificate); !serial)
+    return std::unexpected(serial.error());
   return write_client_config(get_client_config_path(cluster_directory), configs.client);
 }
 

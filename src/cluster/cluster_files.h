@@ -40,6 +40,9 @@ struct ClusterConfigs {
 /// Checks that `racks` is empty or names the rack of each of `server_count` servers.
 [[nodiscard]] OrError<> validate_racks(const std::vector<std::string>& racks, std::size_t server_count);
 
+[[nodiscard]] OrError<std::unique_ptr<CertificateAuthority>> load_cluster_authority(
+    const std::filesystem::path& cluster_directory);
+
 /// Waits until no other command holds `cluster_directory`. Closing the result releases it.
 [[nodiscard]] OrError<Descriptor> lock_cluster_directory(const std::filesystem::path& cluster_directory);
 

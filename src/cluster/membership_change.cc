@@ -1,63 +1,30 @@
 #include "cluster/membership_change.h"
 
-#include <array>
 #include <map>
 #include <thread>
 
-#include "client/runtime/server_survey.h"
 #include "cluster/cluster_files.h"
+#include "cluster/membership_survey.h"
 #include "cluster/server_process.h"
-#include "config/membership_file.h"
 #include "net/listener.h"
 
 namespace fieldlock {
 namespace {
 
 constexpr Duration poll_interval = 200ms;
-/// The second applies only if no server answers, so that one silent server delays each survey little.
-constexpr std::array<std::chrono::milliseconds, 2> survey_timeouts{2s, 20s};
 constexpr std::chrono::seconds commit_timeout = 60s;
 
-/// Returns the newest membership that a server reports after it has handled `call`.
-OrError<Membership> survey_membership(const ClusterConfigs& configs, const CallBody& call) {
-  auto tls = TlsContext::create(configs.client.credentials);
-  if (!tls) return std::unexpected(tls.error());
-  Cluster::Runtime runtime{configs.client.servers, std::move(*tls), 1};
-  std::vector<ServerId> servers;
-  servers.reserve(configs.servers.size());
-  for (const ServerConfig& config : configs.servers) servers.push_back(config.server);
-  for (const std::chrono::milliseconds timeout : survey_timeouts) {
-    const auto answers = client::survey_servers(runtime, servers, call, timeout);
-    if (!answers) return std::unexpected(answers.error().message);
-    Membership newest = configs.current_map.get_membership();
-    bool has_answer = false;
-    for (const client::ServerAnswer& answer : *answers) {
-      if (!answer.status) continue;
-      has_answer = true;
-      const Membership& membership = answer.status->membership;
-      if (membership.version > newest.version && membership.is_valid()) newest = membership;
-    }
-    if (has_answer) return newest;
-  }
-  return make_failure("no server answers; start the cluster first");
-}
-
-/// Sends `call` to all servers, and updates the files of `directory` with the newest membership.
-OrError<Membership> refresh_membership(const std::filesystem::path& directory, const CallBody& call) {
-  const auto configs = read_cluster_configs(directory);
-  if (!configs) return std::unexpected(configs.error());
-  auto membership = survey_membership(*configs, call);
-  if (!membership) return membership;
-  if (auto updated = update_cluster_files(directory, *configs, *membership); !updated)
-    return std::unexpected(updated.error());
-  return membership;
+OrError<Membership> read_newest_membership(const std::filesystem::path& directory, const CallBody& call) {
+  const auto survey = refresh_membership(directory, call);
+  if (!survey) return std::unexpected(survey.error());
+  return survey->newest;
 }
 
 /// Repeats `change` until some version follows its base, and returns that version.
 OrError<Membership> submit_change(const std::filesystem::path& directory, const MembershipChange& change) {
   for (const TimePoint deadline = BootClock::now() + commit_timeout; BootClock::now() < deadline;
        std::this_thread::sleep_for(poll_interval)) {
-    auto membership = refresh_membership(directory, ChangeMembershipCall{change});
+    auto membership = read_newest_membership(directory, ChangeMembershipCall{change});
     if (!membership || membership->version > change.base_version) return membership;
   }
   return make_failure("the change is not committed after {} s; it needs a quorum, and may still take effect",
@@ -112,9 +79,9 @@ OrError<MembershipChange> make_change(const ChangeOptions& options, const Member
 }
 
 /// Checks what could fail after the commit.
-OrError<> check_prerequisites(const ChangeOptions& options, const AuthorityConfig& authority) {
-  if (const auto issuer = CertificateAuthority::load_authority(authority.credentials); !issuer)
-    return make_failure("{}: {}", get_authority_config_path(options.directory).string(), issuer.error());
+OrError<> check_prerequisites(const ChangeOptions& options) {
+  if (const auto issuer = load_cluster_authority(options.directory); !issuer)
+    return std::unexpected(issuer.error());
   if (!options.hosts.empty() || options.local_server_count == 0) return {};
   if (const auto configs = read_local_cluster(options.directory); !configs)
     return make_failure("{}; name the new hosts with --hosts", configs.error());
@@ -128,9 +95,8 @@ OrError<ChangeReport> commit_change(const ChangeOptions& options) {
   if (!lock) return std::unexpected(lock.error());
   const auto authority = read_authority_config(get_authority_config_path(options.directory));
   if (!authority) return std::unexpected(authority.error());
-  if (auto checked = check_prerequisites(options, *authority); !checked)
-    return std::unexpected(checked.error());
-  const auto base = refresh_membership(options.directory, StatusCall{});
+  if (auto checked = check_prerequisites(options); !checked) return std::unexpected(checked.error());
+  const auto base = read_newest_membership(options.directory, StatusCall{});
   if (!base) return std::unexpected(base.error());
   const auto change = make_change(options, *base, *authority);
   if (!change) return std::unexpected(change.error());
@@ -168,7 +134,7 @@ OrError<ChangeReport> wait_until_stable(const ChangeOptions& options,
   for (;; std::this_thread::sleep_for(poll_interval)) {
     const auto lock = lock_cluster_directory(options.directory);
     if (!lock) return std::unexpected(lock.error());
-    const auto membership = refresh_membership(options.directory, StatusCall{});
+    const auto membership = read_newest_membership(options.directory, StatusCall{});
     if (!membership) return std::unexpected(membership.error());
     if (membership->phase == MembershipPhase::stable) {
       if (auto stopped = stop_removed_servers(options.directory, *membership); !stopped)

@@ -21,7 +21,7 @@ OrError<AuthorityConfig> read_authority_config(const std::filesystem::path& path
 
 OrError<> write_authority_config(const std::filesystem::path& path, const AuthorityConfig& config) {
   constexpr auto layout =
-      R"(# Fieldlock certificate authority. Keep it private: its key issues the certificates of new servers.
+      R"(# Fieldlock certificate authority. Keep it private: its key issues all certificates.
 
 # A new server takes clients on base_port + 2 * ID, and peers on the next port.
 base_port = {}

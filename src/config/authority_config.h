@@ -9,7 +9,7 @@
 
 namespace fieldlock {
 
-/// The contents of authority.toml, which only the commands that change the membership read.
+/// The contents of authority.toml, which only the commands that issue certificates read.
 struct AuthorityConfig {
   std::uint32_t base_port = 0;
   std::optional<std::uint32_t> failure_tolerance;  ///< If absent, it follows the server count.

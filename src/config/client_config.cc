@@ -14,7 +14,7 @@ OrError<ClientConfig> read_client_config(const std::filesystem::path& path) {
 
 OrError<> write_client_config(const std::filesystem::path& path, const ClientConfig& config) {
   constexpr auto layout =
-      R"(# Fieldlock client configuration. Keep it private: its key may act as any user, root included.
+      R"(# Fieldlock client configuration. Keep it private: its key has all the rights of its certificate's role.
 
 # The client address of each server, in order of server id.
 servers = {}

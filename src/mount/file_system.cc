@@ -57,7 +57,8 @@ FileHandle::~FileHandle() {
 
 CallOptions Request::get_unchecked_options() const {
   const fuse_ctx& caller = *fuse_req_ctx(handle);
-  return {.credentials = {.uid = caller.uid, .gid = caller.gid}, .timeout = file_system.call_timeout};
+  return {.credentials = file_system.client.get_effective_credentials({.uid = caller.uid, .gid = caller.gid}),
+          .timeout = file_system.call_timeout};
 }
 
 CallOptions Request::get_caller_options() const {
@@ -67,6 +68,7 @@ CallOptions Request::get_caller_options() const {
   // The count is negative for a caller outside this process's PID namespace.
   const int gid_count = std::clamp<int>(fuse_req_getgroups(handle, gids.size(), gids.data()), 0, gids.size());
   options.credentials.supplementary_gids.assign(gids.begin(), gids.begin() + gid_count);
+  options.credentials = file_system.client.get_effective_credentials(std::move(options.credentials));
   return options;
 }
 
@@ -87,7 +89,7 @@ std::optional<Attributes> Request::look_up_name(InodeId directory, const char* n
 }
 
 Attributes Request::make_new_attributes(InodeId inode, FileType type, std::uint32_t mode) const {
-  const fuse_ctx& caller = *fuse_req_ctx(handle);
+  const Credentials caller = get_unchecked_options().credentials;
   const std::int64_t time_ns = read_wall_time_ns();
   return {.inode = inode,
           .type = type,

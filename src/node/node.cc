@@ -48,6 +48,7 @@ class Node::Components : public LeadershipListener, public Administration {
 
   void on_membership_learned(const Membership& membership) override {
     options.cluster_map.set_membership(membership);
+    sessions.close_revoked_sessions();
   }
 
   StatusResult get_status() override {
@@ -57,7 +58,8 @@ class Node::Components : public LeadershipListener, public Administration {
                         .failure_tolerance = cluster_map.failure_tolerance,
                         .shard_count = cluster_map.shard_count,
                         .awaited_servers = replicator.get_awaited_servers(),
-                        .membership = cluster_map.membership};
+                        .membership = cluster_map.membership,
+                        .build_version = options.build_version};
     for (const auto& [shard, authority] : authorities) {
       if (!authority.is_serving()) continue;
       ++status.led_shard_count;

@@ -19,6 +19,7 @@ struct NodeOptions {
   ClusterMap cluster_map;
   ServerId server{};
   std::uint64_t random_seed = 0;  ///< Must differ at each start: it determines the incarnation.
+  std::string build_version;
   ReplicationOptions replication;
   SessionServerOptions session;
   AuthorityOptions authority;

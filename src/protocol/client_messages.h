@@ -81,6 +81,7 @@ struct StatusResult {
   std::vector<ServerId> awaited_servers;
   std::vector<CounterValue> counters;
   Membership membership;  ///< As in ClusterMap: version 0 may have no servers.
+  std::string build_version;
 };
 
 /// Answered with StatusResult.
@@ -126,9 +127,18 @@ struct Welcome {
   std::uint32_t request_epoch = 0;
 };
 
-/// The server closes the connection after this message.
+enum class RejectionCause : std::uint8_t {
+  bad_message,
+  version,
+  revoked_certificate,
+  last = revoked_certificate
+};
+
+/// The server closes the connection after this message. Its encoding, like Hello's first field, is the same
+/// in every protocol version.
 struct Rejection {
   std::string reason;
+  RejectionCause cause = RejectionCause::bad_message;
 };
 
 struct CallResult {

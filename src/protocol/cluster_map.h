@@ -7,11 +7,10 @@
 #include "base/clock.h"
 #include "base/ids.h"
 #include "protocol/membership.h"
+#include "protocol/version.h"
 
 namespace fieldlock {
 
-/// Version of the client and server messages. A connection with another version is refused.
-inline constexpr std::uint32_t protocol_version = 1;
 inline constexpr std::size_t max_client_frame_bytes = std::size_t{8} << 20U;
 inline constexpr std::size_t max_server_frame_bytes = std::size_t{64} << 20U;
 inline constexpr std::uint32_t max_small_cluster_server_count = 32;

@@ -75,6 +75,19 @@ void update_target_servers(Membership& membership, const MembershipChange& chang
   membership.target.servers = std::move(servers);
 }
 
+std::expected<Membership, std::string> add_revocations(Membership membership,
+                                                       const std::vector<CertificateSerial>& serials) {
+  std::set<CertificateSerial> revoked{serials.begin(), serials.end()};
+  revoked.insert(membership.revoked_certificates.begin(), membership.revoked_certificates.end());
+  if (revoked.size() > max_revoked_certificate_count) {
+    return std::unexpected("a cluster has at most " + std::to_string(max_revoked_certificate_count) +
+                           " revoked certificates");
+  }
+  membership.revoked_certificates.assign(revoked.begin(), revoked.end());
+  ++membership.version;
+  return membership;
+}
+
 }  // namespace
 
 bool ShardPlacement::contains(ServerId server) const {
@@ -93,6 +106,10 @@ bool Membership::is_member(ServerId server) const {
 bool Membership::has_left(ServerId server) const {
   const std::size_t index = std::to_underlying(server);
   return index < servers.size() && servers[index].is_removed && !is_member(server);
+}
+
+bool Membership::is_revoked(CertificateSerial serial) const {
+  return std::ranges::binary_search(revoked_certificates, serial);
 }
 
 std::vector<std::string> Membership::get_client_addresses() const {
@@ -116,6 +133,8 @@ Membership make_initial_membership(const std::vector<std::string>& racks, std::u
 std::expected<Membership, std::string> begin_change(Membership membership, const MembershipChange& change) {
   if (change.base_version != membership.version || membership.phase > MembershipPhase::learning)
     return std::unexpected("another change of membership is in progress");
+  if (!change.revoked_certificates.empty())
+    return add_revocations(std::move(membership), change.revoked_certificates);
   if (auto valid = validate_servers(membership, change); !valid) return std::unexpected(valid.error());
   update_target_servers(membership, change);
   const auto server_count = static_cast<std::uint32_t>(membership.target.servers.size());

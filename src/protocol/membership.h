@@ -7,10 +7,12 @@
 #include <vector>
 
 #include "base/ids.h"
+#include "base/principal.h"
 
 namespace fieldlock {
 
 inline constexpr std::uint32_t max_server_count = 1024;
+inline constexpr std::size_t max_revoked_certificate_count = 65'536;
 
 constexpr std::uint32_t get_max_failure_tolerance(std::uint32_t server_count) {
   return (server_count - 1) / 2;
@@ -50,6 +52,7 @@ struct Membership {
   std::vector<ServerRecord> servers;  ///< Indexed by ServerId. An id is never reused.
   ShardPlacement placement;
   ShardPlacement target;
+  std::vector<CertificateSerial> revoked_certificates;  ///< Sorted.
 
   /// Returns whether every id is in range and both placements are possible.
   [[nodiscard]] bool is_valid() const;
@@ -57,6 +60,7 @@ struct Membership {
   [[nodiscard]] bool is_member(ServerId server) const;
   /// Returns whether the removal of `server` is complete.
   [[nodiscard]] bool has_left(ServerId server) const;
+  [[nodiscard]] bool is_revoked(CertificateSerial serial) const;
   [[nodiscard]] std::vector<std::string> get_client_addresses() const;
   bool operator==(const Membership&) const = default;
 };
@@ -70,6 +74,8 @@ struct MembershipChange {
   std::vector<ServerId> drained_servers;
   std::vector<ServerId> removed_servers;
   std::optional<std::uint32_t> failure_tolerance;  ///< Default: the most that the target allows.
+  /// If not empty, the change does nothing else, and takes one version in the current phase.
+  std::vector<CertificateSerial> revoked_certificates;
 };
 
 /// Returns version 0, with one server for each element of `racks`.

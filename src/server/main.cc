@@ -2,6 +2,7 @@
 #include <csignal>
 
 #include "net/descriptor.h"
+#include "server/build_version.h"
 #include "server/log.h"
 #include "server/run_server.h"
 
@@ -13,13 +14,14 @@ const char* malloc_conf =
 
 int main(int argument_count, char** arguments) {
   CLI::App app{
-      "Runs one Fieldlock server in the foreground, until SIGTERM or SIGINT. It logs to standard error.",
+      "Runs one Fieldlock server in the foreground, until SIGTERM or SIGINT. It logs to standard error, and "
+      "reloads its certificate on SIGHUP.",
       "fieldlockd"};
   std::string config_path;
   app.add_option("--config", config_path, "A server.toml that `fieldlock cluster init` or `start` wrote")
       ->type_name("FILE")
       ->required();
-  app.set_version_flag("--version", FIELDLOCK_VERSION);
+  app.set_version_flag("--version", fieldlock::get_build_version());
   CLI11_PARSE(app, argument_count, arguments);
 
   // A closed log pipe must not stop the server.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "net/random_seed.h"
+#include "server/build_version.h"
 #include "server/thread_plan.h"
 
 namespace fieldlock {
@@ -33,6 +34,7 @@ NodeHost::NodeHost(EventLoop& loop, const ServerConfig& config, const StoredMap&
       node_({.cluster_map = stored_map.cluster_map,
              .server = config.server,
              .random_seed = read_random_seed(),
+             .build_version = get_build_version(),
              .slow_operations = {config.slow_operation_ms * 1ms, log_warning}},
             loop.get_scheduler(), *this,
             {.journal = *storage_.journal.journal,

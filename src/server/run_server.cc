@@ -12,40 +12,37 @@
 #include "config/server_lock.h"
 #include "metrics/metrics_service.h"
 #include "server/node_host.h"
+#include "server/server_credentials.h"
 #include "server/thread_plan.h"
 
 namespace fieldlock {
 namespace {
 
-/// Stops a loop on SIGTERM or SIGINT. Threads that start later inherit its signal mask.
-class StopSignalWatcher final : public Watcher {
+/// Stops a loop on SIGTERM or SIGINT, and calls `on_reload` on SIGHUP. Threads that start later inherit its
+/// signal mask.
+class SignalWatcher final : public Watcher {
  public:
-  explicit StopSignalWatcher(EventLoop& loop) : loop_(loop) {
+  SignalWatcher(EventLoop& loop, Action on_reload) : loop_(loop), on_reload_(std::move(on_reload)) {
     sigset_t signals;
     sigemptyset(&signals);
-    sigaddset(&signals, SIGTERM);
-    sigaddset(&signals, SIGINT);
+    for (const int signal_number : {SIGTERM, SIGINT, SIGHUP}) sigaddset(&signals, signal_number);
     pthread_sigmask(SIG_BLOCK, &signals, nullptr);
-    descriptor_ = Descriptor{signalfd(-1, &signals, SFD_CLOEXEC)};
-    check(loop.add_watcher(descriptor_.get(), EPOLLIN | EPOLLONESHOT, *this), "epoll accepts a signalfd");
+    descriptor_ = Descriptor{signalfd(-1, &signals, SFD_CLOEXEC | SFD_NONBLOCK)};
+    check(loop.add_watcher(descriptor_.get(), EPOLLIN, *this), "epoll accepts a signalfd");
   }
 
-  void deliver_input() override { loop_.stop(); }
+  void deliver_input() override {
+    signalfd_siginfo signal{};
+    if (read(descriptor_.get(), &signal, sizeof(signal)) != sizeof(signal)) return;
+    if (signal.ssi_signo == SIGHUP) return on_reload_();
+    loop_.stop();
+  }
 
  private:
   EventLoop& loop_;
+  Action on_reload_;
   Descriptor descriptor_;
 };
-
-OrError<TlsContext> create_tls_context(const ServerConfig& config) {
-  auto tls = TlsContext::create(config.credentials);
-  const std::string expected_name = get_server_certificate_name(config.server);
-  if (tls && (tls->get_principal().role != Role::server || tls->get_principal().name != expected_name)) {
-    return make_failure("certificate names {:?}, but server_id requires {:?}", tls->get_principal().name,
-                        expected_name);
-  }
-  return tls;
-}
 
 OrError<ListeningSockets> open_listening_sockets(const ServerConfig& config) {
   auto client = open_listening_socket(config.client_listen_address);
@@ -59,10 +56,10 @@ OrError<ListeningSockets> open_listening_sockets(const ServerConfig& config) {
 }
 
 OrError<> run_node(const ServerConfig& config, const StoredMap& stored_map, const TlsContext& tls,
-                   ListeningSockets sockets, const DataDirectory& data_directory) {
+                   ListeningSockets sockets, const DataDirectory& data_directory, Action on_reload) {
   set_up_thread_placement(config);
   EventLoop loop;
-  const auto stop_signal_watcher = std::make_shared<StopSignalWatcher>(loop);
+  const auto signal_watcher = std::make_shared<SignalWatcher>(loop, std::move(on_reload));
   std::optional<MetricsService> metrics;
   if (sockets.metrics.is_open())
     metrics.emplace(std::move(sockets.metrics), stored_map.directory / config.data_directory);
@@ -86,7 +83,7 @@ OrError<> run_node(const ServerConfig& config, const StoredMap& stored_map, cons
 OrError<> run_server(const std::filesystem::path& config_path) {
   const auto config = read_server_config(config_path);
   if (!config) return std::unexpected(config.error());
-  const auto tls = create_tls_context(*config);
+  const auto tls = create_server_tls_context(*config);
   if (!tls) return make_failure("{}: {}", config_path.string(), tls.error());
 
   // The order of these steps lets each usual mistake fail before a file is created.
@@ -110,7 +107,8 @@ OrError<> run_server(const std::filesystem::path& config_path) {
                        std::to_underlying(config->server), describe_cluster(*config), getpid(),
                        format_address(config->client_listen_address),
                        format_address(config->peer_listen_address)));
-  return run_node(*config, {*cluster_map, directory}, *tls, std::move(*sockets), *data_directory);
+  return run_node(*config, {*cluster_map, directory}, *tls, std::move(*sockets), *data_directory,
+                  [&] { reload_credentials(config_path, *config, *tls); });
 }
 
 }  // namespace fieldlock

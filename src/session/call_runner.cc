@@ -4,6 +4,7 @@
 #include "base/overloaded.h"
 #include "protocol/permissions.h"
 #include "session/call_validation.h"
+#include "session/restricted_reads.h"
 
 namespace fieldlock {
 namespace {
@@ -52,6 +53,17 @@ void CallRunner::start_call(Session& session, Call call) {
   ++session.call_count;
   ++started_call_count_;
   monitor_.begin_call(position->trace, session.client.value_or(ClientId{}), call.body);
+  if (session.principal.role != Role::single_user) return dispatch_call(position, call.body);
+  position->scope.spawn(run_after_ancestor_check(position, session.principal.user, std::move(call.body)));
+}
+
+Task<> CallRunner::run_after_ancestor_check(CallPosition call, Credentials user, CallBody body) {
+  const Status status = co_await check_ancestors(reader_, std::move(user), body);
+  if (status != Status::ok) co_return send_result(call, make_denial(body, status));
+  dispatch_call(call, body);
+}
+
+void CallRunner::dispatch_call(CallPosition position, CallBody& body) {
   TaskScope& scope = position->scope;
   std::visit(
       Overloaded{
@@ -62,7 +74,7 @@ void CallRunner::start_call(Session& session, Call call) {
           [&](LocateCall& locate) { scope.spawn(run_locate(position, locate.inode)); },
           [](auto& /*call*/) { abort_with_message("administrative calls do not reach the call runner"); },
       },
-      call.body);
+      body);
 }
 
 void CallRunner::release_finished_calls() { finished_calls_.clear(); }
@@ -94,6 +106,7 @@ Task<> CallRunner::run_read(CallPosition call, ReadCall read) {
   // Nothing may suspend between the grants and the result that carries them.
   Session* session = end_call(call);
   if (session == nullptr) co_return;
+  if (!session->principal.is_unrestricted()) hide_xattrs(session->principal, found.inode);
   ReadResult result{found.inode.status};
   if (read.with_directory_ownership && directory.value.attributes.ownership) {
     result.directory = grant_value(*session, std::move(directory));

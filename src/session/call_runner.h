@@ -32,6 +32,8 @@ class CallRunner {  // NOLINT(cppcoreguidelines-special-member-functions)
   };
   using CallPosition = std::list<ActiveCall>::iterator;
 
+  Task<> run_after_ancestor_check(CallPosition call, Credentials user, CallBody body);
+  void dispatch_call(CallPosition position, CallBody& body);
   void forward_mutation(CallPosition call, Mutation mutation);
   Task<> run_read(CallPosition call, ReadCall read);
   Task<> run_list(CallPosition call, ListCall list);

@@ -46,6 +46,11 @@ class SessionServer::Components {
     if (Session* session = sessions_.find(connection)) leases_.close_session(*session);
   }
 
+  void close_revoked_sessions() {
+    for (const ConnectionId connection : sessions_.find_revoked_sessions(context_.cluster_map.membership))
+      reject_revoked(*sessions_.find(connection));
+  }
+
   void flush() {
     calls_.release_finished_calls();
     leases_.queue_revoke_batch();
@@ -59,19 +64,24 @@ class SessionServer::Components {
  private:
   // These return whether the session is still open. If it is not, it may have been destroyed.
 
-  bool reject(Session& session, std::string reason) {
+  bool reject(Session& session, std::string reason, RejectionCause cause = RejectionCause::bad_message) {
     context_.counters.record("session.rejected");
-    sessions_.send(session, Rejection{std::move(reason)});
+    sessions_.send(session, Rejection{std::move(reason), cause});
     sessions_.close_connection(session);
     leases_.close_session(session);
     return false;
   }
 
+  bool reject_revoked(Session& session) {
+    context_.counters.record("session.revoked_certificate");
+    return reject(session, fmt::format("certificate {} is revoked", format_serial(session.principal.serial)),
+                  RejectionCause::revoked_certificate);
+  }
+
   bool handle_message(Session& session, const Hello& hello) {
-    if (hello.version != protocol_version) {
-      return reject(session, fmt::format("the client has protocol version {}, but the server has {}",
-                                         hello.version, protocol_version));
-    }
+    if (auto supported = check_protocol_version(hello.version); !supported)
+      return reject(session, std::move(supported.error()), RejectionCause::version);
+    if (context_.cluster_map.membership.is_revoked(session.principal.serial)) return reject_revoked(session);
     if (hello.client == ClientId{}) return reject(session, "the client id must not be 0");
     session.claimed_client = hello.client;
     session.client = bind_client_id(session.principal.serial, hello.client);
@@ -158,6 +168,8 @@ void SessionServer::receive_from_client(ConnectionId connection, std::string_vie
 void SessionServer::handle_client_disconnect(ConnectionId connection) {
   components_->handle_client_disconnect(connection);
 }
+
+void SessionServer::close_revoked_sessions() { components_->close_revoked_sessions(); }
 
 void SessionServer::receive(Peer sender, const HolderMessage& message) {
   components_->get_holder().receive(sender, message);

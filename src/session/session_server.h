@@ -50,6 +50,8 @@ class SessionServer {
   void receive_from_client(ConnectionId connection, std::string_view frame);
   /// The session's grants stay until its lease expires.
   void handle_client_disconnect(ConnectionId connection);
+  /// Closes the sessions of the certificates that the cluster map revokes, as if they had disconnected.
+  void close_revoked_sessions();
 
   /// Also tells the router that `sender` leads the shard.
   void receive(Peer sender, const HolderMessage& message);

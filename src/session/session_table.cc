@@ -1,5 +1,7 @@
 #include "session/session_table.h"
 
+#include <algorithm>
+
 #include "base/codec.h"
 
 namespace fieldlock {
@@ -21,6 +23,16 @@ Session& SessionTable::find_or_add(ConnectionId connection) {
   Session& session = sessions_[connection];
   session.connection = connection;
   return session;
+}
+
+std::vector<ConnectionId> SessionTable::find_revoked_sessions(const Membership& membership) const {
+  std::vector<ConnectionId> connections;
+  for (const auto& [connection, session] : sessions_) {
+    if (!session.is_closed && membership.is_revoked(session.principal.serial))
+      connections.push_back(connection);
+  }
+  std::ranges::sort(connections);
+  return connections;
 }
 
 void SessionTable::send(Session& session, const ServerMessage& message) {

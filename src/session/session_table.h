@@ -66,6 +66,8 @@ class SessionTable {
 
   [[nodiscard]] Session* find(ConnectionId connection);
   Session& find_or_add(ConnectionId connection);
+  /// Returns the open sessions whose certificates `membership` revokes, in the order of their ids.
+  [[nodiscard]] std::vector<ConnectionId> find_revoked_sessions(const Membership& membership) const;
   void erase(ConnectionId connection) { sessions_.erase(connection); }
   /// In no particular order.
   [[nodiscard]] const auto& get_all() const { return sessions_; }

@@ -25,6 +25,10 @@ MembershipChange draw_membership_change(const Membership& membership, std::size_
                                         std::uint32_t min_failure_tolerance, std::uint64_t seed) {
   std::mt19937_64 random{seed};
   MembershipChange change{.base_version = membership.version};
+  if (random() % 8 == 0) {
+    change.revoked_certificates.push_back(CertificateSerial{random() | 1U});
+    return change;
+  }
   for (std::size_t count = random() % (id_count - membership.servers.size() + 1); count > 0; --count)
     change.added_servers.push_back({.rack = std::string(random() % 3, 'r')});
   std::size_t server_count = membership.target.servers.size() + change.added_servers.size();

@@ -32,6 +32,22 @@ class CachedWalk {
   std::optional<Status> status_;
 };
 
+/// The options of a call with the credentials that the server will use, so that the cache answers as it
+/// would.
+class EffectiveOptions {
+ public:
+  EffectiveOptions(const Principal& principal, const CallOptions& asserted) : asserted_(asserted) {
+    if (!principal.can_assert(asserted.credentials))
+      principal.restrict_credentials(restricted_.emplace(asserted).credentials);
+  }
+
+  [[nodiscard]] const CallOptions& get_options() const { return restricted_ ? *restricted_ : asserted_; }
+
+ private:
+  const CallOptions& asserted_;
+  std::optional<CallOptions> restricted_;
+};
+
 std::optional<Result<AnyReply>> read_cache(const client::GrantCache& cache, const AnyRequest& request,
                                            const Credentials& credentials) {
   const std::optional<client::InodeRead> read = client::plan_inode_read(request);
@@ -69,9 +85,17 @@ Client::~Client() {
   });
 }
 
+Credentials Client::get_effective_credentials(Credentials credentials) const {
+  session_->get_principal().restrict_credentials(credentials);
+  return credentials;
+}
+
 Result<StatReply> Client::stat(const Location& location, Groups groups, const CallOptions& options) {
-  if (const CachedWalk cached{
-          session_->get_cache(), location, {.selection = {groups & Groups::all}}, options.credentials};
+  const EffectiveOptions effective{session_->get_principal(), options};
+  if (const CachedWalk cached{session_->get_cache(),
+                              location,
+                              {.selection = {groups & Groups::all}},
+                              effective.get_options().credentials};
       cached.get_status()) {
     if (cached.get_status() != Status::ok) return client::make_local_error(*cached.get_status());
     return client::make_stat_reply(cached.get_walk(), groups, true);
@@ -80,21 +104,23 @@ Result<StatReply> Client::stat(const Location& location, Groups groups, const Ca
 }
 
 Result<AnyReply> Client::execute(AnyRequest request, const CallOptions& options) {
-  if (auto cached = read_cache(session_->get_cache(), request, options.credentials))
+  const EffectiveOptions effective{session_->get_principal(), options};
+  if (auto cached = read_cache(session_->get_cache(), request, effective.get_options().credentials))
     return std::move(*cached);
   return client::wait_for_result<AnyReply>([&](Callback<AnyReply> callback) {
-    session_->execute(std::move(request), options, std::move(callback));
+    session_->execute(std::move(request), effective.get_options(), std::move(callback));
   });
 }
 
 void Client::execute_async(AnyRequest request, const CallOptions& options, Callback<AnyReply> callback) {
+  const EffectiveOptions effective{session_->get_principal(), options};
   // On its own thread the core answers from the cache too, and a miss is then not walked twice.
   if (!session_->is_on_io_thread()) {
-    if (auto cached = read_cache(session_->get_cache(), request, options.credentials)) {
+    if (auto cached = read_cache(session_->get_cache(), request, effective.get_options().credentials)) {
       return callback(std::move(*cached));
     }
   }
-  session_->execute(std::move(request), options, std::move(callback));
+  session_->execute(std::move(request), effective.get_options(), std::move(callback));
 }
 
 Result<AnyReply> Client::resend(const std::shared_ptr<PendingMutation>& pending,

@@ -29,6 +29,7 @@ void add_answer(const StatusResult& answer, ServerReport& report, ClusterStatus&
   status.failure_tolerance = answer.failure_tolerance;
   status.shard_count = answer.shard_count;
   report.state = answer.is_up ? ServerState::up : ServerState::catching_up;
+  report.build_version = answer.build_version;
   report.led_shard_count = answer.led_shard_count;
   report.preferred_shard_count = answer.preferred_shard_count;
   for (const CounterValue& counter : answer.counters)

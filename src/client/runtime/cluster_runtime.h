@@ -26,6 +26,7 @@ class Cluster::Runtime {
   [[nodiscard]] Address get_address(ServerId server) const;
   /// Adds those of `addresses`, which are indexed by ServerId, that are new. Returns the server count.
   std::uint32_t learn_addresses(const std::vector<std::string>& addresses);
+  [[nodiscard]] const Principal& get_principal() const { return principal_; }
   /// Returns the I/O threads in turn.
   [[nodiscard]] client::IoThread& select_thread();
   /// Returns the servers in turn, from a random first one.
@@ -40,6 +41,7 @@ class Cluster::Runtime {
   std::vector<Address> addresses_;
   TlsContext tls_;
   ClientProcess process_ = client::read_client_process();
+  Principal principal_ = tls_.get_principal();
   std::atomic<std::uint32_t> next_thread_ = 0;
   std::atomic<std::uint32_t> next_server_;
   std::vector<std::unique_ptr<client::IoThread>> threads_;

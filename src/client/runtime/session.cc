@@ -3,7 +3,9 @@
 #include <fmt/format.h>
 
 #include "base/check.h"
+#include "base/codec.h"
 #include "net/random_seed.h"
+#include "protocol/client_messages.h"
 
 namespace fieldlock {
 namespace {
@@ -18,6 +20,15 @@ SessionCoreOptions make_core_options(Cluster::Runtime& runtime, client::IoThread
       .max_cached_grant_count = options.max_cached_grant_count,
       .selection_limiter = &thread.get_selection_limiter(),
   };
+}
+
+/// Returns the Rejection that `frame` consists of, if the server would repeat it.
+std::optional<Rejection> find_refusal(std::string_view frame) {
+  static const char rejection_index = static_cast<char>(ServerMessage{Rejection{}}.index());
+  if (!frame.starts_with(rejection_index)) return std::nullopt;
+  std::optional<Rejection> rejection = decode<Rejection>(frame.substr(1));
+  if (rejection && rejection->cause == RejectionCause::bad_message) return std::nullopt;
+  return rejection;
 }
 
 }  // namespace
@@ -66,14 +77,24 @@ void Client::Session::shut_down(Action on_closed) {
 
 void Client::Session::connect(ServerId server) {
   ConnectionCallbacks callbacks{
-      .on_frame =
-          [this, server](std::string_view frame) {
-            rejecting_servers_.clear();
-            core_->receive(server, frame);
-          },
+      .on_frame = [this, server](std::string_view frame) { receive_frame(server, frame); },
       .on_close = [this, server](const CloseReason& reason) { handle_close(server, reason); },
   };
   connections_.emplace(server, runtime_->connect(thread_.get_loop(), server, std::move(callbacks)));
+}
+
+void Client::Session::receive_frame(ServerId server, std::string_view frame) {
+  const std::optional<Rejection> refusal = find_refusal(frame);
+  if (!refusal) {
+    rejecting_servers_.clear();
+    return core_->receive(server, frame);
+  }
+  // A revocation holds on all servers, those that are down included.
+  if (refusal->cause == RejectionCause::revoked_certificate) {
+    for (std::uint32_t id = 0; id < runtime_->get_server_count(); ++id)
+      rejecting_servers_.insert(static_cast<ServerId>(id));
+  }
+  handle_close(server, {CloseCause::authentication, refusal->reason});
 }
 
 void Client::Session::handle_close(ServerId server, const CloseReason& reason) {
@@ -85,10 +106,10 @@ void Client::Session::handle_close(ServerId server, const CloseReason& reason) {
   }
   rejecting_servers_.insert(server);
   if (!is_rejected_by_all_servers()) return;
-  core_->reject_calls(
-      fmt::format("TLS authentication failed with every server; check that client.toml belongs to this "
-                  "cluster; server {}: {}",
-                  std::to_underlying(server), reason.message));
+  core_->reject_calls(fmt::format(
+      "TLS authentication failed with every server; check that client.toml belongs to this cluster "
+      "and is valid; server {}: {}",
+      std::to_underlying(server), reason.message));
   rejecting_servers_.clear();
 }
 

@@ -16,6 +16,7 @@ class Client::Session final : private ClientTransport {
   Session(std::shared_ptr<Cluster::Runtime> runtime, const SessionOptions& options);
 
   [[nodiscard]] const client::GrantCache& get_cache() const { return cache_; }
+  [[nodiscard]] const Principal& get_principal() const { return runtime_->get_principal(); }
   [[nodiscard]] bool is_on_io_thread() const { return client::IoThread::get_current() == &thread_; }
 
   void execute(AnyRequest request, const CallOptions& options, Callback<AnyReply> callback);
@@ -33,6 +34,7 @@ class Client::Session final : private ClientTransport {
   }
   [[nodiscard]] ClientProcess get_process() const override { return runtime_->get_process(); }
   void request_flush() override { thread_.request_flush(*core_); }
+  void receive_frame(ServerId server, std::string_view frame);
   void handle_close(ServerId server, const CloseReason& reason);
   [[nodiscard]] bool is_rejected_by_all_servers() const;
 

@@ -1,0 +1,47 @@
+#include <fmt/format.h>
+
+#include <cstdio>
+#include <cstdlib>
+
+#include "cli/cluster_commands.h"
+#include "cluster/rolling_upgrade.h"
+
+namespace fieldlock::cli {
+namespace {
+
+int run_upgrade(const UpgradeOptions& arguments, const Invocation& /*invocation*/) {
+  UpgradeOptions options = arguments;
+  options.report_progress = [](const std::string& line) {
+    fmt::print("{}\n", line);
+    std::fflush(stdout);
+  };
+  get_value_or_throw(upgrade_cluster(options));
+  return EXIT_SUCCESS;
+}
+
+void declare_upgrade_options(const Command& command, UpgradeOptions& options) {
+  add_server_ids_argument(command, options.servers, "Servers to restart (default: all that hold shards)");
+  command.get_app().get_option("ID")->required(false);
+  add_directory_option(command, options.directory);
+  CLI::Option* executable =
+      command.add_parsed("--executable", "FILE", "The fieldlockd to run (default: the one beside fieldlock)",
+                         [&options](const std::string& text) { options.server_executable = text; });
+  command
+      .add_text("--restart-command", options.restart_command,
+                "A shell command that restarts server $FIELDLOCK_SERVER_ID on $FIELDLOCK_SERVER_HOST")
+      ->excludes(executable);
+  command.add_flag("--no-drain", options.should_drain, "Copy no shards; each restart is then a failover",
+                   false);
+}
+
+}  // namespace
+
+void add_upgrade_command(CommandLine& command_line, CLI::App& parent) {
+  command_line.add_command<UpgradeOptions>(
+      parent,
+      {"upgrade", "Membership", "Restart the servers one at a time, with a newer or an older build",
+       "cluster upgrade --directory demo --executable new/bin/fieldlockd"},
+      run_upgrade, declare_upgrade_options);
+}
+
+}  // namespace fieldlock::cli
