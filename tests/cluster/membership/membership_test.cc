@@ -69,6 +69,12 @@ class MembershipTest : public ::testing::Test {
 
   [[nodiscard]] ClusterStatus get_status() const { return cluster.open_cluster().get_status(30s).value(); }
 
+  [[nodiscard]] std::ptrdiff_t count_relinked_servers() const {
+    return std::ranges::count_if(get_status().servers, [](const ServerReport& report) {
+      return report.state == ServerState::up && report.build_version.ends_with("+12345678");
+    });
+  }
+
   TestCluster cluster{{.lease_ms = 800}};
 };
 
@@ -111,6 +117,34 @@ TEST_F(MembershipTest, DrainsResumesAndRemovesUnderLoad) {
   EXPECT_FALSE(find_running_server(cluster.get_server_directory(1)));
   EXPECT_TRUE(load.wait_for_progress());
   EXPECT_THAT(run_command({"resume", "1"}).standard_error, HasSubstr("server 1 is removed"));
+}
+
+TEST_F(MembershipTest, UpgradesAndDowngradesUnderLoad) {
+  Load load{cluster};
+  // Three servers cannot keep their failure tolerance while one is drained, and four can.
+  expect_success({"upgrade", "--executable", get_executable_path("fieldlockd-relinked")});
+  EXPECT_EQ(count_relinked_servers(), 3);
+  EXPECT_EQ(get_status().membership_version, 0U);
+  expect_success({"add-server"});
+  EXPECT_THAT(run_command({"upgrade", "0", "1", "2"}).standard_output, HasSubstr("Draining server 2"));
+  EXPECT_EQ(count_relinked_servers(), 0);
+  EXPECT_TRUE(cluster.is_healthy());
+  EXPECT_TRUE(load.wait_for_progress());
+}
+
+TEST_F(MembershipTest, UpgradeStopsAtTheFirstFailure) {
+  const std::string failed_command = "echo $FIELDLOCK_SERVER_ID $FIELDLOCK_SERVER_HOST; false";
+  EXPECT_EQ(run_command({"upgrade", "--restart-command", failed_command}).standard_output,
+            "Restarting server 0\n0 127.0.0.1\n");
+  EXPECT_THAT(run_command({"upgrade", "--executable", "/bin/false"}).standard_error,
+              HasSubstr("stopped at server 0: it exited"));
+  EXPECT_THAT(run_command({"upgrade", "1"}).standard_error, HasSubstr("server 0 is not up"));
+  EXPECT_TRUE(cluster.is_running(1) && cluster.is_running(2));
+
+  expect_success({"stop"});
+  EXPECT_THAT(cluster.run_cli({"cluster", "status", "--json"}).standard_output,
+              HasSubstr(R"("lease_ms":null)"));
+  EXPECT_THAT(cluster.run_cli({"cluster", "status"}).standard_output, HasSubstr("No server answers"));
 }
 
 TEST_F(MembershipTest, NamedHostsJoinOnceTheyAreStarted) {

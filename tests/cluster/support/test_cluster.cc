@@ -5,7 +5,9 @@
 #include <iostream>
 #include <stdexcept>
 
+#include "cluster/certificates.h"
 #include "cluster/cluster_files.h"
+#include "cluster/support/take_value.h"
 #include "config/files.h"
 #include "net/listener.h"
 #include "net/random_seed.h"
@@ -76,6 +78,12 @@ TestCluster::TestCluster(const TestClusterOptions& options)
                          .server_executable = get_executable_path("fieldlockd"),
                          .timeout = 120s},
                         options.is_relayed) {}
+
+void TestCluster::replace_client_certificate(const Principal& principal) const {
+  const std::filesystem::path path = get_temporary_directory() / "issued.toml";
+  take_value(issue_client_certificate(get_cluster_directory(), principal, path));
+  std::filesystem::rename(path, get_client_config_path());
+}
 
 CommandResult TestCluster::run_cli(std::vector<std::string> arguments, std::string_view input) const {
   return run_executable("fieldlock", std::move(arguments), input,

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "base/principal.h"
 #include "cluster/support/child_process.h"
 #include "cluster/support/controlled_cluster.h"
 #include "net/descriptor.h"
@@ -57,6 +58,8 @@ class TestCluster : public ClusterSandbox, public ControlledCluster {
 
   /// Runs `fieldlock` with FIELDLOCK_CONFIG set to this cluster's client.toml.
   CommandResult run_cli(std::vector<std::string> arguments, std::string_view input = {}) const;
+  /// Gives this cluster's client.toml a new certificate for `principal`.
+  void replace_client_certificate(const Principal& principal) const;
 };
 
 }  // namespace fieldlock

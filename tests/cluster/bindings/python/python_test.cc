@@ -27,5 +27,16 @@ TEST(PythonTest, ExamplePublishesFile) {
   EXPECT_EQ(result.standard_output, "Published /example/a as file 1\n") << result.standard_error;
 }
 
+TEST(PythonTest, ExampleRunsUnderAComputeNodeCertificate) {
+  const TestCluster cluster;
+  Client admin = cluster.open_session();
+  ASSERT_TRUE(admin.call(Mkdir{"/example", 0777}).has_value());
+  cluster.replace_client_certificate({Role::compute_node, "node"});
+  const CommandResult result = run_python(
+      cluster, {SOURCE_DIRECTORY "/examples/publish_file.py", cluster.get_client_config_path(), "a"});
+  EXPECT_EQ(result.exit_code, 0) << result.standard_error;
+  EXPECT_EQ(admin.stat("/example/a").value().attributes.ownership.value().uid, anonymous_id);
+}
+
 }  // namespace
 }  // namespace fieldlock

@@ -1,0 +1,1 @@
+add_test_suite(identity_test fieldlock_cluster_test_support)
