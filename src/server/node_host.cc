@@ -47,6 +47,7 @@ NodeHost::NodeHost(EventLoop& loop, const ServerConfig& config, const StoredMap&
     peer_thread_.get_output().flush();
     client_thread_.get_output().flush();
   });
+  peers_.update_membership(stored_map.cluster_map.membership);
   peer_thread_.start("network-peers");
   client_thread_.start("network-clients");
   log_status_change();

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "server/peer_greeting.h"
+
 namespace fieldlock {
 namespace {
 
@@ -17,12 +19,6 @@ constexpr Duration reconnect_delay_after_rejection = 1s;
 constexpr std::size_t max_extra_handshake_count = 32;
 /// Above this, frames are dropped; the protocol resends what it still needs.
 constexpr std::size_t max_queued_bytes = std::size_t{32} << 20U;
-
-/// Text, so that a server of any version can show what differs.
-std::string make_greeting(const ServerConfig& config) {
-  return fmt::format("protocol_version {}, {}, lease_ms {}", protocol_version, describe_cluster(config),
-                     config.cluster_map.lease_duration / 1ms);
-}
 
 }  // namespace
 
@@ -78,6 +74,7 @@ void PeerLinks::queue_pending_frame(ServerId server, std::string_view frame) {
 }
 
 void PeerLinks::update_membership(const Membership& membership) {
+  revoke_certificates(membership.revoked_certificates);
   for (std::size_t index = 0; index < membership.servers.size(); ++index) {
     if (membership.has_left(static_cast<ServerId>(index)))
       removed_servers_.insert(static_cast<ServerId>(index));
@@ -136,6 +133,10 @@ bool PeerLinks::keeps_own_connection(ServerId server) {
 
 std::optional<ServerId> PeerLinks::adopt_connection(std::uint64_t accept_sequence) {
   Connection connection = std::move(handshaking_connections_.extract(accept_sequence).mapped());
+  if (auto valid = check_certificate(connection); !valid) {
+    log_warning("refused a peer: " + valid.error());
+    return std::nullopt;
+  }
   const std::string name = connection.get_peer_name();
   for (std::size_t index = 0; index < max_server_count; ++index) {
     const auto server = static_cast<ServerId>(index);
@@ -159,12 +160,9 @@ void PeerLinks::receive_frame(ServerId server, std::string_view frame) {
     if (!frame.empty()) handler_(server, frame);
     return;
   }
-  if (frame != greeting_) {
-    constexpr std::size_t max_shown_bytes = 512;
-    return close_link(server,
-                      {CloseCause::authentication, fmt::format("it has {:?}; this server has {:?}",
-                                                               frame.substr(0, max_shown_bytes), greeting_)});
-  }
+  OrError<> accepted = check_certificate(link.connection);
+  if (accepted) accepted = check_greeting(frame, greeting_);
+  if (!accepted) return close_link(server, {CloseCause::authentication, accepted.error()});
   link.is_established = true;
   link.reconnect_delay = {};
   link.pending_byte_count = 0;
@@ -227,6 +225,21 @@ void PeerLinks::check_links() {
     if (links_[index].connection.is_open()) check_link(static_cast<ServerId>(index));
   }
   tick_timer_ = Timer{loop_.get_scheduler(), tick_interval, [this] { check_links(); }};
+}
+
+void PeerLinks::revoke_certificates(std::vector<CertificateSerial> serials) {
+  revoked_certificates_ = std::move(serials);
+  for (std::size_t index = 0; index < links_.size(); ++index) {
+    if (!links_[index].connection.is_open()) continue;
+    if (auto valid = check_certificate(links_[index].connection); !valid)
+      close_link(static_cast<ServerId>(index), {CloseCause::network, valid.error()});
+  }
+}
+
+OrError<> PeerLinks::check_certificate(const Connection& connection) const {
+  const CertificateSerial serial = connection.get_peer_principal().value_or(Principal{}).serial;
+  if (!std::ranges::binary_search(revoked_certificates_, serial)) return {};
+  return make_failure("certificate {} is revoked", format_serial(serial));
 }
 
 void PeerLinks::log_warning(std::string_view message) {

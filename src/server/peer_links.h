@@ -31,7 +31,8 @@ class PeerLinks {
   void send_frame(ServerId server, std::string_view frame);
   /// Replaces the connection on which `server` sent a malformed frame.
   void reject_link(ServerId server) { close_link(server, {CloseCause::protocol, "malformed frame"}); }
-  /// Learns the addresses of added servers, and stops connecting to those that have left permanently.
+  /// Learns the addresses of added servers, stops connecting to those that have left permanently, and closes
+  /// and refuses the links of revoked certificates.
   void update_membership(const Membership& membership);
 
  private:
@@ -71,6 +72,8 @@ class PeerLinks {
   void receive_frame(ServerId server, std::string_view frame);
   void close_link(ServerId server, const CloseReason& reason);
   void check_links();
+  void revoke_certificates(std::vector<CertificateSerial> serials);
+  [[nodiscard]] OrError<> check_certificate(const Connection& connection) const;
   void log_warning(std::string_view message);
 
   EventLoop& loop_;
@@ -78,6 +81,7 @@ class PeerLinks {
   ServerId self_;
   std::vector<Address> addresses_;
   std::set<ServerId> removed_servers_;
+  std::vector<CertificateSerial> revoked_certificates_;
   std::string greeting_;
   FrameHandler handler_;
   Duration idle_timeout_;

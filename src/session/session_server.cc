@@ -30,7 +30,7 @@ class SessionServer::Components {
     Session& session = sessions_.find_or_add(connection);
     if (session.is_closed) return;
     Decoder decoder{frame};
-    for (bool is_open = true; is_open && !decoder.is_at_end();) {
+    for (bool is_open = session.client || check_version(session, frame); is_open && !decoder.is_at_end();) {
       ClientMessage message;
       if (!decoder.read(message)) {
         is_open = reject(session, "the frame is malformed");
@@ -72,6 +72,16 @@ class SessionServer::Components {
     return false;
   }
 
+  /// It reads only the start of Hello, because the rest may differ between versions.
+  bool check_version(Session& session, std::string_view first_frame) {
+    Decoder decoder{first_frame};
+    std::size_t message_index = 0;
+    std::uint32_t version = 0;
+    if (!decoder.read(message_index) || message_index != 0 || !decoder.read(version)) return true;
+    auto supported = check_protocol_version(version);
+    return supported || reject(session, std::move(supported.error()), RejectionCause::version);
+  }
+
   bool reject_revoked(Session& session) {
     context_.counters.record("session.revoked_certificate");
     return reject(session, fmt::format("certificate {} is revoked", format_serial(session.principal.serial)),
@@ -79,8 +89,6 @@ class SessionServer::Components {
   }
 
   bool handle_message(Session& session, const Hello& hello) {
-    if (auto supported = check_protocol_version(hello.version); !supported)
-      return reject(session, std::move(supported.error()), RejectionCause::version);
     if (context_.cluster_map.membership.is_revoked(session.principal.serial)) return reject_revoked(session);
     if (hello.client == ClientId{}) return reject(session, "the client id must not be 0");
     session.claimed_client = hello.client;

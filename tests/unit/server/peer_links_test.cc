@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "server/peer_greeting.h"
 #include "unit/net/loop_fixture.h"
 
 namespace fieldlock {
@@ -115,6 +116,15 @@ TEST_F(PeerLinksTest, KeepsAConnectionWithTrafficInOneDirection) {
       },
       3s));
   EXPECT_TRUE(exchange_frames("second"));
+}
+
+TEST_F(PeerLinksTest, NamesTheEndThatMustBeUpgraded) {
+  const auto check_version = [&](std::uint32_t version) {
+    return check_greeting(fmt::format("protocol_version {}, a", version), "protocol_version 1, a");
+  };
+  EXPECT_TRUE(check_version(max_protocol_version).has_value());
+  EXPECT_TRUE(check_version(max_protocol_version + 1).error().ends_with("upgrade the server"));
+  EXPECT_TRUE(check_version(min_protocol_version - 1).error().ends_with("upgrade the other end"));
 }
 
 TEST_F(PeerLinksTest, RefusesOtherSettings) {
