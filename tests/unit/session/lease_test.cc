@@ -34,6 +34,7 @@ TEST_F(LeaseTest, ShortensTheClientLeaseToTheReplicaLeaseBeforeAGrant) {
 }
 
 TEST_F(LeaseTest, GrantsNothingWithoutARecentRenewal) {
+  server->handle_client_connect(other_client, {Role::admin});
   send(other_client, Hello{protocol_version, ClientId{2}});
   EXPECT_EQ(read_ownership(other_client, file), Groups::none);
   advance_time(lease_duration);
