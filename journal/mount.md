@@ -62,6 +62,9 @@ had to recall it.
 | Eight sessions chosen by the caller's pid, on one or four I/O threads | 4,252 to 5,348 against 5,015 and 5,457, on a busy machine. My guess that the one session was the limit was wrong. Not kept |
 | The mount and the processes on the cores without the servers' event loops | 10,060 and 10,935, against 7,333 and 9,465 unpinned, and 7,083 and 8,490 on the loops' cores. A create wakes about 14 threads, and each can wait behind a real-time loop |
 
+Those two pinned runs lasted 0.6 s each. A full measurement with the same pinning, while other work kept the library at
+16,000 creates/s instead of 22,000, gave a median of 6,134. So the gain of pinning is unconfirmed, and the target is not shown.
+
 The flush cannot be dropped, because `FOPEN_NOFLUSH` is decided before the first write, and the lookup cannot, because it
 looks the same as that of a `stat`. In one shared directory the kernel holds the directory's lock across both calls to the
 cluster, about 2.6 ms. Only a reply before the commit would shorten that, and it would acknowledge a create that can be lost.
