@@ -13,8 +13,9 @@ SnapshotReceiver::Transfer* SnapshotReceiver::find_or_start_transfer(ServerId se
   RaftGroup& group = replica.get_group();
   const auto position = transfers_.find(chunk.shard);
   if (position != transfers_.end() && position->second.id == chunk.transfer_id) return &position->second;
-  if (group.is_installing_snapshot()) return nullptr;
-  if (!group.is_following(server, chunk.term) || !group.offer_snapshot(chunk.position)) {
+  // After a restart, a chunk can precede the leader's first heartbeat. A refusal would discard the snapshot.
+  if (group.is_installing_snapshot() || !group.is_following(server, chunk.term)) return nullptr;
+  if (!group.offer_snapshot(chunk.position)) {
     environment_.send(server, SnapshotAcknowledgement{chunk.shard, chunk.transfer_id, 0, true});
     return nullptr;
   }
