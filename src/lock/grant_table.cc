@@ -75,7 +75,8 @@ GrantScope GrantTable::grant(const GrantKey& key, HolderId holder, GrantScope mi
   return scope;
 }
 
-bool GrantTable::needs_recall(const GrantKey& key, PriorValue prior_value) const {
+bool GrantTable::needs_recall(const GrantKey& key, PriorValue prior_value,
+                              KeptPermissions kept_permissions) const {
   // A valid grant has the key's current value, so a name that is absent can be granted only as absent.
   if (leases_.is_recovering() &&
       (prior_value == PriorValue::unknown ||
@@ -83,8 +84,9 @@ bool GrantTable::needs_recall(const GrantKey& key, PriorValue prior_value) const
     return true;
   const auto position = locks_.find(key);
   return position != locks_.end() &&
-         std::ranges::any_of(position->second.holdings,
-                             [&](const Holding& holding) { return leases_.is_live(holding.holder); });
+         std::ranges::any_of(position->second.holdings, [&](const Holding& holding) {
+           return !holding.survives(kept_permissions) && leases_.is_live(holding.holder);
+         });
 }
 
 void GrantTable::transition(SimpleLock& lock, SimpleLockEvent event) {
@@ -106,10 +108,20 @@ void GrantTable::refresh(SimpleLock& lock) const {
     transition(lock, SimpleLockEvent::timed_out);
 }
 
-void GrantTable::start_recall(const GrantKey& key, bool retains_replicas) {
+void GrantTable::start_recall(const GrantKey& key, bool retains_replicas, KeptPermissions kept_permissions) {
   check(!leases_.is_recovering(), "a recall starts after all holders are known");
   SimpleLock& lock = get_lock(key);
-  if (!is_recall_in_progress(lock.state)) lock.retains_replicas = retains_replicas;
+  // The fence of an earlier writer may have left lower bounds that this one falsifies.
+  if (lock.state == SimpleLockState::exclusive && !lock.holdings.empty())
+    transition(lock, SimpleLockEvent::timed_out);
+  if (!is_recall_in_progress(lock.state)) {
+    lock.retains_replicas = retains_replicas;
+    lock.kept_permissions = kept_permissions;
+  } else if (lock.kept_permissions && kept_permissions) {
+    *lock.kept_permissions &= *kept_permissions;
+  } else {
+    lock.kept_permissions.reset();
+  }
   lock.has_writer = true;
   lock.state_end = context_.scheduler.get_time() + writer_timeout_;
   transition(lock, SimpleLockEvent::writer_arrived);
@@ -122,11 +134,14 @@ void GrantTable::advance_recall(const GrantKey& key, SimpleLock& lock) {
     const bool is_fencing = lock.state == SimpleLockState::fencing;
     bool is_waiting = false;
     for (Holding& holding : lock.holdings) {
-      if (!is_fencing && holding.scope != GrantScope::clients) continue;
+      if (is_fencing ? !holding.is_recalled && holding.survives(lock.kept_permissions)
+                     : holding.scope != GrantScope::clients)
+        continue;
       is_waiting = true;
       if (std::exchange(holding.is_recalled, true)) continue;
       context_.counters.record(is_fencing ? "recall.fence_sent" : "recall.sent");
-      leases_.send_recall(holding.holder, key, !is_fencing && lock.retains_replicas);
+      leases_.send_recall(holding.holder, key, !is_fencing && lock.retains_replicas,
+                          is_fencing ? lock.kept_permissions : std::nullopt);
     }
     if (is_waiting) return;
     lock.state_end = context_.scheduler.get_time() + (lock.has_writer ? writer_timeout_ : Duration{});
@@ -140,6 +155,8 @@ void GrantTable::on_recall_ended(HolderId holder, const Recall& recall) {
   check(holding != lock.holdings.end(), "a recalled holder stays in the table until its recall ends");
   if (recall.retains_replica && leases_.is_live(holder)) {
     *holding = {holder, GrantScope::server, false};
+  } else if (recall.kept_permissions && leases_.is_live(holder)) {
+    *holding = {holder, GrantScope::none, false, *recall.kept_permissions};
   } else {
     lock.holdings.erase(holding);
   }
@@ -189,7 +206,11 @@ void GrantTable::record_write(const GrantKey& key) {
   SimpleLock& lock = position->second;
   refresh(lock);
   // A transaction that an earlier authority prepared can meet a key that was reasserted needlessly.
-  if (!lock.holdings.empty()) return;
+  if (std::ranges::any_of(lock.holdings, [](const Holding& holding) {
+        return holding.is_recalled || holding.scope != GrantScope::none;
+      })) {
+    return;
+  }
   const TimePoint time = context_.scheduler.get_time();
   const bool is_frequent = std::exchange(lock.last_write_time, time) > time - frequent_write_interval;
   lock.has_writer = false;
@@ -199,14 +220,17 @@ void GrantTable::record_write(const GrantKey& key) {
   transition(lock, needs_cooling ? SimpleLockEvent::written_again : SimpleLockEvent::written);
 }
 
+bool GrantTable::is_write_imminent(const GrantKey& key) {
+  const auto position = locks_.find(key);
+  if (position == locks_.end()) return false;
+  refresh(position->second);
+  return get_grant_scope(position->second.state) == GrantScope::none;
+}
+
 Task<> GrantTable::wait_for_imminent_write(GrantKey key) {
   const TimePoint deadline = context_.scheduler.get_time() + max_imminent_write_wait;
-  while (context_.scheduler.get_time() < deadline) {
-    const auto position = locks_.find(key);
-    if (position == locks_.end()) co_return;
-    refresh(position->second);
-    if (get_grant_scope(position->second.state) != GrantScope::none) co_return;
-    const Future<> changed = position->second.state_waiters.wait(context_.scheduler);
+  while (context_.scheduler.get_time() < deadline && is_write_imminent(key)) {
+    const Future<> changed = locks_.at(key).state_waiters.wait(context_.scheduler);
     const Timer timeout{context_.scheduler, deadline, [changed] { changed.set(); }};
     co_await changed;
   }
@@ -231,6 +255,7 @@ void GrantTable::sweep() {
       --excess_count;
       context_.counters.record("recall.eviction");
       lock.has_writer = false;
+      lock.kept_permissions.reset();
       // An evicted key may be a directory's ownership, which creates must keep while a client is paused.
       lock.retains_replicas = position->first.group == Groups::ownership;
       transition(lock, SimpleLockEvent::writer_arrived);

@@ -33,12 +33,13 @@ class GrantTable : private HolderLeases::Listener {
                                  bool is_absent_name = false);
 
   /// Returns whether a grant on `key` may exist, so that it must not be written.
-  [[nodiscard]] bool needs_recall(const GrantKey& key, PriorValue prior_value = PriorValue::unknown) const;
+  [[nodiscard]] bool needs_recall(const GrantKey& key, PriorValue prior_value = PriorValue::unknown,
+                                  KeptPermissions kept_permissions = {}) const;
   /// An earlier authority may have granted absent names of `directory`. Precedes the recovery.
   void inherit_absent_names(InodeId directory) { inherited_absent_name_directories_.insert(directory); }
   /// Starts to recall `key`. Requires a finished recovery. Grants stay suspended until record_write or a
   /// timeout.
-  void start_recall(const GrantKey& key, bool retains_replicas);
+  void start_recall(const GrantKey& key, bool retains_replicas, KeptPermissions kept_permissions = {});
   /// Ends when the recall that is in progress has ended.
   Task<> wait_for_recall(GrantKey key);
   /// Recalls every granted name of `directory` in `range`. The caller holds a NameGrantBlock.
@@ -47,7 +48,8 @@ class GrantTable : private HolderLeases::Listener {
   Task<> recall_absent_names(InodeId directory);
   void record_write(const GrantKey& key);
 
-  /// If a write of `key` is imminent, waits briefly for it, so that the reader can get a replica.
+  [[nodiscard]] bool is_write_imminent(const GrantKey& key);
+  /// Waits briefly for an imminent write, so that the reader can get a replica.
   Task<> wait_for_imminent_write(GrantKey key);
 
   /// Calls visit(server, is_recalled) for each holder of `key`. Returns its state, if the table has it.
@@ -66,11 +68,20 @@ class GrantTable : private HolderLeases::Listener {
     HolderId holder{};
     GrantScope scope = GrantScope::none;
     bool is_recalled = false;
+    std::uint16_t lower_bound_permissions =
+        0;  ///< With GrantScope::none: the most that its lower bound permits.
+
+    /// Returns whether it is a lower bound that stays true after a write.
+    [[nodiscard]] bool survives(KeptPermissions kept_permissions) const {
+      return scope == GrantScope::none && kept_permissions &&
+             (lower_bound_permissions & ~*kept_permissions) == 0;
+    }
   };
   struct SimpleLock {
     SimpleLockState state = SimpleLockState::shared;
     bool retains_replicas = false;
-    bool has_writer = false;  ///< False while the key is only being evicted.
+    KeptPermissions kept_permissions;  ///< By all writers that share the recall.
+    bool has_writer = false;           ///< False while the key is only being evicted.
     bool may_be_absent_name = false;
     std::size_t expired_holder_count =
         0;  ///< HolderLeases::get_expired_count when `holdings` was last checked.

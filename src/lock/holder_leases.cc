@@ -75,9 +75,10 @@ std::optional<ReplicaLease> HolderLeases::renew(Peer peer, TimePoint sent_time) 
                       sent_time, duration};
 }
 
-void HolderLeases::send_recall(HolderId holder_id, const GrantKey& key, bool retains_replica) {
+void HolderLeases::send_recall(HolderId holder_id, const GrantKey& key, bool retains_replica,
+                               KeptPermissions kept_permissions) {
   Holder& holder = holders_.at(holder_id);
-  const Recall recall{++recall_count_, key, retains_replica};
+  const Recall recall{++recall_count_, key, retains_replica, kept_permissions};
   holder.recalls.emplace(recall.recall_id, OutstandingRecall{recall, context_.scheduler.get_time()});
   holder.expiry_limits.emplace(recall.recall_id, holder.expiry);
   send(holder.peer, recall);

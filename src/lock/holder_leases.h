@@ -50,7 +50,8 @@ class HolderLeases {
   [[nodiscard]] std::size_t get_expired_count() const { return holder_count_ - holders_.size(); }
 
   /// `holder` must be live. The listener learns of the end, never inside this call.
-  void send_recall(HolderId holder, const GrantKey& key, bool retains_replica);
+  void send_recall(HolderId holder, const GrantKey& key, bool retains_replica,
+                   KeptPermissions kept_permissions);
 
   void receive(Peer sender, const IssuerMessage& message);
 

@@ -12,7 +12,7 @@
 namespace fieldlock {
 
 enum class GrantScope : std::uint8_t {
-  none,
+  none,     ///< No replica, or a lower bound of one.
   server,   ///< A replica for the holder's own reads and permission checks.
   clients,  ///< A replica from which the holder grants to its clients.
 };
@@ -21,7 +21,7 @@ enum class SimpleLockState : std::uint8_t {
   shared,     ///< No writer.
   recalling,  ///< A writer waits for clients to release their grants, for up to one lease.
   fencing,    ///< A writer waits for servers to drop their replicas, for one round trip.
-  exclusive,  ///< Nobody holds a grant, and a writer is expected.
+  exclusive,  ///< Nobody holds more than a lower bound, and a writer is expected.
   cooling,    ///< The key was written often, so clients get no grant for a while.
 };
 

@@ -13,6 +13,7 @@ std::optional<MutationResult> MutationPlanner::plan() {
                              mutation_.operation);
   if (is_lock_lost_) status = Status::lock_lost;
   if (status == Status::ok) return result_;
+  if (status == Status::access_denied) planner_.get_inputs().require_exact_ownership();
   planner_.discard_changes();
   if (is_on_wrong_shard_) return std::nullopt;
   return result_.outcome == MutationOutcome::redirected ? result_ : MutationResult{.status = status};
@@ -178,6 +179,12 @@ void MutationPlanner::lock_for_write(InodeId inode, FileType type, Groups group,
 
 void MutationPlanner::change_ownership(LocalInode& inode, OwnershipGroup ownership) {
   lock_for_write(inode.id, inode.row.type, Groups::ownership);
+  const OwnershipGroup& previous = inode.row.ownership;
+  if (inode.row.type == FileType::directory && ownership.uid == previous.uid &&
+      ownership.gid == previous.gid && ((ownership.mode ^ previous.mode) & ~access_bits) == 0) {
+    planner_.keep_permissions(LockKey::for_group(inode.id, Groups::ownership),
+                              ownership.mode & previous.mode & access_bits);
+  }
   ownership.ctime_ns = advance_ctime(inode.row.ownership.ctime_ns, planner_.get_time_ns());
   inode.row.ownership = ownership;
 }

@@ -18,6 +18,10 @@ void Planner::lock(const LockKey& key, LockMode mode, LockIntent intent, PriorVa
   position->intent = std::max(position->intent, intent);
 }
 
+void Planner::keep_permissions(const LockKey& key, KeptPermissions kept_permissions) {
+  std::ranges::find(locks_, key, &LockRequest::key)->kept_permissions = kept_permissions;
+}
+
 Planner::Locks Planner::get_locks(ShardId shard) const {
   Locks locks;
   std::ranges::copy_if(locks_, std::back_inserter(locks),

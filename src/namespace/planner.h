@@ -39,6 +39,9 @@ class PlanInputs {  // NOLINT(cppcoreguidelines-special-member-functions)
   /// Returns this server's replica; the transaction requests it if that has not been tried.
   [[nodiscard]] virtual ReplicaLookup find_ownership_replica(InodeId directory) = 0;
 
+  /// The plan was denied access. If a replica was only a lower bound, the transaction requests its value.
+  virtual void require_exact_ownership() = 0;
+
   /// Returns the same fresh number at every call.
   [[nodiscard]] virtual std::uint64_t get_allocated_number() = 0;
   /// Returns how often the transaction had to give up locks.
@@ -66,6 +69,9 @@ class Planner {
   /// Requests on one key combine into the strongest.
   void lock(const LockKey& key, LockMode mode, LockIntent intent = LockIntent::none,
             PriorValue prior_value = PriorValue::unknown);
+
+  /// Describes the write of a directory's ownership under the lock `key`, which the plan has requested.
+  void keep_permissions(const LockKey& key, KeptPermissions kept_permissions);
 
   /// A `guess` that is usually right saves the round trip that would fetch a remote fact.
   template <class TypedQuery, class Fact = typename TypedQuery::Fact>

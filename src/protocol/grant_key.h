@@ -3,6 +3,7 @@
 #include <array>
 #include <compare>
 #include <cstdint>
+#include <optional>
 #include <utility>
 
 #include "fieldlock/types.h"
@@ -10,6 +11,10 @@
 namespace fieldlock {
 
 inline constexpr std::array simple_groups{Groups::link, Groups::ownership, Groups::xattr, Groups::size};
+
+/// The read, write and execute bits that a change of a directory's mode keeps. Absent for any other write.
+using KeptPermissions = std::optional<std::uint16_t>;
+inline constexpr std::uint16_t access_bits = 0777;
 
 /// What a grant covers: one simple group of an inode, or the names of a directory that have one hash.
 struct GrantKey {

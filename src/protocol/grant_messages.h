@@ -53,6 +53,8 @@ struct Recall {
   GrantKey key;
   /// Keep the replica, for reads and permission checks on this server, until a Recall without this flag.
   bool retains_replica = false;
+  /// Replace the replica by a lower bound: its value with only these of the access bits.
+  KeptPermissions kept_permissions;
 };
 
 struct RecallAcknowledgement {

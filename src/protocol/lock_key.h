@@ -87,6 +87,7 @@ struct LockRequest {
   LockMode mode = LockMode::shared;
   LockIntent intent = LockIntent::none;
   PriorValue prior_value = PriorValue::unknown;  ///< Of a written name.
+  KeptPermissions kept_permissions;
 
   /// Returns the grant that must be recalled first, if there is one.
   [[nodiscard]] std::optional<GrantKey> get_written_key() const {

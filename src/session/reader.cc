@@ -101,7 +101,11 @@ Task<InodeRead> Reader::read_directory(InodeId directory, const Credentials& cre
   InodeRead read;
   const bool is_known = read_replicas(directory, selection, read);
   const std::optional<OwnershipGroup>& ownership = read.value.attributes.ownership;
-  if (!ownership) co_await complete_read(directory, selection, is_known, read);
+  if (!ownership) {
+    const std::optional<OwnershipGroup> bound = find_ownership_lower_bound(directory);
+    if (bound && has_access(credentials, FileType::directory, *bound, access_mask)) co_return read;
+    co_await complete_read(directory, selection, is_known, read);
+  }
   if (read.status != Status::ok) co_return read;
   if (read.value.attributes.type != FileType::directory) {
     read.status = Status::not_directory;
@@ -114,6 +118,17 @@ Task<InodeRead> Reader::read_directory(InodeId directory, const Credentials& cre
 std::optional<OwnershipGroup> Reader::find_ownership(InodeId directory) {
   const ReplicaReference replica = replicas_.find(GrantKey::for_group(directory, Groups::ownership));
   return replica ? replica->value.attributes.ownership : std::nullopt;
+}
+
+std::optional<OwnershipGroup> Reader::find_ownership_lower_bound(InodeId directory) {
+  const std::optional<OwnershipGroup> bound = replicas_.find_lower_bound(directory);
+  if (bound && bounded_directories_.insert(directory).second) tasks_.spawn(replace_lower_bound(directory));
+  return bound;
+}
+
+Task<> Reader::replace_lower_bound(InodeId directory) {
+  co_await ownership_reads_.read(directory);
+  bounded_directories_.erase(directory);
 }
 
 Task<> Reader::fetch_ownership(InodeId directory) { co_await ownership_reads_.read(directory); }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "routing/ownership_replicas.h"
 #include "session/replica_holder.h"
 #include "session/shared_reads.h"
@@ -32,6 +34,7 @@ class Reader final : public OwnershipReplicas {
   Task<TotalsResult> read_totals(InodeId directory) { return totals_reads_.read(directory); }
 
   [[nodiscard]] std::optional<OwnershipGroup> find_ownership(InodeId directory) override;
+  [[nodiscard]] std::optional<OwnershipGroup> find_ownership_lower_bound(InodeId directory) override;
   Task<> fetch_ownership(InodeId directory) override;
 
  private:
@@ -47,6 +50,7 @@ class Reader final : public OwnershipReplicas {
     co_return co_await router_.call(get_home_shard(inode), std::move(request));
   }
   Task<Status> request_ownership(InodeId directory);
+  Task<> replace_lower_bound(InodeId directory);
 
   ServerContext context_;
   Router& router_;
@@ -55,6 +59,8 @@ class Reader final : public OwnershipReplicas {
   SharedReads<ShardReadResult> dirstat_reads_;
   SharedReads<TotalsResult> totals_reads_;
   SharedReads<Status> ownership_reads_;
+  std::set<InodeId> bounded_directories_;  ///< Whose replica is being fetched to replace a lower bound.
+  TaskScope tasks_;
 };
 
 }  // namespace fieldlock

@@ -67,7 +67,7 @@ void ReplicaHolder::receive(Peer sender, const HolderMessage& message) {
                  [&](const ReplicaLease& lease) { adopt_lease(message.shard, lease); },
                  [&](const Recall& recall) {
                    const ShardKey key{message.shard, recall.key};
-                   replicas_.recall(key, recall.retains_replica);
+                   replicas_.recall(message.shard, recall);
                    leases_.acknowledge_recall(key, {sender.server, message.term, recall.recall_id});
                  },
              },

@@ -53,13 +53,27 @@ void ReplicaTable::insert(ShardId shard, const ReplicaReference& replica) {
   if (replicas_.size() > options_.max_replica_count) erase(eviction_order_.front());
 }
 
-void ReplicaTable::recall(const ShardKey& key, bool retains_replica) {
-  const auto position = replicas_.find(key.key);
-  if (position == replicas_.end() || position->second->set->shard != key.shard) return;
+std::optional<OwnershipGroup> ReplicaTable::find_lower_bound(InodeId directory) const {
+  const auto position = replicas_.find(GrantKey::for_group(directory, Groups::ownership));
+  if (position == replicas_.end() || !position->second->is_lower_bound || !is_leased(*position->second))
+    return std::nullopt;
+  return position->second->value.attributes.ownership;
+}
+
+void ReplicaTable::recall(ShardId shard, const Recall& recall) {
+  const auto position = replicas_.find(recall.key);
+  if (position == replicas_.end() || position->second->set->shard != shard) return;
   Replica& replica = *position->second;
-  if (retains_replica) {
+  if (recall.retains_replica) {
     revoke_client_grants(replica);
     replica.retained_since = context_.scheduler.get_time();
+  } else if (recall.kept_permissions && is_leased(replica) && replica.value.attributes.ownership) {
+    context_.counters.record("session.replica_narrowed");
+    const auto bound =
+        std::make_shared<Replica>(Replica{.key = recall.key, .value = replica.value, .is_lower_bound = true});
+    bound->value.attributes.ownership->mode &=
+        static_cast<std::uint16_t>(*recall.kept_permissions | ~access_bits);
+    insert(shard, bound);
   } else {
     erase(replica);
   }
@@ -157,6 +171,10 @@ void ReplicaTable::sweep() {
 }
 
 bool ReplicaTable::is_valid(const Replica& replica) const {
+  return !replica.is_lower_bound && is_leased(replica);
+}
+
+bool ReplicaTable::is_leased(const Replica& replica) const {
   return replica.set != nullptr && !replica.set->is_discarded &&
          context_.scheduler.get_time() < replica.set->expiry;
 }

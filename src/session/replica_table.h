@@ -26,6 +26,8 @@ struct Replica {
   InodeValue value;                ///< Of a group key, with that group only.
   /// Set while a recall forbids client grants.
   std::optional<TimePoint> retained_since;
+  /// `value` is no version of the key, and serves only to permit access. See OwnershipReplicas.
+  bool is_lower_bound = false;
   std::vector<ClientGrant> client_grants;  ///< Sorted by connection.
   ReplicaSet* set = nullptr;               ///< Null once the replica is erased.
   ListHook set_hook;
@@ -56,11 +58,12 @@ class ReplicaTable {
 
   /// Returns the replica of `key` if its lease is valid.
   [[nodiscard]] ReplicaReference find(const GrantKey& key);
+  [[nodiscard]] std::optional<OwnershipGroup> find_lower_bound(InodeId directory) const;
   [[nodiscard]] GroupReplicas find_groups(InodeId inode);
   /// Adds `replica` under the current lease of `shard`, in place of any other replica of its key.
   void insert(ShardId shard, const ReplicaReference& replica);
-  /// Revokes the client grants on `key`, and erases its replica unless `retains_replica` is set.
-  void recall(const ShardKey& key, bool retains_replica);
+  /// Revokes the client grants on the key, and erases, retains or narrows its replica.
+  void recall(ShardId shard, const Recall& recall);
 
   /// Grants `replica` to the client if possible. The value must be the next message to that client.
   [[nodiscard]] bool grant_to_client(Session& session, const ReplicaReference& replica);
@@ -84,6 +87,7 @@ class ReplicaTable {
   [[nodiscard]] std::size_t get_client_grant_count() const { return client_grant_count_; }
 
  private:
+  [[nodiscard]] bool is_leased(const Replica& replica) const;
   [[nodiscard]] bool is_valid(const Replica& replica) const;
   [[nodiscard]] bool is_lease_ending(const ReplicaSet& set) const;
   void mark_used(Replica& replica);

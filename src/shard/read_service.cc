@@ -96,9 +96,11 @@ Task<ShardReplyBody> ReadService::handle(Peer sender, ShardRead read) {
       statistics = co_await gatherer_.read_statistics(directory);
       if (!statistics) co_return ShardReadResult{Status::stale};
       evaluation = co_await evaluate_decided(read);
-    } else if (read.sent_time && read.name.empty() && value->attributes.ownership) {
+    } else if (const GrantKey key = GrantKey::for_group(directory, Groups::ownership);
+               read.sent_time && read.name.empty() && value->attributes.ownership &&
+               grants_.is_write_imminent(key)) {
       // Without a replica, every create in the directory would become a transaction with this shard.
-      co_await grants_.wait_for_imminent_write(GrantKey::for_group(directory, Groups::ownership));
+      co_await grants_.wait_for_imminent_write(key);
       evaluation = co_await evaluate_decided(read);
     }
   }

@@ -34,9 +34,20 @@ void RemoteInputs::invalidate_layout(InodeId directory) { missing_layout_ = dire
 
 PlanInputs::ReplicaLookup RemoteInputs::find_ownership_replica(InodeId directory) {
   if (std::ranges::count(unavailable_replicas_, directory) != 0) return {.is_unavailable = true};
-  const std::optional<OwnershipGroup> ownership = coordinator_.replicas.find_ownership(directory);
+  std::optional<OwnershipGroup> ownership = coordinator_.replicas.find_ownership(directory);
+  if (!ownership && !needs_exact_ownership_) {
+    ownership = coordinator_.replicas.find_ownership_lower_bound(directory);
+    if (ownership) bounded_directory_ = directory;
+  }
   if (!ownership) missing_replica_ = directory;
   return {ownership};
+}
+
+void RemoteInputs::require_exact_ownership() {
+  if (!bounded_directory_) return;
+  coordinator_.context.counters.record("txn.denied_by_lower_bound");
+  needs_exact_ownership_ = true;
+  missing_replica_ = bounded_directory_;
 }
 
 std::uint64_t RemoteInputs::get_allocated_number() {
@@ -47,6 +58,7 @@ std::uint64_t RemoteInputs::get_allocated_number() {
 void RemoteInputs::begin_run() {
   missing_facts_.clear();
   missing_replica_.reset();
+  bounded_directory_.reset();
   missing_layout_.reset();
 }
 

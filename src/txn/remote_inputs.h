@@ -20,6 +20,7 @@ class RemoteInputs : public PlanInputs {
   std::optional<ShardId> find_name_shard(InodeId directory, std::uint64_t name_hash) override;
   void invalidate_layout(InodeId directory) override;
   ReplicaLookup find_ownership_replica(InodeId directory) override;
+  void require_exact_ownership() override;
   std::uint64_t get_allocated_number() override;
   [[nodiscard]] std::size_t get_restart_count() const override { return restart_count_; }
 
@@ -50,6 +51,8 @@ class RemoteInputs : public PlanInputs {
 
   absl::btree_map<ShardId, std::vector<Query>> missing_facts_;
   std::optional<InodeId> missing_replica_;
+  std::optional<InodeId> bounded_directory_;  ///< This run used a lower bound of its ownership.
+  bool needs_exact_ownership_ = false;
   std::optional<InodeId> missing_layout_;
 };
 

@@ -61,7 +61,8 @@ bool WriteBarrier::is_blocked(Workspace& workspace, ClientId client,
   return std::ranges::any_of(locks, [&](const LockRequest& request) {
     if (const auto key = request.get_written_key()) {
       const bool is_new_inode = key->group != Groups::none && space_.is_created_in_term(key->inode);
-      if (grants_.needs_recall(*key, is_new_inode ? PriorValue::created_in_term : request.prior_value))
+      if (grants_.needs_recall(*key, is_new_inode ? PriorValue::created_in_term : request.prior_value,
+                               request.kept_permissions))
         return true;
     }
     if (!concerns_explicit_locks(request)) return false;
@@ -82,7 +83,8 @@ Task<> WriteBarrier::clear(ClientId client, std::vector<LockRequest> locks) {
   for (const LockRequest& request : locks) {
     if (concerns_explicit_locks(request)) locks_by_inode[request.key.inode].push_back(request);
     if (const auto key = request.get_written_key()) {
-      grants_.start_recall(keys.emplace_back(*key), request.intent == LockIntent::write_retained);
+      grants_.start_recall(keys.emplace_back(*key), request.intent == LockIntent::write_retained,
+                           request.kept_permissions);
     }
   }
   // The leases of grants and of explicit locks run out together.

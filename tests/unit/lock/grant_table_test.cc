@@ -118,6 +118,30 @@ TEST_F(GrantRecallTest, ALeaseNestsInTheLeadersQuorumContact) {
   EXPECT_FALSE(renew_lease());
 }
 
+TEST_F(GrantRecallTest, ALowerBoundSurvivesOnlyTheWritesThatKeepItsPermissions) {
+  grants.start_recall(key, true, 0750);
+  complete_recall(take_recalls().at(0));
+  const Recall fence = take_recalls().at(0);
+  EXPECT_EQ(fence.kept_permissions, 0750);
+  EXPECT_TRUE(grants.needs_recall(key, PriorValue::unknown, 0750));
+  complete_recall(fence);
+  EXPECT_FALSE(grants.needs_recall(key, PriorValue::unknown, 0750));
+  EXPECT_FALSE(grants.needs_recall(key, PriorValue::unknown, 0755));
+  EXPECT_TRUE(grants.needs_recall(key, PriorValue::unknown, 0700));
+  EXPECT_TRUE(grants.needs_recall(key));
+
+  grants.start_recall(key, true, 0700);
+  const Recall narrower_fence = take_recalls().at(0);
+  EXPECT_EQ(narrower_fence.kept_permissions, 0700);
+  // A writer that joins the fence and keeps nothing needs another round.
+  grants.start_recall(key, true);
+  complete_recall(narrower_fence);
+  const Recall last_fence = take_recalls().at(0);
+  EXPECT_EQ(last_fence.kept_permissions, std::nullopt);
+  complete_recall(last_fence);
+  EXPECT_FALSE(grants.needs_recall(key));
+}
+
 TEST_F(GrantRecallTest, WritersShareOneRecallWhichEndsAtItsCompletion) {
   grants.start_recall(key, false);
   grants.start_recall(key, false);

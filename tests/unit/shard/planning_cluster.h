@@ -70,6 +70,7 @@ class PlanningCluster : public PlanInputs {
     return read_fact(directory, LayoutQuery{directory}).find_fragment(name_hash).shard;
   }
   void invalidate_layout(InodeId /*directory*/) override { abort_with_message("find_name_shard is exact"); }
+  void require_exact_ownership() override {}
   ReplicaLookup find_ownership_replica(InodeId directory) override {
     if (!has_replicas) return {.is_unavailable = true};
     return {read_fact(directory, OwnershipQuery{directory}).ownership};

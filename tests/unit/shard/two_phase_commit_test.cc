@@ -13,6 +13,9 @@ namespace {
 
 struct NoReplicas : OwnershipReplicas {
   std::optional<OwnershipGroup> find_ownership(InodeId /*directory*/) override { return std::nullopt; }
+  std::optional<OwnershipGroup> find_ownership_lower_bound(InodeId /*directory*/) override {
+    return std::nullopt;
+  }
   Task<> fetch_ownership(InodeId /*directory*/) override { co_return; }
 };
 
