@@ -33,6 +33,10 @@ LockOwner* LockTable::find_prepared_writer(const LockKey& key, PrepareSequence s
   return lock == nullptr || lock->mode == LockMode::shared ? nullptr : find_prepared_holder(lock, sequence);
 }
 
+Task<> LockTable::wait_for_prepared_writers(LockKey key, PrepareSequence sequence) const {
+  while (LockOwner* writer = find_prepared_writer(key, sequence)) co_await writer->wait_for_release();
+}
+
 Task<> LockTable::wait_for_prepared_holders(LockKey key) {
   const PrepareSequence sequence = prepare_sequence_;
   while (LockOwner* holder = find_prepared_holder(find_lock(key), sequence))

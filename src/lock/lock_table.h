@@ -43,6 +43,7 @@ class LockTable {
   [[nodiscard]] PrepareSequence get_prepare_sequence() const { return prepare_sequence_; }
   /// Returns an owner that was prepared by `sequence` and holds `key` for writing, if there is one.
   [[nodiscard]] LockOwner* find_prepared_writer(const LockKey& key, PrepareSequence sequence) const;
+  Task<> wait_for_prepared_writers(LockKey key, PrepareSequence sequence) const;
   /// Ends when the owners that are prepared now and may change counts have released their locks.
   Task<> wait_for_prepared_owners();
   /// Ends when the holders of `key` that are prepared now have released it.

@@ -66,10 +66,7 @@ Task<ShardReplyBody> read_attributes(ShardNamespace& space, ShardAttributes requ
   for (const InodeId inode : request.inodes) {
     keys.push_back(make_key(RowKind::inode, inode));
     // A transaction that changes an inode of another shard always holds its link group.
-    while (LockOwner* writer =
-               space.locks.find_prepared_writer(LockKey::for_group(inode, Groups::link), arrival)) {
-      co_await writer->wait_for_release();
-    }
+    co_await space.locks.wait_for_prepared_writers(LockKey::for_group(inode, Groups::link), arrival);
   }
   const BulkRead read = co_await space.state.read_in_bulk(keys);
   ShardAttributesResult result{std::vector<std::optional<Attributes>>(keys.size())};

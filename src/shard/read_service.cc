@@ -173,8 +173,7 @@ Task<ShardReplyBody> ReadService::read_directory(InodeId directory, Computation 
   // The ownership guards the existence of the inode, which may be a file.
   for (const LockKey& key :
        {LockKey::for_group(directory, Groups::ownership), LockKey::for_layout(directory)}) {
-    while (LockOwner* writer = space_.locks.find_prepared_writer(key, arrival))
-      co_await writer->wait_for_release();
+    co_await space_.locks.wait_for_prepared_writers(key, arrival);
   }
   Workspace workspace{space_};
   Result result = co_await compute_with_rows(workspace, [&](Workspace& rows) {

@@ -48,7 +48,7 @@ Task<LogIndex> Transaction::run() {
 
 bool Transaction::run_plan() {
   // The participants journal the time with their steps.
-  if (prepared_requests_.empty()) time_ns_ = coordinator_.context.scheduler.get_wall_time_ns();
+  if (prepared_work_.empty()) time_ns_ = coordinator_.context.scheduler.get_wall_time_ns();
   inputs_.begin_run();
   plan_ = Planner{coordinator_.space, inputs_, local_locks_, time_ns_};
   operation_.plan(plan_);
@@ -83,7 +83,7 @@ Task<Vote> Transaction::run_attempt() {
       if (matches_prepared()) {
         plan_.apply_local_steps();
         if (plan_.get_workspace().is_complete()) co_return Vote::prepared;
-      } else if (!prepared_requests_.empty()) {
+      } else if (!prepared_work_.empty()) {
         co_return Vote::mismatch;
       } else if (const Vote remote_vote = co_await prepare_participants(); remote_vote != Vote::prepared) {
         co_return remote_vote;
@@ -168,22 +168,25 @@ Task<> Transaction::acquire_run(const LockRequest* first) {
   for (const LockRequest& request : std::span{first, end}) remote_locks_.emplace(request.key, request.mode);
 }
 
-PrepareRequest Transaction::make_prepare_request(ShardId shard) {
-  const RemoteWork& work = plan_.get_remote_work().at(shard);
-  return {get_id(),
-          client_,
-          work.queries,
-          work.expected,
-          {time_ns_, to_vector(plan_.get_locks(shard)), work.steps}};
+std::string Transaction::encode_work(ShardId shard, const RemoteWork& work) const {
+  std::string bytes = encode(work);
+  for (const LockRequest& lock : plan_.get_locks()) {
+    if (lock.key.shard == shard) append_encoded(bytes, lock);
+  }
+  return bytes;
 }
 
 Task<Vote> Transaction::prepare_participants() {
   std::vector<Router::Pending<PrepareResult>> calls;
   for (const auto& [shard, work] : plan_.get_remote_work()) {
-    PrepareRequest request = make_prepare_request(shard);
-    prepared_requests_.emplace(shard, encode(request));
+    prepared_work_.emplace(shard, encode_work(shard, work));
     contacted_shards_.insert(shard);
-    calls.push_back(coordinator_.router.call(shard, std::move(request)));
+    calls.push_back(coordinator_.router.call(
+        shard, PrepareRequest{get_id(),
+                              client_,
+                              work.queries,
+                              work.expected,
+                              {time_ns_, to_vector(plan_.get_locks(shard)), work.steps}}));
   }
   coordinator_.context.counters.record("txn.prepare_sent");
   Vote vote = Vote::prepared;
@@ -198,9 +201,8 @@ Task<Vote> Transaction::prepare_participants() {
 
 bool Transaction::matches_prepared() {
   return std::ranges::all_of(plan_.get_remote_work(), [&](const auto& element) {
-    const auto prepared = prepared_requests_.find(element.first);
-    return prepared != prepared_requests_.end() &&
-           prepared->second == encode(make_prepare_request(element.first));
+    const auto prepared = prepared_work_.find(element.first);
+    return prepared != prepared_work_.end() && prepared->second == encode_work(element.first, element.second);
   });
 }
 
@@ -227,7 +229,7 @@ void Transaction::end_attempt() {
   for (const ShardId shard : std::exchange(contacted_shards_, {})) coordinator_.release(*id_, shard);
   id_.reset();
   remote_locks_.clear();
-  prepared_requests_.clear();
+  prepared_work_.clear();
 }
 
 Task<> Transaction::clear_barriers() {

@@ -61,7 +61,8 @@ class Transaction {
   void end_attempt();
   Task<> clear_barriers();
 
-  [[nodiscard]] PrepareRequest make_prepare_request(ShardId shard);
+  /// Returns what `shard` prepares, as bytes that can be compared.
+  [[nodiscard]] std::string encode_work(ShardId shard, const RemoteWork& work) const;
   const TransactionId& get_id();
 
   Coordinator& coordinator_;
@@ -79,7 +80,7 @@ class Transaction {
   std::optional<TransactionId> id_;
   absl::btree_map<LockKey, LockMode> remote_locks_;
   absl::btree_set<ShardId> contacted_shards_;
-  absl::btree_map<ShardId, std::string> prepared_requests_;  ///< Encoded.
+  absl::btree_map<ShardId, std::string> prepared_work_;  ///< From encode_work.
 };
 
 }  // namespace fieldlock

@@ -241,7 +241,9 @@ TEST_F(OperationLocksTest, ADirectoryMoveLocksTheAncestorsOfItsDestination) {
 TEST_F(OperationLocksTest, ChmodAndChownWriteOnlyTheOwnership) {
   for (const Operation& operation : {Operation{ChmodOperation{0700}}, Operation{ChownOperation{1, 1}}}) {
     EXPECT_EQ(execute({file}, operation), write_group(file, Groups::ownership));
-    EXPECT_EQ(execute({spread}, operation), write_directory_ownership(spread));
+    Locks directory_locks = write_directory_ownership(spread);
+    if (std::holds_alternative<ChmodOperation>(operation)) directory_locks.front().kept_permissions = 0700;
+    EXPECT_EQ(execute({spread}, operation), directory_locks);
     EXPECT_EQ(execute(file_name, operation), join_locks({lock_name(file_name, shared), read_ownership(local),
                                                          write_group(file, Groups::ownership)}));
   }
