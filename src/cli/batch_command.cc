@@ -4,7 +4,6 @@
 
 #include "cli/batch_runner.h"
 #include "cli/command_line.h"
-#include "net/descriptor.h"
 
 namespace fieldlock::cli {
 namespace {
@@ -14,7 +13,6 @@ struct BatchArguments {
 };
 
 int run_batch(const BatchArguments& arguments, const Invocation& invocation) {
-  raise_descriptor_limit();
   CompletionQueue completions;
   const Cluster cluster = invocation.open_cluster({.io_thread_count = arguments.io_thread_count});
   BatchRunner{completions, cluster}.run_until_end_of_input();

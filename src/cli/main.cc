@@ -5,9 +5,11 @@
 #include <exception>
 
 #include "cli/command_line.h"
+#include "net/descriptor.h"
 
 int main(int argument_count, char** arguments) {
   using namespace fieldlock::cli;
+  fieldlock::raise_descriptor_limit();  // Each session, and each server that is surveyed, needs a descriptor.
   try {
     CommandLine command_line;
     add_cluster_commands(command_line);

@@ -82,10 +82,11 @@ class Scenario {  // NOLINT(cppcoreguidelines-special-member-functions)
     return client;
   }
 
-  /// Returns a client of `server_index` that has "/f" in its cache and keeps reading it.
-  ClientProcess& add_holder(std::size_t server_index) {
+  /// Returns a client of `server_index` that has "/f" in its cache and keeps reading `path`.
+  ClientProcess& add_holder(std::size_t server_index, const char* path = "/f") {
     ClientProcess& holder = add_client(server_index);
-    schedule_read(holder);
+    schedule_read(holder, path);
+    execute(holder, Stat{"/f", Groups::ownership});
     run_for(random_.draw_duration(1s, 2s));
     const Result<AnyReply> result = execute(holder, Stat{"/f", Groups::ownership}).result;
     EXPECT_TRUE(result && std::get<StatReply>(*result).is_cached);
@@ -120,10 +121,22 @@ class Scenario {  // NOLINT(cppcoreguidelines-special-member-functions)
 
   /// Changes the mode of "/f", and gives the holders time to return a stale one. Returns the latency.
   Duration change_mode(std::size_t server_index) {
-    const HistoryRecord record = execute(add_client(server_index), Chmod{"/f", new_mode});
-    EXPECT_TRUE(record.result) << "seed " << seed_;
+    const Duration latency = measure_write(add_client(server_index), Chmod{"/f", new_mode});
     run_for(lease_duration);
+    return latency;
+  }
+
+  Duration measure_write(ClientProcess& client, const AnyRequest& request) {
+    const HistoryRecord record = execute(client, request);
+    EXPECT_TRUE(record.result) << "seed " << seed_;
     return Duration{record.end_ns - record.start_ns};
+  }
+
+  /// Crashes the authority, and cuts off server 4 and its client, which keeps reading `path` from its cache.
+  void fail_over_with_silent_holder(const char* path) {
+    block_link(add_holder(4, path).get_host(), 4);
+    isolate_server(4);
+    get_server(0).crash(true);
   }
 
  private:
@@ -133,10 +146,10 @@ class Scenario {  // NOLINT(cppcoreguidelines-special-member-functions)
     }
   }
 
-  void schedule_read(ClientProcess& client) {
-    client.run_after(5ms, [this, &client] {
-      client.execute(Stat{"/f", Groups::ownership}, {{}, 20ms},
-                     [this, &client](const HistoryRecord& /*record*/) { schedule_read(client); });
+  void schedule_read(ClientProcess& client, const char* path) {
+    client.run_after(5ms, [this, &client, path] {
+      client.execute(Stat{path, Groups::ownership}, {{}, 20ms},
+                     [this, &client, path](const HistoryRecord& /*record*/) { schedule_read(client, path); });
     });
   }
 
@@ -236,10 +249,53 @@ TEST(LeaseScenario, WriteWaitsOneLeaseForACutOffSessionServer) {
 
 TEST(LeaseScenario, NewAuthorityWaitsForASilentSessionServer) {
   run_scenario(5, [](Scenario& scenario) {
-    scenario.block_link(scenario.add_holder(4).get_host(), 4);
+    scenario.fail_over_with_silent_holder("/f");
+    EXPECT_LT(scenario.change_mode(1), max_election_duration + lease_duration + write_margin);
+  });
+}
+
+TEST(LeaseScenario, NewAuthorityDoesNotWaitForAServerWhoseGrantsHaveEnded) {
+  run_scenario(5, [](Scenario& scenario) {
+    scenario.add_holder(4).crash();
+    scenario.run_for(10 * lease_duration);
+    scenario.isolate_server(4);
+    // The client that created "/f" is idle, so server 0 holds no grant either.
+    scenario.get_server(0).crash(true);
+    EXPECT_LT(scenario.change_mode(1), max_election_duration);
+  });
+}
+
+TEST(LeaseScenario, NewAuthorityPublishesANewFileWithoutWaitingForASilentHolder) {
+  run_scenario(5, [](Scenario& scenario) {
+    scenario.fail_over_with_silent_holder("/f");
+    ClientProcess& writer = scenario.add_client(1);
+    Duration latency = scenario.measure_write(writer, Create{"/temporary"});
+    latency += scenario.measure_write(writer, SetSize{"/temporary", 1});
+    latency += scenario.measure_write(writer, Rename{"/temporary", "/published"});
+    EXPECT_LT(latency, max_election_duration);
+  });
+}
+
+TEST(LeaseScenario, NewAuthorityWaitsForASilentHolderOfAnAbsentName) {
+  run_scenario(5, [](Scenario& scenario) {
+    scenario.fail_over_with_silent_holder("/absent");
+    EXPECT_GT(scenario.measure_write(scenario.add_client(1), Create{"/absent"}), max_election_duration);
+    scenario.run_for(lease_duration);
+  });
+}
+
+TEST(LeaseScenario, ABusyDirectoryEndsItsGrantsOfAbsentNames) {
+  run_scenario(5, [](Scenario& scenario) {
+    scenario.add_holder(4, "/absent");
+    ClientProcess& writer = scenario.add_client(1);
+    for (int index = 0; index < 300; ++index) {
+      scenario.measure_write(writer, Create{fmt::format("/{}", index)});
+      scenario.run_for(8ms);
+    }
     scenario.isolate_server(4);
     scenario.get_server(0).crash(true);
-    EXPECT_LT(scenario.change_mode(1), max_election_duration + lease_duration + write_margin);
+    EXPECT_LT(scenario.measure_write(writer, Create{"/absent"}), max_election_duration);
+    scenario.run_for(lease_duration);
   });
 }
 

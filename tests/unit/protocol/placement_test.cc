@@ -38,6 +38,28 @@ TEST(PlacementTest, CopiesAreInDifferentRacksAndBalanced) {
   EXPECT_THAT(copy_counts, ::testing::Each(::testing::Pair(::testing::_, 12)));
 }
 
+TEST(PlacementTest, TheLossOfARackLeavesEveryShardAQuorum) {
+  struct Case {
+    std::uint32_t server_count, rack_size, failure_tolerance;
+  };
+  for (const Case& test_case : {Case{16, 4, 7}, Case{64, 16, 2}, Case{1000, 40, 1}}) {
+    std::vector<std::string> racks;
+    for (std::uint32_t index = 0; index < test_case.server_count; ++index)
+      racks.push_back(std::to_string(index / test_case.rack_size));
+    const ClusterMap map = make_map(racks, test_case.failure_tolerance);
+    std::map<ServerId, std::uint32_t> server_copy_counts;
+    for (std::uint32_t shard = 0; shard < map.shard_count; ++shard) {
+      std::map<std::string, std::uint32_t> rack_copy_counts;
+      for (const ServerId voter : map.get_voters(static_cast<ShardId>(shard))) {
+        ASSERT_LE(++rack_copy_counts[racks[std::to_underlying(voter)]], test_case.failure_tolerance);
+        ++server_copy_counts[voter];
+      }
+    }
+    const std::uint32_t expected_copy_count = 4 * (2 * test_case.failure_tolerance + 1);
+    EXPECT_THAT(server_copy_counts, ::testing::Each(::testing::Pair(::testing::_, expected_copy_count)));
+  }
+}
+
 TEST(PlacementTest, ReplacementMovesOnlyTheCopiesOfTheOldServer) {
   ClusterMap map = make_map(std::vector<std::string>(9), 1);
   map.set_membership(
