@@ -23,6 +23,14 @@ constexpr Duration free_admission_cost = 2ms;
 constexpr Duration free_admission_burst = 1s;
 constexpr std::size_t recent_read_count = 8192;
 
+/// Returns the index of `key` among the recent reads, and its tag.
+std::pair<std::size_t, std::uint32_t> hash_read(const GrantKey& key) {
+  const std::array<std::uint64_t, 3> fields{std::to_underlying(key.inode), std::to_underlying(key.group),
+                                            key.name_hash};
+  const std::uint64_t hash = XXH3_64bits(fields.data(), sizeof(fields));
+  return {hash % recent_read_count, static_cast<std::uint32_t>(hash >> 32U)};
+}
+
 bool is_recall_in_progress(SimpleLockState state) {
   return state == SimpleLockState::recalling || state == SimpleLockState::fencing;
 }
@@ -43,12 +51,14 @@ bool GrantTable::admit(const GrantKey& key, bool is_absent_name) {
     free_admission_time_ += free_admission_cost;
     return true;
   }
-  const std::array<std::uint64_t, 3> fields{std::to_underlying(key.inode), std::to_underlying(key.group),
-                                            key.name_hash};
-  const std::uint64_t hash = XXH3_64bits(fields.data(), sizeof(fields));
-  const auto tag = static_cast<std::uint32_t>(hash >> 32U);
+  const auto [index, tag] = hash_read(key);
   recent_read_tags_.resize(recent_read_count);
-  return std::exchange(recent_read_tags_[hash % recent_read_count], tag) == tag;
+  return std::exchange(recent_read_tags_[index], tag) == tag;
+}
+
+bool GrantTable::is_popular(const GrantKey& key) const {
+  const auto [index, tag] = hash_read(key);
+  return locks_.contains(key) || (index < recent_read_tags_.size() && recent_read_tags_[index] == tag);
 }
 
 GrantTable::SimpleLock& GrantTable::get_lock(const GrantKey& key) {

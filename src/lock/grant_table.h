@@ -28,6 +28,8 @@ class GrantTable : private HolderLeases::Listener {
   /// Returns whether a key that was just read is worth granting: the shard is idle, or the key is popular.
   /// An absent name must be popular, because its first lookup usually precedes its create.
   [[nodiscard]] bool admit(const GrantKey& key, bool is_absent_name);
+  /// Returns whether `key` was admitted, or passed to admit recently.
+  [[nodiscard]] bool is_popular(const GrantKey& key) const;
   /// Grants `key` to `holder` if its state permits a scope of at least `min_scope`.
   [[nodiscard]] GrantScope grant(const GrantKey& key, HolderId holder, GrantScope min_scope,
                                  bool is_absent_name = false);

@@ -204,17 +204,25 @@ void Router::run_tick() {
     if (generation != losses_[index].generation) losses_[index] = {generation, copy_count_};
   }
   dispatch_all(delayed_);
-  const TimePoint silent_since = context_.scheduler.get_time() - silence_timeout;
   for (std::size_t index = 0; index < routes_.size(); ++index) {
     ShardRoute& route = routes_[index];
     resend_lost_requests(route);
     if (!route.parked.empty()) {
       probe_leader(static_cast<ShardId>(index), get_search_interval());
-    } else if (!route.in_flight.empty() && route.in_flight.front().sent_time <= silent_since) {
+    } else if (!route.in_flight.empty() && is_leader_suspect(route)) {
       probe_leader(static_cast<ShardId>(index), silence_timeout);
     }
   }
   if (!requests_.is_empty()) schedule_tick();
+}
+
+// In a large cluster nobody tells a server that the leader of a shard that it rarely uses has failed.
+bool Router::is_leader_suspect(const ShardRoute& route) const {
+  const TimePoint time = context_.scheduler.get_time();
+  const bool is_route_old =
+      context_.cluster_map.is_large() &&
+      context_.mesh.get_last_receive_time(route.leader) < time - context_.cluster_map.lease_duration;
+  return route.in_flight.front().sent_time <= time - (is_route_old ? tick_interval : silence_timeout);
 }
 
 void Router::resend_lost_requests(ShardRoute& route) {

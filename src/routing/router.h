@@ -113,6 +113,8 @@ class Router {
 
   void schedule_tick();
   void run_tick();
+  /// `route` has a request in flight.
+  [[nodiscard]] bool is_leader_suspect(const ShardRoute& route) const;
   void resend_lost_requests(ShardRoute& route);
   /// Returns the probe interval for a shard without a serving leader.
   [[nodiscard]] Duration get_search_interval() const;

@@ -126,14 +126,16 @@ Task<ShardReplyBody> ReadService::handle(Peer sender, ShardRead read) {
 LogIndex ReadService::register_grants(ServerId server, const Evaluation& evaluation) {
   const LogIndex index = holders_.register_server(server);
   if (!evaluation.name_key || evaluation.result.binding) return index;
-  return std::max(index, absent_names_.register_directory(evaluation.name_key->inode));
+  // The single lookup that precedes a create is not granted, so it need not wait for a commit.
+  const std::optional<GrantKey> name = evaluation.name_key->get_grant_key();
+  if (!name || !grants_.is_popular(*name)) return index;
+  return std::max(index, absent_names_.register_directory(name->inode));
 }
 
 void ReadService::add_grants(Peer sender, TimePoint sent_time, Evaluation& evaluation) {
   ShardReadResult& result = evaluation.result;
   if ((!evaluation.name_key && !result.value) || !holders_.may_grant_to(sender.server)) return;
   const bool is_absent_name = evaluation.name_key && !result.binding;
-  if (is_absent_name && !absent_names_.may_grant_in(evaluation.name_key->inode)) return;
   const auto is_directory = [](const auto& inode) { return inode.type == FileType::directory; };
   const bool is_on_path =
       result.binding ? is_directory(*result.binding) : result.value && is_directory(result.value->attributes);
@@ -142,8 +144,9 @@ void ReadService::add_grants(Peer sender, TimePoint sent_time, Evaluation& evalu
   if (!is_on_path) {
     const Groups groups = result.value ? result.value->attributes.get_groups() : Groups::none;
     const GrantKey key = name ? *name : GrantKey::for_group(result.value->attributes.inode, groups);
-    if (!grants_.admit(key, /*is_absent_name=*/name && !result.binding)) return;
+    if (!grants_.admit(key, is_absent_name)) return;
   }
+  if (is_absent_name && !absent_names_.may_grant_in(evaluation.name_key->inode)) return;
   result.lease = grants_.get_leases().renew(sender, sent_time);
   if (!result.lease) return;
   const auto holder = static_cast<HolderId>(result.lease->epoch);
