@@ -1,0 +1,30 @@
+# Rolling upgrades
+
+## Drain or restart
+
+The first plan was to drain every server before its restart. With 2 F + 1 servers that is less safe than a plain
+restart: draining one of three leaves a failure tolerance of 0, so each shard has one copy, while a restart leaves two.
+The command therefore drains only if the remaining servers keep F.
+
+Both modes ran with the command and machine of [the manual](../docs/upgrades.md#measured). The second build had the
+version 0.1.1 and the commit "Prefer idle servers as eager followers", which changes Raft's behavior and no message.
+
+| Mode | Load | Up; back | Calls, with cache hits | Failed | Job p99 | Longest wait |
+|---|---|---|---|---|---|---|
+| Drain | 90 s, which ended before the last server | 51 s; 50 s | 22.7 million | 0 | 175 ms | 0.99 s |
+| Drain | 135 s | 48 s; 50 s | 29.8 million | 0 | 302 ms | 1.05 s |
+| No drain | 45 s | 6 s; 7 s | 3.4 million | 0 | 2,651 ms | 4.69 s |
+
+Draining is the default because it keeps waits short. The runs preceded the journaling of replica holders. Without a
+drain the next server stopped as soon as the previous one was up, about every 1.6 s, which is close to the lease. The
+longest wait probably spans several failovers; that was not checked. Neither mode was measured on separate machines
+or with a large namespace, where a drain copies much data.
+
+## Versions
+
+A negotiated version for each connection would make every encoder depend on its receiver, and messages are batched and
+forwarded before the receiver is known. A build instead sends one version and accepts a range. A change then takes two
+releases, and each can be rolled back. Only version 1 exists, so only the refusal has been tested with another number.
+
+The build is named by the linker's build id. A commit hash is stale when it is set at configuration time, relinks
+everything at each commit otherwise, and is absent from a source archive.
