@@ -11,6 +11,8 @@ constexpr Duration initial_backoff = 4ms;
 constexpr Duration max_backoff = 200ms;
 /// A timer scans all exchanges, so scans are kept this far apart.
 constexpr Duration min_scan_interval = 2ms;
+constexpr Duration scan_interval_per_exchange = 10us;
+constexpr Duration max_scan_interval = 50ms;
 
 bool is_refusal(const ResultBody& body) {
   return std::visit(
@@ -54,6 +56,8 @@ bool CallTable::start(Exchange& exchange, CallContext& call, std::coroutine_hand
   if (is_aborting_ || call.deadline <= context_.get_time()) return false;
   exchange.call.call_id = ++last_call_id_;
   exchange.deadline = call.deadline;
+  exchange.stale_time = call.deadline - ((call.deadline - context_.get_time()) / 2);
+  exchange.uid = call.credentials.uid;
   exchange.waiter = waiter;
   exchanges_.emplace_hint(exchanges_.end(), last_call_id_, &exchange);
   request_wake(exchange.deadline);
@@ -82,9 +86,25 @@ bool CallTable::join_equal_read(Exchange& exchange, const CallContext& call) {
 void CallTable::send_if_ready(Exchange& exchange) {
   const TimePoint now = context_.get_time();
   if (exchange.frame_number || exchange.leader_id != 0 || now < exchange.send_time ||
-      now >= exchange.deadline || !channel_.get_server() || is_aborting_) {
+      now >= exchange.deadline || !channel_.get_server() || is_aborting_ || exchange.is_paced) {
     return;
   }
+  exchange.is_paced = !pacer_.request(exchange.uid, exchange.call.call_id, exchange.stale_time);
+  exchange.is_paced ? request_wake(pacer_.get_wake_time()) : send(exchange);
+}
+
+void CallTable::send_paced_calls() {
+  if (!pacer_.is_pacing()) return;
+  while (const std::optional<std::uint64_t> call_id = pacer_.take_next(context_.get_time())) {
+    Exchange& exchange = *exchanges_.at(*call_id);
+    exchange.is_paced = false;
+    if (context_.get_time() < exchange.deadline) send(exchange);
+  }
+  request_wake(pacer_.get_wake_time());
+}
+
+void CallTable::send(Exchange& exchange) {
+  const TimePoint now = context_.get_time();
   if (auto* mutation = std::get_if<Mutation>(&exchange.call.body)) {
     if (mutation->is_resent) {
       context_.record("client.resent_mutation");
@@ -109,7 +129,11 @@ void CallTable::handle_open() {
 }
 
 void CallTable::handle_loss() {
-  for (const auto& [call_id, exchange] : exchanges_) abandon_copy(*exchange);
+  pacer_.reset();
+  for (const auto& [call_id, exchange] : exchanges_) {
+    abandon_copy(*exchange);
+    exchange->is_paced = false;
+  }
 }
 
 bool CallTable::handle_result(CallResult& result) {
@@ -121,16 +145,19 @@ bool CallTable::handle_result(CallResult& result) {
     back_off(*exchange);
     return true;
   }
+  pacer_.record_answer(exchange->uid);
   if (const auto* read = std::get_if<ReadCall>(&exchange->call.body)) {
     cache_.insert(read->target, std::get<ReadResult>(result.body), context_.get_time());
   }
   exchange->result = std::move(result.body);
   complete(*exchange);
+  send_paced_calls();
   return true;
 }
 
 void CallTable::complete(Exchange& exchange) {
   abandon_copy(exchange);
+  if (std::exchange(exchange.is_paced, false)) pacer_.cancel(exchange.uid, exchange.call.call_id);
   exchanges_.erase(exchange.call.call_id);
   if (exchange.is_shareable) {
     const Target& target = std::get<ReadCall>(exchange.call.body).target;
@@ -156,6 +183,7 @@ void CallTable::abort_all() {
 }
 
 void CallTable::request_wake(TimePoint time) {
+  time = std::max(time, next_scan_time_);
   if (time >= wake_time_) return;
   wake_time_ = time;
   timer_ = Timer{context_.get_scheduler(), time, [this] { handle_timer(); }};
@@ -164,6 +192,8 @@ void CallTable::request_wake(TimePoint time) {
 void CallTable::handle_timer() {
   const TimePoint now = context_.get_time();
   wake_time_ = TimePoint::max();
+  next_scan_time_ = now + std::clamp(std::ssize(exchanges_) * scan_interval_per_exchange, min_scan_interval,
+                                     max_scan_interval);
   TimePoint next_time = TimePoint::max();
   std::vector<std::uint64_t> expired_ids;
   for (const auto& [call_id, exchange] : exchanges_) {
@@ -175,10 +205,11 @@ void CallTable::handle_timer() {
     next_time = std::min(
         {next_time, exchange->deadline, exchange->send_time > now ? exchange->send_time : next_time});
   }
-  request_wake(std::max(next_time, now + min_scan_interval));
+  request_wake(next_time);
   for (const std::uint64_t call_id : expired_ids) {
     if (Exchange* exchange = find_exchange(call_id)) complete(*exchange);
   }
+  send_paced_calls();
 }
 
 Exchange* CallTable::find_exchange(std::uint64_t call_id) {

@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "client/channel.h"
+#include "client/send_pacer.h"
 
 namespace fieldlock::client {
 
@@ -33,6 +34,9 @@ struct Exchange {
 
   // The rest belongs to CallTable.
   TimePoint deadline;
+  TimePoint stale_time;  ///< Halfway to the deadline.
+  std::uint32_t uid = 0;
+  bool is_paced = false;                      ///< It waits in the SendPacer.
   TimePoint send_time;                        ///< The end of the backoff.
   std::optional<std::uint64_t> frame_number;  ///< Set while a copy is sent and unanswered.
   unsigned refusal_count = 0;
@@ -70,11 +74,14 @@ class CallTable final : private ChannelObserver {
   [[nodiscard]] bool has_calls() const override { return !exchanges_.empty(); }
   void handle_open() override;
   void handle_loss() override;
+  void handle_overload(std::uint32_t uid) override { pacer_.record_overload(uid, context_.get_time()); }
   [[nodiscard]] bool handle_result(CallResult& result) override;
 
   [[nodiscard]] bool start(Exchange& exchange, CallContext& call, std::coroutine_handle<> waiter);
   [[nodiscard]] bool join_equal_read(Exchange& exchange, const CallContext& call);
   void send_if_ready(Exchange& exchange);
+  void send(Exchange& exchange);
+  void send_paced_calls();
   void back_off(Exchange& exchange);
   void complete(Exchange& exchange);
   void request_wake(TimePoint time);
@@ -84,11 +91,13 @@ class CallTable final : private ChannelObserver {
   SessionContext& context_;
   GrantCache& cache_;
   Channel channel_;
+  SendPacer pacer_;
   absl::btree_map<std::uint64_t, Exchange*> exchanges_;
   absl::flat_hash_map<ReadKey, Exchange*> latest_shareable_reads_;
   std::uint64_t last_call_id_ = 0;
   bool is_aborting_ = false;
   TimePoint wake_time_ = TimePoint::max();
+  TimePoint next_scan_time_;
   Timer timer_;
 };
 

@@ -115,6 +115,7 @@ void Channel::dispatch(ServerMessage& message) {
           [&](ServerAddresses& servers) {
             selector_.raise_server_count(context_.get_transport().learn_addresses(servers.client_addresses));
           },
+          [&](OverloadNotice& notice) { observer_.handle_overload(notice.uid); },
           [&](Rejection& rejection) { fail_over(rejection.reason); },
           [&](Welcome& /*welcome*/) { fail_over("second Welcome"); },
       },

@@ -24,8 +24,8 @@ std::string& Mesh::prepare_outbox(ServerId server, Duration max_delay) {
   if (server == self_.server) return peer.outbox;
   if (peer.outbox.size() >= max_outbox_bytes) send_frame(server);
   if (peer.outbox.empty()) {
-    append_encoded(peer.outbox,
-                   FrameHeader{self_.incarnation, ++peer.sent_frame_count, peer.gap_count, request_epoch_});
+    append_encoded(peer.outbox, FrameHeader{self_.incarnation, ++peer.sent_frame_count, peer.gap_count,
+                                            request_epoch_, get_delay(self_.server)});
   }
   if (peer.send_deadline == TimePoint::max()) pending_servers_.push_back(server);
   ++sent_message_count_;
@@ -81,6 +81,7 @@ bool Mesh::receive(ServerId server, std::string_view frame, const Handler& handl
   PeerState& peer = peers_[std::to_underlying(server)];
   if (!accept_header(peer, header)) return true;
   peer.last_receive_time = scheduler_.get_time();
+  peer.delay = header.delay;
   raise_request_epoch(header.request_epoch);
   return dispatch({server, header.incarnation}, decoder, handler);
 }

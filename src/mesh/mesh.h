@@ -98,12 +98,19 @@ class Mesh {
   [[nodiscard]] std::uint32_t get_request_epoch() const { return request_epoch_; }
   void raise_request_epoch(std::uint32_t epoch);
 
+  /// Returns how long input waits for the thread of `server`, according to its latest frame.
+  [[nodiscard]] Duration get_delay(ServerId server) const {
+    return peers_.at(std::to_underlying(server)).delay;
+  }
+  void set_own_delay(Duration delay) { peers_[std::to_underlying(self_.server)].delay = delay; }
+
  private:
   struct FrameHeader {
     Incarnation incarnation{};
     std::uint64_t sequence = 0;
     std::uint64_t gap_count = 0;  ///< Gaps that the sender has seen in the frames from the receiver.
     std::uint32_t request_epoch = 0;
+    Duration delay{};
   };
 
   /// The last frame that was accepted from one incarnation.
@@ -121,6 +128,7 @@ class Mesh {
     std::uint64_t reported_gap_count = 0;
     std::uint64_t loss_generation = 0;
     TimePoint last_receive_time = TimePoint::min();
+    Duration delay{};
   };
 
   std::string& prepare_outbox(ServerId server, Duration max_delay);

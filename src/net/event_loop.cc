@@ -95,6 +95,7 @@ void EventLoop::run_iteration() {
   scheduler_.run_ready();
   if (flush_hook_) flush_hook_();
   flush_watchers();
+  last_busy_duration_ = BootClock::now() - poll_time_;
   run_throttled_actions();
 }
 
@@ -111,7 +112,8 @@ void EventLoop::poll_watchers(Duration timeout) {
   const timespec time{.tv_sec = timeout / 1s, .tv_nsec = (timeout % 1s).count()};
   const int event_count = epoll_pwait2(epoll_.get(), events.data(), events.size(), &time, nullptr);
   check(event_count >= 0 || errno == EINTR, "epoll_pwait2 succeeds (it needs Linux 5.11)");
-  pacer_.record_poll(BootClock::now(), std::max(event_count, 0));
+  poll_time_ = BootClock::now();
+  pacer_.record_poll(poll_time_, std::max(event_count, 0));
   buffers_->received_byte_count = 0;
   for (int index = 0; index < event_count; ++index) {
     auto* watcher = static_cast<Watcher*>(events[index].data.ptr);

@@ -57,6 +57,9 @@ class EventLoop {
   /// Makes run return at the end of the iteration that runs the actions posted so far.
   void stop();
 
+  /// Returns how long the previous iteration ran, without its sleep and its throttled actions.
+  [[nodiscard]] Duration get_last_busy_duration() const { return last_busy_duration_; }
+
   [[nodiscard]] bool is_current_thread() const { return thread_id_ == std::this_thread::get_id(); }
 
   // The rest is for watchers.
@@ -86,6 +89,8 @@ class EventLoop {
   Descriptor wake_event_;
   Scheduler scheduler_;
   PollPacer pacer_;
+  TimePoint poll_time_;
+  Duration last_busy_duration_{};
   std::unique_ptr<LoopBuffers> buffers_;
   std::atomic<std::thread::id> thread_id_;
   bool is_stopped_ = false;

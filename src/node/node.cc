@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "session/load_meter.h"
 #include "shard/authority.h"
 
 namespace fieldlock {
@@ -144,6 +145,7 @@ class Node::Components : public LeadershipListener, public Administration {
   Mesh mesh;
   ServerContext context;
   Store& store;
+  LoadMeter load_meter;
   Router router;
   SessionServer sessions;
   Replicator replicator;
@@ -178,6 +180,11 @@ void Node::receive_from_client(ConnectionId connection, std::string_view frame) 
 
 void Node::handle_client_disconnect(ConnectionId connection) {
   components_->sessions.handle_client_disconnect(connection);
+}
+
+void Node::record_iteration(Duration busy_duration) {
+  components_->load_meter.record_iteration(components_->context.scheduler.get_time(), busy_duration);
+  components_->mesh.set_own_delay(components_->load_meter.get_delay());
 }
 
 void Node::flush() { components_->flush(); }

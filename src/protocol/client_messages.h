@@ -168,6 +168,13 @@ struct ServerAddresses {
   std::vector<std::string> client_addresses;  ///< Indexed by ServerId; empty for the initial servers.
 };
 
-using ServerMessage = std::variant<Welcome, Rejection, CallResult, LeaseUpdate, Revoke, ServerAddresses>;
+/// Many calls of `uid` in this session await admission. The client paces that user's calls. It is repeated
+/// while the overload lasts.
+struct OverloadNotice {
+  std::uint32_t uid = 0;
+};
+
+using ServerMessage =
+    std::variant<Welcome, Rejection, CallResult, LeaseUpdate, Revoke, ServerAddresses, OverloadNotice>;
 
 }  // namespace fieldlock

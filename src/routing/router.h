@@ -73,6 +73,8 @@ class Router {
 
   /// Returns the shard of `address` according to the cached layout, if there is one.
   [[nodiscard]] std::optional<ShardId> find_shard(NameAddress address);
+  /// Returns the shard that a request to `address` is sent to first.
+  [[nodiscard]] ShardId resolve_address(const Address& address);
   /// Fetches the layout of `directory` from its authority into the cache.
   Task<ShardLayoutResult> refresh_layout(InodeId directory);
 
@@ -100,7 +102,6 @@ class Router {
   };
 
   ShardRoute& get_route(ShardId shard) { return routes_.at(std::to_underlying(shard)); }
-  [[nodiscard]] ShardId resolve_address(const Address& address);
   void dispatch(RoutedRequest& request);
   void dispatch_all(RequestList& requests);
   void send_copy(RoutedRequest& request, ShardRoute& route);

@@ -43,6 +43,7 @@ NodeHost::NodeHost(EventLoop& loop, const ServerConfig& config, const StoredMap&
              .recovered_store = std::move(storage_.store.recovered),
              .membership_store = &membership_writer_}) {
   loop_.set_flush_hook([this] {
+    node_.record_iteration(loop_.get_last_busy_duration());
     node_.flush();
     peer_thread_.get_output().flush();
     client_thread_.get_output().flush();

@@ -12,10 +12,30 @@ namespace {
 constexpr Duration sweep_interval = 100ms;
 /// A listing counts as one more call for this many entries.
 constexpr std::size_t list_entry_count_per_call = 16;
+/// An xattr counts as one more call for this many bytes, which bounds the memory of queued calls.
+constexpr std::size_t xattr_bytes_per_call = 1024;
+/// One user can fill 4/5 of max_call_count, and each further user 4/5 of the rest.
+constexpr std::size_t max_user_weight_per_free_weight = 4;
+constexpr Duration max_queue_duration = 1s;
+/// A session with so few calls in progress is limited by their latency.
+constexpr std::size_t max_unpaced_call_count = 16;
+constexpr Duration overload_notice_interval = 50ms;
 
 std::size_t get_call_weight(const CallBody& body) {
-  const auto* list = std::get_if<ListCall>(&body);
-  return list == nullptr ? 1 : 1 + (list->limit / list_entry_count_per_call);
+  if (const auto* list = std::get_if<ListCall>(&body)) return 1 + (list->limit / list_entry_count_per_call);
+  const auto* mutation = std::get_if<Mutation>(&body);
+  const auto* set_xattr =
+      mutation != nullptr ? std::get_if<SetXattrOperation>(&mutation->operation) : nullptr;
+  return set_xattr == nullptr ? 1 : 1 + (set_xattr->xattr.value.size() / xattr_bytes_per_call);
+}
+
+const Credentials* find_credentials(const CallBody& body) {
+  return std::visit(
+      [](const auto& call) -> const Credentials* {
+        if constexpr (requires { call.credentials; }) return &call.credentials;
+        return nullptr;
+      },
+      body);
 }
 
 }  // namespace
@@ -30,7 +50,8 @@ CallRunner::CallRunner(ServerContext context, const SessionServerOptions& option
       reader_(reader),
       lister_(router, reader),
       started_call_count_(context.counters.get("session.calls")),
-      refused_call_count_(context.counters.get("session.refused_calls")) {
+      refused_call_count_(context.counters.get("session.refused_calls")),
+      admission_(context, std::bind_front(&CallRunner::handle_admission, this)) {
   schedule_sweep();
 }
 
@@ -39,22 +60,92 @@ CallRunner::~CallRunner() {
 }
 
 void CallRunner::start_call(Session& session, Call call) {
-  if (session.call_count >= options_.max_calls_per_session || total_weight_ >= options_.max_call_count) {
+  if (const Credentials* credentials = find_credentials(call.body)) session.last_uid = credentials->uid;
+  std::size_t& user_weight = user_weights_[session.last_uid];
+  if (!has_capacity(session, user_weight)) {
     ++refused_call_count_;
     sessions_.send(session, CallResult{call.call_id, make_failure(call.body, Status::retry)});
-    return;
+    return send_overload_notice(session);
   }
-  const auto position = calls_.emplace(calls_.end());
-  position->connection = session.connection;
-  position->call_id = call.call_id;
-  position->deadline = context_.scheduler.get_time() + std::chrono::milliseconds{call.timeout_ms};
-  position->weight = get_call_weight(call.body);
-  total_weight_ += position->weight;
+  admission_.detect_overload(total_weight_);
+  ActiveCall& active = add_call(session, call, user_weight);
+  if (admission_.has_windows() && !admission_.request(active, find_destination(call.body))) {
+    active.queued_body = std::make_unique<CallBody>(std::move(call.body));
+    send_overload_notice(session);
+  } else {
+    run_call(session, active.position, std::move(call.body));
+  }
+}
+
+void CallRunner::flush() {
+  admission_.dispatch_queued_calls();
+  finished_calls_.clear();
+}
+
+bool CallRunner::has_capacity(const Session& session, std::size_t user_weight) const {
+  return session.call_count < options_.max_calls_per_session &&
+         total_weight_ + (user_weight / max_user_weight_per_free_weight) < options_.max_call_count;
+}
+
+CallRunner::ActiveCall& CallRunner::add_call(Session& session, const Call& call, std::size_t& user_weight) {
+  const Duration timeout = std::chrono::milliseconds{call.timeout_ms};
+  ActiveCall& active = calls_.emplace_back();
+  active.position = std::prev(calls_.end());
+  active.uid = session.last_uid;
+  active.connection = session.connection;
+  active.sequence = ++started_call_count_;
+  active.weight = get_call_weight(call.body);
+  active.call_id = call.call_id;
+  active.start_time = context_.scheduler.get_time();
+  active.refusal_time = active.start_time + std::min(timeout / 2, max_queue_duration);
+  active.deadline = active.start_time + timeout;
+  active.user_weight = &user_weight;
+  user_weight += active.weight;
+  total_weight_ += active.weight;
   ++session.call_count;
-  ++started_call_count_;
-  monitor_.begin_call(position->trace, session.client.value_or(ClientId{}), call.body);
-  if (session.principal.role != Role::single_user) return dispatch_call(position, call.body);
-  position->scope.spawn(run_after_ancestor_check(position, session.principal.user, std::move(call.body)));
+  monitor_.begin_call(active.trace, session.client.value_or(ClientId{}), call.body);
+  return active;
+}
+
+Router::Address CallRunner::get_address(const Target& target) const {
+  if (target.name.empty()) return get_home_shard(target.inode);
+  return NameAddress{target.inode, hash_name(context_.cluster_map.name_hash_seed, target.inode, target.name)};
+}
+
+ServerId CallRunner::find_destination(const CallBody& body) {
+  const Router::Address address = std::visit(
+      Overloaded{
+          [&](const Mutation& mutation) { return get_address(mutation.target); },
+          [&](const ReadCall& read) { return get_address(read.target); },
+          [](const ListCall& list) -> Router::Address {
+            return NameAddress{list.directory, list.position.name_hash};
+          },
+          [](const TotalsCall& totals) -> Router::Address { return get_home_shard(totals.directory); },
+          [](const auto& /*call*/) -> Router::Address { return ShardId{}; },
+      },
+      body);
+  return router_.get_leader(router_.resolve_address(address));
+}
+
+void CallRunner::send_overload_notice(Session& session) {
+  const TimePoint now = context_.scheduler.get_time();
+  if (session.call_count <= max_unpaced_call_count || now < session.next_overload_notice_time) return;
+  session.next_overload_notice_time = now + overload_notice_interval;
+  sessions_.send(session, OverloadNotice{session.last_uid});
+}
+
+void CallRunner::handle_admission(AdmissionTicket& ticket, bool is_admitted) {
+  auto& call = static_cast<ActiveCall&>(ticket);  // NOLINT(cppcoreguidelines-pro-type-static-cast-downcast)
+  const std::unique_ptr<CallBody> body = std::move(call.queued_body);
+  const Session* session = sessions_.find(call.connection);
+  if (is_admitted && session != nullptr) return run_call(*session, call.position, std::move(*body));
+  ++refused_call_count_;
+  send_result(call.position, make_failure(*body, Status::retry));
+}
+
+void CallRunner::run_call(const Session& session, CallPosition position, CallBody&& body) {
+  if (session.principal.role != Role::single_user) return dispatch_call(position, body);
+  position->scope.spawn(run_after_ancestor_check(position, session.principal.user, std::move(body)));
 }
 
 Task<> CallRunner::run_after_ancestor_check(CallPosition call, Credentials user, CallBody body) {
@@ -77,15 +168,8 @@ void CallRunner::dispatch_call(CallPosition position, CallBody& body) {
       body);
 }
 
-void CallRunner::release_finished_calls() { finished_calls_.clear(); }
-
 void CallRunner::forward_mutation(CallPosition call, Mutation mutation) {
-  const Target& target = mutation.target;
-  Router::Address address = get_home_shard(target.inode);
-  if (!target.name.empty()) {
-    address =
-        NameAddress{target.inode, hash_name(context_.cluster_map.name_hash_seed, target.inode, target.name)};
-  }
+  const Router::Address address = get_address(mutation.target);
   call->request_id = router_.send(address, ShardMutation{std::move(mutation)},
                                   [this, call](ShardId /*shard*/, const ShardReplyBody& body) {
                                     send_result(call, std::get<MutationResult>(body));
@@ -145,6 +229,8 @@ InodeValue CallRunner::grant_value(Session& session, InodeRead read) {
 Session* CallRunner::end_call(CallPosition call) {
   finished_calls_.splice(finished_calls_.end(), calls_, call);
   total_weight_ -= call->weight;
+  *call->user_weight -= call->weight;
+  Admission::release(*call);
   Session* session = sessions_.find(call->connection);
   if (session == nullptr || session->is_closed) return nullptr;
   --session->call_count;
@@ -171,7 +257,8 @@ void CallRunner::cancel_abandoned_calls() {
     router_.cancel(call->request_id);
     end_call(call);
   }
-  release_finished_calls();
+  finished_calls_.clear();
+  absl::erase_if(user_weights_, [](const auto& element) { return element.second == 0; });
   schedule_sweep();
 }
 

@@ -1,7 +1,11 @@
 #pragma once
 
-#include <list>
+#include <absl/container/node_hash_map.h>
 
+#include <list>
+#include <memory>
+
+#include "session/admission.h"
 #include "session/call_monitor.h"
 #include "session/lister.h"
 
@@ -16,22 +20,33 @@ class CallRunner {  // NOLINT(cppcoreguidelines-special-member-functions)
 
   /// `call` must be valid.
   void start_call(Session& session, Call call);
-  /// Frees the calls that have ended. It must not run inside a call's task.
-  void release_finished_calls();
+  /// Starts the queued calls that may start, and frees those that have ended. It must not run inside a task.
+  void flush();
   [[nodiscard]] CallMonitor& get_monitor() { return monitor_; }
 
  private:
-  struct ActiveCall {
-    ConnectionId connection{};
+  struct ActiveCall;
+  using CallPosition = std::list<ActiveCall>::iterator;
+  struct ActiveCall : AdmissionTicket {
+    CallPosition position;
     std::uint64_t call_id = 0;
     TimePoint deadline;
-    std::size_t weight = 0;        ///< Its share of SessionServerOptions::max_call_count.
-    std::uint64_t request_id = 0;  ///< The router's id of a mutation.
+    TimePoint start_time;
+    std::size_t* user_weight = nullptr;     ///< Points into user_weights_.
+    std::unique_ptr<CallBody> queued_body;  ///< Set while the call awaits admission.
+    std::uint64_t request_id = 0;           ///< The router's id of a mutation.
     CallTrace trace;
     TaskScope scope;
   };
-  using CallPosition = std::list<ActiveCall>::iterator;
 
+  [[nodiscard]] bool has_capacity(const Session& session, std::size_t user_weight) const;
+  [[nodiscard]] ActiveCall& add_call(Session& session, const Call& call, std::size_t& user_weight);
+  [[nodiscard]] Router::Address get_address(const Target& target) const;
+  /// Returns the server whose authority gets the first request of the call.
+  [[nodiscard]] ServerId find_destination(const CallBody& body);
+  void send_overload_notice(Session& session);
+  void handle_admission(AdmissionTicket& ticket, bool is_admitted);
+  void run_call(const Session& session, CallPosition position, CallBody&& body);
   Task<> run_after_ancestor_check(CallPosition call, Credentials user, CallBody body);
   void dispatch_call(CallPosition position, CallBody& body);
   void forward_mutation(CallPosition call, Mutation mutation);
@@ -59,6 +74,8 @@ class CallRunner {  // NOLINT(cppcoreguidelines-special-member-functions)
   std::uint64_t& started_call_count_;
   std::uint64_t& refused_call_count_;
   std::size_t total_weight_ = 0;
+  absl::node_hash_map<std::uint32_t, std::size_t> user_weights_;  ///< By uid.
+  Admission admission_;
   std::list<ActiveCall> calls_;
   std::list<ActiveCall> finished_calls_;
   Timer sweep_timer_;

@@ -52,7 +52,7 @@ class SessionServer::Components {
   }
 
   void flush() {
-    calls_.release_finished_calls();
+    calls_.flush();
     leases_.queue_revoke_batch();
     sessions_.flush();
   }

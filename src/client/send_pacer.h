@@ -1,0 +1,44 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <cstdint>
+#include <map>
+#include <optional>
+
+#include "base/clock.h"
+
+namespace fieldlock::client {
+
+/// After an OverloadNotice, holds a user's calls back until earlier ones are answered. An overloaded server
+/// thus receives little more than it can serve, however much the application offers.
+class SendPacer {
+ public:
+  [[nodiscard]] bool is_pacing() const { return !users_.empty(); }
+
+  void record_overload(std::uint32_t uid, TimePoint now);
+  void record_answer(std::uint32_t uid);
+
+  /// Returns true if the call may be sent now. Otherwise it waits for take_next. After `stale_time`, newer
+  /// calls precede it.
+  [[nodiscard]] bool request(std::uint32_t uid, std::uint64_t call_id, TimePoint stale_time);
+  void cancel(std::uint32_t uid, std::uint64_t call_id);
+  /// Returns the id of a waiting call that may be sent now.
+  [[nodiscard]] std::optional<std::uint64_t> take_next(TimePoint now);
+  /// Returns when take_next must be called even if no call is answered.
+  [[nodiscard]] TimePoint get_wake_time() const;
+  /// Stops pacing, and forgets the waiting calls.
+  void reset() { users_.clear(); }
+
+ private:
+  struct User {
+    double credit = 0;  ///< Calls that may be sent.
+    TimePoint last_notice_time;
+    TimePoint next_credit_time;
+    absl::btree_map<std::uint64_t, TimePoint> stale_times;  ///< Of the waiting calls, by id.
+  };
+
+  std::map<std::uint32_t, User> users_;
+};
+
+}  // namespace fieldlock::client

@@ -1,0 +1,119 @@
+#include "session/admission.h"
+
+#include <algorithm>
+
+namespace fieldlock {
+namespace {
+
+constexpr Duration adjustment_interval = 10ms;
+/// A shorter iteration of the event loop spends too much of its time on system calls. journal/overload.md
+/// has the measurements.
+constexpr Duration target_delay = 3ms;
+constexpr Duration overload_delay = 10ms;
+/// A flood lengthens each iteration by a large factor, so a reported delay would come too late for it.
+constexpr std::size_t burst_call_count = 512;
+/// A call that waits for a lease, a lock or a leader does not load its server, so it leaves the window.
+constexpr Duration max_admitted_duration = 50ms;
+/// A window is dropped after this long without a delay or a queue.
+constexpr Duration recovery_duration = 500ms;
+/// A server that stays silent for this much longer than its delay is down, not overloaded.
+constexpr Duration report_lifetime = 200ms;
+/// Shared by all session servers. It keeps a server busy whose delay has another cause than calls.
+constexpr double min_total_window = 48;
+constexpr double min_window = 4;
+/// Per adjustment. They are small because a report may be several adjustments old.
+constexpr double max_growth = 0.1;
+constexpr double max_reduction = 0.2;
+
+}  // namespace
+
+Admission::Admission(ServerContext context, Handler handler)
+    : context_(context),
+      handler_(std::move(handler)),
+      queued_call_count_(context.counters.get("session.queued_calls")) {}
+
+void Admission::detect_overload(std::size_t in_flight_weight) {
+  const TimePoint now = context_.scheduler.get_time();
+  call_count_in_iteration_ = now == std::exchange(iteration_time_, now) ? call_count_in_iteration_ + 1 : 1;
+  const bool is_burst = call_count_in_iteration_ == burst_call_count;
+  if (now < next_detection_time_ && !is_burst) return;
+  next_detection_time_ = now + adjustment_interval;
+  for (std::uint32_t index = 0; index < context_.cluster_map.server_count; ++index) {
+    const auto server = static_cast<ServerId>(index);
+    if ((get_delay(server) < overload_delay && !is_burst) || windows_.contains(server)) continue;
+    context_.counters.record("session.overloaded_server");
+    Window& window = windows_[server];
+    window.size = std::max(static_cast<double>(in_flight_weight) / 2, get_min_window());
+    window.last_limited_time = now;
+  }
+  if (has_windows() && !adjustment_timer_.is_pending())
+    adjustment_timer_ = {context_.scheduler, adjustment_interval, [this] { adjust_windows(); }};
+}
+
+bool Admission::request(AdmissionTicket& ticket, ServerId server) {
+  const auto position = windows_.find(server);
+  if (position == windows_.end()) return true;
+  Window& window = position->second;
+  const bool is_admitted =
+      window.queue.add(ticket, static_cast<std::size_t>(window.size), context_.scheduler.get_time());
+  window.peak_weight = std::max(window.peak_weight, window.queue.get_admitted_weight());
+  if (!is_admitted) ++queued_call_count_;
+  return is_admitted;
+}
+
+void Admission::dispatch_queued_calls() {
+  const TimePoint now = context_.scheduler.get_time();
+  for (auto& [server, window] : windows_) {
+    while (AdmissionTicket* ticket = window.queue.find_overdue(now)) {
+      release(*ticket);
+      handler_(*ticket, false);
+    }
+    while (AdmissionTicket* ticket = window.queue.admit_next(static_cast<std::size_t>(window.size), now))
+      handler_(*ticket, true);
+    window.peak_weight = std::max(window.peak_weight, window.queue.get_admitted_weight());
+  }
+}
+
+/// A call loads this server too, so the longer of the two delays counts.
+Duration Admission::get_delay(ServerId server) const {
+  const Mesh& mesh = context_.mesh;
+  const Duration delay = mesh.get_delay(server);
+  const bool is_current =
+      mesh.get_last_receive_time(server) > context_.scheduler.get_time() - report_lifetime - 2 * delay;
+  return std::max(is_current ? delay : Duration{}, mesh.get_delay(mesh.get_self().server));
+}
+
+double Admission::get_min_window() const {
+  return std::max(min_window, min_total_window / context_.cluster_map.server_count);
+}
+
+void Admission::adjust_window(Window& window, Duration delay) const {
+  const double load = std::chrono::duration<double>{delay} / target_delay;
+  const auto peak_weight = static_cast<double>(std::exchange(window.peak_weight, 0));
+  if (load > 1) {
+    // A window that is far above its use would take many reductions to have any effect.
+    window.size = std::min(window.size, 2 * peak_weight) * (1 - (max_reduction * (1 - (1 / load))));
+  } else if (window.size < 2 * peak_weight) {
+    // The constant term makes the windows of all session servers converge to equal sizes.
+    window.size += 1 + (window.size * max_growth * (1 - load));
+  }
+  window.size = std::max(window.size, get_min_window());
+}
+
+void Admission::adjust_windows() {
+  const TimePoint now = context_.scheduler.get_time();
+  for (auto position = windows_.begin(); position != windows_.end();) {
+    auto& [server, window] = *position;
+    const Duration delay = get_delay(server);
+    adjust_window(window, delay);
+    if (delay > target_delay || window.queue.has_queued_tickets()) window.last_limited_time = now;
+    const bool has_recovered = now - window.last_limited_time >= recovery_duration;
+    window.queue.remove_admitted_before(has_recovered ? TimePoint::max() : now - max_admitted_duration);
+    position = has_recovered ? windows_.erase(position) : std::next(position);
+  }
+  // The flush that follows dispatches the queued calls.
+  if (has_windows())
+    adjustment_timer_ = {context_.scheduler, adjustment_interval, [this] { adjust_windows(); }};
+}
+
+}  // namespace fieldlock

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <functional>
+#include <map>
+
+#include "mesh/server_context.h"
+#include "session/fair_queue.h"
+
+namespace fieldlock {
+
+/// Keeps the queue of an overloaded server in the session servers, where it is served fairly. A server has a
+/// window only while it reports a delay, so neither round trips nor waits for locks limit a healthy cluster.
+/// docs/overload.md describes the rules.
+class Admission {
+ public:
+  /// Starts a call that was queued, or refuses it. It may call release, and must not destroy `ticket`.
+  using Handler = std::function<void(AdmissionTicket& ticket, bool is_admitted)>;
+
+  Admission(ServerContext context, Handler handler);
+
+  /// Must precede each call. Gives a window, sized by `in_flight_weight`, to each server that needs one.
+  void detect_overload(std::size_t in_flight_weight);
+  [[nodiscard]] bool has_windows() const { return !windows_.empty(); }
+
+  /// Returns true if the call may start now. Otherwise the handler gets `ticket` later.
+  [[nodiscard]] bool request(AdmissionTicket& ticket, ServerId server);
+  /// Must be called when a call ends, whether it was queued, admitted or neither.
+  static void release(AdmissionTicket& ticket) {
+    if (ticket.queue != nullptr) ticket.queue->remove(ticket);
+  }
+  /// Passes the queued calls that are overdue, or fit into their window, to the handler.
+  void dispatch_queued_calls();
+
+ private:
+  struct Window {
+    double size = 0;
+    std::size_t peak_weight = 0;  ///< Admitted at once since the latest adjustment.
+    TimePoint last_limited_time;  ///< When the server last had a delay or a queue.
+    FairQueue queue;
+  };
+
+  [[nodiscard]] Duration get_delay(ServerId server) const;
+  [[nodiscard]] double get_min_window() const;
+  void adjust_window(Window& window, Duration delay) const;
+  void adjust_windows();
+
+  ServerContext context_;
+  Handler handler_;
+  std::map<ServerId, Window> windows_;
+  TimePoint next_detection_time_;
+  TimePoint iteration_time_;
+  std::size_t call_count_in_iteration_ = 0;
+  Timer adjustment_timer_;
+  std::uint64_t& queued_call_count_;
+};
+
+}  // namespace fieldlock
