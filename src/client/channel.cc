@@ -133,7 +133,7 @@ void Channel::update_lease(const LeaseUpdate& update) {
     isolation_time_ = now;
   } else if (now - *isolation_time_ >= get_renewal_interval() && observer_.has_calls()) {
     context_.record("client.isolated_server");
-    return fail_over("it reaches no majority of the servers");
+    return fail_over("it does not reach all servers that it needs");
   }
   if (unanswered_renewal_time_) {
     if (update.sent_time < *unanswered_renewal_time_) return;

@@ -28,6 +28,12 @@ void ResultTable::restore_result(std::string_view key, std::string_view value) {
   results.epoch = std::max(results.epoch, row.epoch);
 }
 
+std::uint32_t ResultTable::get_latest_epoch() const {
+  std::uint32_t epoch = 0;
+  for (const auto& [client, results] : clients_) epoch = std::max(epoch, results.epoch);
+  return epoch;
+}
+
 std::optional<MutationResult> ResultTable::find(const Mutation& mutation) const {
   constexpr MutationResult expired{.outcome = MutationOutcome::expired};
   if (const auto client = clients_.find(mutation.client); client != clients_.end()) {
@@ -42,6 +48,8 @@ std::optional<MutationResult> ResultTable::find(const Mutation& mutation) const 
 
 void ResultTable::add_row(ClientId client, std::uint64_t sequence, ResultRow row) {
   ClientResults& results = clients_[client];
+  if (results.rows.size() >= max_client_row_count && !results.rows.contains(sequence))
+    row.sequence_floor = std::max(row.sequence_floor, results.rows.begin()->first + 1);
   row.sequence_floor = results.sequence_floor = std::max(results.sequence_floor, row.sequence_floor);
   row.epoch = results.epoch = std::max(results.epoch, row.epoch);
   const std::size_t erased_slot_count = results.free_slots.size();
@@ -86,7 +94,10 @@ ResultHandover ResultTable::collect(InodeId directory, bool with_floors) const {
   ResultHandover handover{.expired_epoch = expired_epoch_};
   for (const ClientId client : get_clients()) {
     const ClientResults& results = clients_.at(client);
-    if (with_floors) handover.records.push_back({client, 0, {results.sequence_floor, results.epoch}});
+    // A floor that this table raised stands for results that the client may still ask for.
+    const bool may_have_raised_floor = results.rows.size() >= max_client_row_count / 2;
+    if (with_floors || may_have_raised_floor)
+      handover.records.push_back({client, 0, {results.sequence_floor, results.epoch}});
     for (const auto& [sequence, stored] : results.rows) {
       if (stored.row.directory == directory) handover.records.push_back({client, sequence, stored.row});
     }

@@ -17,11 +17,17 @@ namespace fieldlock {
 /// in memory. A client's floor is the highest one in its rows, and its latest row is always kept.
 class ResultTable {
  public:
+  /// Of one client. Beyond it, the table raises the client's floor and forgets the oldest result.
+  static constexpr std::size_t max_client_row_count = 65'536;
+
   explicit ResultTable(ShardState& state) : state_(state) {}
 
   void restore_result(std::string_view key, std::string_view value);
   void restore_expired_epoch(std::uint32_t epoch) { expired_epoch_ = epoch; }
   [[nodiscard]] std::uint32_t get_expired_epoch() const { return expired_epoch_; }
+
+  /// Returns the highest epoch of any result.
+  [[nodiscard]] std::uint32_t get_latest_epoch() const;
 
   /// Returns the first result of `mutation`, MutationOutcome::expired, or nothing if it may be executed.
   [[nodiscard]] std::optional<MutationResult> find(const Mutation& mutation) const;

@@ -154,7 +154,9 @@ struct LeaseUpdate {
   Duration duration{};
   std::uint64_t lease_epoch = 0;
   std::uint32_t request_epoch = 0;
-  bool is_connected = true;  ///< False if the server hears from no majority; the client then tries another.
+  /// False if the server hears from no majority, or cannot reach a leader that this session's calls may wait
+  /// for. The client then tries another server.
+  bool is_connected = true;
 };
 
 /// The client drops `keys` and acknowledges at once, also for keys that it does not hold.

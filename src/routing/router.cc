@@ -60,6 +60,7 @@ void Router::update_leader(ShardId shard, ServerId leader, Term term) {
   route.leader = leader;
   route.term = term;
   route.is_serving = true;
+  if (is_new_term) route.reachability.record_contact();
   if (is_new_term) dispatch_all(route.in_flight);
   dispatch_all(route.parked);
 }
@@ -146,10 +147,15 @@ void Router::handle_not_leader(RoutedRequest& request, const NotLeader& hint) {
 }
 
 void Router::handle_probe_reply(ServerId sender, ShardId shard, const NotLeader& hint) {
+  ShardRoute& route = get_route(shard);
+  if (sender == route.leader) route.reachability.record_contact();
   if (!hint.leader) return;
+  if (hint.term == route.term && route.reachability.is_unreachable(context_.scheduler.get_time())) {
+    context_.counters.record("router.unreachable_leader");
+    last_unreachable_time_ = context_.scheduler.get_time();
+  }
   // A follower may still name a leader that has stopped serving; only that leader can confirm its own term.
-  if (hint.term > get_route(shard).term || hint.leader == sender)
-    update_leader(shard, *hint.leader, hint.term);
+  if (hint.term > route.term || hint.leader == sender) update_leader(shard, *hint.leader, hint.term);
 }
 
 void Router::handle_wrong_shard(RoutedRequest& request) {
@@ -247,6 +253,7 @@ void Router::probe_leader(ShardId shard, Duration min_interval) {
   ShardRoute& route = get_route(shard);
   if (context_.scheduler.get_time() < route.last_probe_time + min_interval) return;
   route.last_probe_time = context_.scheduler.get_time();
+  route.reachability.record_probe(route.last_probe_time);
   // No authority has term 0, so the reply is always NotLeader with the server's hint.
   const ShardRequest probe{
       (std::to_underlying(shard) * RequestTable::id_step) + RequestTable::reserved_slot_index, shard, Term{},

@@ -12,6 +12,7 @@
 #include "mesh/server_context.h"
 #include "protocol/shard_messages.h"
 #include "routing/layout_cache.h"
+#include "routing/leader_reachability.h"
 #include "routing/request_table.h"
 
 namespace fieldlock {
@@ -83,6 +84,11 @@ class Router {
   /// Records a leader, unless a later term is known, and resends the shard's requests if it is new.
   void update_leader(ShardId shard, ServerId leader, Term term);
 
+  /// Returns whether requests wait for a leader that other servers reach, but this one does not.
+  [[nodiscard]] bool has_unreachable_leader() const {
+    return last_unreachable_time_ > context_.scheduler.get_time() - LeaderReachability::unreachable_timeout;
+  }
+
   void receive(Peer sender, ShardReply reply);
 
  private:
@@ -94,6 +100,7 @@ class Router {
     RequestList parked;       ///< Waiting for a serving leader.
     std::size_t probe_count = 0;
     TimePoint last_probe_time;
+    LeaderReachability reachability;
   };
 
   struct LossRecord {
@@ -129,6 +136,7 @@ class Router {
   absl::node_hash_map<InodeId, RequestList> layout_waiters_;
   RequestList delayed_;  ///< Dispatched again at the next tick.
   std::uint64_t copy_count_ = 0;
+  TimePoint last_unreachable_time_ = TimePoint::min();
   bool is_tick_scheduled_ = false;
   Timer tick_timer_;
 };

@@ -17,6 +17,11 @@ constexpr std::size_t xattr_bytes_per_call = 1024;
 /// One user can fill 4/5 of max_call_count, and each further user 4/5 of the rest.
 constexpr std::size_t max_user_weight_per_free_weight = 4;
 constexpr Duration max_queue_duration = 1s;
+/// A shard keeps a result until its epoch is old. A resent mutation can be ahead of a cluster that has
+/// restarted, which resumes at the epoch of its newest result.
+constexpr std::uint32_t max_epoch_lead = 8;
+/// While a leader is unreachable, a call of this age is assumed to wait for it.
+constexpr Duration min_stuck_call_age = 200ms;
 /// A session with so few calls in progress is limited by their latency.
 constexpr std::size_t max_unpaced_call_count = 16;
 constexpr Duration overload_notice_interval = 50ms;
@@ -62,6 +67,10 @@ CallRunner::~CallRunner() {
 void CallRunner::start_call(Session& session, Call call) {
   if (const Credentials* credentials = find_credentials(call.body)) session.last_uid = credentials->uid;
   std::size_t& user_weight = user_weights_[session.last_uid];
+  if (has_future_epoch(call.body)) {
+    context_.counters.record("session.future_epoch");
+    return sessions_.send(session, CallResult{call.call_id, make_failure(call.body, Status::retry)});
+  }
   if (!has_capacity(session, user_weight)) {
     ++refused_call_count_;
     sessions_.send(session, CallResult{call.call_id, make_failure(call.body, Status::retry)});
@@ -80,6 +89,11 @@ void CallRunner::start_call(Session& session, Call call) {
 void CallRunner::flush() {
   admission_.dispatch_queued_calls();
   finished_calls_.clear();
+}
+
+bool CallRunner::has_future_epoch(const CallBody& body) const {
+  const auto* mutation = std::get_if<Mutation>(&body);
+  return mutation != nullptr && mutation->epoch > context_.mesh.get_request_epoch() + max_epoch_lead;
 }
 
 bool CallRunner::has_capacity(const Session& session, std::size_t user_weight) const {
@@ -247,7 +261,18 @@ void CallRunner::schedule_sweep() {
   sweep_timer_ = {context_.scheduler, sweep_interval, [this] { cancel_abandoned_calls(); }};
 }
 
+void CallRunner::advise_failover() {
+  const TimePoint now = context_.scheduler.get_time();
+  for (const ActiveCall& call : calls_) {
+    if (now - call.start_time < min_stuck_call_age) break;
+    // A client needs two lease updates with the advice.
+    if (Session* session = sessions_.find(call.connection))
+      session->failover_advice_end = now + context_.cluster_map.lease_duration;
+  }
+}
+
 void CallRunner::cancel_abandoned_calls() {
+  if (router_.has_unreachable_leader()) advise_failover();
   for (auto next = calls_.begin(); next != calls_.end();) {
     const auto call = next++;
     const Session* session = sessions_.find(call->connection);

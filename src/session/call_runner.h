@@ -39,6 +39,7 @@ class CallRunner {  // NOLINT(cppcoreguidelines-special-member-functions)
     TaskScope scope;
   };
 
+  [[nodiscard]] bool has_future_epoch(const CallBody& body) const;
   [[nodiscard]] bool has_capacity(const Session& session, std::size_t user_weight) const;
   [[nodiscard]] ActiveCall& add_call(Session& session, const Call& call, std::size_t& user_weight);
   [[nodiscard]] Router::Address get_address(const Target& target) const;
@@ -61,6 +62,7 @@ class CallRunner {  // NOLINT(cppcoreguidelines-special-member-functions)
   Session* end_call(CallPosition call);
   void send_result(CallPosition call, ResultBody result);
   void schedule_sweep();
+  void advise_failover();
   void cancel_abandoned_calls();
 
   ServerContext context_;

@@ -155,8 +155,9 @@ void ClientLeases::send_lease_update(Session& session, TimePoint end_time) {
   lease.end_time = end_time;
   // The client counts from when it sent the renewal, which precedes renewal_time.
   const Duration duration = std::max(end_time, lease.renewal_time) - lease.renewal_time;
-  sessions_.send(session, LeaseUpdate{lease.client_sent_time, duration, lease.epoch,
-                                      context_.mesh.get_request_epoch(), is_connected()});
+  sessions_.send(session,
+                 LeaseUpdate{lease.client_sent_time, duration, lease.epoch, context_.mesh.get_request_epoch(),
+                             is_connected() && context_.scheduler.get_time() >= session.failover_advice_end});
 }
 
 void ClientLeases::add_revoke(Session& session, const ShardKey& key, TimePoint replica_expiry) {

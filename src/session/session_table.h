@@ -51,6 +51,8 @@ struct Session {
   bool is_closed = false;
   std::size_t call_count = 0;
   std::uint32_t last_uid = 0;  ///< Also charged for the calls that have no credentials.
+  /// Until then, lease updates tell the client to try another server.
+  TimePoint failover_advice_end = TimePoint::min();
   TimePoint next_overload_notice_time;
   std::size_t announced_server_count = 0;  ///< Of the latest ServerAddresses.
   ClientLease lease;

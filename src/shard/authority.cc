@@ -41,7 +41,8 @@ Authority::Authority(const AuthorityEnvironment& environment, ShardId shard, Sha
 
 Task<> Authority::recover() {
   for (const KeyValue& row : co_await state_.replay_log(make_key(RowKind::allocator))) restore_row(row);
-  context_.mesh.raise_request_epoch(space_.results.get_expired_epoch() + 1);
+  context_.mesh.raise_request_epoch(
+      std::max(space_.results.get_expired_epoch() + 1, space_.results.get_latest_epoch()));
   if (space_.shard == get_home_shard(root_inode)) co_await create_root();
   is_serving_ = true;
   context_.counters.record("shard.authority_started");

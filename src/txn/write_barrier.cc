@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "fieldlock/limits.h"
+
 namespace fieldlock {
 namespace {
 
@@ -9,15 +11,26 @@ bool concerns_explicit_locks(const LockRequest& request) {
   return request.intent != LockIntent::none && request.key.get_group() != Groups::none;
 }
 
+/// Returns how many of the oldest `holds` must end before `client` can add one. Holds of dead clients end in
+/// no other way while nobody writes. Many end together, so that few lockers wait for a lease.
+std::size_t get_excess_hold_count(std::span<const ExplicitHold> holds, ClientId client) {
+  const bool is_full = holds.size() >= max_inode_lock_holder_count &&
+                       std::ranges::find(holds, client, &ExplicitHold::client) == holds.end();
+  return is_full ? max_inode_lock_holder_count / 8 : 0;
+}
+
 /// Takes from `holds` whatever conflicts with `locks`. Returns whether there was any such hold.
 bool drop_conflicting_holds(std::vector<ExplicitHold>& holds, ClientId client,
                             std::span<const LockRequest> locks) {
   bool has_conflict = false;
-  for (ExplicitHold& hold : holds) {
-    if (std::ranges::none_of(locks,
-                             [&](const LockRequest& request) { return conflicts(hold, client, request); }))
+  const std::size_t excess_count = get_excess_hold_count(holds, client);
+  for (std::size_t index = 0; index < holds.size(); ++index) {
+    if (std::ranges::none_of(locks, [&](const LockRequest& request) {
+          return conflicts(holds[index], client, request) ||
+                 (index < excess_count && request.intent == LockIntent::hold_shared);
+        }))
       continue;
-    hold.groups = Groups::none;
+    holds[index].groups = Groups::none;
     has_conflict = true;
   }
   return has_conflict;
@@ -67,9 +80,9 @@ bool WriteBarrier::is_blocked(Workspace& workspace, ClientId client,
     }
     if (!concerns_explicit_locks(request)) return false;
     const std::optional<InodeRow> row = workspace.read_inode(request.key.inode);
-    return row &&
-           std::ranges::any_of(workspace.read_holds(request.key.inode, *row),
-                               [&](const ExplicitHold& hold) { return conflicts(hold, client, request); });
+    if (!row) return false;
+    std::vector<ExplicitHold> holds = workspace.read_holds(request.key.inode, *row);
+    return drop_conflicting_holds(holds, client, {&request, 1});
   });
 }
 
