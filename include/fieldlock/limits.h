@@ -24,7 +24,7 @@ inline constexpr std::uint32_t max_list_entry_count = 10'000;
 inline constexpr std::size_t max_session_call_count = 65'536;
 /// Explicit locks that one session holds at once.
 inline constexpr std::size_t max_session_lock_count = 256;
-/// Sessions that hold explicit locks on one inode at once.
+/// Explicit locks on one inode. At this count, a shared locker breaks the oldest after one lease.
 inline constexpr std::size_t max_inode_lock_holder_count = 8192;
 
 }  // namespace fieldlock

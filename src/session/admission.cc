@@ -6,9 +6,6 @@ namespace fieldlock {
 namespace {
 
 constexpr Duration adjustment_interval = 10ms;
-/// A shorter iteration of the event loop spends too much of its time on system calls. journal/overload.md
-/// has the measurements.
-constexpr Duration target_delay = 3ms;
 constexpr Duration overload_delay = 10ms;
 /// A flood lengthens each iteration by a large factor, so a reported delay would come too late for it.
 constexpr std::size_t burst_call_count = 512;
@@ -18,12 +15,26 @@ constexpr Duration max_admitted_duration = 50ms;
 constexpr Duration recovery_duration = 500ms;
 /// A server that stays silent for this much longer than its delay is down, not overloaded.
 constexpr Duration report_lifetime = 200ms;
-/// Shared by all session servers. It keeps a server busy whose delay has another cause than calls.
-constexpr double min_total_window = 48;
 constexpr double min_window = 4;
-/// Per adjustment. They are small because a report may be several adjustments old.
-constexpr double max_growth = 0.1;
+/// Per adjustment. It is small because a report may be several adjustments old.
 constexpr double max_reduction = 0.2;
+
+struct Policy {
+  Duration target_delay{};
+  /// Shared by all session servers. It keeps a server busy whose delay has another cause than calls.
+  double min_total_window = 0;
+  double max_growth = 0;  ///< Per adjustment.
+
+  [[nodiscard]] double get_min_window(const ClusterMap& cluster_map) const {
+    return std::max(min_window, min_total_window / cluster_map.server_count);
+  }
+};
+
+/// A short delay costs throughput, which the backlog after a stall needs. journal/overload.md has figures.
+constexpr Policy transient_policy{overload_delay, 1024, 0.5};
+constexpr Policy lasting_policy{3ms, 48, 0.1};
+/// An overload is lasting once calls have been queued at this many adjustments.
+constexpr std::size_t lasting_adjustment_count = 50;
 
 }  // namespace
 
@@ -43,7 +54,8 @@ void Admission::detect_overload(std::size_t in_flight_weight) {
     if ((get_delay(server) < overload_delay && !is_burst) || windows_.contains(server)) continue;
     context_.counters.record("session.overloaded_server");
     Window& window = windows_[server];
-    window.size = std::max(static_cast<double>(in_flight_weight) / 2, get_min_window());
+    window.size = std::max(static_cast<double>(in_flight_weight) / 2,
+                           transient_policy.get_min_window(context_.cluster_map));
     window.last_limited_time = now;
   }
   if (has_windows() && !adjustment_timer_.is_pending())
@@ -83,21 +95,20 @@ Duration Admission::get_delay(ServerId server) const {
   return std::max(is_current ? delay : Duration{}, mesh.get_delay(mesh.get_self().server));
 }
 
-double Admission::get_min_window() const {
-  return std::max(min_window, min_total_window / context_.cluster_map.server_count);
-}
-
 void Admission::adjust_window(Window& window, Duration delay) const {
-  const double load = std::chrono::duration<double>{delay} / target_delay;
+  if (window.queue.has_queued_tickets()) ++window.queued_adjustment_count;
+  const Policy& policy =
+      window.queued_adjustment_count < lasting_adjustment_count ? transient_policy : lasting_policy;
+  const double load = std::chrono::duration<double>{delay} / policy.target_delay;
   const auto peak_weight = static_cast<double>(std::exchange(window.peak_weight, 0));
   if (load > 1) {
     // A window that is far above its use would take many reductions to have any effect.
     window.size = std::min(window.size, 2 * peak_weight) * (1 - (max_reduction * (1 - (1 / load))));
   } else if (window.size < 2 * peak_weight) {
     // The constant term makes the windows of all session servers converge to equal sizes.
-    window.size += 1 + (window.size * max_growth * (1 - load));
+    window.size += 1 + (window.size * policy.max_growth * (1 - load));
   }
-  window.size = std::max(window.size, get_min_window());
+  window.size = std::max(window.size, policy.get_min_window(context_.cluster_map));
 }
 
 void Admission::adjust_windows() {
@@ -106,7 +117,7 @@ void Admission::adjust_windows() {
     auto& [server, window] = *position;
     const Duration delay = get_delay(server);
     adjust_window(window, delay);
-    if (delay > target_delay || window.queue.has_queued_tickets()) window.last_limited_time = now;
+    if (delay >= overload_delay || window.queue.has_queued_tickets()) window.last_limited_time = now;
     const bool has_recovered = now - window.last_limited_time >= recovery_duration;
     window.queue.remove_admitted_before(has_recovered ? TimePoint::max() : now - max_admitted_duration);
     position = has_recovered ? windows_.erase(position) : std::next(position);

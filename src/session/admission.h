@@ -36,11 +36,11 @@ class Admission {
     double size = 0;
     std::size_t peak_weight = 0;  ///< Admitted at once since the latest adjustment.
     TimePoint last_limited_time;  ///< When the server last had a delay or a queue.
+    std::size_t queued_adjustment_count = 0;
     FairQueue queue;
   };
 
   [[nodiscard]] Duration get_delay(ServerId server) const;
-  [[nodiscard]] double get_min_window() const;
   void adjust_window(Window& window, Duration delay) const;
   void adjust_windows();
 

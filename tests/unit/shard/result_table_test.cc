@@ -79,6 +79,18 @@ TEST_F(ResultTableTest, TheFloorNeverFallsAndErasesTheRowsBelowIt) {
   EXPECT_EQ(source_shard.disk.shards[ShardId{}].pairs.size(), 2);
 }
 
+TEST_F(ResultTableTest, AFloorThatNeverRisesKeepsABoundedNumberOfResults) {
+  for (std::uint64_t sequence = 1; sequence <= ResultTable::max_client_row_count + 2; ++sequence)
+    record_result(source, make_mutation(sequence, 1, 7));
+  destination.install(source.collect(directory, false));
+  for (const ResultTable& table : {source, restore_table(source_shard), destination}) {
+    EXPECT_EQ(look_up(table, make_mutation(2)), Lookup::expired);
+    EXPECT_EQ(look_up(table, make_mutation(3)), Lookup::recorded);
+    EXPECT_EQ(table.get_latest_epoch(), 7U);
+  }
+  EXPECT_EQ(source_shard.disk.shards[ShardId{}].pairs.size(), ResultTable::max_client_row_count);
+}
+
 TEST_F(ResultTableTest, AnExpiredClientsRequestsAreNeverExecutedAgain) {
   const Mutation idle = make_mutation(1, 1, 3);
   const Mutation active = make_mutation(1, 1, 3, ClientId{2});

@@ -1,0 +1,45 @@
+#include <gtest/gtest.h>
+
+#include "fieldlock/limits.h"
+#include "txn/write_barrier.h"
+#include "unit/lock/test_server.h"
+#include "unit/shard/test_shard.h"
+
+namespace fieldlock {
+namespace {
+
+TEST(LockHolderLimitTest, ASharedLockerBreaksTheOldestHoldsAfterOneLease) {
+  TestServer server{{}};
+  TestShard shard{server.scheduler, server.cluster_map, ShardId{0}};
+  GrantTable grants{server.context, ShardId{0}, shard.log, 100};
+  WriteBarrier barrier{server.context, shard.space, grants};
+  const InodeId file{10};
+  const ClientId locker{max_inode_lock_holder_count + 1};
+  const std::vector<LockRequest> locks{
+      {LockKey::for_group(file, Groups::size), LockMode::exclusive, LockIntent::hold_shared}};
+  std::vector<ExplicitHold> holds;
+  while (holds.size() < max_inode_lock_holder_count)
+    holds.push_back({ClientId{holds.size() + 1}, Groups::size, false});
+  Workspace workspace{shard.space};
+  workspace.put_holds(file, {}, holds);
+  workspace.commit();
+  const auto is_blocked = [&](ClientId client) {
+    Workspace rows{shard.space};
+    return barrier.is_blocked(rows, client, locks);
+  };
+  EXPECT_FALSE(is_blocked(ClientId{1}));
+  EXPECT_TRUE(is_blocked(locker));
+
+  const StartedTask cleared{barrier.clear(locker, locks)};
+  server.scheduler.advance(server.cluster_map.lease_duration);
+  EXPECT_FALSE(cleared.is_finished());
+  server.scheduler.advance(server.cluster_map.lease_duration / 10);
+  EXPECT_TRUE(cleared.is_finished());
+  EXPECT_FALSE(is_blocked(locker));
+  holds = Workspace{shard.space}.read_holds(file, {.has_explicit_locks = true});
+  ASSERT_EQ(holds.size(), max_inode_lock_holder_count * 7 / 8);
+  EXPECT_EQ(holds.back().client, ClientId{max_inode_lock_holder_count});
+}
+
+}  // namespace
+}  // namespace fieldlock
