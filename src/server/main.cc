@@ -10,7 +10,7 @@
 /// machine stalls it for long, so the heap uses huge pages and keeps freed ones for a while.
 extern "C" const char* malloc_conf;
 const char* malloc_conf =
-    "thp:always,narenas:4,dirty_decay_ms:30000";  // NOLINT(*-non-const-global-variables)
+    "thp:always,narenas:4,dirty_decay_ms:120000,lg_extent_max_active_fit:16";  // NOLINT(*-non-const-global-variables)
 
 int main(int argument_count, char** arguments) {
   CLI::App app{

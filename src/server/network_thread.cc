@@ -3,6 +3,7 @@
 #include <pthread.h>
 
 #include "base/thread_placement.h"
+#include "server/prefaulted_heap.h"
 
 namespace fieldlock {
 namespace {
@@ -23,6 +24,7 @@ void NetworkThread::start(const char* thread_name) {
   if (!own_loop_) return;
   loop_.set_flush_hook([this] { flush_input(); });
   thread_ = std::thread{[this] {
+    use_prefaulted_heap();
     place_thread(ThreadRole::event_loop);
     loop_.run();
   }};

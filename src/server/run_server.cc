@@ -12,6 +12,7 @@
 #include "config/server_lock.h"
 #include "metrics/metrics_service.h"
 #include "server/node_host.h"
+#include "server/prefaulted_heap.h"
 #include "server/server_credentials.h"
 #include "server/thread_plan.h"
 
@@ -71,6 +72,7 @@ OrError<> run_node(const ServerConfig& config, const StoredMap& stored_map, cons
   const auto metrics_timer =
       metrics ? metrics->start_publishing(loop.get_scheduler(), [&host] { return host.get_metrics(); })
               : nullptr;
+  use_prefaulted_heap();
   place_thread(ThreadRole::event_loop);
   loop.run();
   place_thread(ThreadRole::worker);
