@@ -1,5 +1,6 @@
 #include "client/reader_writer_lock.h"
 
+#include <chrono>
 #include <thread>
 
 namespace fieldlock::client {
@@ -26,6 +27,19 @@ struct SlotReleaser {
   }
 };
 
+/// Sleeps after a short spin. A yield would not let a holder with a lower priority run on this core.
+template <class Condition>
+void wait_while(Condition is_blocked) {
+  constexpr int max_yield_count = 16;
+  for (int count = 0; is_blocked(); ++count) {
+    if (count < max_yield_count) {
+      std::this_thread::yield();
+    } else {
+      std::this_thread::sleep_for(std::chrono::microseconds{50});
+    }
+  }
+}
+
 ReaderSlot* assign_slot() {
   thread_local const SlotReleaser releaser;
   for (ReaderSlot* slot = first_slot; slot != nullptr; slot = slot->next) {
@@ -45,7 +59,7 @@ ReaderSlot* assign_slot() {
 void ReaderWriterLock::lock() {
   has_writer_ = true;
   for (const ReaderSlot* slot = first_slot; slot != nullptr; slot = slot->next) {
-    while (slot->held_lock == this) std::this_thread::yield();
+    wait_while([&] { return slot->held_lock == this; });
   }
 }
 
@@ -55,7 +69,7 @@ void ReaderWriterLock::lock_shared() const {
   thread_slot->held_lock = this;
   while (has_writer_) [[unlikely]] {
     thread_slot->held_lock = nullptr;
-    while (has_writer_) std::this_thread::yield();
+    wait_while([&] { return has_writer_.load(); });
     thread_slot->held_lock = this;
   }
 }
