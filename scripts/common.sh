@@ -9,7 +9,7 @@ build_packages=(
   libcli11-dev libtomlplusplus-dev nlohmann-json3-dev libfmt-dev libspdlog-dev
   libgtest-dev libgmock-dev libfuse3-dev fuse3
 )
-test_packages=(curl python3-pytest libclang-rt-19-dev spin gcc)
+test_packages=(procps curl python3-pytest libclang-rt-19-dev spin gcc)
 lint_packages=(flake8 mypy clang-format-19 clang-tidy-19)
 installed_targets=(fieldlockd fieldlock fieldlock-bench fieldlock_shared fieldlock_python)
 configure_options=()

@@ -1,0 +1,42 @@
+# Grant recovery
+
+## Problem
+
+A new authority asked every server to reassert its replicas, and wrote nothing until all had answered or a lease had
+passed. The crashed leader never answers, so every failover stopped all writes to its shards for 1.5 s. Among hundreds of
+servers some server is always down, so every planned transfer of leadership would have done so too.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Journal every grant | A commit for each cache miss |
+| Journal a Bloom filter of granted keys | A busy shard grants 500 keys per second, so it needs a commit for most grants, or fills up |
+| Journal the servers that may hold grants (chosen) | One commit when a server starts to use a shard. It bounds the announcements, but under load the crashed server is nearly always a holder |
+| Also write what no predecessor can have granted (chosen) | Needs one more kind of row, for directories with grants of absent names |
+
+The second rule rests on one invariant: a valid grant has the key's current value. A name that is absent now can
+therefore be granted only as absent, and a name that is bound to an inode of this term was written in this term.
+
+The first idea for temporary names was a set of the keys written in this term. A grant key is a hash, so a new name would
+have vouched for an older name with the same hash. The inode's number needs no set and has no such case.
+
+A directory with a row gains nothing, and readers of the hot directory do look up absent names. A directory whose names
+change over 32 times per second therefore recalls those grants and erases its row. Such grants would mostly be recalled by
+a create anyway.
+
+## Result
+
+| Slowest create after a crash, simulator | 16 servers | 64 | 256 | 1,000 |
+|---|---:|---:|---:|---:|
+| Before, ms | 1,499 | 1,491 | 1,383 | |
+| After, ms | 820 | 712 | 701 | 603 |
+
+On real processes the slowest create is 0.49 s; docs/scale.md has those figures. `set_size` and `rename` of a file that was
+created just before the crash still wait for the lease, as do writes to older files.
+
+A wrong reading on the way: the first version of the measurement showed 0.5 to 0.8 s for the old code too. None of its
+directories was on the crashed server, so it measured only lookups in the root. It now creates files in the root.
+
+`models/leases.pml` has both rows. Granting before the holder's row commits, erasing the row of a live holder, and
+erasing a directory's row before its recall each yield a stale client cache there.
