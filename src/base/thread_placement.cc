@@ -12,10 +12,12 @@ namespace fieldlock {
 namespace {
 
 constexpr std::size_t min_core_count = 4;
+constexpr std::size_t max_single_server_loop_count = 3;
 /// A moderate value: background threads take RocksDB mutexes that an event loop may wait for.
 constexpr int background_niceness = 5;
 
-std::atomic<bool> is_enabled = false;
+/// 0 while placement is off.
+std::atomic<std::size_t> host_event_loop_count = 0;
 
 const std::vector<int>& get_usable_cores() {
   static const std::vector<int> cores = [] {
@@ -38,18 +40,21 @@ bool set_realtime(bool is_realtime) {
 
 }  // namespace
 
-CoreRange get_core_range(ThreadRole role, std::size_t core_count) {
+CoreRange get_core_range(ThreadRole role, std::size_t core_count, std::size_t event_loop_count) {
   const std::size_t middle = core_count / 2;
-  const std::size_t first_journal_core = core_count - std::max<std::size_t>(core_count / 8, 1);
+  const std::size_t last_quarter = core_count - (core_count / 4);
   switch (role) {
     case ThreadRole::event_loop:
       return {0, middle};
     case ThreadRole::generator:
-      return {middle, first_journal_core};
+      return {middle, last_quarter};
     case ThreadRole::journal:
-      return {first_journal_core, core_count};
+      return {core_count - std::max<std::size_t>(core_count / 8, 1), core_count};
     default:
-      return {middle, core_count};
+      // Many servers on one host are a local cluster, whose clients need cores too.
+      return {event_loop_count > max_single_server_loop_count && 2 * event_loop_count > middle ? last_quarter
+                                                                                               : middle,
+              core_count};
   }
 }
 
@@ -58,7 +63,7 @@ std::size_t get_usable_core_count() { return std::max<std::size_t>(get_usable_co
 bool enable_thread_placement(std::size_t event_loop_count) {
   if (get_usable_core_count() < std::max(min_core_count, 2 * event_loop_count) || !set_realtime(true))
     return false;
-  is_enabled = true;
+  host_event_loop_count = event_loop_count;
   place_thread(ThreadRole::worker);
   return true;
 }
@@ -67,9 +72,9 @@ void place_thread(ThreadRole role) {
   // It fails only if the process is already nicer, which is as good.
   if (role == ThreadRole::background)
     setpriority(PRIO_PROCESS, static_cast<id_t>(gettid()), background_niceness);
-  if (!is_enabled) return;
+  if (host_event_loop_count == 0) return;
   const std::vector<int>& cores = get_usable_cores();
-  const CoreRange range = get_core_range(role, cores.size());
+  const CoreRange range = get_core_range(role, cores.size(), host_event_loop_count);
   cpu_set_t set{};
   for (std::size_t index = range.begin; index < range.end; ++index) CPU_SET(cores[index], &set);
   // It fails if those cores have left the process's cpuset. The thread then must not displace others

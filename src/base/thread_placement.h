@@ -12,9 +12,9 @@ namespace fieldlock {
 
 enum class ThreadRole : std::uint8_t {
   event_loop,  ///< Real-time priority, on the first half of the cores.
-  generator,   ///< A load generator's event loop: real-time priority, between the other two.
+  generator,   ///< A load generator's event loop: real-time priority, on the third quarter.
   journal,     ///< Real-time priority, on the last eighth of the cores.
-  worker,      ///< Normal priority, on the second half of the cores.
+  worker,      ///< Normal priority, on the second half; on the last quarter if the loops fill their half.
   background,  ///< Like worker, with a lower priority.
 };
 
@@ -22,11 +22,10 @@ enum class ThreadRole : std::uint8_t {
 struct CoreRange {
   std::size_t begin = 0;
   std::size_t end = 0;
-  bool operator==(const CoreRange&) const = default;
 };
 
 /// `core_count` must be at least 4.
-[[nodiscard]] CoreRange get_core_range(ThreadRole role, std::size_t core_count);
+[[nodiscard]] CoreRange get_core_range(ThreadRole role, std::size_t core_count, std::size_t event_loop_count);
 
 /// Returns the number of cores that the process could use when it started.
 [[nodiscard]] std::size_t get_usable_core_count();

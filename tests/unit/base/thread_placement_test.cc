@@ -7,16 +7,19 @@ namespace {
 
 TEST(ThreadPlacementTest, RealtimeRolesGetDisjointCoresAndWorkersAvoidTheEventLoops) {
   for (std::size_t core_count = 4; core_count <= 256; ++core_count) {
-    std::size_t end = 0;
-    for (const ThreadRole role : {ThreadRole::event_loop, ThreadRole::generator, ThreadRole::journal}) {
-      const CoreRange range = get_core_range(role, core_count);
-      ASSERT_EQ(range.begin, end) << core_count;
-      ASSERT_GT(range.end, range.begin) << core_count;
-      end = range.end;
+    for (const std::size_t loop_count : {std::size_t{1}, core_count / 2}) {
+      std::size_t end = 0;
+      for (const ThreadRole role : {ThreadRole::event_loop, ThreadRole::generator, ThreadRole::journal}) {
+        const CoreRange range = get_core_range(role, core_count, loop_count);
+        ASSERT_TRUE(end <= range.begin && range.begin < range.end && range.end <= core_count) << core_count;
+        end = range.end;
+      }
+      const CoreRange workers = get_core_range(ThreadRole::worker, core_count, loop_count);
+      const CoreRange loops = get_core_range(ThreadRole::event_loop, core_count, loop_count);
+      ASSERT_GE(loops.end - loops.begin, loop_count);
+      ASSERT_TRUE(loops.end <= workers.begin && workers.begin < workers.end && workers.end <= core_count)
+          << core_count;
     }
-    ASSERT_EQ(end, core_count);
-    ASSERT_EQ(get_core_range(ThreadRole::background, core_count),
-              (CoreRange{get_core_range(ThreadRole::event_loop, core_count).end, core_count}));
   }
 }
 
