@@ -8,8 +8,8 @@
 
 namespace fieldlock::client {
 
-/// Bounds how many sessions of one thread start to select a server at once. Without it, the handshakes of
-/// thousands of sessions delay each other until every session tries every server in parallel.
+/// Bounds how many sessions of one thread start a connection at once, also after an outage. Without it, the
+/// handshakes of thousands of sessions delay each other until every session tries every server in parallel.
 class SelectionLimiter {
  public:
   /// A position in the queue, and then the right to select a server. Destruction gives up either.

@@ -21,11 +21,16 @@ constexpr Duration max_backoff = 400ms;
 
 void ServerSelector::start() {
   is_running_ = true;
-  if (limiter_ == nullptr) return start_first_attempt();
-  permit_.emplace(*limiter_, [this] {
+  run_with_permit(&ServerSelector::start_first_attempt);
+}
+
+void ServerSelector::run_with_permit(void (ServerSelector::*action)()) {
+  if (limiter_ == nullptr) return (this->*action)();
+  permit_timer_.cancel();
+  permit_.emplace(*limiter_, [this, action] {
     // A session that waits for a silent server uses no CPU, so it lets the next one start.
     permit_timer_ = Timer{context_.get_scheduler(), parallel_attempt_delay, [this] { permit_.reset(); }};
-    start_first_attempt();
+    (this->*action)();
   });
 }
 
@@ -75,12 +80,14 @@ void ServerSelector::fail_attempt(ServerId server, std::string_view reason, bool
   attempts_.erase(attempt);
   if (!is_disconnected) context_.get_transport().close(server);
   record_failure(server, reason);
-  if (backoff_count_ != 0) return;
-  if (!candidates_.empty()) {
-    start_attempt();
-  } else if (attempts_.empty()) {
-    set_timer(context_.draw_backoff(initial_backoff, max_backoff, backoff_count_++));
+  if (backoff_count_ == 0 && !candidates_.empty()) return start_attempt();
+  if (!attempts_.empty()) return;
+  // Without a pending timer, the permit is not held but awaited.
+  if (permit_timer_.is_pending()) {
+    permit_timer_.cancel();
+    permit_.reset();
   }
+  if (backoff_count_ == 0) set_timer(context_.draw_backoff(initial_backoff, max_backoff, backoff_count_++));
 }
 
 void ServerSelector::record_failure(ServerId server, std::string_view reason) {
@@ -121,6 +128,10 @@ void ServerSelector::handle_timer() {
     return set_timer(parallel_attempt_delay);
   }
   // Every server has failed or hangs. One attempt at a time spares a cluster that is recovering.
+  run_with_permit(&ServerSelector::start_repeated_attempt);
+}
+
+void ServerSelector::start_repeated_attempt() {
   if (candidates_.empty()) shuffle_candidates();
   start_attempt();
   set_timer(context_.draw_backoff(initial_backoff, max_backoff, backoff_count_++));

@@ -48,7 +48,9 @@ class ServerSelector {
     std::optional<Welcome> welcome;
   };
 
+  void run_with_permit(void (ServerSelector::*action)());
   void start_first_attempt();
+  void start_repeated_attempt();
   void shuffle_candidates();
   void start_attempt();
   void handle_timer();

@@ -13,7 +13,9 @@
 namespace fieldlock {
 namespace {
 
-constexpr Duration throttled_time_per_iteration = 1ms;
+/// Between these bounds, throttled actions get as much time as the rest of the iteration took.
+constexpr Duration min_throttled_duration = 1ms;
+constexpr Duration max_throttled_duration = 10ms;
 /// epoll's timeout does not count a suspension of the machine, while the scheduler's clock does.
 constexpr Duration max_sleep_duration = 1s;
 
@@ -132,7 +134,8 @@ void EventLoop::flush_watchers() {
 
 void EventLoop::run_throttled_actions() {
   if (throttled_actions_.empty()) return;
-  const TimePoint deadline = BootClock::now() + throttled_time_per_iteration;
+  const TimePoint deadline =
+      BootClock::now() + std::clamp(last_busy_duration_, min_throttled_duration, max_throttled_duration);
   do {
     Action action = std::move(throttled_actions_.front());
     throttled_actions_.pop_front();

@@ -83,6 +83,26 @@ TEST_F(ConnectionTest, StaysWithServerThatAnswersRenewalsDuringSlowCall) {
   EXPECT_EQ(server.calls.size(), 1U);
 }
 
+TEST_F(ConnectionTest, EachAttemptDuringAnOutageNeedsAPermitAndReturnsIt) {
+  SelectionLimiter limiter;
+  std::list<SelectionLimiter::Permit> permits;
+  while (permits.size() + 1 < SelectionLimiter::max_running_count) permits.emplace_back(limiter, [] {});
+  for (std::uint16_t index = 0; index < server_count; ++index)
+    behaviors[ServerId{index}] = ServerBehavior::refusing;
+  restart_core({.selection_limiter = &limiter});
+  const Outcome outcome = start_call(Stat{"/a"});
+  deliver_frames();
+  bool has_next_started = false;
+  permits.emplace_back(limiter, [&] { has_next_started = true; });
+  EXPECT_TRUE(has_next_started);
+  behaviors.clear();
+  advance_time(2s);
+  EXPECT_EQ(connect_count, server_count);
+  permits.clear();
+  EXPECT_EQ(get_status(wait_for_result(outcome)), Status::ok);
+  core.reset();
+}
+
 TEST_F(ConnectionTest, WaitsForPermitAndReturnsItWhileServerIsSilent) {
   SelectionLimiter limiter;
   std::list<SelectionLimiter::Permit> permits;

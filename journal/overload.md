@@ -1,0 +1,63 @@
+# Overload and reconnect storms
+
+## Problem
+
+On separate machines, 50,000 files/s offered gave 14,000 done, while 25,000 was sustainable. Session servers forwarded
+everything, so one queue formed at the authority, and every user waited in it. All figures below come from a 32-core
+machine with much other load, and are single runs of 3 to 4 s unless stated otherwise.
+
+## The signal
+
+A window that follows call latency needs a baseline, and there is none: an error needs no commit, a rename needs three
+round trips, and a chmod may wait for a lease. That design was not built. Each server instead reports the length of its
+event loop's iterations in its frame header. The price is that a saturated disk is invisible.
+
+## Steps
+
+Three servers on one core, whose capacity was 17,000 to 28,000 creates/s, with 300,000/s offered and a 250 ms timeout.
+
+| Change, cumulative | Goodput/s |
+|---|---|
+| Windows and fair queues; the client paces itself after a refusal | 132 |
+| A notice as soon as a call is queued; scans of the client's calls further apart | 3,562 |
+| A minimum total window of 48 instead of 128, and a higher process priority | 22,421, with 7,510 in the first second |
+
+Pacing after a refusal was a wrong guess: the refusals arrived after their calls had timed out, so the client ignored them.
+The slow start came from one iteration of 250 ms, before any delay had been reported. A window therefore also opens after
+512 calls in one iteration; its gain alone was not measured.
+
+## The target delay
+
+Three servers on three cores, with 700,000/s offered.
+
+| Target | Goodput/s | Light user p50 / p99 ms |
+|---|---|---|
+| 3 ms (chosen) | 88,645 | 20 / 66 |
+| 1.5 ms | 67,024 | 11 / 34 |
+| 0.75 ms | 47,189 | 7 / 22 |
+
+A create crosses about seven iterations, and short iterations spend their time on system calls. The calm p99 was 2 to 10 ms,
+so no target kept both 70% of the goodput and three times that p99. Light users in a process of their own had the same
+latency, so the generator is not the cause. Meeting both needs light users' requests and log entries to overtake others
+within an iteration.
+
+In `hot-directory` at 45,000 files/s, windows opened 262 times in one run. A 3 ms target after a stall could hold a cluster
+that is near its peak below the offered rate. So the target is 10 ms until calls have been queued for 500 ms. That is a
+precaution; it was not compared with the earlier version.
+
+## Reconnecting 40,000 sessions
+
+| Version, one run each | Connected after a full restart |
+|---|---|
+| Only a session's first attempt needs a permit (30,000 files/s offered) | 13,109 after 15 s, then **falling** to 8,916; 20,279 after 30 s |
+| Every attempt needs one, and a refused attempt returns it (20,000 files/s) | Rising throughout: 15,817 after 14 s, 38,946 after 30 s |
+| Handshakes get up to half of a long iteration (20,000 files/s) | 16,256 after 7 s; fell to 3,434 around a service gap of 8.7 s; 29,096 after 28 s |
+
+The first connection of the same sessions took 17, 33 and over 50 s in these runs, so other load dominated them, and the gain
+of the last change is unproven.
+
+## `revoke-storm-wide`
+
+One run waited 8.7 s, although all 1,000 chmods ended within 457 ms and no election started. The generator completed 176,000
+of 250,000 stats/s with 6.5 busy cores on 6 I/O threads, and no stat was a cache hit. The wait was therefore in the
+generator's own backlog. A run with more `--io-threads` has not confirmed that.
