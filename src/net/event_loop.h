@@ -70,7 +70,7 @@ class EventLoop {
   void remove_watcher(int descriptor);
   /// Calls flush_output at the end of this iteration.
   void request_flush(Watcher& watcher) { flush_requests_.push_back(watcher.shared_from_this()); }
-  /// Queues expensive work, of which an iteration runs about a millisecond, after writing the sockets.
+  /// Queues expensive work, of which an iteration runs 1 to 10 ms, after writing the sockets.
   void post_throttled(Action action) { throttled_actions_.push_back(std::move(action)); }
   /// Like post_throttled, but ahead of the queued work.
   void post_throttled_first(Action action) { throttled_actions_.push_front(std::move(action)); }
