@@ -17,6 +17,7 @@ add_static_dependency(abseil absl_raw_hash_set absl_hash absl_city absl_low_leve
                       absl_base absl_spinlock_wait)
 add_static_dependency(openssl ssl crypto)
 add_static_dependency(lz4 lz4)
+add_static_dependency(zstd zstd)
 add_static_dependency(fuse fuse3)
 add_static_dependency(rocksdb rocksdb gflags snappy z bz2 lz4 zstd)
 add_static_dependency(gtest gtest_main gmock gtest)

@@ -106,6 +106,7 @@ void add_tree_commands(CommandLine& command_line);
 void add_import_command(CommandLine& command_line);
 void add_cluster_commands(CommandLine& command_line);
 void add_certificate_commands(CommandLine& command_line);
+void add_maintenance_commands(CommandLine& command_line);
 void add_batch_command(CommandLine& command_line);
 void add_mount_command(CommandLine& command_line);
 void add_history_command(CommandLine& command_line);

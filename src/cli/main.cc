@@ -15,6 +15,7 @@ int main(int argument_count, char** arguments) {
     add_cluster_commands(command_line);
     add_monitoring_commands(command_line);
     add_certificate_commands(command_line);
+    add_maintenance_commands(command_line);
     add_batch_command(command_line);
     add_mount_command(command_line);
     add_history_command(command_line);

@@ -18,7 +18,7 @@ class ProgressDisplay {
   void update(std::uint64_t entry_count);
   /// Erases the line on a terminal, so that other output can follow.
   void clear_line();
-  void print_summary(std::uint64_t entry_count, std::uint64_t failure_count);
+  void print_summary(std::uint64_t entry_count, std::uint64_t failure_count = 0);
 
  private:
   using Clock = std::chrono::steady_clock;

@@ -35,7 +35,7 @@ ClusterMap create_cluster_map(std::uint32_t server_count, const ClusterSettings&
           std::max(min_default_shard_count, server_count * shard_count_per_server)),
       .failure_tolerance = settings.failure_tolerance.value_or(get_max_failure_tolerance(server_count)),
       .lease_duration = settings.lease_ms.value_or(default_lease_ms) * 1ms,
-      .name_hash_seed = read_random_seed()};
+      .name_hash_seed = settings.name_hash_seed.value_or(read_random_seed())};
   if (!settings.racks.empty())
     map.set_membership(make_initial_membership(settings.racks, map.failure_tolerance));
   return map;

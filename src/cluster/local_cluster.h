@@ -24,6 +24,7 @@ struct ClusterSettings {
   std::optional<std::uint32_t> failure_tolerance;  ///< Default: (server count - 1) / 2.
   std::optional<std::uint32_t> shard_count;        ///< Default: 4 for each server, at least 32.
   std::vector<std::string> racks;                  ///< One for each server, or none.
+  std::optional<std::uint64_t> name_hash_seed;     ///< Default: random.
 };
 
 struct StartOptions {

@@ -44,7 +44,7 @@ DirectoryRow::Contributor* DirectoryRow::find_contributor(ShardId shard) {
   return position == contributors.end() ? nullptr : &*position;
 }
 
-std::string make_key(RowKind kind) { return {std::to_underlying(kind)}; }
+std::string make_key(RowKind kind) { return {static_cast<char>(kind)}; }
 
 std::string make_key(RowKind kind, InodeId inode) {
   std::string key = make_key(kind);
@@ -95,6 +95,8 @@ std::string make_entry_key(InodeId directory, std::uint64_t name_hash, std::stri
 InodeId parse_inode_key(std::string_view key) {
   return InodeId{parse_big_endian(key.substr(1, number_bytes))};
 }
+
+std::uint64_t parse_link_key(std::string_view key) { return parse_big_endian(key.substr(1 + number_bytes)); }
 
 TransactionId parse_transaction_key(std::string_view key) { return decode_row<TransactionId>(key.substr(1)); }
 

@@ -14,7 +14,7 @@
 
 namespace fieldlock {
 
-enum class RowKind : char {
+enum class RowKind : std::uint8_t {
   xattrs = 'A',          ///< inode: std::vector<Xattr>
   directory = 'D',       ///< directory: DirectoryRow
   entry = 'E',           ///< directory, name hash, name: EntryRow
@@ -28,12 +28,13 @@ enum class RowKind : char {
   decision = 'd',       ///< transaction: the participants of a commit that are not known to have applied it
   expired_epoch = 'e',  ///< The latest request epoch whose results were dropped.
   holder = 'h',         ///< server: nothing; present while the server may hold replicas of the shard
+  restore = 'm',        ///< RestoreMarker; present while a restore loads the shard
   absent_names = 'n',   ///< directory: nothing; present while absent names of it may be granted
   prepared = 'p',       ///< transaction: PreparedWork
   result = 'r',         ///< client, slot: sequence, ResultRow
   unreported = 'u',     ///< directory: nothing; present while PartRow::is_unreported
 };
-inline constexpr std::string_view recovered_row_kinds = "adehnpru";
+inline constexpr std::string_view recovered_row_kinds = "adehmnpru";
 
 struct InodeRow {
   FileType type = FileType::file;
@@ -107,6 +108,8 @@ std::string make_entry_key(InodeId directory, std::uint64_t name_hash, std::stri
 
 InodeId parse_inode_key(std::string_view key);
 ServerId parse_holder_key(std::string_view key);
+/// Returns the link id.
+std::uint64_t parse_link_key(std::string_view key);
 TransactionId parse_transaction_key(std::string_view key);
 std::pair<ClientId, std::uint64_t> parse_result_key(std::string_view key);
 ListPosition parse_entry_key(std::string_view key);

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "maintenance/maintenance_service.h"
 #include "session/load_meter.h"
 #include "shard/authority.h"
 
@@ -19,7 +20,7 @@ bool dispatch_message(Decoder& decoder, Handler handle) {
 
 }  // namespace
 
-class Node::Components : public LeadershipListener, public Administration {
+class Node::Components : public LeadershipListener, public Administration, public AuthorityControl {
  public:
   Components(const NodeOptions& node_options, Scheduler& scheduler, Transport& transport, Storage storage)
       : options(node_options),
@@ -29,7 +30,8 @@ class Node::Components : public LeadershipListener, public Administration {
         store(storage.store),
         router(context),
         sessions(context, transport, router, *this, options.session),
-        replicator(context, std::move(storage), *this, options.replication) {}
+        replicator(context, std::move(storage), *this, options.replication),
+        maintenance({context, replicator, store, *this}) {}
 
   void on_leadership_acquired(ShardId shard, ShardLog& log) override {
     const AuthorityEnvironment environment{context, router, sessions.get_ownership_replicas(), store,
@@ -38,9 +40,18 @@ class Node::Components : public LeadershipListener, public Administration {
           "a shard has one authority at a time");
   }
 
-  void on_leadership_lost(ShardId shard) override {
+  void on_leadership_lost(ShardId shard) override { stop_authority(shard); }
+
+  void stop_authority(ShardId shard) override {
     if (Authority* authority = find_authority(shard)) authority->refuse_unanswered_requests();
     authorities.erase(shard);
+  }
+
+  AuthorityState get_authority_state(ShardId shard) override {
+    const Authority* authority = find_authority(shard);
+    if (authority != nullptr && authority->is_serving()) return AuthorityState::serving;
+    return authority != nullptr && authority->is_restoring() ? AuthorityState::restoring
+                                                             : AuthorityState::unavailable;
   }
 
   void on_progress(ShardId shard) override {
@@ -62,7 +73,8 @@ class Node::Components : public LeadershipListener, public Administration {
                         .membership = cluster_map.membership,
                         .build_version = options.build_version};
     for (const auto& [shard, authority] : authorities) {
-      if (!authority.is_serving()) continue;
+      // After a restart during a restore, `cluster start` must succeed so that the restore can continue.
+      if (!authority.is_serving() && !authority.is_restoring()) continue;
       ++status.led_shard_count;
       if (cluster_map.get_preferred_leader(shard) == options.server) ++status.preferred_shard_count;
     }
@@ -80,6 +92,10 @@ class Node::Components : public LeadershipListener, public Administration {
     for (auto& [shard, authority] : authorities) {
       if (authority.is_serving()) authority.get_inspector().answer_query(query, answer);
     }
+  }
+
+  void start_maintenance(const MaintenanceCall& call, MaintenanceService::ReplyCallback on_reply) override {
+    maintenance.start_call(call, std::move(on_reply));
   }
 
   Authority* find_authority(ShardId shard) {
@@ -130,7 +146,10 @@ class Node::Components : public LeadershipListener, public Administration {
     for (bool has_work = true; has_work;) {
       context.scheduler.run_ready();
       if (mesh.deliver_local(handler)) continue;
-      for (auto& [shard, authority] : authorities) authority.flush();
+      if (!maintenance.is_pausing_writes()) {
+        for (auto& [shard, authority] : authorities) authority.flush();
+      }
+      maintenance.flush();
       replicator.flush();
       sessions.flush();
       has_work = mesh.deliver_local(handler) ||
@@ -156,6 +175,7 @@ class Node::Components : public LeadershipListener, public Administration {
                       router,
                       replicator,
                       std::bind_front(&Components::query_shards, this)};
+  MaintenanceService maintenance;
   Mesh::Handler handler = [this](Peer sender, Channel channel, Decoder& decoder) {
     return receive(sender, channel, decoder);
   };

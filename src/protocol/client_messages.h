@@ -94,10 +94,19 @@ struct ChangeMembershipCall {
   MembershipChange change;
 };
 
+/// Carries an encoded MaintenanceRequest.
+struct MaintenanceCall {
+  std::string request;
+};
+struct MaintenanceResult {
+  Status status = Status::ok;
+  std::string body;  ///< With Status::ok, the request's encoded Result; else a message.
+};
+
 using CallBody = std::variant<ReadCall, Mutation, ListCall, TotalsCall, LocateCall, StatusCall,
-                              DeclareLostCall, ChangeMembershipCall, InspectCall>;
+                              DeclareLostCall, ChangeMembershipCall, InspectCall, MaintenanceCall>;
 using ResultBody = std::variant<ReadResult, MutationResult, ListPage, TotalsResult, LocateResult,
-                                StatusResult, InspectResult>;
+                                StatusResult, InspectResult, MaintenanceResult>;
 
 /// The server answers once, unless `timeout` passes first; it then stops working on the call, silently.
 struct Call {

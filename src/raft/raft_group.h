@@ -35,6 +35,8 @@ class RaftGroup {  // NOLINT(cppcoreguidelines-special-member-functions)
   void receive(ServerId server, Incarnation incarnation, RaftMessage message);
   /// Called once in each heartbeat interval.
   void tick();
+  /// Ends this voter's leadership, so that a new term follows.
+  void step_down() { end_role(); }
   void begin_sync() { state_.log.begin_sync(); }
   void finish_sync();
   /// Drops the checkpointed entries up to `index` from memory.

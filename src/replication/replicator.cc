@@ -102,6 +102,10 @@ class Replicator::Components {
     return metrics;
   }
 
+  [[nodiscard]] ShardReplica* find_replica(ShardId shard) const {
+    return is_group(shard) ? replicas_by_shard_[std::to_underlying(shard)] : nullptr;
+  }
+
   [[nodiscard]] bool is_confirmed() const {
     return std::ranges::all_of(replicas_, [](const auto& replica) {
       return replica->get_state().is_confirmed || !replica->is_member();
@@ -195,10 +199,6 @@ class Replicator::Components {
 
   [[nodiscard]] bool is_group(ShardId shard) const {
     return std::to_underlying(shard) < replicas_by_shard_.size();
-  }
-
-  [[nodiscard]] ShardReplica* find_replica(ShardId shard) const {
-    return is_group(shard) ? replicas_by_shard_[std::to_underlying(shard)] : nullptr;
   }
 
   [[nodiscard]] bool is_silent(ServerId server) const { return server != self_ && !peers_.is_heard(server); }
@@ -313,6 +313,8 @@ std::optional<KnownLeader> Replicator::find_leader(ShardId shard) const {
 }
 
 ReplicationMetrics Replicator::get_metrics() const { return components_->get_metrics(); }
+
+ShardReplica* Replicator::find_replica(ShardId shard) const { return components_->find_replica(shard); }
 
 bool Replicator::is_confirmed() const { return components_->is_confirmed(); }
 

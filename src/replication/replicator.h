@@ -15,6 +15,8 @@
 
 namespace fieldlock {
 
+class ShardReplica;
+
 /// A server's durable state, as it was opened.
 struct Storage {
   Journal& journal;
@@ -45,6 +47,8 @@ class Replicator {
   /// Returns the server, possibly this one, that has acquired `shard`. Only a member of its group is sure to
   /// learn of it.
   [[nodiscard]] std::optional<KnownLeader> find_leader(ShardId shard) const;
+  /// Returns null unless this server is or was a member of the group.
+  [[nodiscard]] ShardReplica* find_replica(ShardId shard) const;
   /// Returns whether this server is confirmed in all its shards.
   [[nodiscard]] bool is_confirmed() const;
   /// Returns the silent servers that a recovery election of one of this server's shards is waiting for.

@@ -51,6 +51,7 @@ struct CallValidator {
   Status operator()(const StatusCall& /*call*/) const { return Status::ok; }
   Status operator()(const InspectCall& /*call*/) const { return Status::ok; }
   Status operator()(const ChangeMembershipCall& /*call*/) const { return Status::ok; }
+  Status operator()(const MaintenanceCall& /*call*/) const { return Status::ok; }
 
   Status operator()(const DeclareLostCall& call) const {
     const auto exists = [&](ServerId server) {

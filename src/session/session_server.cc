@@ -105,6 +105,10 @@ class SessionServer::Components {
       return reject(session, fmt::format("this request needs an admin certificate, but the role is {}",
                                          get_role_name(session.principal.role)));
     }
+    if (const auto* maintenance = std::get_if<MaintenanceCall>(&call.body)) {
+      start_maintenance(session.connection, call.call_id, *maintenance);
+      return true;
+    }
     const Status status = validate_call(context_.cluster_map, session.claimed_client, call.body);
     restrict_call(session.principal, session.client.value_or(ClientId{}), call.body);
     const auto* declare_lost = std::get_if<DeclareLostCall>(&call.body);
@@ -146,6 +150,14 @@ class SessionServer::Components {
     sessions_.close_connection(session);
     leases_.end_session(session);
     return false;
+  }
+
+  void start_maintenance(ConnectionId connection, std::uint64_t call_id, const MaintenanceCall& call) {
+    administration_.start_maintenance(call, [this, connection, call_id](MaintenanceResult result) {
+      Session* session = sessions_.find(connection);
+      if (session != nullptr && !session->is_closed)
+        sessions_.send(*session, CallResult{call_id, std::move(result)});
+    });
   }
 
   ServerContext context_;

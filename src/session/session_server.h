@@ -22,6 +22,8 @@ class Administration {  // NOLINT(cppcoreguidelines-special-member-functions)
   [[nodiscard]] virtual StatusResult get_status() = 0;
   virtual void declare_lost(const std::vector<ServerId>& servers) = 0;
   virtual void request_membership_change(const MembershipChange& change) = 0;
+  virtual void start_maintenance(const MaintenanceCall& call,
+                                 std::move_only_function<void(MaintenanceResult)> on_reply) = 0;
 };
 
 struct SessionServerOptions {

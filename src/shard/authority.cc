@@ -40,7 +40,7 @@ Authority::Authority(const AuthorityEnvironment& environment, ShardId shard, Sha
 }
 
 Task<> Authority::recover() {
-  for (const KeyValue& row : co_await state_.replay_log(make_key(RowKind::allocator))) restore_row(row);
+  if (!restore_rows(co_await state_.replay_log(make_key(RowKind::allocator)))) co_return;
   context_.mesh.raise_request_epoch(
       std::max(space_.results.get_expired_epoch() + 1, space_.results.get_latest_epoch()));
   if (space_.shard == get_home_shard(root_inode)) co_await create_root();
@@ -48,6 +48,13 @@ Task<> Authority::recover() {
   context_.counters.record("shard.authority_started");
   grants_.get_leases().start_recovery(holders_.get_servers());
   co_await expire_results();
+}
+
+bool Authority::restore_rows(const std::vector<KeyValue>& rows) {
+  is_restoring_ = std::ranges::count(rows, make_key(RowKind::restore), &KeyValue::key) != 0;
+  if (is_restoring_) return false;
+  for (const KeyValue& row : rows) restore_row(row);
+  return true;
 }
 
 void Authority::restore_row(const KeyValue& row) {

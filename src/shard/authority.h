@@ -28,6 +28,8 @@ class Authority {
   [[nodiscard]] Term get_term() const { return state_.get_term(); }
   /// Returns whether it has read its state and accepts requests.
   [[nodiscard]] bool is_serving() const { return is_serving_; }
+  /// Returns whether a restore is loading the shard, so that this authority will not serve.
+  [[nodiscard]] bool is_restoring() const { return is_restoring_; }
   [[nodiscard]] bool is_quiescent() const;
 
   /// Requires is_serving and a request of this term.
@@ -47,6 +49,8 @@ class Authority {
   };
 
   Task<> recover();
+  /// Returns false if the shard must not serve.
+  bool restore_rows(const std::vector<KeyValue>& rows);
   void restore_row(const KeyValue& row);
   Task<> create_root();
   Task<> expire_results();
@@ -73,6 +77,7 @@ class Authority {
   MutationService mutations_;
   ShardInspector inspector_{context_, space_, grants_, barrier_, gatherer_};
   bool is_serving_ = false;
+  bool is_restoring_ = false;
   std::list<Requester> unanswered_;
   TaskScope tasks_;
 };

@@ -7,6 +7,7 @@
 #include "storage/rocks_database.h"
 #include "storage/rocks_snapshot.h"
 #include "storage/rocks_tuning.h"
+#include "storage/rocks_view.h"
 #include "storage/shard_state.h"
 #include "storage/storage_exception.h"
 #include "storage/store_keys.h"
@@ -26,6 +27,7 @@ struct RocksStore::State {
   // The pools follow what their jobs use, so that they stop first.
   WorkerPool read_threads;
   WorkerPool checkpoint_thread{"checkpoint", 1, ThreadRole::background};
+  WorkerPool view_threads{"store-view", 4, ThreadRole::background};
   WorkerPool snapshot_read_threads{"snapshot-read", max_snapshot_transfer_count, ThreadRole::background};
   WorkerPool snapshot_write_thread{"snapshot-write", 1, ThreadRole::background};
   SnapshotContext snapshot_context{.database = &database,
@@ -96,6 +98,13 @@ void RocksStore::open_snapshot_reader(
       state_->snapshot_read_threads,
       [context = state_->snapshot_context, shard] { return open_rocks_snapshot_reader(context, shard); },
       std::move(on_open));
+}
+
+void RocksStore::open_view(ShardId shard, std::move_only_function<void(std::unique_ptr<StoreView>)> on_open) {
+  auto open = [&state = *state_, shard] {
+    return open_rocks_view(state.database, shard, state.view_threads, state.poster);
+  };
+  state_->dispatcher.dispatch(state_->read_threads, std::move(open), std::move(on_open));
 }
 
 std::unique_ptr<SnapshotWriter> RocksStore::open_snapshot_writer(ShardId shard, std::uint64_t snapshot_id) {

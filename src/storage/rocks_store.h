@@ -48,6 +48,7 @@ class RocksStore final : public Store {
                             std::move_only_function<void(std::unique_ptr<SnapshotReader>)> on_open) override;
   [[nodiscard]] std::unique_ptr<SnapshotWriter> open_snapshot_writer(ShardId shard,
                                                                      std::uint64_t snapshot_id) override;
+  void open_view(ShardId shard, std::move_only_function<void(std::unique_ptr<StoreView>)> on_open) override;
 
  private:
   struct State;

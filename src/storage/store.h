@@ -12,6 +12,7 @@
 #include "base/bytes.h"
 #include "base/ids.h"
 #include "base/scheduler.h"
+#include "storage/store_view.h"
 
 namespace fieldlock {
 
@@ -94,6 +95,9 @@ class Store {  // NOLINT(cppcoreguidelines-special-member-functions)
   /// `snapshot_id` identifies the SnapshotReader. The shard's segments of any other snapshot are deleted.
   [[nodiscard]] virtual std::unique_ptr<SnapshotWriter> open_snapshot_writer(ShardId shard,
                                                                              std::uint64_t snapshot_id) = 0;
+  /// The view includes at least every checkpoint whose callback has run. The store must outlive it.
+  virtual void open_view(ShardId shard,
+                         std::move_only_function<void(std::unique_ptr<StoreView>)> on_open) = 0;
 };
 
 }  // namespace fieldlock

@@ -33,6 +33,28 @@ class CancellableSubmitter {
   std::shared_ptr<bool> token_ = std::make_shared<bool>();
 };
 
+class SimulatedView final : public StoreView, private PairSource {
+ public:
+  SimulatedView(SimulatedDevice& device, SimulatedShardState state)
+      : submitter_(device), state_(std::move(state)) {}
+
+  [[nodiscard]] LogIndex get_applied_index() const override { return state_.position.index; }
+
+  void run_job(Job job, std::move_only_function<void(std::string)> on_done) override {
+    submitter_.submit(
+        [this, job = std::move(job), on_done = std::move(on_done)]() mutable { on_done(job(*this)); });
+  }
+
+ private:
+  void scan(std::string_view begin, std::string_view end, Visitor visit) const override {
+    auto pair = state_.pairs.lower_bound(begin);
+    while (pair != state_.pairs.end() && pair->first < end && visit(pair->first, pair->second)) ++pair;
+  }
+
+  CancellableSubmitter submitter_;
+  SimulatedShardState state_;
+};
+
 }  // namespace
 
 class SimulatedStore::Reader final : public SnapshotReader {
@@ -212,6 +234,13 @@ void SimulatedStore::open_snapshot_reader(
     ShardId shard, std::move_only_function<void(std::unique_ptr<SnapshotReader>)> on_open) {
   device_.submit([this, shard, on_open = std::move(on_open)]() mutable {
     on_open(std::make_unique<Reader>(device_, get_state(shard)));
+  });
+}
+
+void SimulatedStore::open_view(ShardId shard,
+                               std::move_only_function<void(std::unique_ptr<StoreView>)> on_open) {
+  device_.submit([this, shard, on_open = std::move(on_open)]() mutable {
+    on_open(std::make_unique<SimulatedView>(device_, get_state(shard)));
   });
 }
 

@@ -21,6 +21,10 @@ class Cluster::Runtime {
   Runtime& operator=(const Runtime&) = delete;
   ~Runtime();
 
+  [[nodiscard]] static std::shared_ptr<Runtime> get_shared(const Cluster& cluster) {
+    return cluster.runtime_;
+  }
+
   /// It grows when the cluster does.
   [[nodiscard]] std::uint32_t get_server_count() const;
   [[nodiscard]] Address get_address(ServerId server) const;

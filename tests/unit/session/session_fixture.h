@@ -212,6 +212,8 @@ class SessionFixture : public testing::Test, public ScriptedCluster, Transport, 
     counters.record("test.declared_lost");
   }
   void request_membership_change(const MembershipChange& /*change*/) override {}
+  void start_maintenance(const MaintenanceCall& /*call*/,
+                         std::move_only_function<void(MaintenanceResult)> /*on_reply*/) override {}
 
   std::uint64_t call_count_ = 0;
   std::uint64_t recall_count_ = 0;

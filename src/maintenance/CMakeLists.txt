@@ -1,0 +1,1 @@
+add_component(maintenance fieldlock_totals fieldlock_replication external::zstd)

@@ -1,0 +1,1 @@
+add_component(maintenance_client fieldlock_maintenance fieldlock_client)
