@@ -18,9 +18,8 @@ bool consume_row(std::string_view value, Consumer consume) {
 }  // namespace
 
 InodeId RowTranslator::map_inode(InodeId inode) const {
-  const InodeId old_home = make_inode_id(get_home_shard(inode), {}, 0);
-  const InodeId new_home = make_inode_id(map_shard(get_home_shard(inode)), {}, 0);
-  return InodeId{std::to_underlying(inode) - std::to_underlying(old_home) + std::to_underlying(new_home)};
+  return make_inode_id(map_shard(get_home_shard(inode)), get_allocator_shard(inode),
+                       get_inode_counter(inode));
 }
 
 bool RowTranslator::translate_row(ShardId shard, const KeyValue& row, ShardRows& output) {

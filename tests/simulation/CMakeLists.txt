@@ -8,3 +8,4 @@ add_executable(fieldlock-simulate main.cc)
 target_link_libraries(fieldlock-simulate PRIVATE fieldlock_simulation external::allocator)
 
 add_test_suite(simulation_test fieldlock_simulation)
+add_subdirectory(maintenance)

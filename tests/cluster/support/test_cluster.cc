@@ -74,7 +74,8 @@ TestCluster::TestCluster(const TestClusterOptions& options)
                          .server_count = options.server_count,
                          .settings = {.base_port = get_base_port(),
                                       .lease_ms = options.lease_ms,
-                                      .failure_tolerance = options.failure_tolerance},
+                                      .failure_tolerance = options.failure_tolerance,
+                                      .shard_count = options.shard_count},
                          .server_executable = get_executable_path("fieldlockd"),
                          .timeout = 120s},
                         options.is_relayed) {}

@@ -48,6 +48,7 @@ struct TestClusterOptions {
   std::uint32_t server_count = 3;
   std::optional<std::uint32_t> lease_ms;
   std::optional<std::uint32_t> failure_tolerance;
+  std::optional<std::uint32_t> shard_count;
   bool is_relayed = false;  ///< See ControlledCluster.
 };
 

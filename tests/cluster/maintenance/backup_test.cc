@@ -1,0 +1,191 @@
+#include <csignal>
+#include <map>
+#include <set>
+
+#include "base/codec.h"
+#include "base/ids.h"
+#include "cluster/maintenance/maintenance_support.h"
+
+namespace fieldlock {
+namespace {
+
+using testing::HasSubstr;
+
+/// Everything that a client can read of a tree, by path. It checks every total and link count on the way.
+class TreeCopy {
+ public:
+  /// Without `has_inode_numbers`, the copy omits the home shard in each number.
+  explicit TreeCopy(const TestCluster& cluster, bool has_inode_numbers = true)
+      : client_(cluster.open_session()),
+        inode_mask_(has_inode_numbers ? ~0ULL : ~0ULL >> shard_id_bit_count) {
+    totals = read_directory("", take_value(client_.call(Stat{"/"})).attributes);
+    for (const auto& [inode, count] : missing_name_counts_) EXPECT_EQ(count, 0) << std::to_underlying(inode);
+  }
+
+  std::map<std::string, std::string> entries;
+  RecursiveTotals totals;
+
+ private:
+  void add_entry(const std::string& path, Attributes attributes) {
+    const InodeId inode = attributes.inode;
+    std::string& text = entries[path];
+    for (const std::string& name : take_value(client_.call(ListXattr{inode})).names)
+      text += name + take_value(client_.call(GetXattr{inode, name})).value;
+    if (attributes.type == FileType::symlink) text += take_value(client_.call(Readlink{inode})).target;
+    for (InodeId* number : {&attributes.inode, &attributes.link->parent})
+      *number = InodeId{std::to_underlying(*number) & inode_mask_};
+    text += encode(attributes);
+  }
+
+  RecursiveTotals read_directory(const std::string& path, const Attributes& directory) {
+    add_entry(path, directory);
+    RecursiveTotals direct;
+    RecursiveTotals nested;
+    std::set<InodeId> counted_inodes;
+    for (std::optional<std::string> cursor = ""; cursor;) {
+      const ListReply page = take_value(client_.call(List{directory.inode, *cursor, 1000, Groups::all}));
+      cursor = page.cursor;
+      for (const auto& [name, attributes] : page.entries) {
+        if (attributes.type == FileType::directory) {
+          ++direct.subdirectory_count;
+          EXPECT_EQ(attributes.link->parent, directory.inode);
+          nested = add_totals(nested, read_directory(path + '/' + name, attributes));
+          continue;
+        }
+        ++direct.file_count;
+        add_entry(path + '/' + name, attributes);
+        --missing_name_counts_.try_emplace(attributes.inode, attributes.link->link_count).first->second;
+        if (attributes.type == FileType::file && attributes.link->parent == directory.inode &&
+            counted_inodes.insert(attributes.inode).second) {
+          direct.byte_count += attributes.size->size;
+        }
+      }
+    }
+    const DirstatGroup& stored = *directory.dirstat;
+    EXPECT_EQ((RecursiveTotals{stored.file_count, stored.subdirectory_count, stored.byte_count}), direct)
+        << path;
+    EXPECT_EQ(take_value(client_.call(Totals{directory.inode})).totals, add_totals(direct, nested)) << path;
+    return add_totals(direct, nested);
+  }
+
+  static RecursiveTotals add_totals(const RecursiveTotals& left, const RecursiveTotals& right) {
+    return {left.file_count + right.file_count, left.subdirectory_count + right.subdirectory_count,
+            left.byte_count + right.byte_count};
+  }
+
+  Client client_;
+  std::uint64_t inode_mask_;
+  std::map<InodeId, std::int64_t> missing_name_counts_;
+};
+
+class BackupTest : public testing::Test {
+ protected:
+  static constexpr std::size_t split_file_count = 1500;
+
+  void create_tree() {
+    const TimeUpdate time{TimeUpdate::Kind::value, 1234};
+    for (const AnyRequest& request : std::vector<AnyRequest>{
+             Mkdir{"/split"}, Mkdir{"/wide", 0750, 8}, Mkdir{"/wide/deep"}, Create{"/wide/deep/f"},
+             SetSize{"/wide/deep/f", 4096}, Link{"/wide/deep/f", "/wide/second"}, Create{"/moved"},
+             SetSize{"/moved", 77}, Rename{"/moved", "/wide/deep/moved"}, Symlink{"/wide/s", "deep/f"},
+             SetXattr{"/wide/second", "user.a", std::string(60'000, 'v')}, SetXattr{"/", "user.root", "r"},
+             Chown{"/wide/deep", 5, 6}, Chmod{"/", 0711}, SetTimes{"/wide", time, time},
+             Lock{"/wide/second"}}) {
+      take_value(client.execute(request));
+    }
+    call_concurrently(client, split_file_count,
+                      [](std::size_t index) { return Create{fmt::format("/split/{}", index)}; });
+    require_condition("/split is split",
+                      [&] { return take_value(client.call(Locate{"/split"})).fragment_servers.size() > 1; });
+    wait_for_clean_tree(source);
+  }
+
+  static void expect_failure(const TestCluster& cluster, std::vector<std::string> arguments,
+                             const std::string& message) {
+    const CommandResult result = cluster.run_cli(std::move(arguments));
+    EXPECT_EQ(result.exit_code, 1);
+    EXPECT_THAT(result.standard_error, HasSubstr(message));
+  }
+
+  TestCluster source{{.shard_count = 6}};
+  Client client = source.open_session();
+  const std::string backup_path = source.get_temporary_directory() / "tree.backup";
+};
+
+TEST_F(BackupTest, RestoresEveryAttributeAndInodeNumberIntoALargerCluster) {
+  create_tree();
+  run_report(source, {"backup", backup_path});
+  const TestCluster target{{.server_count = 4, .shard_count = 8}};
+  Client early_client = target.open_session();
+  EXPECT_EQ(get_result_status(early_client.call(Stat{"/wide"})), Status::not_found);
+  EXPECT_EQ(take_value(early_client.call(Stat{"/", Groups::ownership})).attributes.ownership->mode, 0755);
+
+  EXPECT_EQ(run_report(target, {"restore", backup_path}).at("has_same_inode_numbers"), true);
+  EXPECT_EQ(get_result_status(early_client.call(Stat{"/wide"})), Status::ok);
+  EXPECT_EQ(take_value(early_client.call(Stat{"/", Groups::ownership})).attributes.ownership->mode, 0711);
+  wait_for_clean_tree(target);
+  EXPECT_EQ(TreeCopy{target}.entries, TreeCopy{source}.entries);
+
+  // New inodes must not take the numbers of restored ones.
+  call_concurrently(early_client, 200,
+                    [](std::size_t index) { return Create{fmt::format("/split/n{}", index)}; });
+  EXPECT_EQ(wait_for_clean_tree(target).at("file_count"), split_file_count + 204);
+}
+
+TEST_F(BackupTest, RestoresIntoFewerShardsOnlyWithRenumbering) {
+  create_tree();
+  run_report(source, {"backup", backup_path});
+  const TestCluster target{{.server_count = 1, .shard_count = 1}};
+  expect_failure(target, {"restore", backup_path}, "create the cluster with --shards 6");
+  run_report(target, {"restore", "--renumber-inodes", backup_path});
+  wait_for_clean_tree(target);
+  EXPECT_EQ(TreeCopy(target, false).entries, TreeCopy(source, false).entries);
+
+  // Sibling fragments now share a shard, and must still merge.
+  Client target_client = target.open_session();
+  call_concurrently(target_client, split_file_count - 10,
+                    [](std::size_t index) { return Unlink{fmt::format("/split/{}", index)}; });
+  require_condition("/split has merged", [&] {
+    return take_value(target_client.call(Locate{"/split"})).fragment_servers.size() == 1;
+  });
+  EXPECT_EQ(wait_for_clean_tree(target).at("file_count"), 14);
+}
+
+TEST_F(BackupTest, ABackupDuringARenameStormRestoresAWholeTreeWithExactTotals) {
+  ChildProcess bench{{get_executable_path("fieldlock-bench"), "--config", source.get_client_config_path(),
+                      "--workload", WORKLOAD_DIRECTORY "/rename-storm.toml", "--sessions", "50", "--duration",
+                      "600"}};
+  ASSERT_TRUE(bench.wait_for_error_output("   2 s ", 600s));
+  require_condition("a scrub meets a decided transaction", [&] {
+    const nlohmann::json report = run_complete_scrub(source);
+    EXPECT_THAT(report.at("problems"), testing::IsEmpty());
+    return report.at("decided_transaction_count") > 0;
+  });
+  const nlohmann::json backup = run_report(source, {"backup", backup_path});
+  bench.send_signal(SIGKILL);
+
+  const TestCluster target{{.server_count = 1, .shard_count = 7}};
+  run_report(target, {"restore", backup_path});
+  wait_for_clean_tree(target);
+  const RecursiveTotals totals = TreeCopy{target}.totals;
+  EXPECT_EQ(totals.file_count + totals.subdirectory_count, backup.at("entry_count"));
+  EXPECT_GT(totals.file_count, 0U);
+}
+
+TEST_F(BackupTest, RefusesAClusterThatIsNotEmptyAndAFileThatExistsOrIsTruncated) {
+  take_value(client.call(Create{"/f"}));
+  run_report(source, {"backup", backup_path});
+  namespace fs = std::filesystem;
+  EXPECT_EQ(fs::status(backup_path).permissions(), fs::perms::owner_read | fs::perms::owner_write);
+  expect_failure(source, {"backup", backup_path}, "a backup replaces no file");
+  expect_failure(source, {"restore", backup_path}, "the cluster is not empty");
+  EXPECT_EQ(run_report(source, {"restore", "--check-only", backup_path}).at("entry_count"), 1);
+
+  take_value(client.call(Unlink{"/f"}));
+  fs::resize_file(backup_path, fs::file_size(backup_path) - 1);
+  expect_failure(source, {"restore", backup_path}, "the backup is truncated");
+  EXPECT_EQ(get_result_status(client.call(Stat{"/f"})), Status::not_found);
+}
+
+}  // namespace
+}  // namespace fieldlock

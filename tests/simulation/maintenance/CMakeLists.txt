@@ -1,0 +1,1 @@
+add_test_suite(maintenance_simulation_test fieldlock_simulation fieldlock_maintenance_client)
