@@ -135,7 +135,7 @@ TEST_F(BackupTest, RestoresEveryAttributeAndInodeNumberIntoALargerCluster) {
 TEST_F(BackupTest, RestoresIntoFewerShardsOnlyWithRenumbering) {
   create_tree();
   run_report(source, {"backup", backup_path});
-  const TestCluster target{{.server_count = 1, .shard_count = 1}};
+  const TestCluster target{{.server_count = 1, .shard_count = 2}};
   expect_failure(target, {"restore", backup_path}, "create the cluster with --shards 6");
   run_report(target, {"restore", "--renumber-inodes", backup_path});
   wait_for_clean_tree(target);
