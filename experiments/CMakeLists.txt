@@ -13,3 +13,6 @@ endforeach()
 add_executable(call_monitoring EXCLUDE_FROM_ALL call_monitoring/main.cc)
 target_include_directories(call_monitoring PRIVATE ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(call_monitoring PRIVATE fieldlock_metrics external::allocator)
+
+add_executable(maintenance_tree EXCLUDE_FROM_ALL maintenance/main.cc)
+target_link_libraries(maintenance_tree PRIVATE fieldlock_maintenance_client)
