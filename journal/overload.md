@@ -60,4 +60,5 @@ of the last change is unproven.
 
 One run waited 8.7 s, although all 1,000 chmods ended within 457 ms and no election started. The generator completed 176,000
 of 250,000 stats/s with 6.5 busy cores on 6 I/O threads, and no stat was a cache hit. The wait was therefore in the
-generator's own backlog. A run with more `--io-threads` has not confirmed that.
+generator's own backlog. With `--io-threads 12` it completed all of them, and the longest wait was 394 ms. The bystanders'
+p99 was then 76 ms, against 8 ms in a calm run, so that variant misses the limit of three times the calm value.
