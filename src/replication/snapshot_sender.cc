@@ -1,23 +1,35 @@
 #include "replication/snapshot_sender.h"
 
+#include <ranges>
+
 namespace fieldlock {
 
-// A follower that has restarted is probed before it asks for a snapshot again, and the transfer outlasts
-// that.
-bool SnapshotSender::is_needed(ServerId server, const Transfer& transfer) {
+std::optional<FollowerProgress::Phase> SnapshotSender::find_phase(ServerId server, const Transfer& transfer) {
   const Leader* leader = transfer.replica->get_group().find_leader_role();
-  if (leader == nullptr || transfer.replica->get_term() != transfer.term) return false;
+  if (leader == nullptr || transfer.replica->get_term() != transfer.term) return std::nullopt;
   const auto follower = std::ranges::find(leader->get_followers(), server, &FollowerProgress::server);
-  return follower != leader->get_followers().end() && follower->phase != FollowerProgress::Phase::streaming &&
+  return follower == leader->get_followers().end() ? std::nullopt : std::optional{follower->phase};
+}
+
+// A follower that is silent or has restarted is probed, and its transfer is suspended meanwhile. A snapshot
+// is useless once the log no longer continues it.
+bool SnapshotSender::is_needed(ServerId server, const Transfer& transfer) {
+  const auto phase = find_phase(server, transfer);
+  return phase && phase != FollowerProgress::Phase::streaming &&
          (!transfer.reader ||
           transfer.reader->get_position().index >= transfer.replica->get_state().log.get_base().index);
 }
 
+bool SnapshotSender::is_active(const Transfers::value_type& item) {
+  return find_phase(item.first.first, item.second) == FollowerProgress::Phase::snapshot;
+}
+
 void SnapshotSender::tick() {
   std::erase_if(transfers_, [](const auto& item) { return !is_needed(item.first.first, item.second); });
-  throttle_.refill(environment_.ranking.take_recent_commit_latency(),
-                   !transfers_.empty() || std::exchange(has_finished_transfer_, false));
-  for (auto& [key, transfer] : transfers_) {
+  throttle_.refill(
+      environment_.ranking.take_recent_commit_latency(),
+      std::ranges::any_of(transfers_, is_active) || std::exchange(has_finished_transfer_, false));
+  for (auto& [key, transfer] : transfers_ | std::views::filter(is_active)) {
     if (transfer.reader) read_next_chunk(key, transfer);
     if (environment_.context.scheduler.get_time() < transfer.resend_time) continue;
     environment_.context.counters.record("replication.snapshot_chunks_resent");
@@ -35,7 +47,8 @@ void SnapshotSender::tick() {
 
 void SnapshotSender::start_transfer(const ShardReplica& replica, ServerId server) {
   const TransferKey key{server, replica.get_shard()};
-  if (transfers_.size() >= max_snapshot_transfer_count || transfers_.contains(key)) return;
+  if (transfers_.contains(key) || std::ranges::count_if(transfers_, is_active) >= max_snapshot_transfer_count)
+    return;
   environment_.context.counters.record("replication.snapshot_started");
   const std::uint64_t id = environment_.context.random();
   transfers_[key] = {.id = id, .snapshot_id = id, .replica = &replica, .term = replica.get_term()};

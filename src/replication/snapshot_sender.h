@@ -38,6 +38,11 @@ class SnapshotSender {
     TimePoint resend_time = TimePoint::max();
   };
 
+  using Transfers = std::map<TransferKey, Transfer>;
+
+  /// Returns nothing unless this server still leads `server` in the transfer's term.
+  static std::optional<FollowerProgress::Phase> find_phase(ServerId server, const Transfer& transfer);
+  static bool is_active(const Transfers::value_type& item);
   static bool is_needed(ServerId server, const Transfer& transfer);
   void start_transfer(const ShardReplica& replica, ServerId server);
   void resume_transfer(Transfer& transfer, std::uint64_t segment_index);
@@ -47,7 +52,7 @@ class SnapshotSender {
   ReplicaEnvironment& environment_;
   const ShardReplicas& replicas_;
   Store& store_;
-  std::map<TransferKey, Transfer> transfers_;
+  Transfers transfers_;
   SnapshotThrottle throttle_;
   bool has_finished_transfer_ = false;  ///< Since the last tick.
 };

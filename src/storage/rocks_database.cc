@@ -15,6 +15,7 @@
 #include "storage/posix_file.h"
 #include "storage/rocks_tuning.h"
 #include "storage/storage_exception.h"
+#include "storage/store_keys.h"
 
 namespace fieldlock {
 namespace {
@@ -126,7 +127,6 @@ std::string RocksDatabase::make_staging_path() {
 }
 
 void RocksDatabase::ingest_files(const std::vector<std::string>& paths) {
-  wait_for_compaction();
   rocksdb::IngestExternalFileOptions options;
   options.move_files = true;
   options.write_global_seqno = false;
@@ -141,11 +141,18 @@ void RocksDatabase::check_status(const rocksdb::Status& status) const { throw_if
 void RocksDatabase::wait_for_compaction() const {
   // RocksDB's own write stalls do not apply to ingestion.
   constexpr std::chrono::milliseconds poll_interval{10};
-  std::string file_count;
-  while (has_backpressure_ && database_->GetProperty("rocksdb.num-files-at-level0", &file_count) &&
-         std::stoi(file_count) >= max_level0_file_count) {
+  while (has_backpressure_ && count_level0_checkpoints() >= max_level0_file_count)
     std::this_thread::sleep_for(poll_interval);
-  }
+}
+
+// A lookup skips a table of a snapshot by its key range, and a server that catches up receives hundreds. A
+// checkpoint ends with positions, so its range includes nearly every key.
+int RocksDatabase::count_level0_checkpoints() const {
+  rocksdb::ColumnFamilyMetaData metadata;
+  database_->GetColumnFamilyMetaData(&metadata);
+  return static_cast<int>(std::ranges::count_if(metadata.levels.front().files, [](const auto& file) {
+    return file.smallestkey < position_key_prefix && file.largestkey >= position_key_prefix;
+  }));
 }
 
 }  // namespace fieldlock

@@ -34,8 +34,9 @@ class RocksDatabase {
 
   /// Returns a new path for a table file. The next open deletes the file unless it was ingested.
   [[nodiscard]] std::string make_staging_path();
-  /// Moves the files into the database, atomically and durably. Waits first if compaction is behind.
+  /// Moves the files into the database, atomically and durably.
   void ingest_files(const std::vector<std::string>& paths);
+  /// Returns when level 0 has room for another checkpoint.
   void wait_for_compaction() const;
   /// Ends waits for compaction, for a shutdown.
   void disable_backpressure() { has_backpressure_ = false; }
@@ -47,6 +48,8 @@ class RocksDatabase {
   void check_status(const rocksdb::Status& status) const;
 
  private:
+  [[nodiscard]] int count_level0_checkpoints() const;
+
   std::filesystem::path directory_;
   rocksdb::Options options_;
   std::unique_ptr<rocksdb::DB> database_;

@@ -65,8 +65,6 @@ class RocksSnapshotWriter final : public SnapshotWriter {
 
   void install(AppliedPosition position, Action on_installed) override {
     auto replace_state = [database = context_.database, segments = segments_, shard = shard_, position] {
-      // The wait can be long, and staged files would not survive a restart during it.
-      database->wait_for_compaction();
       StagedTables tables{*database, (*segments)->move_to_staging()};
       stage_position(tables, shard, position);
       erase_shard(*database, shard);

@@ -29,7 +29,7 @@ struct RocksStore::State {
   WorkerPool checkpoint_thread{"checkpoint", 1, ThreadRole::background};
   WorkerPool view_threads{"store-view", 4, ThreadRole::background};
   WorkerPool snapshot_read_threads{"snapshot-read", max_snapshot_transfer_count, ThreadRole::background};
-  WorkerPool snapshot_write_thread{"snapshot-write", 1, ThreadRole::background};
+  WorkerPool snapshot_write_thread{"snapshot-write", 1, ThreadRole::worker};
   SnapshotContext snapshot_context{.database = &database,
                                    .read_threads = &snapshot_read_threads,
                                    .write_thread = &snapshot_write_thread,

@@ -79,6 +79,7 @@ void apply_checkpoints(RocksDatabase& database, std::vector<ShardCheckpoint> che
   }
   for (const ShardCheckpoint& checkpoint : checkpoints)
     stage_position(tables, checkpoint.shard, checkpoint.position);
+  database.wait_for_compaction();
   tables.commit();
 }
 
