@@ -24,17 +24,19 @@ rocksdb::BlockBasedTableOptions make_table_options(std::size_t cache_byte_count)
   table.metadata_cache_options.top_level_index_pinning = rocksdb::PinningTier::kAll;
   // Every lookup probes the filters of the small recent files, whose number is bounded.
   table.metadata_cache_options.partition_pinning = rocksdb::PinningTier::kFlushedAndSimilar;
+  // Only the tables of checkpoints are unpartitioned.
+  table.metadata_cache_options.unpartitioned_pinning = rocksdb::PinningTier::kAll;
   return table;
 }
 
 void configure_compaction(rocksdb::Options& options) {
   options.compaction_style = rocksdb::kCompactionStyleUniversal;
-  options.level0_file_num_compaction_trigger = 8;
+  options.level0_file_num_compaction_trigger = 12;
   // Levels hold the large sorted runs, which are then split into files of the target size.
   options.num_levels = 16;
   options.target_file_size_base = 256 * mebibyte;
   options.compaction_options_universal.size_ratio = 20;
-  options.compaction_options_universal.min_merge_width = 4;
+  options.compaction_options_universal.min_merge_width = 6;
   options.compaction_options_universal.max_size_amplification_percent = 400;
   // Small compactions must continue beside one that takes minutes.
   options.max_background_jobs = 4;
@@ -44,6 +46,15 @@ void configure_compaction(rocksdb::Options& options) {
 }
 
 }  // namespace
+
+rocksdb::Options make_checkpoint_options(rocksdb::Options options) {
+  rocksdb::BlockBasedTableOptions table =
+      *options.table_factory->GetOptions<rocksdb::BlockBasedTableOptions>();
+  table.index_type = rocksdb::BlockBasedTableOptions::kBinarySearch;
+  table.partition_filters = false;
+  options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table));
+  return options;
+}
 
 rocksdb::Options make_rocks_options(std::size_t cache_byte_count) {
   static const std::unique_ptr<rocksdb::Env> environment =

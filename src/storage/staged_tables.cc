@@ -3,6 +3,7 @@
 #include <filesystem>
 #include <system_error>
 
+#include "storage/rocks_tuning.h"
 #include "storage/store_keys.h"
 
 namespace fieldlock {
@@ -39,10 +40,10 @@ void StagedTables::commit() {
 }
 
 rocksdb::SstFileWriter& StagedTables::get_writer() {
-  const rocksdb::Options& options = database_->get_options();
   // A writer holds its file's index and filter in memory.
-  if (writer_ && writer_->FileSize() >= options.target_file_size_base) finish_file();
+  if (writer_ && writer_->FileSize() >= database_->get_options().target_file_size_base) finish_file();
   if (!writer_) {
+    const rocksdb::Options options = make_checkpoint_options(database_->get_options());
     // The page cache keeps the file, so that try_get finds the newest keys.
     writer_ =
         std::make_unique<rocksdb::SstFileWriter>(rocksdb::EnvOptions{options}, options,
