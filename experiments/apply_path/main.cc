@@ -133,6 +133,7 @@ void measure_apply(PublishWorkload& workload, std::uint64_t total_file_count,
                    std::uint64_t checkpoint_file_count,
                    const std::function<void(const Checkpoints&)>& apply) {
   double generation_us = 0;
+  const double start_us = read_clock_us(CLOCK_THREAD_CPUTIME_ID);
   double payload_byte_count = 0;
   while (workload.get_file_count() < total_file_count) {
     generation_us -= read_clock_us(CLOCK_THREAD_CPUTIME_ID);
@@ -146,6 +147,8 @@ void measure_apply(PublishWorkload& workload, std::uint64_t total_file_count,
   }
   wait_until_idle();
   const auto file_count = static_cast<double>(workload.get_file_count());
+  fmt::print("checkpoint_us={:.2f} ",
+             (read_clock_us(CLOCK_THREAD_CPUTIME_ID) - start_us - generation_us) / file_count);
   fmt::print(
       "per file: cpu_us={:.2f} written_bytes={:.0f} payload_bytes={:.0f} raw_bytes={:.0f} changes={:.1f}\n",
       (read_clock_us(CLOCK_PROCESS_CPUTIME_ID) - generation_us) / file_count,
@@ -166,7 +169,7 @@ void run_experiment(const std::vector<std::string>& arguments) {
                                        std::stoull(arguments[5]));
   if (mode == "ingest") {
     RocksDatabase database{arguments[1], options};
-    measure([&](const Checkpoints& checkpoints) { apply_checkpoints(database, checkpoints); });
+    measure([&](Checkpoints checkpoints) { apply_checkpoints(database, checkpoints); });
     measure_absent_lookups(database, workload);
     return;
   }

@@ -104,7 +104,7 @@ class PublishWorkload {
     return builder_.finish();
   }
 
-  std::mt19937_64 random_{std::random_device{}()};
+  std::mt19937_64 random_{1};
   ChangeBatchBuilder builder_;
   std::array<std::uint64_t, shard_count> inode_counts_{};
   std::array<std::vector<std::string>, shard_count> pending_results_;

@@ -86,10 +86,16 @@ void RocksStore::scan(ShardId shard, std::string begin, std::string end, std::si
 }
 
 void RocksStore::write_checkpoint(std::vector<ShardCheckpoint> checkpoints, Action on_durable) {
-  auto apply = [&database = state_->database, checkpoints = std::move(checkpoints)]() mutable {
-    apply_checkpoints(database, std::move(checkpoints));
+  auto shared = std::make_shared<std::vector<ShardCheckpoint>>(std::move(checkpoints));
+  // `on_durable` compacts the logs. The last references to their payloads must outlast it, so that the
+  // checkpoint thread frees them and not the event loop.
+  auto finish = [&thread = state_->checkpoint_thread, shared, on_durable = std::move(on_durable)]() mutable {
+    on_durable();
+    thread.submit([shared = std::move(shared)] { shared->clear(); });
   };
-  state_->dispatcher.dispatch(state_->checkpoint_thread, std::move(apply), std::move(on_durable));
+  state_->dispatcher.dispatch(
+      state_->checkpoint_thread,
+      [&database = state_->database, shared] { apply_checkpoints(database, *shared); }, std::move(finish));
 }
 
 void RocksStore::open_snapshot_reader(

@@ -69,7 +69,7 @@ void stage_position(StagedTables& tables, ShardId shard, const AppliedPosition& 
   tables.put(make_position_key(shard), encode(position));
 }
 
-void apply_checkpoints(RocksDatabase& database, std::vector<ShardCheckpoint> checkpoints) {
+void apply_checkpoints(RocksDatabase& database, std::span<ShardCheckpoint> checkpoints) {
   std::ranges::sort(checkpoints, {}, &ShardCheckpoint::shard);
   StagedTables tables{database};
   for (const ShardCheckpoint& checkpoint : checkpoints) {

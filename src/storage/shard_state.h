@@ -2,7 +2,7 @@
 
 // Blocking operations on the shards in a database. Each throws on failure.
 
-#include <vector>
+#include <span>
 
 #include "storage/rocks_database.h"
 #include "storage/staged_tables.h"
@@ -20,8 +20,8 @@ namespace fieldlock {
 /// Positions sort after all data keys, in the order of shards.
 void stage_position(StagedTables& tables, ShardId shard, const AppliedPosition& position);
 
-/// Applies all of `checkpoints` atomically.
-void apply_checkpoints(RocksDatabase& database, std::vector<ShardCheckpoint> checkpoints);
+/// Sorts `checkpoints` by shard, and applies them atomically.
+void apply_checkpoints(RocksDatabase& database, std::span<ShardCheckpoint> checkpoints);
 
 /// Atomically deletes a shard's keys and position.
 void erase_shard(RocksDatabase& database, ShardId shard);
