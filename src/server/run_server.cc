@@ -4,6 +4,7 @@
 #include <sys/signalfd.h>
 
 #include <csignal>
+#include <thread>
 
 #include "base/check.h"
 #include "base/thread_placement.h"
@@ -56,6 +57,14 @@ OrError<ListeningSockets> open_listening_sockets(const ServerConfig& config) {
   return ListeningSockets{std::move(*client), std::move(*peer), std::move(*metrics)};
 }
 
+/// A killed predecessor can release its lock before its ports.
+OrError<ListeningSockets> wait_for_listening_sockets(const ServerConfig& config) {
+  for (const TimePoint deadline = BootClock::now() + 1s;; std::this_thread::sleep_for(20ms)) {
+    auto sockets = open_listening_sockets(config);
+    if (sockets || BootClock::now() >= deadline) return sockets;
+  }
+}
+
 OrError<> run_node(const ServerConfig& config, const StoredMap& stored_map, const TlsContext& tls,
                    ListeningSockets sockets, const DataDirectory& data_directory, Action on_reload) {
   set_up_thread_placement(config);
@@ -93,7 +102,7 @@ OrError<> run_server(const std::filesystem::path& config_path) {
   if (auto vacant = wait_for_unlocked_directory(directory); !vacant) return vacant;
   const auto cluster_map = read_current_map(directory, config->cluster_map);
   if (!cluster_map) return std::unexpected(cluster_map.error());
-  auto sockets = open_listening_sockets(*config);
+  auto sockets = wait_for_listening_sockets(*config);
   if (!sockets) return std::unexpected(sockets.error());
   auto data_directory = DataDirectory::lock_directory(directory / config->data_directory, *config);
   if (!data_directory) return std::unexpected(data_directory.error());
