@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <array>
+#include <span>
 
 namespace fieldlock {
 namespace {
@@ -22,13 +23,17 @@ constexpr std::size_t sweep_key_count = 1024;
 constexpr Duration free_admission_cost = 2ms;
 constexpr Duration free_admission_burst = 1s;
 constexpr std::size_t recent_read_count = 8192;
+/// A key replaces a random one of this many recent reads. With one slot per key, two keys that share it and
+/// are read in turn would never be granted.
+constexpr std::size_t recent_read_set_size = 4;
 
-/// Returns the index of `key` among the recent reads, and its tag.
+/// Returns the first index of the set of `key` among the recent reads, and its tag.
 std::pair<std::size_t, std::uint32_t> hash_read(const GrantKey& key) {
   const std::array<std::uint64_t, 3> fields{std::to_underlying(key.inode), std::to_underlying(key.group),
                                             key.name_hash};
   const std::uint64_t hash = XXH3_64bits(fields.data(), sizeof(fields));
-  return {hash % recent_read_count, static_cast<std::uint32_t>(hash >> 32U)};
+  return {hash % (recent_read_count / recent_read_set_size) * recent_read_set_size,
+          static_cast<std::uint32_t>(hash >> 32U)};
 }
 
 bool is_recall_in_progress(SimpleLockState state) {
@@ -53,12 +58,19 @@ bool GrantTable::admit(const GrantKey& key, bool is_absent_name) {
   }
   const auto [index, tag] = hash_read(key);
   recent_read_tags_.resize(recent_read_count);
-  return std::exchange(recent_read_tags_[index], tag) == tag;
+  if (is_recent_read(index, tag)) return true;
+  recent_read_tags_[index + (context_.random() % recent_read_set_size)] = tag;
+  return false;
+}
+
+bool GrantTable::is_recent_read(std::size_t index, std::uint32_t tag) const {
+  return !recent_read_tags_.empty() &&
+         std::ranges::count(std::span{recent_read_tags_}.subspan(index, recent_read_set_size), tag) != 0;
 }
 
 bool GrantTable::is_popular(const GrantKey& key) const {
   const auto [index, tag] = hash_read(key);
-  return locks_.contains(key) || (index < recent_read_tags_.size() && recent_read_tags_[index] == tag);
+  return locks_.contains(key) || is_recent_read(index, tag);
 }
 
 GrantTable::SimpleLock& GrantTable::get_lock(const GrantKey& key) {

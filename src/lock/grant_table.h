@@ -102,6 +102,7 @@ class GrantTable : private HolderLeases::Listener {
   void refresh(SimpleLock& lock) const;
   /// Sends the recalls that the state calls for, and moves on when none is outstanding.
   void advance_recall(const GrantKey& key, SimpleLock& lock);
+  [[nodiscard]] bool is_recent_read(std::size_t index, std::uint32_t tag) const;
   SimpleLock& get_lock(const GrantKey& key);
   /// Visits the next keys, erases the unused ones, and evicts while the table is over its limit.
   void sweep();

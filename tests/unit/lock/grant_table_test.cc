@@ -68,6 +68,15 @@ TEST_F(GrantRecoveryTest, WritesResumeOnceEveryServerHasReasserted) {
   EXPECT_TRUE(grants.needs_recall(key));
 }
 
+TEST_F(GrantRecallTest, AbsentNamesThatAreReadInTurnAreAllAdmitted) {
+  std::vector<GrantKey> names;
+  while (names.size() < 2000) names.push_back(GrantKey::for_name(InodeId{7}, names.size()));
+  const auto admit = [&](const GrantKey& name) { return grants.admit(name, true); };
+  EXPECT_EQ(std::erase_if(names, admit), 0);
+  for (int round = 0; round < 12; ++round) std::erase_if(names, admit);
+  EXPECT_EQ(names.size(), 0);
+}
+
 TEST_F(GrantRecoveryTest, ASilentServerDelaysWritesUntilTheInheritedLeaseEnds) {
   receive(local_peer, Reassertion{});
   leases.receive(remote_peer, {ShardId{}, Term{1}, Reassertion{}});
