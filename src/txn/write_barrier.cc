@@ -7,6 +7,10 @@
 namespace fieldlock {
 namespace {
 
+/// Covers the round trips between the end of a writer's wait and its write, which may come from another
+/// shard.
+constexpr Duration reservation_duration = 250ms;
+
 bool concerns_explicit_locks(const LockRequest& request) {
   return request.intent != LockIntent::none && request.key.get_group() != Groups::none;
 }
@@ -113,7 +117,8 @@ Task<> WriteBarrier::wait_for_explicit_locks(ClientId client, InodeId inode, std
   QueuePosition position{*this, inode, groups};
   std::optional<TimePoint> deadline;
   Workspace workspace{space_};
-  while (true) {
+  const bool is_write = locks.front().intent >= LockIntent::write;
+  for (bool has_waited = false;; has_waited = true) {
     bool is_own_lock = false;
     const bool has_conflict = co_await compute_with_rows(workspace, [&](Workspace& rows) {
       const std::optional<InodeRow> row = rows.read_inode(inode);
@@ -127,14 +132,19 @@ Task<> WriteBarrier::wait_for_explicit_locks(ClientId client, InodeId inode, std
       return true;
     });
     // A holder's writes do not queue behind those who wait for its lock.
-    const bool is_holder_write = is_own_lock && locks.front().intent >= LockIntent::write;
-    if (!has_conflict && (position.is_first() || is_holder_write)) co_return;
-    if (position.is_first() && !deadline) {
+    const bool is_holder_write = is_own_lock && is_write;
+    const bool is_first = position.is_first() && (is_write || !is_reserved(inode, groups));
+    if (!has_conflict && (is_first || is_holder_write)) {
+      if (is_write && has_waited) reserve_groups(inode, groups);
+      co_return;
+    }
+    if (is_first && !deadline) {
       deadline = context_.scheduler.get_time() + add_drift(context_.cluster_map.lease_duration);
     }
     if (deadline && context_.scheduler.get_time() >= *deadline) {
       context_.counters.record("recall.explicit_lock_expired");
       workspace.commit();
+      if (is_write) reserve_groups(inode, groups);
       co_return;
     }
     const Future<> wakeup = position.wait();
@@ -144,17 +154,38 @@ Task<> WriteBarrier::wait_for_explicit_locks(ClientId client, InodeId inode, std
   }
 }
 
+void WriteBarrier::reserve_groups(InodeId inode, Groups groups) {
+  context_.counters.record("recall.groups_reserved");
+  Reservation& reservation = reservations_[inode];
+  reservation.groups = reservation.groups | groups;
+  reservation.timeout = {context_.scheduler, reservation_duration,
+                         [this, inode] { release_reservation(inode); }};
+}
+
+bool WriteBarrier::is_reserved(InodeId inode, Groups groups) const {
+  const auto reservation = reservations_.find(inode);
+  return reservation != reservations_.end() && has_any(reservation->second.groups, groups);
+}
+
+void WriteBarrier::release_reservation(InodeId inode) {
+  reservations_.erase(inode);
+  notify_waiters(inode);
+}
+
 bool WriteBarrier::has_earlier_waiters(std::span<const LockRequest> locks) const {
-  return !queues_.empty() && std::ranges::any_of(locks, [&](const LockRequest& request) {
+  if (queues_.empty() && reservations_.empty()) return false;
+  return std::ranges::any_of(locks, [&](const LockRequest& request) {
     return concerns_explicit_locks(request) && request.intent < LockIntent::write &&
-           queues_.contains(request.key.inode);
+           (queues_.contains(request.key.inode) || reservations_.contains(request.key.inode));
   });
 }
 
 void WriteBarrier::record_writes(std::span<const LockRequest> locks) {
   for (const LockRequest& request : locks) {
     if (const auto key = request.get_written_key()) grants_.record_write(*key);
-    if (request.key.kind == LockKey::Kind::inode) notify_waiters(request.key.inode);
+    if (request.key.kind != LockKey::Kind::inode) continue;
+    if (is_reserved(request.key.inode, request.key.get_group())) reservations_.erase(request.key.inode);
+    notify_waiters(request.key.inode);
   }
 }
 

@@ -33,7 +33,8 @@ class WriteBarrier {
                                 std::span<const LockRequest> locks) const;
 
   /// Recalls the grants that conflict with `locks`, suspends new ones, and waits in FIFO order for
-  /// conflicting explicit locks, which it breaks after one lease.
+  /// conflicting explicit locks, which it breaks after one lease. Lockers that queued behind a writer stay
+  /// behind it while its transaction returns with the write.
   Task<> clear(ClientId client, std::vector<LockRequest> locks);
 
   /// Follows the change that `locks` protected.
@@ -47,16 +48,25 @@ class WriteBarrier {
     Groups groups = Groups::none;
     WaitQueue wakeups;
   };
+  /// Keeps lockers away from groups that a writer has waited for, until its write or the timeout.
+  struct Reservation {
+    Groups groups = Groups::none;
+    Timer timeout;
+  };
   /// A position in the FIFO queue of one inode's explicit locks.
   class QueuePosition;
 
   void notify_waiters(InodeId inode);
+  void reserve_groups(InodeId inode, Groups groups);
+  [[nodiscard]] bool is_reserved(InodeId inode, Groups groups) const;
+  void release_reservation(InodeId inode);
   Task<> wait_for_explicit_locks(ClientId client, InodeId inode, std::vector<LockRequest> locks);
 
   ServerContext context_;
   ShardNamespace& space_;
   GrantTable& grants_;
   std::map<InodeId, std::list<Waiter>> queues_;
+  std::map<InodeId, Reservation> reservations_;
   IntrusiveList<Wait, &Wait::hook> waits_;
 };
 

@@ -1,0 +1,65 @@
+#include <gtest/gtest.h>
+
+#include "txn/write_barrier.h"
+#include "unit/lock/test_server.h"
+#include "unit/shard/test_shard.h"
+
+namespace fieldlock {
+namespace {
+
+/// A writer and then a locker wait for an explicit lock, which its holder releases.
+class LockFairnessTest : public testing::Test {
+ protected:
+  LockFairnessTest() { grants.get_leases().start_recovery({}); }
+
+  void SetUp() override {
+    store_holds({{ClientId{1}, Groups::link, true}});
+    writer.emplace(barrier.clear(ClientId{2}, write_locks));
+    server.scheduler.advance(1ms);
+    locker.emplace(barrier.clear(ClientId{3}, explicit_locks));
+    server.scheduler.advance(1ms);
+    ASSERT_FALSE(writer->is_finished());
+    store_holds({});
+    barrier.record_writes(std::vector<LockRequest>{{key, LockMode::exclusive}});
+    server.scheduler.advance(10ms);
+    ASSERT_TRUE(writer->is_finished());
+  }
+
+  void store_holds(std::vector<ExplicitHold> holds) {
+    Workspace workspace{shard.space};
+    workspace.put_holds(key.inode, {}, std::move(holds));
+    workspace.commit();
+  }
+
+  TestServer server{{}};
+  TestShard shard{server.scheduler, server.cluster_map, ShardId{0}};
+  GrantTable grants{server.context, ShardId{0}, shard.log, 100};
+  WriteBarrier barrier{server.context, shard.space, grants};
+  const LockKey key = LockKey::for_group(InodeId{10}, Groups::link);
+  const std::vector<LockRequest> write_locks{{key, LockMode::exclusive, LockIntent::write}};
+  const std::vector<LockRequest> explicit_locks{{key, LockMode::exclusive, LockIntent::hold_exclusive}};
+  std::optional<StartedTask<void>> writer;
+  std::optional<StartedTask<void>> locker;
+};
+
+TEST_F(LockFairnessTest, ALockerStaysBehindAWriterUntilItsWriteArrives) {
+  EXPECT_FALSE(locker->is_finished());
+  barrier.record_writes(write_locks);
+  server.scheduler.advance();
+  EXPECT_TRUE(locker->is_finished());
+}
+
+TEST_F(LockFairnessTest, ANewLockerQueuesBehindAWriterThatNoLongerWaits) {
+  locker.reset();
+  EXPECT_TRUE(barrier.has_earlier_waiters(explicit_locks));
+  barrier.record_writes(write_locks);
+  EXPECT_FALSE(barrier.has_earlier_waiters(explicit_locks));
+}
+
+TEST_F(LockFairnessTest, ALockerProceedsIfTheWriteNeverArrives) {
+  server.scheduler.advance(250ms);
+  EXPECT_TRUE(locker->is_finished());
+}
+
+}  // namespace
+}  // namespace fieldlock
