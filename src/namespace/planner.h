@@ -26,6 +26,8 @@ class PlanInputs {  // NOLINT(cppcoreguidelines-special-member-functions)
   virtual ~PlanInputs() = default;
   /// Returns the last known answer to `query`. Else the transaction fetches it, unless there is a guess.
   [[nodiscard]] virtual const std::string* find_fact(ShardId shard, const Query& query, bool has_guess) = 0;
+  /// Returns the parent that an earlier transaction found for `directory`, as a guess for a ParentQuery.
+  [[nodiscard]] virtual std::optional<InodeId> find_parent_guess(InodeId directory) const = 0;
   /// Returns the shard that should own the name; the transaction fetches the layout if it is unknown.
   [[nodiscard]] virtual std::optional<ShardId> find_name_shard(InodeId directory,
                                                                std::uint64_t name_hash) = 0;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
 #include <set>
@@ -41,6 +42,8 @@ class Coordinator {
   OwnershipReplicas& replicas;
   ShardNamespace& space;
   WriteBarrier& barrier;
+  /// The last known parents of directories. Without them, a move needs a round trip for each ancestor.
+  absl::flat_hash_map<InodeId, InodeId> parent_guesses;
 
  private:
   Task<> deliver_commit(TransactionId id, std::vector<ShardId> participants, LogIndex index);

@@ -7,6 +7,7 @@ namespace {
 
 /// Between fetches of a layout whose change has not reached all of its shards.
 constexpr Duration layout_retry_delay = 2ms;
+constexpr std::size_t max_parent_guess_count = 16'384;
 
 }  // namespace
 
@@ -20,8 +21,17 @@ const std::string* RemoteInputs::find_fact(ShardId shard, const Query& query, bo
 
 void RemoteInputs::learn(ShardId shard, const std::vector<Query>& queries, Facts facts) {
   for (std::size_t index = 0; index < facts.values.size(); ++index) {
+    if (const auto* query = std::get_if<ParentQuery>(&queries.at(index))) {
+      if (coordinator_.parent_guesses.size() >= max_parent_guess_count) coordinator_.parent_guesses.clear();
+      coordinator_.parent_guesses[query->directory] = decode_row<InodeId>(facts.values[index]);
+    }
     facts_[{shard, encode(queries.at(index))}] = std::move(facts.values[index]);
   }
+}
+
+std::optional<InodeId> RemoteInputs::find_parent_guess(InodeId directory) const {
+  const auto guess = coordinator_.parent_guesses.find(directory);
+  return guess != coordinator_.parent_guesses.end() ? std::optional{guess->second} : std::nullopt;
 }
 
 std::optional<ShardId> RemoteInputs::find_name_shard(InodeId directory, std::uint64_t name_hash) {

@@ -17,6 +17,7 @@ class RemoteInputs : public PlanInputs {
   explicit RemoteInputs(Coordinator& coordinator) : coordinator_(coordinator) {}
 
   const std::string* find_fact(ShardId shard, const Query& query, bool has_guess) override;
+  [[nodiscard]] std::optional<InodeId> find_parent_guess(InodeId directory) const override;
   std::optional<ShardId> find_name_shard(InodeId directory, std::uint64_t name_hash) override;
   void invalidate_layout(InodeId directory) override;
   ReplicaLookup find_ownership_replica(InodeId directory) override;

@@ -18,7 +18,8 @@ bool is_within(Planner& plan, InodeId directory, InodeId ancestor) {
   while (directory != ancestor) {
     if (directory == root_inode || directory == InodeId{} || !visited.insert(directory).second) return false;
     plan.lock(LockKey::for_group(directory, Groups::link), LockMode::shared);
-    directory = plan.read(get_home_shard(directory), ParentQuery{directory});
+    directory = plan.read(get_home_shard(directory), ParentQuery{directory},
+                          plan.get_inputs().find_parent_guess(directory));
   }
   return true;
 }

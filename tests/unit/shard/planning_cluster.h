@@ -69,6 +69,7 @@ class PlanningCluster : public PlanInputs {
   std::optional<ShardId> find_name_shard(InodeId directory, std::uint64_t name_hash) override {
     return read_fact(directory, LayoutQuery{directory}).find_fragment(name_hash).shard;
   }
+  [[nodiscard]] std::optional<InodeId> find_parent_guess(InodeId /*directory*/) const override { return {}; }
   void invalidate_layout(InodeId /*directory*/) override { abort_with_message("find_name_shard is exact"); }
   void require_exact_ownership() override {}
   ReplicaLookup find_ownership_replica(InodeId directory) override {
