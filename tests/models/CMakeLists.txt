@@ -22,6 +22,12 @@ add_broken_variants(leases no_stale_client_cache NO_WAIT_AFTER_FAILOVER GRANT_UN
   SKIP_REVOKE UNNESTED_CLIENT_LEASE RENEW_PAST_REVOKE OMIT_REVOKED_KEYS FORGET_EARLIER_INCARNATION)
 add_broken_variants(leases lost_recall_ends_within_a_lease RENEW_PAST_RECALL)
 
+add_model_test(lower_bound verified)
+add_broken_variants(lower_bound lower_bound_holds NARROW_ON_CHOWN FORGET_LOWER_BOUND SURVIVE_ANY_CHMOD
+  RECORD_JOINED_PERMISSIONS WRITE_AFTER_ANY_FENCE OMIT_BOUND_FROM_REASSERTION)
+add_broken_variants(lower_bound replica_is_current READ_BOUND_AS_VALUE)
+add_broken_variants(lower_bound fence_admits_its_writer NO_SECOND_FENCE)
+
 add_model_test(totals verified)
 add_model_test(totals verified GATHER)
 add_broken_variants(totals totals_are_exact
