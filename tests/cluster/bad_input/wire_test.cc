@@ -77,7 +77,7 @@ TEST_F(WireTest, RejectsACertificateOfTheWrongRole) {
   send_frames(client.credentials, read_config(0).peer_listen_address, {"frame"});
   EXPECT_TRUE(wait_for_log(R"(refused a peer: its certificate names "admin")"));
   send_frames(read_config(1).credentials, client.servers[0], {"frame"});
-  EXPECT_TRUE(wait_for_log("is not a client's"));
+  EXPECT_TRUE(wait_for_log(R"(the certificate "server-1" is not a client's)"));
 }
 
 TEST_F(WireTest, ReportsACertificateOfAnotherCluster) {

@@ -81,6 +81,7 @@ TEST_F(ConfigTest, NamesABadValue) {
   EXPECT_THAT(get_error("f{16}", "0x1"), HasSubstr("name_hash_seed must have"));
   EXPECT_THAT(get_error("tolerance = 1", "tolerance = 2"), HasSubstr("failure_tolerance is 2"));
   EXPECT_THAT(get_error("shard_count = 12", "shard_count = 2"), HasSubstr("shard_count is 2"));
+  EXPECT_THAT(get_error("shard_count = [0-9]+", "shard_count = 4097"), HasSubstr("from 1 to 4096"));
 }
 
 TEST_F(ConfigTest, ReportsAnUnreadableFile) {

@@ -206,6 +206,25 @@ TEST_F(ShardStateTest, ANewLeaderReplaysTheLogOverTheStore) {
   EXPECT_EQ(successor.find("logged")->get_value(), "3");
 }
 
+TEST_F(ShardStateTest, ANewLeadersScanIncludesTheReplayedLog) {
+  state.write("E-erased", "1");
+  state.write("E-kept", "2");
+  shard.write_checkpoint();
+  state.write("E-erased", std::nullopt);
+  state.write("E-logged", "3");
+  shard.commit();
+
+  ShardState successor{scheduler, shard.store, ShardId{}, shard.log, {.scanned_prefixes = "E"}};
+  const StartedTask replay{successor.replay_log("e")};
+  scheduler.advance(10ms);
+  ASSERT_TRUE(replay.is_finished());
+  const StartedTask scan{successor.scan_all("E", "F")};
+  scheduler.advance(10ms);
+  Rows rows;
+  for (const auto& [key, value] : scan.get_result()) rows.emplace(key, value);
+  EXPECT_EQ(rows, (Rows{{"E-kept", "2"}, {"E-logged", "3"}}));
+}
+
 TEST_F(ShardStateTest, ABatchSeesItsOwnWritesAndTracksTheEntriesThatItRead) {
   state.write("a", encode(std::uint32_t{1}));
   RowBatch batch{state};

@@ -164,15 +164,16 @@ TEST_F(RocksSnapshotTest, InstallsSeveralFiles) {
 
 TEST_F(RocksSnapshotTest, DestroyedWriterCancelsItsCallbackAndChangesNothing) {
   bool has_run = false;
-  get_store().open_snapshot_writer(shard, snapshot_id)->write_chunk(read_chunk(*open_reader(shard)), [&] {
-    has_run = true;
-  });
+  // The chunk differs from the later state, so that applying it would be visible.
+  const SharedBytes chunk = read_chunk(*open_reader(shard));
+  const Pairs pairs = extend_shard(10);
+  get_store().open_snapshot_writer(shard, snapshot_id)->write_chunk(chunk, [&] { has_run = true; });
   wait_for_action()();
   EXPECT_FALSE(has_run);
   EXPECT_EQ(count_segments(*get_store().open_snapshot_writer(shard, snapshot_id)), 0);
-  EXPECT_EQ(open_reader(shard)->get_position().index, 1);
+  EXPECT_EQ(open_reader(shard)->get_position().index, 8);
   EXPECT_TRUE(std::filesystem::is_empty(get_directory() / "staging"));
-  expect_state_after_restart(1, make_old_pairs());
+  expect_state_after_restart(8, pairs);
 }
 
 TEST_F(RocksSnapshotTest, DestroyedReaderCancelsItsCallback) {
