@@ -37,11 +37,11 @@ Task<> LocalCut::open_view(ShardId shard) {
 }
 
 bool LocalCut::is_abandoned() const {
-  return !is_sealed_ && environment_.context.scheduler.get_time() > open_time_ + max_unsealed_duration;
+  return !is_sealed() && environment_.context.scheduler.get_time() > open_time_ + max_unsealed_duration;
 }
 
 void LocalCut::retain_entries() {
-  if (is_sealed_) return;
+  if (is_sealed()) return;
   for (auto next = replicas_.begin(); next != replicas_.end();) {
     auto& [shard, pinned] = *next;
     const ShardReplica* replica = environment_.find_replica(shard);
@@ -122,13 +122,17 @@ Task<MaintenanceResult> LocalCut::handle(SealCutRequest request) {
   const auto is_behind = [&](const auto& element) {
     return element.second.get_last_index() < request.positions[std::to_underlying(element.first)].index;
   };
-  while (!is_sealed_ && scheduler.get_time() < deadline && std::ranges::any_of(replicas_, is_behind))
+  while (!is_sealed() && scheduler.get_time() < deadline && std::ranges::any_of(replicas_, is_behind))
     co_await sleep_for(scheduler, MaintenanceEnvironment::poll_interval);
-  if (!std::exchange(is_sealed_, true)) {
+  if (!is_sealed()) {
     for (auto& [shard, pinned] : replicas_) pinned.seal(request.positions[std::to_underlying(shard)]);
     std::erase_if(replicas_, [](const auto& element) { return !element.second.image; });
+    positions_ = request.positions;
     environment_.context.counters.record("maintenance.cut_sealed");
   }
+  // The request of an earlier attempt can arrive late, on a connection that the client has given up.
+  if (request.positions != positions_)
+    co_return MaintenanceResult{Status::stale, "the cut was sealed at other positions"};
   SealCutRequest::Result shards;
   for (const auto& [shard, pinned] : replicas_) shards.push_back(shard);
   co_return make_reply(shards);
@@ -141,7 +145,7 @@ Task<MaintenanceResult> LocalCut::handle(AnnotateCutRequest request) {
 
 Task<MaintenanceResult> LocalCut::handle(ImageRequest request) {
   const auto pinned = replicas_.find(request.shard);
-  if (!is_sealed_ || pinned == replicas_.end()) {
+  if (!is_sealed() || pinned == replicas_.end()) {
     co_return MaintenanceResult{Status::not_found, fmt::format("the cut has no image of shard {}",
                                                                std::to_underlying(request.shard))};
   }

@@ -42,6 +42,7 @@ class LocalCut {
     void seal(const CutPosition& position);
   };
 
+  [[nodiscard]] bool is_sealed() const { return !positions_.empty(); }
   Task<> open_view(ShardId shard);
   void end_pause();
   [[nodiscard]] LeaderPositions collect_leader_positions() const;
@@ -51,7 +52,7 @@ class LocalCut {
   std::shared_ptr<const CutNotes> notes_ = std::make_shared<CutNotes>();
   std::map<ShardId, PinnedReplica> replicas_;
   TimePoint open_time_;
-  bool is_sealed_ = false;
+  std::vector<CutPosition> positions_;
   std::optional<TimePoint> pause_start_time_;
   Duration pause_duration_{};
   Timer pause_timer_;

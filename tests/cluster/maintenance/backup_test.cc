@@ -187,5 +187,15 @@ TEST_F(BackupTest, RefusesAClusterThatIsNotEmptyAndAFileThatExistsOrIsTruncated)
   EXPECT_EQ(get_result_status(client.call(Stat{"/f"})), Status::not_found);
 }
 
+TEST_F(BackupTest, NeedsAnAdminCertificate) {
+  const std::string config_path = source.get_temporary_directory() / "node.toml";
+  const CommandResult issued =
+      source.run_cli({"certificate", "issue", "--directory", source.get_cluster_directory(), "--role",
+                      "compute-node", "--name", "node", "--output", config_path});
+  ASSERT_EQ(issued.exit_code, 0) << issued.standard_error;
+  expect_failure(source, {"backup", "--config", config_path, backup_path}, "needs an admin certificate");
+  EXPECT_FALSE(std::filesystem::exists(backup_path));
+}
+
 }  // namespace
 }  // namespace fieldlock

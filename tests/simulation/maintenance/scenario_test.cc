@@ -74,6 +74,19 @@ TEST_F(MaintenanceScenarioTest, ABackupSurvivesTheCrashOfALeaderAtEachStep) {
   }
 }
 
+TEST_F(MaintenanceScenarioTest, ASealedCutRefusesOtherPositions) {
+  const auto status = source.run_command<Status>([](MaintenanceSession& session) -> Task<OrError<Status>> {
+    SealCutRequest seal{CutId{1}, std::vector<CutPosition>(3)};
+    const std::vector servers{ServerId{0}};
+    co_await session.broadcast(servers, OpenCutRequest{seal.cut});
+    EXPECT_TRUE((co_await session.broadcast(servers, seal)).front());
+    ++seal.positions.front().index;
+    const auto result = (co_await session.broadcast(servers, seal)).front();
+    co_return result ? Status::ok : result.error().status;
+  });
+  EXPECT_EQ(status.value(), Status::stale);
+}
+
 TEST_F(MaintenanceScenarioTest, AnInterruptedRestoreShowsNoPartialTreeAndContinues) {
   const std::string backup = source.run_backup().value();
   target.crash_operator_at("maintenance.load_started", 3);
