@@ -153,8 +153,8 @@ TEST_F(BackupTest, RestoresIntoFewerShardsOnlyWithRenumbering) {
 
 TEST_F(BackupTest, ABackupDuringARenameStormRestoresAWholeTreeWithExactTotals) {
   ChildProcess bench{{get_executable_path("fieldlock-bench"), "--config", source.get_client_config_path(),
-                      "--workload", WORKLOAD_DIRECTORY "/rename-storm.toml", "--sessions", "50", "--duration",
-                      "600"}};
+                      "--workload", fmt::format("{}/rename-storm.toml", WORKLOAD_DIRECTORY), "--sessions",
+                      "50", "--duration", "600"}};
   ASSERT_TRUE(bench.wait_for_error_output("   2 s ", 600s));
   require_condition("a scrub meets a decided transaction", [&] {
     const nlohmann::json report = run_complete_scrub(source);

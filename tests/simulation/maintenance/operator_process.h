@@ -22,6 +22,8 @@ class OperatorProcess final : public Process, public ClientEndpoint, private Cli
     deliver([this] { tasks_.spawn(job_(*session_)); });
   }
 
+  [[nodiscard]] Network::Host get_host() const { return host_; }
+
   /// The servers are not told, as after a power loss.
   void crash() {
     tasks_.cancel_all();

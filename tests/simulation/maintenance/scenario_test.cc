@@ -74,6 +74,25 @@ TEST_F(MaintenanceScenarioTest, ABackupSurvivesTheCrashOfALeaderAtEachStep) {
   }
 }
 
+TEST_F(MaintenanceScenarioTest, ACutStartsAgainIfAServerWritesBeforeItsSecondReport) {
+  constexpr std::uint64_t new_directory_count = 12;
+  source.world.run_for(5s);
+  ClientProcess& client = source.clients.front();
+  bool is_first_attempt = true;
+  source.servers[2].set_probe_observer([&](ServerProcess& /*server*/, std::string_view name) {
+    if (name != "maintenance.pause_started" || !std::exchange(is_first_attempt, false)) return;
+    source.network.block(source.operator_process->get_host(), 2);
+    source.world.schedule(1s, [&] { source.network.heal(); });
+    client.run_after(200ms, [&] {
+      for (std::uint64_t index = 0; index < new_directory_count; ++index)
+        client.execute(Mkdir{fmt::format("/{}", index)}, {}, [](const HistoryRecord& /*record*/) {});
+    });
+  });
+  const ScrubReport report = source.run_scrub().value();
+  EXPECT_THAT(OperatedCluster::get_kinds(report), testing::IsEmpty());
+  EXPECT_EQ(report.totals.subdirectory_count, tree_totals.subdirectory_count + new_directory_count);
+}
+
 TEST_F(MaintenanceScenarioTest, ASealedCutRefusesOtherPositions) {
   const auto status = source.run_command<Status>([](MaintenanceSession& session) -> Task<OrError<Status>> {
     SealCutRequest seal{CutId{1}, std::vector<CutPosition>(3)};
