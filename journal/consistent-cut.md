@@ -54,8 +54,8 @@ tree, so a marker row keeps each shard from serving until a new term.
 
 Names are always rehashed, so any new cluster works. The source's seed only keeps names beside their inodes; it did not
 speed up the load (22 s with it, 20 s without, at 10 million files). At 100 million files the command's one thread used
-144 s of CPU in 257 s. One server instead of three took as long (262 s), so replication is not the limit. Translating
-blocks on several threads was not tried.
+144 s of CPU in 257 s. One server with the source's seed took 262 s, at a load average of up to 83. Translating blocks on
+several threads was not tried.
 
 ## Wrong guesses
 
