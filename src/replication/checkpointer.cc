@@ -1,7 +1,5 @@
 #include "replication/checkpointer.h"
 
-#include "storage/eager_apply.h"
-
 namespace fieldlock {
 namespace {
 
@@ -69,15 +67,14 @@ Checkpointer::Checkpointer(ReplicaEnvironment& environment, const ShardReplicas&
 void Checkpointer::flush() {
   const TimePoint now = environment_.context.scheduler.get_time();
   if (pending_step_count_ > 0 || now < next_attempt_time_) return;
-  if (is_apply_eager() && environment_.uncheckpointed_bytes == 0) return;
-  if (now >= deadline_ || unsynced_bytes_ + environment_.uncheckpointed_bytes >= threshold_bytes_) {
-    start_checkpoint();
-  } else if (is_apply_eager()) {
-    start_eager_apply();
-  }
+  if (now >= deadline_ || environment_.uncheckpointed_bytes >= threshold_bytes_) start_checkpoint();
 }
 
-std::vector<ShardCheckpoint> Checkpointer::collect_entries() {
+void Checkpointer::start_checkpoint() {
+  const TimePoint now = environment_.context.scheduler.get_time();
+  const Duration interval = environment_.options.checkpoint_interval;
+  // Whole intervals keep the phase of an idle server.
+  deadline_ = now < deadline_ ? now + interval : deadline_ + ((now - deadline_) / interval + 1) * interval;
   std::vector<ShardCheckpoint> checkpoints;
   for (const auto& replica : replicas_) {
     const LogIndex index = get_target_index(*replica);
@@ -88,34 +85,6 @@ std::vector<ShardCheckpoint> Checkpointer::collect_entries() {
                            log.get_payloads(replica->get_checkpoint_index(), index)});
     targets_.push_back({replica.get(), index});
   }
-  return checkpoints;
-}
-
-void Checkpointer::start_eager_apply() {
-  std::vector<ShardCheckpoint> checkpoints = collect_entries();
-  if (checkpoints.empty()) return;
-  for (ShardCheckpoint& checkpoint : checkpoints) checkpoint.needs_sync = false;
-  for (const Target& target : targets_)
-    unsynced_bytes_ +=
-        target.replica->get_state().log.get_byte_count(target.replica->get_checkpoint_index(), target.index);
-  start_time_ = environment_.context.scheduler.get_time();
-  pending_step_count_ = 1;
-  store_.write_checkpoint(std::move(checkpoints), [this] {
-    pending_step_count_ = 0;
-    start_time_.reset();
-    for (const Target& target : std::exchange(targets_, {}))
-      target.replica->set_checkpoint_index(target.index);
-    recount_bytes();
-    for (Action& action : std::exchange(idle_actions_, {})) action();
-  });
-}
-
-void Checkpointer::start_checkpoint() {
-  const TimePoint now = environment_.context.scheduler.get_time();
-  const Duration interval = environment_.options.checkpoint_interval;
-  // Whole intervals keep the phase of an idle server.
-  deadline_ = now < deadline_ ? now + interval : deadline_ + ((now - deadline_) / interval + 1) * interval;
-  std::vector<ShardCheckpoint> checkpoints = collect_entries();
   if (checkpoints.empty()) {
     next_attempt_time_ = now + retry_delay;
     return;
@@ -123,7 +92,7 @@ void Checkpointer::start_checkpoint() {
   environment_.context.counters.record("replication.checkpoint_started");
   // After a period of light load, all servers would otherwise reach the size at the same time.
   const std::size_t checkpoint_bytes = environment_.options.checkpoint_bytes;
-  threshold_bytes_ = std::exchange(unsynced_bytes_, 0) + environment_.uncheckpointed_bytes >= threshold_bytes_
+  threshold_bytes_ = environment_.uncheckpointed_bytes >= threshold_bytes_
                          ? checkpoint_bytes
                          : stagger_period(checkpoint_bytes, environment_.context);
   start_time_ = now;

@@ -28,11 +28,7 @@ class Checkpointer {
     LogIndex index = 0;
   };
 
-  /// Lists the committed entries that the store lacks, and fills targets_.
-  std::vector<ShardCheckpoint> collect_entries();
   void start_checkpoint();
-  /// Applies the committed entries without a sync, so the journal is not trimmed.
-  void start_eager_apply();
   /// Appends again all that the checkpoint will not cover, and returns the first of those records.
   JournalSequence rewrite_uncovered_records();
   void finish_checkpoint();
@@ -43,7 +39,6 @@ class Checkpointer {
   const ShardReplicas& replicas_;
   Store& store_;
   std::size_t threshold_bytes_;
-  std::size_t unsynced_bytes_ = 0;  ///< Applied by start_eager_apply since the last checkpoint.
   TimePoint deadline_;
   TimePoint next_attempt_time_;
   std::optional<TimePoint> start_time_;  ///< Of the checkpoint in flight.

@@ -136,14 +136,6 @@ void RocksDatabase::ingest_files(const std::vector<std::string>& paths) {
   check_status(database_->IngestExternalFile(paths, options));
 }
 
-void RocksDatabase::write_batch(rocksdb::WriteBatch& batch) {
-  rocksdb::WriteOptions options;
-  options.disableWAL = true;
-  check_status(database_->Write(options, &batch));
-}
-
-void RocksDatabase::flush_memtable() { check_status(database_->Flush({})); }
-
 void RocksDatabase::check_status(const rocksdb::Status& status) const { throw_if_failed(directory_, status); }
 
 void RocksDatabase::wait_for_compaction() const {

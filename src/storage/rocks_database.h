@@ -38,9 +38,6 @@ class RocksDatabase {
   void ingest_files(const std::vector<std::string>& paths);
   /// Returns when level 0 has room for another checkpoint.
   void wait_for_compaction() const;
-  /// Writes to the memtable only, because the journal has the same changes.
-  void write_batch(rocksdb::WriteBatch& batch);
-  void flush_memtable();
   /// Ends waits for compaction, for a shutdown.
   void disable_backpressure() { has_backpressure_ = false; }
 

@@ -8,7 +8,6 @@
 #include "base/check.h"
 #include "base/codec.h"
 #include "storage/change_coalescer.h"
-#include "storage/eager_apply.h"
 #include "storage/storage_exception.h"
 #include "storage/store_keys.h"
 
@@ -44,23 +43,6 @@ void check_format_version(RocksDatabase& database) {
   }
 }
 
-void apply_to_memtable(RocksDatabase& database, std::span<const ShardCheckpoint> checkpoints) {
-  rocksdb::WriteBatch batch;
-  std::string key;
-  for (const ShardCheckpoint& checkpoint : checkpoints) {
-    const auto add_change = [&](const Change& change) {
-      assign_data_key(key, checkpoint.shard, change.key);
-      database.check_status(change.kind == ChangeKind::erase ? batch.Delete(key)
-                                                             : batch.Put(key, change.value));
-    };
-    for (const SharedBytes& payload : checkpoint.payloads)
-      check(!payload || for_each_change(*payload, add_change), "a committed change batch is well-formed");
-    database.check_status(batch.Put(make_position_key(checkpoint.shard), encode(checkpoint.position)));
-  }
-  database.write_batch(batch);
-  if (checkpoints.front().needs_sync) database.flush_memtable();
-}
-
 }  // namespace
 
 RecoveredStore recover_shards(RocksDatabase& database) {
@@ -88,7 +70,6 @@ void stage_position(StagedTables& tables, ShardId shard, const AppliedPosition& 
 }
 
 void apply_checkpoints(RocksDatabase& database, std::span<ShardCheckpoint> checkpoints) {
-  if (is_apply_eager()) return apply_to_memtable(database, checkpoints);
   std::ranges::sort(checkpoints, {}, &ShardCheckpoint::shard);
   StagedTables tables{database};
   for (const ShardCheckpoint& checkpoint : checkpoints) {

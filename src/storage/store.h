@@ -34,8 +34,7 @@ struct ShardCheckpoint {
   ShardId shard{};
   AppliedPosition position;
   std::vector<SharedBytes>
-      payloads;            ///< The change batches since the shard's previous position, in log order.
-  bool needs_sync = true;  ///< False only with is_apply_eager; equal in all checkpoints of a call.
+      payloads;  ///< The change batches since the shard's previous position, in log order.
 };
 
 /// Snapshots that a server sends at once. Few, so that each ends before its shard has committed much more.
