@@ -114,7 +114,7 @@ void CallTable::send(Exchange& exchange) {
   }
   exchange.call.timeout_ms = std::chrono::ceil<std::chrono::milliseconds>(exchange.deadline - now).count();
   exchange.frame_number = channel_.get_frame_number();
-  if (!direct_router_.send(exchange.call)) channel_.send(exchange.call);
+  channel_.send(exchange.call);
 }
 
 void CallTable::back_off(Exchange& exchange) {
@@ -129,7 +129,6 @@ void CallTable::handle_open() {
 }
 
 void CallTable::handle_loss() {
-  direct_router_.close();
   pacer_.reset();
   for (const auto& [call_id, exchange] : exchanges_) {
     abandon_copy(*exchange);
@@ -138,7 +137,6 @@ void CallTable::handle_loss() {
 }
 
 bool CallTable::handle_result(CallResult& result) {
-  if (direct_router_.learn_route(result)) return true;
   Exchange* exchange = find_exchange(result.call_id);
   if (exchange == nullptr) return true;
   if (!exchange->frame_number || !is_valid_result(exchange->call.body, result.body)) return false;

@@ -10,7 +10,7 @@
 #include <utility>
 #include <vector>
 
-#include "client/direct_router.h"
+#include "client/channel.h"
 #include "client/send_pacer.h"
 
 namespace fieldlock::client {
@@ -67,7 +67,6 @@ class CallTable final : private ChannelObserver {
   void abort_all();
 
   [[nodiscard]] Channel& get_channel() { return channel_; }
-  [[nodiscard]] DirectRouter& get_direct_router() { return direct_router_; }
 
  private:
   using ReadKey = std::pair<InodeId, std::string>;
@@ -92,7 +91,6 @@ class CallTable final : private ChannelObserver {
   SessionContext& context_;
   GrantCache& cache_;
   Channel channel_;
-  DirectRouter direct_router_{context_, channel_, *this};
   SendPacer pacer_;
   absl::btree_map<std::uint64_t, Exchange*> exchanges_;
   absl::flat_hash_map<ReadKey, Exchange*> latest_shareable_reads_;

@@ -97,7 +97,6 @@ void Channel::open(ServerId server, const Welcome& welcome, TimePoint renewal_ti
   lease_duration_ = welcome.lease_duration;
   last_renewal_time_ = renewal_time;
   is_suspended_ = false;
-  name_hash_seed_ = welcome.name_hash_seed;
   cache_.set_name_hash_seed(welcome.name_hash_seed);
 }
 

@@ -34,7 +34,6 @@ class Channel {
 
   [[nodiscard]] std::optional<ServerId> get_server() const { return server_; }
   [[nodiscard]] std::uint32_t get_request_epoch() const { return request_epoch_; }
-  [[nodiscard]] std::uint64_t get_name_hash_seed() const { return name_hash_seed_; }
   /// Returns the number of the frame that is not sent yet. It grows with each frame.
   [[nodiscard]] std::uint64_t get_frame_number() const { return frame_number_; }
 
@@ -74,7 +73,6 @@ class Channel {
   std::string frame_;
   std::uint64_t frame_number_ = 0;
   std::uint32_t request_epoch_ = 0;
-  std::uint64_t name_hash_seed_ = 0;
   unsigned silent_server_count_ = 0;  ///< Failovers for silence since a renewal was last answered.
   Duration lease_duration_{};
   TimePoint last_call_time_;

@@ -98,7 +98,6 @@ struct SessionCore::State {
 
   void finish_release() {
     if (--remaining_release_count != 0) return;
-    calls.get_direct_router().close();
     calls.get_channel().close();
     context.get_scheduler().post(std::move(on_closed));
   }
@@ -148,12 +147,10 @@ void SessionCore::resend(std::shared_ptr<PendingMutation> pending, std::chrono::
 }
 
 void SessionCore::receive(ServerId server, std::string_view frame) {
-  if (state_->calls.get_direct_router().receive(server, frame)) return;
   state_->calls.get_channel().receive(server, frame);
 }
 
 void SessionCore::handle_disconnect(ServerId server, std::string_view reason) {
-  if (state_->calls.get_direct_router().handle_disconnect(server)) return;
   state_->calls.get_channel().handle_disconnect(server, reason);
 }
 
@@ -164,10 +161,7 @@ void SessionCore::reject_calls(std::string_view reason) {
   state_->rejection = {};
 }
 
-void SessionCore::flush() {
-  state_->calls.get_channel().flush();
-  state_->calls.get_direct_router().flush();
-}
+void SessionCore::flush() { state_->calls.get_channel().flush(); }
 
 void SessionCore::close(Action on_closed) {
   check(!std::exchange(state_->is_closed, true), "a session is closed once");
