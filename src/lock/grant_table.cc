@@ -6,8 +6,6 @@
 #include <array>
 #include <span>
 
-#include "lock/lock_granularity.h"
-
 namespace fieldlock {
 namespace {
 
@@ -240,9 +238,7 @@ void GrantTable::record_write(const GrantKey& key) {
   lock.has_writer = false;
   lock.state_end = time + cooling_duration;
   // Renames that are queued on a name need the link group of whatever inode the name is bound to next.
-  // With one lock per inode, every write includes the link group.
-  const bool needs_cooling =
-      is_frequent || (key.group == Groups::link && get_lock_granularity() == LockGranularity::group);
+  const bool needs_cooling = is_frequent || key.group == Groups::link;
   transition(lock, needs_cooling ? SimpleLockEvent::written_again : SimpleLockEvent::written);
 }
 

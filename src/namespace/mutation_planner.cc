@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "lock/lock_granularity.h"
 #include "protocol/permissions.h"
 
 namespace fieldlock {
@@ -121,16 +120,12 @@ void lock_name_for_write(Planner& planner, const NameSlot& slot) {
 
 void MutationPlanner::put_entry(const NameSlot& slot, EntryRow entry, bool is_counted) {
   lock_name_for_write(planner_, slot);
-  if (get_lock_granularity() == LockGranularity::inode_and_dirstat)
-    lock_for_write(slot.target->inode, FileType::directory, Groups::dirstat);
   planner_.add_step(slot.shard, PutEntryStep{slot.target->inode, slot.target->name, entry, is_counted,
                                              slot.entry.has_value()});
 }
 
 void MutationPlanner::erase_entry(const NameSlot& slot, bool is_counted) {
   lock_name_for_write(planner_, slot);
-  if (get_lock_granularity() == LockGranularity::inode_and_dirstat)
-    lock_for_write(slot.target->inode, FileType::directory, Groups::dirstat);
   planner_.add_step(slot.shard, EraseEntryStep{slot.target->inode, slot.target->name, is_counted});
 }
 
@@ -170,14 +165,9 @@ std::expected<LocalInode, Status> MutationPlanner::resolve_inode() {
 }
 
 void MutationPlanner::lock_for_write(InodeId inode, FileType type, Groups group, LockMode mode) {
-  const Groups groups =
-      get_lock_granularity() == LockGranularity::group ? group : get_applicable_groups(type);
-  for (const Groups locked_group : simple_groups) {
-    if (!has_any(groups, locked_group)) continue;
-    const bool governs_names = type == FileType::directory && locked_group == Groups::ownership;
-    planner_.lock(LockKey::for_group(inode, locked_group), mode,
-                  governs_names ? LockIntent::write_retained : LockIntent::write);
-  }
+  const bool governs_names = type == FileType::directory && group == Groups::ownership;
+  planner_.lock(LockKey::for_group(inode, group), mode,
+                governs_names ? LockIntent::write_retained : LockIntent::write);
   for (const Fence& fence : mutation_.fences) {
     if (fence.inode != inode || !has_any(fence.groups, group)) continue;
     if (!planner_.read(get_home_shard(inode), FenceQuery{inode, group, mutation_.client, fence.token},

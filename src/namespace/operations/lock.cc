@@ -1,7 +1,6 @@
 // lock and unlock. An explicit lock is a stored row, so it survives a change of leader as it is.
 
 #include "fieldlock/limits.h"
-#include "lock/lock_granularity.h"
 #include "namespace/mutation_planner.h"
 #include "protocol/permissions.h"
 
@@ -35,10 +34,8 @@ Status plan_operation(MutationPlanner& planner, const LockOperation& operation) 
   if (groups == Groups::none) return Status::invalid_argument;
 
   Planner& plan = planner.get_planner();
-  const Groups locked_groups =
-      get_lock_granularity() == LockGranularity::group ? groups : get_applicable_groups(row.type);
   for (const Groups group : simple_groups) {
-    if (!has_any(locked_groups, group)) continue;
+    if (!has_any(groups, group)) continue;
     plan.lock(LockKey::for_group(inode->id, group), LockMode::exclusive,
               operation.is_exclusive ? LockIntent::hold_exclusive : LockIntent::hold_shared);
   }
