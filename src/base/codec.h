@@ -31,6 +31,10 @@ inline constexpr bool is_instance = false;
 template <template <class...> class Template, class... Arguments>
 inline constexpr bool is_instance<Template<Arguments...>, Template> = true;
 
+/// An aggregate that is encoded as a reversible transformation of itself, with smaller numbers.
+template <class Value>
+concept HasEncodedForm = requires(const Value& value) { value.make_encoded_form(); };
+
 /// The output of a dry run, which is an upper bound of the encoded size.
 struct SizeBound {
   std::size_t byte_count = 0;
@@ -90,6 +94,9 @@ Output write(Output output, const Value& value) {
     return std::visit([output](const auto& alternative) { return write(output, alternative); }, value);
   } else if constexpr (std::is_empty_v<Value>) {
     return output;
+  } else if constexpr (HasEncodedForm<Value>) {
+    return write_fields(output, value.make_encoded_form(),
+                        std::make_index_sequence<boost::pfr::tuple_size_v<Value>>{});
   } else {
     return write_fields(output, value, std::make_index_sequence<boost::pfr::tuple_size_v<Value>>{});
   }
@@ -165,7 +172,9 @@ class Decoder {
     } else if constexpr (std::is_empty_v<Value>) {
       return true;
     } else {
-      return read_fields(value, std::make_index_sequence<boost::pfr::tuple_size_v<Value>>{});
+      const bool is_valid = read_fields(value, std::make_index_sequence<boost::pfr::tuple_size_v<Value>>{});
+      if constexpr (codec_detail::HasEncodedForm<Value>) value.restore_from_encoded_form();
+      return is_valid;
     }
   }
 

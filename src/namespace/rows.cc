@@ -24,7 +24,28 @@ std::uint64_t parse_big_endian(std::string_view bytes) {
   return number;
 }
 
+/// Replaces each time t with base - t, modulo 2^64, which is its own inverse. The times that are 0 in most
+/// inodes stay: those of the xattr group and of a directory's size group.
+void reflect_times(InodeRow& row) {
+  const auto reflect = [base = static_cast<std::uint64_t>(row.link.ctime_ns)](std::int64_t& time_ns) {
+    time_ns = static_cast<std::int64_t>(base - static_cast<std::uint64_t>(time_ns));
+  };
+  reflect(row.ownership.ctime_ns);
+  if (row.type == FileType::directory) return;
+  reflect(row.size.mtime_ns);
+  reflect(row.size.atime_ns);
+  reflect(row.size.ctime_ns);
+}
+
 }  // namespace
+
+InodeRow InodeRow::make_encoded_form() const {
+  InodeRow row = *this;
+  reflect_times(row);
+  return row;
+}
+
+void InodeRow::restore_from_encoded_form() { reflect_times(*this); }
 
 Attributes InodeRow::select(InodeId inode, Groups groups) const {
   Attributes attributes{.inode = inode, .type = type};

@@ -51,6 +51,11 @@ struct InodeRow {
 
   /// Returns the simple groups among `groups` that apply to the type.
   [[nodiscard]] Attributes select(InodeId inode, Groups groups) const;
+
+  /// Returns a copy whose times are differences from the link group's change time. Most are then a few bytes
+  /// instead of nine.
+  [[nodiscard]] InodeRow make_encoded_form() const;
+  void restore_from_encoded_form();
 };
 
 struct LinkRow {
