@@ -76,3 +76,39 @@ universal runs. In every run, all 200,000 lookups were answered without leaving 
   each table file spans all shards.
 - Small checkpoints are expensive. With 500 files in each, 1 million files cost 16.7 us and 490 bytes a file (one
   run), against 4.4 us and 127 bytes for 500,000 files with 50,000 in each.
+
+## A second pass, on real entries
+
+Three servers ran the writers and readers of `hot-directory` at 8,000 files/s after a preload of 1 million, old and
+new builds side by side on an oversubscribed machine, one pair of runs for each row. The figures are the CPU time of the
+checkpoint threads for each file and copy.
+
+| Change | Preload, us | Published file, us |
+|---|---|---|
+| Coalescer with 8-byte slots and a branchless sort; one filter block per checkpoint | 2.1 to 1.7 | 4.7 to 4.2 |
+| No read of a new slot, and a table a quarter as large at first | 1.7 to 1.5 | 3.9 to 3.5 |
+| Inode times as differences | 1.8 to 1.6 | 5.1 to 4.3, both overloaded |
+
+- The synthetic entries hid the cost: with real ones, 53% of the thread was the hash table's cache misses.
+- The first rewrite gained little. Half of its samples were on the load of a slot that had just been stored.
+- Differences remove 32 bytes from a new inode but only 1% from the store, because LZ4 already found the repeats.
+
+With `apply_path`, three runs of each, side by side:
+
+| Change | Files | Before | After | Kept |
+|---|---|---|---|---|
+| Coalescer, first rewrite: checkpoint us | 1.3 million | 2.5, 2.5, 2.6 | 2.1, 2.1, 2.6 | Yes |
+| One filter block per checkpoint: absent lookup, us | 1.3 million | 4.6, 4.7, 5.6 | 3.5, 3.6, 4.0 | Yes |
+| Compact at 12 sorted runs and merge 6, not 8 and 4: total us | 4 million | 5.2, 5.6, 6.4 | 4.8, 4.9, 5.1 | Yes |
+| The same: absent lookup, us | 4 million | 3.2, 4.6, 4.7 | 3.7, 4.8, 5.2 | |
+| Blocks of 8 KiB: total us | 4 million | 5.2, 5.6, 6.4 | 5.0, 5.2, 6.1 | No: a cold read decompresses twice as much |
+| No check of key order in compactions: total us | 4 million | 5.2, 5.6, 6.4 | 4.9, 5.0, 5.2 | No: it detects corruption |
+
+The checkpoint thread also frees the payloads now. The stall of the event loop was not timed again.
+
+### Why a larger preload is slower
+
+With 1 million preloaded files, `try_get` was 26% of the event loops: 10% in filters, and the rest in indexes and data
+blocks for stats that miss the row cache. Reading the page cache and decompressing were under 2%, and no lookup in the
+profile moved to a read thread. So the cost is RocksDB's in-memory search, once for each sorted run, and a higher hit
+rate of the row cache is worth more than any setting here. No profile with a smaller preload was taken for comparison.

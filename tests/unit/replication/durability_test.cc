@@ -179,6 +179,23 @@ TEST(DurabilityTest, SnapshotResumesAfterALongPartition) {
   EXPECT_GT(cluster.get_count("replication.snapshot_resumed"), 0);
 }
 
+TEST(DurabilityTest, SuspendedSnapshotsLeaveRoomForAnotherFollower) {
+  ClusterOptions options = small_chunks;
+  options.cluster_map = {.server_count = 5, .shard_count = 25, .failure_tolerance = 2};
+  ReplicatorCluster cluster{options};
+  cluster.set_load(10ms);
+  cluster.run_for(3s);
+  cluster.expect_convergence();
+  restart_with_disk(cluster, 4, {});
+  // Every other server then sends as many snapshots as it may.
+  ASSERT_TRUE(cluster.run_until(
+      [&] { return cluster.get_count("replication.snapshot_started") >= 4 * max_snapshot_transfer_count; },
+      10s));
+  cluster.crash_server(4);
+  restart_with_disk(cluster, 3, {});
+  EXPECT_TRUE(cluster.run_until([&] { return cluster.is_confirmed(3); }, 60s));
+}
+
 TEST(DurabilityTest, SnapshotOfANewLeaderReplacesTheReceivedSegments) {
   ReplicatorCluster cluster{small_chunks};
   start_long_snapshot(cluster);

@@ -162,6 +162,21 @@ TEST_F(RocksSnapshotTest, InstallsSeveralFiles) {
   expect_state_after_restart(9, pairs);
 }
 
+TEST_F(RocksSnapshotTest, TablesOfSnapshotsDoNotDelayACheckpoint) {
+  close_store();
+  rocksdb::Options options = make_rocks_options(RocksStoreOptions{}.cache_byte_count);
+  options.target_file_size_base = 1000;
+  options.disable_auto_compactions = true;
+  RocksDatabase database{get_directory(), options};
+  StagedTables tables{database};
+  stage_pairs(tables, make_pairs("key", 10'000));
+  tables.commit();
+  ASSERT_GT(list_files(".sst").size(), 2 * max_level0_file_count);
+  std::vector checkpoints{make_checkpoint(shard, 10, {{"key1", "new"}})};
+  apply_checkpoints(database, checkpoints);
+  EXPECT_EQ(read_position(database, shard, {}).index, 10);
+}
+
 TEST_F(RocksSnapshotTest, DestroyedWriterCancelsItsCallbackAndChangesNothing) {
   bool has_run = false;
   // The chunk differs from the later state, so that applying it would be visible.

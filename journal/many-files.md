@@ -1,0 +1,62 @@
+# Billions of files
+
+`docs/sizing.md` has the figures. This file has what went wrong on the way.
+
+## The generator
+
+`fieldlock-bench` tracks every name, so a separate program derives names and modes from indexes. Exact recursive
+totals prove the count, and samples prove that names resolve.
+
+On one machine a create cost 18 us on the event loops of its three copies, 5.2 us in checkpoints and 4 us in the
+client, with a flat profile. So the cluster got many servers of 2 cores. Forwarding between 80 servers would have
+multiplied the packets, which the tunnels pay for one by one, so a writer asks `locate` for its directory's authority
+and uses a session on that server. No run without this was made.
+
+## What appeared only at scale
+
+- **The slowest server sets the rate.** It fell from 2.3 million files/s in the first 13 s to 1.7 million overall.
+  Directories are spread evenly, so writers collect on the slowest machines, whose two cores had no idle time.
+  Compaction took 0.38 of the event loop's CPU time on one server and 0.53 on a slow one. Raising the event loops'
+  priority to niceness -10 after 1.4 billion files changed nothing visible.
+- **Stalls of up to 11 s under saturation**, against 5 s at 300 million files and 0.7 s at 30 million. The log of the
+  one server that was examined showed 23 files in level 0, next to the limit at which checkpoints wait, and it gave up
+  a shard for 15 s at that time. A server needs a spare core for compaction under sustained bulk load.
+- **Space during compaction.** One server held 9.6 GB for 5.2 GB of data.
+- **Memory** rose from 208 to 753 MiB per server. After a restart it was 37 to 86 MB of anonymous memory in every store
+  measured, so it is caches and buffers and not an index. No heap profile was taken.
+- **A restart that never ended** at 3 billion files looked like growth with size. The new process had started while the
+  killed one still held its listening socket, and exited with "Address already in use". Five more restarts took 1.6 to
+  2.3 s.
+
+## Catch-up
+
+A snapshot used to be change batches, which the receiver's single thread decoded and built into tables. Building
+tables runs at about 0.9 million keys a second, under 40 MB/s, whatever the number of senders. That design was replaced
+on this estimate and was not timed.
+
+| Option | Verdict |
+|---|---|
+| Send the store's own table files | They span shards, and RocksDB 7.8 does not ingest files that a database wrote |
+| A column family for each shard, exported and imported | A checkpoint would write and sync 60 files |
+| The senders build tables in memory and stream the bytes | Chosen. The work spreads over all leaders, and a complete table is a natural point to resume from |
+
+On the 80 servers, a server has only 6 shards. They arrived at 170 MB/s, 83% of the network, for 18 s, and then at
+under 100 MB/s. The likely cause is that the senders had reached the inodes, which have fewer bytes per key. The last
+shard came from a sender at half speed. The rate per shard remains the limit; splitting a shard's key range over threads would lift it.
+
+That run also showed 25 files in level 0 after five shards. Universal compaction ingests there, so the sixth
+installation and every checkpoint would have waited for a compaction of gigabytes. The limit now counts only tables
+that span the key range, since a lookup skips the others. With that and 32 shards, catch-up reached 63 to 72% of the
+disk's bandwidth, on a store too small to test the limit; a unit test does.
+
+### Resuming
+
+The unit is a segment, not a chunk: a table's properties include a session id, so the bytes of two attempts must not
+mix. A resumed transfer gets a new id for the same reason.
+
+- The first test failed because a resent chunk reached the restarted server before any heartbeat. It refused the
+  chunk, and the leader closed the snapshot. Such a chunk is now ignored.
+- Keeping transfers open let a dead follower hold a sender's four slots. Suspended transfers no longer count.
+- Resuming from another leader would join two positions and replay the log over the result. It was rejected: a
+  checkpoint drops a key that is inserted and erased, which would leave the newer half's copy behind. A change of leader
+  costs at most its four shards in transit.

@@ -1,0 +1,2 @@
+add_test_suite(fill_test fieldlock_cluster_test_support fieldlock_fill)
+add_dependencies(fill_test fieldlock-fill)
