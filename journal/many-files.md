@@ -60,3 +60,7 @@ mix. A resumed transfer gets a new id for the same reason.
 - Resuming from another leader would join two positions and replay the log over the result. It was rejected: a
   checkpoint drops a key that is inserted and erased, which would leave the newer half's copy behind. A change of leader
   costs at most its four shards in transit.
+
+With real processes, a server that was killed after its first segment wrote 809 MB after the restart, of a store of
+1,098 MB, and `fieldlock-fill verify` passed afterwards. The simulator reaches a resumption in about 1 of 200 seeds,
+so the directed tests in `durability_test.cc` carry most of the coverage.
