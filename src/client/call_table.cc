@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/overloaded.h"
+#include "client/path_walk.h"
 
 namespace fieldlock::client {
 namespace {
@@ -33,12 +34,9 @@ bool is_valid_result(const CallBody& call, const ResultBody& result) {
 
 /// The targets of `left` and `right` are equal. Only a lookup depends on the credentials.
 bool is_equal_read(const ReadCall& left, const ReadCall& right) {
-  const Credentials& first = left.credentials;
-  const Credentials& second = right.credentials;
   return left.selection.groups == right.selection.groups &&
          left.selection.with_xattrs == right.selection.with_xattrs &&
-         (left.target.name.empty() || (first.uid == second.uid && first.gid == second.gid &&
-                                       first.supplementary_gids == second.supplementary_gids));
+         (left.target.name.empty() || is_same_user(left.credentials, right.credentials));
 }
 
 /// Records that the copy in flight, if any, will not be answered.

@@ -11,6 +11,14 @@ constexpr std::size_t bytes_per_weight_unit = 256;
 
 bool has_grant(const std::optional<InodeValue>& value) { return value && value->granted != Groups::none; }
 
+bool is_directory(const CachedName& name) {
+  return name.binding && name.binding->type == FileType::directory;
+}
+
+bool has_directory_ownership(const InodeValue& value, Groups groups) {
+  return value.attributes.type == FileType::directory && has_any(value.granted & groups, Groups::ownership);
+}
+
 std::size_t count_variable_bytes(const InodeValue& value) {
   std::size_t byte_count = value.link_target.size();
   if (!value.xattrs) return byte_count;
@@ -69,6 +77,7 @@ void GrantCache::revoke(std::span<const GrantKey> keys) {
       revoke_group(key.inode, key.group);
     } else if (const auto node = names_.extract(NameKey{key.inode, key.name_hash})) {
       weight_ -= node.mapped().weight;
+      if (is_directory(node.mapped().value)) renew_directory_version();
     }
   }
 }
@@ -77,11 +86,18 @@ void GrantCache::clear() {
   names_.clear();
   inodes_.clear();
   weight_ = 0;
+  renew_directory_version();
+}
+
+void GrantCache::renew_directory_version() {
+  static std::atomic<std::uint64_t> last_version = 0;
+  directory_version_ = last_version.fetch_add(1, std::memory_order_relaxed) + 1;
 }
 
 void GrantCache::insert_name(const Target& target, const std::optional<InodeValue>& value) {
   // A different name with the same hash is replaced, which drops its grant silently.
   auto& entry = names_[NameKey{target.inode, hash_name(name_hash_seed_, target.inode, target.name)}];
+  if (is_directory(entry.value)) renew_directory_version();
   entry.value = CachedName{.name = target.name};
   if (value) {
     entry.value.binding = Binding{value->attributes.inode, value->attributes.type};
@@ -95,6 +111,7 @@ void GrantCache::insert_inode(const InodeValue& value) {
   if (groups == Groups::none) return;
   auto& entry = inodes_[value.attributes.inode];
   InodeValue& cached = entry.value;
+  if (has_directory_ownership(cached, groups)) renew_directory_version();
   cached.attributes.inode = value.attributes.inode;
   cached.attributes.type = value.attributes.type;
   cached.attributes.copy_groups(value.attributes, groups);
@@ -108,6 +125,7 @@ void GrantCache::revoke_group(InodeId inode, Groups group) {
   const auto position = inodes_.find(inode);
   if (position == inodes_.end()) return;
   InodeValue& cached = position->second.value;
+  if (has_directory_ownership(cached, group)) renew_directory_version();
   cached.granted = cached.granted - group;
   if (cached.granted == Groups::none) {
     weight_ -= position->second.weight;
@@ -138,6 +156,7 @@ void GrantCache::evict_oldest_half() {
   };
   absl::erase_if(names_, evict_if_old);
   absl::erase_if(inodes_, evict_if_old);
+  renew_directory_version();
 }
 
 }  // namespace fieldlock::client

@@ -28,7 +28,7 @@ struct CachedName {
 class GrantCache {
  public:
   /// An entry counts once toward `capacity`, and once more for each 256 bytes of xattrs or link target.
-  explicit GrantCache(std::size_t capacity) : capacity_(capacity) {}
+  explicit GrantCache(std::size_t capacity) : capacity_(capacity) { renew_directory_version(); }
 
   [[nodiscard]] const ReaderWriterLock& get_lock() const { return lock_; }
   [[nodiscard]] bool is_lease_valid(TimePoint now) const { return now < lease_expiry_; }
@@ -37,6 +37,8 @@ class GrantCache {
   [[nodiscard]] const CachedName* find_name(InodeId directory, std::string_view name) const;
   /// The value has exactly the granted groups, and at least one.
   [[nodiscard]] const InodeValue* find_inode(InodeId inode) const;
+  /// Changes whenever a directory's binding or ownership is dropped or replaced. No two caches share a value.
+  [[nodiscard]] std::uint64_t get_directory_version() const { return directory_version_; }
 
   /// Records a read, so that the session keeps its lease.
   void mark_read() const {
@@ -64,6 +66,7 @@ class GrantCache {
   using NameKey = std::pair<InodeId, std::uint64_t>;
 
   void clear();
+  void renew_directory_version();
   void insert_name(const Target& target, const std::optional<InodeValue>& value);
   void insert_inode(const InodeValue& value);
   void revoke_group(InodeId inode, Groups group);
@@ -74,6 +77,7 @@ class GrantCache {
   ReaderWriterLock lock_;
   mutable std::atomic<bool> was_read_ = false;
   TimePoint lease_expiry_ = TimePoint::min();
+  std::uint64_t directory_version_ = 0;
   std::uint64_t lease_epoch_ = 0;
   std::uint64_t name_hash_seed_ = 0;
   absl::flat_hash_map<NameKey, Entry<CachedName>> names_;

@@ -53,25 +53,54 @@ void PathWalk::start() {
   is_searchable_ = false;
 }
 
-std::optional<Status> PathWalk::advance(const GrantCache& cache, TimePoint now) {
+std::optional<Status> PathWalk::advance(const GrantCache& cache, ResolvedPrefix* prefix, TimePoint now) {
   cache_ = cache.is_lease_valid(now) ? &cache : nullptr;
+  // Without an answer, the walk is at its start.
+  prefix_ = cache_ != nullptr && state_ == State::walking && !answer_ && !rest_.empty() ? prefix : nullptr;
+  if (prefix_ != nullptr) skip_prefix();
   while (state_ == State::walking) take_step();
   if (state_ != State::finished) return std::nullopt;
   return status_;
 }
 
+void PathWalk::skip_prefix() {
+  const std::string_view path = prefix_->path;
+  // A name must follow, because the last component is resolved by other rules.
+  if (prefix_->directory_version != cache_->get_directory_version() || prefix_->base != location_.base ||
+      rest_.size() <= path.size() || rest_[path.size()] == '/' || !rest_.starts_with(path) ||
+      !is_same_user(prefix_->credentials, credentials_)) {
+    return;
+  }
+  rest_.remove_prefix(path.size());
+  enter_directory(prefix_->directory);
+  if (!rest_.contains('/')) prefix_ = nullptr;
+}
+
+void PathWalk::record_prefix() {
+  const std::string_view path{location_.path.data(), rest_.data()};
+  // A prefix without a name saves nothing.
+  if (skip_slashes(path, 0) == path.size()) return;
+  prefix_->directory_version = cache_->get_directory_version();
+  prefix_->base = location_.base;
+  prefix_->directory = inode_;
+  prefix_->path = path;
+  prefix_->credentials = credentials_;
+}
+
 void PathWalk::take_step() {
   if (!rest_.empty() && type_ && *type_ != FileType::directory) return finish(Status::not_directory);
   rest_.remove_prefix(skip_slashes(rest_, 0));
-  name_ = {rest_.begin(), std::ranges::find(rest_, '/')};
+  name_ = rest_.substr(0, rest_.find('/'));
   if (name_.empty()) return options_.goal == WalkGoal::inode ? finish_at_inode() : finish(Status::ok);
   is_last_ = skip_slashes(rest_, name_.size()) == rest_.size();
+  if (is_last_ && prefix_ != nullptr) record_prefix();
   if (is_last_ && is_parent_goal(options_.goal)) return finish_at_parent();
   if (is_special_name(name_)) return take_special_step();
   take_name_step();
 }
 
 void PathWalk::take_special_step() {
+  prefix_ = nullptr;
   const bool is_dot_dot = name_ == ".." && inode_ != root_inode;
   if (!require_search(is_dot_dot ? Groups::link : Groups::none)) return;
   if (name_.size() > max_name_bytes) return finish(Status::name_too_long);
@@ -135,6 +164,7 @@ void PathWalk::enter_binding(Binding binding, std::string_view link_target) {
 
 void PathWalk::follow_symlink(std::string_view link_target) {
   if (++symlink_count_ > max_symlink_follow_count) return finish(Status::symlink_loop);
+  prefix_ = nullptr;
   expanded_path_ = std::string{link_target}.append(rest_);
   rest_ = expanded_path_;
   if (rest_.starts_with('/')) enter_directory(root_inode);

@@ -29,8 +29,24 @@ struct WalkOptions {
   Selection selection;
 };
 
+[[nodiscard]] inline bool is_same_user(const Credentials& left, const Credentials& right) {
+  return left.uid == right.uid && left.gid == right.gid &&
+         left.supplementary_gids == right.supplementary_gids;
+}
+
+/// The directory that the latest walk of one thread reached on cached grants alone. A walk with the same
+/// prefix and credentials continues from there while those grants are held.
+struct ResolvedPrefix {
+  std::uint64_t directory_version = 0;  ///< Of the GrantCache.
+  InodeId base{};
+  InodeId directory{};
+  std::string path;  ///< Ends with a slash.
+  Credentials credentials;
+};
+
 /// Resolves a Location as Linux does. It performs no I/O: it runs on cached grants until it needs a read, and
-/// continues when it gets the answer. Without symlinks and reads it allocates nothing.
+/// continues when it gets the answer. Without symlinks and reads it allocates only to grow the
+/// ResolvedPrefix.
 class PathWalk {
  public:
   /// `location` and `credentials` must outlive the walk.
@@ -38,8 +54,8 @@ class PathWalk {
   PathWalk(const PathWalk&) = delete;
   PathWalk& operator=(const PathWalk&) = delete;
 
-  /// Returns the final status, or nothing if the walk needs the answer to make_read.
-  [[nodiscard]] std::optional<Status> advance(const GrantCache& cache, TimePoint now);
+  /// Returns the final status, or nothing if the walk needs the answer to make_read. `prefix` may be null.
+  [[nodiscard]] std::optional<Status> advance(const GrantCache& cache, ResolvedPrefix* prefix, TimePoint now);
 
   [[nodiscard]] ReadCall make_read() const;
   /// Returns whether the read concerns an ancestor, which other calls probably need too.
@@ -63,6 +79,8 @@ class PathWalk {
   enum class State : std::uint8_t { walking, reading_inode, reading_name, finished };
 
   void start();
+  void skip_prefix();
+  void record_prefix();
   void take_step();
   void take_special_step();
   void take_name_step();
@@ -85,6 +103,8 @@ class PathWalk {
   const Credentials& credentials_;
   WalkOptions options_;
   const GrantCache* cache_ = nullptr;  ///< Null without a valid lease.
+  /// Null once a step has depended on more than the bindings and ownership of cached directories.
+  ResolvedPrefix* prefix_ = nullptr;
 
   State state_ = State::walking;
   Status status_ = Status::ok;

@@ -56,7 +56,8 @@ OrStatus<AnyReply> make_reply(const Locate& /*locate*/, ResultBody& body) {
 
 Task<Status> Reader::finish_walk(PathWalk& walk, CallContext& call) {
   // The rare reads have their own coroutine, which keeps this frame small.
-  if (const std::optional<Status> status = walk.advance(cache_, context_.get_time())) co_return *status;
+  if (const std::optional<Status> status = walk.advance(cache_, &prefix_, context_.get_time()))
+    co_return *status;
   co_return co_await read_remaining_steps(walk, call);
 }
 
@@ -66,7 +67,8 @@ Task<Status> Reader::read_remaining_steps(PathWalk& walk, CallContext& call) {
     co_await calls_.perform(exchange, call);
     if (!exchange.result) co_return Status::retry;
     walk.accept_answer(std::get<ReadResult>(std::move(*exchange.result)));
-    if (const std::optional<Status> status = walk.advance(cache_, context_.get_time())) co_return *status;
+    if (const std::optional<Status> status = walk.advance(cache_, &prefix_, context_.get_time()))
+      co_return *status;
   }
 }
 

@@ -29,6 +29,7 @@ class Reader {
   SessionContext& context_;
   const GrantCache& cache_;
   CallTable& calls_;
+  ResolvedPrefix prefix_;
 };
 
 }  // namespace fieldlock::client

@@ -1,7 +1,6 @@
 #include "session/replica_table.h"
 
 #include <algorithm>
-#include <bit>
 
 namespace fieldlock {
 namespace {
@@ -24,46 +23,38 @@ ReplicaTable::ReplicaTable(ServerContext context, ClientLeases& leases, const Se
 }
 
 ReplicaReference ReplicaTable::find(const GrantKey& key) {
-  const auto position = replicas_.find(key);
-  if (position == replicas_.end() || !is_valid(*position->second)) return nullptr;
-  mark_used(*position->second);
-  return position->second;
+  ReplicaReference replica = replicas_.find(key);
+  if (!replica || !is_valid(*replica)) return nullptr;
+  mark_used(*replica);
+  return replica;
 }
 
 GroupReplicas ReplicaTable::find_groups(InodeId inode) {
   GroupReplicas groups;
-  for (auto position = replicas_.lower_bound(GrantKey::for_group(inode, simple_groups.front()));
-       position != replicas_.end() && position->first.inode == inode; ++position) {
-    if (!is_valid(*position->second)) continue;
-    mark_used(*position->second);
-    groups.at(std::countr_zero(std::to_underlying(position->first.group))) = position->second;
-  }
+  for (std::size_t index = 0; index < groups.size(); ++index)
+    groups.at(index) = find(GrantKey::for_group(inode, simple_groups.at(index)));
   return groups;
 }
 
 void ReplicaTable::insert(ShardId shard, const ReplicaReference& replica) {
-  const auto [position, is_new] = replicas_.try_emplace(replica->key, replica);
-  if (!is_new) {
-    erase(*position->second);
-    replicas_.emplace(replica->key, replica);
-  }
+  if (const ReplicaReference previous = replicas_.find(replica->key)) erase(*previous);
+  replicas_.insert(replica->key, replica);
   replica->set = &get_set(shard);
   replica->set->ungranted.push_back(*replica);
   mark_used(*replica);
-  if (replicas_.size() > options_.max_replica_count) erase(eviction_order_.front());
+  if (replicas_.get_size() > options_.max_replica_count) erase(eviction_order_.front());
 }
 
 std::optional<OwnershipGroup> ReplicaTable::find_lower_bound(InodeId directory) const {
-  const auto position = replicas_.find(GrantKey::for_group(directory, Groups::ownership));
-  if (position == replicas_.end() || !position->second->is_lower_bound || !is_leased(*position->second))
-    return std::nullopt;
-  return position->second->value.attributes.ownership;
+  const ReplicaReference replica = replicas_.find(GrantKey::for_group(directory, Groups::ownership));
+  if (!replica || !replica->is_lower_bound || !is_leased(*replica)) return std::nullopt;
+  return replica->value.attributes.ownership;
 }
 
 void ReplicaTable::recall(ShardId shard, const Recall& recall) {
-  const auto position = replicas_.find(recall.key);
-  if (position == replicas_.end() || position->second->set->shard != shard) return;
-  Replica& replica = *position->second;
+  const ReplicaReference found = replicas_.find(recall.key);
+  if (!found || found->set->shard != shard) return;
+  Replica& replica = *found;
   if (recall.retains_replica) {
     revoke_client_grants(replica);
     replica.retained_since = context_.scheduler.get_time();

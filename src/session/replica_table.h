@@ -1,7 +1,5 @@
 #pragma once
 
-#include <absl/container/btree_map.h>
-
 #include <array>
 #include <deque>
 #include <memory>
@@ -11,6 +9,7 @@
 
 #include "base/intrusive_list.h"
 #include "session/client_leases.h"
+#include "session/replica_index.h"
 #include "session/session_server.h"
 
 namespace fieldlock {
@@ -34,8 +33,6 @@ struct Replica {
   ListHook eviction_hook;
 };
 
-/// Identifies the replica that a value came from, also after that replica is erased.
-using ReplicaReference = std::shared_ptr<Replica>;
 /// In the order of simple_groups.
 using GroupReplicas = std::array<ReplicaReference, simple_groups.size()>;
 
@@ -83,7 +80,7 @@ class ReplicaTable {
   /// does a bounded amount of work, and schedules itself for the rest.
   void sweep();
 
-  [[nodiscard]] std::size_t get_replica_count() const { return replicas_.size(); }
+  [[nodiscard]] std::size_t get_replica_count() const { return replicas_.get_size(); }
   [[nodiscard]] std::size_t get_client_grant_count() const { return client_grant_count_; }
 
  private:
@@ -99,8 +96,7 @@ class ReplicaTable {
   ServerContext context_;
   ClientLeases& leases_;
   SessionServerOptions options_;
-  /// Ordered, so that the groups of an inode are adjacent and growth never rehashes.
-  absl::btree_map<GrantKey, ReplicaReference> replicas_;
+  ReplicaIndex replicas_;
   std::vector<std::unique_ptr<ReplicaSet>> sets_;  ///< By shard.
   std::deque<std::unique_ptr<ReplicaSet>> discarded_sets_;
   IntrusiveList<Replica, &Replica::eviction_hook> eviction_order_;

@@ -1,4 +1,5 @@
-// Measures stats that the cache of one session answers, by handle and by a path of depth 6.
+// Measures stats that the cache of one session answers, by handle and by a path of depth 6. The paths are in
+// one directory, or alternate between two, so that no walk continues from the prefix of the previous one.
 
 #include <fmt/format.h>
 
@@ -91,12 +92,16 @@ int main(int argument_count, char** arguments) {
   const Cluster cluster = get_or_exit(Cluster::open(arguments[1]));
   Client client = get_or_exit(cluster.open_session());
   const std::vector<File> paths = create_files(client);
+  std::vector<File> alternating_paths = create_files(client);
+  for (std::size_t index = 0; index < file_count; index += 2) alternating_paths[index] = paths[index];
   std::vector<File> handles = paths;
   for (File& file : handles) file.location = file.inode;
   for (unsigned thread_count = 1; thread_count <= std::thread::hardware_concurrency(); thread_count *= 4) {
     const double handle_rate = measure_million_hits_per_second(client, handles, thread_count);
     const double path_rate = measure_million_hits_per_second(client, paths, thread_count);
-    fmt::print("{:3} threads: {:6.1f} M/s by handle, {:6.1f} M/s by path\n", thread_count, handle_rate,
-               path_rate);
+    const double alternating_rate = measure_million_hits_per_second(client, alternating_paths, thread_count);
+    fmt::print(
+        "{:3} threads: {:6.1f} M/s by handle, {:6.1f} M/s by path, {:6.1f} M/s in alternating directories\n",
+        thread_count, handle_rate, path_rate, alternating_rate);
   }
 }

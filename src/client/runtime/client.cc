@@ -9,6 +9,18 @@
 namespace fieldlock {
 namespace {
 
+/// Readers write no memory of the session, so each calling thread has its own prefix. It is null for a call
+/// from a destructor that runs while the thread or the process exits.
+client::ResolvedPrefix* find_thread_prefix() {
+  thread_local bool is_destroyed = false;
+  if (is_destroyed) return nullptr;
+  thread_local struct Owner {  // NOLINT(cppcoreguidelines-special-member-functions)
+    client::ResolvedPrefix prefix;
+    ~Owner() { is_destroyed = true; }
+  } owner;
+  return &owner.prefix;
+}
+
 /// A walk on the calling thread that uses only the cache, and holds the cache's lock while it exists.
 class CachedWalk {
  public:
@@ -19,7 +31,7 @@ class CachedWalk {
     const TimePoint now = BootClock::now();
     hold_ = std::shared_lock{cache.get_lock()};
     cache.mark_read();
-    status_ = walk_.advance(cache, now);
+    status_ = walk_.advance(cache, location.path.empty() ? nullptr : find_thread_prefix(), now);
   }
 
   /// Returns nothing after a cache miss.
