@@ -69,7 +69,10 @@ Task<Result<void>> TreeWalker::visit_children(const TreeEntry& directory, Groups
   TaskGroup children{*this};
   Result<void> result;
   for (std::optional<std::string> cursor = ""; cursor;) {
-    Result<ListReply> page = co_await call(List{.location = handle, .cursor = *cursor, .groups = groups});
+    List request{.location = handle, .cursor = *cursor, .groups = groups};
+    // Servers read a large page in parallel, but admit few of them at once.
+    if (!cursor->empty() && directory.depth == 0) request.limit = max_list_entry_count;
+    Result<ListReply> page = co_await call(std::move(request));
     if (!page) {
       result = std::unexpected(page.error());
       break;

@@ -6,21 +6,18 @@
 #include <algorithm>
 
 #include "base/codec.h"
-#include "fieldlock/limits.h"
-#include "protocol/cluster_map.h"
+#include "protocol/validation.h"
 
 namespace fieldlock::client {
 
-std::string format_cursor(const ListPosition& position) { return absl::BytesToHexString(encode(position)); }
+std::string format_cursor(const ListCursor& cursor) { return absl::BytesToHexString(encode(cursor)); }
 
-std::optional<ListPosition> parse_cursor(std::string_view cursor) {
-  if (cursor.empty()) return ListPosition{};
-  if (cursor.size() % 2 != 0 || !std::ranges::all_of(cursor, absl::ascii_isxdigit)) return std::nullopt;
-  auto position = decode<ListPosition>(absl::HexStringToBytes({cursor.data(), cursor.size()}));
-  if (position && (position->name_hash >= name_hash_end || position->name.size() > max_name_bytes)) {
-    return std::nullopt;
-  }
-  return position;
+std::optional<ListCursor> parse_cursor(std::string_view text) {
+  if (text.empty()) return ListCursor{ListPosition{}};
+  if (text.size() % 2 != 0 || !std::ranges::all_of(text, absl::ascii_isxdigit)) return std::nullopt;
+  auto cursor = decode<ListCursor>(absl::HexStringToBytes({text.data(), text.size()}));
+  if (cursor && !is_valid_cursor(*cursor)) return std::nullopt;
+  return cursor;
 }
 
 }  // namespace fieldlock::client

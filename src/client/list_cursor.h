@@ -8,10 +8,10 @@
 
 namespace fieldlock::client {
 
-/// Returns `position` in hexadecimal digits.
-[[nodiscard]] std::string format_cursor(const ListPosition& position);
+/// Returns `cursor` in hexadecimal digits.
+[[nodiscard]] std::string format_cursor(const ListCursor& cursor);
 
-/// The inverse of format_cursor. An empty `cursor` is the start of a listing.
-[[nodiscard]] std::optional<ListPosition> parse_cursor(std::string_view cursor);
+/// The inverse of format_cursor. An empty `text` is the start of a listing.
+[[nodiscard]] std::optional<ListCursor> parse_cursor(std::string_view text);
 
 }  // namespace fieldlock::client

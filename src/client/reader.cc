@@ -13,10 +13,10 @@ namespace {
 Result<CallBody> make_call(const List& list, Binding binding, const Credentials& credentials) {
   if (binding.type != FileType::directory) return make_error(Status::not_directory);
   if (list.limit == 0) return make_error(Status::invalid_argument, "limit is 0");
-  std::optional<ListPosition> position = parse_cursor(list.cursor);
-  if (!position) return make_error(Status::invalid_argument, "cursor does not come from a listing");
-  return ListCall{credentials, binding.inode, std::move(*position),
-                  std::min(list.limit, max_list_entry_count), list.groups & Groups::all};
+  std::optional<ListCursor> cursor = parse_cursor(list.cursor);
+  if (!cursor) return make_error(Status::invalid_argument, "cursor does not come from a listing");
+  return ListCall{credentials, binding.inode, std::move(*cursor), std::min(list.limit, max_list_entry_count),
+                  list.groups & Groups::all};
 }
 
 Result<CallBody> make_call(const Totals& /*totals*/, Binding binding, const Credentials& /*credentials*/) {
@@ -32,7 +32,7 @@ OrStatus<AnyReply> make_reply(const List& /*list*/, ResultBody& body) {
   auto& page = std::get<ListPage>(body);
   if (page.status != Status::ok) return std::unexpected(page.status);
   ListReply reply{std::move(page.entries)};
-  if (page.next) reply.cursor = format_cursor(*page.next);
+  if (!page.next.empty()) reply.cursor = format_cursor(page.next);
   return reply;
 }
 

@@ -47,7 +47,7 @@ struct ReadResult {
 struct ListCall {
   Credentials credentials;
   InodeId directory{};
-  ListPosition position;
+  ListCursor cursor{ListPosition{}};
   std::uint32_t limit = 0;
   Groups groups = Groups::none;
 };

@@ -9,6 +9,7 @@
 
 #include "fieldlock/status.h"
 #include "fieldlock/types.h"
+#include "protocol/cluster_map.h"
 
 namespace fieldlock {
 
@@ -32,16 +33,22 @@ struct Binding {
   bool operator==(const Binding&) const = default;
 };
 
-/// A listing resumes at the first entry whose (hash, name) is greater than this. The default is the start.
+/// The entries whose (hash, name) is greater than this, and whose hash is below `end_hash`. The default is
+/// the whole directory.
 struct ListPosition {
   std::uint64_t name_hash = 0;
   std::string name;
+  std::uint64_t end_hash = name_hash_end;
 };
+
+/// What remains of a listing. Its ranges can be read in parallel.
+using ListCursor = std::vector<ListPosition>;
+inline constexpr std::size_t max_list_range_count = 16;
 
 struct ListPage {
   Status status = Status::ok;
   std::vector<DirectoryEntry> entries;
-  std::optional<ListPosition> next;  ///< Absent at the end of the directory.
+  ListCursor next;  ///< Empty at the end of the directory.
 };
 
 struct TotalsResult {

@@ -36,8 +36,8 @@ struct ShardRead {
   std::optional<TimePoint> sent_time;
 };
 
-/// Lists the rest of the fragment that contains position.name_hash, without attributes. A page may be short
-/// or empty.
+/// Lists the rest of the fragment that contains position.name_hash, up to position.end_hash and without
+/// attributes. A page may be short or empty, and has at most one next position.
 struct ShardList {
   using Result = ListPage;
   InodeId directory{};

@@ -77,4 +77,14 @@ Status validate_mutation(const Mutation& mutation) {
   return validate_operation(mutation.operation);
 }
 
+bool is_valid_cursor(const ListCursor& cursor) {
+  std::uint64_t end_hash = 0;
+  for (const ListPosition& position : cursor) {
+    const bool is_ascending = end_hash <= position.name_hash && position.name_hash < position.end_hash;
+    if (!is_ascending || position.name.size() > max_name_bytes) return false;
+    end_hash = position.end_hash;
+  }
+  return !cursor.empty() && cursor.size() <= max_list_range_count && end_hash <= name_hash_end;
+}
+
 }  // namespace fieldlock

@@ -6,6 +6,7 @@
 
 #include "fieldlock/status.h"
 #include "protocol/mutation.h"
+#include "protocol/reads.h"
 
 namespace fieldlock {
 
@@ -19,5 +20,8 @@ namespace fieldlock {
 [[nodiscard]] Status validate_operation(const Operation& operation);
 
 [[nodiscard]] Status validate_mutation(const Mutation& mutation);
+
+/// Accepts 1 to max_list_range_count ascending ranges that do not overlap.
+[[nodiscard]] bool is_valid_cursor(const ListCursor& cursor);
 
 }  // namespace fieldlock

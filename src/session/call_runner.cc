@@ -132,7 +132,7 @@ ServerId CallRunner::find_destination(const CallBody& body) {
           [&](const Mutation& mutation) { return get_address(mutation.target); },
           [&](const ReadCall& read) { return get_address(read.target); },
           [](const ListCall& list) -> Router::Address {
-            return NameAddress{list.directory, list.position.name_hash};
+            return NameAddress{list.directory, list.cursor.front().name_hash};
           },
           [](const TotalsCall& totals) -> Router::Address { return get_home_shard(totals.directory); },
           [](const auto& /*call*/) -> Router::Address { return ShardId{}; },

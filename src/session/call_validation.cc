@@ -41,8 +41,7 @@ struct CallValidator {
   Status operator()(const ListCall& call) const {
     const bool is_valid = call.credentials.supplementary_gids.size() <= max_supplementary_gid_count &&
                           call.limit > 0 && call.limit <= max_list_entry_count &&
-                          call.position.name_hash < name_hash_end &&
-                          call.position.name.size() <= max_name_bytes;
+                          is_valid_cursor(call.cursor);
     return is_valid ? validate_inode(call.directory) : Status::invalid_argument;
   }
 

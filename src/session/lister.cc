@@ -9,6 +9,24 @@ namespace fieldlock {
 namespace {
 
 constexpr std::size_t max_parallel_read_count = 1024;
+/// A listing continues in several ranges once one page has this many entries. Smaller pages gain too little.
+constexpr std::size_t min_parallel_page_entry_count = 2048;
+constexpr std::size_t min_part_entry_count = 64;
+
+/// Divides a cursor of one range at fixed hashes, which are also boundaries of fragments.
+void split_cursor(ListCursor& cursor) {
+  constexpr std::uint64_t width = name_hash_end / max_list_range_count;
+  if (cursor.size() != 1) return;
+  const std::uint64_t end_hash = cursor.front().end_hash;
+  for (std::uint64_t hash = (cursor.front().name_hash / width + 1) * width; hash < end_hash; hash += width) {
+    cursor.back().end_hash = hash;
+    cursor.push_back({hash, {}, end_hash});
+  }
+}
+
+bool has_room(const ListCall& call, const ListPage& page) {
+  return page.status == Status::ok && !page.next.empty() && page.entries.size() < call.limit;
+}
 
 }  // namespace
 
@@ -16,8 +34,8 @@ Task<ListPage> Lister::list_directory(const ListCall& call) {
   const std::uint32_t access_mask = call.groups == Groups::none ? read_access : read_access | execute_access;
   const Status access =
       (co_await reader_.read_directory(call.directory, call.credentials, access_mask)).status;
-  ListPage page{access, {}, call.position};
-  while (page.status == Status::ok && page.next && page.entries.size() < call.limit) {
+  ListPage page{access, {}, call.cursor};
+  while (has_room(call, page)) {
     const std::size_t complete_count = page.entries.size();
     co_await append_entries(call, page);
     for (std::size_t index = complete_count; page.status == Status::ok && index < page.entries.size();
@@ -33,16 +51,9 @@ Task<ListPage> Lister::list_directory(const ListCall& call) {
 
 Task<> Lister::append_entries(const ListCall& call, ListPage& page) {
   std::vector<AttributeRead> reads;
-  while (page.status == Status::ok && page.next && page.entries.size() < call.limit) {
-    const std::size_t first_index = page.entries.size();
-    ListPage part = co_await router_.call(
-        NameAddress{call.directory, page.next->name_hash},
-        ShardList{call.directory, *page.next, static_cast<std::uint32_t>(call.limit - first_index)});
-    page.status = part.status;
-    page.next = std::move(part.next);
-    if (page.next) page.entries.reserve(std::min<std::size_t>(call.limit, 8 * part.entries.size()));
-    std::ranges::move(part.entries, std::back_inserter(page.entries));
-    request_attributes(call.groups & Groups::simple, page, first_index, reads);
+  while (has_room(call, page)) {
+    co_await append_parts(call, page, reads);
+    if (page.entries.size() >= min_parallel_page_entry_count) split_cursor(page.next);
   }
   for (const AttributeRead& read : reads) {
     const ShardAttributesResult result = co_await read.pending;
@@ -51,6 +62,30 @@ Task<> Lister::append_entries(const ListCall& call, ListPage& page) {
         page.entries[read.entry_indexes[index]].attributes = *attributes;
     }
   }
+}
+
+Task<> Lister::append_parts(const ListCall& call, ListPage& page, std::vector<AttributeRead>& reads) {
+  const std::size_t missing_count = call.limit - page.entries.size();
+  const std::size_t part_count =
+      std::clamp<std::size_t>(missing_count / min_part_entry_count, 1, page.next.size());
+  std::vector<Router::Pending<ListPage>> parts;
+  for (std::size_t index = 0; index < part_count; ++index) {
+    // The limits add up to missing_count.
+    const auto limit = static_cast<std::uint32_t>((missing_count + index) / part_count);
+    const ListPosition& position = page.next[index];
+    parts.push_back(router_.call(NameAddress{call.directory, position.name_hash},
+                                 ShardList{call.directory, position, limit}));
+  }
+  for (std::size_t index = 0; index < part_count && page.status == Status::ok; ++index) {
+    ListPage part = co_await parts[index];
+    page.status = part.status;
+    page.next[index] = part.next.empty() ? ListPosition{.end_hash = 0} : std::move(part.next.front());
+    const std::size_t first_index = page.entries.size();
+    if (!part.next.empty()) page.entries.reserve(std::min<std::size_t>(call.limit, 32 * part.entries.size()));
+    std::ranges::move(part.entries, std::back_inserter(page.entries));
+    request_attributes(call.groups & Groups::simple, page, first_index, reads);
+  }
+  std::erase_if(page.next, [](const ListPosition& position) { return position.end_hash == 0; });
 }
 
 void Lister::request_attributes(Groups groups, const ListPage& page, std::size_t first_index,

@@ -21,9 +21,11 @@ class Lister {
     Router::Pending<ShardAttributesResult> pending;
   };
 
-  /// Appends entries from consecutive fragments until `page` is full or the directory ends. The attributes of
-  /// each part are read while the next part is listed.
+  /// Appends entries until `page` is full or the directory ends. The attributes of each part are read while
+  /// other parts are listed.
   Task<> append_entries(const ListCall& call, ListPage& page);
+  /// Appends one part from each of the first ranges of `page.next`, in parallel, and advances those ranges.
+  Task<> append_parts(const ListCall& call, ListPage& page, std::vector<AttributeRead>& reads);
   void request_attributes(Groups groups, const ListPage& page, std::size_t first_index,
                           std::vector<AttributeRead>& reads);
   /// Reads the groups that `entries` lack, in parallel. Clears the name of an entry that no longer exists.

@@ -30,19 +30,19 @@ Task<std::variant<HashRange, ShardReplyBody>> find_range(ShardNamespace& space, 
 
 Task<ShardReplyBody> list_fragment(ShardNamespace& space, ShardList request) {
   const ListPosition& position = request.position;
-  if (position.name_hash >= name_hash_end) co_return ListPage{};
+  if (position.name_hash >= position.end_hash) co_return ListPage{};
   co_await space.locks.wait_for_prepared_holders(LockKey::for_part(request.directory, space.shard));
   co_await space.locks.wait_for_prepared_holders(LockKey::for_group(request.directory, Groups::ownership));
   auto found = co_await find_range(space, request.directory, position.name_hash);
   if (auto* reply = std::get_if<ShardReplyBody>(&found)) co_return std::move(*reply);
-  const std::uint64_t range_end = std::get<HashRange>(found).get_end();
+  const std::uint64_t range_end = std::min(std::get<HashRange>(found).get_end(), position.end_hash);
 
   const std::uint64_t layout_change_count = space.layout_change_count;
   const ScanPage scanned = co_await space.state.scan(
       make_entry_key(request.directory, position.name_hash, position.name) + '\0',
       make_entry_key(request.directory, range_end, {}), std::clamp(request.limit, 1U, max_page_entry_count));
   // Entries that moved to another shard during the scan would be missed, so the caller asks again.
-  if (space.layout_change_count != layout_change_count) co_return ListPage{.next = position};
+  if (space.layout_change_count != layout_change_count) co_return ListPage{.next = {position}};
 
   ListPage page;
   page.entries.reserve(scanned.rows.size());
@@ -51,9 +51,9 @@ Task<ShardReplyBody> list_fragment(ShardNamespace& space, ShardList request) {
     page.entries.push_back({parse_entry_key(key).name, {.inode = entry.inode, .type = entry.type}});
   }
   if (scanned.resume_after) {
-    page.next = parse_entry_key(*scanned.resume_after);
-  } else if (range_end != name_hash_end) {
-    page.next = {range_end, {}};
+    page.next.emplace_back(parse_entry_key(*scanned.resume_after)).end_hash = position.end_hash;
+  } else if (range_end != position.end_hash) {
+    page.next.push_back({range_end, {}, position.end_hash});
   }
   co_await space.state.wait_until_readable(scanned.required_index);
   co_return page;

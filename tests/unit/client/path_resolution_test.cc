@@ -149,8 +149,8 @@ TEST_P(PathResolutionTest, ListsFromCursor) {
   const std::string cursor = *std::get<ListReply>(run_call(List{"/a"}).value()).cursor;
   ASSERT_EQ(run_for_status(List{"/a", cursor, 1'000'000}), Status::ok);
   const auto& call = std::get<ListCall>(server.calls.back().body);
-  EXPECT_EQ(call.position.name_hash, 1U);
-  EXPECT_EQ(call.position.name, "\xff name");
+  EXPECT_EQ(call.cursor.at(0).name_hash, 1U);
+  EXPECT_EQ(call.cursor.at(0).name, "\xff name");
   EXPECT_EQ(call.limit, max_list_entry_count);
   expect_status(List{"/a", "zz"}, Status::invalid_argument);
   expect_status(List{"/a", cursor + "00"}, Status::invalid_argument);

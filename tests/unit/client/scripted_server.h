@@ -71,7 +71,7 @@ class ScriptedServer {
   CallResult answer_call(const Call& call) {
     if (const auto* read = std::get_if<ReadCall>(&call.body)) return {call.call_id, answer_read(*read)};
     if (const auto* list = std::get_if<ListCall>(&call.body)) {
-      return {call.call_id, ListPage{.next = ListPosition{list->position.name_hash + 1, "\xff name"}}};
+      return {call.call_id, ListPage{.next = {{list->cursor.front().name_hash + 1, "\xff name"}}}};
     }
     if (!std::holds_alternative<Mutation>(call.body)) return {call.call_id, status};
     MutationResult result;

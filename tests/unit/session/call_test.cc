@@ -39,7 +39,7 @@ TEST_F(CallTest, ForwardsAMutationAndItsResult) {
 
 TEST_F(CallTest, AnswersStaleForInodesWithoutAHomeShard) {
   EXPECT_EQ(get_immediate_status<ReadResult>(ReadCall{{}, {homeless_inode}}), Status::stale);
-  EXPECT_EQ(get_immediate_status<ListPage>(ListCall{{}, homeless_inode, {}, 1}), Status::stale);
+  EXPECT_EQ(get_immediate_status<ListPage>(ListCall{{}, homeless_inode, {{}}, 1}), Status::stale);
   EXPECT_EQ(get_immediate_status<TotalsResult>(TotalsCall{homeless_inode}), Status::stale);
   EXPECT_EQ(get_immediate_status<LocateResult>(LocateCall{homeless_inode}), Status::stale);
   for (const Mutation& mutation :
@@ -57,8 +57,9 @@ TEST_F(CallTest, RefusesInvalidArguments) {
   EXPECT_EQ(get_immediate_status<ReadResult>(ReadCall{{}, {directory, std::string(max_name_bytes + 1, 'a')}}),
             Status::name_too_long);
   for (const ListCall& call :
-       {ListCall{{}, directory, {}, 0}, ListCall{{}, directory, {}, max_list_entry_count + 1},
-        ListCall{{}, directory, {name_hash_end}, 1}}) {
+       {ListCall{{}, directory, {{}}, 0}, ListCall{{}, directory, {{}}, max_list_entry_count + 1},
+        ListCall{{}, directory, {{name_hash_end}}, 1}, ListCall{{}, directory, {}, 1},
+        ListCall{{}, directory, {{0, "", 5}, {4}}, 1}}) {
     EXPECT_EQ(get_immediate_status<ListPage>(call), Status::invalid_argument);
   }
 }

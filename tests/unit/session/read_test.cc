@@ -148,11 +148,10 @@ TEST_F(ReadTest, SharesOneFetchOfOwnershipAmongAuthorities) {
 
 TEST_F(ReadTest, FillsAPageAcrossFragmentsAndSkipsOnlyNamesThatAreGone) {
   read_ownership(client, directory);
-  start_call(client, ListCall{{}, directory, {}, 3, Groups::size});
-  answer_request(ListPage{Status::ok, {make_entry("remote", remote_file)}, ListPosition{10}});
-  answer_request(ListPage{Status::ok,
-                          {make_entry("replaced", remote_file), make_entry("removed", remote_file)},
-                          ListPosition{20}});
+  start_call(client, ListCall{{}, directory, {{}}, 3, Groups::size});
+  answer_request(ListPage{Status::ok, {make_entry("remote", remote_file)}, {{10}}});
+  answer_request(ListPage{
+      Status::ok, {make_entry("replaced", remote_file), make_entry("removed", remote_file)}, {{20}}});
   ASSERT_EQ(requests.size(), 2U);
   answer_request(ShardAttributesResult{{make_entry("remote", remote_file, Groups::size).attributes}});
   answer_request(ShardAttributesResult{{std::nullopt, std::nullopt}});
@@ -172,14 +171,14 @@ TEST_F(ReadTest, FillsAPageAcrossFragmentsAndSkipsOnlyNamesThatAreGone) {
   using testing::Pair;
   EXPECT_THAT(entries,
               testing::ElementsAre(Pair("remote", remote_file), Pair("replaced", file), Pair("local", file)));
-  EXPECT_FALSE(page.next);
+  EXPECT_TRUE(page.next.empty());
 }
 
 TEST_F(ReadTest, NeedsSearchPermissionOnlyToListAttributes) {
-  start_call(client, ListCall{{2, 2}, directory, {}, 10, Groups::size});
+  start_call(client, ListCall{{2, 2}, directory, {{}}, 10, Groups::size});
   answer_read(directory, 0744);
   EXPECT_EQ(clients[client].get_last_result<ListPage>().status, Status::access_denied);
-  start_call(client, ListCall{{2, 2}, directory, {}, 10});
+  start_call(client, ListCall{{2, 2}, directory, {{}}, 10});
   answer_request(ListPage{});
   EXPECT_EQ(clients[client].get_last_result<ListPage>().status, Status::ok);
 }
