@@ -14,12 +14,9 @@ concept OneOf = (std::same_as<Type, Candidates> || ...);
 
 Authority::Authority(const AuthorityEnvironment& environment, ShardId shard, ShardLog& log)
     : context_(environment.context),
-      state_(context_.scheduler, environment.store, shard, log,
-             {environment.options.max_cached_bytes,
-              make_key(RowKind::entry),
-              std::string{recovered_row_kinds},
-              {make_key(RowKind::entry, InodeId{}).size(), environment.options.name_filter_lookup_count,
-               environment.options.name_filter_word_count}}),
+      state_(
+          context_.scheduler, environment.store, shard, log,
+          {environment.options.max_cached_bytes, make_key(RowKind::entry), std::string{recovered_row_kinds}}),
       locks_(context_.scheduler),
       space_{.cluster_map = context_.cluster_map,
              .shard = shard,

@@ -15,9 +15,6 @@ struct AuthorityOptions {
   std::size_t max_cached_bytes = std::size_t{8} << 20U;
   /// A directory's absent names are not granted while its names on the shard change more often than this.
   std::uint32_t max_absent_grant_changes_per_second = 32;
-  /// A directory gets the shard's filter of names when it leads by this many lookups of absent names.
-  std::size_t name_filter_lookup_count = 2048;
-  std::size_t name_filter_word_count = std::size_t{1} << 19U;
   /// Mutations in progress. More are refused.
   std::size_t max_mutation_count = 32'768;
   /// A fragment splits at this size, until its directory is spread over the servers.

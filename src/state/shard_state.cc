@@ -38,8 +38,7 @@ ShardState::ShardState(Scheduler& scheduler, Store& store, ShardId shard, ShardL
       shard_(shard),
       log_(log),
       options_(std::move(options)),
-      rows_(options_.max_cached_bytes),
-      filter_(scheduler, store, shard, log, options_.filter) {}
+      rows_(options_.max_cached_bytes) {}
 
 Task<std::vector<KeyValue>> ShardState::replay_log(std::string recovered_begin) {
   const EvictionGuard guard{*this};
@@ -74,13 +73,9 @@ Task<std::vector<KeyValue>> ShardState::replay_log(std::string recovered_begin) 
 const CachedRow* ShardState::find(std::string_view key) {
   if (const CachedRow* row = rows_.find(key)) return row;
   check(!options_.unread_prefixes.contains(key.front()), "a row with an unread prefix is not read");
-  static const CachedRow absent_row;
-  if (filter_.is_absent(key)) return &absent_row;
   std::string value;
   const Store::Lookup lookup = store_.try_get(shard_, key, value);
   if (lookup == Store::Lookup::needs_io) return nullptr;
-  if (lookup == Store::Lookup::absent && options_.scanned_prefixes.contains(key.front()))
-    filter_.record_absent(key, get_latest_index());
   return &rows_.insert_stored(key, lookup == Store::Lookup::absent ? std::nullopt : RowValue{value},
                               scheduler_.get_time());
 }
@@ -164,7 +159,6 @@ void ShardState::begin_change() {
 
 void ShardState::write(std::string_view key, RowValue value, bool is_new) {
   if (options_.unread_prefixes.contains(key.front())) return pending_.add_copy(key, value, is_new);
-  if (value) filter_.record_write(key);
   const auto [new_row, old_row] = rows_.write(key, value, log_.get_last_index() + 1, scheduler_.get_time());
   if (new_row != nullptr) pending_.add(*new_row, old_row != nullptr ? !old_row->get_value() : is_new);
 }

@@ -9,7 +9,6 @@
 
 #include "base/future.h"
 #include "replication/shard_log.h"
-#include "state/absent_key_filter.h"
 #include "state/pending_entry.h"
 #include "state/row_cache.h"
 #include "storage/store.h"
@@ -36,7 +35,6 @@ class ShardState {
     std::size_t max_cached_bytes = 0;  ///< Of written rows, and again of rows read from the store.
     std::string scanned_prefixes;      ///< First bytes of the keys that scan may cover at any time.
     std::string unread_prefixes;       ///< First bytes of the keys that are read only after replay_log.
-    AbsentKeyFilter::Options filter;   ///< Applies to the scanned keys.
   };
 
   ShardState(Scheduler& scheduler, Store& store, ShardId shard, ShardLog& log, Options options);
@@ -96,7 +94,6 @@ class ShardState {
   ShardLog& log_;
   Options options_;
   RowCache rows_;
-  AbsentKeyFilter filter_;
   std::multiset<LogIndex> guarded_indexes_;
   PendingEntry pending_;
   bool is_proposal_due_ = false;

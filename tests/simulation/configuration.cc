@@ -34,8 +34,6 @@ Configuration draw_configuration(Random& random) {
   shrink(random, node.replication.snapshot_chunk_bytes, {128, 1024});
   shrink(random, node.session.max_replica_count, {8, 32});
   shrink(random, node.authority.max_granted_key_count, {4, 16});
-  shrink(random, node.authority.name_filter_lookup_count, {1, 3});
-  node.authority.name_filter_word_count = 8;
   shrink(random, node.authority.max_cached_bytes, {128, 1024, 16384});
   shrink(random, node.authority.max_absent_grant_changes_per_second, {0, 2});
   shrink(random, node.authority.split_entry_count, {3, 6});

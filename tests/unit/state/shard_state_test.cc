@@ -87,30 +87,6 @@ TEST_F(ShardStateTest, UnreadRowsCoalesceWithinAnEntry) {
   EXPECT_EQ(changes, (decltype(changes){{ChangeKind::put, "u-replaced", "1"}}));
 }
 
-TEST_F(ShardStateTest, TheFilterAnswersForAbsentKeysAndMissesNoKeyThatExists) {
-  std::vector<std::string> keys;
-  const auto write_key = [&] {
-    state.write(keys.emplace_back("E1-present-" + std::to_string(keys.size())), "1");
-  };
-  for (int count = 0; count < 50; ++count) write_key();
-  for (int count = 0; count < 100; ++count) {
-    ASSERT_EQ(state.find("E1-absent-" + std::to_string(count))->get_value(), std::nullopt);
-    write_key();
-    scheduler.advance(5ms);
-    if (count == 40) shard.write_checkpoint();
-  }
-  shard.write_checkpoint();
-  for (int count = 0; count < 30; ++count) evict_rows();
-  ASSERT_FALSE(is_cached(keys.front()));
-  for (const std::string& key : keys) ASSERT_EQ(state.find(key)->get_value(), "1") << key;
-
-  int answered_count = 0;
-  for (int count = 0; count < 100; ++count)
-    answered_count += is_cached("E1-new-" + std::to_string(count)) ? 1 : 0;
-  EXPECT_GT(answered_count, 90);
-  EXPECT_FALSE(is_cached("E2-new"));
-}
-
 TEST(ShardStateChunkTest, ReadsAndScansMatchAModelWhileChunksAreEvicted) {
   ManualScheduler scheduler;
   TestState shard{scheduler, 20'000};

@@ -10,8 +10,7 @@ namespace fieldlock {
 /// A ShardState on a simulated store and a fake log. Keys that start with 'E' can be scanned.
 struct TestState {
   explicit TestState(ManualScheduler& test_scheduler, std::size_t max_cached_bytes = 100'000)
-      : scheduler(test_scheduler),
-        state(scheduler, store, ShardId{}, log, {max_cached_bytes, "E", "u", {2, 16, 64}}) {}
+      : scheduler(test_scheduler), state(scheduler, store, ShardId{}, log, {max_cached_bytes, "E", "u"}) {}
 
   /// Proposes the pending writes and commits the whole log.
   void commit() {
