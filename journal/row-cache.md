@@ -32,3 +32,11 @@ counted the samples of the project's own code on the hot loops.
 
 At 40,000 files/s a hot loop spends 37% in the kernel's TCP path, 8% in TLS, 9% in RocksDB lookups, 7% as a session
 server, and at most 6% in any other component.
+
+## A filter of absent names
+
+A create probes every sorted run of the store for its new name, and one profile had put store lookups at 26% of a hot
+loop. The commit "Try a Bloom filter of the names of a shard's busiest directory" answers those probes from memory, and
+the next commit reverts it. In a paired run with 2 million files, RocksDB had 370 samples without it and 286 with it, of
+about 6,300 in all: checkpoints had meanwhile got unpartitioned filters, which took most of that cost away. One percent
+does not pay for a second structure whose mistake would let a name be created twice.
