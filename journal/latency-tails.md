@@ -76,4 +76,4 @@ The target is 200,000 entries/s with attributes during writes. Batched attribute
 one fragment, the attribute reads, and the encoding, mostly on the thread of one authority. No function has more than
 5% of it. Parts of 2,048 or 5,000 entries instead of 4,096, reserved vectors and faster varints gave 129,000 and
 140,000, so no gain. Reading the next page ahead would return attributes older than the call, which P2 forbids. What is
-left is to list several hash ranges of a page at once.
+left is to list several hash ranges of a page at once; [operation-times.md](operation-times.md) has the result.

@@ -54,7 +54,7 @@ std::vector<Step> make_file_steps(const Names& files, const std::vector<Step>& m
   std::vector<Step> steps{{"create", address_each<Create>(files)},
                           {"chmod", address_each<Chmod>(files, 0640U)},
                           {"stat", address_each<Stat>(files)},
-                          {"stat, cached", repeat_request(Stat{files(0)})}};
+                          {"stat, repeated", repeat_request(Stat{files(0)})}};
   steps.insert(steps.end(), middle_steps.begin(), middle_steps.end());
   steps.push_back({"rename", address_pairs<Rename>(files, renamed)});
   steps.push_back({"unlink", address_each<Unlink>(renamed)});
