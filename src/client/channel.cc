@@ -30,7 +30,10 @@ void Channel::queue_message(const Message& message) {
 
 void Channel::request_server() {
   last_call_time_ = context_.get_time();
-  if (server_ || selector_.is_running()) return;
+  if (!server_ && !selector_.is_running()) start_selection();
+}
+
+void Channel::start_selection() {
   selector_.start();
   set_timer(last_call_time_ + lease_retention);
 }
@@ -157,7 +160,8 @@ void Channel::fail_over(std::string_view reason, bool is_disconnected) {
     close();
   }
   observer_.handle_loss();
-  if (observer_.has_calls()) request_server();
+  // A session in use reconnects before its next call, which then does not wait for a handshake.
+  if ((is_disconnected || observer_.has_calls()) && !is_idle()) start_selection();
 }
 
 void Channel::forget_server() {

@@ -13,6 +13,8 @@ namespace {
 /// Long, so that a busy first server still gets the sessions that were assigned to it.
 constexpr Duration first_server_delay = 1s;
 constexpr Duration parallel_attempt_delay = 200ms;
+/// For each pending attempt, while the cluster restarts.
+constexpr Duration restart_attempt_delay = 1s;
 constexpr Duration attempt_timeout = 4s;
 constexpr Duration initial_backoff = 25ms;
 constexpr Duration max_backoff = 400ms;
@@ -36,6 +38,7 @@ void ServerSelector::run_with_permit(void (ServerSelector::*action)()) {
 
 void ServerSelector::start_first_attempt() {
   backoff_count_ = 0;
+  refusal_count_ = 0;
   shuffle_candidates();
   if (failed_server_) std::iter_swap(std::ranges::find(candidates_, *failed_server_), candidates_.begin());
   if (first_server_) std::iter_swap(std::ranges::find(candidates_, *first_server_), candidates_.end() - 1);
@@ -77,6 +80,7 @@ std::optional<Welcome> ServerSelector::receive(ServerId server, const ServerMess
 void ServerSelector::fail_attempt(ServerId server, std::string_view reason, bool is_disconnected) {
   const auto attempt = find_attempt(server);
   if (attempt == attempts_.end()) return;
+  if (context_.get_time() < attempt->start_time + attempt_timeout) ++refusal_count_;
   attempts_.erase(attempt);
   if (!is_disconnected) context_.get_transport().close(server);
   record_failure(server, reason);
@@ -118,6 +122,13 @@ void ServerSelector::start_attempt() {
   context_.get_transport().send(server, frame);
 }
 
+// After a restart of the cluster, an attempt waits behind the handshakes of all other sessions. Each parallel
+// attempt would lengthen that queue.
+bool ServerSelector::is_awaiting_restarted_server() const {
+  return refusal_count_ >= server_count_ && !attempts_.empty() &&
+         context_.get_time() < attempts_.back().start_time + (std::ssize(attempts_) * restart_attempt_delay);
+}
+
 void ServerSelector::handle_timer() {
   while (!attempts_.empty() && attempts_.front().start_time + attempt_timeout <= context_.get_time()) {
     fail_attempt(attempts_.front().server, "no answer to the handshake", false);
@@ -127,6 +138,7 @@ void ServerSelector::handle_timer() {
     for (std::size_t count = attempts_.size(); count > 0; --count) start_attempt();
     return set_timer(parallel_attempt_delay);
   }
+  if (is_awaiting_restarted_server()) return set_timer(parallel_attempt_delay);
   // Every server has failed or hangs. One attempt at a time spares a cluster that is recovering.
   run_with_permit(&ServerSelector::start_repeated_attempt);
 }

@@ -53,6 +53,7 @@ class ServerSelector {
   void start_repeated_attempt();
   void shuffle_candidates();
   void start_attempt();
+  [[nodiscard]] bool is_awaiting_restarted_server() const;
   void handle_timer();
   void set_timer(Duration delay);
   [[nodiscard]] std::vector<Attempt>::iterator find_attempt(ServerId server);
@@ -64,6 +65,7 @@ class ServerSelector {
   std::optional<ServerId> failed_server_;
   bool is_running_ = false;
   unsigned backoff_count_ = 0;        ///< Zero until every server has been tried.
+  std::size_t refusal_count_ = 0;     ///< Attempts of this selection that failed before their timeout.
   std::vector<ServerId> candidates_;  ///< The next one is at the back.
   std::vector<Attempt> attempts_;     ///< Oldest first.
   std::string last_failure_;

@@ -2,6 +2,7 @@
 
 #include <netinet/in.h>
 #include <netinet/tcp.h>
+#include <poll.h>
 #include <sys/epoll.h>
 
 #include "net/resolver.h"
@@ -22,6 +23,11 @@ void configure_socket(const Descriptor& socket) {
   set_option(IPPROTO_TCP, TCP_KEEPINTVL, 10);
   set_option(IPPROTO_TCP, TCP_KEEPCNT, 3);
   set_option(SOL_SOCKET, SO_KEEPALIVE, 1);
+}
+
+bool has_peer_closed(const Descriptor& socket) {
+  pollfd request{.fd = socket.get(), .events = POLLRDHUP};
+  return poll(&request, 1, 0) == 1;
 }
 
 }  // namespace
@@ -82,8 +88,13 @@ void Connection::Stream::start_handshake() {
 // EPOLLONESHOT keeps a socket that waits for its turn out of the loop's events.
 void Connection::Stream::schedule_handshake_step() {
   if (!options_.is_handshake_throttled) return run_handshake_step();
-  Action step = [weak = get_weak_pointer()] {
-    if (const auto self = weak.lock(); self && self->state_ == State::handshaking) self->run_handshake_step();
+  Action step = [weak = get_weak_pointer(), is_first = !has_handshake_started_] {
+    const auto self = weak.lock();
+    if (!self || self->state_ != State::handshaking) return;
+    // A long queue consists mostly of peers that have left, and serving them would keep it long.
+    if (is_first && has_peer_closed(self->socket_))
+      return self->fail({CloseCause::network, "the peer closed before the TLS handshake"});
+    self->run_handshake_step();
   };
   // A started handshake goes first, because it holds several times the memory of a new or a finished one.
   if (std::exchange(has_handshake_started_, true)) return loop_.post_throttled_first(std::move(step));

@@ -83,6 +83,31 @@ TEST_F(ConnectionTest, StaysWithServerThatAnswersRenewalsDuringSlowCall) {
   EXPECT_EQ(server.calls.size(), 1U);
 }
 
+TEST_F(ConnectionTest, ReconnectsWithoutACallUnlessIdle) {
+  run_stat(file);
+  disconnect_server();
+  deliver_frames();
+  ASSERT_TRUE(core->get_server());
+  advance_time(70s);
+  disconnect_server();
+  advance_time(1s);
+  EXPECT_EQ(connect_count, 2U);
+}
+
+TEST_F(ConnectionTest, WaitsForSlowHandshakesAfterAllServersRefused) {
+  const auto set_behaviors = [&](ServerBehavior behavior) {
+    for (std::uint16_t index = 0; index < server_count; ++index) behaviors[ServerId{index}] = behavior;
+  };
+  set_behaviors(ServerBehavior::refusing);
+  const Outcome outcome = start_call(Stat{file});
+  advance_time(1s);
+  set_behaviors(ServerBehavior::silent);
+  advance_time(3s);
+  EXPECT_EQ(open_servers.size(), 2U);
+  behaviors.clear();
+  EXPECT_EQ(get_status(wait_for_result(outcome)), Status::ok);
+}
+
 TEST_F(ConnectionTest, EachAttemptDuringAnOutageNeedsAPermitAndReturnsIt) {
   SelectionLimiter limiter;
   std::list<SelectionLimiter::Permit> permits;
