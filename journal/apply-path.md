@@ -112,3 +112,26 @@ With 1 million preloaded files, `try_get` was 26% of the event loops: 10% in fil
 blocks for stats that miss the row cache. Reading the page cache and decompressing were under 2%, and no lookup in the
 profile moved to a read thread. So the cost is RocksDB's in-memory search, once for each sorted run, and a higher hit
 rate of the row cache is worth more than any setting here. No profile with a smaller preload was taken for comparison.
+
+## Eager apply on a running cluster
+
+Commit `23b9ec5`, reverted by `bdaa315`, writes entries to the memtable as they commit: without a WAL, off the event loop, and
+in one batch for all that committed meanwhile. A checkpoint only flushes the memtable, and a new leader has almost nothing to
+replay. The build is that of `lock-granularity.md`, before the second pass above. The commands are in `docs/trade-offs.md`.
+Five servers, three runs in ascending order.
+
+| Figure | Deferred | Eager |
+|---|---|---|
+| CPU of the store's threads per file, us | 23, 24, 25 | 299, 319, 322 |
+| Event loop CPU per file, us | 348, 351, 360 | 364, 368, 376 |
+| Bytes that the store writes per file | 420, 420, 442 | 681, 709, 716 |
+| Longest create after SIGKILL, ms | 563, 574, 613 | 562, 682, 735 |
+| Longest call after SIGKILL, ms | 1,528, 1,535, 1,540 | 1,532, 1,533, 1,542 |
+
+Eager apply costs 64 us for each copy of a file, against 5, and gains nothing at failover. As a projection, 15 copies at 50,000
+files/s would need up to 48 cores; larger batches would save some wake-ups.
+
+The sustained rate of eager apply on 16 servers is not known. Single runs of 6 s seemed to show no loss: 25,000 files/s with a
+job p99 of 57 ms, and 64,000 at saturation, with fewer bytes written than by deferring. But the store's threads had used under
+5 cores and completed 0.9 checkpoints a second instead of 6.7. They had evidently fallen behind, and the runs ended before the
+backlog reached the 128 MiB at which proposals stop.
