@@ -1,4 +1,5 @@
 #include "bench/benchmark.h"
+#include "base/thread_placement.h"
 
 #include <fmt/format.h>
 
@@ -222,6 +223,8 @@ class Run {
   }
 
   void monitor_window(const Window& window) {
+    // It takes the mutexes of the statistics, and an I/O thread must not wait for a preempted holder.
+    place_thread(ThreadRole::generator);
     Series previous;
     for (TimePoint time = window.start + 1s; time <= window.end; time += 1s) {
       std::this_thread::sleep_for(time - BootClock::now());
@@ -237,6 +240,7 @@ class Run {
           verifier_.get_checked_count(), verifier_.get_violation_count()));
       previous = current;
     }
+    place_thread(ThreadRole::worker);
     std::this_thread::sleep_for(window.end - BootClock::now());
   }
 

@@ -125,7 +125,7 @@ Result<Cluster> open_cluster(const Arguments& arguments) {
                                    return address.host == "127.0.0.1";
                                  });
   if (is_beside_servers && !arguments.has_normal_priority && arguments.coordination.process.count == 1)
-    enable_thread_placement(arguments.io_thread_count);
+    enable_thread_placement(config->servers.size());
   place_thread(ThreadRole::generator);
   Result<Cluster> cluster = Cluster::open(arguments.config_path, {arguments.io_thread_count});
   place_thread(ThreadRole::worker);
