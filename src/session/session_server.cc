@@ -27,8 +27,10 @@ class SessionServer::Components {
   }
 
   void receive_from_client(ConnectionId connection, std::string_view frame) {
-    Session& session = sessions_.find_or_add(connection);
-    if (session.is_closed) return;
+    // Frames can still arrive after this server has closed the connection and erased its session.
+    Session* found = sessions_.find(connection);
+    if (found == nullptr || found->is_closed) return;
+    Session& session = *found;
     Decoder decoder{frame};
     for (bool is_open = session.client || check_version(session, frame); is_open && !decoder.is_at_end();) {
       ClientMessage message;

@@ -92,6 +92,8 @@ TEST_F(CallTest, StopsResendingTheCallsOfADisconnectedClient) {
 }
 
 TEST_F(CallTest, RejectsProtocolViolations) {
+  for (const ConnectionId connection : {ConnectionId{2}, ConnectionId{3}})
+    server->handle_client_connect(connection, {Role::admin});
   send(ConnectionId{2}, Hello{protocol_version + 1, ClientId{2}});
   expect_rejection(ConnectionId{2}, "protocol version");
   renew(ConnectionId{3});
@@ -109,6 +111,18 @@ TEST_F(CallTest, RejectsEveryTruncationOfACall) {
     server->receive_from_client(connection, frame.substr(0, size));
     expect_rejection(connection, "malformed");
   }
+}
+
+TEST_F(CallTest, IgnoresFramesThatFollowARejection) {
+  const ConnectionId connection{2};
+  connect(connection);
+  send(connection, RevokeAcknowledgement{1});
+  expect_rejection(connection, "revoke_sequence");
+  const std::size_t frame_count = clients[connection].frame_count;
+  send(connection, Hello{protocol_version, ClientId{2}});
+  start_call(connection, make_mutation());
+  EXPECT_EQ(clients[connection].frame_count, frame_count);
+  EXPECT_EQ(counters.get("session.calls"), 0U);
 }
 
 TEST_F(CallTest, KeepsTheGrantsOfARejectedSession) {
