@@ -100,3 +100,71 @@ Two changes to tests were reviewed from their diffs, without running them:
 - `f30cf4b` (equal symlink targets): no loss of strictness found. Only followed symlinks are merged, and the walk
   depends only on the directory and the target. A repeated pair is a loop that a real walk could also report.
   `Execution::observe` was not reviewed.
+
+## Second check, of commit `c848c96`
+
+Another model that wrote none of the code extended the harness to what had changed since `fbaf155`. It found no violation.
+The run took 229 s at a load average of 90 to 175 on 32 cores, and all 103 checks passed on 592,000 calls.
+
+The workload above ran on 5 servers, on 16, and on 5 whose membership changed, under 47 faults. Nine were changes: add,
+drain and resume, remove and replace, each while another server was killed; the replacement of a wiped server; and a
+rolling restart by `cluster upgrade` to the same build. A separate run of 100 s had 12 servers with f = 1, so that most
+pairs share no group and connect on demand; it passed too, and is not in the counts.
+
+| Promise | New check | Cases |
+|---|---|---|
+| P2 | A create, lookup, listing or unlink has the result of a mode and an owner that were possible during the call. A new file's gid follows the setgid bit | 28,019, against 5,827 concurrent chmods and chowns; 21,742 had one valid result |
+| P2 | A new file is cached, then sized and renamed, also in a directory with bursts of creates | 48,798 |
+| P2 | A paged listing with sizes, during creates, unlinks and a split | 356 |
+| P2, P3 | A cached absent name is created after its authority is killed, while the client is stopped, or its session server is stopped or killed | 12 |
+| P2, P3 | A chmod after an eviction or a revocation: no stale cache hit, a wait for a stopped holder, and no later mutation by it | 8 |
+| Security | A revocation holds on each server after a SIGKILL of all with one wiped disk | 20 |
+| Security | Roles restrict credentials, handles and commands. One session number under two certificates is two lock holders | 21 |
+| P5 | A create that returned `retry` is absent, also with throttled servers and 1,500 sessions | 7,180 |
+| P1 | Each 60 KB xattr is read back from a server that was wiped, and killed after the first segment of its snapshot | 7,200 |
+| Backup | A backup taken during the faults, restored on 3 servers, holds each create that was acknowledged before the start of any that it holds; each renamed file has one name; totals are exact | 70 restores |
+
+The servers' counters show that the new paths ran: 11,210 narrowed replicas, 1,483 denials by a lower bound, 1,326 queued
+and 107 refused calls, and 3 resumed snapshots. The first overload workload queued no call, because each session has only
+one in flight; listings with a limit of 10,000, which weigh 626 calls each, filled the windows.
+
+### Controls
+
+Three bugs were planted in one build of the server, and a run of 89 s found each.
+
+| Planted bug | Violations |
+|---|---|
+| A lower bound survives every chmod | 13 permitted calls that the mode denies |
+| A new authority ignores the journaled directories of absent names | 77 stale reads under random faults; 5 of the 12 directed cases |
+| A mutation that admission control refuses is forwarded too | 10 files whose create returned `retry` |
+
+Falsified replies failed 27 of the 30 checks of one cluster; they do not reach scrub, nor the size and rename of a new file.
+
+### Not checked
+
+Power loss, partitions, clock drift, the mount, fair shares, the values of metrics, an upgrade between two different
+builds, and a client that forges its session id, which `batch` cannot send.
+
+## Review of the lower bound
+
+Reading the code found no safety hole. Access is monotonic in the access bits once the owner, group and special bits are
+fixed; a bound is narrowed from a leased replica only; the authority records the bits that it sent, which are a superset
+of the server's; and a denial is planned again with the exact value. `models/lower_bound.pml` checks the protocol.
+
+## Review of changed tests
+
+This covers every change to an existing test from `fbaf155` to `c848c96`, and four earlier changes.
+
+| Change | Finding |
+|---|---|
+| `RejectsACertificateOfTheWrongRole` | Weaker: it no longer expected the certificate's name. Restored |
+| `DestroyedWriterCancelsItsCallbackAndChangesNothing` | Weaker: its chunk equalled the state, so applying it was invisible. Restored |
+| `ANewLeaderReplaysTheLogOverTheStore` | Weaker: it no longer scanned after the replay. A new test does |
+| Membership: `shard_count` 13 became 2 | 13 is now valid, but no test had a count that is too large. Added |
+| Membership: 5 key files; a certificate of server 1,024 in place of 2 | As strict. The authority's key is now kept, and a server that was added later must be accepted |
+| The simulator's fault mix, sizes and cache limits | As strict: faults and sizes were only added, and the allowance for undecided seeds fell from 10% to 4%. New faults dilute the old ones, which the coverage counters bound. They now also require lower bounds |
+| The rescripted listing test | As strict: only the scripted replies changed, and the expected entries did not |
+| Peer links | An idle connection now closes by design. Traffic in one direction and an unanswered peer are tested instead |
+| The mount's differential test | Stricter: it skips fewer calls, and compares a reordered error with root's |
+| Preferred shard counts, workloads that cannot be divided, kept permissions, `leases.pml` | As strict: they follow the product and stay exact |
+| ThreadSanitizer's `race:^rocksdb::` | **Weaker, and left so.** It matches any frame of either stack, so it also hides a race on a buffer or object that Fieldlock passes to RocksDB. Without it, 3 servers under 48 s of faults gave 5 reports, all between `Version::Unref` and RocksDB's comparator. The narrower suppressions had already proved incomplete; the remedy is an instrumented RocksDB |
