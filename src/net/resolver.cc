@@ -2,6 +2,7 @@
 
 #include <pthread.h>
 
+#include "base/thread_placement.h"
 #include "net/event_loop.h"
 
 namespace fieldlock {
@@ -17,6 +18,7 @@ void Resolver::resolve(const Address& address, Callback callback) {
   if (lookup.thread.joinable()) return;
   lookup.thread = std::jthread{[this, address, key] {
     pthread_setname_np(pthread_self(), "fl-resolver");
+    place_thread(ThreadRole::worker);
     loop_.post([this, key, result = resolve_address(address)] {
       const auto finished = lookups_.extract(key);
       for (Callback& waiting : finished.mapped().callbacks) waiting(result);
