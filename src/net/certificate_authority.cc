@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "net/certificate_subject.h"
+#include "net/pem.h"
 
 namespace fieldlock {
 
@@ -60,14 +61,13 @@ CertificateAuthority::~CertificateAuthority() = default;
 
 OrError<std::unique_ptr<CertificateAuthority>> CertificateAuthority::load_authority(
     const TlsCredentials& credentials) {
-  const auto open_text = [](const std::string& text) {
-    return OpensslPointer<BIO>{BIO_new_mem_buf(text.data(), static_cast<int>(text.size()))};
-  };
   auto authority = std::make_unique<CertificateAuthority>("loaded");
   auto& [key, certificate] = *authority->identity_;
-  certificate.reset(PEM_read_bio_X509(open_text(credentials.certificate).get(), nullptr, nullptr, nullptr));
-  key.reset(PEM_read_bio_PrivateKey(open_text(credentials.private_key).get(), nullptr, nullptr, nullptr));
-  if (!certificate || !key || X509_check_private_key(certificate.get(), key.get()) != 1)
+  certificate = parse_pem(credentials.certificate, PEM_read_bio_X509);
+  if (!certificate) return make_failure("certificate is not a PEM certificate");
+  key = parse_pem(credentials.private_key, PEM_read_bio_PrivateKey);
+  if (!key) return make_failure("private_key is not an unencrypted PEM private key");
+  if (X509_check_private_key(certificate.get(), key.get()) != 1)
     return make_failure("the certificate and the private key are not a valid pair: {}", take_openssl_error());
   return authority;
 }

@@ -2,20 +2,10 @@
 
 #include "base/check.h"
 #include "net/certificate_subject.h"
+#include "net/pem.h"
 
 namespace fieldlock {
 namespace {
-
-template <class Object>
-OpensslPointer<Object> parse_pem(const std::string& text,
-                                 Object* (*read)(BIO*, Object**, pem_password_cb*, void*)) {
-  const OpensslPointer<BIO> input{BIO_new_mem_buf(text.data(), static_cast<int>(text.size()))};
-  // The default callback would prompt on the terminal for the password of an encrypted key.
-  OpensslPointer<Object> object{
-      read(input.get(), nullptr, [](char*, int, int, void*) { return -1; }, nullptr)};
-  ERR_clear_error();
-  return object;
-}
 
 void configure_protocol(SSL_CTX* context) {
   check(SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) == 1 &&
