@@ -25,6 +25,8 @@ constexpr std::size_t huge_page_bytes = std::size_t{2} << 20U;
 constexpr std::size_t region_bytes = std::size_t{1} << 40U;
 /// jemalloc takes address space in steps of this size, and the background thread stays one step ahead.
 constexpr std::size_t growth_bytes = std::size_t{8} << 20U;
+/// The part that a core dump includes grows in large steps, because each one locks the process's memory map.
+constexpr std::size_t dump_step_bytes = std::size_t{256} << 20U;
 
 /// Address space that is handed out in ascending order. jemalloc keeps and reuses what it has taken.
 struct Region {
@@ -51,8 +53,13 @@ void* allocate_extent(extent_hooks_t* hooks, void* required_address, std::size_t
 [[noreturn]] void prefault_pages() {
   pthread_setname_np(pthread_self(), "heap-prefault");
   place_thread(ThreadRole::worker);
+  std::size_t dumped_bytes = 0;
   for (std::size_t offset = 0;;) {
     const std::size_t used_bytes = region.used_bytes;
+    if (dumped_bytes < used_bytes + growth_bytes) {
+      dumped_bytes = boost::alignment::align_up(used_bytes + growth_bytes, dump_step_bytes);
+      madvise(region.begin, dumped_bytes, MADV_DODUMP);
+    }
     // A large allocation is left to its user, who may never touch all of it.
     offset = std::max(offset + growth_bytes, used_bytes) - growth_bytes;
     for (; offset < used_bytes + growth_bytes; offset += huge_page_bytes)
@@ -71,6 +78,9 @@ std::optional<unsigned> create_arena() {
       mmap(nullptr, region_bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
   if (address == MAP_FAILED) return std::nullopt;
   madvise(address, region_bytes, MADV_HUGEPAGE);
+  // A core dump would otherwise include the whole region, and the process keeps its ports until that is
+  // written.
+  madvise(address, region_bytes, MADV_DONTDUMP);
   region.begin = static_cast<char*>(boost::alignment::align_up(address, huge_page_bytes));
   region.hooks = *hooks;
   region.allocate_elsewhere = std::exchange(region.hooks.alloc, allocate_extent);

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include <csignal>
+#include <fstream>
 
 #include "cluster/support/batch_process.h"
 #include "cluster/support/test_cluster.h"
@@ -52,6 +53,19 @@ TEST_F(LifecycleTest, StopEndsAPausedServerCleanlyAndKeepsTheData) {
   EXPECT_THAT(cluster.read_server_log(2), HasSubstr("stopping"));
   cluster.start_all_servers();
   EXPECT_EQ(call_on_file("stat", 2), "ok");
+}
+
+TEST_F(LifecycleTest, ACoreDumpOmitsTheReservedAddressSpaceOfTheHeap) {
+  constexpr std::uint64_t max_mapping_kib = std::uint64_t{64} << 20U;
+  std::ifstream mappings{fmt::format("/proc/{}/smaps", cluster.get_server_pid(0))};
+  ASSERT_TRUE(mappings.is_open());
+  std::uint64_t size_kib = 0;
+  for (std::string line; std::getline(mappings, line);) {
+    if (line.starts_with("Size:")) size_kib = std::stoull(line.substr(line.find(' ')));
+    // The flag hg (MADV_HUGEPAGE) distinguishes the heap from the shadow memory of a sanitizer.
+    if (line.starts_with("VmFlags:") && line.contains(" hg") && !line.contains(" dd"))
+      EXPECT_LT(size_kib, max_mapping_kib);
+  }
 }
 
 TEST_F(LifecycleTest, StopIgnoresAStalePidFile) {
