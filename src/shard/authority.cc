@@ -31,9 +31,8 @@ Authority::Authority(const AuthorityEnvironment& environment, ShardId shard, Sha
       coordinator_(context_, environment.router, environment.replicas, space_, barrier_),
       gatherer_(context_, environment.router, space_),
       balancer_(coordinator_, grants_, environment.options),
-      reporter_(
-          context_, environment.router, space_,
-          [this](InodeId directory, const DirectoryRow& row) { balancer_.consider_merge(directory, row); }),
+      reporter_(context_, environment.router, space_,
+                std::bind_front(&FragmentBalancer::consider_merge, &balancer_)),
       reads_(space_, grants_, holders_, absent_names_, gatherer_),
       mutations_(coordinator_, environment.options.max_mutation_count) {
   tasks_.spawn(recover());

@@ -86,13 +86,15 @@ bool FragmentBalancer::is_nearly_empty(const DirectoryRow& row) const {
   return statistics.file_count + statistics.subdirectory_count < options_.merge_entry_count;
 }
 
-void FragmentBalancer::consider_merge(InodeId directory, const DirectoryRow& row) {
-  if (row.contributors.size() == 1 || (!is_nearly_empty(row) && !merge_times_.contains(directory))) return;
+void FragmentBalancer::consider_merge(InodeId directory, const DirectoryRow& row, const PartRow& home_part) {
+  // A restore into fewer shards can put all fragments on the home shard.
+  const bool may_be_split = row.contributors.size() > 1 || home_part.fragments.size() > 1;
+  if (!may_be_split || (!is_nearly_empty(row) && !merge_times_.contains(directory))) return;
   const TimePoint merge_time = coordinator_.context.scheduler.get_time() + options_.merge_delay;
-  if (merge_times_.insert_or_assign(directory, merge_time).second) tasks_.spawn(merge_when_quiet(directory));
+  if (merge_times_.insert_or_assign(directory, merge_time).second) tasks_.spawn(merge_when_idle(directory));
 }
 
-Task<> FragmentBalancer::merge_when_quiet(InodeId directory) {
+Task<> FragmentBalancer::merge_when_idle(InodeId directory) {
   Scheduler& scheduler = coordinator_.context.scheduler;
   std::optional<Fragment> previous;
   while (true) {

@@ -19,7 +19,7 @@ class FragmentBalancer {
   /// Follows each change of a name in `fragment`. A split starts after the current change.
   void consider_split(InodeId directory, const PartRow::OwnedFragment& fragment);
   /// Follows changes to the totals of a directory whose home is here.
-  void consider_merge(InodeId directory, const DirectoryRow& row);
+  void consider_merge(InodeId directory, const DirectoryRow& row, const PartRow& home_part);
 
   Task<Completion> handle(MergeRequest request);
   [[nodiscard]] bool is_idle() const { return moving_.empty(); }
@@ -30,7 +30,7 @@ class FragmentBalancer {
   [[nodiscard]] bool is_nearly_empty(const DirectoryRow& row) const;
   /// The caller has added `directory` to moving_.
   Task<> move_fragment(FragmentMove::Kind kind, InodeId directory, HashRange fragment);
-  Task<> merge_when_quiet(InodeId directory);
+  Task<> merge_when_idle(InodeId directory);
 
   Coordinator& coordinator_;
   GrantTable& grants_;

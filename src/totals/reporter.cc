@@ -42,7 +42,7 @@ Task<> Reporter::run_reports(InodeId directory) {
     std::uint64_t part_version = part->contribution.version;
     ReportOutcome outcome{};
     if (is_home) {
-      outcome = co_await report_totals(workspace, directory, part_version);
+      outcome = co_await report_totals(workspace, directory, *part, part_version);
     } else {
       co_await space_.state.wait_for_commit(workspace.get_required_index());
       context_.counters.record("report.contribution_sent");
@@ -55,7 +55,7 @@ Task<> Reporter::run_reports(InodeId directory) {
   reporting_.erase(directory);
 }
 
-Task<ReportOutcome> Reporter::report_totals(Workspace& workspace, InodeId directory,
+Task<ReportOutcome> Reporter::report_totals(Workspace& workspace, InodeId directory, const PartRow& part,
                                             std::uint64_t& part_version) {
   InodeId parent{};
   const std::optional<DirectoryRow> row = co_await compute_with_rows(workspace, [&](Workspace& rows) {
@@ -64,7 +64,7 @@ Task<ReportOutcome> Reporter::report_totals(Workspace& workspace, InodeId direct
   });
   if (!row) co_return ReportOutcome::directory_removed;
   part_version = row->contributors.front().accounted.version;
-  on_directory_changed_(directory, *row);
+  on_directory_changed_(directory, *row, part);
   if (directory == root_inode) co_return ReportOutcome::accounted;
   co_await space_.state.wait_for_commit(workspace.get_required_index());
   context_.counters.record("report.totals_sent");

@@ -13,10 +13,12 @@ namespace fieldlock {
 /// Loss, duplication, reordering and crashes therefore only cause a repeat.
 class Reporter {
  public:
+  using DirectoryHandler = std::function<void(InodeId, const DirectoryRow&, const PartRow& home_part)>;
+
   /// `on_directory_changed` learns of each directory whose home is here when its totals are about to be
   /// reported.
   Reporter(ServerContext context, Router& router, ShardNamespace& space,
-           std::function<void(InodeId, const DirectoryRow&)> on_directory_changed)
+           DirectoryHandler on_directory_changed)
       : context_(context),
         router_(router),
         space_(space),
@@ -32,14 +34,15 @@ class Reporter {
 
  private:
   Task<> run_reports(InodeId directory);
-  Task<ReportOutcome> report_totals(Workspace& workspace, InodeId directory, std::uint64_t& part_version);
+  Task<ReportOutcome> report_totals(Workspace& workspace, InodeId directory, const PartRow& part,
+                                    std::uint64_t& part_version);
   Task<> record_outcome(InodeId directory, std::uint64_t part_version, ReportOutcome outcome);
   std::optional<ReportOutcome> account(Workspace& workspace, const TotalsReport& report);
 
   ServerContext context_;
   Router& router_;
   ShardNamespace& space_;
-  std::function<void(InodeId, const DirectoryRow&)> on_directory_changed_;
+  DirectoryHandler on_directory_changed_;
   std::set<InodeId> reporting_;
   TaskScope tasks_;
 };

@@ -132,10 +132,14 @@ TEST_F(BackupTest, RestoresEveryAttributeAndInodeNumberIntoALargerCluster) {
   EXPECT_EQ(wait_for_clean_tree(target).at("file_count"), split_file_count + 204);
 }
 
-TEST_F(BackupTest, RestoresIntoFewerShardsOnlyWithRenumbering) {
+/// The parameter is the shard count of the target.
+class RenumberingTest : public BackupTest, public testing::WithParamInterface<std::uint32_t> {};
+INSTANTIATE_TEST_SUITE_P(ShardCounts, RenumberingTest, testing::Values(1, 2));
+
+TEST_P(RenumberingTest, RestoresIntoFewerShardsOnlyWithRenumbering) {
   create_tree();
   run_report(source, {"backup", backup_path});
-  const TestCluster target{{.server_count = 1, .shard_count = 2}};
+  const TestCluster target{{.server_count = 1, .shard_count = GetParam()}};
   expect_failure(target, {"restore", backup_path}, "create the cluster with --shards 6");
   run_report(target, {"restore", "--renumber-inodes", backup_path});
   wait_for_clean_tree(target);
