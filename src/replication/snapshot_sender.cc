@@ -3,6 +3,13 @@
 #include <ranges>
 
 namespace fieldlock {
+namespace {
+
+/// A reader keeps the store from compacting away any row of any shard that existed when it was opened. The
+/// limit is long enough for the follower's host to reboot.
+constexpr Duration max_suspension_duration = 30min;
+
+}  // namespace
 
 std::optional<FollowerProgress::Phase> SnapshotSender::find_phase(ServerId server, const Transfer& transfer) {
   const Leader* leader = transfer.replica->get_group().find_leader_role();
@@ -24,8 +31,17 @@ bool SnapshotSender::is_active(const Transfers::value_type& item) {
   return find_phase(item.first.first, item.second) == FollowerProgress::Phase::snapshot;
 }
 
+void SnapshotSender::cancel_unneeded_transfers() {
+  const TimePoint time = environment_.context.scheduler.get_time();
+  for (auto& [key, transfer] : transfers_ | std::views::filter(is_active)) transfer.last_active_time = time;
+  std::erase_if(transfers_, [&](const auto& item) {
+    const auto& [key, transfer] = item;
+    return !is_needed(key.first, transfer) || time > transfer.last_active_time + max_suspension_duration;
+  });
+}
+
 void SnapshotSender::tick() {
-  std::erase_if(transfers_, [](const auto& item) { return !is_needed(item.first.first, item.second); });
+  cancel_unneeded_transfers();
   throttle_.refill(
       environment_.ranking.take_recent_commit_latency(),
       std::ranges::any_of(transfers_, is_active) || std::exchange(has_finished_transfer_, false));
@@ -51,7 +67,11 @@ void SnapshotSender::start_transfer(const ShardReplica& replica, ServerId server
     return;
   environment_.context.counters.record("replication.snapshot_started");
   const std::uint64_t id = environment_.context.random();
-  transfers_[key] = {.id = id, .snapshot_id = id, .replica = &replica, .term = replica.get_term()};
+  transfers_[key] = {.id = id,
+                     .snapshot_id = id,
+                     .replica = &replica,
+                     .term = replica.get_term(),
+                     .last_active_time = environment_.context.scheduler.get_time()};
   store_.open_snapshot_reader(replica.get_shard(), [this, key, id](std::unique_ptr<SnapshotReader> reader) {
     const auto position = transfers_.find(key);
     if (position == transfers_.end() || position->second.snapshot_id != id) return;

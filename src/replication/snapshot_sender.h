@@ -30,6 +30,7 @@ class SnapshotSender {
     bool must_seek = false;  ///< The reader is not at `first_segment_index` yet.
     const ShardReplica* replica = nullptr;
     Term term{};
+    TimePoint last_active_time;
     std::unique_ptr<SnapshotReader> reader;
     bool is_reading = false;
     bool is_read_complete = false;
@@ -44,6 +45,7 @@ class SnapshotSender {
   static std::optional<FollowerProgress::Phase> find_phase(ServerId server, const Transfer& transfer);
   static bool is_active(const Transfers::value_type& item);
   static bool is_needed(ServerId server, const Transfer& transfer);
+  void cancel_unneeded_transfers();
   void start_transfer(const ShardReplica& replica, ServerId server);
   void resume_transfer(Transfer& transfer, std::uint64_t segment_index);
   void read_next_chunk(TransferKey key, Transfer& transfer);

@@ -179,6 +179,17 @@ TEST(DurabilityTest, SnapshotResumesAfterALongPartition) {
   EXPECT_GT(cluster.get_count("replication.snapshot_resumed"), 0);
 }
 
+TEST(DurabilityTest, SnapshotIsCancelledWhenItsReceiverStaysDown) {
+  ReplicatorCluster cluster{small_chunks};
+  start_long_snapshot(cluster);
+  cluster.crash_server(2);
+  cluster.run_for(31min);
+  cluster.start_server(2);
+  cluster.expect_convergence();
+  EXPECT_EQ(cluster.get_count("replication.snapshot_started"), 2);
+  EXPECT_EQ(cluster.get_count("replication.snapshot_resumed"), 0);
+}
+
 TEST(DurabilityTest, SuspendedSnapshotsLeaveRoomForAnotherFollower) {
   ClusterOptions options = small_chunks;
   options.cluster_map = {.server_count = 5, .shard_count = 25, .failure_tolerance = 2};
