@@ -23,7 +23,7 @@ OrError<> write_authority_config(const std::filesystem::path& path, const Author
   constexpr auto layout =
       R"(# Fieldlock certificate authority. Keep it private: its key issues all certificates.
 
-# A new server takes clients on base_port + 2 * ID, and peers on the next port.
+# A new server takes clients on base_port + 3 * ID, and peers and metrics on the next two ports.
 base_port = {}
 # The next change of membership applies failure_tolerance. Without the key, any minority may fail.
 {}
