@@ -166,16 +166,16 @@ void Leader::select_eager_followers() {
     std::ranges::sort(followers_, {},
                       [&](const FollowerProgress& follower) { return ranking.get_rank(follower.server); });
   }
-  std::size_t vacancy_count = state_.get_quorum_size() + context_.pipeline.spare_eager_follower_count;
+  std::size_t free_slot_count = state_.get_quorum_size() + context_.pipeline.spare_eager_follower_count;
   const auto better_count = std::ranges::count_if(followers_, [&](const FollowerProgress& follower) {
     return follower.is_voter && is_caught_up(follower) &&
            ranking.get_rank(follower.server) < ranking.get_rank(state_.self);
   });
-  is_eager_ = std::cmp_less(better_count, vacancy_count);
-  if (is_eager_) --vacancy_count;
+  is_eager_ = std::cmp_less(better_count, free_slot_count);
+  if (is_eager_) --free_slot_count;
   for (FollowerProgress& follower : followers_) {
-    const bool is_selected = vacancy_count > 0 && follower.is_voter && is_caught_up(follower);
-    if (is_selected) --vacancy_count;
+    const bool is_selected = free_slot_count > 0 && follower.is_voter && is_caught_up(follower);
+    if (is_selected) --free_slot_count;
     follower.is_eager = is_selected || !follower.is_confirmed || follower.is_outgoing_voter ||
                         follower.server == transfer_target_;
   }

@@ -17,10 +17,11 @@ class SnapshotThrottle {
   /// Starts the next period. `commit_latency` is absent if nothing committed during the last one.
   void refill(std::optional<Duration> commit_latency, bool has_transfers) {
     const bool is_slow =
-        has_transfers && commit_latency && *commit_latency > 2 * calm_latency_ + latency_tolerance;
+        has_transfers && commit_latency && *commit_latency > 2 * baseline_latency_ + latency_tolerance;
     if (!is_slow) slow_period_count_ = 0;
     if (!has_transfers) {
-      if (commit_latency) calm_latency_ += (*commit_latency - calm_latency_) / calm_smoothing_divisor;
+      if (commit_latency)
+        baseline_latency_ += (*commit_latency - baseline_latency_) / baseline_smoothing_divisor;
       period_chunk_count_ = initial_chunk_count;
     } else if (is_slow) {
       record_slow_period(*commit_latency);
@@ -42,17 +43,17 @@ class SnapshotThrottle {
     slow_latencies_.at(slow_period_count_) = commit_latency;
     if (++slow_period_count_ < max_slow_period_count) return;
     std::ranges::sort(slow_latencies_);
-    calm_latency_ = slow_latencies_[max_slow_period_count / 2];
+    baseline_latency_ = slow_latencies_[max_slow_period_count / 2];
     slow_period_count_ = 0;
   }
 
   static constexpr double min_chunk_count = 0.5;
   static constexpr double initial_chunk_count = 2;
-  static constexpr int calm_smoothing_divisor = 32;
+  static constexpr int baseline_smoothing_divisor = 32;
   static constexpr std::size_t max_slow_period_count = 50;
   static constexpr Duration latency_tolerance = 3ms;
 
-  Duration calm_latency_ = 2ms;
+  Duration baseline_latency_ = 2ms;
   std::size_t slow_period_count_ = 0;  ///< Consecutive periods with transfers and slow commits.
   std::array<Duration, max_slow_period_count> slow_latencies_{};  ///< Of those periods.
   double period_chunk_count_ = initial_chunk_count;

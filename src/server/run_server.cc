@@ -99,7 +99,7 @@ OrError<> run_server(const std::filesystem::path& config_path) {
 
   // The order of these steps lets each usual mistake fail before a file is created.
   const std::filesystem::path directory = std::filesystem::absolute(config_path).parent_path();
-  if (auto vacant = wait_for_unlocked_directory(directory); !vacant) return vacant;
+  if (auto unlocked = wait_for_unlocked_directory(directory); !unlocked) return unlocked;
   const auto cluster_map = read_current_map(directory, config->cluster_map);
   if (!cluster_map) return std::unexpected(cluster_map.error());
   auto sockets = wait_for_listening_sockets(*config);

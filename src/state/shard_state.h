@@ -71,7 +71,7 @@ class ShardState {
 
   /// The pending entry is proposed as soon as someone waits for it.
   [[nodiscard]] Future<> wait_for_commit(LogIndex index);
-  /// Lets the pending entry wait for company, for background work.
+  /// Does not force a proposal, so that background work shares an entry with later writes.
   [[nodiscard]] Future<> wait_for_commit_lazily(LogIndex index);
   Task<> wait_until_readable(LogIndex index);
 
