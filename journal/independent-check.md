@@ -128,6 +128,11 @@ The servers' counters show that the new paths ran: 11,210 narrowed replicas, 1,4
 and 107 refused calls, and 3 resumed snapshots. The first overload workload queued no call, because each session has only
 one in flight; listings with a limit of 10,000, which weigh 626 calls each, filled the windows.
 
+On commit `1822574`, with pages of up to 10,000 entries and the 12 servers included, all 132 checks passed in 215 s. An
+earlier run on that commit failed in two clusters because their stopped `batch` processes exited. That happened when the
+shell that had started the harness ended, which sends SIGHUP to stopped processes; a stopped `sleep` reproduced it. The
+harness now starts them in sessions of their own.
+
 ### Controls
 
 Three bugs were planted in one build of the server, and a run of 89 s found each.
