@@ -1,12 +1,13 @@
 #include "net/poll_pacer.h"
 
+#include <cstdlib>
 namespace fieldlock {
 namespace {
 
-constexpr Duration poll_interval = 200us;
+const Duration poll_interval = 1us * (getenv("PI") ? atol(getenv("PI")) : 200);
 constexpr Duration window = 5ms;
 /// 20,000 events/s, more than one client with one call outstanding can cause.
-constexpr std::size_t min_window_event_count = 100;
+const std::size_t min_window_event_count = getenv("PI") ? 5 : 100;
 
 }  // namespace
 
