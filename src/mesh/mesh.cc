@@ -19,7 +19,7 @@ Mesh::Mesh(Scheduler& scheduler, Transport& transport, Peer self, std::uint32_t 
   schedule_epoch_advance();
 }
 
-std::string& Mesh::prepare_outbox(ServerId server, Channel channel, Duration max_delay) {
+std::string& Mesh::prepare_outbox(ServerId server, Duration max_delay) {
   PeerState& peer = peers_.at(std::to_underlying(server));
   if (server == self_.server) return peer.outbox;
   if (peer.outbox.size() >= max_outbox_bytes) send_frame(server);
@@ -29,11 +29,7 @@ std::string& Mesh::prepare_outbox(ServerId server, Channel channel, Duration max
   }
   if (peer.send_deadline == TimePoint::max()) pending_servers_.push_back(server);
   ++sent_message_count_;
-  static const long rate = getenv("FR") ? atol(getenv("FR")) : 0;
-  static const long all = getenv("FA") ? atol(getenv("FA")) : 0;
-  TimePoint deadline = scheduler_.get_time() + max_delay;
-  if (rate && (all || channel != Channel::replication)) deadline = std::max(deadline, peer.last_send_time + Duration{1s} * static_cast<long>(peers_.size()) / rate);
-  peer.send_deadline = std::min(peer.send_deadline, deadline);
+  peer.send_deadline = std::min(peer.send_deadline, scheduler_.get_time() + max_delay);
   return peer.outbox;
 }
 
@@ -41,7 +37,6 @@ void Mesh::send_frame(ServerId server) {
   std::string& outbox = peers_[std::to_underlying(server)].outbox;
   transport_.send_to_server(server, outbox);
   outbox.clear();
-  peers_[std::to_underlying(server)].last_send_time = scheduler_.get_time();
 }
 
 void Mesh::flush() {

@@ -68,7 +68,7 @@ class Mesh {
   /// The message leaves with the next frame to `server`, or after `max_delay`.
   template <class Message>
   void send_within(Duration max_delay, ServerId server, Channel channel, const Message& message) {
-    std::string& buffer = prepare_outbox(server, channel, max_delay);
+    std::string& buffer = prepare_outbox(server, max_delay);
     append_encoded(buffer, channel);
     append_encoded(buffer, message);
   }
@@ -127,12 +127,11 @@ class Mesh {
     std::uint64_t gap_count = 0;
     std::uint64_t reported_gap_count = 0;
     std::uint64_t loss_generation = 0;
-    TimePoint last_send_time = TimePoint::min();
     TimePoint last_receive_time = TimePoint::min();
     Duration delay{};
   };
 
-  std::string& prepare_outbox(ServerId server, Channel channel, Duration max_delay);
+  std::string& prepare_outbox(ServerId server, Duration max_delay);
   void send_frame(ServerId server);
   static bool accept_header(PeerState& peer, const FrameHeader& header);
   static bool dispatch(Peer sender, Decoder& decoder, const Handler& handler);

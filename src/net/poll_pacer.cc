@@ -1,13 +1,12 @@
 #include "net/poll_pacer.h"
 
-#include <cstdlib>
 namespace fieldlock {
 namespace {
 
-const Duration poll_interval = 1us * (getenv("PI") ? atol(getenv("PI")) : 200);
+constexpr Duration poll_interval = 200us;
 constexpr Duration window = 5ms;
 /// 20,000 events/s, more than one client with one call outstanding can cause.
-const std::size_t min_window_event_count = getenv("PI") ? 5 : 100;
+constexpr std::size_t min_window_event_count = 100;
 
 }  // namespace
 
