@@ -1,6 +1,5 @@
 #include <fmt/format.h>
 
-#include <charconv>
 #include <cstdlib>
 
 #include "cli/cluster_commands.h"
@@ -28,14 +27,6 @@ struct ListArguments {
 };
 using RenewArguments = ListArguments<std::uint32_t>;
 using RevokeArguments = ListArguments<CertificateSerial>;
-
-CertificateSerial parse_serial(const std::string& text) {
-  std::uint64_t number = 0;
-  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), number, 16);
-  if (error != std::errc{} || end != text.data() + text.size())
-    throw CLI::ValidationError{"SERIAL", fmt::format("expected 16 hexadecimal digits, not {:?}", text)};
-  return CertificateSerial{number};
-}
 
 Principal make_principal(const IssueArguments& arguments) {
   Principal principal = arguments.principal;
@@ -149,7 +140,8 @@ void declare_issue_options(const Command& command, IssueArguments& arguments) {
 
 void declare_revoke_options(const Command& command, RevokeArguments& arguments) {
   const auto parse = [&arguments](const std::vector<std::string>& texts) {
-    std::ranges::transform(texts, std::back_inserter(arguments.elements), parse_serial);
+    for (const std::string& text : texts)
+      arguments.elements.push_back(CertificateSerial{parse_hexadecimal_id("SERIAL", text)});
   };
   command.get_app()
       .add_option_function<std::vector<std::string>>("SERIAL", parse, "As `certificate list` shows it")

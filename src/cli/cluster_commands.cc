@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <charconv>
 #include <cstdlib>
 
 #include "cli/cluster_status_text.h"
@@ -25,13 +24,6 @@ struct StatusArguments {
 
 using ServerIds = std::vector<std::uint32_t>;
 
-std::uint64_t parse_seed(std::string_view text) {
-  std::uint64_t seed = 0;
-  if (text.size() != 16 || std::from_chars(text.begin(), text.end(), seed, 16).ptr != text.end())
-    throw CLI::ValidationError{"--name-hash-seed", "expected 16 hexadecimal digits"};
-  return seed;
-}
-
 void add_settings_options(const Command& command, ClusterSettings& settings) {
   command.add_count("--base-port", settings.base_port,
                     fmt::format("First port (default: {})", default_base_port));
@@ -42,7 +34,9 @@ void add_settings_options(const Command& command, ClusterSettings& settings) {
   command.add_count("--shards", settings.shard_count,
                     "Number of shards; it never changes (default: 4 for each server, at least 32)");
   command.add_parsed("--name-hash-seed", "HEX", "That of the backup to restore (default: random)",
-                     [&](const std::string& text) { settings.name_hash_seed = parse_seed(text); });
+                     [&](const std::string& text) {
+                       settings.name_hash_seed = parse_hexadecimal_id("--name-hash-seed", text);
+                     });
   add_racks_option(command, settings.racks);
 }
 

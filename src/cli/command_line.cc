@@ -59,6 +59,16 @@ std::uint32_t parse_uint32(std::string_view argument_name, std::string_view text
       parse_integer(argument_name, text, 0, std::numeric_limits<std::uint32_t>::max()));
 }
 
+std::uint64_t parse_hexadecimal_id(std::string_view argument_name, std::string_view text) {
+  std::uint64_t id = 0;
+  const char* text_end = std::to_address(text.end());
+  if (text.size() == 2 * sizeof(id) &&
+      std::from_chars(std::to_address(text.begin()), text_end, id, 16).ptr == text_end)
+    return id;
+  throw CLI::ValidationError{std::string{argument_name},
+                             fmt::format("expected 16 hexadecimal digits, not {:?}", text)};
+}
+
 CLI::Option* Command::add_parsed(const std::string& name, const std::string& type_name,
                                  const std::string& description,
                                  std::function<void(const std::string&)> parse) const {

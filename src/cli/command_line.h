@@ -20,6 +20,8 @@ namespace fieldlock::cli {
 [[nodiscard]] std::int64_t parse_integer(std::string_view argument_name, std::string_view text,
                                          std::int64_t min, std::int64_t max, int base = 10);
 [[nodiscard]] std::uint32_t parse_uint32(std::string_view argument_name, std::string_view text);
+/// Requires all 16 digits, because a truncated identifier would select something else.
+[[nodiscard]] std::uint64_t parse_hexadecimal_id(std::string_view argument_name, std::string_view text);
 
 /// Adds the arguments of one subcommand. A name without dashes is a required positional argument.
 class Command {

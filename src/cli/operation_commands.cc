@@ -127,8 +127,7 @@ void add_read_operations(CommandLine& command_line) {
   add_operation<Locate>(command_line, "Show the servers of an inode and its fragments", "/out",
                         define_path<Locate>);
   command_line.add_call_command<ListArguments>(
-      {"list", section, "List a directory's entries in stored order",
-       "list --groups size --limit 100 --json /out"},
+      {"list", section, "List a directory's entries, unsorted", "list --groups size --limit 100 --json /out"},
       run_list, [](const Command& command, ListArguments& arguments) {
         define_path(command, arguments.request);
         command.add_groups(arguments.request.groups, "Field groups to add to each entry (default: none)");

@@ -1,4 +1,3 @@
-#include <charconv>
 #include <cstdlib>
 
 #include "cli/monitoring_commands.h"
@@ -14,15 +13,6 @@ struct SessionsArguments {
   std::optional<std::uint64_t> evicted_client;
   std::uint32_t block_seconds = 3600;
 };
-
-std::uint64_t parse_client_id(const std::string& text) {
-  std::uint64_t id = 0;
-  const char* end = std::to_address(text.end());
-  // A truncated id would evict nobody.
-  if (text.size() != format_client_id(id).size() || std::from_chars(text.data(), end, id, 16).ptr != end)
-    throw CLI::ValidationError{"--evict", "expected the 16 hexadecimal digits of a client id"};
-  return id;
-}
 
 void write_session(JsonWriter& writer, const SessionReport& session) {
   write_client(writer, session.client);
@@ -85,9 +75,11 @@ void add_sessions_command(CommandLine& command_line) {
       {"sessions", monitoring_section, "List the sessions of clients, or evict a client",
        "sessions\nsessions --evict 5f1c09a2e47b3d81"},
       run_sessions, [&](const Command& command, SessionsArguments& arguments) {
-        CLI::Option* evict = command.add_parsed(
-            "--evict", "CLIENT", "Disconnect this client, and reject it for a while",
-            [&arguments](const std::string& text) { arguments.evicted_client = parse_client_id(text); });
+        CLI::Option* evict =
+            command.add_parsed("--evict", "CLIENT", "Disconnect this client, and reject it for a while",
+                               [&arguments](const std::string& text) {
+                                 arguments.evicted_client = parse_hexadecimal_id("--evict", text);
+                               });
         command
             .add_count("--block-seconds", arguments.block_seconds,
                        "Time of rejection (default: 3600); 0 ends one")

@@ -179,7 +179,8 @@ TEST_F(IdentityTest, BadInputIssuesAndRevokesNothing) {
   EXPECT_THAT(issue_certificate(std::string(65, 'a'), {"admin"}).standard_error, HasSubstr("1 to 64"));
   EXPECT_THAT(issue_certificate("cluster/client", {"admin"}).standard_error, HasSubstr("already exists"));
   EXPECT_THAT(run_command({"revoke", "xyz"}).standard_error, HasSubstr("hexadecimal"));
-  EXPECT_THAT(run_command({"revoke", "1234"}).standard_error, HasSubstr("was not issued"));
+  EXPECT_THAT(run_command({"revoke", "1234"}).standard_error, HasSubstr("16 hexadecimal digits"));
+  EXPECT_THAT(run_command({"revoke", "0000000000001234"}).standard_error, HasSubstr("was not issued"));
   EXPECT_THAT(run_command({"revoke", find_serial("admin")}).standard_error, HasSubstr("client.toml"));
   EXPECT_EQ(run_command({"list"}).standard_output, listing);
 }
