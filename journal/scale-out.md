@@ -44,4 +44,5 @@ network without a tunnel a packet costs less, so the ratio should be better ther
 - While hot directories split, reads of their statistics waited up to 600 ms for the lock, at every cluster size.
 - Partitioning 32 of 256 servers wrote 12,000 lines of "the connection is silent" to the servers' logs, one for each
   end of each connection.
-- On 1,000 machines nothing else broke: the first run finished, with 744 generator processes.
+- On 1,000 machines nothing else broke: the first run finished, with 744 generator processes, whose windows began
+  within 0.25 s. The history checker's first sweep left 4,140 cases undecided, and its second sweep decided them.
