@@ -3,7 +3,7 @@
 ## Problem
 
 `scale-out` at 256 servers should reach 60% of the throughput per server at 16. It reaches 24%; `docs/scale.md` has the
-runs. No election and no failed call was seen in them, and the servers' machines were evenly busy.
+runs. No call failed in them, and the sampled servers' machines were evenly busy.
 
 | Servers | Jobs/s per server | `fieldlockd`, % of one core | Tunnel's processes | Idle, % of both cores |
 |---|---|---|---|---|
@@ -39,9 +39,10 @@ network without a tunnel a packet costs less, so the ratio should be better ther
 ## What else appeared only at scale
 
 - The benchmark's recount was serial (`generator-processes.md`).
-- Some machines' journals synced in 400 ms while the others took under 90. In a closed loop their shards collect the
+- In the slow-operation logs of 64 servers, one journal's syncs averaged 420 ms and the next ones' under 90. Its shards collect the
   calls in flight, which may be why more sessions gained nothing.
-- While hot directories split, reads of their statistics waited up to 600 ms for the lock, at every cluster size.
+- At every cluster size, some reads of a hot directory's statistics waited over 500 ms for a transaction's lock,
+  probably that of a split.
 - Partitioning 32 of 256 servers wrote 12,000 lines of "the connection is silent" to the servers' logs, one for each
   end of each connection.
 - On 1,000 machines nothing else broke: the first run finished, with 744 generator processes, whose windows began
