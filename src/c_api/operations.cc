@@ -139,7 +139,13 @@ fieldlock_status fieldlock_list(fieldlock_client* client, fieldlock_location loc
                                 const fieldlock_options* options) {
   if (visit == nullptr) return reject_argument("visit is NULL");
   if (!check_groups(groups)) return FIELDLOCK_EINVAL;
-  List request{.location = convert_location(location), .groups = static_cast<Groups>(groups)};
+  List request{.groups = static_cast<Groups>(groups)};
+  // A rename could bind the path to another directory between two pages.
+  fieldlock_status status =
+      run_call(client, Stat{convert_location(location), Groups::none}, options, [&](const StatReply& reply) {
+        request.location = reply.attributes.inode;
+        return FIELDLOCK_OK;
+      });
   const auto visit_entry = [&](const DirectoryEntry& entry) {
     const fieldlock_attributes attributes = convert_attributes(entry.attributes);
     return visit(context, entry.name.c_str(), &attributes);
@@ -148,10 +154,11 @@ fieldlock_status fieldlock_list(fieldlock_client* client, fieldlock_location loc
     request.cursor = std::ranges::all_of(page.entries, visit_entry) ? page.cursor.value_or("") : "";
     return FIELDLOCK_OK;
   };
-  while (true) {
-    const fieldlock_status status = run_call(client, request, options, visit_page);
-    if (status != FIELDLOCK_OK || request.cursor.empty()) return status;
+  while (status == FIELDLOCK_OK) {
+    status = run_call(client, request, options, visit_page);
+    if (request.cursor.empty()) break;
   }
+  return status;
 }
 
 fieldlock_status fieldlock_get_totals(fieldlock_client* client, fieldlock_location location,

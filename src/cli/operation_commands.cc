@@ -36,12 +36,17 @@ int run_list(const ListArguments& arguments, const Invocation& invocation) {
   request.limit = arguments.limit.value_or(max_list_entry_count);
   if (arguments.limit) return run_request(request, invocation);
   Client client = invocation.open_session();
+  // A rename could bind the path to another directory between two pages.
+  const Result<StatReply> directory =
+      client.stat(request.location, Groups::none, invocation.get_call_options());
+  if (!directory) return invocation.print_result(arguments.request, std::unexpected(directory.error()));
+  request.location = directory->attributes.inode;
   ListReply listing;
   while (true) {
     Result<ListReply> page = client.call(request, invocation.get_call_options());
-    if (!page) return invocation.print_result(request, std::unexpected(page.error()));
+    if (!page) return invocation.print_result(arguments.request, std::unexpected(page.error()));
     std::ranges::move(page->entries, std::back_inserter(listing.entries));
-    if (!page->cursor) return invocation.print_result(request, AnyReply{std::move(listing)});
+    if (!page->cursor) return invocation.print_result(arguments.request, AnyReply{std::move(listing)});
     request.cursor = *page->cursor;
   }
 }

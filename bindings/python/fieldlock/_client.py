@@ -136,9 +136,12 @@ class Client:
 
     def scandir(self, path: Location, *, groups: Groups = Groups.NONE) -> Iterator[DirEntry]:
         """Yield the entries of a directory with the fields of `groups`, in no particular order."""
+        # A rename could bind the path to another directory between two pages.
+        directory = self.stat(path, groups=Groups.NONE).st_ino
         cursor: str | None = ""
         while cursor is not None:
-            entries, cursor = self._call(_native.make_list(path, cursor, _PAGE_ENTRY_COUNT, groups), path)
+            request = _native.make_list(directory, cursor, _PAGE_ENTRY_COUNT, groups)
+            entries, cursor = self._call(request, path)
             yield from map(DirEntry._make, entries)
 
     def listdir(self, path: Location) -> list[str]:

@@ -91,6 +91,17 @@ def test_credentials_apply(client, directory):
         assert member.stat(member.create(f"{directory}/file")).st_uid == 1000
 
 
+def test_scandir_continues_in_a_directory_that_is_renamed(client, directory):
+    client.mkdir(f"{directory}/current")
+    client.create_many(f"{directory}/current/{index}" for index in range(1500))
+    entries = client.scandir(f"{directory}/current")
+    names = [next(entries).name]
+    client.rename(f"{directory}/current", f"{directory}/previous")
+    client.mkdir(f"{directory}/current")
+    names += [entry.name for entry in entries]
+    assert sorted(map(int, names)) == list(range(1500))
+
+
 def test_batches_return_results_and_errors_in_order(client, other_client, directory):
     paths = [f"{directory}/{index}" for index in range(2500)]
     client.mkdir_many(paths[7:8])

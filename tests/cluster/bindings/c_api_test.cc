@@ -4,6 +4,7 @@
 #include <array>
 #include <set>
 
+#include "cluster/support/scenario.h"
 #include "cluster/support/test_cluster.h"
 #include "fieldlock/fieldlock.h"
 
@@ -116,6 +117,28 @@ TEST_F(CApiTest, ChangesNames) {
   EXPECT_EQ(fieldlock_rename(client_, symlink, link, 0, nullptr), FIELDLOCK_OK);
   EXPECT_EQ(fieldlock_unlink(client_, link, nullptr), FIELDLOCK_OK);
   EXPECT_EQ(fieldlock_rmdir(client_, {.path = "/directory"}, nullptr), FIELDLOCK_OK);
+}
+
+TEST_F(CApiTest, ListContinuesInADirectoryThatIsRenamed) {
+  constexpr std::size_t file_count = 1500;
+  static constexpr fieldlock_location current{.path = "/current"};
+  struct Listing {
+    fieldlock_client* client = nullptr;
+    std::size_t entry_count = 0;
+  } listing{client_};
+  ASSERT_EQ(fieldlock_mkdir(client_, current, 0755, 0, 0, nullptr, nullptr), FIELDLOCK_OK);
+  Client writer = Cluster::open(cluster_.get_client_config_path()).value().open_session().value();
+  call_concurrently(writer, file_count,
+                    [](std::size_t index) { return Create{"/current/" + std::to_string(index)}; });
+  const auto replace_directory = [](void* context, const char* /*name*/,
+                                    const fieldlock_attributes* /*attributes*/) {
+    auto& [client, entry_count] = *static_cast<Listing*>(context);
+    return ++entry_count > 1 ||
+           (fieldlock_rename(client, current, {.path = "/previous"}, 0, nullptr) == FIELDLOCK_OK &&
+            fieldlock_mkdir(client, current, 0755, 0, 0, nullptr, nullptr) == FIELDLOCK_OK);
+  };
+  EXPECT_EQ(fieldlock_list(client_, current, 0, replace_directory, &listing, nullptr), FIELDLOCK_OK);
+  EXPECT_EQ(listing.entry_count, file_count);
 }
 
 TEST_F(CApiTest, ChangesXattrsUnderLock) {
