@@ -95,7 +95,8 @@ struct ActorSpec {
   std::string label;  ///< If not empty, the key under which all its operations are reported.
   std::uint32_t session_count = 1;
   std::uint32_t workers_per_session = 1;
-  std::size_t first_worker_index = 0;  ///< The count of the workers that run in earlier processes.
+  std::size_t first_worker_index = 0;          ///< The count of the workers that run in earlier processes.
+  std::optional<std::uint32_t> process_index;  ///< Modulo the process count. Runs the whole group.
   std::uint64_t cached_grant_count = 0;
   double rate = 0;         ///< Jobs per second.
   double rate_factor = 0;  ///< Jobs per second as a multiple of Workload::rate. Both 0: closed loop.

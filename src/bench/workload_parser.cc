@@ -178,6 +178,7 @@ ActorSpec read_actor(TableReader& table, const Workload& workload, const Overrid
   actor.workers_per_session = table.read_number<std::uint32_t>("workers", 1, 1, max_worker_count);
   if (actor.get_worker_count() > max_worker_count)
     table.fail("workers", fmt::format("times sessions exceeds {}", max_worker_count));
+  if (table.has_key("process")) actor.process_index = table.read_number<std::uint32_t>("process", 0, 0, 9999);
   actor.cached_grant_count = table.read_number<std::uint64_t>("cached_grants", 65'536, 0, max_file_count);
   actor.credentials.uid = table.read_number<std::uint32_t>("uid", default_uid, 0, first_versioned_uid - 1);
   actor.credentials.gid = table.read_number<std::uint32_t>("gid", default_gid, 0, first_versioned_uid - 1);

@@ -67,6 +67,8 @@ Workload get_process_workload(Workload workload, Process process) {
     const std::uint32_t total_count = actor.session_count;
     if (has_shared_writes(workload, actor)) {
       actor.session_count = process.index == 0 ? total_count : 0;
+    } else if (actor.process_index) {
+      actor.session_count = process.index == *actor.process_index % process.count ? total_count : 0;
     } else {
       actor.session_count = static_cast<std::uint32_t>(process.get_share(total_count));
       const std::size_t earlier_session_count = (std::size_t{total_count / process.count} * process.index) +

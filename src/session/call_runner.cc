@@ -16,14 +16,11 @@ constexpr std::size_t list_entry_count_per_call = 16;
 constexpr std::size_t xattr_bytes_per_call = 1024;
 /// One user can fill 4/5 of max_call_count, and each further user 4/5 of the rest.
 constexpr std::size_t max_user_weight_per_free_weight = 4;
-constexpr Duration max_queue_duration = 1s;
 /// A shard keeps a result until its epoch is old. A resent mutation can be ahead of a cluster that has
 /// restarted, which resumes at the epoch of its newest result.
 constexpr std::uint32_t max_epoch_lead = 8;
 /// While a leader is unreachable, a call of this age is assumed to wait for it.
 constexpr Duration min_stuck_call_age = 200ms;
-/// A session with so few calls in progress is limited by their latency.
-constexpr std::size_t max_unpaced_call_count = 16;
 constexpr Duration overload_notice_interval = 50ms;
 
 std::size_t get_call_weight(const CallBody& body) {
@@ -56,7 +53,8 @@ CallRunner::CallRunner(ServerContext context, const SessionServerOptions& option
       lister_(router, reader),
       started_call_count_(context.counters.get("session.calls")),
       refused_call_count_(context.counters.get("session.refused_calls")),
-      admission_(context, std::bind_front(&CallRunner::handle_admission, this)) {
+      admission_(context, options.admission.max_window,
+                 std::bind_front(&CallRunner::handle_admission, this)) {
   schedule_sweep();
 }
 
@@ -67,6 +65,8 @@ CallRunner::~CallRunner() {
 void CallRunner::start_call(Session& session, Call call) {
   if (const Credentials* credentials = find_credentials(call.body)) session.last_uid = credentials->uid;
   std::size_t& user_weight = user_weights_[session.last_uid];
+  session.flood_detector.record_call(call.call_id, context_.scheduler.get_time(),
+                                     session.last_overload_notice_time);
   if (has_future_epoch(call.body)) {
     context_.counters.record("session.future_epoch");
     return sessions_.send(session, CallResult{call.call_id, make_failure(call.body, Status::retry)});
@@ -78,7 +78,9 @@ void CallRunner::start_call(Session& session, Call call) {
   }
   admission_.detect_overload(total_weight_);
   ActiveCall& active = add_call(session, call, user_weight);
-  if (admission_.has_windows() && !admission_.request(active, find_destination(call.body))) {
+  const bool is_flooding = session.flood_detector.is_flooding(active.start_time);
+  if ((admission_.has_windows() || is_flooding) &&
+      !admission_.request(active, find_destination(call.body), is_flooding)) {
     active.queued_body = std::make_unique<CallBody>(std::move(call.body));
     send_overload_notice(session);
   } else {
@@ -111,7 +113,7 @@ CallRunner::ActiveCall& CallRunner::add_call(Session& session, const Call& call,
   active.weight = get_call_weight(call.body);
   active.call_id = call.call_id;
   active.start_time = context_.scheduler.get_time();
-  active.refusal_time = active.start_time + std::min(timeout / 2, max_queue_duration);
+  active.refusal_time = active.start_time + std::min(timeout / 2, options_.admission.max_queue_duration);
   active.deadline = active.start_time + timeout;
   active.user_weight = &user_weight;
   user_weight += active.weight;
@@ -143,8 +145,10 @@ ServerId CallRunner::find_destination(const CallBody& body) {
 
 void CallRunner::send_overload_notice(Session& session) {
   const TimePoint now = context_.scheduler.get_time();
-  if (session.call_count <= max_unpaced_call_count || now < session.next_overload_notice_time) return;
-  session.next_overload_notice_time = now + overload_notice_interval;
+  if (session.call_count <= options_.admission.max_unpaced_call_count ||
+      now < session.last_overload_notice_time + overload_notice_interval)
+    return;
+  session.last_overload_notice_time = now;
   sessions_.send(session, OverloadNotice{session.last_uid});
 }
 

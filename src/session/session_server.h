@@ -26,6 +26,13 @@ class Administration {  // NOLINT(cppcoreguidelines-special-member-functions)
                                  std::move_only_function<void(MaintenanceResult)> on_reply) = 0;
 };
 
+struct AdmissionOptions {
+  std::uint32_t max_window = 262'144;
+  std::uint32_t max_unpaced_call_count =
+      16;  ///< A session with so few calls in progress is limited by their latency.
+  Duration max_queue_duration = 1s;
+};
+
 struct SessionServerOptions {
   std::size_t max_replica_count = 262'144;
   /// Pairs of a key and a client. At this count, the least recently used replicas are evicted.
@@ -33,6 +40,7 @@ struct SessionServerOptions {
   std::size_t max_calls_per_session = 16'384;
   /// Calls in progress in all sessions. More are refused.
   std::size_t max_call_count = 262'144;
+  AdmissionOptions admission;
 };
 
 /// Serves the clients that are connected to this server, from its replicas and through the router.

@@ -43,6 +43,11 @@ Configuration draw_configuration(Random& random) {
       std::min(node.authority.merge_entry_count, node.authority.split_entry_count - 1);
   if (random.draw_percent(10)) node.authority.max_mutation_count = 3;
   if (random.draw_percent(10)) node.session.max_calls_per_session = 64;
+  if (random.draw_percent(70)) {
+    node.session.admission = {.max_window = random.pick({1U, 2U}),
+                              .max_unpaced_call_count = random.pick({0U, 16U}),
+                              .max_queue_duration = random.pick<Duration>({5ms, 30ms, 1s})};
+  }
   result.disk.max_latency = random.pick<Duration>({400us, 1500us, 8ms});
   result.max_network_latency = random.pick<Duration>({100us, 500us, 4ms});
   result.client_count = random.draw_between(2, 5);

@@ -25,6 +25,7 @@ FaultInjector::FaultInjector(World& world, std::uint64_t seed, FaultTargets targ
               {"stalled_power_loss", 1, &FaultInjector::cut_power_after_stall},
               {"disk_replacement", 4, &FaultInjector::replace_disk},
               {"server_pause", 3, &FaultInjector::pause_server},
+              {"slow_cpu", 4, &FaultInjector::slow_down_server},
               {"disk_stall", 2, &FaultInjector::stall_disk},
               {"wall_clock_step", 1, &FaultInjector::step_wall_clock},
               {"partition", 3, &FaultInjector::partition_servers},
@@ -59,6 +60,7 @@ void FaultInjector::heal() {
   for (ClientProcess* client : targets_.clients) client->resume();
   for (ServerProcess* server : targets_.servers) {
     server->resume();
+    server->set_cpu_cost({});
     server->stall_disk(0s);
     server->start();
   }
@@ -138,6 +140,16 @@ void FaultInjector::pause_server() {
   const Duration duration = draw_outage();
   world_.trace("server {} pauses for {} ms", get_host(server.get_id()), duration / 1ms);
   server.pause(duration);
+}
+
+void FaultInjector::slow_down_server() {
+  ServerProcess& server = draw_server();
+  const Duration duration = random_.draw_duration(100ms, 4s);
+  const CpuCost cost{random_.draw_duration(5ms, 40ms), random_.pick<Duration>({0us, 1us})};
+  world_.trace("the iterations of server {} take {} ms for {} ms", get_host(server.get_id()),
+               cost.per_iteration / 1ms, duration / 1ms);
+  server.set_cpu_cost(cost);
+  world_.schedule(duration, [&server] { server.set_cpu_cost({}); });
 }
 
 void FaultInjector::stall_disk() {

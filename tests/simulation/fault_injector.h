@@ -41,6 +41,7 @@ class FaultInjector {
   void cut_power_after_stall();
   void replace_disk();
   void pause_server();
+  void slow_down_server();
   void stall_disk();
   void step_wall_clock();
   void partition_servers();

@@ -62,6 +62,7 @@ void ServerProcess::request_membership_change(MembershipChange change) {
 
 void ServerProcess::receive_from_server(ServerId server, std::string frame) {
   deliver([this, server, frame = std::move(frame)] {
+    received_byte_count_ += std::ssize(frame);
     check(node_->receive_from_server(server, frame), "a frame from another server is well-formed");
   });
 }
@@ -71,6 +72,7 @@ void ServerProcess::receive_from_client(ConnectionId connection, std::optional<s
     if (closed_connections_.contains(connection)) return;
     if (accepted_connections_.insert(connection).second)
       node_->handle_client_connect(connection, {Role::admin});
+    received_byte_count_ += frame ? std::ssize(*frame) : 0;
     if (frame) return node_->receive_from_client(connection, *frame);
     closed_connections_.insert(connection);
     node_->handle_client_disconnect(connection);
@@ -78,9 +80,23 @@ void ServerProcess::receive_from_client(ConnectionId connection, std::optional<s
 }
 
 void ServerProcess::flush() {
+  node_->record_iteration(last_busy_duration_);
   node_->flush();
+  last_busy_duration_ =
+      cpu_cost_.per_iteration + (cpu_cost_.per_received_byte * std::exchange(received_byte_count_, 0));
+  pause(last_busy_duration_);
+  report_admission_counts();
   sent_traffic_.message_count = node_->get_sent_message_count();
   if (is_crash_requested_) crash(false);
+}
+
+/// These counters are too frequent to be probes.
+void ServerProcess::report_admission_counts() {
+  if (last_busy_duration_ == Duration{}) return;
+  for (const std::string_view name : {"session.queued_calls", "session.refused_calls"}) {
+    if (const std::uint64_t count = std::exchange(node_->get_counters().get(name), 0); count != 0)
+      get_world().get_counters().get(name) += count;
+  }
 }
 
 void ServerProcess::send_to_server(ServerId server, std::string_view frame) {

@@ -16,6 +16,12 @@ struct SentTraffic {
   std::uint64_t byte_count = 0;
 };
 
+/// The time for which one iteration of the event loop occupies the server.
+struct CpuCost {
+  Duration per_iteration{};
+  Duration per_received_byte{};
+};
+
 /// Hosts a Node on a simulated disk, as fieldlockd does on a real one.
 class ServerProcess final : public Process, public ServerEndpoint, private Transport {
  public:
@@ -30,6 +36,7 @@ class ServerProcess final : public Process, public ServerEndpoint, private Trans
   /// Crashes at the end of the current step, for use inside a ProbeObserver. The step may still send frames.
   void request_crash(bool is_output_sent);
   void stall_disk(Duration duration);
+  void set_cpu_cost(CpuCost cost) { cpu_cost_ = cost; }
   void request_membership_change(MembershipChange change);
 
   void set_probe_observer(ProbeObserver observer) { probe_observer_ = std::move(observer); }
@@ -53,6 +60,7 @@ class ServerProcess final : public Process, public ServerEndpoint, private Trans
 
  private:
   void flush() override;
+  void report_admission_counts();
   void send_to_server(ServerId server, std::string_view frame) override;
   void send_to_client(ConnectionId connection, std::string_view frame) override;
   void close_client(ConnectionId connection) override;
@@ -66,6 +74,9 @@ class ServerProcess final : public Process, public ServerEndpoint, private Trans
   std::set<ConnectionId> accepted_connections_;
   std::set<ConnectionId> closed_connections_;
   SentTraffic sent_traffic_;
+  CpuCost cpu_cost_;
+  std::int64_t received_byte_count_ = 0;  ///< In this iteration.
+  Duration last_busy_duration_{};
   SimulatedDisk disk_;
   std::optional<SimulatedJournal> journal_;
   std::optional<SimulatedStore> store_;
