@@ -49,3 +49,18 @@ on one thread, and lower still on eight. Not yet repeated on an idle machine.
 | Session before it connects | 1.0 KB |
 
 The clock is the largest item of the stat profile (20%). The create profile is flat, with no function above 4%.
+
+## Continuing from the previous directory
+
+A walk of depth 6 made 13 hash lookups. It now remembers the directory of its thread's previous walk, with the path prefix, the
+credentials and a version that the cache renews whenever a directory's binding or ownership leaves it. A table of prefixes in
+the session was not built, because readers would write shared memory.
+
+| `fieldlock-cached-stat`, one pinned real-time thread on a busy machine, three alternating runs | Median (worst) |
+|---|---|
+| Before | 3.4 (3.3) M/s |
+| One directory | 7.3 (5.9) M/s |
+| Alternating directories, so that the prefix never matches | 3.0 (2.7) M/s |
+
+An earlier 1.9 M/s was an unpinned thread on a busy machine. The writer of the lock now scans only the slots of threads that
+have read that session; that gain was not measured.

@@ -62,3 +62,30 @@ One run waited 8.7 s, although all 1,000 chmods ended within 457 ms and no elect
 of 250,000 stats/s with 6.5 busy cores on 6 I/O threads, and no stat was a cache hit. The wait was therefore in the
 generator's own backlog. With `--io-threads 12` it completed all of them, and the longest wait was 394 ms. The bystanders'
 p99 was then 76 ms, against 8 ms in a calm run, so that variant misses the limit of three times the calm value.
+
+## A separate window for floods: built and reverted
+
+The commit "Give flooding sessions a window with a short delay target" has the code. A short target for everyone could hold a
+cluster that is near its peak below the offered rate, so it applied only to a session whose call ids had gaps: most of its
+calls timed out unsent. Three servers on six cores, 10 times the peak offered, light users in their own process. The machine
+was never idle: the peak varied from 103,000 to 166,000/s, and the calm p99 from 2.4 to 76 ms.
+
+| Target, minimum total window | Runs | Goodput/s | Light user in other directories, p50 / p99 ms |
+|---|---|---|---|
+| 0.4 ms, 48 | One of 4 s | 94,777 (peak 166,000) | 4.3 / 12.0 |
+| Fixed at 144 | One of 4 s | 100,991 (peak 166,000) | 4.7 / 37.7 |
+| 0.5 ms, 192 | Three of 10 s | 53,262 to 105,144 (peak 103,000) | 2.1 to 9.5 / 15 to 102 |
+| 1 ms, 384 | Three of 10 s | 92,676 to 104,894 (peak 130,000) | 11 to 15 / 58 to 127 |
+
+No setting met both targets. The only one near the latency target kept 57% of the goodput. The last one lost a quarter of the
+goodput for a gain within the noise. With the third, 150,000/s offered gave 87,000/s, probably because a session that is served
+less keeps looking like a flood. In the first 2 s, 33 to 95 of the light users' calls timed out in each run with the last
+setting. Letting light users' requests and log entries overtake others within an iteration has not been tried.
+
+## Parallel attempts after a restart
+
+A session added an attempt every 400 ms while its earlier ones waited in a server's queue, and the server ran the handshakes of
+clients that had left. A session also reconnected only at its next call, and at 20,000 files/s the last of 40,000 calls comes
+after about 21 s (calculated). With all three changed, the count rose steadily by 2,400/s and reached 40,000 after 20.8 s, in
+one run with 9 I/O threads. The gain of each change alone was not measured. The I/O threads are the likely limit. TLS resumption
+was not built: a server needs about 0.9 ms for a handshake ([transport.md](transport.md)), or 2.3 s for its 2,500 sessions.

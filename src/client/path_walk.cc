@@ -77,7 +77,8 @@ void PathWalk::skip_prefix() {
 }
 
 void PathWalk::record_prefix() {
-  const std::string_view path{location_.path.data(), rest_.data()};
+  const std::string_view path =
+      std::string_view{location_.path}.substr(0, location_.path.size() - rest_.size());
   // A prefix without a name saves nothing.
   if (skip_slashes(path, 0) == path.size()) return;
   prefix_->directory_version = cache_->get_directory_version();

@@ -33,8 +33,6 @@ struct Policy {
 /// A short delay costs throughput, which the backlog after a stall needs. journal/overload.md has figures.
 constexpr Policy transient_policy{overload_delay, 1024, 0.5};
 constexpr Policy lasting_policy{3ms, 48, 0.1};
-/// The excess of a flood is lost at any throughput, so some is given up for the latency of the other users.
-constexpr Policy flood_policy{1ms, 384, 0.1};
 /// An overload is lasting once calls have been queued at this many adjustments.
 constexpr std::size_t lasting_adjustment_count = 50;
 
@@ -44,8 +42,7 @@ Admission::Admission(ServerContext context, std::uint32_t max_window, Handler ha
     : context_(context),
       max_window_(max_window),
       handler_(std::move(handler)),
-      queued_call_count_(context.counters.get("session.queued_calls")),
-      flooding_call_count_(context.counters.get("session.flooding_calls")) {}
+      queued_call_count_(context.counters.get("session.queued_calls")) {}
 
 void Admission::detect_overload(std::size_t in_flight_weight) {
   const TimePoint now = context_.scheduler.get_time();
@@ -55,41 +52,32 @@ void Admission::detect_overload(std::size_t in_flight_weight) {
   next_detection_time_ = now + adjustment_interval;
   for (std::uint32_t index = 0; index < context_.cluster_map.server_count; ++index) {
     const auto server = static_cast<ServerId>(index);
-    if ((get_delay(server) < overload_delay && !is_burst) || windows_.contains({server})) continue;
+    if ((get_delay(server) < overload_delay && !is_burst) || windows_.contains(server)) continue;
     context_.counters.record("session.overloaded_server");
-    open_window({server}, std::max(static_cast<double>(in_flight_weight) / 2,
-                                   transient_policy.get_min_window(context_.cluster_map)));
+    Window& window = windows_[server];
+    window.size = std::max(static_cast<double>(in_flight_weight) / 2,
+                           transient_policy.get_min_window(context_.cluster_map));
+    window.size = std::min(window.size, max_window_);
+    window.last_limited_time = now;
   }
-}
-
-Admission::Window& Admission::open_window(WindowKey key, double size) {
-  Window& window = windows_[key];
-  window.size = std::min(size, max_window_);
-  window.last_limited_time = context_.scheduler.get_time();
-  if (!adjustment_timer_.is_pending())
+  if (has_windows() && !adjustment_timer_.is_pending())
     adjustment_timer_ = {context_.scheduler, adjustment_interval, [this] { adjust_windows(); }};
-  return window;
 }
 
-bool Admission::request(AdmissionTicket& ticket, ServerId server, bool is_flooding) {
-  const WindowKey key{server, is_flooding};
-  const auto position = windows_.find(key);
-  const bool is_open = position != windows_.end();
-  if (!is_open && !is_flooding) return true;
-  if (!is_open) context_.counters.record("session.flooded_server");
-  Window& window =
-      is_open ? position->second : open_window(key, flood_policy.get_min_window(context_.cluster_map));
+bool Admission::request(AdmissionTicket& ticket, ServerId server) {
+  const auto position = windows_.find(server);
+  if (position == windows_.end()) return true;
+  Window& window = position->second;
   const bool is_admitted =
       window.queue.add(ticket, static_cast<std::size_t>(window.size), context_.scheduler.get_time());
   window.peak_weight = std::max(window.peak_weight, window.queue.get_admitted_weight());
-  if (is_flooding) ++flooding_call_count_;
   if (!is_admitted) ++queued_call_count_;
   return is_admitted;
 }
 
 void Admission::dispatch_queued_calls() {
   const TimePoint now = context_.scheduler.get_time();
-  for (auto& [key, window] : windows_) {
+  for (auto& [server, window] : windows_) {
     while (AdmissionTicket* ticket = window.queue.find_overdue(now)) {
       release(*ticket);
       handler_(*ticket, false);
@@ -109,11 +97,10 @@ Duration Admission::get_delay(ServerId server) const {
   return std::max(is_current ? delay : Duration{}, mesh.get_delay(mesh.get_self().server));
 }
 
-void Admission::adjust_window(WindowKey key, Window& window, Duration delay) const {
+void Admission::adjust_window(Window& window, Duration delay) const {
   if (window.queue.has_queued_tickets()) ++window.queued_adjustment_count;
-  const Policy& ordinary_policy =
+  const Policy& policy =
       window.queued_adjustment_count < lasting_adjustment_count ? transient_policy : lasting_policy;
-  const Policy& policy = key.is_for_floods ? flood_policy : ordinary_policy;
   const double load = std::chrono::duration<double>{delay} / policy.target_delay;
   const auto peak_weight = static_cast<double>(std::exchange(window.peak_weight, 0));
   if (load > 1) {
@@ -129,9 +116,9 @@ void Admission::adjust_window(WindowKey key, Window& window, Duration delay) con
 void Admission::adjust_windows() {
   const TimePoint now = context_.scheduler.get_time();
   for (auto position = windows_.begin(); position != windows_.end();) {
-    auto& [key, window] = *position;
-    const Duration delay = get_delay(key.server);
-    adjust_window(key, window, delay);
+    auto& [server, window] = *position;
+    const Duration delay = get_delay(server);
+    adjust_window(window, delay);
     if (delay >= overload_delay || window.queue.has_queued_tickets()) window.last_limited_time = now;
     const bool has_recovered = now - window.last_limited_time >= recovery_duration;
     window.queue.remove_admitted_before(has_recovered ? TimePoint::max() : now - max_admitted_duration);

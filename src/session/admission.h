@@ -22,9 +22,8 @@ class Admission {
   void detect_overload(std::size_t in_flight_weight);
   [[nodiscard]] bool has_windows() const { return !windows_.empty(); }
 
-  /// Returns true if the call may start now. Otherwise the handler gets `ticket` later. Flooding sessions
-  /// share a window of their own, which yields to all others.
-  [[nodiscard]] bool request(AdmissionTicket& ticket, ServerId server, bool is_flooding);
+  /// Returns true if the call may start now. Otherwise the handler gets `ticket` later.
+  [[nodiscard]] bool request(AdmissionTicket& ticket, ServerId server);
   /// Must be called when a call ends, whether it was queued, admitted or neither.
   static void release(AdmissionTicket& ticket) {
     if (ticket.queue != nullptr) ticket.queue->remove(ticket);
@@ -33,11 +32,6 @@ class Admission {
   void dispatch_queued_calls();
 
  private:
-  struct WindowKey {
-    ServerId server{};
-    bool is_for_floods = false;
-    auto operator<=>(const WindowKey&) const = default;
-  };
   struct Window {
     double size = 0;
     std::size_t peak_weight = 0;  ///< Admitted at once since the latest adjustment.
@@ -47,20 +41,18 @@ class Admission {
   };
 
   [[nodiscard]] Duration get_delay(ServerId server) const;
-  Window& open_window(WindowKey key, double size);
-  void adjust_window(WindowKey key, Window& window, Duration delay) const;
+  void adjust_window(Window& window, Duration delay) const;
   void adjust_windows();
 
   ServerContext context_;
   double max_window_;
   Handler handler_;
-  std::map<WindowKey, Window> windows_;
+  std::map<ServerId, Window> windows_;
   TimePoint next_detection_time_;
   TimePoint iteration_time_;
   std::size_t call_count_in_iteration_ = 0;
   Timer adjustment_timer_;
   std::uint64_t& queued_call_count_;
-  std::uint64_t& flooding_call_count_;
 };
 
 }  // namespace fieldlock

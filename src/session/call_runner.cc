@@ -65,8 +65,6 @@ CallRunner::~CallRunner() {
 void CallRunner::start_call(Session& session, Call call) {
   if (const Credentials* credentials = find_credentials(call.body)) session.last_uid = credentials->uid;
   std::size_t& user_weight = user_weights_[session.last_uid];
-  session.flood_detector.record_call(call.call_id, context_.scheduler.get_time(),
-                                     session.last_overload_notice_time);
   if (has_future_epoch(call.body)) {
     context_.counters.record("session.future_epoch");
     return sessions_.send(session, CallResult{call.call_id, make_failure(call.body, Status::retry)});
@@ -78,9 +76,7 @@ void CallRunner::start_call(Session& session, Call call) {
   }
   admission_.detect_overload(total_weight_);
   ActiveCall& active = add_call(session, call, user_weight);
-  const bool is_flooding = session.flood_detector.is_flooding(active.start_time);
-  if ((admission_.has_windows() || is_flooding) &&
-      !admission_.request(active, find_destination(call.body), is_flooding)) {
+  if (admission_.has_windows() && !admission_.request(active, find_destination(call.body))) {
     active.queued_body = std::make_unique<CallBody>(std::move(call.body));
     send_overload_notice(session);
   } else {
@@ -146,9 +142,9 @@ ServerId CallRunner::find_destination(const CallBody& body) {
 void CallRunner::send_overload_notice(Session& session) {
   const TimePoint now = context_.scheduler.get_time();
   if (session.call_count <= options_.admission.max_unpaced_call_count ||
-      now < session.last_overload_notice_time + overload_notice_interval)
+      now < session.next_overload_notice_time)
     return;
-  session.last_overload_notice_time = now;
+  session.next_overload_notice_time = now + overload_notice_interval;
   sessions_.send(session, OverloadNotice{session.last_uid});
 }
 

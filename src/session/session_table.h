@@ -12,7 +12,6 @@
 #include "base/scheduler.h"
 #include "mesh/mesh.h"
 #include "protocol/client_messages.h"
-#include "session/flood_detector.h"
 
 namespace fieldlock {
 
@@ -54,8 +53,7 @@ struct Session {
   std::uint32_t last_uid = 0;  ///< Also charged for the calls that have no credentials.
   /// Until then, lease updates tell the client to try another server.
   TimePoint failover_advice_end = TimePoint::min();
-  TimePoint last_overload_notice_time = TimePoint::min();
-  FloodDetector flood_detector;
+  TimePoint next_overload_notice_time;
   std::size_t announced_server_count = 0;  ///< Of the latest ServerAddresses.
   ClientLease lease;
 

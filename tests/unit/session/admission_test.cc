@@ -8,7 +8,6 @@ namespace {
 class AdmissionTest : public SessionFixture {
  public:
   static constexpr std::size_t min_window = 16;
-  static constexpr std::size_t min_flood_window = 128;
   static constexpr ConnectionId third_client{3};
 
   void SetUp() override {
@@ -131,28 +130,6 @@ TEST_F(AdmissionTest, TheWindowGrowsAndEndsAfterTheOverload) {
   EXPECT_EQ(requests.size(), 400U);
   start_creates(client, 1, 400);
   EXPECT_EQ(requests.size(), 800U);
-}
-
-TEST_F(AdmissionTest, AShortDelayLimitsOnlyAFloodingSession) {
-  begin_lasting_overload();
-  std::uint64_t call_id = 1'000'000;
-  const auto start_creates_with_gaps = [&](std::size_t count) {
-    for (std::size_t index = 0; index < count; ++index) {
-      const Mutation create{.client = ClientId{1}, .sequence = 1, .target = {directory, "name"}};
-      send(client, Call{call_id += 10, 20, create});
-    }
-  };
-  // The ordinary window ends, because the delay is far below its target and nothing is queued in it.
-  for (int count = 0; count < 200; ++count) {
-    start_creates_with_gaps(100);
-    report_delay(count < 30 ? 20ms : 2ms);
-  }
-  for (int count = 0; count < 15; ++count) report_delay(2ms);
-  requests.clear();
-  start_creates_with_gaps(200);
-  EXPECT_EQ(requests.size(), min_flood_window);
-  start_creates(other_client, 0, 200);
-  EXPECT_EQ(requests.size(), min_flood_window + 200);
 }
 
 TEST_F(AdmissionTest, ABurstGetsAWindowBeforeAnyDelayIsReported) {
