@@ -51,3 +51,23 @@ or not they led a hot shard. Leaders that proposed at least a third of the busie
 The second rule was kept, with 3 entries in flight, which had the best p99 (15.3 against 17.2 and 19.5 ms). Polling
 every 300 or 500 µs from 6,000 events/s on saved 5 to 11% of the frames and gave p50 7.7 and 8.6 against 7.5, so the
 pacer is unchanged.
+
+## Stalls that real-time priority brought or exposed
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| 8 to 10 ms on a hot loop, several times a second, each with one page fault | The host backs a huge page at its first touch | A thread touches the loop's heap 8 MiB ahead; 33 to 411 faults a loop in 10 s became 0 to 7 |
+| 450 to 500 ms in the generator | An I/O thread spun with `sched_yield` for a lock whose holder, of normal priority, it had preempted | It sleeps after 16 yields |
+| 50 ms in the generator, every second | The progress thread was preempted while it held a statistics mutex | It has real-time priority too |
+| Every operation in a directory waited for the commit of its chmod (create p99 15.6 against 12.0 ms without the chmod) | The fence dropped the replica | The fence leaves a lower bound |
+
+The first two were at first blamed on the servers' store reads and on the directory's chmod.
+
+Network threads for only the eight hot servers, with 22 or 23 cores for loops, were worse at 50,000 files/s (create p50
+5.6 and 7.1 against 4.8 ms, with long stalls), because they left the generator six cores.
+
+## Spinning
+
+An uncached stat wakes five idle cores. A placed loop with 2,000 to 20,000 events/s now polls for 400 µs after input. In
+two alternating runs each, the p50 of one outstanding stat fell from 0.46 and 0.48 ms to 0.35 and 0.34 ms. At 15,000
+files/s the latencies were equal, and the loops used 1.5 to 1.9 more cores. An idle cluster does not spin.

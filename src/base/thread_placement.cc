@@ -19,6 +19,8 @@ constexpr int background_niceness = 5;
 /// 0 while placement is off.
 std::atomic<std::size_t> host_event_loop_count = 0;
 
+thread_local bool is_placed_event_loop = false;
+
 const std::vector<int>& get_usable_cores() {
   static const std::vector<int> cores = [] {
     std::vector<int> found;
@@ -68,6 +70,8 @@ bool enable_thread_placement(std::size_t event_loop_count) {
   return true;
 }
 
+bool has_core_of_its_own() { return is_placed_event_loop; }
+
 void place_thread(ThreadRole role) {
   // It fails only if the process is already nicer, which is as good.
   if (role == ThreadRole::background)
@@ -80,6 +84,7 @@ void place_thread(ThreadRole role) {
   // It fails if those cores have left the process's cpuset. The thread then must not displace others
   // anywhere.
   const bool is_confined = sched_setaffinity(0, sizeof(set), &set) == 0;
+  is_placed_event_loop = is_confined && role == ThreadRole::event_loop;
   set_realtime(is_confined && role < ThreadRole::worker);
 }
 

@@ -34,6 +34,9 @@ struct CoreRange {
 /// process may not use real-time priority. Returns whether it is on. Call it before any thread starts.
 bool enable_thread_placement(std::size_t event_loop_count);
 
+/// Returns whether the calling thread is a placed event loop of a server.
+[[nodiscard]] bool has_core_of_its_own();
+
 /// Applies `role` to the calling thread; threads that it starts inherit that. Without placement, it only
 /// lowers the priority of a background thread.
 void place_thread(ThreadRole role);
