@@ -29,6 +29,13 @@ chmod is still pending.
 contributor's traffic to the authority, which keeps both their quorums, and kills only when the authority's counters show
 a started gather with missing answers.
 
+**Membership changes beside the other faults.** The `fieldlock cluster` commands block, start servers outside the relay,
+and fail when every server is down, after which the change may or may not have committed. The campaign therefore sends
+the same call from a thread, with a fixed base version, which makes a resend idempotent. The injector alone starts and
+stops processes, so an added server can be killed or wiped while it is a learner. No gap follows a change, so the rate of
+the other faults stays the same. Kills are limited only while a dead server awaits its replacement: without a confirmed
+quorum, the recovery election waits for that server by design.
+
 ## What went wrong
 
 - `rename-storm` with 201 sessions gave 61,912 calls, of which 20,709 had several explanations. The check took over a

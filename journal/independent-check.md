@@ -173,3 +173,10 @@ This covers every change to an existing test from `fbaf155` to `c848c96`, and fo
 | The mount's differential test | Stricter: it skips fewer calls, and compares a reordered error with root's |
 | Preferred shard counts, workloads that cannot be divided, kept permissions, `leases.pml` | As strict: they follow the product and stay exact |
 | ThreadSanitizer's `race:^rocksdb::` | **Weaker, and left so.** It matches any frame of either stack, so it also hides a race on a buffer or object that Fieldlock passes to RocksDB. Without it, 3 servers under 48 s of faults gave 5 reports, all between `Version::Unref` and RocksDB's comparator. The narrower suppressions had already proved incomplete; the remedy is an instrumented RocksDB |
+
+The changes to 14 existing test files after `1822574` were reviewed from their diffs by a model that wrote none of them.
+None is weaker, and no model changed. `BadInputIssuesAndRevokesNothing` still expects "was not issued", now for a serial
+of full length, and also expects a short one to be refused. The renumbering test keeps its 2 shards and adds 1.
+`RejectsProtocolViolations` now connects before it sends, and expects the same rejections. The simulator gained the fault
+`slow_cpu` and small admission windows in 70% of its seeds; healing ends that fault, its checks and limits are unchanged,
+and it requires three more counters. The other changes only add tests.

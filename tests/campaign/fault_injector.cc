@@ -15,7 +15,7 @@ constexpr Duration recovery_timeout = 120s;
 
 }  // namespace
 
-const std::array<FaultInjector::Fault, 10> FaultInjector::faults{{
+const std::array<FaultInjector::Fault, 15> FaultInjector::faults{{
     {"kill-one", 5, &FaultInjector::kill_one_server},
     {"kill-minority", 3, &FaultInjector::kill_minority},
     {"kill-all", 1, &FaultInjector::kill_all_servers},
@@ -26,6 +26,11 @@ const std::array<FaultInjector::Fault, 10> FaultInjector::faults{{
     {"partition", 3, &FaultInjector::partition_symmetrically},
     {"partition-asymmetric", 4, &FaultInjector::partition_asymmetrically},
     {"cut-off-client", 3, &FaultInjector::cut_off_client},
+    {"add-server", 3, &FaultInjector::add_server, true},
+    {"drain-server", 4, &FaultInjector::drain_server, true},
+    {"resume-server", 12, &FaultInjector::resume_drained_server, true},
+    {"remove-server", 3, &FaultInjector::remove_server, true},
+    {"replace-dead-server", 4, &FaultInjector::replace_dead_server, true},
 }};
 
 std::vector<std::string> list_fault_names() {
@@ -41,7 +46,9 @@ FaultInjector::FaultInjector(ControlledCluster& cluster, std::vector<ChildProces
       random_(seed),
       log_(log),
       counts_(counts),
-      failure_tolerance_((cluster.get_server_count() - 1) / 2) {}
+      failure_tolerance_(get_max_failure_tolerance(cluster.get_server_count())),
+      membership_(make_initial_membership(std::vector<std::string>(cluster.get_server_count()),
+                                          failure_tolerance_)) {}
 
 void FaultInjector::inject_faults(const std::vector<std::string>& fault_names, TimePoint end_time) {
   std::vector<std::uint32_t> weights;
@@ -55,11 +62,13 @@ void FaultInjector::inject_faults(const std::vector<std::string>& fault_names, T
       log_event(fmt::format("{} {}", fault.name, hosts));
     }
     // Short gaps overlap faults with each other and with recovery; long gaps let the load make progress.
-    const Duration gap =
-        random_.draw_duration(0s, hosts.empty() ? 50ms : random_.pick<Duration>({1s, 3s, 6s}));
+    // A membership change has no gap, so that it does not lower the rate of the other faults.
+    const Duration gap = random_.draw_duration(
+        0s, hosts.empty() || fault.is_membership_change ? 50ms : random_.pick<Duration>({1s, 3s, 6s}));
     for (const TimePoint next_time = std::min(end_time, BootClock::now() + gap);
          BootClock::now() < next_time;) {
       run_repairs_due(BootClock::now());
+      advance_change();
       check_servers_running();
       std::this_thread::sleep_for(10ms);
     }
@@ -69,11 +78,14 @@ void FaultInjector::inject_faults(const std::vector<std::string>& fault_names, T
 void FaultInjector::heal_cluster() {
   run_repairs_due(TimePoint::max());
   const auto is_recovered = [&] {
+    advance_change();
     check_servers_running();
-    return cluster_.is_healthy();
+    return !pending_change_ && cluster_.is_healthy();
   };
   if (!wait_until(is_recovered, recovery_timeout)) {
-    throw std::runtime_error(fmt::format("the healed cluster is not up after {} s", recovery_timeout / 1s));
+    throw std::runtime_error(
+        fmt::format("the healed cluster is not up after {} s; pending membership change: {}",
+                    recovery_timeout / 1s, pending_change_ ? pending_change_->format_progress() : "none"));
   }
   log_event("all servers are up");
 }
@@ -93,7 +105,9 @@ FaultInjector::Hosts FaultInjector::kill_minority() {
   return kill_servers(draw_subset(list_running_servers(), failure_tolerance_));
 }
 
-FaultInjector::Hosts FaultInjector::kill_all_servers() { return kill_servers(list_running_servers()); }
+FaultInjector::Hosts FaultInjector::kill_all_servers() {
+  return has_dead_member_ ? Hosts{} : kill_servers(list_running_servers());
+}
 
 FaultInjector::Hosts FaultInjector::wipe_disks() {
   Hosts servers = kill_servers_for_bad_disks(list_running_servers());
@@ -130,7 +144,8 @@ FaultInjector::Hosts FaultInjector::pause_client() {
 }
 
 FaultInjector::Hosts FaultInjector::partition_symmetrically() {
-  Hosts side = draw_subset(list_servers_except({}), random_.draw_between(1, cluster_.get_server_count() / 2));
+  Hosts side =
+      draw_subset(list_servers_except({}), random_.draw_between(1, list_servers_except({}).size() / 2));
   const Duration duration = draw_fault_duration();
   block_directions(side, list_servers_except(side), duration);
   block_directions(list_servers_except(side), side, duration);
@@ -149,7 +164,7 @@ FaultInjector::Hosts FaultInjector::partition_asymmetrically() {
 
 FaultInjector::Hosts FaultInjector::cut_off_client() {
   const auto index = static_cast<std::uint32_t>(random_.draw_below(clients_.size()));
-  const Hosts client{cluster_.get_server_count() + index};
+  const Hosts client{first_client_host + index};
   const Duration duration = draw_fault_duration();
   const std::uint64_t variant = random_.draw_below(3);
   if (variant != 0) block_directions(client, list_servers_except({}), duration);
@@ -158,10 +173,17 @@ FaultInjector::Hosts FaultInjector::cut_off_client() {
 }
 
 FaultInjector::Hosts FaultInjector::kill_servers(Hosts servers) {
+  if (has_dead_member_) {
+    // Without a confirmed quorum, a recovery election would wait for the dead member until `declare-lost`.
+    update_recovered_servers();
+    servers.resize(std::min(servers.size(), failure_tolerance_ - unconfirmed_servers_.size()));
+  }
+  unconfirmed_servers_.insert(servers.begin(), servers.end());
   cluster_.kill_servers(servers);
   for (const std::uint32_t server : servers) {
     killed_servers_.insert(server);
     schedule_repair(draw_fault_duration(), fmt::format("restart {}", server), [this, server] {
+      if (removed_servers_.contains(server)) return;
       // Copying delays the restart and later repairs, so only some servers get a copy.
       if (servers_with_data_copy_.size() < failure_tolerance_ &&
           servers_with_data_copy_.insert(server).second) {
@@ -174,16 +196,24 @@ FaultInjector::Hosts FaultInjector::kill_servers(Hosts servers) {
   return servers;
 }
 
+void FaultInjector::update_recovered_servers() {
+  // A disk is current again once its server is confirmed in all its shards, or holds none.
+  const auto status = cluster_.open_cluster().get_status(200ms);
+  const auto is_recovered = [&](std::uint32_t server) {
+    return (status && status->servers.at(server).state == ServerState::up) ||
+           (!pending_change_ && !membership_.is_member(static_cast<ServerId>(server)));
+  };
+  std::erase_if(servers_with_bad_disk_, is_recovered);
+  std::erase_if(unconfirmed_servers_, is_recovered);
+}
+
 FaultInjector::Hosts FaultInjector::kill_servers_for_bad_disks(Hosts candidates) {
-  // A disk is current again once its server is confirmed in all its shards.
-  if (const auto status = cluster_.open_cluster().get_status(200ms)) {
-    std::erase_if(servers_with_bad_disk_,
-                  [&](std::uint32_t server) { return status->servers[server].state == ServerState::up; });
-  }
+  update_recovered_servers();
   Hosts servers = draw_minority(std::move(candidates));
   servers.resize(std::min(servers.size(), failure_tolerance_ - servers_with_bad_disk_.size()));
+  servers = kill_servers(std::move(servers));
   servers_with_bad_disk_.insert(servers.begin(), servers.end());
-  return kill_servers(std::move(servers));
+  return servers;
 }
 
 void FaultInjector::block_directions(const Hosts& senders, const Hosts& receivers, Duration duration) {
@@ -199,8 +229,9 @@ void FaultInjector::block_directions(const Hosts& senders, const Hosts& receiver
 
 FaultInjector::Hosts FaultInjector::list_servers_except(const Hosts& excluded) const {
   Hosts servers;
-  for (std::uint32_t server = 0; server < cluster_.get_server_count(); ++server) {
-    if (std::ranges::count(excluded, server) == 0) servers.push_back(server);
+  for (std::uint32_t server = 0; server < membership_.servers.size(); ++server) {
+    if (std::ranges::count(excluded, server) == 0 && !removed_servers_.contains(server))
+      servers.push_back(server);
   }
   return servers;
 }

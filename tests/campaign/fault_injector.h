@@ -6,28 +6,34 @@
 #include <set>
 #include <string_view>
 
+#include "campaign/pending_change.h"
 #include "cluster/support/child_process.h"
 #include "cluster/support/controlled_cluster.h"
 #include "simulation/world.h"
 
 namespace fieldlock::campaign {
 
+/// In one round. Each needs 3 further ports.
+inline constexpr std::uint32_t max_added_server_count = 8;
+/// The relay's host number of client 0, above every server id.
+inline constexpr std::uint32_t first_client_host = max_server_count;
+
 using FaultCounts = std::map<std::string, std::uint64_t>;
 
 [[nodiscard]] std::vector<std::string> list_fault_names();
 
-/// Injects overlapping random faults, each of which ends after a random time. At most failure_tolerance data
-/// directories are old or empty at once. Methods throw std::runtime_error if a server exits by itself or the
-/// healed cluster does not recover.
+/// Injects overlapping random faults, each of which ends after a random time, and one membership change at a
+/// time. At most failure_tolerance data directories are old or empty at once. Methods throw
+/// std::runtime_error if a server exits by itself or the healed cluster does not recover.
 class FaultInjector {
  public:
-  /// Client `index` must use the relay as host cluster.get_server_count() + index.
+  /// Client `index` must use the relay as host first_client_host + index.
   FaultInjector(ControlledCluster& cluster, std::vector<ChildProcess*> clients, std::uint64_t seed,
                 std::ostream& log, FaultCounts& counts);
 
   /// Injects faults from `fault_names` until `end_time`.
   void inject_faults(const std::vector<std::string>& fault_names, TimePoint end_time);
-  /// Ends all faults, and waits until all servers are up and every shard serves.
+  /// Ends all faults, and waits until the membership is stable, all members are up and every shard serves.
   void heal_cluster();
   void check_servers_running() const;
 
@@ -39,8 +45,9 @@ class FaultInjector {
     std::uint32_t weight;
     /// Returns the affected hosts; none if the fault is impossible in the current state.
     Hosts (FaultInjector::*inject)();
+    bool is_membership_change = false;
   };
-  static const std::array<Fault, 10> faults;
+  static const std::array<Fault, 15> faults;
   friend std::vector<std::string> list_fault_names();
 
   Hosts kill_one_server();
@@ -53,6 +60,20 @@ class FaultInjector {
   Hosts partition_symmetrically();
   Hosts partition_asymmetrically();
   Hosts cut_off_client();
+  Hosts add_server();
+  Hosts drain_server();
+  Hosts resume_drained_server();
+  Hosts remove_server();
+  Hosts replace_dead_server();
+
+  std::uint32_t draw_removable_server();
+  ServerRecord make_server_record() const;
+  /// Returns false if a change is pending, or if `change` exceeds a size limit or the failure tolerance.
+  bool submit_change(MembershipChange change);
+  /// Starts the servers that the pending change adds, and stops those that have left.
+  void advance_change();
+  void stop_server_permanently(std::uint32_t server);
+  void update_recovered_servers();
 
   Hosts kill_servers(Hosts servers);
   Hosts kill_servers_for_bad_disks(Hosts candidates);
@@ -71,7 +92,13 @@ class FaultInjector {
   simulation::Random random_;
   std::ostream& log_;
   FaultCounts& counts_;
-  std::uint32_t failure_tolerance_;
+  std::uint32_t failure_tolerance_;  ///< During a change, the smaller of the two.
+  Membership membership_;
+  ShardPlacement expected_target_;
+  std::optional<PendingChange> pending_change_;
+  bool has_dead_member_ = false;
+  std::set<std::uint32_t> removed_servers_;      ///< They stay in killed_servers_.
+  std::set<std::uint32_t> unconfirmed_servers_;  ///< Killed, and not yet reported up.
   std::set<std::uint32_t> killed_servers_;
   std::set<std::uint32_t> servers_with_bad_disk_;
   std::set<std::uint32_t> servers_with_data_copy_;

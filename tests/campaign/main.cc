@@ -54,7 +54,9 @@ void add_campaign_options(CLI::App& app, CampaignOptions& options) {
   app.add_option("--renamers", round.renamer_count,
                  "Sessions of rename-storm. With many, the history is undecided")
       ->check(CLI::Range(1, 1000));
-  app.add_option("--base-port", round.base_port, "First of 3 ports for each server")
+  app.add_option(
+         "--base-port", round.base_port,
+         fmt::format("First of 3 ports for each server, and for {} added ones", max_added_server_count))
       ->check(CLI::Range(1, 65'000));
 }
 
@@ -91,7 +93,7 @@ int run_campaign(const CampaignOptions& options) {
   if (directory.empty() || (exists(directory) && !is_empty(directory))) {
     throw std::runtime_error("--directory must name a new or empty directory");
   }
-  for (const char* name : {"fieldlockd", "fieldlock-bench", "fieldlock-campaign"}) {
+  for (const char* name : {"fieldlockd", "fieldlock", "fieldlock-bench", "fieldlock-campaign"}) {
     if (!exists(get_executable_path(name)))
       throw std::runtime_error(get_executable_path(name).string() + " is missing");
   }

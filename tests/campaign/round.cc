@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "campaign/recorded_session.h"
+#include "cluster/cluster_files.h"
 #include "cluster/support/take_value.h"
 #include "config/files.h"
 
@@ -53,6 +54,7 @@ class Round {
     const std::int64_t recovery_time_ns = read_history_time_ns();
     for (std::size_t index = 0; index < clients_.size(); ++index) wait_for_client(index);
     if (!uses_bench) audit_tree();
+    scrub_cluster();
     injector.check_servers_running();
     return recovery_time_ns;
   }
@@ -70,7 +72,7 @@ class Round {
   }
 
   ChildProcess& start_client(std::vector<std::string> arguments) {
-    const auto host = static_cast<std::uint32_t>(options_.server_count + clients_.size());
+    const auto host = static_cast<std::uint32_t>(first_client_host + clients_.size());
     arguments.insert(arguments.end(),
                      {"--config", cluster_.write_relayed_client_config(host), "--history", add_history_path(),
                       "--seed", std::to_string(random_.draw_seed() >> 1U)});
@@ -123,6 +125,20 @@ class Round {
     HistoryFile history{add_history_path()};
     RecordedSession session{cluster_.open_session(), audit_session_id, history};
     read_directory_tree(session, "/");
+  }
+
+  void scrub_cluster() {
+    constexpr int problems_exit_code = 4;
+    const std::filesystem::path config_path = get_client_config_path(cluster_.get_start_options().directory);
+    CommandResult scrub;
+    // A scrub is repeated only if it could not compare all replicas.
+    const auto is_conclusive = [&] {
+      scrub = run_executable("fieldlock", {"scrub", "--quiet", "--config", config_path});
+      return scrub.exit_code == 0 || scrub.exit_code == problems_exit_code;
+    };
+    if (wait_until(is_conclusive, 120s) && scrub.exit_code == 0) return;
+    result_.failures.push_back(fmt::format("scrub exited with code {}: {}{}", scrub.exit_code,
+                                           scrub.standard_output, scrub.standard_error));
   }
 
   const RoundOptions& options_;

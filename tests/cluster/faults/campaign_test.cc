@@ -43,6 +43,15 @@ TEST_F(CampaignTest, ConflictingCallsUnderRandomFaultsViolateNothing) {
   EXPECT_EQ(result.exit_code == 0, result.standard_output.contains("rounds: 1 passed"));
 }
 
+TEST_F(CampaignTest, ReplacingADeadServerPassesAndIsCounted) {
+  const CommandResult result =
+      ChildProcess{make_command({"--workload", "rename-storm", "--renamers", "2", "--fault",
+                                 "replace-dead-server", "--fault-seconds", "1"})}
+          .wait_for_exit(500s);
+  EXPECT_EQ(result.exit_code, 0) << result.standard_output << result.standard_error;
+  EXPECT_THAT(result.standard_output, ::testing::ContainsRegex("\"replace-dead-server\": [1-9]"));
+}
+
 TEST_F(CampaignTest, AServerThatExitsByItselfFailsTheRoundAndKeepsTheEvidence) {
   ChildProcess campaign{make_command({"--workload", "conflicts", "--fault", "pause-client"})};
   const std::filesystem::path round_directory = directory / "round-1";

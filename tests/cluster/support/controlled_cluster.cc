@@ -90,6 +90,16 @@ void ControlledCluster::restart_server(std::uint32_t server) const {
   }
 }
 
+void ControlledCluster::start_relayed_server(std::uint32_t server) {
+  const ClientConfig client = take_value(read_client_config(get_client_config_path(options_.directory)));
+  const std::filesystem::path path = get_server_config_path(get_directory(server));
+  ServerConfig config = take_value(read_server_config(path));
+  for (std::uint32_t peer = 0; peer < server; ++peer)
+    config.peer_addresses[peer] = relay_.add_route({server, peer}, get_peer_address(client.servers[peer]));
+  take_value(write_server_config(path, config));
+  restart_server(server);
+}
+
 void ControlledCluster::start_all_servers() const {
   take_value(start_cluster(options_));
   if (!wait_until([&] { return is_healthy(); })) throw std::runtime_error("a server is not up");
@@ -121,7 +131,7 @@ bool ControlledCluster::is_healthy() const {
   const ClusterStatus status = get_status();
   std::uint32_t led_shard_count = 0;
   for (const ServerReport& report : status.servers) {
-    if (report.state != ServerState::up) return false;
+    if (report.state == ServerState::down || report.state == ServerState::catching_up) return false;
     led_shard_count += report.led_shard_count;
   }
   return led_shard_count == status.shard_count;

@@ -33,6 +33,8 @@ class ControlledCluster {
   void resume_server(std::uint32_t server) const;
   /// Starts a server that is not running. It does not wait until the server is up.
   void restart_server(std::uint32_t server) const;
+  /// Starts a server that a membership change has added, with its peer connections through get_relay().
+  void start_relayed_server(std::uint32_t server);
   /// Starts every server that is not running, and waits until all are up and every shard serves.
   void start_all_servers() const;
 
@@ -46,10 +48,11 @@ class ControlledCluster {
   /// `host` must not be a server id.
   [[nodiscard]] std::filesystem::path write_relayed_client_config(std::uint32_t host);
 
+  [[nodiscard]] const StartOptions& get_start_options() const { return options_; }
   [[nodiscard]] std::uint32_t get_server_count() const { return *options_.server_count; }
   [[nodiscard]] bool is_running(std::uint32_t server) const;
   [[nodiscard]] ClusterStatus get_status() const;
-  /// Returns whether all servers are up and every shard serves.
+  /// Returns whether all members are up and every shard serves.
   [[nodiscard]] bool is_healthy() const;
   [[nodiscard]] pid_t get_server_pid(std::uint32_t server) const;
   [[nodiscard]] std::string read_server_log(std::uint32_t server) const;
