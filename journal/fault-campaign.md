@@ -66,7 +66,8 @@ Each was compiled into `fieldlockd` alone, and the named tests failed on 3 serve
 
 ## Results
 
-The first campaigns, on 3, 5 and 16 servers, found no violation and no server that exited by itself.
+The first campaigns, on 3, 5 and 16 servers, found no violation and no server that exited by itself. The first 11
+rounds with membership changes, on 5 and 6 servers, completed 30 changes and passed, each with a clean scrub.
 
 After a crash, creates in the dead server's shards wait about 1.5 s, not just the 0.5 s of an election, because a new
 authority waits out the grants that the dead server may have issued. With 7 of 16 disks lost, the longest wait was 1.9 s
