@@ -52,6 +52,8 @@ CoreRange get_core_range(ThreadRole role, std::size_t core_count, std::size_t ev
       return {middle, last_quarter};
     case ThreadRole::journal:
       return {core_count - std::max<std::size_t>(core_count / 8, 1), core_count};
+    case ThreadRole::background:
+      return {middle, core_count};
     default:
       // Many servers on one host are a local cluster, whose clients need cores too.
       return {event_loop_count > max_single_server_loop_count && 2 * event_loop_count > middle ? last_quarter

@@ -15,7 +15,7 @@ enum class ThreadRole : std::uint8_t {
   generator,   ///< A load generator's event loop: real-time priority, on the third quarter.
   journal,     ///< Real-time priority, on the last eighth of the cores.
   worker,      ///< Normal priority, on the second half; on the last quarter if the loops fill their half.
-  background,  ///< Like worker, with a lower priority.
+  background,  ///< A lower priority, on the second half.
 };
 
 /// The cores [begin, end), counted among those that the process may use.

@@ -45,6 +45,8 @@ ProcessUsage get_usage_since(const ResourceUsage& start) {
           convert_seconds(end.machine_cpu_seconds - start.machine_cpu_seconds), end.peak_resident_kib};
 }
 
+constexpr std::uint64_t min_large_preload_count = 500'000;
+
 struct SetUpMessage {
   std::uint64_t seed = 0;
   std::uint32_t server_count = 0;
@@ -108,6 +110,24 @@ class Run {
     std::ranges::for_each(tree_.get_directories(), &TrackedDirectory::adopt_foreign_preload);
     fill_pools(workload_, service_, tree_, process_);
     coordinator_.wait_for_all("preloaded");
+    if (process_.index == 0) wait_for_checkpoints();
+  }
+
+  /// The preload runs at saturation, and leaves the stores a backlog that is not part of the workload.
+  void wait_for_checkpoints() {
+    const auto is_writing = [](const auto& server) {
+      return get_counter(server, "replication.checkpoint_started") >
+             get_counter(server, "replication.checkpoint_finished");
+    };
+    if (std::ranges::all_of(workload_.directories,
+                            [](const auto& spec) { return spec.preload_count < min_large_preload_count; }))
+      return;
+    options_.report_progress("waiting for the checkpoints of the preload");
+    for (const TimePoint deadline = BootClock::now() + 30s; BootClock::now() < deadline;
+         std::this_thread::sleep_for(200ms)) {
+      const Result<ClusterStatus> status = service_.get_status();
+      if (!status || std::ranges::none_of(status->servers, is_writing)) return;
+    }
   }
 
   SetUpMessage create_layout() {

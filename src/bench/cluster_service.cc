@@ -36,6 +36,12 @@ class ClusterService final : public Service {
 
 }  // namespace
 
+std::uint64_t get_counter(const ServerReport& server, std::string_view name) {
+  const auto counter =
+      std::ranges::find(server.counters, name, &std::pair<std::string, std::uint64_t>::first);
+  return counter == server.counters.end() ? 0 : counter->second;
+}
+
 std::unique_ptr<Service> make_cluster_service(Cluster cluster) {
   return std::make_unique<ClusterService>(std::move(cluster));
 }

@@ -7,6 +7,8 @@
 #include <map>
 #include <numeric>
 
+#include "bench/service.h"
+
 namespace fieldlock::bench {
 namespace {
 
@@ -106,9 +108,7 @@ std::vector<std::string> find_missed_limits(const Workload& workload, const RunR
 }
 
 std::uint64_t get_revoke_count(const ServerReport& server) {
-  const auto counter = std::ranges::find(server.counters, revoke_counter_name,
-                                         [](const auto& entry) { return std::string_view{entry.first}; });
-  return counter == server.counters.end() ? 0 : counter->second;
+  return get_counter(server, revoke_counter_name);
 }
 
 /// Returns null if no server has the counter, or one's is unavailable or was reset.

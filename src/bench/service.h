@@ -51,6 +51,9 @@ class Service {
   [[nodiscard]] virtual Result<ClusterStatus> get_status() = 0;
 };
 
+/// Returns 0 if `server` has no counter `name`.
+[[nodiscard]] std::uint64_t get_counter(const ServerReport& server, std::string_view name);
+
 [[nodiscard]] std::unique_ptr<Service> make_cluster_service(Cluster cluster);
 
 /// Calls `task` with each index below `count` on up to 64 threads, and rethrows the first exception.

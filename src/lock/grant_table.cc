@@ -22,6 +22,10 @@ constexpr std::size_t sweep_key_count = 1024;
 /// A shard grants keys at their first read at this rate, in bursts of up to a second.
 constexpr Duration free_admission_cost = 2ms;
 constexpr Duration free_admission_burst = 1s;
+/// In a crowded table each new key costs an eviction, so only keys that are read again enter, at this rate.
+constexpr Duration crowded_admission_cost = 5ms;
+/// A key with more holders is popular, and evicted only when the table is far over its limit.
+constexpr std::size_t max_unpopular_holder_count = 2;
 constexpr std::size_t recent_read_count = 8192;
 /// A key replaces a random one of this many recent reads. With one slot per key, two keys that share it and
 /// are read in turn would never be granted.
@@ -51,14 +55,17 @@ GrantTable::GrantTable(ServerContext context, ShardId shard, ShardLog& log, std:
 bool GrantTable::admit(const GrantKey& key, bool is_absent_name) {
   if (locks_.contains(key)) return true;
   const TimePoint time = context_.scheduler.get_time();
-  free_admission_time_ = std::max(free_admission_time_, time - free_admission_burst);
-  if (!is_absent_name && free_admission_time_ < time) {
-    free_admission_time_ += free_admission_cost;
+  const auto take_token = [&](Duration cost) {
+    free_admission_time_ = std::max(free_admission_time_, time - free_admission_burst);
+    if (free_admission_time_ >= time) return false;
+    free_admission_time_ += cost;
     return true;
-  }
+  };
+  const bool is_crowded = locks_.size() - evicted_count_ > max_key_count_ - (max_key_count_ / 4);
+  if (!is_crowded && !is_absent_name && take_token(free_admission_cost)) return true;
   const auto [index, tag] = hash_read(key);
   recent_read_tags_.resize(recent_read_count);
-  if (is_recent_read(index, tag)) return true;
+  if (is_recent_read(index, tag)) return !is_crowded || take_token(crowded_admission_cost);
   recent_read_tags_[index + (context_.random() % recent_read_set_size)] = tag;
   return false;
 }
@@ -260,21 +267,25 @@ Task<> GrantTable::wait_for_imminent_write(GrantKey key) {
 
 void GrantTable::sweep() {
   const TimePoint time = context_.scheduler.get_time();
-  std::size_t excess_count =
-      leases_.is_recovering() ? 0 : locks_.size() - std::min(locks_.size(), max_key_count_);
   for (std::size_t count = std::min(sweep_key_count, sweep_queue_.size()); count > 0; --count) {
     const auto position = locks_.find(sweep_queue_.front());
     sweep_queue_.pop_front();
     SimpleLock& lock = position->second;
     refresh(lock);
+    if (lock.is_evicted && !is_recall_in_progress(lock.state)) {
+      lock.is_evicted = false;
+      --evicted_count_;
+    }
     const bool is_idle = lock.state == SimpleLockState::shared;
     if (is_idle && lock.holdings.empty() && lock.last_write_time < time - frequent_write_interval) {
       locks_.erase(position);
-      excess_count -= std::min<std::size_t>(excess_count, 1);
       continue;
     }
-    if (is_idle && excess_count > 0) {
-      --excess_count;
+    const std::size_t max_kept_count =
+        max_key_count_ + (lock.holdings.size() > max_unpopular_holder_count ? max_key_count_ / 8 : 0);
+    if (is_idle && locks_.size() - evicted_count_ > max_kept_count && !leases_.is_recovering()) {
+      lock.is_evicted = true;
+      ++evicted_count_;
       context_.counters.record("recall.eviction");
       lock.has_writer = false;
       lock.kept_permissions.reset();

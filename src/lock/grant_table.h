@@ -85,6 +85,7 @@ class GrantTable : private HolderLeases::Listener {
     KeptPermissions kept_permissions;  ///< By all writers that share the recall.
     bool has_writer = false;           ///< False while the key is only being evicted.
     bool may_be_absent_name = false;
+    bool is_evicted = false;
     std::size_t expired_holder_count =
         0;  ///< HolderLeases::get_expired_count when `holdings` was last checked.
     absl::InlinedVector<Holding, 2> holdings;
@@ -115,6 +116,7 @@ class GrantTable : private HolderLeases::Listener {
   std::multiset<InodeId> blocked_directories_;
   std::set<InodeId> inherited_absent_name_directories_;
   std::deque<GrantKey> sweep_queue_;  ///< Every key of locks_.
+  std::size_t evicted_count_ = 0;     ///< Keys that stay in locks_ only until the sweep visits them again.
   Timer sweep_timer_;
   std::vector<std::uint32_t> recent_read_tags_;
   TimePoint free_admission_time_;

@@ -240,6 +240,21 @@ TEST_F(GrantRecallTest, AFragmentMoveRecallsOnlyTheNamesInItsRange) {
   EXPECT_TRUE(split.is_finished());
 }
 
+TEST_F(GrantRecallTest, KeysThatAreBeingEvictedCauseNoFurtherEvictions) {
+  for (std::uint64_t hash = 1; hash <= max_key_count; ++hash)
+    ASSERT_EQ(request_grant(GrantKey::for_name(key.inode, hash)), GrantScope::clients);
+  std::set<std::uint64_t> recall_ids;
+  for (int count = 0; count < 5; ++count) {
+    scheduler.advance(100ms);
+    for (const Recall& recall : take_recalls()) recall_ids.insert(recall.recall_id);
+  }
+  EXPECT_EQ(recall_ids.size(), 1);
+
+  const GrantKey new_key = GrantKey::for_name(key.inode, 0);
+  EXPECT_FALSE(grants.admit(new_key, false));
+  EXPECT_TRUE(grants.admit(new_key, false));
+}
+
 TEST_F(GrantRecallTest, AFullTableRefusesNewKeysAndEvictsByRecalling) {
   for (std::uint64_t hash = 1; hash < 2 * max_key_count; ++hash)
     ASSERT_EQ(request_grant(GrantKey::for_name(key.inode, hash)), GrantScope::clients);
