@@ -3,7 +3,7 @@
 ## Problem
 
 `hot-directory` must publish 50,000 files/s with a create p99 of 10 ms. The first working version saturated at 34,000
-to 39,000 files/s, and missed the create limit at every rate that was tried. It still misses it.
+to 39,000 files/s, and missed the create limit at every rate that was tried. This entry records that first round; [thread-placement.md](thread-placement.md) and [row-cache.md](row-cache.md) continue it.
 
 All runs: 16 servers and the generator on 32 virtual cores. Runs marked "loaded" shared the machine with compilers and
 gave the servers and the generator real-time priority. Unless a range is given, a figure is one run of 7 to 16 s, and
