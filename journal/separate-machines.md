@@ -38,7 +38,7 @@ One run of `hot-directory` at 1,000 files/s for 100 s with `--history`, on the s
 
 No call failed. `fieldlock check-history` passed all 1,068,651 calls with no undecided case.
 
-## Throughput
+## Throughput, first attempt
 
 16 servers and 6 generator machines of 8 cores, 2,000 sessions, 200,000 to 500,000 preloaded files, one short run each.
 
@@ -59,3 +59,78 @@ Network threads showed no gain in these runs, because the node's thread was not 
 
 A wrong reading on the way: `top -H` showed each server's main thread at 99%. It reports the whole process on that
 line; `/proc/PID/task/PID/schedstat` gave 50%.
+
+## Throughput with 24 generator machines
+
+16 servers of 8 cores and 24 generators of 4; `docs/cluster-performance.md` has the resulting figures. They are from commit
+816c092, except these from 77a12a5: the main job's 45,846 and 76,207, `many-sessions` at 43,879 and 29,778, 604,000
+creates/s, 402,000 stats/s and the run with 20 million files. The fix of the grant table between the two showed no gain in
+runs of 10 s; the spread between runs is larger. All comparisons below are single runs of 5 or 6 s, with 2,000 sessions and
+200,000 preloaded files.
+
+With more generators, 50,000 offered no longer collapsed, and no generator machine was more than 65% busy.
+
+### Real-time priority and poll intervals
+
+The guess was that the tunnels' packet rate limits throughput, and that fewer, larger frames would raise it. A prototype
+set each loop's poll interval separately, and could derive the peer loop's from TCP's least round trip (0.8 to 2.1 ms
+here). The derived interval was never run, because fixed ones did not win.
+
+| Variant | 30,000 offered: create p50 / p99 ms | Job p99 | 100,000 offered: done |
+|---|---|---|---|
+| Default: real-time priority, 0.2 ms | 31 / 74; 28 / 83 | 212; 225 | 86,594; 64,725 |
+| `realtime_threads = false` | 32 / 84 | 245 | |
+| Peer loop 1.5 ms | 32 / 92 | 281 | |
+| Peer loop 1.5 ms, client loop and generators 1 ms | 27 / 66 | 184 | 56,906 |
+| All server loops 1.5 ms, generators 1 ms | 29 / 56 | 167 | |
+| No network threads, 1 ms, generators 1 ms | 25 / 56 | 163 | 46,352 |
+| No network threads, 2 ms, generators 1 ms | 27 / 56 | 172 | |
+
+Real-time priority neither helped measurably nor starved the tunnels, so the default stays. Pacing every loop, the
+generators' included, cut a server's packets by up to 30% and the p99 by a quarter. It left the p99 at twice its limit,
+and both runs at saturation were slower. Pacing only the peer loop, which is all that the prototype's measurement could
+drive, gained nothing. The interval stays fixed.
+
+No rate can count here: at 1,000 files/s a create already has a p50 of 13 ms and a p99 of 48 ms, and an uncached stat 6 and
+17 ms.
+
+### The slowest server sets the rate
+
+In most overloaded runs the same two machines had a full `Node` thread while the others had 20 to 40% to spare. One of them
+was about a third slower than the median in a fixed loop, and the host took 13 to 24% of the other's time. `create-only` did
+238,000 and 291,000 when the directory's 8 servers included one or both, and 505,000 when they included neither. Servers
+outside the directory spend 30 to 45% of that thread on sessions and as followers, and so do the directory's own.
+
+Two remedies remain untried: moving a shard's leadership away from a server whose delay stays high, and running sessions and
+shards on separate threads. The cores are there: at saturation a server's machine is about half idle.
+
+### Admission control costs goodput near the peak
+
+Overloaded runs often slowed from second to second. At 70,000 offered:
+
+| Policy for a lasting overload | Files/s | First and last second | Job p99 | Bystander p99 | Directory statistics p99 |
+|---|---|---|---|---|---|
+| Default: target delay 3 ms, least total window 48 | 58,072 | 62,000; 49,000 | 6,778 ms | 188 ms | 352 ms |
+| 10 ms and 1,024 | 65,763 | 68,000; 58,000 | 3,892 ms | 415 ms | 1,061 ms |
+| Windows open only at a delay of 1 s or a burst | 67,277 | 67,000; 65,000 | 1,955 ms | 856 ms | 2,617 ms |
+| | 67,912 | 69,000; 68,000 | 2,198 ms | 491 ms | 2,852 ms |
+
+The default protects bystanders and loses 14% of the goodput. A probable reason is that a slow machine needs about 3 ms for
+an iteration with little work, so the window shrinks until batches are too small to be efficient. This may also be why a
+crash at 40,000 files/s makes calls wait 6 s, against 1.6 s at 20,000; that was not tested. It is a trade-off with one run on
+one side, so the policy is unchanged.
+
+### Uncached stats pay for grants
+
+`stat-cold` reached a fifth to a third of its target, with `Node` threads over 90% busy. With 500,000 files (423,000 and
+509,000 stats/s), over a third of a profile of that thread was grant and replica tables and their recalls. A shard grants a
+key that is among its last 8,192 reads, and at 8,000 to 31,000 files in a shard a uniform scan often meets that test. The
+clients' caches of 64 grants never use what they get. The profile predates the fix of the grant table's eviction, but the
+one run after it was no faster; there the slowest machine was at 96% and the others at 55 to 75%.
+
+### Not measured
+
+- `gather-crash` and `hot-directory-steady` unlink the oldest file, which needs a single generator process. One machine's tunnel
+  was full at 18,600 files/s and 150,000 packets/s, so the steady run used 12,000, and crashes used the main job. The time to
+  exact totals when a crash coincides with the end of the load was not measured here.
+- The steady run's lister had not finished its pass 30 s after the window, when the machines were released.
