@@ -73,7 +73,7 @@ With more generators, 50,000 offered no longer collapsed, and no generator machi
 ### Real-time priority and poll intervals
 
 The guess was that the tunnels' packet rate limits throughput, and that fewer, larger frames would raise it. A prototype
-set each loop's poll interval separately, and could derive the peer loop's from TCP's least round trip (0.8 to 2.1 ms
+set each loop's poll interval separately, and could derive the peer loop's from TCP's least round trip (about 1 to 2 ms
 here). The derived interval was never run, because fixed ones did not win.
 
 | Variant | 30,000 offered: create p50 / p99 ms | Job p99 | 100,000 offered: done |
@@ -99,7 +99,7 @@ No rate can count here: at 1,000 files/s a create already has a p50 of 13 ms and
 In most overloaded runs the same two machines had a full `Node` thread while the others had 20 to 40% to spare. One of them
 was about a third slower than the median in a fixed loop, and the host took 13 to 24% of the other's time. `create-only` did
 238,000 and 291,000 when the directory's 8 servers included one or both, and 505,000 when they included neither. Servers
-outside the directory spend 30 to 45% of that thread on sessions and as followers, and so do the directory's own.
+outside the directory spend 30 to 45% of that thread on sessions and as followers, which the directory's own servers also do.
 
 Two remedies remain untried: moving a shard's leadership away from a server whose delay stays high, and running sessions and
 shards on separate threads. The cores are there: at saturation a server's machine is about half idle.
