@@ -69,3 +69,15 @@ The comparison on 3cc9452 gave CephFS 3,091, 3,169 and 3,026, and Fieldlock 52,0
 have normal priority, and keep running during Fieldlock's turns. Offering 80,000 files/s also offers 160,000 stats/s,
 of which Fieldlock completed at least 132,000. With 65,000 offered it completed 63,368 on another machine, which would be
 20.5 times CephFS's rate; that pair did not alternate, so it is not the published ratio.
+
+## Runs on 105492a
+
+These ran on the development machine, with nothing else running in it.
+
+- CephFS: 2,672 (2,408) files/s against 51,783 (47,830), a ratio of 19.4. The earlier ratio was 16.8 with the same rate of
+  ours, so the difference is CephFS's slower run, not a gain.
+- 25,000 files/s for 60 s: one run held every limit with a create p50 of 3.1 ms. The next two had a p50 of 13.0 and 10.6 ms
+  and a p99 of 201 and 31 ms. A busy host is a guess; it was not checked.
+- 35,000 files/s for 9 s with 1 million files, one run each: create p99 9.6 ms, 10.5 without the tight loops and 13.9
+  without the directory's chmod. The stall of 50 ms did not appear, so this does not tell what causes it.
+- 50,000 files/s for 60 s, one run: 49,997 completed, with two backlogs of 4.4 and 1.8 s that drained again.

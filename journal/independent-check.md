@@ -180,3 +180,5 @@ of full length, and also expects a short one to be refused. The renumbering test
 `RejectsProtocolViolations` now connects before it sends, and expects the same rejections. The simulator gained the fault
 `slow_cpu` and small admission windows in 70% of its seeds; healing ends that fault, its checks and limits are unchanged,
 and it requires three more counters. The other changes only add tests.
+
+The whole check was repeated on `105492a`, after the last change to the product, and passed in 221 s.

@@ -65,6 +65,9 @@ had to recall it.
 Those two pinned runs lasted 0.6 s each. A full measurement with the same pinning, while other work kept the library at
 16,000 creates/s instead of 22,000, gave a median of 6,134. So the gain of pinning is unconfirmed, and the target is not shown.
 
+On an idle machine, unpinned, the median was 8,045 and the worst 6,159, while the library reached 23,718. So the other
+work was not the cause.
+
 The flush cannot be dropped, because `FOPEN_NOFLUSH` is decided before the first write, and the lookup cannot, because it
 looks the same as that of a `stat`. In one shared directory the kernel holds the directory's lock across both calls to the
 cluster, about 2.6 ms. Only a reply before the commit would shorten that, and it would acknowledge a create that can be lost.

@@ -28,3 +28,12 @@ out of CPU time, which the simulator reports as a failure. That is not fixed.
 The fault campaign ran for 63 minutes on 135ac97, as seven parallel runs of 9 minutes (six with 16 servers, one with 5):
 1,671 faults, 7,264,812 calls, 59 rounds passed, 3 undecided and none failed. 882b4dd differs only in the order of
 successors. An earlier 67 minutes on b6799fc had 1,673 faults, 57 rounds passed, 6 undecided and none failed.
+
+## The repeat on 105492a
+
+With certificates, admission, journaled holders, lower bounds and the new row cache in place:
+
+| Run | Result |
+|---|---|
+| Seeds 1 to 100,000 | 103.7 million calls; 99,837 passed, 163 undecided, none failed |
+| Eight campaigns of 16 real servers, 450 s each, on separate 8-core machines | 1,674 faults, 164 of them changes of membership; 7.2 million calls; 58 rounds passed with a clean scrub, 1 undecided, none failed. The longest wait under overlapping faults was 19 s |
