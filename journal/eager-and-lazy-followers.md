@@ -27,6 +27,8 @@ by the entries in flight, if they are evenly spaced.
 
 ## Choice
 
+Runs of real processes later changed this to one spare and three entries ([thread-placement.md](thread-placement.md)).
+
 Two spares and two entries in flight: 42% fewer frames and 29% fewer syncs than sending to all, for 0.5 ms
 at p99. Both are in `PipelineOptions`. If CPU is the limit, one entry in flight saves another 37% of the frames.
 
