@@ -3,6 +3,8 @@
 #include <lz4.h>
 
 #include <algorithm>
+#include <array>
+#include <cstring>
 #include <optional>
 #include <utility>
 
@@ -36,36 +38,17 @@ std::optional<std::string> compress_body(std::string_view body) {
   return payload.substr(0, header_size + static_cast<std::size_t>(compressed_size));
 }
 
-std::optional<std::string> decompress_body(Decoder& decoder) {
+bool decompress_body(Decoder& decoder, std::string& body) {
   std::size_t body_size = 0;
-  if (!decoder.read(body_size)) return std::nullopt;
+  if (!decoder.read(body_size)) return false;
   const std::string_view block = decoder.get_remainder();
-  if (std::max(body_size, block.size()) > LZ4_MAX_INPUT_SIZE || body_size > block.size() * max_lz4_ratio) {
-    return std::nullopt;
-  }
-  std::string body(body_size, '\0');
-  const int decompressed_size = LZ4_decompress_safe(block.data(), body.data(), static_cast<int>(block.size()),
-                                                    static_cast<int>(body_size));
-  if (std::cmp_not_equal(decompressed_size, body_size)) return std::nullopt;
-  return body;
-}
-
-bool visit_body(std::string_view body, absl::FunctionRef<void(const Change&)> visit) {
-  Decoder decoder{body};
-  std::string key;
-  while (!decoder.is_at_end()) {
-    std::size_t header = 0;
-    std::string_view suffix;
-    if (!decoder.read(header) || !decoder.read(suffix)) return false;
-    const std::size_t prefix_size = header >> kind_bit_count;
-    Change change{.kind = static_cast<ChangeKind>(header & ((1U << kind_bit_count) - 1))};
-    if (prefix_size > key.size() || change.kind > ChangeKind::last) return false;
-    if (change.kind != ChangeKind::erase && !decoder.read(change.value)) return false;
-    key.resize(prefix_size);
-    change.key = key.append(suffix);
-    visit(change);
-  }
-  return true;
+  if (std::max(body_size, block.size()) > LZ4_MAX_INPUT_SIZE || body_size > block.size() * max_lz4_ratio)
+    return false;
+  body.resize_and_overwrite(body_size, [&](char* bytes, std::size_t /*capacity*/) {
+    return std::max(0, LZ4_decompress_safe(block.data(), bytes, static_cast<int>(block.size()),
+                                           static_cast<int>(body_size)));
+  });
+  return body_size > 0 && body.size() == body_size;
 }
 
 }  // namespace
@@ -89,14 +72,50 @@ SharedBytes ChangeBatchBuilder::finish() {
   return share_bytes(std::move(*payload));
 }
 
-bool for_each_change(std::string_view payload, absl::FunctionRef<void(const Change&)> visit) {
+bool ChangeBatchReader::for_each_group(std::string_view payload, GroupVisitor visit) {
   if (payload.empty()) return true;
   Decoder decoder{payload};
   Encoding encoding{};
   if (!decoder.read(encoding)) return false;
   if (encoding == Encoding::plain) return visit_body(decoder.get_remainder(), visit);
-  const std::optional<std::string> body = decompress_body(decoder);
-  return body && visit_body(*body, visit);
+  return decompress_body(decoder, body_) && visit_body(body_, visit);
+}
+
+bool ChangeBatchReader::visit_body(std::string_view body, GroupVisitor visit) {
+  constexpr std::size_t typical_key_size = 64;
+  Decoder decoder{body};
+  std::array<Change, max_group_size> group;
+  std::size_t change_count = 0;
+  std::size_t key_offset = 0;  // Of the previous key in keys_.
+  std::size_t key_size = 0;
+  while (!decoder.is_at_end()) {
+    std::size_t header = 0;
+    std::string_view suffix;
+    std::string_view value;
+    if (!decoder.read(header) || !decoder.read(suffix)) return false;
+    const std::size_t prefix_size = header >> kind_bit_count;
+    const auto kind = static_cast<ChangeKind>(header & ((1U << kind_bit_count) - 1));
+    if (prefix_size > key_size || kind > ChangeKind::last) return false;
+    if (kind != ChangeKind::erase && !decoder.read(value)) return false;
+    const std::size_t prefix_offset = std::exchange(key_offset, key_offset + key_size);
+    key_size = prefix_size + suffix.size();
+    if (change_count == max_group_size || key_offset + key_size > keys_.size()) {
+      if (change_count > 0) visit({group.data(), std::exchange(change_count, 0)});
+      keys_.resize(std::max({keys_.size(), key_size, max_group_size * typical_key_size}));
+      key_offset = 0;
+    }
+    char* key = &keys_[key_offset];
+    std::memmove(key, &keys_[prefix_offset], prefix_size);
+    suffix.copy(key + prefix_size, suffix.size());
+    group.at(change_count++) = {kind, {key, key_size}, value};
+  }
+  if (change_count > 0) visit({group.data(), change_count});
+  return true;
+}
+
+bool for_each_change(std::string_view payload, absl::FunctionRef<void(const Change&)> visit) {
+  return ChangeBatchReader{}.for_each_group(
+      payload, [&](std::span<const Change> group) { std::ranges::for_each(group, visit); });
 }
 
 }  // namespace fieldlock

@@ -5,6 +5,7 @@
 #include <absl/functional/function_ref.h>
 
 #include <cstdint>
+#include <span>
 #include <string>
 #include <string_view>
 
@@ -35,6 +36,24 @@ class ChangeBatchBuilder {
  private:
   std::string buffer_;
   std::string previous_key_;
+};
+
+/// Decodes payloads into buffers that it reuses.
+class ChangeBatchReader {
+ public:
+  /// A visitor that gets several changes at once can overlap their cache misses.
+  static constexpr std::size_t max_group_size = 64;
+  using GroupVisitor = absl::FunctionRef<void(std::span<const Change>)>;
+
+  /// Calls `visit` with consecutive changes, whose views are valid during that call. Returns false if
+  /// `payload` is malformed.
+  [[nodiscard]] bool for_each_group(std::string_view payload, GroupVisitor visit);
+
+ private:
+  bool visit_body(std::string_view body, GroupVisitor visit);
+
+  std::string body_;
+  std::string keys_;
 };
 
 /// Calls `visit` for each change, whose views are valid during that call. Returns false if `payload` is

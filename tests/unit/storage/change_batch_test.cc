@@ -2,6 +2,9 @@
 
 #include <gmock/gmock.h>
 
+#include <map>
+#include <random>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -89,6 +92,46 @@ TEST(ChangeCoalescer, ErasesAKeyThatMayBeStored) {
   EXPECT_THAT(list_net_changes({make_batch({{put, "k", "1"}}), erase_batch}), ElementsAre("erase k"));
   EXPECT_THAT(list_net_changes({erase_batch, make_batch({{insert, "k", "1"}}), erase_batch}),
               ElementsAre("erase k"));
+}
+
+/// Applies random changes to `pairs`, and returns their batch. Keys share their first 20 bytes in groups.
+SharedBytes make_random_batch(std::mt19937& random, std::map<std::string, std::string>& pairs) {
+  std::set<std::string> keys;
+  while (keys.size() < 500) {
+    const unsigned number = random() % (random() % 2 == 0 ? 300 : 60'000);
+    keys.insert(std::to_string(number / 4) + std::string(number % 97 == 0 ? 5000 : 20, 'k') +
+                std::to_string(number));
+  }
+  ChangeBatchBuilder builder;
+  for (const std::string& key : keys) {
+    if (random() % 3 == 0 && pairs.erase(key) != 0) {
+      builder.add({erase, key});
+      continue;
+    }
+    const std::string value = std::to_string(random()) + std::string(random() % 100, 'v');
+    builder.add({pairs.insert_or_assign(key, value).second ? insert : put, key, value});
+  }
+  return builder.finish();
+}
+
+TEST(ChangeCoalescer, MatchesSequentialApplicationWithMoreKeysThanSlots) {
+  std::mt19937 random{1};
+  std::map<std::string, std::string> expected_pairs;
+  std::map<std::string, std::string> stored_pairs;
+  for (const std::size_t payload_count : {20, 1, 200, 3}) {
+    std::vector<SharedBytes> payloads;
+    while (payloads.size() < payload_count) payloads.push_back(make_random_batch(random, expected_pairs));
+    std::string previous_key;
+    ASSERT_TRUE(for_each_net_change(payloads, [&](const Change& change) {
+      EXPECT_LT(std::exchange(previous_key, change.key), change.key);
+      if (change.kind == erase) {
+        EXPECT_EQ(stored_pairs.erase(previous_key), 1) << "a key that was never stored is erased";
+      } else {
+        stored_pairs[previous_key] = change.value;
+      }
+    }));
+    ASSERT_TRUE(stored_pairs == expected_pairs) << "payload_count " << payload_count;
+  }
 }
 
 }  // namespace
