@@ -51,7 +51,8 @@ DataDirectory::DataDirectory(std::filesystem::path path, const ServerConfig& con
     : path_(std::move(path)),
       identity_(describe_identity(config)),
       has_replicas_(config.cluster_map.failure_tolerance > 0),
-      store_options_{.cache_byte_count = std::size_t{config.cache_mib} << 20U} {}
+      store_options_{.cache_byte_count = std::size_t{config.cache_mib} << 20U,
+                     .stagger_index = std::to_underlying(config.server)} {}
 
 OrError<DataDirectory> DataDirectory::lock_directory(const std::filesystem::path& path,
                                                      const ServerConfig& config) {

@@ -18,7 +18,7 @@ struct RocksStore::State {
   State(const std::filesystem::path& directory, CompletionPoster completion_poster,
         const RocksStoreOptions& options)
       : poster(std::move(completion_poster)),
-        database(directory, make_rocks_options(options.cache_byte_count)),
+        database(directory, make_rocks_options(options.cache_byte_count, options.stagger_index)),
         read_threads("store-read", options.read_thread_count, ThreadRole::worker) {}
 
   CompletionPoster poster;

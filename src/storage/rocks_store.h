@@ -15,6 +15,8 @@ struct RocksStoreOptions {
   /// Bounds the cached data blocks, indexes and filters together.
   std::size_t cache_byte_count = std::size_t{256} << 20U;
   unsigned read_thread_count = 4;
+  /// Stores with consecutive values compact at different times.
+  unsigned stagger_index = 0;
 };
 
 /// A Store in one RocksDB database. Destroy it on the event loop's thread, after its snapshot readers and

@@ -2,6 +2,7 @@
 
 #include <rocksdb/cache.h>
 #include <rocksdb/filter_policy.h>
+#include <rocksdb/sst_file_manager.h>
 #include <rocksdb/table.h>
 
 #include "storage/nonblocking_file_system.h"
@@ -29,13 +30,17 @@ rocksdb::BlockBasedTableOptions make_table_options(std::size_t cache_byte_count)
   return table;
 }
 
-void configure_compaction(rocksdb::Options& options) {
+void configure_compaction(rocksdb::Options& options, unsigned stagger_index) {
+  constexpr unsigned min_trigger_run_count = 9;
+  constexpr unsigned trigger_variant_count = 5;
   options.compaction_style = rocksdb::kCompactionStyleUniversal;
-  options.level0_file_num_compaction_trigger = 12;
+  // Replicas receive the same data, so with one trigger all of them would compact at once.
+  options.level0_file_num_compaction_trigger =
+      static_cast<int>(min_trigger_run_count + (stagger_index % trigger_variant_count));
   // Levels hold the large sorted runs, which are then split into files of the target size.
   options.num_levels = 16;
   options.target_file_size_base = 256 * mebibyte;
-  options.compaction_options_universal.size_ratio = 20;
+  options.compaction_options_universal.size_ratio = 1;
   options.compaction_options_universal.min_merge_width = 6;
   options.compaction_options_universal.max_size_amplification_percent = 400;
   // Small compactions must continue beside one that takes minutes.
@@ -43,6 +48,17 @@ void configure_compaction(rocksdb::Options& options) {
   options.compaction_readahead_size = mebibyte;
   // Incremental writeback keeps one large sync from delaying the journal on the same disk.
   options.bytes_per_sync = mebibyte;
+}
+
+/// On a file system that discards freed blocks, unlinking a large file stalls the journal's syncs.
+std::shared_ptr<rocksdb::SstFileManager> make_gradual_deleter(rocksdb::Env* environment) {
+  constexpr std::int64_t deleted_bytes_per_second = 256 * mebibyte;
+  constexpr std::uint64_t truncated_byte_count = 4 * mebibyte;
+  // A full compaction leaves as many obsolete bytes as live ones.
+  constexpr double max_obsolete_to_live_ratio = 2;
+  return std::shared_ptr<rocksdb::SstFileManager>{rocksdb::NewSstFileManager(
+      environment, /*info_log=*/nullptr, /*trash_dir=*/{}, deleted_bytes_per_second,
+      /*delete_existing_trash=*/false, /*status=*/nullptr, max_obsolete_to_live_ratio, truncated_byte_count)};
 }
 
 }  // namespace
@@ -56,7 +72,7 @@ rocksdb::Options make_checkpoint_options(rocksdb::Options options) {
   return options;
 }
 
-rocksdb::Options make_rocks_options(std::size_t cache_byte_count) {
+rocksdb::Options make_rocks_options(std::size_t cache_byte_count, unsigned stagger_index) {
   static const std::unique_ptr<rocksdb::Env> environment =
       rocksdb::NewCompositeEnv(make_nonblocking_file_system());
   rocksdb::Options options;
@@ -64,7 +80,8 @@ rocksdb::Options make_rocks_options(std::size_t cache_byte_count) {
   options.create_if_missing = true;
   options.compression = rocksdb::kLZ4Compression;
   options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(make_table_options(cache_byte_count)));
-  configure_compaction(options);
+  configure_compaction(options, stagger_index);
+  options.sst_file_manager = make_gradual_deleter(options.env);
   // A lookup on the event loop must neither open nor delete a file.
   options.max_open_files = -1;
   options.avoid_unnecessary_blocking_io = true;

@@ -11,7 +11,7 @@ namespace fieldlock {
 inline constexpr int max_level0_file_count = 24;
 
 /// Returns the options of the store's database. journal/apply-path.md has the measurements behind them.
-[[nodiscard]] rocksdb::Options make_rocks_options(std::size_t cache_byte_count);
+[[nodiscard]] rocksdb::Options make_rocks_options(std::size_t cache_byte_count, unsigned stagger_index = 0);
 
 /// Returns the options for writing a checkpoint's table. It is small and every lookup probes it, so its
 /// filter and index are one block each, which needs no search for a partition.
