@@ -5,6 +5,8 @@ namespace {
 
 constexpr Duration retry_delay = 10ms;
 constexpr Duration stall_duration = 5s;
+/// A leader keeps the decoded rows of its uncheckpointed entries in memory, and its successor replays them.
+constexpr std::size_t led_bytes_divisor = 4;
 
 /// Returns a fraction of `period` that differs between servers, so that a quorum does not write its
 /// checkpoints at once.
@@ -12,6 +14,15 @@ template <class Period>
 Period stagger_period(Period period, const ServerContext& context) {
   const std::uint32_t server_count = context.cluster_map.server_count;
   return period * ((std::to_underlying(context.mesh.get_self().server) % server_count) + 1) / server_count;
+}
+
+/// Returns the committed bytes that start the next checkpoint, between 0.5 and 1.5 times `period_bytes`. It
+/// keeps the server's phase, whether this checkpoint, of `covered_bytes`, starts early or late.
+std::size_t get_next_threshold(std::size_t threshold_bytes, std::size_t covered_bytes,
+                               std::size_t period_bytes) {
+  const std::size_t remainder =
+      (threshold_bytes + period_bytes - (covered_bytes % period_bytes)) % period_bytes;
+  return remainder > period_bytes / 2 ? remainder : remainder + period_bytes;
 }
 
 /// Returns the last entry that may be checkpointed. A store that is ahead of the journal could meet stale
@@ -67,7 +78,9 @@ Checkpointer::Checkpointer(ReplicaEnvironment& environment, const ShardReplicas&
 void Checkpointer::flush() {
   const TimePoint now = environment_.context.scheduler.get_time();
   if (pending_step_count_ > 0 || now < next_attempt_time_) return;
-  if (now >= deadline_ || environment_.uncheckpointed_bytes >= threshold_bytes_) start_checkpoint();
+  if (now >= deadline_ || environment_.uncheckpointed_bytes >= threshold_bytes_ ||
+      environment_.led_bytes >= environment_.options.checkpoint_bytes / led_bytes_divisor)
+    start_checkpoint();
 }
 
 void Checkpointer::start_checkpoint() {
@@ -90,11 +103,9 @@ void Checkpointer::start_checkpoint() {
     return;
   }
   environment_.context.counters.record("replication.checkpoint_started");
-  // After a period of light load, all servers would otherwise reach the size at the same time.
-  const std::size_t checkpoint_bytes = environment_.options.checkpoint_bytes;
-  threshold_bytes_ = environment_.uncheckpointed_bytes >= threshold_bytes_
-                         ? checkpoint_bytes
-                         : stagger_period(checkpoint_bytes, environment_.context);
+  threshold_bytes_ = get_next_threshold(threshold_bytes_, environment_.uncheckpointed_bytes,
+                                        environment_.options.checkpoint_bytes);
+  environment_.led_bytes = 0;
   start_time_ = now;
   pending_step_count_ = 2;
   const JournalSequence sequence = rewrite_uncovered_records();
@@ -161,6 +172,10 @@ void Checkpointer::recount_bytes() {
     environment_.uncheckpointed_bytes +=
         replica->get_state().log.get_byte_count(replica->get_checkpoint_index(), replica->get_commit_index());
   }
+}
+
+bool Checkpointer::is_lagging() const {
+  return environment_.uncheckpointed_bytes > environment_.get_max_backlog_bytes() / 2;
 }
 
 bool Checkpointer::is_stalled() const {

@@ -19,6 +19,8 @@ class Checkpointer {
   void call_when_idle(Action action);
   /// Recomputes the environment's uncheckpointed_bytes.
   void recount_bytes();
+  /// Returns whether the backlog is over half of the size at which the server proposes no entries.
+  [[nodiscard]] bool is_lagging() const;
   /// Returns whether a checkpoint has taken so long that the server proposes no entries.
   [[nodiscard]] bool is_stalled() const;
 

@@ -13,6 +13,7 @@ bool PeerDirectory::handle_status(ServerId server, const ServerStatus& status) {
   PeerState& peer = peers_.at(std::to_underlying(server));
   if (!status.can_lead || !is_heard(server)) peer.can_lead_since = TimePoint::max();
   if (status.can_lead) peer.can_lead_since = std::min(peer.can_lead_since, scheduler_.get_time());
+  if (status.is_store_lagging) peer.store_lag_time = scheduler_.get_time();
   peer.status_time = scheduler_.get_time();
   peer.membership_version = status.membership_version;
   peer.hears_self = status.hears_receiver;
@@ -48,6 +49,12 @@ bool PeerDirectory::is_heard(ServerId server) const {
 
 bool PeerDirectory::is_connected(ServerId server) const {
   return is_heard(server) && get_peer(server).hears_self;
+}
+
+bool PeerDirectory::has_healthy_store(ServerId server) const {
+  // Stores that are slow for a common reason finish their checkpoints some seconds apart.
+  constexpr Duration min_healthy_duration = 5s;
+  return is_heard(server) && get_peer(server).store_lag_time <= scheduler_.get_time() - min_healthy_duration;
 }
 
 bool PeerDirectory::can_lead(ServerId server) const {

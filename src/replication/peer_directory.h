@@ -30,11 +30,14 @@ class PeerDirectory {
   [[nodiscard]] bool is_connected(ServerId server) const;
   /// Returns whether `server` has been able to lead for a while, so that a flapping one gets no leadership.
   [[nodiscard]] bool can_lead(ServerId server) const;
+  /// Returns whether the store of `server` has kept up with its commits for a while.
+  [[nodiscard]] bool has_healthy_store(ServerId server) const;
 
  private:
   struct PeerState {
     TimePoint status_time = TimePoint::min();
     TimePoint can_lead_since = TimePoint::max();
+    TimePoint store_lag_time = TimePoint::min();  ///< Of the latest status with a lagging store.
     bool hears_self = false;
     std::vector<LedShard> led_shards;
     std::uint64_t membership_version = 0;

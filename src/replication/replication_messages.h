@@ -29,6 +29,7 @@ struct ServerStatus {
   std::uint64_t membership_version = 0;
   bool expects_reply =
       false;  ///< From a receiver that would not send its own status to the sender otherwise.
+  bool is_store_lagging = false;
 };
 
 /// Answered with the receiver's Membership.

@@ -8,8 +8,9 @@
 namespace fieldlock {
 
 struct ReplicationOptions {
-  /// A checkpoint starts when the server's committed entries since the last one reach this size.
-  std::size_t checkpoint_bytes = std::size_t{16} << 20U;
+  /// A checkpoint starts when the server's committed entries since the last one reach this size, or those
+  /// of the shards that it leads a quarter of it.
+  std::size_t checkpoint_bytes = std::size_t{48} << 20U;
   /// Checkpointed entries stay in memory up to this total, so that a lagging follower needs no snapshot.
   std::size_t retained_log_bytes = std::size_t{128} << 20U;
   std::size_t snapshot_chunk_bytes = std::size_t{1} << 20U;

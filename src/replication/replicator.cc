@@ -10,6 +10,7 @@
 #include "replication/snapshot_receiver.h"
 #include "replication/snapshot_sender.h"
 #include "replication/status_peers.h"
+#include "replication/store_stall_policy.h"
 
 namespace fieldlock {
 namespace {
@@ -36,6 +37,7 @@ class Replicator::Components {
         peers_(context, environment_.timing, replicas_by_shard_.size()),
         status_peers_(context, peers_, environment_.timing),
         checkpointer_(environment_, replicas_, storage.store),
+        stall_policy_(context, checkpointer_, peers_, status_peers_),
         snapshot_sender_(environment_, replicas_, storage.store),
         snapshot_receiver_(environment_, checkpointer_, storage.store),
         learner_(environment_, storage.membership_store,
@@ -207,7 +209,8 @@ class Replicator::Components {
   void tick() {
     tick_timer_ = {context_.scheduler, environment_.timing.heartbeat_interval, [this] { tick(); }};
     if (++tick_count_ % ranking_reset_tick_count == 0) environment_.ranking.reset();
-    const bool must_give_up_leadership = is_disk_behind_followers();
+    stall_policy_.tick();
+    const bool must_give_up_leadership = is_journal_behind_followers();
     for (const auto& replica : replicas_) {
       replica->get_group().tick();
       if (replica->is_authority())
@@ -223,22 +226,24 @@ class Replicator::Components {
   }
 
   /// A stall that also delays the followers, as on a shared device, is no reason to move leadership.
-  [[nodiscard]] bool is_disk_behind_followers() const {
-    return checkpointer_.is_stalled() ||
-           (environment_.journal.is_stalled() && std::ranges::any_of(replicas_, [](const auto& replica) {
-              return replica->get_commit_index() > replica->get_state().log.get_durable_index();
-            }));
+  [[nodiscard]] bool is_journal_behind_followers() const {
+    return environment_.journal.is_stalled() && std::ranges::any_of(replicas_, [](const auto& replica) {
+             return replica->get_commit_index() > replica->get_state().log.get_durable_index();
+           });
   }
 
   /// Transfers to the preferred voter if it can lead, and with `must_give_up` to the best one that can.
+  /// A server with a stalled store transfers as its StoreStallPolicy allows.
   void rebalance_leadership(ShardReplica& replica, bool must_give_up) {
     Leader& leader = *replica.get_group().find_leader_role();
-    for (const ServerId voter : replica.get_state().configuration.voters) {
-      if (voter != self_ && peers_.can_lead(voter) && leader.is_caught_up(voter)) {
+    const std::vector<ServerId>& voters = replica.get_state().configuration.voters;
+    for (const ServerId voter : voters) {
+      if (voter != self_ && peers_.can_lead(voter) && leader.is_caught_up(voter) &&
+          (must_give_up || voter == voters.front() || stall_policy_.try_reserve_transfer(voter))) {
         leader.prepare_transfer(voter);
         return;
       }
-      if (!must_give_up) return;
+      if (!must_give_up && !stall_policy_.is_outlier()) return;
     }
   }
 
@@ -249,12 +254,13 @@ class Replicator::Components {
       return configuration.voters.front() != self_ || configuration.has_quorum(is_connected);
     };
     return is_confirmed() && !environment_.journal.is_slow() && !checkpointer_.is_stalled() &&
-           std::ranges::all_of(replicas_, reaches_quorum);
+           !stall_policy_.is_outlier() && std::ranges::all_of(replicas_, reaches_quorum);
   }
 
   [[nodiscard]] ServerStatus make_status() const {
     ServerStatus status{.can_lead = can_lead(),
-                        .membership_version = context_.cluster_map.membership.version};
+                        .membership_version = context_.cluster_map.membership.version,
+                        .is_store_lagging = checkpointer_.is_lagging()};
     for (const auto& replica : replicas_) {
       if (replica->is_authority())
         status.led_shards.push_back({replica->get_shard(), replica->get_term(), is_settled(*replica)});
@@ -290,6 +296,7 @@ class Replicator::Components {
   PeerDirectory peers_;
   StatusPeers status_peers_;
   Checkpointer checkpointer_;
+  StoreStallPolicy stall_policy_;
   SnapshotSender snapshot_sender_;
   SnapshotReceiver snapshot_receiver_;
   MembershipLearner learner_;

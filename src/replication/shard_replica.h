@@ -25,11 +25,17 @@ struct ReplicaEnvironment {
   FollowerRanking ranking;
   std::vector<ShardReplica*> proposing_replicas;  ///< Those with entries that were not flushed.
   std::size_t uncheckpointed_bytes = 0;           ///< Of the committed entries of all shards.
-  bool has_leadership_changed = false;            ///< Since the last ServerStatus.
+  std::size_t led_bytes = 0;            ///< Committed as a leader since the last checkpoint started.
+  bool has_leadership_changed = false;  ///< Since the last ServerStatus.
+
+  /// Returns the uncheckpointed_bytes above which the server proposes no entries.
+  [[nodiscard]] std::size_t get_max_backlog_bytes() const {
+    constexpr std::size_t max_pending_checkpoint_count = 4;
+    return max_pending_checkpoint_count * options.checkpoint_bytes;
+  }
 
   [[nodiscard]] Backlog get_backlog() const {
-    constexpr std::size_t max_pending_checkpoint_count = 8;
-    const std::size_t max_bytes = max_pending_checkpoint_count * options.checkpoint_bytes;
+    const std::size_t max_bytes = get_max_backlog_bytes();
     if (uncheckpointed_bytes <= max_bytes) return Backlog::none;
     return uncheckpointed_bytes <= 2 * max_bytes ? Backlog::blocks_proposals : Backlog::blocks_appends;
   }
@@ -87,7 +93,10 @@ class ShardReplica final : public ShardLog, private RaftHost {
   }
   [[nodiscard]] Backlog get_backlog() const override { return environment_.get_backlog(); }
   [[nodiscard]] bool is_disk_slow() const override { return environment_.journal.is_slow(); }
-  void on_commit(std::size_t byte_count) override { environment_.uncheckpointed_bytes += byte_count; }
+  void on_commit(std::size_t byte_count) override {
+    environment_.uncheckpointed_bytes += byte_count;
+    if (is_authority_) environment_.led_bytes += byte_count;
+  }
   void on_leadership_acquired() override;
   void on_leadership_lost() override;
   void on_progress() override;
