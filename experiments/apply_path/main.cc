@@ -169,7 +169,9 @@ void run_experiment(const std::vector<std::string>& arguments) {
                                        std::stoull(arguments[5]));
   if (mode == "ingest") {
     RocksDatabase database{arguments[1], options};
-    measure([&](Checkpoints checkpoints) { apply_checkpoints(database, checkpoints); });
+    measure([&](Checkpoints checkpoints) {
+      apply_checkpoints(database, checkpoints, [](ShardId /*shard*/, std::string_view /*key*/) {});
+    });
     measure_absent_lookups(database, workload);
     return;
   }

@@ -117,6 +117,13 @@ void RocksDatabase::scan(std::string_view begin, std::string_view end, PairVisit
   check_status(iterator->status());
 }
 
+std::uint64_t RocksDatabase::estimate_stored_bytes(std::string_view begin, std::string_view end) const {
+  const rocksdb::Range range{begin, end};
+  std::uint64_t byte_count = 0;
+  check_status(database_->GetApproximateSizes(&range, 1, &byte_count));
+  return byte_count;
+}
+
 std::shared_ptr<const rocksdb::Snapshot> RocksDatabase::take_snapshot() const {
   return {database_->GetSnapshot(),
           [this](const rocksdb::Snapshot* snapshot) { database_->ReleaseSnapshot(snapshot); }};

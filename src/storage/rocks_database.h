@@ -30,6 +30,8 @@ class RocksDatabase {
   /// Visits the pairs with begin <= key < end.
   void scan(std::string_view begin, std::string_view end, PairVisitor visit,
             rocksdb::ReadOptions options = {}) const;
+  /// Returns about how many bytes of table files hold the keys with begin <= key < end.
+  [[nodiscard]] std::uint64_t estimate_stored_bytes(std::string_view begin, std::string_view end) const;
   [[nodiscard]] std::shared_ptr<const rocksdb::Snapshot> take_snapshot() const;
 
   /// Returns a new path for a table file. The next open deletes the file unless it was ingested.

@@ -70,7 +70,11 @@ class RocksSnapshotWriter final : public SnapshotWriter {
       erase_shard(*database, shard);
       tables.commit();
     };
-    dispatcher_.dispatch(*context_.write_thread, std::move(replace_state), std::move(on_installed));
+    dispatcher_.dispatch(*context_.write_thread, std::move(replace_state),
+                         [this, on_installed = std::move(on_installed)]() mutable {
+                           context_.filters->drop_filters(shard_);
+                           on_installed();
+                         });
   }
 
  private:

@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "storage/job_dispatcher.h"
+#include "storage/range_filters.h"
 #include "storage/rocks_database.h"
 #include "storage/store.h"
 
@@ -16,6 +17,7 @@ struct SnapshotContext {
   WorkerPool* read_threads = nullptr;
   WorkerPool* write_thread = nullptr;  ///< Has one thread, so jobs run in order.
   const CompletionPoster* poster = nullptr;
+  RangeFilters* filters = nullptr;
 };
 
 /// Blocks. The result is for the event loop.

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "storage/job_dispatcher.h"
+#include "storage/range_filters.h"
 #include "storage/received_segments.h"
 #include "storage/rocks_database.h"
 #include "storage/rocks_snapshot.h"
@@ -13,15 +14,24 @@
 #include "storage/store_keys.h"
 
 namespace fieldlock {
+namespace {
+
+/// The range filters get this fraction (1/N) of cache_byte_count, and the block cache the rest.
+constexpr std::size_t filter_share_divisor = 8;
+
+}  // namespace
 
 struct RocksStore::State {
   State(const std::filesystem::path& directory, CompletionPoster completion_poster,
         const RocksStoreOptions& options)
       : poster(std::move(completion_poster)),
-        database(directory, make_rocks_options(options.cache_byte_count, options.stagger_index)),
+        max_filter_bytes(options.cache_byte_count / filter_share_divisor),
+        database(directory,
+                 make_rocks_options(options.cache_byte_count - max_filter_bytes, options.stagger_index)),
         read_threads("store-read", options.read_thread_count, ThreadRole::worker) {}
 
   CompletionPoster poster;
+  std::size_t max_filter_bytes;
   RocksDatabase database;
   std::string key_buffer;
   // The pools follow what their jobs use, so that they stop first.
@@ -30,10 +40,12 @@ struct RocksStore::State {
   WorkerPool view_threads{"store-view", 4, ThreadRole::background};
   WorkerPool snapshot_read_threads{"snapshot-read", max_snapshot_transfer_count, ThreadRole::background};
   WorkerPool snapshot_write_thread{"snapshot-write", 1, ThreadRole::worker};
+  RangeFilters filters{{&database, &checkpoint_thread, &view_threads, max_filter_bytes}, poster};
   SnapshotContext snapshot_context{.database = &database,
                                    .read_threads = &snapshot_read_threads,
                                    .write_thread = &snapshot_write_thread,
-                                   .poster = &poster};
+                                   .poster = &poster,
+                                   .filters = &filters};
   // A pending callback may own a snapshot writer, whose destructor needs snapshot_write_thread.
   JobDispatcher dispatcher{poster};
 };
@@ -55,9 +67,14 @@ RocksStore::RocksStore(std::unique_ptr<State> state) : state_(std::move(state)) 
 RocksStore::~RocksStore() { state_->database.disable_backpressure(); }
 
 Store::Lookup RocksStore::try_get(ShardId shard, std::string_view key, std::string& value) {
+  if (state_->filters.excludes_key(shard, key)) return Lookup::absent;
   assign_data_key(state_->key_buffer, shard, key);
-  return state_->database.try_get(state_->key_buffer, value);
+  const Lookup lookup = state_->database.try_get(state_->key_buffer, value);
+  if (lookup == Lookup::absent) state_->filters.record_absent_key(shard, key);
+  return lookup;
 }
+
+std::size_t RocksStore::get_filter_byte_count() const { return state_->filters.get_byte_count(); }
 
 void RocksStore::get(ShardId shard, std::vector<std::string> keys,
                      std::move_only_function<void(std::vector<std::optional<std::string>>)> on_read) {
@@ -89,13 +106,18 @@ void RocksStore::write_checkpoint(std::vector<ShardCheckpoint> checkpoints, Acti
   auto shared = std::make_shared<std::vector<ShardCheckpoint>>(std::move(checkpoints));
   // `on_durable` compacts the logs. The last references to their payloads must outlast it, so that the
   // checkpoint thread frees them and not the event loop.
-  auto finish = [&thread = state_->checkpoint_thread, shared, on_durable = std::move(on_durable)]() mutable {
+  auto finish = [&thread = state_->checkpoint_thread, &filters = state_->filters, shared,
+                 on_durable = std::move(on_durable)]() mutable {
+    filters.drop_ineffective_filters();
     on_durable();
     thread.submit([shared = std::move(shared)] { shared->clear(); });
   };
   state_->dispatcher.dispatch(
       state_->checkpoint_thread,
-      [&database = state_->database, shared] { apply_checkpoints(database, *shared); }, std::move(finish));
+      [&database = state_->database, shared, add_key = state_->filters.make_key_adder()] {
+        apply_checkpoints(database, *shared, add_key);
+      },
+      std::move(finish));
 }
 
 void RocksStore::open_snapshot_reader(

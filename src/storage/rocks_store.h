@@ -52,6 +52,9 @@ class RocksStore final : public Store {
                                                                      std::uint64_t snapshot_id) override;
   void open_view(ShardId shard, std::move_only_function<void(std::unique_ptr<StoreView>)> on_open) override;
 
+  /// Returns the memory of the filters that answer lookups of absent keys.
+  [[nodiscard]] std::size_t get_filter_byte_count() const;
+
  private:
   struct State;
   explicit RocksStore(std::unique_ptr<State> state);

@@ -69,12 +69,15 @@ void stage_position(StagedTables& tables, ShardId shard, const AppliedPosition& 
   tables.put(make_position_key(shard), encode(position));
 }
 
-void apply_checkpoints(RocksDatabase& database, std::span<ShardCheckpoint> checkpoints) {
+void apply_checkpoints(RocksDatabase& database, std::span<ShardCheckpoint> checkpoints,
+                       absl::FunctionRef<void(ShardId shard, std::string_view key)> on_put) {
   std::ranges::sort(checkpoints, {}, &ShardCheckpoint::shard);
   StagedTables tables{database};
   for (const ShardCheckpoint& checkpoint : checkpoints) {
-    const bool is_well_formed = for_each_net_change(
-        checkpoint.payloads, [&](const Change& change) { tables.add_change(checkpoint.shard, change); });
+    const bool is_well_formed = for_each_net_change(checkpoint.payloads, [&](const Change& change) {
+      if (change.kind != ChangeKind::erase) on_put(checkpoint.shard, change.key);
+      tables.add_change(checkpoint.shard, change);
+    });
     check(is_well_formed, "a committed change batch is well-formed");
   }
   for (const ShardCheckpoint& checkpoint : checkpoints)

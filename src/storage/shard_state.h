@@ -20,8 +20,9 @@ namespace fieldlock {
 /// Positions sort after all data keys, in the order of shards.
 void stage_position(StagedTables& tables, ShardId shard, const AppliedPosition& position);
 
-/// Sorts `checkpoints` by shard, and applies them atomically.
-void apply_checkpoints(RocksDatabase& database, std::span<ShardCheckpoint> checkpoints);
+/// Sorts `checkpoints` by shard, and applies them atomically. `on_put` gets each key that will have a value.
+void apply_checkpoints(RocksDatabase& database, std::span<ShardCheckpoint> checkpoints,
+                       absl::FunctionRef<void(ShardId shard, std::string_view key)> on_put);
 
 /// Atomically deletes a shard's keys and position.
 void erase_shard(RocksDatabase& database, ShardId shard);

@@ -173,7 +173,7 @@ TEST_F(RocksSnapshotTest, TablesOfSnapshotsDoNotDelayACheckpoint) {
   tables.commit();
   ASSERT_GT(list_files(".sst").size(), 2 * max_level0_file_count);
   std::vector checkpoints{make_checkpoint(shard, 10, {{"key1", "new"}})};
-  apply_checkpoints(database, checkpoints);
+  apply_checkpoints(database, checkpoints, [](ShardId /*shard*/, std::string_view /*key*/) {});
   EXPECT_EQ(read_position(database, shard, {}).index, 10);
 }
 
