@@ -140,9 +140,6 @@ void GrantTable::refresh(SimpleLock& lock) const {
 void GrantTable::start_recall(const GrantKey& key, bool retains_replicas, KeptPermissions kept_permissions) {
   check(!leases_.is_recovering(), "a recall starts after all holders are known");
   SimpleLock& lock = get_lock(key);
-  // The fence of an earlier writer may have left lower bounds that this one falsifies.
-  if (lock.state == SimpleLockState::exclusive && !lock.holdings.empty())
-    transition(lock, SimpleLockEvent::timed_out);
   if (!is_recall_in_progress(lock.state)) {
     lock.retains_replicas = retains_replicas;
     lock.kept_permissions = kept_permissions;
@@ -153,7 +150,8 @@ void GrantTable::start_recall(const GrantKey& key, bool retains_replicas, KeptPe
   }
   lock.has_writer = true;
   lock.state_end = context_.scheduler.get_time() + writer_timeout_;
-  transition(lock, SimpleLockEvent::writer_arrived);
+  const bool has_lower_bounds = lock.state == SimpleLockState::exclusive && !lock.holdings.empty();
+  transition(lock, has_lower_bounds ? SimpleLockEvent::bounds_recalled : SimpleLockEvent::writer_arrived);
   advance_recall(key, lock);
 }
 

@@ -32,6 +32,7 @@ enum class SimpleLockEvent : std::uint8_t {
   written,
   written_again,  ///< Soon after the previous write.
   timed_out,
+  bounds_recalled,  ///< A writer arrived that may falsify the lower bounds that an earlier fence left.
 };
 
 namespace simple_lock_detail {
@@ -39,7 +40,7 @@ namespace simple_lock_detail {
 struct Row {
   GrantScope scope;
   /// The next state for each event; absent where the event is impossible.
-  std::array<std::optional<SimpleLockState>, 6> next;
+  std::array<std::optional<SimpleLockState>, 7> next;
 };
 
 using enum SimpleLockState;
@@ -47,13 +48,13 @@ inline constexpr std::nullopt_t never = std::nullopt;
 
 // clang-format off
 inline constexpr std::array<Row, 5> table{{
-  //               grants                 writer_    clients_  servers_   written  written_  timed_
-  //                                      arrived    released  released            again     out
-  /* shared    */ {GrantScope::clients, {{recalling, never,    never,     shared,  cooling,  never}}},
-  /* recalling */ {GrantScope::server,  {{recalling, fencing,  never,     shared,  cooling,  never}}},
-  /* fencing   */ {GrantScope::none,    {{fencing,   never,    exclusive, shared,  cooling,  never}}},
-  /* exclusive */ {GrantScope::none,    {{exclusive, never,    never,     shared,  cooling,  shared}}},
-  /* cooling   */ {GrantScope::server,  {{recalling, never,    never,     cooling, cooling,  shared}}},
+  //               grants                 writer_    clients_  servers_   written  written_  timed_  bounds_
+  //                                      arrived    released  released            again     out     recalled
+  /* shared    */ {GrantScope::clients, {{recalling, never,    never,     shared,  cooling,  never,  never}}},
+  /* recalling */ {GrantScope::server,  {{recalling, fencing,  never,     shared,  cooling,  never,  never}}},
+  /* fencing   */ {GrantScope::none,    {{fencing,   never,    exclusive, shared,  cooling,  never,  never}}},
+  /* exclusive */ {GrantScope::none,    {{exclusive, never,    never,     shared,  cooling,  shared, recalling}}},
+  /* cooling   */ {GrantScope::server,  {{recalling, never,    never,     cooling, cooling,  shared, never}}},
 }};
 // clang-format on
 

@@ -29,6 +29,10 @@ TEST(SimpleLockTable, ALaterWriterSharesTheRecall) {
     EXPECT_EQ(get_next_state(state, writer_arrived), state);
 }
 
+TEST(SimpleLockTable, LowerBoundsRestartAFinishedRecall) {
+  EXPECT_EQ(get_next_state(exclusive, bounds_recalled), recalling);
+}
+
 TEST(SimpleLockTable, GrantsResumeAfterASingleWriteOrATimeout) {
   for (const SimpleLockState state : {shared, recalling, fencing, exclusive}) {
     EXPECT_EQ(get_next_state(state, written), shared);
