@@ -65,8 +65,14 @@ that keeps being read is granted eventually; the unit test needs at most 12 furt
 **Starvation by explicit locks.** A transaction waited in the queue of an inode's explicit locks, left it, and sent its
 prepare one round trip later. The next locker in the queue always came first. The barrier now reserves the groups for
 250 ms or until the write. A reservation of a whole lease would also cover a transaction that waits for locks on two inodes
-in turn, but a failed coordinator would then delay lockers for that long. Such a transaction can still lose if both inodes
-have a stream of locks that are each held for more than 250 ms.
+in turn, but a failed coordinator would then delay lockers for that long. Such a transaction still lost forever if both inodes
+had a stream of locks that were each held for more than 250 ms.
+
+It now reserves its inodes in order and renews the reservations, once it has been blocked twice and is 250 ms old. Renewing
+without an order would deadlock: two writers each keep one inode, and queue behind a locker that the other's reservation
+holds back. Doubling the reservation in each round has the same cycle, ended by a timeout, and can repeat it. Ordering
+from the first round would add a round trip per inode to every rename that recalls a grant. A renewed reservation belongs
+to its client, because otherwise any chmod of the inode ends it.
 
 ## Left as they are
 

@@ -42,7 +42,9 @@ network without a tunnel a packet costs less, so the ratio should be better ther
 - In the slow-operation logs of 64 servers, one journal's syncs averaged 420 ms and the next ones' under 90. Its shards collect the
   calls in flight, which may be why more sessions gained nothing.
 - At every cluster size, some reads of a hot directory's statistics waited over 500 ms for a transaction's lock,
-  probably that of a split.
+  probably that of a split. A gather did wait for every prepared split on any of its shards, of any directory, so it
+  inherited the stalls of the split's three journals. Splits move no counters, so it now only adds the split's
+  destination to the shards that it asks. These runs were not repeated.
 - Partitioning 32 of 256 servers wrote 12,000 lines of "the connection is silent" to the servers' logs, one for each
   end of each connection.
 - On 1,000 machines nothing else broke: the first run finished, with 744 generator processes, whose windows began

@@ -29,11 +29,20 @@ struct Facts {
   std::vector<std::string> values;  ///< One for each query.
 };
 
-/// Recalls grants and waits for explicit locks, holding no lock.
+enum class BarrierMode : std::uint8_t {
+  clear,    ///< Recalls grants and waits for explicit locks.
+  reserve,  ///< Waits for explicit locks, and keeps lockers out until this client's write or a timeout.
+  renew,    ///< Restarts the timeout of `reserve`.
+  recall,   ///< Only recalls grants.
+  last = recall,
+};
+
+/// Clears the way for the writes among `locks`, holding no lock.
 struct RecallRequest {
   using Result = Completion;
   ClientId client{};
   std::vector<LockRequest> locks;
+  BarrierMode mode = BarrierMode::clear;
 };
 
 /// Releases the transaction's locks from `release_from` on, waits for each of `locks`, and answers `queries`.

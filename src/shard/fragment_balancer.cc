@@ -100,7 +100,7 @@ Task<> FragmentBalancer::merge_when_idle(InodeId directory) {
   while (true) {
     while (scheduler.get_time() < merge_times_.at(directory))
       co_await sleep_until(scheduler, merge_times_.at(directory));
-    co_await coordinator_.space.locks.wait_for_prepared_owners();
+    co_await coordinator_.space.locks.wait_for_prepared_holders(LockKey::for_layout(directory));
     Workspace workspace{coordinator_.space};
     const auto fragment =
         co_await compute_with_rows(workspace, [&](Workspace& rows) -> std::optional<Fragment> {

@@ -29,12 +29,23 @@ Task<> Gatherer::run_gathers(InodeId directory) {
   locks_.erase(directory);
 }
 
+std::optional<DirectoryRow> Gatherer::read_all_contributors(Workspace& workspace, InodeId directory) const {
+  std::optional<DirectoryRow> row = read_contributions(workspace, directory);
+  if (!row) return row;
+  for (const ShardId shard : list_prepared_contributors_(directory)) {
+    if (row->find_contributor(shard) != nullptr) continue;
+    context_.counters.record("gather.prepared_contributor");
+    row->contributors.push_back({shard});
+  }
+  return row;
+}
+
 Task<std::optional<DirstatGroup>> Gatherer::gather(InodeId directory) {
-  // An acknowledged transaction may still have to change the home part or add a contributor.
+  // An acknowledged transaction may still have to change the home part.
   co_await space_.locks.wait_for_prepared_owners();
   Workspace workspace{space_};
   std::optional<DirectoryRow> row = co_await compute_with_rows(
-      workspace, [&](Workspace& rows) { return read_contributions(rows, directory); });
+      workspace, [&](Workspace& rows) { return read_all_contributors(rows, directory); });
   const std::span others =
       row ? std::span{row->contributors}.subspan(1) : std::span<DirectoryRow::Contributor>{};
   std::vector<Router::Pending<Contribution>> calls;
@@ -52,7 +63,7 @@ Task<std::optional<DirstatGroup>> Gatherer::gather(InodeId directory) {
     // That contributor may have erased its counters with the directory, which would make the sum wrong.
     const LockKey key = LockKey::for_group(directory, Groups::dirstat);
     LockOwner* remover = space_.locks.find_prepared_writer(key, space_.locks.get_prepare_sequence());
-    if (remover != nullptr) co_await remover->wait_for_release();
+    if (remover != nullptr && space_.locks.is_held_exclusively(key)) co_await remover->wait_for_release();
     const bool exists = co_await compute_with_rows(
         workspace, [&](Workspace& rows) { return rows.read_inode(directory).has_value(); });
     co_await space_.state.wait_until_readable(workspace.get_required_index());

@@ -14,8 +14,14 @@ namespace fieldlock {
 /// a crash inside one loses nothing.
 class Gatherer {
  public:
-  Gatherer(ServerContext context, Router& router, ShardNamespace& space)
-      : context_(context), router_(router), space_(space) {}
+  using ContributorLister = std::function<std::vector<ShardId>(InodeId directory)>;
+
+  Gatherer(ServerContext context, Router& router, ShardNamespace& space,
+           ContributorLister list_prepared_contributors)
+      : context_(context),
+        router_(router),
+        space_(space),
+        list_prepared_contributors_(std::move(list_prepared_contributors)) {}
 
   /// Waits for a gather that starts after this call. Yields nothing if the directory does not exist.
   [[nodiscard]] Future<std::optional<DirstatGroup>> read_statistics(InodeId directory);
@@ -33,10 +39,13 @@ class Gatherer {
   static bool transition(ScatterLock& lock, ScatterLockEvent event);
   Task<> run_gathers(InodeId directory);
   Task<std::optional<DirstatGroup>> gather(InodeId directory);
+  /// Includes the contributors of prepared transactions, whose shards may already have acknowledged changes.
+  std::optional<DirectoryRow> read_all_contributors(Workspace& workspace, InodeId directory) const;
 
   ServerContext context_;
   Router& router_;
   ShardNamespace& space_;
+  ContributorLister list_prepared_contributors_;
   std::map<InodeId, ScatterLock> locks_;  ///< Those that are not scattered.
   TaskScope tasks_;
 };

@@ -101,7 +101,7 @@ Task<ReportOutcome> Reporter::handle(ContributionReport report) {
   ReportOutcome outcome = co_await compute_with_rows(workspace, compute);
   if (outcome != ReportOutcome::accounted) {
     // The contributor may have applied a mkdir or a registration that is only prepared here.
-    co_await space_.locks.wait_for_prepared_owners();
+    co_await space_.locks.wait_for_prepared_holders(LockKey::for_group(report.directory, Groups::dirstat));
     outcome = co_await compute_with_rows(workspace, compute);
   }
   workspace.commit();

@@ -11,10 +11,13 @@ namespace {
 constexpr Duration inquiry_delay = 200ms;
 constexpr Duration inquiry_check_period = 50ms;
 
-/// A rename to a new name in the same directory changes no count, and its coordinator sets the same mtime.
+/// Returns whether a gather must wait for `step`.
 bool may_change_counts(const Step& step) {
-  const auto* put = std::get_if<PutEntryStep>(&step);
-  return put == nullptr || put->is_counted || put->is_replacement;
+  // A rename to a new name in the same directory changes no count, and its coordinator sets the same mtime.
+  if (const auto* put = std::get_if<PutEntryStep>(&step)) return put->is_counted || put->is_replacement;
+  // A split or merge leaves the counters on their shards, and a gather includes prepared contributors.
+  return !std::holds_alternative<ExtendPartStep>(step) && !std::holds_alternative<InstallResultsStep>(step) &&
+         !std::holds_alternative<AddContributorStep>(step) && !std::holds_alternative<SetLayoutStep>(step);
 }
 
 }  // namespace
@@ -40,8 +43,22 @@ void Participant::restore(const TransactionId& id, PreparedWork work) {
   hold_prepared(*branch, std::move(work));
 }
 
+std::vector<ShardId> Participant::list_prepared_contributors(InodeId directory) const {
+  std::vector<ShardId> contributors;
+  if (!space_.locks.has_writer(LockKey::for_group(directory, Groups::dirstat))) return contributors;
+  for (const auto& [id, branch] : branches_) {
+    if (!branch->prepared) continue;
+    for (const Step& step : branch->prepared->steps) {
+      const auto* addition = std::get_if<AddContributorStep>(&step);
+      if (addition != nullptr && addition->directory == directory)
+        contributors.push_back(addition->contributor);
+    }
+  }
+  return contributors;
+}
+
 Task<Completion> Participant::handle(RecallRequest request) {
-  co_await barrier_.clear(request.client, std::move(request.locks));
+  co_await barrier_.clear(request.client, std::move(request.locks), request.mode);
   co_return Completion{};
 }
 
@@ -140,7 +157,7 @@ Task<> Participant::finish(TransactionId id, Decision decision) {
     }
     workspace.erase(make_key(RowKind::prepared, id));
     workspace.commit();
-    if (decision == Decision::commit) barrier_.record_writes(work->locks);
+    if (decision == Decision::commit) barrier_.record_writes(branch->locks.client, work->locks);
     context_.counters.record(decision == Decision::commit ? "txn.applied" : "txn.prepared_aborted");
   }
   branch->is_finished = true;

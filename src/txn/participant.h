@@ -18,6 +18,8 @@ class Participant {
   /// Takes over a transaction that an earlier authority prepared.
   void restore(const TransactionId& id, PreparedWork work);
   [[nodiscard]] bool is_idle() const { return branches_.empty(); }
+  /// Returns the shards that prepared transactions add to the contributors of `directory`.
+  [[nodiscard]] std::vector<ShardId> list_prepared_contributors(InodeId directory) const;
 
   Task<Completion> handle(RecallRequest request);
   Task<Facts> handle(AcquireRequest request);

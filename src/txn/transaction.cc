@@ -1,5 +1,7 @@
 #include "txn/transaction.h"
 
+#include "txn/ordered_reservations.h"
+
 #include <algorithm>
 
 namespace fieldlock {
@@ -214,7 +216,7 @@ void Transaction::decide() {
     participants.push_back(shard);
     contacted_shards_.erase(shard);
   }
-  coordinator_.barrier.record_writes(plan_.get_locks());
+  coordinator_.barrier.record_writes(client_, plan_.get_locks());
   if (participants.empty()) return;
   const TransactionId id = get_id();
   coordinator_.commit(id, std::move(participants));
@@ -235,12 +237,18 @@ void Transaction::end_attempt() {
 Task<> Transaction::clear_barriers() {
   // A participant may have corrected a fact, and the keys of the corrected plan are the ones to recall.
   while (!run_plan()) co_await fetch_missing();
+  const bool is_starving = std::exchange(has_cleared_barriers_, true) &&
+                           coordinator_.context.scheduler.get_time() - start_time_ > reservation_duration &&
+                           std::ranges::any_of(plan_.get_locks(), OrderedReservations::is_reservable);
+  OrderedReservations reservations{coordinator_, client_};
+  if (is_starving) co_await reservations.reserve_inodes(plan_.get_locks());
+  const BarrierMode mode = is_starving ? BarrierMode::recall : BarrierMode::clear;
   std::vector<Router::Pending<Completion>> calls;
   for (const auto& [shard, work] : plan_.get_remote_work()) {
     calls.push_back(
-        coordinator_.router.call(shard, RecallRequest{client_, to_vector(plan_.get_locks(shard))}));
+        coordinator_.router.call(shard, RecallRequest{client_, to_vector(plan_.get_locks(shard)), mode}));
   }
-  co_await coordinator_.barrier.clear(client_, to_vector(plan_.get_locks(plan_.get_shard())));
+  co_await coordinator_.barrier.clear(client_, to_vector(plan_.get_locks(plan_.get_shard())), mode);
   for (const auto& call : calls) co_await call;
 }
 

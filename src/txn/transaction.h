@@ -75,6 +75,7 @@ class Transaction {
   std::int64_t time_ns_ = 0;
   Planner plan_;
   bool has_queued_ = false;
+  bool has_cleared_barriers_ = false;
 
   // Of the current attempt:
   std::optional<TransactionId> id_;

@@ -7,14 +7,6 @@
 namespace fieldlock {
 namespace {
 
-/// Covers the round trips between the end of a writer's wait and its write, which may come from another
-/// shard.
-constexpr Duration reservation_duration = 250ms;
-
-bool concerns_explicit_locks(const LockRequest& request) {
-  return request.intent != LockIntent::none && request.key.get_group() != Groups::none;
-}
-
 /// Returns how many of the oldest `holds` must end before `client` can add one. Holds of dead clients end in
 /// no other way while nobody writes. Many end together, so that few lockers wait for a lease.
 std::size_t get_excess_hold_count(std::span<const ExplicitHold> holds, ClientId client) {
@@ -41,6 +33,10 @@ bool drop_conflicting_holds(std::vector<ExplicitHold>& holds, ClientId client,
 }
 
 }  // namespace
+
+bool concerns_explicit_locks(const LockRequest& request) {
+  return request.intent != LockIntent::none && request.key.get_group() != Groups::none;
+}
 
 bool conflicts(const ExplicitHold& hold, ClientId client, const LockRequest& request) {
   return hold.client != client && has_any(hold.groups, request.key.get_group()) &&
@@ -90,7 +86,12 @@ bool WriteBarrier::is_blocked(Workspace& workspace, ClientId client,
   });
 }
 
-Task<> WriteBarrier::clear(ClientId client, std::vector<LockRequest> locks) {
+Task<> WriteBarrier::clear(ClientId client, std::vector<LockRequest> locks, BarrierMode mode) {
+  if (mode == BarrierMode::renew) {
+    for (const LockRequest& request : locks)
+      reserve_groups({request.key.inode, client}, request.key.get_group());
+    co_return;
+  }
   Wait wait{client, locks, context_.scheduler.get_time()};
   waits_.push_back(wait);
   const auto is_written = [](const LockRequest& request) { return request.get_written_key().has_value(); };
@@ -98,27 +99,30 @@ Task<> WriteBarrier::clear(ClientId client, std::vector<LockRequest> locks) {
   std::vector<GrantKey> keys;
   std::map<InodeId, std::vector<LockRequest>> locks_by_inode;
   for (const LockRequest& request : locks) {
-    if (concerns_explicit_locks(request)) locks_by_inode[request.key.inode].push_back(request);
-    if (const auto key = request.get_written_key()) {
+    if (mode != BarrierMode::recall && concerns_explicit_locks(request))
+      locks_by_inode[request.key.inode].push_back(request);
+    if (const auto key = request.get_written_key(); key && mode != BarrierMode::reserve) {
       grants_.start_recall(keys.emplace_back(*key), request.intent == LockIntent::write_retained,
                            request.kept_permissions);
     }
   }
   // The leases of grants and of explicit locks run out together.
   for (auto& [inode, inode_locks] : locks_by_inode) {
-    co_await wait_for_explicit_locks(client, inode, std::move(inode_locks));
+    co_await wait_for_explicit_locks(client, inode, std::move(inode_locks), mode);
   }
   for (const GrantKey& key : keys) co_await grants_.wait_for_recall(key);
 }
 
-Task<> WriteBarrier::wait_for_explicit_locks(ClientId client, InodeId inode, std::vector<LockRequest> locks) {
+Task<> WriteBarrier::wait_for_explicit_locks(ClientId client, InodeId inode, std::vector<LockRequest> locks,
+                                             BarrierMode mode) {
   Groups groups = Groups::none;
   for (const LockRequest& request : locks) groups = groups | request.key.get_group();
   QueuePosition position{*this, inode, groups};
   std::optional<TimePoint> deadline;
   Workspace workspace{space_};
   const bool is_write = locks.front().intent >= LockIntent::write;
-  for (bool has_waited = false;; has_waited = true) {
+  const ReservationKey reservation{inode, mode == BarrierMode::reserve ? client : ClientId{}};
+  for (bool needs_reservation = mode == BarrierMode::reserve;; needs_reservation = true) {
     bool is_own_lock = false;
     const bool has_conflict = co_await compute_with_rows(workspace, [&](Workspace& rows) {
       const std::optional<InodeRow> row = rows.read_inode(inode);
@@ -135,7 +139,7 @@ Task<> WriteBarrier::wait_for_explicit_locks(ClientId client, InodeId inode, std
     const bool is_holder_write = is_own_lock && is_write;
     const bool is_first = position.is_first() && (is_write || !is_reserved(inode, groups));
     if (!has_conflict && (is_first || is_holder_write)) {
-      if (is_write && has_waited) reserve_groups(inode, groups);
+      if (is_write && needs_reservation) reserve_groups(reservation, groups);
       co_return;
     }
     if (is_first && !deadline) {
@@ -144,7 +148,7 @@ Task<> WriteBarrier::wait_for_explicit_locks(ClientId client, InodeId inode, std
     if (deadline && context_.scheduler.get_time() >= *deadline) {
       context_.counters.record("recall.explicit_lock_expired");
       workspace.commit();
-      if (is_write) reserve_groups(inode, groups);
+      if (is_write) reserve_groups(reservation, groups);
       co_return;
     }
     const Future<> wakeup = position.wait();
@@ -154,37 +158,42 @@ Task<> WriteBarrier::wait_for_explicit_locks(ClientId client, InodeId inode, std
   }
 }
 
-void WriteBarrier::reserve_groups(InodeId inode, Groups groups) {
+void WriteBarrier::reserve_groups(ReservationKey key, Groups groups) {
   context_.counters.record("recall.groups_reserved");
-  Reservation& reservation = reservations_[inode];
+  Reservation& reservation = reservations_[key];
   reservation.groups = reservation.groups | groups;
-  reservation.timeout = {context_.scheduler, reservation_duration,
-                         [this, inode] { release_reservation(inode); }};
+  reservation.timeout = {context_.scheduler, reservation_duration, [this, key] {
+                           notify_waiters(key.first);
+                           release_reservation(key, Groups::all);
+                         }};
 }
 
 bool WriteBarrier::is_reserved(InodeId inode, Groups groups) const {
-  const auto reservation = reservations_.find(inode);
-  return reservation != reservations_.end() && has_any(reservation->second.groups, groups);
+  return std::any_of(reservations_.lower_bound({inode, ClientId{}}),
+                     reservations_.upper_bound({inode, ClientId{std::numeric_limits<std::uint64_t>::max()}}),
+                     [&](const auto& element) { return has_any(element.second.groups, groups); });
 }
 
-void WriteBarrier::release_reservation(InodeId inode) {
-  reservations_.erase(inode);
-  notify_waiters(inode);
+void WriteBarrier::release_reservation(ReservationKey key, Groups written_groups) {
+  const auto position = reservations_.find(key);
+  if (position != reservations_.end() && has_any(position->second.groups, written_groups))
+    reservations_.erase(position);
 }
 
 bool WriteBarrier::has_earlier_waiters(std::span<const LockRequest> locks) const {
   if (queues_.empty() && reservations_.empty()) return false;
   return std::ranges::any_of(locks, [&](const LockRequest& request) {
     return concerns_explicit_locks(request) && request.intent < LockIntent::write &&
-           (queues_.contains(request.key.inode) || reservations_.contains(request.key.inode));
+           (queues_.contains(request.key.inode) || is_reserved(request.key.inode, Groups::all));
   });
 }
 
-void WriteBarrier::record_writes(std::span<const LockRequest> locks) {
+void WriteBarrier::record_writes(ClientId client, std::span<const LockRequest> locks) {
   for (const LockRequest& request : locks) {
     if (const auto key = request.get_written_key()) grants_.record_write(*key);
     if (request.key.kind != LockKey::Kind::inode) continue;
-    if (is_reserved(request.key.inode, request.key.get_group())) reservations_.erase(request.key.inode);
+    for (const ClientId owner : {ClientId{}, client})
+      release_reservation({request.key.inode, owner}, request.key.get_group());
     notify_waiters(request.key.inode);
   }
 }

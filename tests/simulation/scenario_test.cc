@@ -132,6 +132,11 @@ class Scenario {  // NOLINT(cppcoreguidelines-special-member-functions)
     return Duration{record.end_ns - record.start_ns};
   }
 
+  /// Adds a client that keeps locking the link group of `path` for `hold_duration`, until `path` is gone.
+  void add_locker(const std::string& path, Duration hold_duration) {
+    repeat_lock(add_client(0), path, hold_duration);
+  }
+
   /// Crashes the authority, and cuts off server 4 and its client, which keeps reading `path` from its cache.
   void fail_over_with_silent_holder(const char* path) {
     block_link(add_holder(4, path).get_host(), 4);
@@ -150,6 +155,19 @@ class Scenario {  // NOLINT(cppcoreguidelines-special-member-functions)
     client.run_after(5ms, [this, &client, path] {
       client.execute(Stat{path, Groups::ownership}, {{}, 20ms},
                      [this, &client, path](const HistoryRecord& /*record*/) { schedule_read(client, path); });
+    });
+  }
+
+  void repeat_lock(ClientProcess& client, const std::string& path, Duration hold_duration) {
+    const auto unlock = [=, this, &client] {
+      client.execute(Unlock{path, Groups::link}, {}, [=, this, &client](const HistoryRecord& /*record*/) {
+        repeat_lock(client, path, hold_duration);
+      });
+    };
+    client.run_after(0s, [=, &client] {
+      client.execute(Lock{path, Groups::link, true}, {}, [=, &client](const HistoryRecord& record) {
+        if (record.result) client.run_after(hold_duration, unlock);
+      });
     });
   }
 
@@ -325,6 +343,21 @@ TEST(LockOrderScenario, OpposingRenamesAcrossShardsDoNotDeadlock) {
     }
   };
   run_scenario(3, run_renames, 3);
+}
+
+TEST(LockOrderScenario, StreamsOfLocksOnBothInodesDoNotStarveARename) {
+  const auto run_rename = [](Scenario& scenario) {
+    ClientProcess& client = scenario.add_client(0);
+    ASSERT_TRUE(scenario.execute(client, Mkdir{"/d", 0777, 4, 3}).result);
+    for (const auto& [path, hold_duration] : {std::pair{"/d/source", 400ms}, {"/d/target", 900ms}}) {
+      ASSERT_TRUE(scenario.execute(client, Create{path}).result);
+      for (int index = 0; index < 3; ++index) scenario.add_locker(path, hold_duration);
+    }
+    scenario.run_for(1s);
+    // One pass through the queues takes 3.9 s, and the second pass must succeed.
+    EXPECT_TRUE(scenario.execute(client, Rename{"/d/source", "/d/target"}, 9s).result);
+  };
+  for (const std::uint32_t shard_count : {1, 3}) run_scenario(3, run_rename, shard_count);
 }
 
 }  // namespace

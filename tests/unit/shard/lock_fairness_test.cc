@@ -20,7 +20,7 @@ class LockFairnessTest : public testing::Test {
     server.scheduler.advance(1ms);
     ASSERT_FALSE(writer->is_finished());
     store_holds({});
-    barrier.record_writes(std::vector<LockRequest>{{key, LockMode::exclusive}});
+    barrier.record_writes(ClientId{1}, std::vector<LockRequest>{{key, LockMode::exclusive}});
     server.scheduler.advance(10ms);
     ASSERT_TRUE(writer->is_finished());
   }
@@ -44,7 +44,7 @@ class LockFairnessTest : public testing::Test {
 
 TEST_F(LockFairnessTest, ALockerStaysBehindAWriterUntilItsWriteArrives) {
   EXPECT_FALSE(locker->is_finished());
-  barrier.record_writes(write_locks);
+  barrier.record_writes(ClientId{2}, write_locks);
   server.scheduler.advance();
   EXPECT_TRUE(locker->is_finished());
 }
@@ -52,12 +52,24 @@ TEST_F(LockFairnessTest, ALockerStaysBehindAWriterUntilItsWriteArrives) {
 TEST_F(LockFairnessTest, ANewLockerQueuesBehindAWriterThatNoLongerWaits) {
   locker.reset();
   EXPECT_TRUE(barrier.has_earlier_waiters(explicit_locks));
-  barrier.record_writes(write_locks);
+  barrier.record_writes(ClientId{2}, write_locks);
   EXPECT_FALSE(barrier.has_earlier_waiters(explicit_locks));
 }
 
 TEST_F(LockFairnessTest, ALockerProceedsIfTheWriteNeverArrives) {
   server.scheduler.advance(250ms);
+  EXPECT_TRUE(locker->is_finished());
+}
+
+TEST_F(LockFairnessTest, OnlyItsOwnersWriteEndsARenewedReservation) {
+  for (int renewal_count = 0; renewal_count < 5; ++renewal_count) {
+    const StartedTask renewal{barrier.clear(ClientId{2}, write_locks, BarrierMode::renew)};
+    barrier.record_writes(ClientId{4}, write_locks);
+    server.scheduler.advance(reservation_duration / 2);
+  }
+  EXPECT_FALSE(locker->is_finished());
+  barrier.record_writes(ClientId{2}, write_locks);
+  server.scheduler.advance();
   EXPECT_TRUE(locker->is_finished());
 }
 

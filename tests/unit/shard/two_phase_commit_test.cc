@@ -39,6 +39,23 @@ class TwoPhaseCommitTest : public testing::Test {
     return Workspace{shard.space}.read_part(directory).value_or(PartRow{}).fragments.size();
   }
 
+  Task<std::optional<DirstatGroup>> read_statistics() {
+    co_return co_await gatherer.read_statistics(directory);
+  }
+
+  /// Plays the other shards: answers the probes for their leaders, and then each ContributionRead.
+  void answer_gather(const Contribution& contribution) {
+    const Peer self = server.mesh.get_self();
+    for (int round = 0; round < 2; ++round) {
+      for (const ShardRequest& request : server.take_messages<ShardRequest>()) {
+        ShardReplyBody reply = NotLeader{self.server, Term{1}};
+        if (std::holds_alternative<ContributionRead>(request.body)) reply = contribution;
+        router.receive(self, {request.request_id, self.incarnation, reply});
+      }
+      server.scheduler.advance();
+    }
+  }
+
   Decision ask_decision(const TransactionId& transaction) {
     return StartedTask{coordinator.handle(DecisionRequest{transaction})}.get_result();
   }
@@ -54,6 +71,8 @@ class TwoPhaseCommitTest : public testing::Test {
   WriteBarrier barrier{server.context, shard.space, grants};
   Participant participant{server.context, router, shard.space, barrier};
   Coordinator coordinator{server.context, router, replicas, shard.space, barrier};
+  Gatherer gatherer{server.context, router, shard.space,
+                    std::bind_front(&Participant::list_prepared_contributors, &participant)};
 };
 
 TEST_F(TwoPhaseCommitTest, ReadsThatNeedADirectoryWaitForThePreparedRemovalOfAFile) {
@@ -64,7 +83,6 @@ TEST_F(TwoPhaseCommitTest, ReadsThatNeedADirectoryWaitForThePreparedRemovalOfAFi
   const PreparedWork work{
       0, {{LockKey::for_group(file, Groups::ownership), LockMode::exclusive}}, {RemoveLinkStep{file}}};
   participant.restore(id, work);
-  Gatherer gatherer{server.context, router, shard.space};
   HolderRegistry holders{server.context, shard.state, grants.get_leases()};
   AbsentNameRegistry absent_names{server.context, shard.state, grants, {}};
   ReadService reads{shard.space, grants, holders, absent_names, gatherer};
@@ -76,6 +94,35 @@ TEST_F(TwoPhaseCommitTest, ReadsThatNeedADirectoryWaitForThePreparedRemovalOfAFi
   EXPECT_EQ(std::get<ShardLayoutResult>(layout.get_result()).status, Status::stale);
   EXPECT_EQ(std::get<ShardReadResult>(lookup.get_result()).status, Status::stale);
   EXPECT_EQ(std::get<ListPage>(listing.get_result()).status, Status::stale);
+}
+
+TEST_F(TwoPhaseCommitTest, AGatherAsksTheDestinationOfAPreparedSplitWithoutWaiting) {
+  Workspace workspace{shard.space};
+  const StepApplier apply{workspace, 0};
+  apply(CreateDirectoryStep{directory, {root_inode, "d"}, {}, {{{HashRange{}, ShardId{0}}}}});
+  workspace.put_part(directory, {});
+  workspace.commit();
+  const LockRequest lock{LockKey::for_group(directory, Groups::dirstat), LockMode::update};
+  participant.restore(id, {0, {lock}, {AddContributorStep{directory, ShardId{1}}, SetLayoutStep{directory}}});
+  shard.commit();
+  for (const Contribution& contribution :
+       {Contribution{}, Contribution{.version = 1, .direct = {.file_count = 3}}}) {
+    const StartedTask statistics{read_statistics()};
+    answer_gather(contribution);
+    ASSERT_TRUE(statistics.is_finished());
+    EXPECT_EQ(statistics.get_result().value_or(DirstatGroup{9}).file_count, contribution.direct.file_count);
+  }
+}
+
+TEST_F(TwoPhaseCommitTest, AContributorWaitsForAPreparedNameButNotForAPreparedSplit) {
+  EXPECT_EQ(prepare(id), Vote::prepared);
+  const StartedTask during_split{gatherer.handle(ContributionRead{directory})};
+  shard.commit();
+  EXPECT_TRUE(during_split.is_finished());
+  participant.restore({ShardId{2}, Term{1}, 1}, {0, {}, {PutEntryStep{directory, "name"}}});
+  const StartedTask during_rename{gatherer.handle(ContributionRead{directory})};
+  shard.commit();
+  EXPECT_FALSE(during_rename.is_finished());
 }
 
 TEST_F(TwoPhaseCommitTest, RepeatedRequestsApplyOnce) {
