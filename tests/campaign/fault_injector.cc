@@ -80,7 +80,7 @@ void FaultInjector::heal_cluster() {
   const auto is_recovered = [&] {
     advance_change();
     check_servers_running();
-    return !pending_change_ && cluster_.is_healthy();
+    return !pending_change_ && cluster_.is_healthy(get_non_member_states());
   };
   if (!wait_until(is_recovered, recovery_timeout)) {
     throw std::runtime_error(

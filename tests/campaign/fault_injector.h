@@ -66,6 +66,7 @@ class FaultInjector {
   Hosts remove_server();
   Hosts replace_dead_server();
 
+  [[nodiscard]] std::map<std::uint32_t, ServerState> get_non_member_states() const;
   std::uint32_t draw_removable_server();
   ServerRecord make_server_record() const;
   /// Returns false if a change is pending, or if `change` exceeds a size limit or the failure tolerance.

@@ -54,6 +54,15 @@ FaultInjector::Hosts FaultInjector::replace_dead_server() {
   return {server};
 }
 
+std::map<std::uint32_t, ServerState> FaultInjector::get_non_member_states() const {
+  std::map<std::uint32_t, ServerState> states;
+  for (std::uint32_t server = 0; server < membership_.servers.size(); ++server) {
+    if (!membership_.is_member(static_cast<ServerId>(server)))
+      states[server] = removed_servers_.contains(server) ? ServerState::removed : ServerState::drained;
+  }
+  return states;
+}
+
 std::uint32_t FaultInjector::draw_removable_server() {
   // The client.toml of the load needs one initial server that still runs.
   return draw_subset(list_servers_except({0}), 1).front();

@@ -110,6 +110,8 @@ TEST_F(MembershipTest, DrainsResumesAndRemovesUnderLoad) {
   const ServerReport drained = get_status().servers.at(0);
   EXPECT_EQ(drained.state, ServerState::drained);
   EXPECT_EQ(drained.led_shard_count, 0U);
+  EXPECT_TRUE(wait_until([&] { return cluster.is_healthy({{0, ServerState::drained}}); }));
+  EXPECT_FALSE(cluster.is_healthy());
   ASSERT_TRUE(load.wait_for_progress());
   expect_success({"resume", "0"});
   EXPECT_EQ(get_status().failure_tolerance, 1U);

@@ -127,14 +127,17 @@ bool ControlledCluster::is_running(std::uint32_t server) const {
 
 ClusterStatus ControlledCluster::get_status() const { return take_value(open_cluster().get_status()); }
 
-bool ControlledCluster::is_healthy() const {
+bool ControlledCluster::is_healthy(const std::map<std::uint32_t, ServerState>& expected_states) const {
   const ClusterStatus status = get_status();
   std::uint32_t led_shard_count = 0;
   for (const ServerReport& report : status.servers) {
-    if (report.state == ServerState::down || report.state == ServerState::catching_up) return false;
+    const auto expected = expected_states.find(report.id);
+    if (report.state != (expected == expected_states.end() ? ServerState::up : expected->second))
+      return false;
+    if (report.state == ServerState::drained && report.build_version.empty()) return false;
     led_shard_count += report.led_shard_count;
   }
-  return led_shard_count == status.shard_count;
+  return led_shard_count == status.shard_count && !status.is_membership_changing;
 }
 
 pid_t ControlledCluster::get_server_pid(std::uint32_t server) const {

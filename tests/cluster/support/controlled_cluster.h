@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <filesystem>
 #include <functional>
+#include <map>
 #include <optional>
 #include <string>
 
@@ -52,8 +53,9 @@ class ControlledCluster {
   [[nodiscard]] std::uint32_t get_server_count() const { return *options_.server_count; }
   [[nodiscard]] bool is_running(std::uint32_t server) const;
   [[nodiscard]] ClusterStatus get_status() const;
-  /// Returns whether all members are up and every shard serves.
-  [[nodiscard]] bool is_healthy() const;
+  /// Returns whether every shard serves and every server is up, or else in its state in `expected_states`. A
+  /// drained server must answer too.
+  [[nodiscard]] bool is_healthy(const std::map<std::uint32_t, ServerState>& expected_states = {}) const;
   [[nodiscard]] pid_t get_server_pid(std::uint32_t server) const;
   [[nodiscard]] std::string read_server_log(std::uint32_t server) const;
 
