@@ -10,11 +10,11 @@
 #include "cli/progress_display.h"
 #include "cli/terminal_text.h"
 #include "client/runtime/direct_connections.h"
+#include "config/files.h"
 #include "json/json_writer.h"
 #include "maintenance_client/backup.h"
 #include "maintenance_client/restore.h"
 #include "maintenance_client/scrub.h"
-#include "storage/posix_file.h"
 
 namespace fieldlock::cli {
 namespace {
@@ -144,14 +144,6 @@ void print_backup_summary(const BackupSummary& summary, const Invocation& invoca
   });
 }
 
-/// Gives `partial_path` the name `path` durably, unless that exists.
-void publish_file(const fs::path& partial_path, const fs::path& path) {
-  PosixFile{partial_path, O_RDONLY}.sync_all();
-  fs::create_hard_link(partial_path, path);
-  fs::remove(partial_path);
-  PosixFile{fs::absolute(path).parent_path(), O_RDONLY | O_DIRECTORY}.sync_all();
-}
-
 BackupReport write_backup(const fs::path& path, const MaintenanceArguments& arguments,
                           const Invocation& invocation) {
   // A backup reveals every name and xattr.
@@ -174,7 +166,9 @@ int run_backup(const MaintenanceArguments& arguments, const Invocation& invocati
     fs::remove(partial_path, ignored_error);
     throw;
   }
-  publish_file(partial_path, arguments.path);
+  if (const OrError<> published = publish_file(partial_path, arguments.path); !published)
+    throw CommandError{
+        fmt::format("{}; the complete backup is {:?}", published.error(), partial_path.string())};
   const std::int64_t pause_us = report.longest_pause / 1us;
   print_backup_summary(report.summary, invocation, fmt::format("Writes paused for {} us at most.", pause_us),
                        [&](JsonWriter& writer) { writer.write("longest_pause_us", pause_us); });

@@ -41,6 +41,17 @@ OrError<> replace_file(const std::filesystem::path& path, std::string_view conte
   return sync_parent_directory(path);
 }
 
+OrError<> publish_file(const std::filesystem::path& source, const std::filesystem::path& destination) {
+  const Descriptor file{open(source.c_str(), O_RDONLY | O_CLOEXEC)};
+  if (!file.is_open() || fsync(file.get()) != 0) return make_file_failure("write", source);
+  // Some file systems lack hard links, and others RENAME_NOREPLACE. All can claim a name with O_EXCL.
+  if (!Descriptor{open(destination.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, private_file_mode)}
+           .is_open())
+    return make_file_failure("create", destination);
+  if (rename(source.c_str(), destination.c_str()) != 0) return make_file_failure("replace", destination);
+  return sync_parent_directory(destination);
+}
+
 OrError<> create_directory_tree(const std::filesystem::path& directory) {
   std::filesystem::path prefix;
   for (const auto& component : directory) {

@@ -20,6 +20,11 @@ inline constexpr mode_t public_file_mode = 0644;
 [[nodiscard]] OrError<> replace_file(const std::filesystem::path& path, std::string_view contents,
                                      mode_t mode);
 
+/// Durably moves the file `source` to `destination`, unless that exists. A crash may leave `destination`
+/// empty.
+[[nodiscard]] OrError<> publish_file(const std::filesystem::path& source,
+                                     const std::filesystem::path& destination);
+
 /// Creates `directory` and its missing ancestors, durably.
 [[nodiscard]] OrError<> create_directory_tree(const std::filesystem::path& directory);
 

@@ -90,5 +90,15 @@ TEST_F(ConfigTest, ReportsAnUnreadableFile) {
   EXPECT_THAT(get_error("server_id =", "server_id"), HasSubstr("config.toml:3: "));
 }
 
+TEST_F(ConfigTest, PublishingReplacesNoFile) {
+  const std::filesystem::path source = path.string() + ".partial";
+  ASSERT_TRUE(replace_file(source, "first", private_file_mode) && publish_file(source, path));
+  EXPECT_FALSE(is_present(source));
+  ASSERT_TRUE(replace_file(source, "second", private_file_mode));
+  EXPECT_THAT(publish_file(source, path).error(), HasSubstr("File exists"));
+  EXPECT_EQ(read_file(path), "first");
+  EXPECT_EQ(read_file(source), "second");
+}
+
 }  // namespace
 }  // namespace fieldlock
