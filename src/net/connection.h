@@ -18,7 +18,7 @@ enum class CloseCause : std::uint8_t {
   closed,          ///< By the peer, or by Connection::close.
   network,         ///< Unreachable, refused, reset or timed out.
   authentication,  ///< The TLS handshake failed: one end rejected the other. Retrying will not help.
-  protocol,        ///< A corrupt record, an oversized frame, or more than max_output_bytes queued.
+  protocol,        ///< No TLS, a corrupt record, an oversized frame, or over max_output_bytes queued.
 };
 
 struct CloseReason {

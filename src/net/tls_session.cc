@@ -73,6 +73,10 @@ std::expected<bool, CloseReason> TlsSession::advance_handshake(int socket, std::
 }
 
 CloseReason TlsSession::describe_handshake_failure() const {
+  const int reason = ERR_GET_REASON(ERR_peek_error());
+  if (reason == SSL_R_WRONG_VERSION_NUMBER || reason == SSL_R_HTTP_REQUEST ||
+      reason == SSL_R_PACKET_LENGTH_TOO_LONG)
+    return {CloseCause::protocol, "the peer does not use TLS; check the port: " + take_openssl_error()};
   std::string message = "TLS handshake failed: " + take_openssl_error();
   if (const long result = SSL_get_verify_result(ssl_.get()); result != X509_V_OK) {
     message += fmt::format(" ({}): the peer's certificate is not valid for its role in this cluster",

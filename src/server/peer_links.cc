@@ -113,7 +113,7 @@ void PeerLinks::accept_socket(OrError<Descriptor> socket, const SocketAddress& r
           [this, sequence, peer, remote](const CloseReason& reason) {
             if (*peer) return close_link(**peer, reason);
             handshaking_connections_.erase(sequence);
-            if (reason.cause != CloseCause::authentication) return;
+            if (reason.cause != CloseCause::authentication && reason.cause != CloseCause::protocol) return;
             log_warning(fmt::format("refused peer {}: {}", format_address(get_numeric_address(remote)),
                                     reason.message));
           }};

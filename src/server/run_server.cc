@@ -20,29 +20,40 @@
 namespace fieldlock {
 namespace {
 
-/// Stops a loop on SIGTERM or SIGINT, and calls `on_reload` on SIGHUP. Threads that start later inherit its
-/// signal mask.
+sigset_t block_signals(std::initializer_list<int> signal_numbers) {
+  sigset_t signals;
+  sigemptyset(&signals);
+  for (const int signal_number : signal_numbers) sigaddset(&signals, signal_number);
+  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+  return signals;
+}
+
+/// Calls `on_reload` after each SIGHUP. It reads a file and verifies keys, which would stall the event loop.
+std::jthread start_reload_thread(Action on_reload) {
+  return std::jthread{[signals = block_signals({SIGHUP}),
+                       on_reload = std::move(on_reload)](const std::stop_token& stop_token) mutable {
+    const std::stop_callback wake_up{stop_token, [thread = pthread_self()] { pthread_kill(thread, SIGHUP); }};
+    for (int signal_number = 0; sigwait(&signals, &signal_number) == 0 && !stop_token.stop_requested();)
+      on_reload();
+  }};
+}
+
+/// Stops a loop on SIGTERM or SIGINT. Threads that start later inherit its signal mask.
 class SignalWatcher final : public Watcher {
  public:
-  SignalWatcher(EventLoop& loop, Action on_reload) : loop_(loop), on_reload_(std::move(on_reload)) {
-    sigset_t signals;
-    sigemptyset(&signals);
-    for (const int signal_number : {SIGTERM, SIGINT, SIGHUP}) sigaddset(&signals, signal_number);
-    pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+  explicit SignalWatcher(EventLoop& loop) : loop_(loop) {
+    const sigset_t signals = block_signals({SIGTERM, SIGINT});
     descriptor_ = Descriptor{signalfd(-1, &signals, SFD_CLOEXEC | SFD_NONBLOCK)};
     check(loop.add_watcher(descriptor_.get(), EPOLLIN, *this), "epoll accepts a signalfd");
   }
 
   void deliver_input() override {
     signalfd_siginfo signal{};
-    if (read(descriptor_.get(), &signal, sizeof(signal)) != sizeof(signal)) return;
-    if (signal.ssi_signo == SIGHUP) return on_reload_();
-    loop_.stop();
+    if (read(descriptor_.get(), &signal, sizeof(signal)) == sizeof(signal)) loop_.stop();
   }
 
  private:
   EventLoop& loop_;
-  Action on_reload_;
   Descriptor descriptor_;
 };
 
@@ -69,7 +80,8 @@ OrError<> run_node(const ServerConfig& config, const StoredMap& stored_map, cons
                    ListeningSockets sockets, const DataDirectory& data_directory, Action on_reload) {
   set_up_thread_placement(config);
   EventLoop loop;
-  const auto signal_watcher = std::make_shared<SignalWatcher>(loop, std::move(on_reload));
+  const auto signal_watcher = std::make_shared<SignalWatcher>(loop);
+  const std::jthread reload_thread = start_reload_thread(std::move(on_reload));
   std::optional<MetricsService> metrics;
   if (sockets.metrics.is_open())
     metrics.emplace(std::move(sockets.metrics), stored_map.directory / config.data_directory);

@@ -94,22 +94,26 @@ void Client::Session::receive_frame(ServerId server, std::string_view frame) {
     for (std::uint32_t id = 0; id < runtime_->get_server_count(); ++id)
       rejecting_servers_.insert(static_cast<ServerId>(id));
   }
-  handle_close(server, {CloseCause::authentication, refusal->reason});
+  handle_rejection(server, refusal->reason, "the cluster refuses this client");
 }
 
 void Client::Session::handle_close(ServerId server, const CloseReason& reason) {
+  if (reason.cause == CloseCause::authentication) {
+    return handle_rejection(server, reason.message,
+                            "TLS authentication failed with every server; check that client.toml belongs to "
+                            "this cluster and is valid");
+  }
   close(server);
   core_->handle_disconnect(server, reason.message);
-  if (reason.cause != CloseCause::authentication) {
-    rejecting_servers_.erase(server);
-    return;
-  }
+  rejecting_servers_.erase(server);
+}
+
+void Client::Session::handle_rejection(ServerId server, const std::string& reason, std::string_view summary) {
+  close(server);
+  core_->handle_disconnect(server, reason);
   rejecting_servers_.insert(server);
   if (!is_rejected_by_all_servers()) return;
-  core_->reject_calls(fmt::format(
-      "TLS authentication failed with every server; check that client.toml belongs to this cluster "
-      "and is valid; server {}: {}",
-      std::to_underlying(server), reason.message));
+  core_->reject_calls(fmt::format("{}; server {}: {}", summary, std::to_underlying(server), reason));
   rejecting_servers_.clear();
 }
 

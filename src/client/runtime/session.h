@@ -36,12 +36,14 @@ class Client::Session final : private ClientTransport {
   void request_flush() override { thread_.request_flush(*core_); }
   void receive_frame(ServerId server, std::string_view frame);
   void handle_close(ServerId server, const CloseReason& reason);
+  /// Once every server has rejected this client, calls fail with `summary` and `reason`.
+  void handle_rejection(ServerId server, const std::string& reason, std::string_view summary);
   [[nodiscard]] bool is_rejected_by_all_servers() const;
 
   std::shared_ptr<Cluster::Runtime> runtime_;
   client::IoThread& thread_;
   std::map<ServerId, Connection> connections_;
-  /// The servers whose latest connection failed authentication, since any server last sent a frame.
+  /// The servers whose latest connection was rejected, since any server last sent a frame.
   std::set<ServerId> rejecting_servers_;
   std::optional<SessionCore> core_;  ///< Empty after shut_down, because its timers belong to the I/O thread.
   const client::GrantCache& cache_;

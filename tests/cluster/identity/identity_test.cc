@@ -1,6 +1,8 @@
 #include <gmock/gmock.h>
+#include <sys/stat.h>
 
 #include <csignal>
+#include <fstream>
 
 #include "cluster/certificates.h"
 #include "cluster/cluster_files.h"
@@ -143,7 +145,7 @@ TEST_F(IdentityTest, RevocationClosesSessionsAndReachesAStoppedServer) {
     const auto result =
         take_value(node.open_session({.session_server = 2})).stat("/", Groups::all, {.timeout = 2s});
     return result.error().status == Status::access_denied &&
-           result.error().message.contains(serial + " is revoked");
+           result.error().message.contains(serial + " is revoked") && !result.error().message.contains("TLS");
   });
 }
 
@@ -169,6 +171,32 @@ TEST_F(IdentityTest, ServerChangesItsCertificateWithoutARestart) {
   take_value(replace_file(config_path, old_config, private_file_mode));
   cluster.restart_server(1);
   wait_for_log(0, old_serial + " is revoked");
+}
+
+TEST_F(IdentityTest, ServerAnswersWhileItsReloadIsBlocked) {
+  const std::filesystem::path config_path = get_server_config_path(cluster.get_server_directory(1));
+  std::filesystem::remove(config_path);
+  ASSERT_EQ(mkfifo(config_path.c_str(), private_file_mode), 0);
+  kill(cluster.get_server_pid(1), SIGHUP);
+  {
+    // This returns once the server has opened the FIFO, and the server's read lasts until it is closed.
+    const std::ofstream writer{config_path};
+    EXPECT_TRUE(wait_until([&] { return cluster.get_status().servers.at(1).state == ServerState::up; }));
+  }
+  wait_for_log(1, "kept the old certificate");
+}
+
+TEST_F(IdentityTest, ComputeNodeHandleWorksLikeAnOpenDescriptor) {
+  Client node = take_value(open_as("node", {"compute-node"}).open_session());
+  const CallOptions user{{1000, 100}};
+  take_value(admin.call(Mkdir{"/closing", 0755}));
+  const InodeId inner = take_value(admin.call(Mkdir{"/closing/inner", 0777})).inode;
+  take_value(admin.call(Chmod{"/closing", 0700}));
+  EXPECT_EQ(get_result_status(node.call(Create{"/closing/inner/file"}, user)), Status::access_denied);
+  EXPECT_TRUE(node.call(Create{{inner, "file"}}, user));
+  EXPECT_EQ(get_result_status(node.call(Stat{{inner, "../inner"}}, user)), Status::access_denied);
+  take_value(admin.call(Chmod{inner, 0700}));
+  EXPECT_EQ(get_result_status(node.call(Stat{{inner, "file"}}, user)), Status::access_denied);
 }
 
 TEST_F(IdentityTest, BadInputIssuesAndRevokesNothing) {

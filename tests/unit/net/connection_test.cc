@@ -7,6 +7,7 @@
 #include <deque>
 
 #include "net/listener.h"
+#include "support/local_address.h"
 #include "unit/net/loop_fixture.h"
 
 namespace fieldlock {
@@ -194,7 +195,8 @@ TEST_F(ConnectionTest, ClosesOnPlaintext) {
   const std::string_view request = "GET / HTTP/1.1\r\n\r\n";
   ASSERT_EQ(write(plain.get(), request.data(), request.size()), std::ssize(request));
   ASSERT_TRUE(run_until([&] { return !servers.empty(); }));
-  EXPECT_EQ(wait_for_close(servers[0]).cause, CloseCause::authentication);
+  EXPECT_EQ(wait_for_close(servers[0]).cause, CloseCause::protocol);
+  EXPECT_THAT(wait_for_close(servers[0]).message, HasSubstr("does not use TLS"));
 }
 
 TEST_F(ConnectionTest, ClosesASilentHandshake) {
