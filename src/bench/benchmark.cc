@@ -41,7 +41,7 @@ ActorSpec make_preload_actor(std::size_t directory, std::uint64_t file_count,
 
 ProcessUsage get_usage_since(const ResourceUsage& start) {
   const ResourceUsage end = read_resource_usage();
-  return {get_core_count(), convert_seconds(end.process_cpu_seconds - start.process_cpu_seconds),
+  return {get_usable_core_count(), convert_seconds(end.process_cpu_seconds - start.process_cpu_seconds),
           convert_seconds(end.machine_cpu_seconds - start.machine_cpu_seconds), end.peak_resident_kib};
 }
 
@@ -213,7 +213,8 @@ class Run {
 
   std::unique_ptr<ActorGroup> open_group(const ActorSpec& actor) {
     // Spinning threads would starve the servers of a small machine.
-    const bool lacks_cores = actor.has_dedicated_threads && 4 * actor.get_worker_count() > get_core_count();
+    const bool lacks_cores =
+        actor.has_dedicated_threads && 4 * actor.get_worker_count() > get_usable_core_count();
     const bool is_paced =
         actor.session_count > 0 && !actor.is_open_loop() && (options_.history != nullptr || lacks_cores);
     return std::make_unique<ActorGroup>(

@@ -20,7 +20,7 @@ std::size_t get_thread_count(const Workload& workload) {
   constexpr double jobs_per_thread_second = 80'000;
   double total_rate = 0;
   for (const ActorSpec& actor : workload.actors) total_rate += actor.get_rate(workload.rate);
-  const double max_count = std::max(get_core_count() / 4, 1U);
+  const double max_count = static_cast<double>(std::max(get_usable_core_count() / 4, 1UZ));
   return static_cast<std::size_t>(std::clamp(std::ceil(total_rate / jobs_per_thread_second), 1.0, max_count));
 }
 

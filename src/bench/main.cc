@@ -29,7 +29,7 @@ struct Arguments {
   Overrides overrides;
   CoordinatorOptions coordination;
   double coordination_timeout_seconds = 600;
-  std::uint32_t io_thread_count = std::clamp(get_core_count() / 5, 1U, 16U);
+  std::uint32_t io_thread_count = std::clamp(get_usable_core_count() / 5, 1UZ, 16UZ);
   bool is_across_machines = false;
   bool is_json = false;
   bool has_normal_priority = false;

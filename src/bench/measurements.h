@@ -22,7 +22,7 @@ struct GroupResult {
 
 /// What one process and its machine used during the window.
 struct ProcessUsage {
-  std::uint32_t core_count = 0;
+  std::size_t core_count = 0;
   Duration process_cpu_time{};
   Duration machine_cpu_time{};
   std::uint64_t peak_resident_kib = 0;

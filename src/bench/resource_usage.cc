@@ -8,8 +8,6 @@
 #include <fstream>
 #include <string>
 
-#include "base/thread_placement.h"
-
 namespace fieldlock::bench {
 
 ResourceUsage read_resource_usage() {
@@ -30,7 +28,5 @@ ResourceUsage read_resource_usage() {
           (user + nice + system + interrupt + soft_interrupt) / static_cast<double>(sysconf(_SC_CLK_TCK)),
           static_cast<std::uint64_t>(usage.ru_maxrss)};
 }
-
-std::uint32_t get_core_count() { return get_usable_core_count(); }
 
 }  // namespace fieldlock::bench

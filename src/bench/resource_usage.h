@@ -13,7 +13,4 @@ struct ResourceUsage {
 
 [[nodiscard]] ResourceUsage read_resource_usage();
 
-/// Returns the cores that this process may use. Unlike hardware_concurrency, it respects the affinity mask.
-[[nodiscard]] std::uint32_t get_core_count();
-
 }  // namespace fieldlock::bench

@@ -57,11 +57,9 @@ void EventLoop::post(Action action) {
 }
 
 void EventLoop::run() {
-  thread_id_ = std::this_thread::get_id();
   // The first iteration calls the flush hook for the work that was prepared outside run.
   post([] {});
   for (is_stopped_ = false; !is_stopped_;) run_iteration();
-  thread_id_ = std::thread::id{};
 }
 
 void EventLoop::stop() {

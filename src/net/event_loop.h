@@ -31,7 +31,7 @@ class Watcher : public std::enable_shared_from_this<Watcher> {
 /// clock, deliver the frames, run the posted actions, Scheduler::run_ready, call the flush hook, write the
 /// sockets. So no input is ever delivered under a time older than its arrival.
 ///
-/// post, stop and is_current_thread are thread-safe. Everything else, Connection, Listener and Timer objects
+/// post and stop are thread-safe. Everything else, Connection, Listener and Timer objects
 /// included, belongs to the thread in run, or to one thread while run is not active. The loop must outlive
 /// those objects.
 class EventLoop {
@@ -59,8 +59,6 @@ class EventLoop {
 
   /// Returns how long the previous iteration ran, without its sleep and its throttled actions.
   [[nodiscard]] Duration get_last_busy_duration() const { return last_busy_duration_; }
-
-  [[nodiscard]] bool is_current_thread() const { return thread_id_ == std::this_thread::get_id(); }
 
   // The rest is for watchers.
 
@@ -92,7 +90,6 @@ class EventLoop {
   TimePoint poll_time_;
   Duration last_busy_duration_{};
   std::unique_ptr<LoopBuffers> buffers_;
-  std::atomic<std::thread::id> thread_id_;
   bool is_stopped_ = false;
   Action flush_hook_;
   std::vector<std::shared_ptr<Watcher>> ready_watchers_;

@@ -30,12 +30,6 @@ OrError<Descriptor> open_listening_socket(const Address& address) {
   return listener;
 }
 
-Address get_local_address(const Descriptor& socket) {
-  SocketAddress address;
-  check(getsockname(socket.get(), address.get(), &address.length) == 0, "the descriptor is a socket");
-  return get_numeric_address(address);
-}
-
 class Listener::Acceptor final : public Watcher {
  public:
   Acceptor(EventLoop& loop, Descriptor socket, Handler handler)

@@ -12,8 +12,6 @@ namespace fieldlock {
 /// Binds and listens, with SO_REUSEADDR. Port 0 selects a free port.
 [[nodiscard]] OrError<Descriptor> open_listening_socket(const Address& address);
 
-[[nodiscard]] Address get_local_address(const Descriptor& socket);
-
 /// Accepts the connections of a listening socket. After a failure such as EMFILE it pauses briefly, and the
 /// connections wait in the backlog.
 class Listener {

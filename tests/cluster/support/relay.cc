@@ -8,6 +8,7 @@
 
 #include "cluster/support/take_value.h"
 #include "net/listener.h"
+#include "support/local_address.h"
 
 namespace fieldlock {
 namespace {

@@ -11,6 +11,7 @@
 #include "net/certificate_authority.h"
 #include "net/connection.h"
 #include "net/listener.h"
+#include "support/local_address.h"
 #include "unit/client/scripted_server.h"
 
 namespace fieldlock::client {

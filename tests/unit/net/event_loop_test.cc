@@ -20,7 +20,9 @@ TEST(EventLoopTest, RunsActionsOfEachThreadInOrder) {
     for (int& next_value : next_values) {
       posters.emplace_back([&] {
         for (int value = 0; value < action_count; ++value) {
-          loop.post([&, value] { next_value += loop.is_current_thread() && next_value == value ? 1 : 0; });
+          loop.post([&, value, loop_id = loop_thread.get_id()] {
+            next_value += std::this_thread::get_id() == loop_id && next_value == value ? 1 : 0;
+          });
         }
       });
     }

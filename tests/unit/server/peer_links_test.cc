@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "server/peer_greeting.h"
+#include "support/local_address.h"
 #include "unit/net/loop_fixture.h"
 
 namespace fieldlock {
