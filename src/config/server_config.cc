@@ -19,8 +19,11 @@ peer_listen_address = "{}"
 {}
 # An operation is logged when it has waited this long.
 slow_operation_ms = {}
-# The size of the block cache of the store.
+# Memory for the store's blocks and filters, for the rows of the shards that the server leads, and for the log
+# entries of one checkpoint. Smaller values cost CPU time.
 cache_mib = {}
+row_cache_mib = {}
+checkpoint_mib = {}
 # Event loops and the journal get real-time priority on cores of their own, if the host has enough.
 realtime_threads = {}
 
@@ -80,6 +83,8 @@ OrError<ServerConfig> read_server_config(const std::filesystem::path& path) {
     config.metrics_listen_address = reader.read_address("metrics_listen_address");
   config.slow_operation_ms = reader.read_integer("slow_operation_ms", 1, 3'600'000, config.slow_operation_ms);
   config.cache_mib = reader.read_integer("cache_mib", 8, max_cache_mib, config.cache_mib);
+  config.row_cache_mib = reader.read_integer("row_cache_mib", 8, max_cache_mib, config.row_cache_mib);
+  config.checkpoint_mib = reader.read_integer("checkpoint_mib", 4, 1024, config.checkpoint_mib);
   config.uses_realtime_threads = reader.read_boolean("realtime_threads", config.uses_realtime_threads);
   config.cluster_id = reader.read_string("cluster.id");
   config.cluster_map = read_cluster_map(reader, server_count);
@@ -97,7 +102,7 @@ OrError<> write_server_config(const std::filesystem::path& path, const ServerCon
       fmt::format(file_layout, std::to_underlying(config.server), format_toml_string(config.data_directory),
                   format_address(config.client_listen_address), format_address(config.peer_listen_address),
                   format_metrics_line(config.metrics_listen_address), config.slow_operation_ms,
-                  config.cache_mib, config.uses_realtime_threads,
+                  config.cache_mib, config.row_cache_mib, config.checkpoint_mib, config.uses_realtime_threads,
                   format_toml_addresses(config.peer_addresses), format_toml_string(config.cluster_id),
                   map.server_count, map.shard_count, map.failure_tolerance, map.lease_duration / 1ms,
                   map.name_hash_seed, format_racks_line(map), format_toml_credentials(config.credentials));

@@ -25,6 +25,8 @@ struct ServerConfig {
   std::optional<Address> metrics_listen_address;
   std::uint32_t slow_operation_ms = 500;
   std::uint32_t cache_mib = 256;
+  std::uint32_t row_cache_mib = 128;
+  std::uint32_t checkpoint_mib = 48;
   bool uses_realtime_threads = true;  ///< See base/thread_placement.h.
   std::string cluster_id;             ///< Random, chosen when the cluster is created.
   ClusterMap cluster_map;  ///< As the cluster was created; read_current_map adds the later changes.

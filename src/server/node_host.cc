@@ -35,6 +35,8 @@ NodeHost::NodeHost(EventLoop& loop, const ServerConfig& config, const StoredMap&
              .server = config.server,
              .random_seed = read_random_seed(),
              .build_version = get_build_version(),
+             .replication = {.checkpoint_bytes = std::size_t{config.checkpoint_mib} << 20U},
+             .authority = {.max_server_cached_bytes = std::size_t{config.row_cache_mib} << 20U},
              .slow_operations = {config.slow_operation_ms * 1ms, log_warning}},
             loop.get_scheduler(), *this,
             {.journal = *storage_.journal.journal,

@@ -2,10 +2,10 @@
 
 namespace fieldlock {
 
-void JobDispatcher::dispatch_action(WorkerPool& pool, Action job, Action on_done) {
+Action JobDispatcher::register_callback(Action on_done) {
   const std::uint64_t job_id = ++job_count_;
   callbacks_->emplace(job_id, std::move(on_done));
-  auto run_callback = [job_id, weak_callbacks = std::weak_ptr{callbacks_}] {
+  return [job_id, weak_callbacks = std::weak_ptr{callbacks_}] {
     std::shared_ptr<Callbacks> callbacks = weak_callbacks.lock();
     if (!callbacks) return;
     Action callback = std::move(callbacks->extract(job_id).mapped());
@@ -13,7 +13,11 @@ void JobDispatcher::dispatch_action(WorkerPool& pool, Action job, Action on_done
     callbacks.reset();
     callback();
   };
-  pool.submit([poster = poster_, job = std::move(job), run_callback = std::move(run_callback)]() mutable {
+}
+
+void JobDispatcher::dispatch_action(WorkerPool& pool, Action job, Action on_done) {
+  pool.submit([poster = poster_, job = std::move(job),
+               run_callback = register_callback(std::move(on_done))]() mutable {
     job();
     (*poster)(std::move(run_callback));
   });

@@ -33,9 +33,14 @@ class JobDispatcher {
     }
   }
 
+  /// Runs `callback` on the event loop, after the current call.
+  void post(Action callback) { (*poster_)(register_callback(std::move(callback))); }
+
  private:
   using Callbacks = absl::btree_map<std::uint64_t, Action>;
 
+  /// Returns an action that runs `on_done` unless the dispatcher is destroyed. Any thread may hold it.
+  Action register_callback(Action on_done);
   void dispatch_action(WorkerPool& pool, Action job, Action on_done);
 
   const CompletionPoster* poster_;

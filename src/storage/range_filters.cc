@@ -21,9 +21,7 @@ constexpr std::size_t filter_bytes_per_absent_lookup = 64;
 /// Returns the bounds of the database's keys that start with `prefix` in `shard`.
 std::pair<std::string, std::string> make_key_bounds(ShardId shard, std::span<const char> prefix) {
   std::string begin = make_data_key(shard, {prefix.data(), prefix.size()});
-  // The first byte of a shard number is never 0xFF.
-  std::string end = begin.substr(0, begin.find_last_not_of('\xFF') + 1);
-  ++end.back();
+  std::string end = make_prefix_end_key(begin);
   return {std::move(begin), std::move(end)};
 }
 

@@ -6,7 +6,9 @@
 #include <system_error>
 #include <utility>
 
-#include "storage/snapshot_cursor.h"
+#include "base/check.h"
+#include "base/codec.h"
+#include "storage/segment_cursor.h"
 
 namespace fieldlock {
 namespace {
@@ -21,39 +23,47 @@ constexpr std::chrono::hours max_segment_age{24};
 ReceivedSegments::ReceivedSegments(RocksDatabase& database, ShardId shard, std::uint64_t snapshot_id)
     : database_(&database),
       directory_(database.get_directory() / directory_name),
-      name_prefix_(fmt::format("{}-{:016x}-", std::to_underlying(shard), snapshot_id)),
-      partial_path_(database.make_staging_path()) {
+      name_prefix_(fmt::format("{}-{:016x}-", std::to_underlying(shard), snapshot_id)) {
   const std::string shard_prefix = name_prefix_.substr(0, name_prefix_.find('-') + 1);
   for (const fs::directory_entry& entry : fs::directory_iterator{directory_}) {
     const std::string name = entry.path().filename();
     if (name.starts_with(shard_prefix) && !name.starts_with(name_prefix_)) fs::remove(entry.path());
   }
-  while (fs::exists(make_segment_path(segment_count_))) ++segment_count_;
+  update_segment_count();
 }
 
 ReceivedSegments::~ReceivedSegments() {
   std::error_code ignored;  // The next open deletes what remains.
-  fs::remove(partial_path_, ignored);
+  for (const auto& [index, segment] : partial_segments_) fs::remove(segment.path, ignored);
 }
 
 fs::path ReceivedSegments::make_segment_path(std::size_t index) const {
   return directory_ / fmt::format("{}{}.sst", name_prefix_, index);
 }
 
+void ReceivedSegments::update_segment_count() {
+  while (fs::exists(make_segment_path(segment_count_))) ++segment_count_;
+}
+
 void ReceivedSegments::write_chunk(std::string_view chunk) {
-  if (!partial_file_) partial_file_.emplace(partial_path_, O_WRONLY | O_CREAT | O_EXCL);
-  const std::string_view bytes = chunk.substr(1);
-  partial_file_->write_at(partial_byte_count_, bytes);
+  Decoder decoder{chunk};
+  ChunkHeader header;
+  check(decoder.read(header), "a snapshot chunk has a header");
+  if (!partial_segments_.contains(header.segment_index))
+    partial_segments_.try_emplace(header.segment_index, database_->make_staging_path());
+  PartialSegment& segment = partial_segments_.at(header.segment_index);
+  const std::string_view bytes = decoder.get_remainder();
+  segment.file.write_at(segment.byte_count, bytes);
   // Incremental writeback keeps one large sync from delaying the journal. The final sync reports errors.
-  ::sync_file_range(partial_file_->get_descriptor(), static_cast<off_t>(partial_byte_count_),
+  ::sync_file_range(segment.file.get_descriptor(), static_cast<off_t>(segment.byte_count),
                     static_cast<off_t>(bytes.size()), SYNC_FILE_RANGE_WRITE);
-  partial_byte_count_ += bytes.size();
-  if (ChunkKind{chunk.front()} != ChunkKind::ends_segment) return;
-  partial_file_->sync_data();
-  partial_file_.reset();
-  partial_byte_count_ = 0;
+  segment.byte_count += bytes.size();
+  if (!header.ends_segment) return;
+  segment.file.sync_data();
   // A crash that undoes the rename only makes the sender repeat the segment.
-  fs::rename(partial_path_, make_segment_path(segment_count_++));
+  fs::rename(segment.path, make_segment_path(header.segment_index));
+  partial_segments_.erase(header.segment_index);
+  update_segment_count();
 }
 
 std::vector<std::string> ReceivedSegments::move_to_staging() {

@@ -1,8 +1,10 @@
 #pragma once
 
+#include <fcntl.h>
+
 #include <cstdint>
 #include <filesystem>
-#include <optional>
+#include <map>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -24,21 +26,27 @@ class ReceivedSegments {
   ReceivedSegments& operator=(ReceivedSegments&&) = delete;
   ~ReceivedSegments();
 
+  /// Counts the complete segments before the first that is missing.
   [[nodiscard]] std::size_t get_segment_count() const { return segment_count_; }
   void write_chunk(std::string_view chunk);
   /// Moves the segments to the staging directory and returns their paths.
   [[nodiscard]] std::vector<std::string> move_to_staging();
 
  private:
+  struct PartialSegment {
+    std::string path;
+    PosixFile file{path, O_WRONLY | O_CREAT | O_EXCL};
+    std::uint64_t byte_count = 0;
+  };
+
+  void update_segment_count();
   [[nodiscard]] std::filesystem::path make_segment_path(std::size_t index) const;
 
   RocksDatabase* database_;
   std::filesystem::path directory_;
   std::string name_prefix_;
   std::size_t segment_count_ = 0;
-  std::string partial_path_;
-  std::optional<PosixFile> partial_file_;
-  std::uint64_t partial_byte_count_ = 0;
+  std::map<std::size_t, PartialSegment> partial_segments_;  ///< By index.
 };
 
 /// Deletes the segments that were received over a day ago.

@@ -1,35 +1,92 @@
 #include "storage/rocks_snapshot.h"
 
+#include <deque>
 #include <utility>
 
+#include "base/check.h"
 #include "storage/received_segments.h"
+#include "storage/segment_cursor.h"
 #include "storage/shard_state.h"
-#include "storage/snapshot_cursor.h"
 
 namespace fieldlock {
 namespace {
 
+/// Building tables takes about a microsecond for each key, so one thread cannot fill a disk or a network.
+/// Each of several segments is read one chunk ahead, and the caller gets the chunks as they complete.
 class RocksSnapshotReader final : public SnapshotReader {
  public:
   RocksSnapshotReader(const SnapshotContext& context, ShardId shard)
-      : threads_(context.read_threads),
-        cursor_(std::make_shared<SnapshotCursor>(*context.database, shard)),
-        dispatcher_(*context.poster) {}
+      : context_(context),
+        plan_(std::make_shared<SnapshotPlan>(
+            plan_snapshot(*context.database, shard, context.max_segment_bytes))),
+        dispatcher_(std::make_unique<JobDispatcher>(*context.poster)) {}
 
-  [[nodiscard]] AppliedPosition get_position() const override { return cursor_->get_position(); }
+  [[nodiscard]] AppliedPosition get_position() const override { return plan_->position; }
 
   void read_chunk(std::size_t byte_count, std::move_only_function<void(SharedBytes)> on_read) override {
-    dispatcher_.dispatch(
-        *threads_, [cursor = cursor_, byte_count] { return cursor->read_chunk(byte_count); },
-        std::move(on_read));
+    chunk_byte_count_ = byte_count;
+    on_read_ = std::move(on_read);
+    start_segments();
+    if (!ready_chunks_.empty() || open_segment_count_ == 0) dispatcher_->post([this] { deliver_chunk(); });
   }
 
-  void seek_segment(std::size_t index) override { cursor_->seek_segment(index); }
+  void seek_segment(std::size_t index) override {
+    check(index <= plan_->get_segment_count(), "a snapshot resumes after segments that were read");
+    dispatcher_ = std::make_unique<JobDispatcher>(*context_.poster);
+    ready_chunks_.clear();
+    open_segment_count_ = 0;
+    next_segment_index_ = index;
+  }
 
  private:
-  WorkerPool* threads_;
-  std::shared_ptr<SnapshotCursor> cursor_;
-  JobDispatcher dispatcher_;
+  struct ReadyChunk {
+    SharedBytes bytes;
+    std::shared_ptr<SegmentCursor> cursor;  ///< Null if the chunk ends its segment.
+  };
+
+  void start_segments() {
+    while (open_segment_count_ < max_concurrent_segment_count &&
+           next_segment_index_ < plan_->get_segment_count()) {
+      ++open_segment_count_;
+      read_ahead(std::make_shared<SegmentCursor>(plan_, next_segment_index_++));
+    }
+  }
+
+  void read_ahead(std::shared_ptr<SegmentCursor> cursor) {
+    auto read = [cursor = std::move(cursor), byte_count = chunk_byte_count_]() mutable {
+      SharedBytes bytes = cursor->read_chunk(byte_count);
+      if (cursor->is_finished()) cursor.reset();
+      return ReadyChunk{std::move(bytes), std::move(cursor)};
+    };
+    dispatcher_->dispatch(*context_.read_threads, std::move(read), [this](ReadyChunk chunk) {
+      ready_chunks_.push_back(std::move(chunk));
+      deliver_chunk();
+    });
+  }
+
+  void deliver_chunk() {
+    if (!on_read_ || (ready_chunks_.empty() && open_segment_count_ > 0)) return;
+    ReadyChunk chunk{share_bytes({})};
+    if (!ready_chunks_.empty()) {
+      chunk = std::move(ready_chunks_.front());
+      ready_chunks_.pop_front();
+      if (chunk.cursor) {
+        read_ahead(std::move(chunk.cursor));
+      } else {
+        --open_segment_count_;
+      }
+    }
+    std::exchange(on_read_, nullptr)(std::move(chunk.bytes));
+  }
+
+  SnapshotContext context_;
+  std::shared_ptr<const SnapshotPlan> plan_;
+  std::size_t chunk_byte_count_ = 0;
+  std::size_t next_segment_index_ = 0;
+  std::size_t open_segment_count_ = 0;  ///< Started, and with a chunk that was not delivered.
+  std::deque<ReadyChunk> ready_chunks_;
+  std::move_only_function<void(SharedBytes)> on_read_;
+  std::unique_ptr<JobDispatcher> dispatcher_;
 };
 
 class RocksSnapshotWriter final : public SnapshotWriter {

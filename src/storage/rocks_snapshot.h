@@ -18,6 +18,7 @@ struct SnapshotContext {
   WorkerPool* write_thread = nullptr;  ///< Has one thread, so jobs run in order.
   const CompletionPoster* poster = nullptr;
   RangeFilters* filters = nullptr;
+  std::size_t max_segment_bytes = 0;
 };
 
 /// Blocks. The result is for the event loop.

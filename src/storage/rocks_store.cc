@@ -1,5 +1,6 @@
 #include "storage/rocks_store.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "storage/job_dispatcher.h"
@@ -10,6 +11,7 @@
 #include "storage/rocks_tuning.h"
 #include "storage/rocks_view.h"
 #include "storage/shard_state.h"
+#include "storage/snapshot_plan.h"
 #include "storage/storage_exception.h"
 #include "storage/store_keys.h"
 
@@ -19,18 +21,25 @@ namespace {
 /// The range filters get this fraction (1/N) of cache_byte_count, and the block cache the rest.
 constexpr std::size_t filter_share_divisor = 8;
 
+unsigned get_snapshot_thread_count() {
+  return std::clamp<std::size_t>(get_usable_core_count(), max_snapshot_transfer_count,
+                                 max_snapshot_transfer_count * max_concurrent_segment_count);
+}
+
 }  // namespace
 
 struct RocksStore::State {
   State(const std::filesystem::path& directory, CompletionPoster completion_poster,
         const RocksStoreOptions& options)
       : poster(std::move(completion_poster)),
+        max_segment_bytes(options.max_snapshot_segment_bytes),
         max_filter_bytes(options.cache_byte_count / filter_share_divisor),
         database(directory,
                  make_rocks_options(options.cache_byte_count - max_filter_bytes, options.stagger_index)),
         read_threads("store-read", options.read_thread_count, ThreadRole::worker) {}
 
   CompletionPoster poster;
+  std::size_t max_segment_bytes;
   std::size_t max_filter_bytes;
   RocksDatabase database;
   std::string key_buffer;
@@ -38,14 +47,15 @@ struct RocksStore::State {
   WorkerPool read_threads;
   WorkerPool checkpoint_thread{"checkpoint", 1, ThreadRole::background};
   WorkerPool view_threads{"store-view", 4, ThreadRole::background};
-  WorkerPool snapshot_read_threads{"snapshot-read", max_snapshot_transfer_count, ThreadRole::background};
+  WorkerPool snapshot_read_threads{"snapshot-read", get_snapshot_thread_count(), ThreadRole::background};
   WorkerPool snapshot_write_thread{"snapshot-write", 1, ThreadRole::worker};
   RangeFilters filters{{&database, &checkpoint_thread, &view_threads, max_filter_bytes}, poster};
   SnapshotContext snapshot_context{.database = &database,
                                    .read_threads = &snapshot_read_threads,
                                    .write_thread = &snapshot_write_thread,
                                    .poster = &poster,
-                                   .filters = &filters};
+                                   .filters = &filters,
+                                   .max_segment_bytes = max_segment_bytes};
   // A pending callback may own a snapshot writer, whose destructor needs snapshot_write_thread.
   JobDispatcher dispatcher{poster};
 };

@@ -15,6 +15,7 @@ struct RocksStoreOptions {
   /// Bounds the cached data blocks, indexes and filters together.
   std::size_t cache_byte_count = std::size_t{256} << 20U;
   unsigned read_thread_count = 4;
+  std::size_t max_snapshot_segment_bytes = std::size_t{128} << 20U;
   /// Stores with consecutive values compact at different times.
   unsigned stagger_index = 0;
 };

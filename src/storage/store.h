@@ -40,8 +40,8 @@ struct ShardCheckpoint {
 /// Snapshots that a server sends at once. Few, so that each ends before its shard has committed much more.
 inline constexpr unsigned max_snapshot_transfer_count = 4;
 
-/// A shard's state at one position, as a sequence of segments, each of one or more chunks. Destroying it
-/// cancels its pending callback.
+/// A shard's state at one position, as a sequence of segments, each of one or more chunks. The chunks of
+/// a few segments may alternate. Destroying it cancels its pending callback.
 class SnapshotReader {  // NOLINT(cppcoreguidelines-special-member-functions)
  public:
   virtual ~SnapshotReader() = default;
@@ -57,8 +57,8 @@ class SnapshotReader {  // NOLINT(cppcoreguidelines-special-member-functions)
 class SnapshotWriter {  // NOLINT(cppcoreguidelines-special-member-functions)
  public:
   virtual ~SnapshotWriter() = default;
-  /// Returns how many segments earlier writers of this snapshot have completed, even before a restart. The
-  /// first chunk must start the next segment.
+  /// Returns how many leading segments earlier writers of this snapshot have completed, even before a
+  /// restart. The reader must continue at the next segment.
   virtual void count_segments(std::move_only_function<void(std::size_t)> on_counted) = 0;
   /// Stages the next chunk of a SnapshotReader, which is not empty. One write at a time.
   virtual void write_chunk(SharedBytes chunk, Action on_written) = 0;

@@ -34,6 +34,13 @@ inline std::string make_shard_end_key(ShardId shard) {
   return make_data_key(static_cast<ShardId>(std::to_underlying(shard) + 1));
 }
 
+/// Returns the first key after those that start with the data key `prefix`, whose first byte is never 0xFF.
+inline std::string make_prefix_end_key(std::string_view prefix) {
+  std::string end_key{prefix.substr(0, prefix.find_last_not_of('\xFF') + 1)};
+  ++end_key.back();
+  return end_key;
+}
+
 inline std::string make_position_key(ShardId shard) {
   return std::string{position_key_prefix} + make_data_key(shard);
 }

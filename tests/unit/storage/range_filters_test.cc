@@ -103,18 +103,18 @@ TEST_F(RangeFiltersTest, InstalledSnapshotDropsTheFilter) {
   const Pairs pairs = store_pairs("key", 1000);
   const auto reader = wait_for_result<std::unique_ptr<SnapshotReader>>(
       [&](auto on_open) { get_store().open_snapshot_reader(shard, on_open); });
-  const auto chunk =
-      wait_for_result<SharedBytes>([&](auto on_read) { reader->read_chunk(1'000'000, on_read); });
-  const auto install = [&](const SharedBytes& only_chunk) {
-    const auto writer = get_store().open_snapshot_writer(shard, 1);
-    if (only_chunk)
-      wait_for_completion([&](Action on_written) { writer->write_chunk(only_chunk, std::move(on_written)); });
+  const auto writer = get_store().open_snapshot_writer(shard, 1);
+  const auto install = [&] {
     wait_for_completion([&](Action on_installed) { writer->install({.index = 1}, std::move(on_installed)); });
   };
-  install(nullptr);
+  install();
   look_up_absent_keys();
   wait_for_filter();
-  install(chunk);
+  const auto read_chunk = [&](auto on_read) { reader->read_chunk(10'000, on_read); };
+  for (auto chunk = wait_for_result<SharedBytes>(read_chunk); !chunk->empty();
+       chunk = wait_for_result<SharedBytes>(read_chunk))
+    wait_for_completion([&](Action on_written) { writer->write_chunk(chunk, std::move(on_written)); });
+  install();
   expect_no_absent_key(pairs);
 }
 

@@ -1,8 +1,11 @@
 #include <gtest/gtest.h>
 
+#include <set>
+
+#include "base/codec.h"
 #include "storage/rocks_tuning.h"
+#include "storage/segment_cursor.h"
 #include "storage/shard_state.h"
-#include "storage/snapshot_cursor.h"
 #include "unit/storage/store_fixture.h"
 
 namespace fieldlock {
@@ -15,6 +18,12 @@ constexpr std::uint64_t snapshot_id = 7;
 constexpr std::size_t chunk_byte_count = 100;
 
 Pairs make_old_pairs() { return {{"", "old"}, {"key1", "old"}, {"stale", "old"}}; }
+
+std::size_t get_segment_index(std::string_view chunk) {
+  ChunkHeader header;
+  EXPECT_TRUE(Decoder{chunk}.read(header));
+  return header.segment_index;
+}
 
 class RocksSnapshotTest : public StoreFixture {
  protected:
@@ -50,11 +59,15 @@ class RocksSnapshotTest : public StoreFixture {
     return wait_for_result<std::size_t>([&](auto on_counted) { writer.count_segments(on_counted); });
   }
 
-  /// Writes a complete segment and one more chunk of the snapshot, and abandons the writer.
+  /// Writes the first segment of the snapshot and one chunk of each other, and abandons the writer.
   void copy_first_segment(SnapshotReader& reader) {
     const auto writer = get_store().open_snapshot_writer(shard, snapshot_id);
-    while (count_segments(*writer) == 0) write_chunk(*writer, read_chunk(reader));
-    write_chunk(*writer, read_chunk(reader));
+    std::set<std::size_t> started_indexes;
+    for (SharedBytes chunk = read_chunk(reader); !chunk->empty(); chunk = read_chunk(reader)) {
+      const std::size_t index = get_segment_index(*chunk);
+      if (started_indexes.insert(index).second || index == 0) write_chunk(*writer, chunk);
+    }
+    EXPECT_GT(started_indexes.size(), max_concurrent_segment_count);
   }
 
   /// Installs the rest of the snapshot as the state of `shard`, and returns the chunk count.
@@ -120,9 +133,28 @@ TEST_F(RocksSnapshotTest, ResumesAfterTheSegmentsThatSurviveARestart) {
   // A new reader of the same pairs stands for the one that the sender keeps.
   auto reader = open_reader(shard);
   write_checkpoint({make_checkpoint(shard, 9, {{"key1", "later"}, {"later", "later"}})});
-  int total_chunk_count = 0;
-  while (!read_chunk(*reader)->empty()) ++total_chunk_count;
-  EXPECT_LE(copy_snapshot(*reader) + chunks_per_segment, total_chunk_count);
+  int missing_chunk_count = 0;
+  for (SharedBytes chunk = read_chunk(*reader); !chunk->empty(); chunk = read_chunk(*reader))
+    missing_chunk_count += get_segment_index(*chunk) > 0 ? 1 : 0;
+  // The size of a table's properties varies by a few bytes.
+  EXPECT_NEAR(copy_snapshot(*reader), missing_chunk_count, 10);
+  reader.reset();
+  expect_state_after_restart(8, pairs);
+}
+
+TEST_F(RocksSnapshotTest, ResumesAtTheFirstMissingSegmentWhileOthersAreReadAhead) {
+  const Pairs pairs = extend_shard(20'000);
+  auto reader = open_reader(shard);
+  {
+    const auto writer = get_store().open_snapshot_writer(shard, snapshot_id);
+    for (SharedBytes chunk = read_chunk(*reader); !chunk->empty(); chunk = read_chunk(*reader)) {
+      if (get_segment_index(*chunk) != 2) write_chunk(*writer, chunk);
+    }
+    EXPECT_EQ(count_segments(*writer), 2);
+  }
+  reader->seek_segment(0);
+  EXPECT_FALSE(read_chunk(*reader)->empty());
+  copy_snapshot(*reader);
   reader.reset();
   expect_state_after_restart(8, pairs);
 }

@@ -43,7 +43,8 @@ class StoreFixture : public StorageFixture {
 
   RecoveredStore reopen_store() {
     close_store();
-    RocksStore::Opened opened = RocksStore::open(get_directory(), make_poster()).value();
+    RocksStore::Opened opened =
+        RocksStore::open(get_directory(), make_poster(), {.max_snapshot_segment_bytes = 32'000}).value();
     store_ = std::move(opened.store);
     return std::move(opened.recovered);
   }
