@@ -47,7 +47,7 @@ struct ClusterOptions {
 };
 
 struct SessionOptions {
-  std::optional<std::uint32_t> session_server;  ///< First server to try. By default, sessions are spread.
+  std::optional<std::uint32_t> session_server;  ///< Left only if it fails. By default, sessions are balanced.
   std::size_t max_cached_grant_count = 65'536;
 };
 

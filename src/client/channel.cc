@@ -83,11 +83,20 @@ void Channel::receive(ServerId server, std::string_view frame) {
       // After a failover, a new attempt on the same server must not see the rest of this frame.
       if (was_selected && server_ != server) return;
     } else if (const std::optional<Welcome> welcome = selector_.receive(server, message)) {
+      if (server_) leave_server_after_move();
       open(server, *welcome, std::get<LeaseUpdate>(message).sent_time);
       dispatch(message);
       observer_.handle_open();
     }
   }
+}
+
+// The calls in flight are sent again to the new server, as after a failover.
+void Channel::leave_server_after_move() {
+  context_.record("client.moved");
+  frame_.clear();
+  close();
+  observer_.handle_loss();
 }
 
 void Channel::handle_disconnect(ServerId server, std::string_view reason) {
@@ -119,6 +128,9 @@ void Channel::dispatch(ServerMessage& message) {
             selector_.raise_server_count(context_.get_transport().learn_addresses(servers.client_addresses));
           },
           [&](OverloadNotice& notice) { observer_.handle_overload(notice.uid); },
+          [&](Redirect& redirect) {
+            if (redirect.server != server_) selector_.start_move(redirect.server);
+          },
           [&](Rejection& rejection) { fail_over(rejection.reason); },
           [&](Welcome& /*welcome*/) { fail_over("second Welcome"); },
       },
@@ -155,6 +167,7 @@ void Channel::fail_over(std::string_view reason, bool is_disconnected) {
   // Unsent calls are not delivered to a server that the session is leaving.
   frame_.clear();
   if (is_disconnected) {
+    selector_.stop();
     forget_server();
   } else {
     close();

@@ -55,6 +55,7 @@ class Channel {
   void dispatch(ServerMessage& message);
   void update_lease(const LeaseUpdate& update);
   void fail_over(std::string_view reason, bool is_disconnected = false);
+  void leave_server_after_move();
   void start_selection();
   void forget_server();
   void renew_lease();

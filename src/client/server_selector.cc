@@ -18,12 +18,25 @@ constexpr Duration restart_attempt_delay = 1s;
 constexpr Duration attempt_timeout = 4s;
 constexpr Duration initial_backoff = 25ms;
 constexpr Duration max_backoff = 400ms;
+/// A move drops the session's grants, and a session that is busy enough to slow any server would never
+/// settle.
+constexpr Duration min_move_interval = 3s;
 
 }  // namespace
 
 void ServerSelector::start() {
   is_running_ = true;
   run_with_permit(&ServerSelector::start_first_attempt);
+}
+
+void ServerSelector::start_move(ServerId server) {
+  if (is_running_ || context_.get_time() < next_move_time_ || std::to_underlying(server) >= server_count_)
+    return;
+  next_move_time_ = context_.get_time() + min_move_interval;
+  is_running_ = is_moving_ = true;
+  candidates_ = {server};
+  timer_ = Timer{context_.get_scheduler(), attempt_timeout, [this] { stop(); }};
+  start_attempt();
 }
 
 void ServerSelector::run_with_permit(void (ServerSelector::*action)()) {
@@ -47,7 +60,7 @@ void ServerSelector::start_first_attempt() {
 }
 
 void ServerSelector::stop() {
-  is_running_ = false;
+  is_running_ = is_moving_ = false;
   timer_.cancel();
   permit_timer_.cancel();
   permit_.reset();
@@ -83,6 +96,7 @@ void ServerSelector::fail_attempt(ServerId server, std::string_view reason, bool
   if (context_.get_time() < attempt->start_time + attempt_timeout) ++refusal_count_;
   attempts_.erase(attempt);
   if (!is_disconnected) context_.get_transport().close(server);
+  if (is_moving_) return stop();
   record_failure(server, reason);
   if (backoff_count_ == 0 && !candidates_.empty()) return start_attempt();
   if (!attempts_.empty()) return;

@@ -19,14 +19,21 @@ class ServerSelector {
  public:
   /// `limiter` may be null.
   ServerSelector(SessionContext& context, std::uint32_t server_count, std::optional<ServerId> first_server,
-                 SelectionLimiter* limiter)
-      : context_(context), server_count_(server_count), first_server_(first_server), limiter_(limiter) {}
+                 bool is_pinned, SelectionLimiter* limiter)
+      : context_(context),
+        server_count_(server_count),
+        first_server_(first_server),
+        limiter_(limiter),
+        next_move_time_(is_pinned ? TimePoint::max() : TimePoint::min()) {}
 
   [[nodiscard]] bool is_running() const { return is_running_; }
   void raise_server_count(std::uint32_t server_count) {
     server_count_ = std::max(server_count_, server_count);
   }
   void start();
+  /// Tries only `server`, while the session keeps its current one. It does nothing if the session is pinned
+  /// or has moved recently. The selector stops if the attempt fails.
+  void start_move(ServerId server);
   /// Closes all attempts.
   void stop();
 
@@ -62,8 +69,10 @@ class ServerSelector {
   std::uint32_t server_count_;
   std::optional<ServerId> first_server_;
   SelectionLimiter* limiter_;
+  TimePoint next_move_time_;
   std::optional<ServerId> failed_server_;
   bool is_running_ = false;
+  bool is_moving_ = false;
   unsigned backoff_count_ = 0;        ///< Zero until every server has been tried.
   std::size_t refusal_count_ = 0;     ///< Attempts of this selection that failed before their timeout.
   std::vector<ServerId> candidates_;  ///< The next one is at the back.

@@ -26,7 +26,8 @@ struct SessionCore::State {
   State(Scheduler& scheduler, ClientTransport& transport, const SessionCoreOptions& options)
       : context(scheduler, transport, options.seed, options.counters),
         cache(options.max_cached_grant_count),
-        selector(context, options.server_count, options.first_server, options.selection_limiter),
+        selector(context, options.server_count, options.first_server, options.is_pinned,
+                 options.selection_limiter),
         calls(context, selector, cache),
         reader(context, cache, calls),
         mutator(context, calls, reader) {}

@@ -23,6 +23,7 @@ struct SessionCoreOptions {
   std::uint64_t seed = 0;  ///< Determines the ClientId, so it must differ between sessions.
   std::uint32_t server_count = 1;
   std::optional<ServerId> first_server;  ///< By default, a random one.
+  bool is_pinned = false;                ///< The session leaves its server only if that fails.
   std::size_t max_cached_grant_count = SessionOptions{}.max_cached_grant_count;
   Counters* counters = nullptr;                           ///< If set, receives the "client.*" events.
   client::SelectionLimiter* selection_limiter = nullptr;  ///< Optional; shared by the sessions of a thread.

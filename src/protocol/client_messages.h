@@ -185,7 +185,12 @@ struct OverloadNotice {
   std::uint32_t uid = 0;
 };
 
-using ServerMessage =
-    std::variant<Welcome, Rejection, CallResult, LeaseUpdate, Revoke, ServerAddresses, OverloadNotice>;
+/// Advises the client to move its session to `server`, which is less busy. The connection stays usable.
+struct Redirect {
+  ServerId server{};
+};
+
+using ServerMessage = std::variant<Welcome, Rejection, CallResult, LeaseUpdate, Revoke, ServerAddresses,
+                                   OverloadNotice, Redirect>;
 
 }  // namespace fieldlock

@@ -16,6 +16,7 @@ class SessionServer::Components {
       : context_(context),
         administration_(administration),
         sessions_(transport),
+        balancer_(context, sessions_, options.balancer),
         leases_(context, sessions_, [this] { return replicas_.get_client_lease_limit(); }),
         replicas_(context, leases_, options),
         holder_(context, router, replicas_, leases_),
@@ -130,6 +131,7 @@ class SessionServer::Components {
     } else if (status != Status::ok) {
       sessions_.send(session, CallResult{call.call_id, make_failure(call.body, status)});
     } else {
+      balancer_.record_call(session);
       calls_.start_call(session, std::move(call));
     }
     return true;
@@ -165,6 +167,7 @@ class SessionServer::Components {
   ServerContext context_;
   Administration& administration_;
   SessionTable sessions_;
+  SessionBalancer balancer_;
   ClientLeases leases_;
   ReplicaTable replicas_;
   ReplicaHolder holder_;

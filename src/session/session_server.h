@@ -10,6 +10,7 @@
 #include "protocol/grant_messages.h"
 #include "routing/ownership_replicas.h"
 #include "routing/router.h"
+#include "session/session_balancer.h"
 
 namespace fieldlock {
 
@@ -41,6 +42,7 @@ struct SessionServerOptions {
   /// Calls in progress in all sessions. More are refused.
   std::size_t max_call_count = 262'144;
   AdmissionOptions admission;
+  BalancerOptions balancer;
 };
 
 /// Serves the clients that are connected to this server, from its replicas and through the router.

@@ -54,6 +54,7 @@ struct Session {
   /// Until then, lease updates tell the client to try another server.
   TimePoint failover_advice_end = TimePoint::min();
   TimePoint next_overload_notice_time;
+  TimePoint next_redirect_time;
   std::size_t announced_server_count = 0;  ///< Of the latest ServerAddresses.
   ClientLease lease;
 

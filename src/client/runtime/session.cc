@@ -17,6 +17,7 @@ SessionCoreOptions make_core_options(Cluster::Runtime& runtime, client::IoThread
       .server_count = runtime.get_server_count(),
       .first_server =
           options.session_server ? static_cast<ServerId>(*options.session_server) : runtime.select_server(),
+      .is_pinned = options.session_server.has_value(),
       .max_cached_grant_count = options.max_cached_grant_count,
       .selection_limiter = &thread.get_selection_limiter(),
   };

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "mesh/server_context.h"
+#include "session/session_table.h"
+
+namespace fieldlock {
+
+struct BalancerOptions {
+  /// A server whose input waits less than this on average keeps its sessions.
+  Duration min_delay = 400us;
+  /// Short-lived sessions would only pay for a second handshake.
+  Duration min_session_age = 100ms;
+};
+
+/// Moves sessions from a server with a long event-loop delay to servers with a much shorter one. The leaders
+/// of a hot directory then spend their thread on its shards. See journal/session-balancing.md.
+class SessionBalancer {
+ public:
+  SessionBalancer(ServerContext context, SessionTable& sessions, const BalancerOptions& options)
+      : context_(context), sessions_(sessions), options_(options) {}
+
+  /// Called for each call, so a session is redirected with a probability in proportion to its load.
+  void record_call(Session& session) {
+    if (context_.scheduler.get_time() >= period_end_) start_period();
+    if (remaining_redirect_count_ > 0) redirect_session(session);
+  }
+
+ private:
+  void start_period();
+  void update_mean_delays();
+  void redirect_session(Session& session);
+
+  ServerContext context_;
+  SessionTable& sessions_;
+  BalancerOptions options_;
+  TimePoint period_end_ = TimePoint::min();
+  std::vector<Duration> mean_delays_;  ///< Indexed by ServerId.
+  std::vector<ServerId> targets_;
+  std::size_t remaining_redirect_count_ = 0;
+};
+
+}  // namespace fieldlock
