@@ -38,7 +38,7 @@ struct RaftTiming {
 /// How a leader pipelines entries.
 struct PipelineOptions {
   /// With this many uncommitted entries, further changes accumulate into the next one.
-  std::size_t max_in_flight_entry_count = 3;
+  std::size_t max_in_flight_entry_count = 6;
   /// Followers that get entries at once although a quorum does not need them. They hide a slow sync.
   std::size_t spare_eager_follower_count = 1;
   std::size_t max_message_bytes = std::size_t{512} << 10U;
