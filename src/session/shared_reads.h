@@ -11,7 +11,8 @@
 
 namespace fieldlock {
 
-/// Keeps at most one request per inode in flight, and gives its result to all callers that waited for it.
+/// Bounds the requests in flight for each inode, and gives the result of one to all callers that waited for
+/// it.
 template <class Result>
 class SharedReads {
  public:
@@ -34,11 +35,15 @@ class SharedReads {
       batch->waiters.reserve(2 * batch->waiters.size());
     }
     const Future<Result> result = batch->waiters.emplace_back(scheduler_);
-    if (batch->scope.get_task_count() == 0) batch->scope.spawn(run_requests(*batch));
+    if (batch->scope.get_task_count() < (sharing_ == Sharing::next ? max_next_request_count : 1))
+      batch->scope.spawn(run_requests(*batch));
     co_return co_await result;
   }
 
  private:
+  /// With one, a caller would wait for two round trips even at a low rate.
+  static constexpr std::size_t max_next_request_count = 3;
+
   /// Owned by the callers.
   struct Batch {  // NOLINT(cppcoreguidelines-special-member-functions)
     Batch(std::shared_ptr<absl::node_hash_map<InodeId, std::weak_ptr<Batch>>> batches, InodeId inode)
