@@ -14,3 +14,11 @@ if(FIELDLOCK_SANITIZERS)
   add_link_options(-fsanitize=${FIELDLOCK_SANITIZERS})
   add_compile_definitions(_GLIBCXX_ASSERTIONS)
 endif()
+
+# The objects of components hold both machine code and bitcode. Only the executables that link this target pay for
+# link-time optimization; tests and users of the installed library link the machine code.
+add_library(link_time_optimization INTERFACE)
+if(CMAKE_BUILD_TYPE STREQUAL "Release" AND NOT FIELDLOCK_SANITIZERS)
+  set(link_time_optimization_options -flto=thin -ffat-lto-objects)
+  target_link_options(link_time_optimization INTERFACE ${link_time_optimization_options} -O3)
+endif()

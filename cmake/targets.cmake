@@ -7,6 +7,7 @@ function(add_component name)
   list(FILTER sources EXCLUDE REGEX "/main\\.cc$")
   add_library(fieldlock_${name} STATIC ${sources})
   target_link_libraries(fieldlock_${name} PUBLIC ${ARGN})
+  target_compile_options(fieldlock_${name} PRIVATE ${link_time_optimization_options})
 endfunction()
 
 # Defines the GoogleTest executable NAME from the *_test.cc files in the current directory. ARGN lists its
