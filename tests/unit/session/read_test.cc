@@ -114,9 +114,10 @@ TEST_F(ReadTest, NeverAnswersAReadFromARequestThatBeganBeforeIt) {
 
 TEST_F(ReadTest, SharesTheNextDirstatRequest) {
   const ReadCall call{{}, {directory}, {Groups::dirstat}};
-  start_call(client, call);
+  for (int index = 0; index < 3; ++index) start_call(client, call);
   for (int index = 0; index < 10; ++index) start_call(other_client, call);
-  answer_read(directory);
+  ASSERT_EQ(requests.size(), 3U);
+  for (int index = 0; index < 3; ++index) answer_read(directory);
   EXPECT_EQ(get_last_value(client).attributes.get_groups(), Groups::dirstat);
   EXPECT_TRUE(clients[other_client].get_all<CallResult>().empty());
   answer_read(directory);
@@ -125,7 +126,7 @@ TEST_F(ReadTest, SharesTheNextDirstatRequest) {
 }
 
 TEST_F(ReadTest, AnswersASharedTotalsReadAfterItsFirstCallerTimedOut) {
-  start_call(client, TotalsCall{directory}, 10);
+  for (int index = 0; index < 3; ++index) start_call(client, TotalsCall{directory}, 10);
   start_call(other_client, TotalsCall{directory});
   const ReceivedRequest first = take_request();
   advance_time(200ms);

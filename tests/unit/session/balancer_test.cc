@@ -1,0 +1,35 @@
+#include "unit/session/session_fixture.h"
+
+namespace fieldlock {
+namespace {
+
+class BalancerTest : public SessionFixture {
+ protected:
+  void SetUp() override { connect(client); }
+
+  /// Only server 1 sends frames, and so reports a delay. Returns the redirects of the client.
+  std::vector<Redirect> run_calls(Duration own_delay, Duration peer_delay, Duration duration) {
+    get_context().mesh.set_own_delay(own_delay);
+    get_mesh(ServerId{1}).set_own_delay(peer_delay);
+    for (const TimePoint end_time = get_time() + duration; get_time() < end_time; advance_time(10ms)) {
+      queue_holder_message(first_shard, Announcement{});
+      read_ownership(client, file);
+    }
+    return clients[client].get_all<Redirect>();
+  }
+};
+
+TEST_F(BalancerTest, RedirectsOnceToResponsiveServerWithShorterDelay) {
+  const std::vector<Redirect> redirects = run_calls(1ms, 100us, 900ms);
+  ASSERT_EQ(redirects.size(), 1U);
+  EXPECT_EQ(redirects[0].server, ServerId{1});
+}
+
+TEST_F(BalancerTest, KeepsSessionsAtShortDelay) { EXPECT_TRUE(run_calls(300us, 10us, 1s).empty()); }
+
+TEST_F(BalancerTest, KeepsSessionsIfPeersAreAsBusy) { EXPECT_TRUE(run_calls(2ms, 1900us, 1s).empty()); }
+
+TEST_F(BalancerTest, KeepsNewSession) { EXPECT_TRUE(run_calls(2ms, 100us, 90ms).empty()); }
+
+}  // namespace
+}  // namespace fieldlock
