@@ -54,8 +54,29 @@ AttributeChange make_change(InodeId inode, const struct stat& values, int fields
       /*follow=*/false};
 }
 
-void handle_getattr(const Request& request, fuse_ino_t inode, fuse_file_info* /*info*/) {
-  request.reply_attributes(request.read_attributes(InodeId{inode}));
+void handle_getattr(const Request& request, fuse_ino_t number, fuse_file_info* /*info*/) {
+  const InodeId inode{number};
+  const CallOptions options = request.get_unchecked_options();
+  if (const auto file = request.file_system.open_files.find_file(inode))
+    return request.reply_attributes(file->read_attributes(options));
+  request.call_cluster_async(Stat{inode, Groups::all}, options,
+                             [](const Request& completed, Result<StatReply> reply) {
+                               completed.reply_attributes(check_result(std::move(reply)).attributes);
+                             });
+}
+
+/// Returns the attributes after `change`.
+Attributes apply_change(const Request& request, InodeId inode, const AttributeChange& change) {
+  FileSystem& file_system = request.file_system;
+  const auto file = std::holds_alternative<SetSize>(change) ? file_system.open_files.acquire_file(inode)
+                                                            : file_system.open_files.find_file(inode);
+  const CallOptions options = request.get_caller_options();
+  if (file) {
+    file->change_attributes(change, options);
+    return file->read_attributes(options);
+  }
+  std::visit([&](const auto& call) { check_result(file_system.client.call(call, options)); }, change);
+  return check_result(file_system.client.stat(inode, Groups::simple, options)).attributes;
 }
 
 void handle_setattr(const Request& request, fuse_ino_t number, struct stat* values, int fields,
@@ -65,15 +86,12 @@ void handle_setattr(const Request& request, fuse_ino_t number, struct stat* valu
   const bool is_open_for_writing = info != nullptr && (fields & FUSE_SET_ATTR_SIZE) != 0 &&
                                    file_system.file_handles.get_handle(info->fh).is_writable;
   const AttributeChange change = make_change(inode, *values, fields, is_open_for_writing);
-  const auto file = std::holds_alternative<SetSize>(change) ? file_system.open_files.acquire_file(inode)
-                                                            : file_system.open_files.find_file(inode);
-  const CallOptions options = request.get_caller_options();
-  if (file) {
-    file->change_attributes(change, options);
-    return request.reply_attributes(file->read_attributes(options));
+  try {
+    request.reply_attributes(apply_change(request, inode, change));
+  } catch (const std::system_error& error) {
+    // EAGAIN promises that nothing happened, but the call that timed out may have followed the change.
+    throw_errno(error.code().value() == EAGAIN ? ETIMEDOUT : error.code().value());
   }
-  std::visit([&](const auto& call) { check_result(file_system.client.call(call, options)); }, change);
-  request.reply_attributes(check_result(file_system.client.stat(inode, Groups::simple, options)).attributes);
 }
 
 void handle_access(const Request& request, fuse_ino_t inode, int mask) {
@@ -103,6 +121,7 @@ void handle_getxattr(const Request& request, fuse_ino_t inode, const char* name,
     fuse_reply_err(request.handle, ENODATA);
     return;
   }
+  RequestLoop::prepare_to_block();
   const auto* total = std::ranges::find(total_xattrs, name, &TotalXattr::name);
   if (total == total_xattrs.end())
     return reply_xattr_bytes(request, request.call_cluster(GetXattr{InodeId{inode}, name}).value, max_bytes);
@@ -145,14 +164,14 @@ void handle_removexattr(const Request& request, fuse_ino_t inode, const char* na
 }  // namespace
 
 void add_attribute_operations(fuse_lowlevel_ops& operations) {
-  operations.getattr = dispatch_request<handle_getattr>;
-  operations.setattr = dispatch_request<handle_setattr>;
-  operations.access = dispatch_request<handle_access>;
-  operations.statfs = dispatch_request<handle_statfs>;
-  operations.getxattr = dispatch_request<handle_getxattr>;
-  operations.listxattr = dispatch_request<handle_listxattr>;
-  operations.setxattr = dispatch_request<handle_setxattr>;
-  operations.removexattr = dispatch_request<handle_removexattr>;
+  operations.getattr = dispatch_nonblocking<handle_getattr>;
+  operations.setattr = dispatch_blocking<handle_setattr>;
+  operations.access = dispatch_blocking<handle_access>;
+  operations.statfs = dispatch_blocking<handle_statfs>;
+  operations.getxattr = dispatch_nonblocking<handle_getxattr>;
+  operations.listxattr = dispatch_blocking<handle_listxattr>;
+  operations.setxattr = dispatch_blocking<handle_setxattr>;
+  operations.removexattr = dispatch_blocking<handle_removexattr>;
 }
 
 }  // namespace fieldlock::mount

@@ -25,7 +25,7 @@ OpenFile& get_file(const Request& request, const fuse_file_info& info) {
 }
 
 /// `entry` is null for an open request. Without keep_cache, the kernel drops the file's pages at each open.
-void reply_open_file(const Request& request, OpenFileTable::Reference file, fuse_file_info& info,
+void reply_open_file(const Request& request, OpenFileTable::Reference file, fuse_file_info info,
                      const fuse_entry_param* entry) {
   HandleTable<FileHandle>& handles = request.file_system.file_handles;
   const bool is_writable = (get_access_mask(info.flags) & write_access) != 0;
@@ -44,13 +44,21 @@ void handle_open(const Request& request, fuse_ino_t inode, fuse_file_info* info)
   reply_open_file(request, std::move(file), *info, nullptr);
 }
 
+/// The arguments of a create request, which outlive libfuse's buffer.
+struct Creation {
+  Create call;
+  CallOptions options;
+  fuse_file_info info;
+};
+
 /// Opens a name that another client created after the kernel's lookup. ESTALE makes the kernel resolve the
 /// path again.
-void open_raced_name(const Request& request, InodeId directory, const char* name, fuse_file_info& info) {
+void open_raced_name(const Request& request, const Creation& creation) {
+  RequestLoop::prepare_to_block();
   FileSystem& file_system = request.file_system;
-  const CallOptions options = request.get_caller_options();
+  const auto& [call, options, info] = creation;
   const Result<StatReply> found =
-      file_system.client.call(Stat{{directory, name}, Groups::none, /*follow=*/false}, options);
+      file_system.client.call(Stat{call.location, Groups::none, /*follow=*/false}, options);
   if (has_status(found, Status::not_found) || check_result(found).attributes.type != FileType::file)
     throw_errno(ESTALE);
   const InodeId inode = found->attributes.inode;
@@ -61,20 +69,24 @@ void open_raced_name(const Request& request, InodeId directory, const char* name
   reply_open_file(request, std::move(file), info, &entry);
 }
 
+void open_created_file(const Request& request, const Creation& creation, const Result<InodeReply>& created) {
+  if (has_status(created, Status::exists) && (creation.info.flags & O_EXCL) == 0)
+    return open_raced_name(request, creation);
+  const Attributes attributes =
+      request.make_new_attributes(check_result(created).inode, FileType::file, creation.call.mode);
+  auto file = request.file_system.open_files.acquire_file(attributes.inode);
+  file->open_created(creation.options, attributes);
+  const fuse_entry_param entry = make_entry(attributes);
+  reply_open_file(request, std::move(file), creation.info, &entry);
+}
+
 void handle_create(const Request& request, fuse_ino_t directory, const char* name, mode_t mode,
                    fuse_file_info* info) {
-  FileSystem& file_system = request.file_system;
-  const CallOptions options = request.get_caller_options();
-  const Result<InodeReply> created =
-      file_system.client.call(Create{{InodeId{directory}, name}, mode}, options);
-  if (has_status(created, Status::exists) && (info->flags & O_EXCL) == 0)
-    return open_raced_name(request, InodeId{directory}, name, *info);
-  const Attributes attributes =
-      request.make_new_attributes(check_result(created).inode, FileType::file, mode);
-  auto file = file_system.open_files.acquire_file(attributes.inode);
-  file->open_created(options, attributes);
-  const fuse_entry_param entry = make_entry(attributes);
-  reply_open_file(request, std::move(file), *info, &entry);
+  const Creation creation{{{InodeId{directory}, name}, mode}, request.get_caller_options(), *info};
+  request.call_cluster_async(creation.call, creation.options,
+                             [creation](const Request& completed, const Result<InodeReply>& created) {
+                               open_created_file(completed, creation, created);
+                             });
 }
 
 void handle_read(const Request& request, fuse_ino_t /*inode*/, std::size_t max_bytes, off_t offset,
@@ -127,16 +139,16 @@ void handle_flock(const Request& request, fuse_ino_t /*inode*/, fuse_file_info* 
 }  // namespace
 
 void add_file_operations(fuse_lowlevel_ops& operations) {
-  operations.open = dispatch_request<handle_open>;
-  operations.create = dispatch_request<handle_create>;
-  operations.read = dispatch_request<handle_read>;
-  operations.write = dispatch_request<handle_write>;
-  operations.flush = dispatch_request<handle_flush>;
-  operations.fsync = dispatch_request<handle_fsync>;
-  operations.release = dispatch_request<handle_release>;
-  operations.getlk = dispatch_request<handle_getlk>;
-  operations.setlk = dispatch_request<handle_setlk>;
-  operations.flock = dispatch_request<handle_flock>;
+  operations.open = dispatch_blocking<handle_open>;
+  operations.create = dispatch_nonblocking<handle_create>;
+  operations.read = dispatch_blocking<handle_read>;
+  operations.write = dispatch_blocking<handle_write>;
+  operations.flush = dispatch_nonblocking<handle_flush>;
+  operations.fsync = dispatch_blocking<handle_fsync>;
+  operations.release = dispatch_nonblocking<handle_release>;
+  operations.getlk = dispatch_nonblocking<handle_getlk>;
+  operations.setlk = dispatch_nonblocking<handle_setlk>;
+  operations.flock = dispatch_nonblocking<handle_flock>;
 }
 
 }  // namespace fieldlock::mount

@@ -5,6 +5,7 @@
 
 #include "base/clock.h"
 #include "protocol/permissions.h"
+#include "protocol/type_bits.h"
 
 namespace fieldlock::mount {
 namespace {
@@ -72,22 +73,6 @@ CallOptions Request::get_caller_options() const {
   return options;
 }
 
-Attributes Request::read_attributes(InodeId inode) const {
-  const CallOptions options = get_unchecked_options();
-  if (const auto file = file_system.open_files.find_file(inode)) return file->read_attributes(options);
-  return check_result(file_system.client.stat(inode, Groups::all, options)).attributes;
-}
-
-std::optional<Attributes> Request::look_up_name(InodeId directory, const char* name) const {
-  const CallOptions options = get_caller_options();
-  Result<StatReply> reply =
-      file_system.client.call(Stat{{directory, name}, Groups::simple, /*follow=*/false}, options);
-  if (has_status(reply, Status::not_found) || has_status(reply, Status::stale)) return std::nullopt;
-  const Attributes attributes = check_result(std::move(reply)).attributes;
-  const auto file = file_system.open_files.find_file(attributes.inode);
-  return file ? file->read_attributes(options) : attributes;
-}
-
 Attributes Request::make_new_attributes(InodeId inode, FileType type, std::uint32_t mode) const {
   const Credentials caller = get_unchecked_options().credentials;
   const std::int64_t time_ns = read_wall_time_ns();
@@ -111,11 +96,6 @@ void Request::reply_attributes(const Attributes& attributes) const {
 
 fuse_entry_param make_entry(const Attributes& attributes) {
   return {.ino = std::to_underlying(attributes.inode), .attr = convert_attributes(attributes)};
-}
-
-mode_t get_type_bits(FileType type) {
-  if (type == FileType::directory) return S_IFDIR;
-  return type == FileType::symlink ? S_IFLNK : S_IFREG;
 }
 
 }  // namespace fieldlock::mount

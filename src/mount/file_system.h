@@ -12,6 +12,7 @@
 #include "mount/handle_table.h"
 #include "mount/open_file_table.h"
 #include "mount/reclaimer.h"
+#include "mount/request_loop.h"
 
 namespace fieldlock::mount {
 
@@ -36,6 +37,7 @@ struct FileSystem {
         call_timeout(timeout),
         reclaimer(std::move(reclaimer_session), store) {}
 
+  RequestLoop loop;
   Client client;
   const ContentStore store;
   const std::chrono::milliseconds call_timeout;
@@ -61,11 +63,30 @@ struct Request {
     return check_result(file_system.client.call(std::move(call), get_caller_options()));
   }
 
-  /// Includes this mount's unpublished writes and its open files without a name.
-  [[nodiscard]] Attributes read_attributes(InodeId inode) const;
-  /// Omits a directory's statistics, which need a gather: the kernel asks again before it reports them.
-  /// Returns nothing for an absent name, which precedes every create and is too frequent for an exception.
-  [[nodiscard]] std::optional<Attributes> look_up_name(InodeId directory, const char* name) const;
+  /// Frees this thread during the call, and continues the request with the nonblocking
+  /// `handler(const Request&, Result<Reply>)`.
+  template <class Call, class Handler>
+  void call_cluster_async(Call call, const CallOptions& options, Handler handler) const {
+    file_system.loop.suspend_request();
+    // A reply wakes the caller, which takes too long for the client's one I/O thread.
+    auto callback = [*this, handler = std::move(handler)](Result<typename Call::Reply> result) mutable {
+      file_system.loop.complete_request(
+          [*this, handler = std::move(handler), result = std::move(result)]() mutable {
+            run_handler(handler, std::move(result));
+          });
+    };
+    file_system.client.call_async(std::move(call), options, std::move(callback));
+  }
+
+  template <class Handler, class... Arguments>
+  void run_handler(Handler&& handler, Arguments&&... arguments) const {
+    try {
+      std::forward<Handler>(handler)(*this, std::forward<Arguments>(arguments)...);
+    } catch (const std::system_error& error) {
+      fuse_reply_err(handle, error.code().value());
+    }
+  }
+
   /// Returns the attributes of an inode that this request has created, without a further call. The kernel
   /// reports none of them, so the gid and the times need not be exact.
   [[nodiscard]] Attributes make_new_attributes(InodeId inode, FileType type, std::uint32_t mode) const;
@@ -77,16 +98,19 @@ struct Request {
 
 /// The timeouts are zero, so the kernel caches neither the name nor the attributes.
 [[nodiscard]] fuse_entry_param make_entry(const Attributes& attributes);
-[[nodiscard]] mode_t get_type_bits(FileType type);
 
-/// Adapts `handler(const Request&, arguments...)` to a member of fuse_lowlevel_ops.
+/// Adapts `handler(const Request&, arguments...)` to a member of fuse_lowlevel_ops. The handler must call
+/// RequestLoop::prepare_to_block before it blocks.
 template <auto Handler, class... Arguments>
-void dispatch_request(fuse_req_t handle, Arguments... arguments) {
-  try {
-    Handler(Request{handle, *static_cast<FileSystem*>(fuse_req_userdata(handle))}, arguments...);
-  } catch (const std::system_error& error) {
-    fuse_reply_err(handle, error.code().value());
-  }
+void dispatch_nonblocking(fuse_req_t handle, Arguments... arguments) {
+  Request{handle, *static_cast<FileSystem*>(fuse_req_userdata(handle))}.run_handler(Handler, arguments...);
+}
+
+/// The same for a handler that may block at any point.
+template <auto Handler, class... Arguments>
+void dispatch_blocking(fuse_req_t handle, Arguments... arguments) {
+  RequestLoop::prepare_to_block();
+  dispatch_nonblocking<Handler>(handle, arguments...);
 }
 
 void add_name_operations(fuse_lowlevel_ops& operations);

@@ -5,19 +5,14 @@
 #include <unistd.h>
 
 #include <array>
-#include <condition_variable>
 #include <csignal>
 #include <memory>
-#include <thread>
 
 #include "config/files.h"
 #include "mount/file_system.h"
 
 namespace fieldlock::mount {
 namespace {
-
-/// Each request in progress takes one thread, and a write can wait for a whole lease.
-constexpr unsigned max_thread_count = 1024;
 
 /// libfuse sends the reply to INIT from the thread that ran negotiate_features.
 thread_local bool should_add_parallel_lookups = false;
@@ -54,35 +49,14 @@ OrError<> check_mount_point(const std::filesystem::path& path) {
   return make_file_failure("mount on", path);
 }
 
-/// libfuse's loop ends only when a signal interrupts its own thread's wait, but another thread may take the
-/// signal, or it may arrive just before that wait. The returned thread repeats it to the caller's thread.
-std::jthread start_exit_signal_repeater(fuse_session* session) {
-  return std::jthread{[session, loop_thread = pthread_self()](const std::stop_token& stop_token) {
-    std::mutex mutex;
-    std::unique_lock lock{mutex};
-    std::condition_variable_any stop_condition;
-    while (!stop_condition.wait_for(lock, stop_token, std::chrono::milliseconds{200},
-                                    [&] { return stop_token.stop_requested(); })) {
-      if (fuse_session_exited(session) != 0) pthread_kill(loop_thread, SIGINT);
-    }
-  }};
-}
-
-OrError<> serve_session(fuse_session* session, const std::filesystem::path& mount_point) {
+OrError<> serve_session(fuse_session* session, RequestLoop& loop, const std::filesystem::path& mount_point) {
   if (fuse_session_mount(session, mount_point.c_str()) != 0)
     return make_failure("cannot mount on {}", mount_point.string());
   const std::unique_ptr<fuse_session, void (*)(fuse_session*)> mounted{session, fuse_session_unmount};
   const fuse_custom_io io{.writev = write_reply, .read = read_request};
   if (fuse_session_custom_io(session, &io, fuse_session_fd(session)) != 0)
     return make_failure("cannot set the I/O functions of the FUSE session");
-  const std::unique_ptr<fuse_loop_config, void (*)(fuse_loop_config*)> config{fuse_loop_cfg_create(),
-                                                                              fuse_loop_cfg_destroy};
-  fuse_loop_cfg_set_max_threads(config.get(), max_thread_count);
-  const std::jthread repeater = start_exit_signal_repeater(session);
-  // A positive result is the number of the signal that ended the loop.
-  const int result = fuse_session_loop_mt(session, config.get());
-  if (result < 0) return make_failure("cannot read /dev/fuse: {}", describe_errno(-result));
-  return {};
+  return loop.serve_session(session);
 }
 
 OrError<> serve_file_system(FileSystem& file_system, const std::filesystem::path& mount_point) {
@@ -106,7 +80,7 @@ OrError<> serve_file_system(FileSystem& file_system, const std::filesystem::path
   // A shell starts a background job with SIGINT ignored, and libfuse replaces only a default action.
   std::signal(SIGINT, SIG_DFL);
   if (fuse_set_signal_handlers(session.get()) != 0) return make_failure("cannot handle signals");
-  OrError<> result = serve_session(session.get(), mount_point);
+  OrError<> result = serve_session(session.get(), file_system.loop, mount_point);
   fuse_remove_signal_handlers(session.get());
   return result;
 }

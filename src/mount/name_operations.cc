@@ -6,6 +6,7 @@
 
 #include "mount/file_system.h"
 #include "protocol/permissions.h"
+#include "protocol/type_bits.h"
 
 namespace fieldlock::mount {
 namespace {
@@ -25,10 +26,25 @@ void remove_name(const Request& request, const Location& location, Call call) {
   request.reply_ok();
 }
 
+/// The kernel takes a file's size from its entry, so that must include this mount's unpublished writes.
+Attributes include_open_file(const Request& request, const Attributes& attributes) {
+  const auto file = request.file_system.open_files.find_file(attributes.inode);
+  return file ? file->read_attributes(request.get_unchecked_options()) : attributes;
+}
+
+void reply_to_lookup(const Request& request, Result<StatReply> reply) {
+  // An absent name precedes every create, which is too frequent for an exception.
+  if (has_status(reply, Status::not_found) || has_status(reply, Status::stale)) {
+    fuse_reply_err(request.handle, ENOENT);
+    return;
+  }
+  request.reply_entry(include_open_file(request, check_result(std::move(reply)).attributes));
+}
+
+// It omits a directory's statistics, which need a gather: the kernel asks again before it reports them.
 void handle_lookup(const Request& request, fuse_ino_t directory, const char* name) {
-  if (const auto attributes = request.look_up_name(InodeId{directory}, name))
-    return request.reply_entry(*attributes);
-  fuse_reply_err(request.handle, ENOENT);
+  request.call_cluster_async(Stat{make_location(directory, name), Groups::simple, /*follow=*/false},
+                             request.get_caller_options(), reply_to_lookup);
 }
 
 void handle_mknod(const Request& request, fuse_ino_t directory, const char* name, mode_t mode,
@@ -58,7 +74,9 @@ void handle_readlink(const Request& request, fuse_ino_t inode) {
 
 void handle_link(const Request& request, fuse_ino_t inode, fuse_ino_t directory, const char* name) {
   // Reading first keeps a failed read from reporting an applied link as failed.
-  Attributes attributes = request.read_attributes(InodeId{inode});
+  const Result<StatReply> reply =
+      request.file_system.client.stat(InodeId{inode}, Groups::simple, request.get_unchecked_options());
+  Attributes attributes = include_open_file(request, check_result(reply).attributes);
   request.call_cluster(Link{InodeId{inode}, make_location(directory, name)});
   ++attributes.link->link_count;
   request.reply_entry(attributes);
@@ -119,18 +137,18 @@ void handle_releasedir(const Request& request, fuse_ino_t /*directory*/, fuse_fi
 
 // There is no fsyncdir, which the kernel treats as success: every acknowledged change is durable.
 void add_name_operations(fuse_lowlevel_ops& operations) {
-  operations.lookup = dispatch_request<handle_lookup>;
-  operations.mknod = dispatch_request<handle_mknod>;
-  operations.mkdir = dispatch_request<handle_mkdir>;
-  operations.symlink = dispatch_request<handle_symlink>;
-  operations.readlink = dispatch_request<handle_readlink>;
-  operations.link = dispatch_request<handle_link>;
-  operations.unlink = dispatch_request<handle_unlink>;
-  operations.rmdir = dispatch_request<handle_rmdir>;
-  operations.rename = dispatch_request<handle_rename>;
-  operations.opendir = dispatch_request<handle_opendir>;
-  operations.readdir = dispatch_request<handle_readdir>;
-  operations.releasedir = dispatch_request<handle_releasedir>;
+  operations.lookup = dispatch_nonblocking<handle_lookup>;
+  operations.mknod = dispatch_blocking<handle_mknod>;
+  operations.mkdir = dispatch_blocking<handle_mkdir>;
+  operations.symlink = dispatch_blocking<handle_symlink>;
+  operations.readlink = dispatch_blocking<handle_readlink>;
+  operations.link = dispatch_blocking<handle_link>;
+  operations.unlink = dispatch_blocking<handle_unlink>;
+  operations.rmdir = dispatch_blocking<handle_rmdir>;
+  operations.rename = dispatch_blocking<handle_rename>;
+  operations.opendir = dispatch_blocking<handle_opendir>;
+  operations.readdir = dispatch_blocking<handle_readdir>;
+  operations.releasedir = dispatch_blocking<handle_releasedir>;
 }
 
 }  // namespace fieldlock::mount

@@ -7,6 +7,7 @@
 #include "base/clock.h"
 #include "base/overloaded.h"
 #include "mount/errors.h"
+#include "mount/request_loop.h"
 #include "protocol/permissions.h"
 
 namespace fieldlock::mount {
@@ -24,8 +25,13 @@ void apply_time_update(std::int64_t& time_ns, const TimeUpdate& update) {
 
 }  // namespace
 
+OpenFile::~OpenFile() {
+  // On a network file system, closing the contents waits for its server.
+  if (contents_.is_open()) RequestLoop::prepare_to_block();
+}
+
 void OpenFile::open_existing(const CallOptions& options, std::uint32_t access_mask) {
-  const std::scoped_lock lock{mutex_};
+  const auto lock = lock_for_blocking();
   // On a network file system, opening the contents again revalidates its cache.
   if (contents_.is_open()) std::ignore = store_.open_file(inode_);
   refresh_attributes(options);
@@ -35,13 +41,14 @@ void OpenFile::open_existing(const CallOptions& options, std::uint32_t access_ma
 }
 
 void OpenFile::open_created(const CallOptions& options, const Attributes& attributes) {
-  const std::scoped_lock lock{mutex_};
+  std::unique_lock lock{mutex_, std::try_to_lock};
+  if (!lock) lock = lock_for_blocking();
   if (!attributes_) attributes_ = attributes;
   writer_options_ = options;
 }
 
 std::size_t OpenFile::read_bytes(std::span<char> buffer, std::uint64_t offset) {
-  std::unique_lock lock{mutex_};
+  auto lock = lock_for_blocking();
   open_contents(/*should_create=*/false);
   const std::uint64_t size = is_dirty_ ? contents_.get_length() : attributes_->size->size;
   const std::uint64_t written_size = is_dirty_ ? size : attributes_->size->written_size;
@@ -65,7 +72,7 @@ std::size_t OpenFile::read_bytes(std::span<char> buffer, std::uint64_t offset) {
 }
 
 std::size_t OpenFile::write_bytes(std::span<const char> bytes, std::optional<std::uint64_t> offset) {
-  const std::scoped_lock lock{mutex_};
+  const auto lock = lock_for_blocking();
   if (!writer_options_) throw_errno(EBADF);
   open_contents(/*should_create=*/true);
   if (!is_dirty_) begin_writing(*writer_options_);
@@ -75,12 +82,13 @@ std::size_t OpenFile::write_bytes(std::span<const char> bytes, std::optional<std
 }
 
 void OpenFile::flush_writes() {
-  const std::scoped_lock lock{mutex_};
+  if (!is_dirty_) return;
+  const auto lock = lock_for_blocking();
   publish_writes();
 }
 
 void OpenFile::sync_writes() {
-  const std::scoped_lock lock{mutex_};
+  const auto lock = lock_for_blocking();
   if (contents_.is_open()) {
     check_call(::fdatasync(contents_.get_descriptor()));
     if (!is_name_synced_ && attributes_->link->link_count != 0) store_.sync_name(inode_);
@@ -90,13 +98,13 @@ void OpenFile::sync_writes() {
 }
 
 Attributes OpenFile::read_attributes(const CallOptions& options) {
-  const std::scoped_lock lock{mutex_};
+  const auto lock = lock_for_blocking();
   refresh_attributes(options);
   return *attributes_;
 }
 
 void OpenFile::change_attributes(const AttributeChange& change, const CallOptions& options) {
-  const std::scoped_lock lock{mutex_};
+  const auto lock = lock_for_blocking();
   publish_writes();
   const auto* set_size = std::get_if<SetSize>(&change);
   if (set_size != nullptr) open_contents(/*should_create=*/false);
@@ -114,6 +122,11 @@ void OpenFile::change_attributes(const AttributeChange& change, const CallOption
   // A mount that is writing will publish the length of the contents, so that must be the new size.
   if (set_size != nullptr && contents_.is_open() && !try_repair_contents(options))
     contents_.set_length(set_size->size);
+}
+
+std::unique_lock<std::mutex> OpenFile::lock_for_blocking() {
+  RequestLoop::prepare_to_block();
+  return std::unique_lock{mutex_};
 }
 
 void OpenFile::refresh_attributes(const CallOptions& options) {

@@ -19,11 +19,15 @@ using AttributeChange = std::variant<SetSize, Chown, Chmod, SetTimes>;
 /// The cluster's size is the file's size, and bytes beyond its written size are zeros. Writes go to the
 /// content file; publishing makes its length both sizes and sets the mtime. Every read or change of
 /// attributes publishes first, so a late publication cannot undo a utimes or a chmod. Once the inode is gone,
-/// its attributes continue here. Methods are thread-safe and throw std::system_error.
+/// its attributes continue here. Methods are thread-safe, throw std::system_error, and call
+/// RequestLoop::prepare_to_block where they need it.
 class OpenFile {
  public:
   OpenFile(InodeId inode, Client& client, const ContentStore& store)
       : inode_(inode), client_(client), store_(store) {}
+  OpenFile(const OpenFile&) = delete;
+  OpenFile& operator=(const OpenFile&) = delete;
+  ~OpenFile();
 
   /// Checks `access_mask` against the current permissions, and opens the contents.
   void open_existing(const CallOptions& options, std::uint32_t access_mask);
@@ -45,6 +49,8 @@ class OpenFile {
   [[nodiscard]] bool is_unlinked() const { return is_unlinked_; }
 
  private:
+  [[nodiscard]] std::unique_lock<std::mutex> lock_for_blocking();
+
   // These need `mutex_`.
   void refresh_attributes(const CallOptions& options);
   void open_contents(bool should_create);
@@ -67,7 +73,7 @@ class OpenFile {
   std::optional<Attributes> attributes_;       ///< The latest that this mount has seen.
   std::optional<CallOptions> writer_options_;  ///< Of the latest caller that opened the file for writing.
   ContentFile contents_;                       ///< Never replaced once it is open.
-  bool is_dirty_ = false;
+  std::atomic<bool> is_dirty_ = false;         ///< Changes only under `mutex_`.
   bool is_name_synced_ = false;
 };
 

@@ -1,5 +1,7 @@
 #include "mount/open_file_table.h"
 
+#include "mount/request_loop.h"
+
 namespace fieldlock::mount {
 
 auto OpenFileTable::acquire_file(InodeId inode) -> Reference {
@@ -28,7 +30,9 @@ void OpenFileTable::release_file(InodeId inode, OpenFile& file) {
   auto node = entries_.extract(position);
   lock.unlock();
   node = {};
-  if (is_unlinked) reclaimer_.reclaim_if_removed(inode);
+  if (!is_unlinked) return;
+  RequestLoop::prepare_to_block();
+  reclaimer_.reclaim_if_removed(inode);
 }
 
 }  // namespace fieldlock::mount

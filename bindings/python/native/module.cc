@@ -3,11 +3,9 @@
 #include <pthread.h>
 #include <pybind11/pybind11.h>
 #include <pybind11/stl.h>
-#include <sys/stat.h>
-
-#include <array>
 
 #include "base/overloaded.h"
+#include "protocol/type_bits.h"
 #include "session.h"
 
 namespace py = pybind11;
@@ -138,15 +136,13 @@ std::int64_t get_ctime_ns(const Attributes& stat) {
 
 void define_stat_result(py::module_& module) {
   using Self = const Attributes&;
-  static constexpr std::array<std::uint32_t, 3> type_bits{S_IFREG, S_IFDIR, S_IFLNK};
   py::class_<Attributes>{module, "StatResult", "The field groups of an inode that a call requested."}
       .def("is_file", [](Self stat) { return stat.type == FileType::file; })
       .def("is_dir", [](Self stat) { return stat.type == FileType::directory; })
       .def("is_symlink", [](Self stat) { return stat.type == FileType::symlink; })
       .def_property_readonly("st_ino", [](Self stat) { return std::to_underlying(stat.inode); })
-      .def_property_readonly(
-          "st_mode",
-          [](Self stat) { return type_bits.at(std::to_underlying(stat.type)) | get_ownership(stat).mode; })
+      .def_property_readonly("st_mode",
+                             [](Self stat) { return get_type_bits(stat.type) | get_ownership(stat).mode; })
       .def_property_readonly("st_uid", [](Self stat) { return get_ownership(stat).uid; })
       .def_property_readonly("st_gid", [](Self stat) { return get_ownership(stat).gid; })
       .def_property_readonly("st_nlink", [](Self stat) { return get_group(stat.link, "LINK").link_count; })

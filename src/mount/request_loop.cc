@@ -1,0 +1,202 @@
+#include "mount/request_loop.h"
+
+#include <fcntl.h>
+#include <poll.h>
+#include <pthread.h>
+#include <sys/eventfd.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+#include <cstdlib>
+#include <utility>
+
+#include "base/thread_placement.h"
+
+namespace fieldlock::mount {
+namespace {
+
+/// Each blocked request takes one thread, and a write can wait for a whole lease.
+constexpr std::size_t max_thread_count = 1024;
+/// A reader adds another after this many requests without an empty queue.
+constexpr int backlog_request_count = 4;
+constexpr Duration completion_poll_interval = 1ms;
+constexpr useconds_t exit_check_interval_us = 100'000;
+
+/// Not null while this thread is a reader.
+thread_local RequestLoop* reading_loop = nullptr;
+
+}  // namespace
+
+// Polling saves a wake-up per request, but on a small machine it would take the core of the caller.
+RequestLoop::RequestLoop()
+    : max_reader_count_(std::clamp<std::size_t>(get_usable_core_count() / 4, 2, 4)),
+      spin_duration_(get_usable_core_count() >= 8 ? 200us : 0us) {}
+
+OrError<> RequestLoop::serve_session(fuse_session* session) {
+  session_ = session;
+  wake_event_ = Descriptor{::eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)};
+  if (!wake_event_.is_open() || ::fcntl(fuse_session_fd(session), F_SETFL, O_NONBLOCK) != 0)
+    return make_failure("cannot prepare to poll /dev/fuse: {}", describe_errno());
+  // libfuse's signal handler only sets a flag. The loop also repeats a failed start of a thread.
+  while (fuse_session_exited(session_) == 0) {
+    if (reader_count_ == 0) add_reader();
+    ::usleep(exit_check_interval_us);
+  }
+  stop_threads();
+  while (suspended_request_count_ != 0) {
+    if (!try_run_completion()) std::this_thread::sleep_for(completion_poll_interval);
+  }
+  if (read_error_number_ == 0) return {};
+  return make_failure("cannot read /dev/fuse: {}", describe_errno(read_error_number_));
+}
+
+void RequestLoop::prepare_to_block() {
+  RequestLoop* loop = std::exchange(reading_loop, nullptr);
+  if (loop == nullptr) return;
+  std::unique_lock lock{loop->mutex_};
+  if (--loop->reader_count_ == 0) loop->activate_thread(std::move(lock));
+}
+
+void RequestLoop::complete_request(Completion completion) {
+  if (reading_loop == this) return run_completion(completion);
+  std::unique_lock lock{mutex_};
+  completions_.push_back(std::move(completion));
+  has_completions_ = true;
+  const bool needs_wake = std::exchange(needs_wake_, false);
+  lock.unlock();
+  if (needs_wake) ::eventfd_write(wake_event_.get(), 1);
+}
+
+void RequestLoop::run_thread() {
+  pthread_setname_np(pthread_self(), "fieldlock-fuse");
+  fuse_buf buffer{};
+  std::unique_lock lock{mutex_};
+  while (true) {
+    activation_condition_.wait(lock, [&] { return activation_count_ != 0 || is_stopped_; });
+    if (is_stopped_) break;
+    --activation_count_;
+    lock.unlock();
+    run_reader(buffer);
+    lock.lock();
+    ++idle_thread_count_;
+  }
+  std::free(buffer.mem);  // NOLINT(cppcoreguidelines-no-malloc): libfuse allocated it.
+}
+
+void RequestLoop::run_reader(fuse_buf& buffer) {
+  reading_loop = this;
+  int consecutive_request_count = 0;
+  TimePoint last_request_time = BootClock::now();
+  while (fuse_session_exited(session_) == 0) {
+    if (try_run_completion() || try_serve_request(buffer)) {
+      if (reading_loop == nullptr && !try_resume_reading()) break;
+      consecutive_request_count = (consecutive_request_count + 1) % backlog_request_count;
+      if (consecutive_request_count == 0) add_reader();
+      last_request_time = BootClock::now();
+      continue;
+    }
+    consecutive_request_count = 0;
+    // The spin has no yield: beside busy processes, that would delay each request by a time slice.
+    if (BootClock::now() - last_request_time < spin_duration_) continue;
+    if (try_remove_reader()) break;
+    wait_for_input();
+  }
+  reading_loop = nullptr;
+}
+
+void RequestLoop::run_completion(Completion& completion) {
+  completion();
+  --suspended_request_count_;
+}
+
+bool RequestLoop::try_run_completion() {
+  if (!has_completions_) return false;
+  std::unique_lock lock{mutex_};
+  if (completions_.empty()) return false;
+  Completion completion = std::move(completions_.front());
+  completions_.pop_front();
+  has_completions_ = !completions_.empty();
+  lock.unlock();
+  run_completion(completion);
+  return true;
+}
+
+bool RequestLoop::try_serve_request(fuse_buf& buffer) {
+  const int result = fuse_session_receive_buf(session_, &buffer);
+  if (result > 0) {
+    fuse_session_process_buf(session_, &buffer);
+  } else if (result != -EAGAIN && result != -EINTR) {
+    if (result != 0) read_error_number_ = -result;
+    fuse_session_exit(session_);
+  }
+  return result > 0;
+}
+
+bool RequestLoop::try_resume_reading() {
+  const std::scoped_lock lock{mutex_};
+  if (reader_count_ >= max_reader_count_) return false;
+  ++reader_count_;
+  reading_loop = this;
+  return true;
+}
+
+bool RequestLoop::try_remove_reader() {
+  const std::scoped_lock lock{mutex_};
+  if (reader_count_ == 1) return false;
+  --reader_count_;
+  return true;
+}
+
+void RequestLoop::add_reader() {
+  if (reader_count_ >= max_reader_count_) return;
+  std::unique_lock lock{mutex_};
+  if (reader_count_ < max_reader_count_) activate_thread(std::move(lock));
+}
+
+void RequestLoop::wait_for_input() {
+  {
+    const std::scoped_lock lock{mutex_};
+    if (has_completions_ || is_stopped_ || reader_count_ > 1) return;
+    needs_wake_ = true;
+  }
+  std::array descriptors{pollfd{.fd = wake_event_.get(), .events = POLLIN},
+                         pollfd{.fd = fuse_session_fd(session_), .events = POLLIN}};
+  ::poll(descriptors.data(), descriptors.size(), /*timeout=*/-1);
+  const std::scoped_lock lock{mutex_};
+  needs_wake_ = false;
+  eventfd_t count = 0;
+  if (descriptors[0].revents != 0) ::eventfd_read(wake_event_.get(), &count);
+}
+
+void RequestLoop::stop_threads() {
+  {
+    const std::scoped_lock lock{mutex_};
+    is_stopped_ = true;
+  }
+  activation_condition_.notify_all();
+  ::eventfd_write(wake_event_.get(), 1);
+  threads_.clear();
+}
+
+// Without a further thread, the next one that finishes its request becomes the reader.
+void RequestLoop::activate_thread(std::unique_lock<std::mutex> lock) {
+  if (is_stopped_) return;
+  if (idle_thread_count_ != 0) {
+    --idle_thread_count_;
+  } else {
+    if (threads_.size() == max_thread_count) return;
+    try {
+      threads_.emplace_back([this] { run_thread(); });
+    } catch (const std::system_error& error) {
+      fmt::print(stderr, "fieldlock: cannot start a thread: {}\n", error.what());
+      return;
+    }
+  }
+  ++activation_count_;
+  ++reader_count_;
+  lock.unlock();
+  activation_condition_.notify_one();
+}
+
+}  // namespace fieldlock::mount

@@ -1,0 +1,84 @@
+#pragma once
+
+#include <fuse3/fuse_lowlevel.h>
+
+#include <atomic>
+#include <condition_variable>
+#include <cstddef>
+#include <deque>
+#include <functional>
+#include <mutex>
+#include <thread>
+#include <vector>
+
+#include "base/clock.h"
+#include "net/descriptor.h"
+#include "net/or_error.h"
+
+namespace fieldlock::mount {
+
+/// The threads that serve a FUSE session. Thread-safe.
+///
+/// The kernel wakes a sleeping reader of /dev/fuse under the lock of its one input queue, which limits the
+/// request rate. So readers never sleep there under load: their count grows with the backlog, and a surplus
+/// reader returns to a pool. A reader that is about to block gives up its role (the leader/followers
+/// pattern). journal/mount.md has the measurements.
+class RequestLoop {
+ public:
+  using Completion = std::move_only_function<void()>;
+
+  RequestLoop();
+
+  /// Returns once `session` has exited and every request has its reply.
+  [[nodiscard]] OrError<> serve_session(fuse_session* session);
+
+  /// Must precede any wait for the cluster, the data directory or a file's mutex. It has no effect on a
+  /// thread that is not a reader.
+  static void prepare_to_block();
+
+  /// Keeps serve_session from returning until a matching complete_request.
+  void suspend_request() { ++suspended_request_count_; }
+  /// Runs `completion` on a reader: at once if this thread is one. Never blocks otherwise.
+  void complete_request(Completion completion);
+
+ private:
+  void run_thread();
+  /// Returns when this thread is no longer a reader.
+  void run_reader(fuse_buf& buffer);
+  void run_completion(Completion& completion);
+  [[nodiscard]] bool try_run_completion();
+  [[nodiscard]] bool try_serve_request(fuse_buf& buffer);
+  /// Makes this thread a reader again after it has blocked, unless there are enough.
+  [[nodiscard]] bool try_resume_reading();
+  /// Returns false if this thread is the last reader.
+  [[nodiscard]] bool try_remove_reader();
+  void add_reader();
+  void wait_for_input();
+  void stop_threads();
+  /// Wakes a pool thread or starts a new one. `lock` holds `mutex_`.
+  void activate_thread(std::unique_lock<std::mutex> lock);
+
+  const std::size_t max_reader_count_;
+  /// How long a reader polls the empty queues before it sleeps.
+  const Duration spin_duration_;
+  fuse_session* session_ = nullptr;
+  Descriptor wake_event_;
+  std::atomic<std::size_t> suspended_request_count_ = 0;
+  std::atomic<int> read_error_number_ = 0;
+
+  std::mutex mutex_;
+  // These two change only under `mutex_`.
+  std::atomic<bool> has_completions_ = false;
+  std::atomic<std::size_t> reader_count_ =
+      0;  ///< Includes the threads that were activated to become readers.
+
+  std::deque<Completion> completions_;  ///< At most one for each request of the kernel.
+  std::condition_variable activation_condition_;
+  std::size_t activation_count_ = 0;  ///< Activations that no thread has taken yet.
+  std::size_t idle_thread_count_ = 0;
+  bool needs_wake_ = false;
+  bool is_stopped_ = false;
+  std::vector<std::jthread> threads_;
+};
+
+}  // namespace fieldlock::mount
