@@ -16,3 +16,6 @@ target_link_libraries(call_monitoring PRIVATE fieldlock_metrics external::alloca
 
 add_executable(maintenance_tree EXCLUDE_FROM_ALL maintenance/main.cc)
 target_link_libraries(maintenance_tree PRIVATE fieldlock_maintenance_client)
+
+add_executable(pad_store EXCLUDE_FROM_ALL pad_store/main.cc)
+target_link_libraries(pad_store PRIVATE fieldlock_namespace external::allocator)

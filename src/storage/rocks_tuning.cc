@@ -23,8 +23,8 @@ rocksdb::BlockBasedTableOptions make_table_options(std::size_t cache_byte_count)
   table.index_type = rocksdb::BlockBasedTableOptions::kTwoLevelIndexSearch;
   table.partition_filters = true;
   table.metadata_cache_options.top_level_index_pinning = rocksdb::PinningTier::kAll;
-  // Every lookup probes the filters of the small recent files, whose number is bounded.
-  table.metadata_cache_options.partition_pinning = rocksdb::PinningTier::kFlushedAndSimilar;
+  // Level 0 can hold the whole store after a catch-up, so its partitions are not pinned either.
+  table.metadata_cache_options.partition_pinning = rocksdb::PinningTier::kNone;
   // Only the tables of checkpoints are unpartitioned.
   table.metadata_cache_options.unpartitioned_pinning = rocksdb::PinningTier::kAll;
   return table;
@@ -39,13 +39,15 @@ void configure_compaction(rocksdb::Options& options, unsigned stagger_index) {
       static_cast<int>(min_trigger_run_count + (stagger_index % trigger_variant_count));
   // Levels hold the large sorted runs, which are then split into files of the target size.
   options.num_levels = 16;
-  options.target_file_size_base = 256 * mebibyte;
+  // A compaction holds the filter and the index of its output file in memory: up to a sixth of this size.
+  options.target_file_size_base = 64 * mebibyte;
   options.compaction_options_universal.size_ratio = 1;
   options.compaction_options_universal.min_merge_width = 6;
   options.compaction_options_universal.max_size_amplification_percent = 400;
   // Small compactions must continue beside one that takes minutes.
   options.max_background_jobs = 4;
-  options.compaction_readahead_size = mebibyte;
+  // Each input file in level 0 has such a buffer, and a catch-up leaves hundreds of them.
+  options.compaction_readahead_size = mebibyte / 4;
   // Incremental writeback keeps one large sync from delaying the journal on the same disk.
   options.bytes_per_sync = mebibyte;
 }
