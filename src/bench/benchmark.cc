@@ -123,6 +123,8 @@ class Run {
                             [](const auto& spec) { return spec.preload_count < min_large_preload_count; }))
       return;
     options_.report_progress("waiting for the checkpoints of the preload");
+    // A server starts its last checkpoint 2 s after the load has stopped.
+    std::this_thread::sleep_for(2500ms);
     for (const TimePoint deadline = BootClock::now() + 30s; BootClock::now() < deadline;
          std::this_thread::sleep_for(200ms)) {
       const Result<ClusterStatus> status = service_.get_status();

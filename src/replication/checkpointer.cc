@@ -7,6 +7,11 @@ constexpr Duration retry_delay = 10ms;
 constexpr Duration stall_duration = 5s;
 /// A leader keeps the decoded rows of its uncheckpointed entries in memory, and its successor replays them.
 constexpr std::size_t led_bytes_divisor = 4;
+/// A burst has committed checkpoint_bytes / burst_divisor. It has ended once less than checkpoint_bytes /
+/// trickle_divisor is committed in burst_end_duration, which is longer than the pause of a failover.
+constexpr std::size_t burst_divisor = 8;
+constexpr std::size_t trickle_divisor = 256;
+constexpr Duration burst_end_duration = 2s;
 
 /// Returns a fraction of `period` that differs between servers, so that a quorum does not write its
 /// checkpoints at once.
@@ -79,8 +84,19 @@ void Checkpointer::flush() {
   const TimePoint now = environment_.context.scheduler.get_time();
   if (pending_step_count_ > 0 || now < next_attempt_time_) return;
   if (now >= deadline_ || environment_.uncheckpointed_bytes >= threshold_bytes_ ||
-      environment_.led_bytes >= environment_.options.checkpoint_bytes / led_bytes_divisor)
+      environment_.led_bytes >= environment_.options.checkpoint_bytes / led_bytes_divisor ||
+      has_burst_ended(now))
     start_checkpoint();
+}
+
+bool Checkpointer::has_burst_ended(TimePoint now) {
+  const std::size_t bytes = environment_.uncheckpointed_bytes;
+  const std::size_t checkpoint_bytes = environment_.options.checkpoint_bytes;
+  if (bytes < busy_bytes_ || bytes > busy_bytes_ + (checkpoint_bytes / trickle_divisor)) {
+    busy_bytes_ = bytes;
+    busy_time_ = now;
+  }
+  return bytes > checkpoint_bytes / burst_divisor && now >= busy_time_ + burst_end_duration;
 }
 
 void Checkpointer::start_checkpoint() {

@@ -30,6 +30,8 @@ class Checkpointer {
     LogIndex index = 0;
   };
 
+  /// Returns whether the load has stopped, so that a checkpoint would now delay no request.
+  bool has_burst_ended(TimePoint now);
   void start_checkpoint();
   /// Appends again all that the checkpoint will not cover, and returns the first of those records.
   JournalSequence rewrite_uncovered_records();
@@ -43,6 +45,8 @@ class Checkpointer {
   std::size_t threshold_bytes_;
   TimePoint deadline_;
   TimePoint next_attempt_time_;
+  std::size_t busy_bytes_ = 0;  ///< The uncheckpointed bytes at busy_time_.
+  TimePoint busy_time_;
   std::optional<TimePoint> start_time_;  ///< Of the checkpoint in flight.
   std::vector<Target> targets_;
   /// Of the store write and the sync of the rewritten records; the journal is trimmed after both.

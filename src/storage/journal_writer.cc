@@ -1,5 +1,6 @@
 #include "storage/journal_writer.h"
 
+#include <algorithm>
 #include <chrono>
 #include <utility>
 
@@ -32,10 +33,15 @@ void JournalWriter::write_batch(const std::vector<JournalRecord>& records, Journ
 }
 
 void JournalWriter::request_next_segment() {
+  // The next segment is needed in about the time that the previous one lasted. A shutdown waits for it.
+  constexpr std::chrono::nanoseconds max_prewrite_duration = std::chrono::seconds{1};
+  const auto now = std::chrono::steady_clock::now();
+  const auto duration = std::min((now - std::exchange(switch_time_, now)) / 3, max_prewrite_duration);
   std::promise<PreparedSegment> promise;
   next_segment_ = promise.get_future();
-  directory_thread_.submit(
-      [this, promise = std::move(promise)]() mutable { promise.set_value(directory_.prepare_segment()); });
+  directory_thread_.submit([this, duration, promise = std::move(promise)]() mutable {
+    promise.set_value(directory_.prepare_segment(duration));
+  });
 }
 
 void JournalWriter::switch_segment_if_full(std::uint64_t batch_size) {

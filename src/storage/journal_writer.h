@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <deque>
 #include <future>
 #include <string>
@@ -30,6 +31,7 @@ class JournalWriter {
   PreparedSegment segment_;
   std::uint64_t offset_ = journal_block_size;
   std::future<PreparedSegment> next_segment_;
+  std::chrono::steady_clock::time_point switch_time_ = std::chrono::steady_clock::now();
   std::string body_;
   BlockBuffer blocks_;
   WorkerPool directory_thread_{"journal-recycle", 1, ThreadRole::worker};

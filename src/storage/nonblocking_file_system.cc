@@ -8,6 +8,7 @@
 #include <system_error>
 #include <utility>
 
+#include "storage/paced_writer.h"
 #include "storage/posix_file.h"
 
 namespace fieldlock {
@@ -59,6 +60,41 @@ class NonblockingFile final : public rocksdb::FSRandomAccessFile {
   PosixFile file_;
 };
 
+class PacedTableFile final : public rocksdb::FSWritableFile {
+ public:
+  explicit PacedTableFile(const std::string& path) : file_(path, O_WRONLY | O_CREAT | O_TRUNC) {}
+
+  using FSWritableFile::Append;
+  rocksdb::IOStatus Append(const rocksdb::Slice& bytes, const rocksdb::IOOptions& /*options*/,
+                           rocksdb::IODebugContext* /*context*/) override {
+    return catch_io_status([&] { writer_.append_bytes(bytes.ToStringView()); });
+  }
+  rocksdb::IOStatus Sync(const rocksdb::IOOptions& /*options*/,
+                         rocksdb::IODebugContext* /*context*/) override {
+    return catch_io_status([&] { file_.sync_data(); });
+  }
+  rocksdb::IOStatus Flush(const rocksdb::IOOptions& /*options*/,
+                          rocksdb::IODebugContext* /*context*/) override {
+    return rocksdb::IOStatus::OK();
+  }
+  /// The destructor closes the file.
+  rocksdb::IOStatus Close(const rocksdb::IOOptions& /*options*/,
+                          rocksdb::IODebugContext* /*context*/) override {
+    return rocksdb::IOStatus::OK();
+  }
+  std::uint64_t GetFileSize(const rocksdb::IOOptions& /*options*/,
+                            rocksdb::IODebugContext* /*context*/) override {
+    return writer_.get_byte_count();
+  }
+
+ private:
+  /// 260 MB/s, which is more than a thread builds on average, so only the large blocks at a table's end wait.
+  static constexpr std::chrono::microseconds slice_interval{500};
+
+  PosixFile file_;
+  PacedWriter writer_{file_, slice_interval};
+};
+
 class NonblockingFileSystem final : public rocksdb::FileSystemWrapper {
  public:
   NonblockingFileSystem() : FileSystemWrapper(rocksdb::FileSystem::Default()) {}
@@ -69,6 +105,13 @@ class NonblockingFileSystem final : public rocksdb::FileSystemWrapper {
                                         std::unique_ptr<rocksdb::FSRandomAccessFile>* result,
                                         rocksdb::IODebugContext* /*context*/) override {
     return catch_io_status([&] { *result = std::make_unique<NonblockingFile>(path); });
+  }
+
+  rocksdb::IOStatus NewWritableFile(const std::string& path, const rocksdb::FileOptions& options,
+                                    std::unique_ptr<rocksdb::FSWritableFile>* result,
+                                    rocksdb::IODebugContext* context) override {
+    if (!path.ends_with(".sst")) return target()->NewWritableFile(path, options, result, context);
+    return catch_io_status([&] { *result = std::make_unique<PacedTableFile>(path); });
   }
 };
 

@@ -25,7 +25,8 @@ class NonblockingReadScope {
   bool has_missed_ = false;
 };
 
-/// Returns RocksDB's default file system, with random reads that obey NonblockingReadScope.
+/// Returns RocksDB's default file system, with random reads that obey NonblockingReadScope, and with paced
+/// writes of table files.
 [[nodiscard]] std::shared_ptr<rocksdb::FileSystem> make_nonblocking_file_system();
 
 }  // namespace fieldlock

@@ -1,6 +1,5 @@
 #include "storage/received_segments.h"
 
-#include <fcntl.h>
 #include <fmt/core.h>
 
 #include <system_error>
@@ -52,12 +51,7 @@ void ReceivedSegments::write_chunk(std::string_view chunk) {
   if (!partial_segments_.contains(header.segment_index))
     partial_segments_.try_emplace(header.segment_index, database_->make_staging_path());
   PartialSegment& segment = partial_segments_.at(header.segment_index);
-  const std::string_view bytes = decoder.get_remainder();
-  segment.file.write_at(segment.byte_count, bytes);
-  // Incremental writeback keeps one large sync from delaying the journal. The final sync reports errors.
-  ::sync_file_range(segment.file.get_descriptor(), static_cast<off_t>(segment.byte_count),
-                    static_cast<off_t>(bytes.size()), SYNC_FILE_RANGE_WRITE);
-  segment.byte_count += bytes.size();
+  segment.writer.append_bytes(decoder.get_remainder());
   if (!header.ends_segment) return;
   segment.file.sync_data();
   // A crash that undoes the rename only makes the sender repeat the segment.

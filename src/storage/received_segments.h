@@ -9,7 +9,7 @@
 #include <string_view>
 #include <vector>
 
-#include "storage/posix_file.h"
+#include "storage/paced_writer.h"
 #include "storage/rocks_database.h"
 
 namespace fieldlock {
@@ -36,7 +36,7 @@ class ReceivedSegments {
   struct PartialSegment {
     std::string path;
     PosixFile file{path, O_WRONLY | O_CREAT | O_EXCL};
-    std::uint64_t byte_count = 0;
+    PacedWriter writer{file, {}};  ///< The sender limits the rate.
   };
 
   void update_segment_count();

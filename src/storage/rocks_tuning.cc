@@ -6,6 +6,7 @@
 #include <rocksdb/table.h>
 
 #include "storage/nonblocking_file_system.h"
+#include "storage/paced_writer.h"
 
 namespace fieldlock {
 namespace {
@@ -48,8 +49,7 @@ void configure_compaction(rocksdb::Options& options, unsigned stagger_index) {
   options.max_background_jobs = 4;
   // Each input file in level 0 has such a buffer, and a catch-up leaves hundreds of them.
   options.compaction_readahead_size = mebibyte / 4;
-  // Incremental writeback keeps one large sync from delaying the journal on the same disk.
-  options.bytes_per_sync = mebibyte;
+  options.writable_file_max_buffer_size = PacedWriter::slice_byte_count;
 }
 
 /// On a file system that discards freed blocks, unlinking a large file stalls the journal's syncs.

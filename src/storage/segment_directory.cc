@@ -9,6 +9,7 @@
 #include <string>
 
 #include "base/check.h"
+#include "storage/paced_writer.h"
 #include "storage/storage_exception.h"
 
 namespace fieldlock {
@@ -20,8 +21,6 @@ constexpr std::string_view segment_extension = ".segment";
 constexpr std::string_view spare_extension = ".spare";
 /// A checkpoint trims several segments at once, and each deleted one must later be prewritten again.
 constexpr std::size_t max_spare_count = 8;
-/// Small enough that a batch queued behind one such write is not delayed much.
-constexpr std::size_t prewrite_byte_count = std::size_t{256} << 10U;
 
 /// Names sort in the order of generations.
 fs::path get_file_name(std::uint64_t generation, std::string_view extension) {
@@ -62,12 +61,12 @@ ParsedSegment read_segment(const fs::path& path) {
 }
 
 /// A sync over written blocks needs no commit of the file system's own journal; one over holes does.
-void prewrite_file(const PosixFile& file, std::uint64_t byte_count) {
+void prewrite_file(const PosixFile& file, std::uint64_t byte_count, std::chrono::nanoseconds duration) {
   BlockBuffer zeros;
-  zeros.assign({}, std::string(prewrite_byte_count, '\0'));
-  for (std::uint64_t offset = 0; offset < byte_count; offset += prewrite_byte_count) {
-    file.write_at(offset, zeros.get_bytes().substr(0, byte_count - offset));
-  }
+  zeros.assign({}, std::string(PacedWriter::slice_byte_count, '\0'));
+  PacedWriter writer{file, duration / (1 + (byte_count / PacedWriter::slice_byte_count))};
+  while (writer.get_byte_count() < byte_count)
+    writer.append_bytes(zeros.get_bytes().substr(0, byte_count - writer.get_byte_count()));
 }
 
 std::uint64_t generate_salt() {
@@ -118,8 +117,8 @@ RecoveredSegments SegmentDirectory::recover() {
   return recovered;
 }
 
-PreparedSegment SegmentDirectory::prepare_segment() {
-  const fs::path spare_path = take_spare();
+PreparedSegment SegmentDirectory::prepare_segment(std::chrono::nanoseconds prewrite_duration) {
+  const fs::path spare_path = take_spare(prewrite_duration);
   const SegmentIdentity identity{.generation = next_generation_++, .salt = generate_salt()};
   {
     const PosixFile spare{spare_path, O_WRONLY};
@@ -151,7 +150,7 @@ void SegmentDirectory::retire_segment(std::uint64_t generation) {
   directory_.sync_all();
 }
 
-fs::path SegmentDirectory::take_spare() {
+fs::path SegmentDirectory::take_spare(std::chrono::nanoseconds prewrite_duration) {
   if (!spares_.empty()) {
     fs::path path = std::move(spares_.back());
     spares_.pop_back();
@@ -161,7 +160,7 @@ fs::path SegmentDirectory::take_spare() {
   fs::path path = path_ / get_file_name(next_generation_, spare_extension);
   const PosixFile file{path, O_WRONLY | O_CREAT | O_EXCL};
   file.request_direct_io();
-  prewrite_file(file, next_byte_count_);
+  prewrite_file(file, next_byte_count_, prewrite_duration);
   return path;
 }
 

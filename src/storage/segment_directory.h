@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <cstdint>
 #include <deque>
 #include <filesystem>
@@ -39,15 +40,15 @@ class SegmentDirectory {
   /// Reads every segment and deletes the files that hold no record. Call it once, before the other methods.
   [[nodiscard]] RecoveredSegments recover();
 
-  /// Recycles or prewrites the segment of the next generation.
-  [[nodiscard]] PreparedSegment prepare_segment();
+  /// Recycles or prewrites the segment of the next generation. A prewrite is spread over `prewrite_duration`.
+  [[nodiscard]] PreparedSegment prepare_segment(std::chrono::nanoseconds prewrite_duration = {});
 
   /// Removes the oldest segment from the journal.
   void retire_segment(std::uint64_t generation);
 
  private:
   /// Returns the path of a spare file of next_byte_count_ prewritten bytes.
-  std::filesystem::path take_spare();
+  std::filesystem::path take_spare(std::chrono::nanoseconds prewrite_duration);
 
   std::filesystem::path path_;
   FileJournalOptions options_;

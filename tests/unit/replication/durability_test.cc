@@ -232,6 +232,19 @@ TEST(DurabilityTest, JournalIsTrimmedBehindCheckpoints) {
   for (std::size_t server = 0; server < 3; ++server) EXPECT_LT(cluster.get_disk(server).records.size(), 150);
 }
 
+TEST(DurabilityTest, CheckpointFollowsTheEndOfABurst) {
+  ReplicatorCluster cluster{{.replication = {.checkpoint_bytes = 100'000, .checkpoint_interval = 1h}}};
+  ASSERT_TRUE(cluster.run_until_balanced(2s));
+  const Replicator& replicator = cluster.get_process(2).get_replicator();
+  cluster.set_load(2ms);
+  ASSERT_TRUE(cluster.run_until([&] { return replicator.get_metrics().uncheckpointed_bytes > 20'000; }, 60s));
+  cluster.stop_load();
+  cluster.run_for(1500ms);
+  EXPECT_GT(replicator.get_metrics().uncheckpointed_bytes, 20'000);
+  cluster.run_for(1s);
+  EXPECT_EQ(replicator.get_metrics().uncheckpointed_bytes, 0);
+}
+
 TEST(DurabilityTest, StuckStoresStopProposals) {
   ReplicatorCluster cluster{small_checkpoints};
   ASSERT_TRUE(cluster.run_until_balanced(2s));
