@@ -40,6 +40,13 @@ bool set_realtime(bool is_realtime) {
   return sched_setscheduler(0, is_realtime ? SCHED_RR : SCHED_OTHER, &parameters) == 0;
 }
 
+bool confine_thread(CoreRange range) {
+  const std::vector<int>& cores = get_usable_cores();
+  cpu_set_t set{};
+  for (std::size_t index = range.begin; index < range.end; ++index) CPU_SET(cores[index], &set);
+  return sched_setaffinity(0, sizeof(set), &set) == 0;
+}
+
 }  // namespace
 
 CoreRange get_core_range(ThreadRole role, std::size_t core_count, std::size_t event_loop_count) {
@@ -72,6 +79,14 @@ bool enable_thread_placement(std::size_t event_loop_count) {
   return true;
 }
 
+void avoid_server_cores() {
+  const std::size_t core_count = get_usable_core_count();
+  // Fewer cores would leave the caller one or two.
+  if (core_count < 2 * min_core_count) return;
+  confine_thread({get_core_range(ThreadRole::event_loop, core_count, 0).end,
+                  get_core_range(ThreadRole::journal, core_count, 0).begin});
+}
+
 bool has_core_of_its_own() { return is_placed_event_loop; }
 
 void place_thread(ThreadRole role) {
@@ -79,13 +94,10 @@ void place_thread(ThreadRole role) {
   if (role == ThreadRole::background)
     setpriority(PRIO_PROCESS, static_cast<id_t>(gettid()), background_niceness);
   if (host_event_loop_count == 0) return;
-  const std::vector<int>& cores = get_usable_cores();
-  const CoreRange range = get_core_range(role, cores.size(), host_event_loop_count);
-  cpu_set_t set{};
-  for (std::size_t index = range.begin; index < range.end; ++index) CPU_SET(cores[index], &set);
   // It fails if those cores have left the process's cpuset. The thread then must not displace others
   // anywhere.
-  const bool is_confined = sched_setaffinity(0, sizeof(set), &set) == 0;
+  const bool is_confined =
+      confine_thread(get_core_range(role, get_usable_core_count(), host_event_loop_count));
   is_placed_event_loop = is_confined && role == ThreadRole::event_loop;
   set_realtime(is_confined && role < ThreadRole::worker);
 }

@@ -34,6 +34,11 @@ struct CoreRange {
 /// process may not use real-time priority. Returns whether it is on. Call it before any thread starts.
 bool enable_thread_placement(std::size_t event_loop_count);
 
+/// Keeps the calling thread, and those that it starts, off the cores of the event loops and the journals of
+/// local servers. The kernel often wakes a thread on such a core, where it then waits behind a real-time
+/// thread.
+void avoid_server_cores();
+
 /// Returns whether the calling thread is a placed event loop of a server.
 [[nodiscard]] bool has_core_of_its_own();
 

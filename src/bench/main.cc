@@ -121,9 +121,7 @@ int report_error(std::string_view message) {
 /// latency.
 Result<Cluster> open_cluster(const Arguments& arguments) {
   const auto config = read_client_config(arguments.config_path);
-  const bool is_beside_servers = config && std::ranges::all_of(config->servers, [](const Address& address) {
-                                   return address.host == "127.0.0.1";
-                                 });
+  const bool is_beside_servers = config && is_local_cluster(*config);
   if (is_beside_servers && !arguments.has_normal_priority && arguments.coordination.process.count == 1)
     enable_thread_placement(config->servers.size());
   place_thread(ThreadRole::generator);

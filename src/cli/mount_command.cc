@@ -1,5 +1,6 @@
 #include <cstdlib>
 
+#include "base/thread_placement.h"
 #include "cli/command_line.h"
 #include "config/client_config.h"
 #include "mount/mount.h"
@@ -14,8 +15,9 @@ struct MountArguments {
 };
 
 int run_mount_command(const MountArguments& arguments, const Invocation& invocation) {
-  // Each cluster has its own certificate authority.
   const ClientConfig config = get_value_or_throw(read_client_config(invocation.get_config_path()));
+  if (is_local_cluster(config)) avoid_server_cores();
+  // Each cluster has its own certificate authority, so that identifies it.
   get_value_or_throw(mount::run_mount(invocation.open_cluster(),
                                       {.mount_point = arguments.mount_point,
                                        .data_directory = arguments.data_directory,

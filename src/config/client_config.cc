@@ -1,9 +1,16 @@
 #include "config/client_config.h"
 
+#include <algorithm>
+
 #include "config/config_reader.h"
 #include "config/files.h"
 
 namespace fieldlock {
+
+bool is_local_cluster(const ClientConfig& config) {
+  return std::ranges::all_of(config.servers,
+                             [](const Address& address) { return address.host == "127.0.0.1"; });
+}
 
 OrError<ClientConfig> read_client_config(const std::filesystem::path& path) {
   ConfigReader reader{path};

@@ -17,6 +17,9 @@ struct ClientConfig {
   bool operator==(const ClientConfig&) const = default;
 };
 
+/// Returns whether all servers run on this machine, as those of `fieldlock cluster start` do.
+[[nodiscard]] bool is_local_cluster(const ClientConfig& config);
+
 /// The error names the file and the key.
 [[nodiscard]] OrError<ClientConfig> read_client_config(const std::filesystem::path& path);
 
