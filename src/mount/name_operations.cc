@@ -41,10 +41,40 @@ void reply_to_lookup(const Request& request, Result<StatReply> reply) {
   request.reply_entry(include_open_file(request, check_result(std::move(reply)).attributes));
 }
 
-// It omits a directory's statistics, which need a gather: the kernel asks again before it reports them.
+bool is_searchable_with_any_gids(Credentials credentials, const Attributes& directory) {
+  const auto is_searchable = [&] {
+    return has_access(credentials, directory.type, *directory.ownership, execute_access);
+  };
+  if (!is_searchable()) return false;
+  credentials.supplementary_gids = {directory.ownership->gid};
+  return is_searchable();
+}
+
+void look_up_with_gids(const Request& request, Stat call) {
+  request.call_cluster_async(std::move(call), request.get_caller_options(), reply_to_lookup);
+}
+
+void look_up_without_gids(const Request& request, const Stat& call, const CallOptions& options) {
+  request.call_cluster_async(call, options, [call](const Request& completed, Result<StatReply> reply) {
+    // The directory's mode or owner has just changed.
+    if (has_status(reply, Status::access_denied)) return look_up_with_gids(completed, call);
+    reply_to_lookup(completed, std::move(reply));
+  });
+}
+
+// Reading the supplementary gids costs more than the rest of a cached lookup, and they rarely decide it.
 void handle_lookup(const Request& request, fuse_ino_t directory, const char* name) {
-  request.call_cluster_async(Stat{make_location(directory, name), Groups::simple, /*follow=*/false},
-                             request.get_caller_options(), reply_to_lookup);
+  // It omits a directory's statistics, which need a gather: the kernel asks again before it reports them.
+  const Stat call{make_location(directory, name), Groups::simple, /*follow=*/false};
+  const CallOptions options = request.get_unchecked_options();
+  if (is_root(options.credentials)) return request.call_cluster_async(call, options, reply_to_lookup);
+  request.call_cluster_async(Stat{InodeId{directory}, Groups::ownership}, options,
+                             [call, options](const Request& completed, Result<StatReply> reply) {
+                               if (!reply) return reply_to_lookup(completed, std::move(reply));
+                               if (is_searchable_with_any_gids(options.credentials, reply->attributes))
+                                 return look_up_without_gids(completed, call, options);
+                               look_up_with_gids(completed, call);
+                             });
 }
 
 void handle_mknod(const Request& request, fuse_ino_t directory, const char* name, mode_t mode,

@@ -3,6 +3,7 @@
 #include <sys/file.h>
 #include <sys/fsuid.h>
 #include <sys/statvfs.h>
+#include <sys/syscall.h>
 #include <sys/xattr.h>
 
 #include <array>
@@ -16,8 +17,10 @@ namespace fieldlock {
 namespace {
 
 /// Runs `action` on a thread whose file accesses are those of `uid`.
-void run_as_user(uid_t uid, auto action) {
+void run_as_user(uid_t uid, auto action, std::vector<gid_t> supplementary_gids = {}) {
   std::async(std::launch::async, [&] {
+    // The C library's function would change all threads.
+    ASSERT_EQ(::syscall(SYS_setgroups, supplementary_gids.size(), supplementary_gids.data()), 0);
     ::setfsgid(uid);
     ::setfsuid(uid);
     action();
@@ -60,6 +63,26 @@ TEST_F(Mount, OpenChecksTheCallersPermissions) {
   ASSERT_EQ(::chmod(second_->get_path("file").c_str(), 0600), 0);
   run_as_user(1000, [&] { EXPECT_EQ(get_error_number(::open(path.c_str(), O_RDONLY)), EACCES); });
   EXPECT_EQ(read_path(path), "text");
+}
+
+TEST_F(Mount, ASupplementaryGroupGrantsAndDeniesSearch) {
+  std::filesystem::permissions(cluster_->get_temporary_directory(), std::filesystem::perms{0755});
+  const std::string directory = second_->get_path("directory");
+  std::filesystem::create_directory(directory);
+  write_path(directory + "/file", "text");
+  ASSERT_EQ(::chown(directory.c_str(), 0, 7), 0);
+  const auto expect_stat_error = [&](gid_t supplementary_gid, int error_number) {
+    struct stat status{};
+    const std::string path = first_->get_path("directory/file");
+    run_as_user(1000, [&] { EXPECT_EQ(get_error_number(::stat(path.c_str(), &status)), error_number); },
+                {supplementary_gid});
+  };
+  for (const mode_t mode : {0711U, 0701U, 0710U, 0700U}) {
+    SCOPED_TRACE(fmt::format("mode {:o}", mode));
+    ASSERT_EQ(::chmod(directory.c_str(), mode), 0);
+    expect_stat_error(7, (mode & S_IXGRP) != 0 ? 0 : EACCES);
+    expect_stat_error(8, (mode & S_IXOTH) != 0 ? 0 : EACCES);
+  }
 }
 
 TEST_F(Mount, AWriteClearsSetuidAndALaterChmodRestoresIt) {
