@@ -2,8 +2,10 @@
 
 #include <fuse3/fuse_lowlevel.h>
 
+#include <atomic>
 #include <chrono>
 #include <system_error>
+#include <vector>
 
 #include "fieldlock/client.h"
 #include "mount/content_store.h"
@@ -28,17 +30,30 @@ struct FileHandle {
   bool is_writable;
 };
 
+/// A session connects at its first call.
+struct Sessions {
+  Client main;
+  Client reclaimer;
+  std::vector<Client> creators;
+};
+
 /// The state of a mount. A FUSE node id is an inode number, so lookups need no table and no forget.
 struct FileSystem {
-  FileSystem(Client session, Client reclaimer_session, ContentStore content_store,
-             std::chrono::milliseconds timeout)
-      : client(std::move(session)),
+  FileSystem(Sessions sessions, ContentStore content_store, std::chrono::milliseconds timeout)
+      : client(std::move(sessions.main)),
+        create_clients(std::move(sessions.creators)),
         store(std::move(content_store)),
         call_timeout(timeout),
-        reclaimer(std::move(reclaimer_session), store) {}
+        reclaimer(std::move(sessions.reclaimer), store) {}
+
+  /// A create needs no cache. So a busy mount spreads its creates over further session servers, where they
+  /// do not delay its lookups.
+  [[nodiscard]] Client& select_create_client();
 
   RequestLoop loop;
   Client client;
+  std::vector<Client> create_clients;
+  std::atomic<std::size_t> create_count = 0;
   const ContentStore store;
   const std::chrono::milliseconds call_timeout;
   Reclaimer reclaimer;
@@ -75,7 +90,8 @@ struct Request {
             run_handler(handler, std::move(result));
           });
     };
-    file_system.client.call_async(std::move(call), options, std::move(callback));
+    Client& client = std::same_as<Call, Create> ? file_system.select_create_client() : file_system.client;
+    client.call_async(std::move(call), options, std::move(callback));
   }
 
   template <class Handler, class... Arguments>

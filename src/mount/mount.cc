@@ -14,6 +14,8 @@
 namespace fieldlock::mount {
 namespace {
 
+constexpr int create_session_count = 3;
+
 /// libfuse sends the reply to INIT from the thread that ran negotiate_features.
 thread_local bool should_add_parallel_lookups = false;
 
@@ -47,6 +49,14 @@ OrError<> check_mount_point(const std::filesystem::path& path) {
   if (errno == ENOTCONN)
     return make_failure("the process that served {0} has ended: run fusermount3 -u {0}", path.string());
   return make_file_failure("mount on", path);
+}
+
+Sessions open_sessions(const Cluster& cluster) {
+  // The default options cannot be invalid.
+  const auto open_session = [&] { return cluster.open_session().value(); };
+  Sessions sessions{.main = open_session(), .reclaimer = open_session()};
+  for (int index = 0; index < create_session_count; ++index) sessions.creators.push_back(open_session());
+  return sessions;
 }
 
 OrError<> serve_session(fuse_session* session, RequestLoop& loop, const std::filesystem::path& mount_point) {
@@ -89,11 +99,9 @@ OrError<> serve_file_system(FileSystem& file_system, const std::filesystem::path
 
 OrError<> run_mount(const Cluster& cluster, const MountOptions& options) {
   if (auto checked = check_mount_point(options.mount_point); !checked) return checked;
-  Result<Client> client = cluster.open_session();
-  Result<Client> reclaimer_client = cluster.open_session();
-  if (!client || !reclaimer_client)
-    return std::unexpected((client ? reclaimer_client : client).error().message);
-  if (const auto root = client->stat(root_inode, Groups::none, {.timeout = options.call_timeout}); !root) {
+  Sessions sessions = open_sessions(cluster);
+  if (const auto root = sessions.main.stat(root_inode, Groups::none, {.timeout = options.call_timeout});
+      !root) {
     return make_failure("cannot read the root directory: {} {}", get_status_name(root.error().status),
                         root.error().message);
   }
@@ -101,8 +109,7 @@ OrError<> run_mount(const Cluster& cluster, const MountOptions& options) {
       ContentStore::open_directory(options.data_directory, options.cluster_identity);
   if (!store) return std::unexpected(store.error());
   raise_descriptor_limit();
-  FileSystem file_system{std::move(*client), std::move(*reclaimer_client), std::move(*store),
-                         options.call_timeout};
+  FileSystem file_system{std::move(sessions), std::move(*store), options.call_timeout};
   return serve_file_system(file_system, options.mount_point);
 }
 
