@@ -84,3 +84,9 @@ check demanded a snapshot across shards, which the design does not promise.
 The relaxation covers only `byte_count`, and only reads that overlap the rename. The unit test now also shows both
 extremes, and that `file_count` does not move. Two costs remain. The checker does not know the placement, so it allows
 the same for two files on one shard. And a user can see a `byte_count` that the directory never had.
+
+## Wrong answers that it accepted
+
+A review of the semantics found five: a stat without a requested group, any `xattr_count`, `EINVAL` from `readlink` on a
+symlink, a `trusted.` name in a listing for an ordinary user, and a resent `lock` with another token. Each is now a
+violation. Seeds 1001 to 2500 still have none, and the same two are undecided.

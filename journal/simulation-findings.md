@@ -19,6 +19,10 @@ executions whenever one of those names changed. Symlinks with equal targets in o
 ends at the first repeated (directory, target). Both explain the same results as before. The seed takes 10 s instead of
 over 60 s, and ends undecided with no violation.
 
+The limit of 60 CPU seconds also failed ordinary seeds under ASan on a loaded machine. The checker's first sweep now has a
+limit of 300 million steps instead. It takes about 10 million steps a second, and the most expensive of 1,500 seeds took
+2.9 million. Exceeding the limit still fails the seed. A CPU limit of 900 s remains for endless loops.
+
 ## The runs on commit 882b4dd
 
 Seeds 1..104000: 103,582 passed, 414 undecided and no violation, with 104.6 million calls and 1.27 million faults besides

@@ -12,23 +12,18 @@ namespace {
 void set_result(Call& call, const HistoryRecord& record, std::size_t record_index) {
   call.record_index = record_index;
   call.end = std::max(record.start_ns, record.end_ns);
-  if (!record.result) {
-    call.status = record.result.error().status;
-    call.is_cached = record.result.error().is_cached;
-    return;
-  }
-  call.status = Status::ok;
-  call.reply = &*record.result;
-  std::visit(
-      [&](const auto& reply) {
-        if constexpr (requires { reply.is_cached; }) call.is_cached = reply.is_cached;
-      },
-      *record.result);
+  call.status = record.result ? Status::ok : record.result.error().status;
+  call.reply = record.result ? &*record.result : nullptr;
+  call.is_cached = is_cached_result(record.result);
 }
 
 bool has_same_result(const Call& left, const Call& right) {
   if (left.status != right.status) return false;
-  const auto* created = left.reply != nullptr ? std::get_if<InodeReply>(left.reply) : nullptr;
+  if (left.reply == nullptr) return true;
+  if (left.reply->index() != right.reply->index()) return false;
+  if (const auto* lock = std::get_if<LockReply>(left.reply))
+    return lock->token == std::get<LockReply>(*right.reply).token;
+  const auto* created = std::get_if<InodeReply>(left.reply);
   return created == nullptr || created->inode == std::get<InodeReply>(*right.reply).inode;
 }
 

@@ -66,8 +66,8 @@ Report check_history(std::span<const HistoryRecord> records, const CheckOptions&
   Report report;
   const std::vector<Call> calls = collect_calls(records, report);
   report.call_count = calls.size();
-  Report first = check_calls(calls, options, {}, report);
-  if (first.get_verdict() != Verdict::undecided) return first;
+  Report first = check_calls(calls, options, {.remaining_step_count = options.max_step_count}, report);
+  if (first.get_verdict() != Verdict::undecided || first.is_step_limit_reached) return first;
   // Both sweeps are sound. Wide limits decide more, but often exceed any affordable time.
   Report second = check_calls(calls, options, make_wide_limits(calls.size()), report);
   return second.get_verdict() != Verdict::undecided ? second : first;

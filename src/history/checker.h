@@ -58,7 +58,8 @@ struct Report {
   /// Calls that several executions explain. Each was checked, but not that one order explains them all.
   std::uint64_t ambiguous_call_count = 0;
   std::array<CheckCounts, check_count> checks{};
-  std::vector<Violation> violations;  ///< The earliest ones. Later ones may follow from the first.
+  std::vector<Violation> violations;   ///< The earliest ones. Later ones may follow from the first.
+  bool is_step_limit_reached = false;  ///< The calls after that point are undecided.
 
   [[nodiscard]] CheckCounts& get_counts(Check check) { return checks.at(std::to_underlying(check)); }
   [[nodiscard]] const CheckCounts& get_counts(Check check) const {
@@ -75,6 +76,8 @@ struct CheckOptions {
   std::int64_t quiet_duration_ns = 5'000'000'000;
   /// Quiet time counts from here at the earliest. Set it to the end of an outage that stopped whole shards.
   std::int64_t recovery_time_ns = std::numeric_limits<std::int64_t>::min() / 2;
+  /// Limits the work of the first sweep, in steps of Execution::take_step_count.
+  std::uint64_t max_step_count = std::numeric_limits<std::uint64_t>::max();
 };
 
 /// Checks `records`, in any order, against the promises. They must share one clock and hold every mutation

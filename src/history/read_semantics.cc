@@ -30,6 +30,25 @@ bool verify_statistic(Execution& execution, InodeId directory, Statistic statist
   return false;
 }
 
+/// The count must include each name that is certainly present, and no name that is certainly absent.
+bool verify_xattr_count(Execution& execution, InodeId inode, std::uint64_t count) {
+  Range bounds;
+  for (const std::string_view name : execution.get_model().get_inode(inode).xattr_names) {
+    Range presence{1, 0};
+    execution.verify<XattrValue>({inode, Field::xattr, name}, Check::field_group, execution.get_start(),
+                                 [&](const XattrValue& value) {
+                                   presence = presence.unite(value ? Range{1, 1} : Range{});
+                                   return true;
+                                 });
+    bounds = bounds + presence;
+  }
+  if (bounds.contains(count)) return true;
+  execution.get_trace().last_check = Check::field_group;
+  execution.get_trace().detail =
+      fmt::format("xattr_count from {} to {}, not {}", bounds.low, bounds.high, count);
+  return false;
+}
+
 bool verify_attributes(Execution& execution, InodeId inode, const Attributes& seen) {
   if (inode == any_file) {
     execution.get_trace().undecided = Check::field_group;
@@ -56,6 +75,7 @@ bool verify_attributes(Execution& execution, InodeId inode, const Attributes& se
          (!seen.link || !has_links || verify(Field::links, std::type_identity<Links>{}, matches_links)) &&
          (!seen.size || (verify(Field::size, std::type_identity<std::uint64_t>{}, matches_size) &&
                          verify(Field::mtime, std::type_identity<Mtime>{}, matches_mtime))) &&
+         (!seen.xattr || verify_xattr_count(execution, inode, seen.xattr->xattr_count)) &&
          (!seen.dirstat ||
           (verify_statistic(execution, inode, Statistic::file_count, seen.dirstat->file_count) &&
            verify_statistic(execution, inode, Statistic::subdirectory_count,
@@ -170,6 +190,11 @@ void execute(Execution& execution, const Stat& request) {
   const std::optional<InodeId> inode = resolve_inode(execution, request.location, request.follow);
   if (!inode || !execution.expects_success()) return;
   const Attributes& seen = get_reply(execution, request).attributes;
+  if ((request.groups & get_applicable_groups(seen.type)) - seen.get_groups() != Groups::none) {
+    execution.get_trace().last_check = Check::field_group;
+    execution.get_trace().detail = "every requested group in the reply";
+    return;
+  }
   if (execution.get_model().matches_inode(*inode, seen) && verify_attributes(execution, *inode, seen)) {
     execution.succeed();
   }
@@ -214,8 +239,13 @@ void execute(Execution& execution, const ListXattr& request) {
   for (const std::string& name : seen)
     std::ignore = execution.get_model().get_register({*inode, Field::xattr, name});
   for (const std::string_view name : execution.get_model().get_inode(*inode).xattr_names) {
-    if (!is_xattr_listed(execution.get_credentials(), name)) continue;
     const bool is_seen = std::ranges::count(seen, name) != 0;
+    if (!is_xattr_listed(execution.get_credentials(), name)) {
+      if (!is_seen) continue;
+      execution.get_trace().last_check = Check::permission;
+      execution.get_trace().detail = fmt::format("{:?} to be hidden", name);
+      return;
+    }
     if (!execution.verify<XattrValue>(
             {*inode, Field::xattr, name}, Check::field_group, execution.get_start(),
             [&](const XattrValue& value) { return value.has_value() == is_seen; })) {

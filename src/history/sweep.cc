@@ -23,7 +23,13 @@ bool is_modeled(const Call& call) {
                                 Status::symlink_loop,
                                 Status::no_data,
                                 Status::stale};
-  if (call.status == Status::invalid_argument) return std::holds_alternative<Rename>(*call.request);
+  if (call.status == Status::invalid_argument) {
+    // A NUL byte in a path gives this status too.
+    if (const auto* readlink = std::get_if<Readlink>(call.request))
+      return !readlink->location.path.contains('\0');
+    const auto* rename = std::get_if<Rename>(call.request);
+    return rename != nullptr && !(rename->location.path + rename->new_location.path).contains('\0');
+  }
   return std::ranges::count(statuses, call.status) != 0;
 }
 
@@ -60,6 +66,7 @@ void Sweep::run() {
     run_queues();
     expire_contradicted_links();
   }
+  report_.is_step_limit_reached = limits_.remaining_step_count == 0;
   report_.get_counts(Check::name).undecided_count +=
       calls_.size() - next + ends.size() + (is_stopped_ ? 1 : 0);
 }

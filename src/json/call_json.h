@@ -19,6 +19,9 @@ namespace fieldlock {
 /// Returns whether `request` changes nothing. Only the replies to such requests have the key `cached`.
 [[nodiscard]] bool is_read_request(const AnyRequest& request);
 
+/// Returns whether the client cache gave `result`.
+[[nodiscard]] bool is_cached_result(const Result<AnyReply>& result);
+
 struct BatchRequest {
   std::string id;  ///< JSON text, which the reply repeats. Empty: none.
   std::uint64_t session = 0;

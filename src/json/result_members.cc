@@ -133,7 +133,9 @@ struct MemberReader {
   }
 };
 
-bool is_cached(const Result<AnyReply>& result) {
+}  // namespace
+
+bool is_cached_result(const Result<AnyReply>& result) {
   if (!result) return result.error().is_cached;
   return std::visit(
       [](const auto& reply) {
@@ -143,12 +145,10 @@ bool is_cached(const Result<AnyReply>& result) {
       *result);
 }
 
-}  // namespace
-
 void write_result_members(JsonWriter& writer, const Result<AnyReply>& result, bool is_read,
                           LineFormat format) {
   writer.write("status", get_status_name(result ? Status::ok : result.error().status));
-  const bool was_cached = is_cached(result);
+  const bool was_cached = is_cached_result(result);
   if (is_read || (was_cached && format == LineFormat::history)) writer.write("cached", was_cached);
   MemberWriter members{&writer, format};
   if (result) {

@@ -14,7 +14,9 @@
 namespace fieldlock::simulation {
 namespace {
 
-constexpr rlim_t max_seed_cpu_seconds = 60;
+/// Only ends an endless loop. The limits on a seed's events and on its checker's steps do not depend on the
+/// machine or on a sanitizer.
+constexpr rlim_t max_seed_cpu_seconds = 900;
 
 struct CounterRow {
   std::string name;

@@ -11,6 +11,8 @@ namespace fieldlock::simulation {
 namespace {
 
 constexpr Duration convergence_timeout = 30s;
+/// About 30 s in a release build, and 100 times the most that seeds 1001 to 2500 need.
+constexpr std::uint64_t max_checker_step_count = 300'000'000;
 
 template <class Element>
 std::vector<Element*> get_pointers(std::deque<Element>& elements) {
@@ -43,7 +45,7 @@ class Simulation {
 
   SimulationResult run() {
     world_.trace("{}", describe_configuration(configuration_));
-    history::CheckOptions check_options;
+    history::CheckOptions check_options{.max_step_count = max_checker_step_count};
     const bool is_healed = run_fault_phase() && run_healed_phase();
     check_options.recovery_time_ns = world_.get_time().count();
     if (is_healed) run_audit(Duration{check_options.quiet_duration_ns});
@@ -55,6 +57,9 @@ class Simulation {
     for (ServerProcess& server : servers_) server.crash(true);
     result_.records = std::move(history_.records);
     result_.report = history::check_history(result_.records, check_options);
+    if (result_.report.is_step_limit_reached)
+      result_.failures.push_back(
+          fmt::format("the history checker exceeded {} steps", max_checker_step_count));
     std::vector<std::string> violations;
     for (const history::Violation& violation : result_.report.violations) {
       violations.push_back(history::format_violation(violation));

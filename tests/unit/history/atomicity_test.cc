@@ -87,6 +87,13 @@ TEST(ResendCheck, ReturnsTheFirstResult) {
   EXPECT_TRUE(resend(unknown, make_error(Status::exists)).violates(Check::resend));
 }
 
+TEST(ResendCheck, ReturnsTheFirstToken) {
+  HistoryBuilder history;
+  history.add(10, 20, Lock{"/d/f"}, LockReply{FencingToken{5}}).resend_id = 1;
+  history.add(30, 40, Lock{"/d/f"}, LockReply{FencingToken{6}}).resend_id = 1;
+  EXPECT_TRUE(history.violates(Check::resend));
+}
+
 HistoryBuilder make_locked_history() {
   HistoryBuilder history;
   history.add(10, 20, Lock{"/d/f", Groups::xattr}, LockReply{FencingToken{5}}).session = 1;

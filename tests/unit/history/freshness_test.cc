@@ -134,5 +134,44 @@ TEST(CacheHitCheck, CachedValueIsAsFreshAsAnyOther) {
   EXPECT_TRUE(read_cached(0).violates(Check::cache_hit));
 }
 
+TEST(FieldGroupCheck, AStatHasEveryRequestedGroup) {
+  HistoryBuilder history;
+  history.add(10, 20, Stat{"/d/f"}, make_size_stat(0)).request = Stat{"/d/f", Groups::size | Groups::link};
+  EXPECT_TRUE(history.violates(Check::field_group));
+}
+
+TEST(FieldGroupCheck, TheXattrCountIsFresh) {
+  const auto read_count = [](std::int64_t start, std::uint32_t count) {
+    return HistoryBuilder{}
+        .with(10, 20, SetXattr{"/d/f", "user.a", "1"})
+        .with(start, 40, Stat{"/d/f"}, StatReply{{.inode = file_inode, .xattr = XattrGroup{count}}});
+  };
+  EXPECT_TRUE(read_count(30, 1).passes(Check::field_group));
+  EXPECT_EQ(read_count(15, 0).check().get_verdict(), Verdict::passed);
+  EXPECT_TRUE(read_count(30, 0).violates(Check::field_group));
+  EXPECT_TRUE(read_count(15, 2).violates(Check::field_group));
+}
+
+TEST(NameCheck, ReadlinkFailsOnlyOnOtherTypes) {
+  const HistoryBuilder history = HistoryBuilder{}.with(10, 20, Symlink{"/s", "f"}, InodeReply{other_inode});
+  const Result<AnyReply> error = make_error(Status::invalid_argument);
+  EXPECT_TRUE(history.with(30, 40, Readlink{"/d/f"}, error).passes(Check::name));
+  EXPECT_TRUE(history.with(30, 40, Readlink{"/s"}, error).violates(Check::name));
+}
+
+TEST(PermissionCheck, AListingHidesTrustedXattrs) {
+  HistoryBuilder history = HistoryBuilder{}.with(10, 20, SetXattr{"/d/f", "trusted.a", "1"});
+  history.add(30, 40, ListXattr{"/d/f"}, ListXattrReply{.names = {"trusted.a"}}).credentials = {1000, 100};
+  EXPECT_TRUE(history.violates(Check::permission));
+}
+
+TEST(StepLimit, LeavesTheHistoryUndecided) {
+  const HistoryBuilder history = HistoryBuilder{}.with(10, 20, Stat{"/d/f"}, make_size_stat(0));
+  const Report report = history.check({.max_step_count = 3});
+  EXPECT_TRUE(report.is_step_limit_reached);
+  EXPECT_EQ(report.get_verdict(), Verdict::undecided);
+  EXPECT_FALSE(history.check().is_step_limit_reached);
+}
+
 }  // namespace
 }  // namespace fieldlock::history

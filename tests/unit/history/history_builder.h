@@ -50,10 +50,15 @@ class HistoryBuilder {
 
   HistoryRecord& add(std::int64_t start, std::int64_t end, AnyRequest request,
                      Result<AnyReply> result = EmptyReply{}) {
+    // A stat requests the groups that its reply has.
+    if (auto* stat = std::get_if<Stat>(&request); stat != nullptr && result)
+      stat->groups = std::get<StatReply>(*result).attributes.get_groups();
     return records_.emplace_back(HistoryRecord{0, {}, std::move(request), std::move(result), start, end});
   }
 
-  [[nodiscard]] Report check() const { return check_history(records_, {.quiet_duration_ns = 1000}); }
+  [[nodiscard]] Report check(const CheckOptions& options = {.quiet_duration_ns = 1000}) const {
+    return check_history(records_, options);
+  }
 
   /// Succeeds if the history passes, with a case that could have failed `expected`.
   [[nodiscard]] testing::AssertionResult passes(Check expected) const {
