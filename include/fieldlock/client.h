@@ -62,6 +62,10 @@ struct ServerReport {
   std::uint32_t preferred_shard_count = 0;  ///< Those among them whose preferred leader it is.
   std::vector<std::pair<std::string, std::uint64_t>> counters;  ///< Cumulative since the server started.
   std::string build_version;                                    ///< Empty if the server did not answer.
+
+  [[nodiscard]] bool is_member() const {
+    return state != ServerState::drained && state != ServerState::removed;
+  }
 };
 
 /// If no server answered, shard_count is 0 and only `servers` is known.

@@ -140,6 +140,8 @@ int run_command(const Arguments& arguments) {
   const auto workload = parse_workload(*text, arguments.overrides);
   if (!workload) return report_error(fmt::format("{}: {}", arguments.workload_path, workload.error()));
 
+  if (arguments.overrides.rate && std::ranges::none_of(workload->actors, &ActorSpec::rate_factor))
+    fmt::print(stderr, "fieldlock-bench: --rate has no effect, because no actor group has a rate_factor\n");
   raise_descriptor_limit();  // Each session needs a descriptor.
   Result<Cluster> cluster = open_cluster(arguments);
   if (!cluster) return report_error(cluster.error().message);
@@ -179,6 +181,10 @@ int main(int argument_count, char** argument_values) {
   fieldlock::bench::Arguments arguments;
   fieldlock::bench::add_options(app, arguments);
   fieldlock::bench::add_process_options(app, arguments);
-  CLI11_PARSE(app, argument_count, argument_values);
+  try {
+    app.parse(argument_count, argument_values);
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error) == 0 ? 0 : fieldlock::bench::error_exit_code;
+  }
   return fieldlock::bench::run_command(arguments);
 }

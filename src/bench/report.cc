@@ -142,7 +142,7 @@ Json describe_resources(const Workload& workload, const RunResult& result) {
   const std::uint64_t job_count = result.groups.front().get_series(Metric::job).ended_in_window_count;
   return {{"process_count", result.processes.size()},
           {"core_count", first.core_count},
-          {"server_count", result.status_before.servers.size()},
+          {"server_count", std::ranges::count_if(result.status_before.servers, &ServerReport::is_member)},
           {"copy_count", (2 * result.status_before.failure_tolerance) + 1},
           {"idle_round_trip_ms", get_milliseconds(result.idle_round_trip)},
           {"generator_cpu_us_per_job", divide(process_seconds * 1e6, job_count)},

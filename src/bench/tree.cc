@@ -55,14 +55,16 @@ std::vector<std::string> create_placed_copies(const DirectorySpec& spec, const s
   return paths;
 }
 
-/// Returns whether a job both unlinks and uses the directory.
+/// Returns whether a job both removes names and uses the directory.
 bool has_unlinks(const ActorSpec& actor, std::size_t set_index) {
   const auto uses_directory = [&](const StepSpec& step) {
     return (step.target != Target::current && step.directory == set_index) || step.new_directory == set_index;
   };
+  const auto removes_name = [](const StepSpec& step) {
+    return step.operation == Metric::unlink || (step.operation == Metric::rename && step.new_directory);
+  };
   return std::ranges::any_of(actor.jobs, [&](const JobSpec& job) {
-    return std::ranges::count(job.steps, Metric::unlink, &StepSpec::operation) > 0 &&
-           std::ranges::any_of(job.steps, uses_directory);
+    return std::ranges::any_of(job.steps, removes_name) && std::ranges::any_of(job.steps, uses_directory);
   });
 }
 

@@ -7,6 +7,7 @@
 #include "bench/tracked_directory.h"
 #include "bench/workload.h"
 #include "fieldlock/limits.h"
+#include "json/enum_names.h"
 
 namespace fieldlock::bench {
 namespace {
@@ -71,7 +72,8 @@ DirectorySpec read_directory(TableReader& table, const Workload& workload, const
   directory.copy_count = table.read_number<std::uint32_t>("count", 1, 1, 100'000);
   directory.is_private = table.read_flag("private");
   if (!directory.is_private) directory.is_sequential = table.read_flag("sequential");
-  if (!directory.is_sequential) directory.copy_zipf_exponent = table.read_number("zipf", 0.0, 0.0, 4.0);
+  if (!directory.is_private && !directory.is_sequential)
+    directory.copy_zipf_exponent = table.read_number("zipf", 0.0, 0.0, 4.0);
   directory.fragment_count = table.read_number<std::uint32_t>("fragments", 0, 1, max_fragment_count);
   if (std::popcount(directory.fragment_count) > 1) table.fail("fragments", "must be a power of two");
   directory.server_count = table.read_number<std::uint32_t>("servers", 0, 1, max_fragment_count);
@@ -90,15 +92,12 @@ DirectorySpec read_directory(TableReader& table, const Workload& workload, const
 }
 
 Groups read_groups(TableReader& table, Groups fallback) {
-  constexpr std::array<std::string_view, 5> names{"link", "ownership", "xattr", "size", "dirstat"};
   Groups groups = table.has_key("groups") ? Groups::none : fallback;
   for (const std::string& name : table.read_array<std::string>("groups", "group names")) {
-    const auto* position = std::ranges::find(names, name);
-    if (position == names.end()) {
-      table.fail("groups", fmt::format("has {:?}; expected any of: {}", name, fmt::join(names, ", ")));
-    } else {
-      groups = groups | static_cast<Groups>(1U << static_cast<unsigned>(position - names.begin()));
-    }
+    const std::optional<Groups> group = parse_enum_name<Groups>(name);
+    if (!group)
+      table.fail("groups", fmt::format("has {:?}; expected any of: {}", name, join_enum_names<Groups>()));
+    groups = groups | group.value_or(Groups::none);
   }
   return groups;
 }
@@ -169,6 +168,17 @@ void read_limits(TableReader& table, bool is_on_max, ActorSpec& actor) {
   }
 }
 
+/// A limit without samples would always hold.
+bool can_measure(const StepSpec& step, Metric metric) {
+  if (step.operation == Metric::stat) {
+    const bool is_gather = step.target == Target::directory && has_any(step.groups, Groups::dirstat);
+    if (metric == Metric::stat_directory) return is_gather;
+    if (metric == Metric::stat || metric == Metric::stat_cached) return !is_gather;
+  }
+  return metric == Metric::job || metric == step.operation ||
+         (metric == Metric::totals_lag && step.operation == Metric::totals);
+}
+
 ActorSpec read_actor(TableReader& table, const Workload& workload, const Overrides& overrides) {
   ActorSpec actor;
   actor.name = read_unique_name(table, workload.actors);
@@ -194,6 +204,11 @@ ActorSpec read_actor(TableReader& table, const Workload& workload, const Overrid
     if (job_table.has_error()) return;
     if (const auto error = find_job_error(workload, actor, job)) job_table.fail("steps", *error);
   });
+  for (const LatencyLimit& limit : actor.limits) {
+    if (actor.has_step([&](const StepSpec& step) { return can_measure(step, limit.metric); })) continue;
+    table.fail(limit.is_on_max ? "max_ms" : "p99_ms",
+               fmt::format("limits {}, which no step of the group measures", get_metric_name(limit.metric)));
+  }
   return actor;
 }
 

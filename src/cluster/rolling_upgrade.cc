@@ -17,15 +17,11 @@ constexpr Duration poll_interval = 100ms;
 constexpr std::chrono::seconds health_timeout = 10s;
 constexpr std::chrono::seconds restart_timeout = 600s;
 
-bool is_member(const ServerReport& report) {
-  return report.state != ServerState::drained && report.state != ServerState::removed;
-}
-
 /// Returns why no server may be stopped now, or an empty string.
 std::string find_health_problem(const ClusterStatus& status) {
   std::uint32_t serving_shard_count = 0;
   for (const ServerReport& report : status.servers) {
-    if (is_member(report) && report.state != ServerState::up)
+    if (report.is_member() && report.state != ServerState::up)
       return fmt::format("server {} is not up", report.id);
     serving_shard_count += report.led_shard_count;
   }
@@ -43,7 +39,8 @@ class RollingUpgrade {
     if (!status) return make_failure("{}; no server was restarted", status.error());
     const auto servers = select_servers(*status);
     if (!servers) return std::unexpected(servers.error());
-    const auto member_count = static_cast<std::uint32_t>(std::ranges::count_if(status->servers, is_member));
+    const auto member_count =
+        static_cast<std::uint32_t>(std::ranges::count_if(status->servers, &ServerReport::is_member));
     is_draining_ = options_.should_drain && member_count > (2 * status->failure_tolerance) + 1;
     if (!is_draining_ && status->failure_tolerance == 0)
       options_.report_progress("The failure tolerance is 0, so requests wait while their server restarts.");
@@ -60,10 +57,10 @@ class RollingUpgrade {
   [[nodiscard]] OrError<std::vector<std::uint32_t>> select_servers(const ClusterStatus& status) const {
     std::vector<std::uint32_t> servers = options_.servers;
     for (const ServerReport& report : status.servers) {
-      if (options_.servers.empty() && is_member(report)) servers.push_back(report.id);
+      if (options_.servers.empty() && report.is_member()) servers.push_back(report.id);
     }
     for (const std::uint32_t server : servers) {
-      if (server >= status.servers.size() || !is_member(status.servers[server]))
+      if (server >= status.servers.size() || !status.servers[server].is_member())
         return make_failure("server {} does not exist, or is drained or removed", server);
       if (options_.restart_command.empty() && !ServerProcess::find_server(get_directory(server))) {
         return make_failure("server {} does not run from {}; pass --restart-command", server,

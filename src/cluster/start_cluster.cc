@@ -139,9 +139,8 @@ class Launcher {
     return std::ranges::all_of(
                directories_, [](const auto& item) { return find_running_server(item.second).has_value(); }) &&
            std::ranges::all_of(launched_servers_, [&](std::uint32_t server) {
-             const ServerState state = status.servers[server].state;
-             return std::ranges::count(states, state) > 0 || state == ServerState::drained ||
-                    state == ServerState::removed;
+             const ServerReport& report = status.servers[server];
+             return std::ranges::count(states, report.state) > 0 || !report.is_member();
            });
   }
 

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <optional>
+#include <string>
 #include <string_view>
 #include <utility>
 
@@ -56,6 +57,14 @@ constexpr std::optional<Enum> parse_enum_name(std::string_view name) {
     if (candidate == name) return value;
   }
   return std::nullopt;
+}
+
+/// Returns the names for an error message, separated by commas.
+template <NamedEnum Enum>
+std::string join_enum_names() {
+  std::string text;
+  for (const auto& [value, name] : enum_names<Enum>) text.append(text.empty() ? "" : ", ").append(name);
+  return text;
 }
 
 }  // namespace fieldlock
