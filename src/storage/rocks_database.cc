@@ -171,6 +171,7 @@ int RocksDatabase::count_level0_checkpoints() const {
 /// that Fieldlock does not use.
 extern "C" const char* __tsan_default_suppressions() {  // NOLINT(readability-identifier-naming)
   return "race:^rocksdb::\n"
+         "race:^std::_Sp_counted_ptr_inplace<rocksdb::\n"
          "race:^std::_Hashtable<std::__cxx11::basic_string*std::__detail::_Identity\n";
 }
 #endif
