@@ -5,6 +5,7 @@
 #include <cstdlib>
 
 #include "cli/cluster_status_text.h"
+#include "cluster/cluster_files.h"
 #include "cluster/local_cluster.h"
 
 namespace fieldlock::cli {
@@ -105,6 +106,16 @@ void add_directory_commands(CommandLine& command_line, CLI::App& parent) {
       run_stop, add_directory_option);
 }
 
+/// Adds --config, and --directory as in the other cluster commands.
+void add_cluster_selection(const Command& command, Invocation& invocation) {
+  command.add_config_option(invocation);
+  command
+      .add_parsed(
+          "--directory", "DIR", "Short for --config DIR/client.toml",
+          [&invocation](const std::string& text) { invocation.config_path = get_client_config_path(text); })
+      ->excludes("--config");
+}
+
 void add_administration_commands(CommandLine& command_line, CLI::App& parent) {
   Invocation& invocation = command_line.get_invocation();
   command_line.add_command<StatusArguments>(
@@ -112,7 +123,7 @@ void add_administration_commands(CommandLine& command_line, CLI::App& parent) {
       {"status", section, "Show each server's state; works without a quorum",
        "cluster status --config demo/client.toml --json"},
       run_status, [&](const Command& command, StatusArguments& arguments) {
-        command.add_config_option(invocation);
+        add_cluster_selection(command, invocation);
         command.add_json_flag(invocation);
         command.add_flag("--counters", arguments.includes_counters, "Add each server's event counters");
       });
@@ -122,7 +133,7 @@ void add_administration_commands(CommandLine& command_line, CLI::App& parent) {
        "cluster declare-lost --config demo/client.toml 2"},
       run_declare_lost, [&](const Command& command, ServerIds& servers) {
         add_server_ids_argument(command, servers, "Servers that are down");
-        command.add_config_option(invocation);
+        add_cluster_selection(command, invocation);
       });
 }
 

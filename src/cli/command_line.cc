@@ -35,8 +35,11 @@ std::string format_usage_error(const CLI::App* app, const CLI::Error& error) {
   // A misspelled option or subcommand explains a missing argument better than the missing argument does.
   const std::vector<std::string> extras = app->remaining(/*recurse=*/true);
   const bool has_extras = !extras.empty() && extras.front() != "--";
-  const std::string message =
-      has_extras ? fmt::format("unexpected argument '{}'", extras.front()) : error.what();
+  std::string message = error.what();
+  if (has_extras) {
+    const bool is_command = app->get_subcommands().empty() && !extras.front().starts_with('-');
+    message = fmt::format("{} '{}'", is_command ? "unknown command" : "unexpected argument", extras.front());
+  }
   return fmt::format("fieldlock: {}\nRun with --help for the usage.\n", escape_for_terminal(message));
 }
 

@@ -132,9 +132,11 @@ std::string describe_error(const Error& error) {
 void print_call_error(std::string_view operation_name, std::string_view path, const Error& error,
                       const Credentials& credentials) {
   const bool is_denied = error.status == Status::access_denied || error.status == Status::not_permitted;
-  fmt::print(stderr, "fieldlock: {} {}: {}{}\n", operation_name, escape_for_terminal(path),
+  const bool may_be_squashed = is_denied && credentials.uid == 0 && error.message.empty();
+  fmt::print(stderr, "fieldlock: {} {}: {}{}{}\n", operation_name, escape_for_terminal(path),
              describe_error(error),
-             is_denied ? fmt::format(" with --uid {} --gid {}", credentials.uid, credentials.gid) : "");
+             is_denied ? fmt::format(" with --uid {} --gid {}", credentials.uid, credentials.gid) : "",
+             may_be_squashed ? "; the role of the certificate may replace these ids" : "");
 }
 
 std::string format_permissions(FileType type, std::uint32_t mode) {

@@ -14,6 +14,8 @@ bool is_local_cluster(const ClientConfig& config) {
 
 OrError<ClientConfig> read_client_config(const std::filesystem::path& path) {
   ConfigReader reader{path};
+  if (reader.has_key("server_id"))
+    return make_failure("{} configures a server; expected a client.toml", path.string());
   ClientConfig config{.servers = reader.read_addresses("servers"), .credentials = reader.read_credentials()};
   if (auto finished = reader.finish_reading(); !finished) return std::unexpected(finished.error());
   return config;

@@ -72,6 +72,8 @@ std::string format_metrics_line(const std::optional<Address>& address) {
 OrError<ServerConfig> read_server_config(const std::filesystem::path& path) {
   constexpr std::uint32_t max_cache_mib = 1U << 24U;
   ConfigReader reader{path};
+  if (reader.has_key("servers") && !reader.has_key("server_id"))
+    return make_failure("{} configures a client; expected a server.toml", path.string());
   ServerConfig config;
   config.peer_addresses = reader.read_addresses("peer_addresses");
   const auto server_count = static_cast<std::uint32_t>(config.peer_addresses.size());

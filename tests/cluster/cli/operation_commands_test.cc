@@ -81,7 +81,8 @@ TEST_F(OperationCommands, ShowTheClusterStatusWithoutAQuorum) {
 
 TEST(CommandUsage, NamesTheBadArgument) {
   const std::vector<std::pair<std::vector<std::string>, std::string>> cases{
-      {{"stta", "/"}, "stta"},
+      {{"stta", "/"}, "unknown command 'stta'"},
+      {{"cluster", "status", "--directory", "a", "--config", "b"}, "excludes"},
       {{"stat", "relative"}, "absolute path"},
       {{"stat", "--groups", "owner", "/"}, "owner"},
       {{"stat", "--uid=-1", "/"}, "--uid"},

@@ -68,6 +68,12 @@ TEST_F(LifecycleTest, ACoreDumpOmitsTheReservedAddressSpaceOfTheHeap) {
   }
 }
 
+TEST_F(LifecycleTest, StatusFindsTheClusterByItsDirectory) {
+  const CommandResult result =
+      run_executable("fieldlock", {"cluster", "status", "--directory", cluster.get_cluster_directory()});
+  EXPECT_THAT(result.standard_output, ::testing::HasSubstr("of 32 shards serve")) << result.standard_error;
+}
+
 TEST_F(LifecycleTest, StopIgnoresAStalePidFile) {
   cluster.kill_server(0);
   BatchProcess bystander{cluster.get_client_config_path()};

@@ -100,5 +100,12 @@ TEST_F(ConfigTest, PublishingReplacesNoFile) {
   EXPECT_EQ(read_file(source), "second");
 }
 
+TEST_F(ConfigTest, NamesAFileOfTheOtherKind) {
+  ASSERT_TRUE(write_server_config(path, server_config));
+  EXPECT_THAT(read_client_config(path).error(), HasSubstr("expected a client.toml"));
+  ASSERT_TRUE(write_client_config(path, {server_config.peer_addresses, server_config.credentials}));
+  EXPECT_THAT(read_server_config(path).error(), HasSubstr("expected a server.toml"));
+}
+
 }  // namespace
 }  // namespace fieldlock
