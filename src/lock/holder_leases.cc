@@ -134,7 +134,8 @@ void HolderLeases::check_holders() {
     if (time <= position->second.expiry) {
       Holder& holder = position++->second;
       for (auto& [id, outstanding] : holder.recalls) {
-        if (time - outstanding.send_time < recall_resend_period) continue;
+        if (time - outstanding.send_time < recall_resend_period + context_.mesh.get_reply_allowance())
+          continue;
         outstanding.send_time = time;
         send(holder.peer, outstanding.recall);
       }

@@ -11,37 +11,45 @@ constexpr Duration request_epoch_duration = 60s;
 /// An outbox of this size is sent without waiting for the flush, which keeps frames below their limit.
 constexpr std::size_t max_outbox_bytes = std::size_t{1} << 20U;
 constexpr std::size_t max_remembered_incarnation_count = 16;
+/// A write takes three round trips of links, and most of them take less than twice the average.
+constexpr int round_trip_count_per_reply = 6;
 
 }  // namespace
 
-Mesh::Mesh(Scheduler& scheduler, Transport& transport, Peer self, std::uint32_t server_count)
-    : scheduler_(scheduler), transport_(transport), self_(self), peers_(server_count) {
+Mesh::Mesh(Scheduler& scheduler, Transport& transport, Peer self, std::uint32_t server_count,
+           RelayRoutes* relays)
+    : scheduler_(scheduler), transport_(transport), self_(self), relays_(relays), peers_(server_count) {
   schedule_epoch_advance();
 }
 
 std::string& Mesh::prepare_outbox(ServerId server, Duration max_delay) {
   PeerState& peer = peers_.at(std::to_underlying(server));
   if (server == self_.server) return peer.outbox;
-  if (peer.outbox.size() >= max_outbox_bytes) send_frame(server);
+  if (peer.outbox.size() >= max_outbox_bytes && !relay_frame(server)) send_frame(server);
   if (peer.outbox.empty()) {
     append_encoded(peer.outbox, FrameHeader{self_.incarnation, ++peer.sent_frame_count, peer.gap_count,
                                             request_epoch_, get_delay(self_.server)});
   }
   if (peer.send_deadline == TimePoint::max()) pending_servers_.push_back(server);
   ++sent_message_count_;
+  if (relays_ != nullptr) relays_->record_message(server);
   peer.send_deadline = std::min(peer.send_deadline, scheduler_.get_time() + max_delay);
   return peer.outbox;
 }
 
 void Mesh::send_frame(ServerId server) {
-  std::string& outbox = peers_[std::to_underlying(server)].outbox;
-  transport_.send_to_server(server, outbox);
-  outbox.clear();
+  PeerState& peer = peers_[std::to_underlying(server)];
+  if (peer.outbox.empty()) return;  // It was relayed.
+  transport_.send_to_server(server, peer.outbox);
+  peer.outbox.clear();
+  peer.has_relay_message = false;
 }
 
 void Mesh::flush() {
+  if (!is_round_due()) return schedule_flush(next_round_time_);
+  if (relays_ != nullptr) prepare_relayed_frames();
   TimePoint next_deadline = TimePoint::max();
-  std::erase_if(pending_servers_, [&](ServerId server) {
+  const std::size_t sent_count = std::erase_if(pending_servers_, [&](ServerId server) {
     PeerState& peer = peers_[std::to_underlying(server)];
     if (peer.send_deadline > scheduler_.get_time()) {
       next_deadline = std::min(next_deadline, peer.send_deadline);
@@ -51,11 +59,20 @@ void Mesh::flush() {
     peer.send_deadline = TimePoint::max();
     return true;
   });
-  // The timer only wakes the host, which flushes after every run of the scheduler.
-  if (pending_servers_.empty() || (deferral_timer_.is_pending() && deferral_deadline_ <= next_deadline))
-    return;
-  deferral_deadline_ = next_deadline;
-  deferral_timer_ = {scheduler_, next_deadline, [] {}};
+  if (sent_count > 0 && relays_ != nullptr && relays_->is_busy())
+    next_round_time_ = scheduler_.get_time() + relays_->get_round_interval();
+  if (!pending_servers_.empty()) schedule_flush(next_deadline);
+}
+
+// The timer only wakes the host, which flushes after every run of the scheduler.
+void Mesh::schedule_flush(TimePoint time) {
+  if (deferral_timer_.is_pending() && deferral_deadline_ <= time) return;
+  deferral_deadline_ = time;
+  deferral_timer_ = {scheduler_, time, [] {}};
+}
+
+Duration Mesh::get_reply_allowance() const {
+  return relays_ != nullptr ? round_trip_count_per_reply * relays_->get_round_trip() : Duration{};
 }
 
 bool Mesh::accept_header(PeerState& peer, const FrameHeader& header) {
@@ -74,6 +91,10 @@ bool Mesh::accept_header(PeerState& peer, const FrameHeader& header) {
 }
 
 bool Mesh::receive(ServerId server, std::string_view frame, const Handler& handler) {
+  return receive_frame(server, frame, Path::direct, handler);
+}
+
+bool Mesh::receive_frame(ServerId server, std::string_view frame, Path path, const Handler& handler) {
   Decoder decoder{frame};
   FrameHeader header;
   if (std::to_underlying(server) >= peers_.size() || server == self_.server || !decoder.read(header))
@@ -83,7 +104,7 @@ bool Mesh::receive(ServerId server, std::string_view frame, const Handler& handl
   peer.last_receive_time = scheduler_.get_time();
   peer.delay = header.delay;
   raise_request_epoch(header.request_epoch);
-  return dispatch({server, header.incarnation}, decoder, handler);
+  return dispatch({server, header.incarnation}, decoder, path, handler);
 }
 
 bool Mesh::deliver_local(const Handler& handler) {
@@ -92,14 +113,18 @@ bool Mesh::deliver_local(const Handler& handler) {
   local_frame_.clear();
   local_frame_.swap(outbox);
   Decoder decoder{local_frame_};
-  check(dispatch(self_, decoder, handler), "a server's messages to itself are well-formed");
+  check(dispatch(self_, decoder, Path::direct, handler), "a server's messages to itself are well-formed");
   return true;
 }
 
-bool Mesh::dispatch(Peer sender, Decoder& decoder, const Handler& handler) {
+bool Mesh::dispatch(Peer sender, Decoder& decoder, Path path, const Handler& handler) {
   while (!decoder.is_at_end()) {
     Channel channel{};
-    if (!decoder.read(channel) || !handler(sender, channel, decoder)) return false;
+    if (!decoder.read(channel)) return false;
+    const bool is_valid = channel == Channel::relay
+                              ? path == Path::direct && receive_relay_message(sender.server, decoder, handler)
+                              : handler(sender, channel, decoder);
+    if (!is_valid) return false;
   }
   return true;
 }

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -9,6 +10,7 @@
 #include "base/codec.h"
 #include "base/ids.h"
 #include "base/scheduler.h"
+#include "mesh/relay_routes.h"
 
 namespace fieldlock {
 
@@ -32,7 +34,8 @@ enum class Channel : std::uint8_t {
   holder,         ///< HolderMessage
   issuer,         ///< IssuerMessage
   inspection,     ///< InspectionMessage
-  last = inspection,
+  relay,          ///< RelayMessage, which the mesh handles itself
+  last = relay,
 };
 
 /// A running server process.
@@ -50,7 +53,8 @@ enum class Urgency : std::uint8_t {
 
 /// Coalesces the messages to each server, itself included, into one frame per flush. Frames are numbered, and
 /// a receiver drops any frame that is not newer than the last, so messages from one incarnation can be lost
-/// but never duplicated or reordered.
+/// but never duplicated or reordered. A relayed frame keeps its number, so that also holds when a route
+/// changes.
 class Mesh {
  public:
   static constexpr Duration max_deferral = 10ms;
@@ -58,7 +62,12 @@ class Mesh {
   /// Reads one message from `decoder` and handles it. Returns false if it is malformed.
   using Handler = std::function<bool(Peer sender, Channel channel, Decoder& decoder)>;
 
-  Mesh(Scheduler& scheduler, Transport& transport, Peer self, std::uint32_t server_count);
+  /// Without `relays`, all frames go directly.
+  Mesh(Scheduler& scheduler, Transport& transport, Peer self, std::uint32_t server_count,
+       RelayRoutes* relays = nullptr);
+
+  /// See RelayRoutes::configure.
+  void configure_relays(const ClusterMap& cluster_map, const std::set<ServerId>& neighbors);
 
   template <class Message>
   void send(ServerId server, Channel channel, const Message& message, Urgency urgency = Urgency::immediate) {
@@ -79,8 +88,12 @@ class Mesh {
   /// Passes the messages that this server sent to itself to `handler`. Returns false if there were none.
   bool deliver_local(const Handler& handler);
 
-  /// Sends the frames that are due.
+  /// Sends the frames that are due, if a round is due.
   void flush();
+  /// A busy server of a large cluster sends its frames in rounds. Otherwise a round is always due.
+  [[nodiscard]] bool is_round_due() const { return scheduler_.get_time() >= next_round_time_; }
+  /// Returns how much longer than over direct links a reply may take, because of relays and rounds.
+  [[nodiscard]] Duration get_reply_allowance() const;
 
   [[nodiscard]] Peer get_self() const { return self_; }
 
@@ -122,6 +135,7 @@ class Mesh {
   struct PeerState {
     std::string outbox;
     TimePoint send_deadline = TimePoint::max();
+    bool has_relay_message = false;  ///< In the outbox, which must therefore go directly.
     std::uint64_t sent_frame_count = 0;
     std::vector<Inbound> inbound;  ///< Most recently heard last.
     std::uint64_t gap_count = 0;
@@ -131,21 +145,34 @@ class Mesh {
     Duration delay{};
   };
 
+  enum class Path : std::uint8_t { direct, relayed };
+
   std::string& prepare_outbox(ServerId server, Duration max_delay);
   void send_frame(ServerId server);
   static bool accept_header(PeerState& peer, const FrameHeader& header);
-  static bool dispatch(Peer sender, Decoder& decoder, const Handler& handler);
+  bool receive_frame(ServerId server, std::string_view frame, Path path, const Handler& handler);
+  bool dispatch(Peer sender, Decoder& decoder, Path path, const Handler& handler);
+  void schedule_flush(TimePoint time);
   void schedule_epoch_advance();
+
+  void send_relay_message(ServerId server, const RelayMessage& message);
+  /// Moves the outbox of `server` into that of a relay. Returns false if it must go directly.
+  bool relay_frame(ServerId server);
+  void prepare_relayed_frames();
+  bool receive_relay_message(ServerId sender, Decoder& decoder, const Handler& handler);
+  bool receive_relayed_frame(ServerId sender, const RelayedFrame& relayed, const Handler& handler);
 
   Scheduler& scheduler_;
   Transport& transport_;
   Peer self_;
+  RelayRoutes* relays_;
   std::vector<PeerState> peers_;
   std::vector<ServerId> pending_servers_;  ///< Other servers whose outbox is not empty.
   std::string local_frame_;
   std::uint32_t request_epoch_ = 1;
   Timer epoch_timer_;
   std::uint64_t sent_message_count_ = 0;
+  TimePoint next_round_time_ = TimePoint::min();
   TimePoint deferral_deadline_;  ///< Of deferral_timer_.
   Timer deferral_timer_;
 };

@@ -25,7 +25,8 @@ class Node::Components : public LeadershipListener, public Administration, publi
   Components(const NodeOptions& node_options, Scheduler& scheduler, Transport& transport, Storage storage)
       : options(node_options),
         random(options.random_seed),
-        mesh(scheduler, transport, {options.server, Incarnation{random() | 1U}}, max_server_count),
+        relays(scheduler, counters, options.server, options.relay),
+        mesh(scheduler, transport, {options.server, Incarnation{random() | 1U}}, max_server_count, &relays),
         context{options.cluster_map, scheduler, mesh, counters, random},
         store(storage.store),
         router(context),
@@ -137,21 +138,26 @@ class Node::Components : public LeadershipListener, public Administration, publi
         return dispatch_message<IssuerMessage>(decoder, [&](const auto& message) {
           if (Authority* authority = find_authority(message.shard)) authority->receive(sender, message);
         });
+      case Channel::relay:
+        break;
     }
     return false;
   }
 
   void flush() {
+    // Proposals and frames to clients wait for the mesh's round too. Syncs do not: a commit would take
+    // longer.
+    const bool is_round_due = mesh.is_round_due();
     // Each step can make work for the others, all without I/O.
     for (bool has_work = true; has_work;) {
       context.scheduler.run_ready();
       if (mesh.deliver_local(handler)) continue;
-      if (!maintenance.is_pausing_writes()) {
+      if (is_round_due && !maintenance.is_pausing_writes()) {
         for (auto& [shard, authority] : authorities) authority.flush();
       }
       maintenance.flush();
       replicator.flush();
-      sessions.flush();
+      if (is_round_due) sessions.flush();
       has_work = mesh.deliver_local(handler) ||
                  context.scheduler.get_next_deadline() <= context.scheduler.get_time();
     }
@@ -161,6 +167,7 @@ class Node::Components : public LeadershipListener, public Administration, publi
   NodeOptions options;
   Counters counters;
   std::mt19937_64 random;
+  RelayRoutes relays;
   Mesh mesh;
   ServerContext context;
   Store& store;

@@ -20,6 +20,7 @@ struct NodeOptions {
   ServerId server{};
   std::uint64_t random_seed = 0;  ///< Must differ at each start: it determines the incarnation.
   std::string build_version;
+  RelayOptions relay;
   ReplicationOptions replication;
   SessionServerOptions session;
   AuthorityOptions authority;

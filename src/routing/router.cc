@@ -228,7 +228,8 @@ bool Router::is_leader_suspect(const ShardRoute& route) const {
   const bool is_route_old =
       context_.cluster_map.is_large() &&
       context_.mesh.get_last_receive_time(route.leader) < time - context_.cluster_map.lease_duration;
-  return route.in_flight.front().sent_time <= time - (is_route_old ? tick_interval : silence_timeout);
+  const Duration timeout = is_route_old ? tick_interval : silence_timeout;
+  return route.in_flight.front().sent_time <= time - timeout - context_.mesh.get_reply_allowance();
 }
 
 void Router::resend_lost_requests(ShardRoute& route) {

@@ -60,6 +60,12 @@ Configuration draw_configuration(Random& random) {
     result.spare_server_count = random.draw_between(1, 4);
     result.fault_duration *= 2;
   }
+  // A rate near that of the workload makes servers switch between direct and relayed frames.
+  if (node.cluster_map.is_large() || random.draw_percent(25)) {
+    node.relay = {.min_server_count = 3,
+                  .min_messages_per_second = random.pick({0U, 0U, 100U, 500U}),
+                  .exempts_neighbors = node.cluster_map.server_count >= 12};
+  }
   return result;
 }
 
@@ -69,13 +75,14 @@ std::string describe_configuration(const Configuration& configuration) {
       "servers={} spare_servers={} shards={} failure_tolerance={} lease_ms={} clients={} checkpoint_bytes={} "
       "retained_log_bytes={} "
       "replicas={} granted_keys={} cached_bytes={} mutations={} split_entries={} split_rate={} "
-      "merge_delay_ms={}",
+      "merge_delay_ms={} relay_servers={} relay_rate={}",
       node.cluster_map.server_count, configuration.spare_server_count, node.cluster_map.shard_count,
       node.cluster_map.failure_tolerance, node.cluster_map.lease_duration / 1ms, configuration.client_count,
       node.replication.checkpoint_bytes, node.replication.retained_log_bytes, node.session.max_replica_count,
       node.authority.max_granted_key_count, node.authority.max_cached_bytes,
       node.authority.max_mutation_count, node.authority.split_entry_count,
-      node.authority.split_changes_per_second, node.authority.merge_delay / 1ms);
+      node.authority.split_changes_per_second, node.authority.merge_delay / 1ms, node.relay.min_server_count,
+      node.relay.min_messages_per_second);
 }
 
 }  // namespace fieldlock::simulation
