@@ -52,7 +52,9 @@ void RelayRoutes::update_load() {
   if (!is_enabled_ || duration < load_window) return;
   // The return to direct frames overtakes the relayed ones, which are then lost, so it needs a lower rate.
   const std::uint32_t min_rate = options_.min_messages_per_second / (is_busy_ ? 4 : 1);
-  is_busy_ = std::exchange(window_message_count_, 0) * 1s >= min_rate * duration;
+  const bool is_busy = std::exchange(window_message_count_, 0) * 1s >= min_rate * duration;
+  if (std::exchange(is_busy_, is_busy) != is_busy)
+    counters_.record(is_busy ? "mesh.relaying_started" : "mesh.relaying_stopped");
   window_start_ = scheduler_.get_time();
 }
 
