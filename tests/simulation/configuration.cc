@@ -63,7 +63,7 @@ Configuration draw_configuration(Random& random) {
   // A rate near that of the workload makes servers switch between direct and relayed frames.
   if (node.cluster_map.is_large() || random.draw_percent(25)) {
     node.relay = {.min_server_count = 3,
-                  .min_messages_per_second = random.pick({0U, 0U, 100U, 500U}),
+                  .min_messages_per_second = random.pick({0U, 0U, 1000U, 3000U}),
                   .exempts_neighbors = node.cluster_map.server_count >= 12};
   }
   return result;
