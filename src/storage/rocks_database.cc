@@ -153,12 +153,14 @@ void RocksDatabase::wait_for_compaction() const {
 }
 
 // A lookup skips a table of a snapshot by its key range, and a server that catches up receives hundreds. A
-// checkpoint ends with positions, so its range includes nearly every key.
+// checkpoint ends with positions, so its range includes nearly every key. A compaction of the whole store can
+// take an hour, so its inputs must not hold up checkpoints either.
 int RocksDatabase::count_level0_checkpoints() const {
   rocksdb::ColumnFamilyMetaData metadata;
   database_->GetColumnFamilyMetaData(&metadata);
   return static_cast<int>(std::ranges::count_if(metadata.levels.front().files, [](const auto& file) {
-    return file.smallestkey < position_key_prefix && file.largestkey >= position_key_prefix;
+    return !file.being_compacted && file.smallestkey < position_key_prefix &&
+           file.largestkey >= position_key_prefix;
   }));
 }
 

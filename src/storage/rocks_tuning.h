@@ -6,8 +6,8 @@
 
 namespace fieldlock {
 
-/// A checkpoint waits while level 0 has this many files of checkpoints, because each of them slows every
-/// lookup.
+/// A checkpoint waits while level 0 has this many files of checkpoints that are not being compacted, because
+/// each of them slows every lookup.
 inline constexpr int max_level0_file_count = 24;
 
 /// Returns the options of the store's database. journal/apply-path.md has the measurements behind them.

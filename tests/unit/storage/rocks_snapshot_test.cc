@@ -1,5 +1,7 @@
 #include <gtest/gtest.h>
+#include <rocksdb/listener.h>
 
+#include <latch>
 #include <set>
 
 #include "base/codec.h"
@@ -207,6 +209,29 @@ TEST_F(RocksSnapshotTest, TablesOfSnapshotsDoNotDelayACheckpoint) {
   std::vector checkpoints{make_checkpoint(shard, 10, {{"key1", "new"}})};
   apply_checkpoints(database, checkpoints, [](ShardId /*shard*/, std::string_view /*key*/) {});
   EXPECT_EQ(read_position(database, shard, {}).index, 10);
+}
+
+/// Keeps every compaction from starting its work until `release` is notified.
+struct CompactionBlocker final : rocksdb::EventListener {
+  void OnCompactionBegin(rocksdb::DB* /*database*/, const rocksdb::CompactionJobInfo& /*job*/) override {
+    release.wait();
+  }
+  std::latch release{1};
+};
+
+TEST_F(RocksSnapshotTest, InputsOfALongCompactionDoNotDelayACheckpoint) {
+  close_store();
+  rocksdb::Options options = make_rocks_options(RocksStoreOptions{}.cache_byte_count);
+  const auto blocker = std::make_shared<CompactionBlocker>();
+  options.listeners.push_back(blocker);
+  RocksDatabase database{get_directory(), options};
+  constexpr LogIndex last_index = max_level0_file_count + 2;
+  for (LogIndex index = 2; index <= last_index; ++index) {
+    std::vector checkpoints{make_checkpoint(shard, index, {{"key1", "new"}})};
+    apply_checkpoints(database, checkpoints, [](ShardId /*shard*/, std::string_view /*key*/) {});
+  }
+  EXPECT_EQ(read_position(database, shard, {}).index, last_index);
+  blocker->release.count_down();
 }
 
 TEST_F(RocksSnapshotTest, DestroyedWriterCancelsItsCallbackAndChangesNothing) {
