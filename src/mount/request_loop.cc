@@ -18,8 +18,6 @@ namespace {
 
 /// Each blocked request takes one thread, and a write can wait for a whole lease.
 constexpr std::size_t max_thread_count = 1024;
-/// A reader adds another after this many requests without an empty queue.
-constexpr int backlog_request_count = 4;
 constexpr Duration completion_poll_interval = 1ms;
 constexpr useconds_t exit_check_interval_us = 100'000;
 
@@ -30,7 +28,7 @@ thread_local RequestLoop* reading_loop = nullptr;
 
 // Polling saves a wake-up per request, but on a small machine it would take the core of the caller.
 RequestLoop::RequestLoop()
-    : max_reader_count_(std::clamp<std::size_t>(get_usable_core_count() / 4, 2, 4)),
+    : max_reader_count_(std::clamp<std::size_t>(get_usable_core_count() / 4, 2, 8)),
       spin_duration_(get_usable_core_count() >= 8 ? 200us : 0us) {}
 
 OrError<> RequestLoop::serve_session(fuse_session* session) {
@@ -86,13 +84,16 @@ void RequestLoop::run_thread() {
 
 void RequestLoop::run_reader(fuse_buf& buffer) {
   reading_loop = this;
-  int consecutive_request_count = 0;
+  std::size_t consecutive_request_count = 0;
   TimePoint last_request_time = BootClock::now();
   while (fuse_session_exited(session_) == 0) {
     if (try_run_completion() || try_serve_request(buffer)) {
       if (reading_loop == nullptr && !try_resume_reading()) break;
-      consecutive_request_count = (consecutive_request_count + 1) % backlog_request_count;
-      if (consecutive_request_count == 0) add_reader();
+      // The threshold grows quickly, so that the bursts of completions after a commit add only a few readers.
+      if (++consecutive_request_count >= std::max<std::size_t>(reader_count_ * reader_count_, 2)) {
+        consecutive_request_count = 0;
+        add_reader();
+      }
       last_request_time = BootClock::now();
       continue;
     }
