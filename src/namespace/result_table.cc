@@ -46,18 +46,26 @@ std::optional<MutationResult> ResultTable::find(const Mutation& mutation) const 
   return std::nullopt;
 }
 
+/// Frees the slots of the rows below the floor. `next_sequence` is about to be added.
+void ResultTable::ClientResults::release_confirmed_rows(std::uint64_t next_sequence) {
+  auto row = rows.nth(released_row_count);
+  for (; row != rows.end() && row->first < sequence_floor; ++row, ++released_row_count)
+    free_slots.push_back(row->second.slot);
+  // A sequence below the floor would be inserted among the released rows.
+  if (2 * released_row_count < rows.size() && next_sequence >= sequence_floor) return;
+  rows.erase(rows.begin(), row);
+  released_row_count = 0;
+}
+
 void ResultTable::add_row(ClientId client, std::uint64_t sequence, ResultRow row) {
   ClientResults& results = clients_[client];
-  if (results.rows.size() >= max_client_row_count && !results.rows.contains(sequence))
-    row.sequence_floor = std::max(row.sequence_floor, results.rows.begin()->first + 1);
+  if (const auto rows = results.get_stored_rows();
+      rows.size() >= max_client_row_count && !results.rows.contains(sequence))
+    row.sequence_floor = std::max(row.sequence_floor, rows.front().first + 1);
   row.sequence_floor = results.sequence_floor = std::max(results.sequence_floor, row.sequence_floor);
   row.epoch = results.epoch = std::max(results.epoch, row.epoch);
   const std::size_t erased_slot_count = results.free_slots.size();
-  const auto first_unconfirmed = results.rows.lower_bound(results.sequence_floor);
-  for (const auto& [confirmed_sequence, confirmed] :
-       std::ranges::subrange{results.rows.begin(), first_unconfirmed})
-    results.free_slots.push_back(confirmed.slot);
-  results.rows.erase(results.rows.begin(), first_unconfirmed);
+  results.release_confirmed_rows(sequence);
   const bool replaces_confirmed = results.free_slots.size() > erased_slot_count;
   const auto [stored, is_new] = results.rows.try_emplace(sequence);
   if (is_new) {
@@ -95,10 +103,10 @@ ResultHandover ResultTable::collect(InodeId directory, bool with_floors) const {
   for (const ClientId client : get_clients()) {
     const ClientResults& results = clients_.at(client);
     // A floor that this table raised stands for results that the client may still ask for.
-    const bool may_have_raised_floor = results.rows.size() >= max_client_row_count / 2;
+    const bool may_have_raised_floor = results.get_stored_rows().size() >= max_client_row_count / 2;
     if (with_floors || may_have_raised_floor)
       handover.records.push_back({client, 0, {results.sequence_floor, results.epoch}});
-    for (const auto& [sequence, stored] : results.rows) {
+    for (const auto& [sequence, stored] : results.get_stored_rows()) {
       if (stored.row.directory == directory) handover.records.push_back({client, sequence, stored.row});
     }
   }
@@ -117,7 +125,7 @@ void ResultTable::expire(std::uint32_t current_epoch) {
     if (std::uint64_t{results.epoch} + retained_epoch_count >= current_epoch) continue;
     state_.begin_change();
     raise_expired_epoch(results.epoch);
-    for (const auto& [sequence, stored] : results.rows)
+    for (const auto& [sequence, stored] : results.get_stored_rows())
       state_.write(make_result_key(client, stored.slot), std::nullopt);
     clients_.erase(client);
   }

@@ -6,6 +6,7 @@
 #include <boost/container/small_vector.hpp>
 #include <cstdint>
 #include <optional>
+#include <ranges>
 #include <vector>
 
 #include "namespace/rows.h"
@@ -54,6 +55,14 @@ class ResultTable {
     std::uint64_t slot_count = 0;
     boost::container::small_flat_map<std::uint64_t, StoredResult, 2> rows;  ///< By sequence.
     boost::container::small_vector<std::uint64_t, 4> free_slots;
+    /// The leading rows whose slots are free. They stay in `rows` until they are half of it, because erasing
+    /// them moves all others.
+    std::size_t released_row_count = 0;
+
+    [[nodiscard]] auto get_stored_rows() const {
+      return std::ranges::subrange{rows.nth(released_row_count), rows.end()};
+    }
+    void release_confirmed_rows(std::uint64_t next_sequence);
   };
 
   void add_row(ClientId client, std::uint64_t sequence, ResultRow row);

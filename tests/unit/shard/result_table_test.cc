@@ -91,6 +91,18 @@ TEST_F(ResultTableTest, AFloorThatNeverRisesKeepsABoundedNumberOfResults) {
   EXPECT_EQ(source_shard.disk.shards[ShardId{}].pairs.size(), ResultTable::max_client_row_count);
 }
 
+TEST_F(ResultTableTest, AFloorThatTrailsByManyResultsKeepsExactlyThose) {
+  constexpr std::uint64_t distance = 100;
+  for (std::uint64_t sequence = 1; sequence <= 1030; ++sequence)
+    record_result(source, make_mutation(sequence, std::max(sequence, distance) - distance + 1));
+  EXPECT_EQ(source.collect(directory, false).records.size(), distance);
+  for (const ResultTable& table : {source, restore_table(source_shard)}) {
+    EXPECT_EQ(look_up(table, make_mutation(930)), Lookup::expired);
+    EXPECT_EQ(look_up(table, make_mutation(931)), Lookup::recorded);
+  }
+  EXPECT_EQ(source_shard.disk.shards[ShardId{}].pairs.size(), distance);
+}
+
 TEST_F(ResultTableTest, AnExpiredClientsRequestsAreNeverExecutedAgain) {
   const Mutation idle = make_mutation(1, 1, 3);
   const Mutation active = make_mutation(1, 1, 3, ClientId{2});
