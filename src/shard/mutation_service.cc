@@ -1,7 +1,6 @@
 #include "shard/mutation_service.h"
 
 #include "namespace/mutation_planner.h"
-#include "protocol/validation.h"
 #include "txn/transaction.h"
 
 namespace fieldlock {
@@ -27,19 +26,6 @@ class PlannableMutation : public Plannable {
 
 }  // namespace
 
-Status MutationService::validate(const Mutation& mutation) const {
-  const auto has_shard = [&](InodeId inode) {
-    return std::to_underlying(get_home_shard(inode)) < coordinator_.context.cluster_map.shard_count;
-  };
-  const auto* link = std::get_if<LinkOperation>(&mutation.operation);
-  const auto* rename = std::get_if<RenameOperation>(&mutation.operation);
-  if ((link != nullptr && !has_shard(link->inode)) ||
-      (rename != nullptr && !has_shard(rename->destination.inode))) {
-    return Status::stale;
-  }
-  return validate_mutation(mutation);
-}
-
 Task<MutationService::Execution> MutationService::execute(const Mutation& mutation) {
   ShardState& state = coordinator_.space.state;
   if (const auto* link = std::get_if<LinkOperation>(&mutation.operation))
@@ -63,8 +49,6 @@ Task<MutationService::Execution> MutationService::execute(const Mutation& mutati
 
 Task<ShardReplyBody> MutationService::handle(const ShardMutation& request) {
   const Mutation& mutation = request.mutation;
-  if (const Status status = validate(mutation); status != Status::ok)
-    co_return MutationResult{.status = status};
   const MutationId id{mutation.client, mutation.sequence};
   while (running_.contains(id)) co_await running_.at(id).wait(coordinator_.context.scheduler);
   if (running_.size() >= max_mutation_count_) co_return MutationResult{.outcome = MutationOutcome::refused};

@@ -18,7 +18,8 @@ class MutationService {
         max_mutation_count_(max_mutation_count),
         executed_count_(coordinator.context.counters.get("mutation.executed")) {}
 
-  /// `request` must outlive the task.
+  /// `request` must outlive the task. Its session server has checked it with validate_call; servers trust
+  /// each other.
   Task<ShardReplyBody> handle(const ShardMutation& request);
   [[nodiscard]] bool is_idle() const { return running_.empty(); }
 
@@ -31,7 +32,6 @@ class MutationService {
     bool is_journaled = false;
   };
 
-  [[nodiscard]] Status validate(const Mutation& mutation) const;
   /// A coroutine of its own, so that the next mutation reuses its large frame while that is in the CPU cache.
   Task<Execution> execute(const Mutation& mutation);
 
