@@ -42,10 +42,15 @@ Inspector::Inspector(ServerContext context, const SlowOperationOptions& options,
 }
 
 void Inspector::receive(Peer sender, InspectionMessage& message) {
-  if (auto* answer = std::get_if<PeerAnswer>(&message))
-    return surveys_.receive(sender.server, std::move(*answer));
-  context_.mesh.send(sender.server, Channel::inspection,
-                     InspectionMessage{answer_query(std::get<PeerQuery>(message))});
+  std::visit(Overloaded{
+                 [&](PeerQuery& query) {
+                   context_.mesh.send(sender.server, Channel::inspection,
+                                      InspectionMessage{answer_query(query)});
+                 },
+                 [&](PeerAnswer& answer) { surveys_.receive(sender.server, std::move(answer)); },
+                 [&](auto& eviction_message) { eviction_recovery_.receive(sender.server, eviction_message); },
+             },
+             message);
 }
 
 PeerAnswer Inspector::answer_query(const PeerQuery& query) const {

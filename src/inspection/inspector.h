@@ -2,6 +2,7 @@
 
 #include <functional>
 
+#include "inspection/eviction_recovery.h"
 #include "inspection/slow_operation_log.h"
 #include "replication/replicator.h"
 
@@ -44,6 +45,7 @@ class Inspector {
   ShardQueryHandler query_shards_;
   SurveyTable surveys_;
   SlowOperationLog slow_operations_;
+  EvictionRecovery eviction_recovery_{context_, sessions_};
   TaskScope calls_;
 };
 

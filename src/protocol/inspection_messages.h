@@ -56,7 +56,13 @@ struct PeerAnswer {
   Duration sync_age{};  ///< Of the journal sync in flight; 0 without one.
 };
 
-using InspectionMessage = std::variant<PeerQuery, PeerAnswer>;
+/// Answered with EvictionList.
+struct EvictionListRequest {};
+struct EvictionList {
+  std::vector<EvictQuery> evictions;  ///< With their remaining durations.
+};
+
+using InspectionMessage = std::variant<PeerQuery, PeerAnswer, EvictionListRequest, EvictionList>;
 
 /// Keeps the holders that are most likely to block others.
 inline void limit_holders(std::vector<LockHolder>& holders, std::size_t max_count) {

@@ -40,13 +40,11 @@ void SessionInspector::send_result(Caller caller, InspectResult result) {
 
 std::optional<std::string> SessionInspector::register_client(Session& session,
                                                              const ClientProcess& process) const {
-  const TimePoint time = context_.scheduler.get_time();
-  if (const auto end = eviction_ends_.find(session.client.value_or(ClientId{}));
-      end != eviction_ends_.end() && time < end->second)
-    return describe_eviction(end->second - time);
+  if (const Duration remaining = get_remaining_block(session); remaining > 0s)
+    return describe_eviction(remaining);
   const auto truncate = [](const std::string& text) { return text.substr(0, max_process_text_bytes); };
   session.process = {truncate(process.host), process.pid, truncate(process.user), truncate(process.program)};
-  session.start_time = time;
+  session.start_time = context_.scheduler.get_time();
   return std::nullopt;
 }
 
@@ -64,14 +62,42 @@ InspectResult SessionInspector::evict_client(const EvictQuery& query, Connection
        })) {
     page.sessions.push_back(describe_session(*selected));
     page.sessions.back().is_connected = false;
-    if (selected->is_closed) continue;
-    context_.counters.record("session.evicted");
-    Session& session = sessions_.find_or_add(selected->connection);
-    sessions_.send(session, Rejection{describe_eviction(query.duration)});
-    sessions_.close_connection(session);
-    leases_.close_session(session);
+    close_evicted_session(sessions_.find_or_add(selected->connection), query.duration);
   }
   return {std::move(page)};
+}
+
+void SessionInspector::close_evicted_session(Session& session, Duration remaining) {
+  if (session.is_closed) return;
+  context_.counters.record("session.evicted");
+  sessions_.send(session, Rejection{describe_eviction(remaining)});
+  sessions_.close_connection(session);
+  leases_.close_session(session);
+}
+
+EvictionList SessionInspector::list_evictions() const {
+  const TimePoint time = context_.scheduler.get_time();
+  EvictionList list;
+  for (const auto& [client, end] : eviction_ends_) {
+    if (time < end) list.evictions.push_back({client, end - time});
+  }
+  return list;
+}
+
+void SessionInspector::restore_evictions(const EvictionList& list) {
+  const TimePoint time = context_.scheduler.get_time();
+  for (const auto& [client, duration] : list.evictions) {
+    if (eviction_ends_.size() < max_evicted_client_count) eviction_ends_.try_emplace(client, time + duration);
+  }
+  for (const Session* selected : select_sessions(
+           sessions_, [&](const Session& session) { return get_remaining_block(session) > 0s; })) {
+    close_evicted_session(sessions_.find_or_add(selected->connection), get_remaining_block(*selected));
+  }
+}
+
+Duration SessionInspector::get_remaining_block(const Session& session) const {
+  const auto end = eviction_ends_.find(session.client.value_or(ClientId{}));
+  return end != eviction_ends_.end() ? end->second - context_.scheduler.get_time() : Duration{};
 }
 
 SessionPage SessionInspector::list_sessions(ConnectionId first, ConnectionId caller) const {

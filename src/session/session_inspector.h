@@ -41,6 +41,9 @@ class SessionInspector {
                                                            const ClientProcess& process) const;
   /// The grants of the closed sessions stay until their leases expire, as after any disconnect.
   [[nodiscard]] InspectResult evict_client(const EvictQuery& query, ConnectionId caller);
+  [[nodiscard]] EvictionList list_evictions() const;
+  /// Adopts another server's evictions, except for clients that a command has named here since the start.
+  void restore_evictions(const EvictionList& list);
 
   [[nodiscard]] SessionPage list_sessions(ConnectionId first, ConnectionId caller) const;
   /// Returns those of the sorted `clients` that have a session here.
@@ -51,6 +54,10 @@ class SessionInspector {
   [[nodiscard]] CallMonitor& get_monitor() const { return monitor_; }
 
  private:
+  /// `session` may be destroyed.
+  void close_evicted_session(Session& session, Duration remaining);
+  /// Not positive unless the client of `session` is evicted.
+  [[nodiscard]] Duration get_remaining_block(const Session& session) const;
   [[nodiscard]] SessionReport describe_session(const Session& session) const;
   [[nodiscard]] std::uint64_t get_lease_remaining_ms(const Session& session) const;
 

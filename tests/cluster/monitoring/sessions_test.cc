@@ -47,6 +47,16 @@ TEST_F(SessionsTest, AllServersRejectAnEvictedClientUntilTheBlockEnds) {
   EXPECT_EQ(client.call({{"op", "create"}, {"path", "/c"}}).at("status"), "ok");
 }
 
+TEST_F(SessionsTest, ARestartedServerStillRejectsAnEvictedClient) {
+  BatchProcess client{cluster.get_client_config_path()};
+  ASSERT_EQ(client.call({{"op", "create"}, {"path", "/a"}, {"session_server", 2}}).at("status"), "ok");
+  std::ignore = run_text({"sessions", "--evict", find_session(client.get_pid()).at("client")});
+  cluster.kill_server(2);
+  cluster.restart_server(2);
+  const json reply = client.call({{"op", "create"}, {"path", "/b"}, {"timeout_ms", 4000}});
+  EXPECT_THAT(reply.dump(), HasSubstr("evicted"));
+}
+
 TEST_F(SessionsTest, EvictionFailsIfAServerMissedIt) {
   EXPECT_THAT(cluster.run_cli({"sessions", "--evict", "12ab"}).standard_error,
               HasSubstr("16 hexadecimal digits"));
