@@ -68,6 +68,14 @@ ServerId ClusterMap::get_preferred_leader(ShardId shard) const {
                                     : get_leading_placement(membership).servers[index];
 }
 
+ShardId ClusterMap::get_shard_after(ShardId shard, std::uint32_t distance) const {
+  const std::uint32_t index = std::to_underlying(shard) + distance;
+  if (index < shard_count) return static_cast<ShardId>(index);
+  // Wrapping at a shard_count that is no multiple of the server count would select a server twice.
+  const std::uint32_t period = shard_count - (shard_count % std::min(get_active_server_count(), shard_count));
+  return static_cast<ShardId>(index % period);
+}
+
 std::vector<ServerId> ClusterMap::get_voters(ShardId shard) const {
   std::vector<ServerId> voters;
   if (membership.servers.empty()) {

@@ -47,6 +47,8 @@ struct ClusterMap {
   [[nodiscard]] bool may_renew_replica_lease(ServerId server) const;
 
   [[nodiscard]] ServerId get_preferred_leader(ShardId shard) const;
+  /// Returns a shard whose preferred leader is `distance` servers after that of `shard`.
+  [[nodiscard]] ShardId get_shard_after(ShardId shard, std::uint32_t distance) const;
   /// Returns the 2 * failure_tolerance + 1 voters of `shard` in order of preference as its leader. The order
   /// after the first is pseudo-random, so that the load of failed servers spreads over the others.
   [[nodiscard]] std::vector<ServerId> get_voters(ShardId shard) const;

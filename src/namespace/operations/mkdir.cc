@@ -22,8 +22,8 @@ Layout make_layout(const ClusterMap& cluster_map, ShardId home, const MkdirOpera
                                          : std::min(fragment_count, cluster_map.get_active_server_count());
   Layout layout{.min_depth = static_cast<std::uint8_t>(std::countr_zero(fragment_count))};
   for (std::uint32_t index = 0; index < fragment_count; ++index) {
-    const std::uint32_t shard = (std::to_underlying(home) + (index % server_count)) % cluster_map.shard_count;
-    layout.fragments.push_back({{index, layout.min_depth}, static_cast<ShardId>(shard)});
+    layout.fragments.push_back(
+        {{index, layout.min_depth}, cluster_map.get_shard_after(home, index % server_count)});
   }
   return layout;
 }
