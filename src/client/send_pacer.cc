@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "fieldlock/limits.h"
+
 namespace fieldlock::client {
 namespace {
 
@@ -14,21 +16,41 @@ constexpr double initial_credit = 16;
 constexpr Duration pacing_duration = 1s;
 /// After the overload, this share of the waiting calls is sent at each credit_interval.
 constexpr double released_share = 0.125;
+/// A user that offers more than this floods. A flood gets over half of the capacity, so a load that the
+/// cluster can sustain does not remain one after a stall.
+constexpr int max_calls_per_answer = 2;
+constexpr int flood_excess = 256;
+/// Calls that time out together are replaced together, so a flood arrives in bursts.
+constexpr Duration flood_hold_duration = 500ms;
+/// Calls beyond max_session_call_count fail before they reach the pacer, so they add no excess.
+constexpr std::size_t min_flood_backlog = max_session_call_count / 2;
 
 }  // namespace
+
+bool SendPacer::is_flooding(std::uint32_t uid, TimePoint now) const {
+  const auto user = users_.find(uid);
+  return user != users_.end() &&
+         (now < user->second.flood_end_time || user->second.stale_times.size() >= min_flood_backlog);
+}
 
 void SendPacer::record_overload(std::uint32_t uid, TimePoint now) {
   users_.try_emplace(uid, initial_credit).first->second.last_notice_time = now;
 }
 
 void SendPacer::record_answer(std::uint32_t uid) {
-  if (const auto user = users_.find(uid); user != users_.end()) user->second.credit += credit_per_answer;
+  const auto position = users_.find(uid);
+  if (position == users_.end()) return;
+  User& user = position->second;
+  user.credit += credit_per_answer;
+  user.excess = std::max(user.excess - max_calls_per_answer, 0);
 }
 
-bool SendPacer::request(std::uint32_t uid, std::uint64_t call_id, TimePoint stale_time) {
+bool SendPacer::request(std::uint32_t uid, std::uint64_t call_id, TimePoint now, TimePoint stale_time) {
   const auto position = users_.find(uid);
   if (position == users_.end()) return true;
   User& user = position->second;
+  user.excess = std::min(user.excess + 1, flood_excess);
+  if (user.excess == flood_excess) user.flood_end_time = now + flood_hold_duration;
   if (user.credit >= 1 && user.stale_times.empty()) {
     user.credit -= 1;
     return true;

@@ -113,6 +113,8 @@ struct Call {
   std::uint64_t call_id = 0;
   std::uint32_t timeout_ms = 0;
   CallBody body;
+  bool is_flooding =
+      false;  ///< During an overload, the user starts calls much faster than they are answered.
 };
 
 /// Requests a LeaseUpdate. The library adds it to other traffic, and also uses it to detect a silent server.

@@ -4,16 +4,13 @@
 #include "base/overloaded.h"
 #include "protocol/permissions.h"
 #include "session/call_validation.h"
+#include "session/call_weight.h"
 #include "session/restricted_reads.h"
 
 namespace fieldlock {
 namespace {
 
 constexpr Duration sweep_interval = 100ms;
-/// A listing counts as one more call for this many entries.
-constexpr std::size_t list_entry_count_per_call = 16;
-/// An xattr counts as one more call for this many bytes, which bounds the memory of queued calls.
-constexpr std::size_t xattr_bytes_per_call = 1024;
 /// One user can fill 4/5 of max_call_count, and each further user 4/5 of the rest.
 constexpr std::size_t max_user_weight_per_free_weight = 4;
 /// A shard keeps a result until its epoch is old. A resent mutation can be ahead of a cluster that has
@@ -22,23 +19,6 @@ constexpr std::uint32_t max_epoch_lead = 8;
 /// While a leader is unreachable, a call of this age is assumed to wait for it.
 constexpr Duration min_stuck_call_age = 200ms;
 constexpr Duration overload_notice_interval = 50ms;
-
-std::size_t get_call_weight(const CallBody& body) {
-  if (const auto* list = std::get_if<ListCall>(&body)) return 1 + (list->limit / list_entry_count_per_call);
-  const auto* mutation = std::get_if<Mutation>(&body);
-  const auto* set_xattr =
-      mutation != nullptr ? std::get_if<SetXattrOperation>(&mutation->operation) : nullptr;
-  return set_xattr == nullptr ? 1 : 1 + (set_xattr->xattr.value.size() / xattr_bytes_per_call);
-}
-
-const Credentials* find_credentials(const CallBody& body) {
-  return std::visit(
-      [](const auto& call) -> const Credentials* {
-        if constexpr (requires { call.credentials; }) return &call.credentials;
-        return nullptr;
-      },
-      body);
-}
 
 }  // namespace
 
@@ -76,7 +56,7 @@ void CallRunner::start_call(Session& session, Call call) {
   }
   admission_.detect_overload(total_weight_);
   ActiveCall& active = add_call(session, call, user_weight);
-  if (admission_.has_windows() && !admission_.request(active, find_destination(call.body))) {
+  if (admission_.is_limiting(active) && !admission_.request(active, find_destination(call.body))) {
     active.queued_body = std::make_unique<CallBody>(std::move(call.body));
     send_overload_notice(session);
   } else {
@@ -107,6 +87,7 @@ CallRunner::ActiveCall& CallRunner::add_call(Session& session, const Call& call,
   active.connection = session.connection;
   active.sequence = ++started_call_count_;
   active.weight = get_call_weight(call.body);
+  active.is_flooding = call.is_flooding;
   active.call_id = call.call_id;
   active.start_time = context_.scheduler.get_time();
   active.refusal_time = active.start_time + std::min(timeout / 2, options_.admission.max_queue_duration);
@@ -184,10 +165,14 @@ void CallRunner::dispatch_call(CallPosition position, CallBody& body) {
 
 void CallRunner::forward_mutation(CallPosition call, Mutation mutation) {
   const Router::Address address = get_address(mutation.target);
-  call->request_id = router_.send(address, ShardMutation{std::move(mutation)},
-                                  [this, call](ShardId /*shard*/, const ShardReplyBody& body) {
-                                    send_result(call, std::get<MutationResult>(body));
-                                  });
+  call->request_id =
+      router_.send(address, ShardMutation{std::move(mutation)},
+                   [this, call](ShardId /*shard*/, const ShardReplyBody& body) {
+                     const auto& result = std::get<MutationResult>(body);
+                     if (result.outcome == MutationOutcome::decided && result.status == Status::ok)
+                       admission_.record_commit(call->start_time);
+                     send_result(call, result);
+                   });
 }
 
 Task<> CallRunner::run_read(CallPosition call, ReadCall read) {
@@ -211,7 +196,7 @@ Task<> CallRunner::run_read(CallPosition call, ReadCall read) {
   }
   result.is_name_granted = replicas_.grant_to_client(*session, found.replica);
   if (result.status == Status::ok) result.value = grant_value(*session, std::move(found.inode));
-  sessions_.send(*session, CallResult{call->call_id, std::move(result)});
+  deliver_result(*session, *call, std::move(result));
 }
 
 Task<> CallRunner::run_list(CallPosition call, ListCall list) {
@@ -251,10 +236,14 @@ Session* CallRunner::end_call(CallPosition call) {
   return session;
 }
 
+void CallRunner::deliver_result(Session& session, const ActiveCall& call, ResultBody&& result) {
+  const ServerMessage message{CallResult{call.call_id, std::move(result)}};
+  call.is_flooding ? flood_results_.send(session, message) : sessions_.send(session, message);
+}
+
 void CallRunner::send_result(CallPosition call, ResultBody result) {
   monitor_.end_call(call->trace, result);
-  if (Session* session = end_call(call))
-    sessions_.send(*session, CallResult{call->call_id, std::move(result)});
+  if (Session* session = end_call(call)) deliver_result(*session, *call, std::move(result));
 }
 
 void CallRunner::schedule_sweep() {

@@ -8,6 +8,7 @@
 #include "session/admission.h"
 #include "session/call_monitor.h"
 #include "session/lister.h"
+#include "session/result_batcher.h"
 
 namespace fieldlock {
 
@@ -60,6 +61,7 @@ class CallRunner {  // NOLINT(cppcoreguidelines-special-member-functions)
   InodeValue grant_value(Session& session, InodeRead read);
   /// Returns the session of `call`, unless it is closed.
   Session* end_call(CallPosition call);
+  void deliver_result(Session& session, const ActiveCall& call, ResultBody&& result);
   void send_result(CallPosition call, ResultBody result);
   void schedule_sweep();
   void advise_failover();
@@ -80,6 +82,7 @@ class CallRunner {  // NOLINT(cppcoreguidelines-special-member-functions)
   Admission admission_;
   std::list<ActiveCall> calls_;
   std::list<ActiveCall> finished_calls_;
+  ResultBatcher flood_results_{context_.scheduler, sessions_};
   Timer sweep_timer_;
 };
 

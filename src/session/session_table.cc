@@ -37,9 +37,13 @@ std::vector<ConnectionId> SessionTable::find_revoked_sessions(const Membership& 
 
 void SessionTable::send(Session& session, const ServerMessage& message) {
   if (session.is_closed) return;
+  send_deferred(session, message);
+  queue_flush(session);
+}
+
+void SessionTable::send_deferred(Session& session, const ServerMessage& message) {
   append_revoke(session);
   append_message(session, message);
-  queue_flush(session);
 }
 
 std::uint64_t SessionTable::add_revoked_key(Session& session, const GrantKey& key) {

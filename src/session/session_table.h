@@ -60,6 +60,7 @@ struct Session {
 
   std::string outbox;
   bool is_flush_queued = false;
+  bool has_delayed_results = false;  ///< It waits in the ResultBatcher.
   std::uint64_t sent_revoke_sequence = 0;
   std::vector<GrantKey> unsent_revoked_keys;  ///< The keys of the next Revoke.
 };
@@ -79,6 +80,8 @@ class SessionTable {
 
   /// Queues `message` behind the keys that were revoked so far.
   void send(Session& session, const ServerMessage& message);
+  /// Like send, but `message` waits for another message or for queue_flush.
+  void send_deferred(Session& session, const ServerMessage& message);
   /// Adds `key` to the next Revoke and returns its sequence. It leaves with any frame, but causes none.
   std::uint64_t add_revoked_key(Session& session, const GrantKey& key);
   /// Makes the next flush send a frame to `session`.

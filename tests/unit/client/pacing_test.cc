@@ -72,6 +72,23 @@ TEST_F(PacingTest, DoesNotHoldBackAnotherUser) {
   EXPECT_EQ(server.calls.size(), initial_credit + 100);
 }
 
+TEST_F(PacingTest, MarksCallsAsAFloodOnlyWhileTheyFarOutnumberTheAnswers) {
+  start_creates(100);
+  std::size_t answer_count = 0;
+  const auto is_flooding_after = [&](std::size_t round_count, std::size_t calls_per_answer) {
+    for (std::size_t round = 0; round < round_count; ++round) {
+      start_creates(calls_per_answer);
+      answer_call(answer_count++);
+    }
+    return server.calls.back().is_flooding;
+  };
+  EXPECT_FALSE(is_flooding_after(400, 2));
+  EXPECT_TRUE(is_flooding_after(100, 10));
+  EXPECT_TRUE(is_flooding_after(10, 1));
+  advance_time(600ms);
+  EXPECT_FALSE(is_flooding_after(10, 1));
+}
+
 TEST_F(PacingTest, SendsEverythingAfterTheOverloadEvenWithoutAnswers) {
   start_creates(1000);
   advance_time(4s);
