@@ -87,7 +87,7 @@ void CallTable::send_if_ready(Exchange& exchange) {
       now >= exchange.deadline || !channel_.get_server() || is_aborting_ || exchange.is_paced) {
     return;
   }
-  exchange.is_paced = !pacer_.request(exchange.uid, exchange.call.call_id, now, exchange.stale_time);
+  exchange.is_paced = !pacer_.request(exchange.uid, exchange.call.call_id, exchange.stale_time);
   exchange.is_paced ? request_wake(pacer_.get_wake_time()) : send(exchange);
 }
 
@@ -111,7 +111,7 @@ void CallTable::send(Exchange& exchange) {
     }
   }
   exchange.call.timeout_ms = std::chrono::ceil<std::chrono::milliseconds>(exchange.deadline - now).count();
-  exchange.call.is_flooding = pacer_.is_flooding(exchange.uid, now);
+  exchange.call.is_flooding = pacer_.is_flooding(exchange.uid);
   exchange.frame_number = channel_.get_frame_number();
   channel_.send(exchange.call);
 }

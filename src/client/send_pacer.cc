@@ -19,18 +19,17 @@ constexpr double released_share = 0.125;
 /// A user that offers more than this floods. A flood gets over half of the capacity, so a load that the
 /// cluster can sustain does not remain one after a stall.
 constexpr int max_calls_per_answer = 2;
-constexpr int flood_excess = 256;
-/// Calls that time out together are replaced together, so a flood arrives in bursts.
-constexpr Duration flood_hold_duration = 500ms;
+constexpr int min_flood_excess = 256;
+constexpr int max_excess = 2 * min_flood_excess;
 /// Calls beyond max_session_call_count fail before they reach the pacer, so they add no excess.
 constexpr std::size_t min_flood_backlog = max_session_call_count / 2;
 
 }  // namespace
 
-bool SendPacer::is_flooding(std::uint32_t uid, TimePoint now) const {
+bool SendPacer::is_flooding(std::uint32_t uid) const {
   const auto user = users_.find(uid);
   return user != users_.end() &&
-         (now < user->second.flood_end_time || user->second.stale_times.size() >= min_flood_backlog);
+         (user->second.excess > min_flood_excess || user->second.stale_times.size() >= min_flood_backlog);
 }
 
 void SendPacer::record_overload(std::uint32_t uid, TimePoint now) {
@@ -45,12 +44,11 @@ void SendPacer::record_answer(std::uint32_t uid) {
   user.excess = std::max(user.excess - max_calls_per_answer, 0);
 }
 
-bool SendPacer::request(std::uint32_t uid, std::uint64_t call_id, TimePoint now, TimePoint stale_time) {
+bool SendPacer::request(std::uint32_t uid, std::uint64_t call_id, TimePoint stale_time) {
   const auto position = users_.find(uid);
   if (position == users_.end()) return true;
   User& user = position->second;
-  user.excess = std::min(user.excess + 1, flood_excess);
-  if (user.excess == flood_excess) user.flood_end_time = now + flood_hold_duration;
+  user.excess = std::min(user.excess + 1, max_excess);
   if (user.credit >= 1 && user.stale_times.empty()) {
     user.credit -= 1;
     return true;

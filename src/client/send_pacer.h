@@ -17,14 +17,14 @@ class SendPacer {
   [[nodiscard]] bool is_pacing() const { return !users_.empty(); }
 
   /// Returns whether `uid` offers so much that its backlog would not drain at any rate the cluster can reach.
-  [[nodiscard]] bool is_flooding(std::uint32_t uid, TimePoint now) const;
+  [[nodiscard]] bool is_flooding(std::uint32_t uid) const;
 
   void record_overload(std::uint32_t uid, TimePoint now);
   void record_answer(std::uint32_t uid);
 
   /// Returns true if the call may be sent now. Otherwise it waits for take_next. After `stale_time`, newer
   /// calls precede it.
-  [[nodiscard]] bool request(std::uint32_t uid, std::uint64_t call_id, TimePoint now, TimePoint stale_time);
+  [[nodiscard]] bool request(std::uint32_t uid, std::uint64_t call_id, TimePoint stale_time);
   void cancel(std::uint32_t uid, std::uint64_t call_id);
   /// Returns the id of a waiting call that may be sent now.
   [[nodiscard]] std::optional<std::uint64_t> take_next(TimePoint now);
@@ -37,7 +37,6 @@ class SendPacer {
   struct User {
     double credit = 0;  ///< Calls that may be sent.
     int excess = 0;     ///< Rises with each call, and falls by max_calls_per_answer with each answer.
-    TimePoint flood_end_time = TimePoint::min();
     TimePoint last_notice_time;
     TimePoint next_credit_time;
     absl::btree_map<std::uint64_t, TimePoint> stale_times;  ///< Of the waiting calls, by id.

@@ -19,6 +19,9 @@ constexpr std::uint32_t max_epoch_lead = 8;
 /// While a leader is unreachable, a call of this age is assumed to wait for it.
 constexpr Duration min_stuck_call_age = 200ms;
 constexpr Duration overload_notice_interval = 50ms;
+/// One marked call makes all calls of its user a flood for this long. Otherwise the sessions without a mark
+/// would take the capacity of the others, and so be served too well to get one.
+constexpr Duration flood_hold_duration = 500ms;
 
 }  // namespace
 
@@ -44,18 +47,18 @@ CallRunner::~CallRunner() {
 
 void CallRunner::start_call(Session& session, Call call) {
   if (const Credentials* credentials = find_credentials(call.body)) session.last_uid = credentials->uid;
-  std::size_t& user_weight = user_weights_[session.last_uid];
+  User& user = users_[session.last_uid];
   if (has_future_epoch(call.body)) {
     context_.counters.record("session.future_epoch");
     return sessions_.send(session, CallResult{call.call_id, make_failure(call.body, Status::retry)});
   }
-  if (!has_capacity(session, user_weight)) {
+  if (!has_capacity(session, user.weight)) {
     ++refused_call_count_;
     sessions_.send(session, CallResult{call.call_id, make_failure(call.body, Status::retry)});
     return send_overload_notice(session);
   }
   admission_.detect_overload(total_weight_);
-  ActiveCall& active = add_call(session, call, user_weight);
+  ActiveCall& active = add_call(session, call, user);
   if (admission_.is_limiting(active) && !admission_.request(active, find_destination(call.body))) {
     active.queued_body = std::make_unique<CallBody>(std::move(call.body));
     send_overload_notice(session);
@@ -79,7 +82,7 @@ bool CallRunner::has_capacity(const Session& session, std::size_t user_weight) c
          total_weight_ + (user_weight / max_user_weight_per_free_weight) < options_.max_call_count;
 }
 
-CallRunner::ActiveCall& CallRunner::add_call(Session& session, const Call& call, std::size_t& user_weight) {
+CallRunner::ActiveCall& CallRunner::add_call(Session& session, const Call& call, User& user) {
   const Duration timeout = std::chrono::milliseconds{call.timeout_ms};
   ActiveCall& active = calls_.emplace_back();
   active.position = std::prev(calls_.end());
@@ -87,13 +90,14 @@ CallRunner::ActiveCall& CallRunner::add_call(Session& session, const Call& call,
   active.connection = session.connection;
   active.sequence = ++started_call_count_;
   active.weight = get_call_weight(call.body);
-  active.is_flooding = call.is_flooding;
   active.call_id = call.call_id;
   active.start_time = context_.scheduler.get_time();
   active.refusal_time = active.start_time + std::min(timeout / 2, options_.admission.max_queue_duration);
   active.deadline = active.start_time + timeout;
-  active.user_weight = &user_weight;
-  user_weight += active.weight;
+  if (call.is_flooding) user.flood_end_time = active.start_time + flood_hold_duration;
+  active.is_flooding = active.start_time < user.flood_end_time;
+  active.user = &user;
+  user.weight += active.weight;
   total_weight_ += active.weight;
   ++session.call_count;
   monitor_.begin_call(active.trace, session.client.value_or(ClientId{}), call.body);
@@ -228,7 +232,7 @@ InodeValue CallRunner::grant_value(Session& session, InodeRead read) {
 Session* CallRunner::end_call(CallPosition call) {
   finished_calls_.splice(finished_calls_.end(), calls_, call);
   total_weight_ -= call->weight;
-  *call->user_weight -= call->weight;
+  call->user->weight -= call->weight;
   Admission::release(*call);
   Session* session = sessions_.find(call->connection);
   if (session == nullptr || session->is_closed) return nullptr;
@@ -272,7 +276,7 @@ void CallRunner::cancel_abandoned_calls() {
     end_call(call);
   }
   finished_calls_.clear();
-  absl::erase_if(user_weights_, [](const auto& element) { return element.second == 0; });
+  absl::erase_if(users_, [](const auto& element) { return element.second.weight == 0; });
   schedule_sweep();
 }
 

@@ -26,6 +26,10 @@ class CallRunner {  // NOLINT(cppcoreguidelines-special-member-functions)
   [[nodiscard]] CallMonitor& get_monitor() { return monitor_; }
 
  private:
+  struct User {
+    std::size_t weight = 0;  ///< Of its calls in progress.
+    TimePoint flood_end_time = TimePoint::min();
+  };
   struct ActiveCall;
   using CallPosition = std::list<ActiveCall>::iterator;
   struct ActiveCall : AdmissionTicket {
@@ -33,7 +37,7 @@ class CallRunner {  // NOLINT(cppcoreguidelines-special-member-functions)
     std::uint64_t call_id = 0;
     TimePoint deadline;
     TimePoint start_time;
-    std::size_t* user_weight = nullptr;     ///< Points into user_weights_.
+    User* user = nullptr;                   ///< Points into users_.
     std::unique_ptr<CallBody> queued_body;  ///< Set while the call awaits admission.
     std::uint64_t request_id = 0;           ///< The router's id of a mutation.
     CallTrace trace;
@@ -42,7 +46,7 @@ class CallRunner {  // NOLINT(cppcoreguidelines-special-member-functions)
 
   [[nodiscard]] bool has_future_epoch(const CallBody& body) const;
   [[nodiscard]] bool has_capacity(const Session& session, std::size_t user_weight) const;
-  [[nodiscard]] ActiveCall& add_call(Session& session, const Call& call, std::size_t& user_weight);
+  [[nodiscard]] ActiveCall& add_call(Session& session, const Call& call, User& user);
   [[nodiscard]] Router::Address get_address(const Target& target) const;
   /// Returns the server whose authority gets the first request of the call.
   [[nodiscard]] ServerId find_destination(const CallBody& body);
@@ -78,7 +82,7 @@ class CallRunner {  // NOLINT(cppcoreguidelines-special-member-functions)
   std::uint64_t& started_call_count_;
   std::uint64_t& refused_call_count_;
   std::size_t total_weight_ = 0;
-  absl::node_hash_map<std::uint32_t, std::size_t> user_weights_;  ///< By uid.
+  absl::node_hash_map<std::uint32_t, User> users_;  ///< By uid.
   Admission admission_;
   std::list<ActiveCall> calls_;
   std::list<ActiveCall> finished_calls_;

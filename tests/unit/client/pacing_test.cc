@@ -84,9 +84,7 @@ TEST_F(PacingTest, MarksCallsAsAFloodOnlyWhileTheyFarOutnumberTheAnswers) {
   };
   EXPECT_FALSE(is_flooding_after(400, 2));
   EXPECT_TRUE(is_flooding_after(100, 10));
-  EXPECT_TRUE(is_flooding_after(10, 1));
-  advance_time(600ms);
-  EXPECT_FALSE(is_flooding_after(10, 1));
+  EXPECT_FALSE(is_flooding_after(300, 1));
 }
 
 TEST_F(PacingTest, SendsEverythingAfterTheOverloadEvenWithoutAnswers) {

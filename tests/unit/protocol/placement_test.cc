@@ -107,5 +107,16 @@ TEST(PlacementTest, ImpossibleChangesAreRefused) {
   EXPECT_THAT(get_error({.removed_servers = {ServerId{0}}, .failure_tolerance = 1}), HasSubstr("at most 0"));
 }
 
+TEST(ShardOrderTest, SuccessiveShardsHaveSuccessiveLeadersAlsoWhereTheyWrap) {
+  for (const std::uint32_t server_count : {3U, 5U, 16U}) {
+    const ClusterMap cluster_map{.server_count = server_count, .shard_count = 32};
+    for (std::uint32_t distance = 0; distance < server_count; ++distance) {
+      const ShardId shard = cluster_map.get_shard_after(ShardId{31}, distance);
+      EXPECT_LT(std::to_underlying(shard), 32U);
+      EXPECT_EQ(std::to_underlying(cluster_map.get_preferred_leader(shard)), (31 + distance) % server_count);
+    }
+  }
+}
+
 }  // namespace
 }  // namespace fieldlock

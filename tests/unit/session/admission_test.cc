@@ -1,4 +1,6 @@
+#include "session/call_weight.h"
 #include "session/load_meter.h"
+#include "session/unloaded_latency.h"
 #include "unit/session/session_fixture.h"
 
 namespace fieldlock {
@@ -9,9 +11,12 @@ class AdmissionTest : public SessionFixture {
  public:
   static constexpr std::size_t min_window = 16;
   static constexpr ConnectionId third_client{3};
+  /// Its calls have is_flooding set.
+  static constexpr ConnectionId marked_client{4};
 
   void SetUp() override {
-    for (const ConnectionId connection : {client, other_client, third_client}) connect(connection);
+    for (const ConnectionId connection : {client, other_client, third_client, marked_client})
+      connect(connection);
   }
 
   void report_delay(Duration delay) {
@@ -32,6 +37,22 @@ class AdmissionTest : public SessionFixture {
     requests.clear();
   }
 
+  void record_unloaded_latency(Duration latency) {
+    start_creates(client, 1, 1);
+    advance_time(latency);
+    answer_requests(1);
+  }
+
+  /// Returns the window that a flood has after server 1 has reported `delay` for 200 ms.
+  std::size_t measure_flood_window(Duration delay) {
+    start_creates(marked_client, 4, 10'000);
+    for (int count = 0; count < 20; ++count) {
+      answer_requests(requests.size());
+      report_delay(delay);
+    }
+    return requests.size();
+  }
+
   void start_creates(ConnectionId connection, std::uint32_t uid, std::size_t count,
                      std::uint32_t timeout_ms = 60'000, InodeId parent = directory) {
     for (std::size_t index = 0; index < count; ++index) {
@@ -40,7 +61,7 @@ class AdmissionTest : public SessionFixture {
                           .sequence = std::to_underlying(connection),
                           .credentials = {.uid = uid},
                           .target = {parent, "name"}},
-                 timeout_ms);
+                 timeout_ms, connection == marked_client);
     }
   }
 
@@ -147,6 +168,54 @@ TEST_F(AdmissionTest, DropsTheQueuedCallsOfADisconnectedClient) {
   EXPECT_TRUE(requests.empty());
 }
 
+TEST_F(AdmissionTest, AFloodsWindowLimitsAllSessionsOfItsUserAndNoOtherUser) {
+  start_creates(marked_client, 4, 100);
+  start_creates(client, 4, 100);
+  EXPECT_EQ(requests.size(), min_window);
+  start_creates(other_client, 2, 100);
+  EXPECT_EQ(requests.size(), min_window + 100);
+}
+
+TEST_F(AdmissionTest, AUserIsNoFloodOnceItsCallsAreUnmarked) {
+  start_creates(marked_client, 4, 1);
+  advance_time(600ms);
+  requests.clear();
+  start_creates(client, 4, 100);
+  EXPECT_EQ(requests.size(), 100U);
+}
+
+TEST_F(AdmissionTest, ADelayOfTwiceTheUnloadedLatencyKeepsAFloodAtItsMinimum) {
+  record_unloaded_latency(1ms);
+  EXPECT_EQ(measure_flood_window(2ms), min_window);
+}
+
+TEST_F(AdmissionTest, TheSameDelayDoesNotLimitAFloodWhereCommitsAreSlow) {
+  record_unloaded_latency(12ms);
+  EXPECT_GT(measure_flood_window(2ms), 3 * min_window);
+}
+
+TEST_F(AdmissionTest, HeavyUsersDoNotStarveAFlood) {
+  record_unloaded_latency(1ms);
+  start_creates(marked_client, 4, 1000);
+  std::size_t flood_count = 0;
+  for (int count = 0; count < 20; ++count) {
+    start_creates(client, 1, 400);
+    flood_count = answer_requests(requests.size())[marked_client];
+    report_delay(2ms);
+  }
+  EXPECT_GT(flood_count, 2 * min_window);
+}
+
+TEST_F(AdmissionTest, AFloodsResultsAreDelayedAndNoOthers) {
+  start_creates(marked_client, 4, 2);
+  start_creates(client, 1, 1);
+  answer_requests(3);
+  EXPECT_EQ(clients[client].get_all<CallResult>().size(), 1U);
+  EXPECT_TRUE(clients[marked_client].get_all<CallResult>().empty());
+  advance_time(1ms);
+  EXPECT_EQ(clients[marked_client].get_all<CallResult>().size(), 2U);
+}
+
 TEST_F(AdmissionTest, OneUserCannotFillTheServersLimit) {
   restart_server({.max_call_count = 100});
   SetUp();
@@ -177,6 +246,25 @@ TEST_F(AdmissionTest, AdvisesAFailoverOnlyToSessionsThatWaitForAnUnreachableLead
   EXPECT_TRUE(is_connected_after(0s, other_client));
   unreachable_receivers.clear();
   EXPECT_TRUE(is_connected_after(4s, client));
+}
+
+TEST(CallWeightTest, CountsTheBytesOfEveryVariablePart) {
+  EXPECT_EQ(get_call_weight(Mutation{.target = {InodeId{1}, std::string(255, 'a')}}), 1U);
+  const Credentials credentials{.supplementary_gids = std::vector<std::uint32_t>(1024)};
+  EXPECT_EQ(get_call_weight(ReadCall{credentials}), 5U);
+  EXPECT_EQ(get_call_weight(ListCall{.credentials = credentials, .limit = 32}), 7U);
+  EXPECT_EQ(get_call_weight(Mutation{.fences = std::vector<Fence>(256)}), 1 + (sizeof(Fence) / 4));
+  EXPECT_EQ(get_call_weight(Mutation{.operation = SymlinkOperation{std::string(4095, 'a')}}), 4U);
+  EXPECT_EQ(get_call_weight(Mutation{.operation = SetXattrOperation{{"name", std::string(2048, 'a')}}}), 3U);
+}
+
+TEST(UnloadedLatencyTest, FollowsTheMedianAndIgnoresLoadedSamples) {
+  UnloadedLatency latency;
+  latency.record(30ms, 10ms);
+  EXPECT_FALSE(latency.get_median().has_value());
+  for (int index = 0; index < 500; ++index) latency.record(index % 10 == 0 ? 3000ms : 2ms, 100us);
+  for (int index = 0; index < 500; ++index) latency.record(20ms, 1ms);
+  EXPECT_EQ(latency.get_median(), 2ms);
 }
 
 TEST(LoadMeterTest, ReportsSustainedLongIterationsButNotASingleOne) {
