@@ -83,6 +83,14 @@ std::optional<std::uint64_t> SendPacer::take_next(TimePoint now) {
   return std::nullopt;
 }
 
+void SendPacer::reset() {
+  std::erase_if(users_, [&](const auto& element) { return !is_flooding(element.first); });
+  for (auto& [uid, user] : users_) {
+    user.credit = initial_credit;
+    user.stale_times.clear();
+  }
+}
+
 TimePoint SendPacer::get_wake_time() const {
   TimePoint time = TimePoint::max();
   for (const auto& [uid, user] : users_) time = std::min(time, user.next_credit_time);

@@ -30,8 +30,8 @@ class SendPacer {
   [[nodiscard]] std::optional<std::uint64_t> take_next(TimePoint now);
   /// Returns when take_next must be called even if no call is answered.
   [[nodiscard]] TimePoint get_wake_time() const;
-  /// Stops pacing, and forgets the waiting calls.
-  void reset() { users_.clear(); }
+  /// Forgets the waiting calls. Only floods stay paced, since their backlog would stall the next server.
+  void reset();
 
  private:
   struct User {

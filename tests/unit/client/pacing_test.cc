@@ -93,6 +93,15 @@ TEST_F(PacingTest, SendsEverythingAfterTheOverloadEvenWithoutAnswers) {
   EXPECT_EQ(server.calls.size(), 1000U);
 }
 
+TEST_F(PacingTest, AFloodStaysPacedOnTheNextServer) {
+  start_creates(1000);
+  server.calls.clear();
+  disconnect_server();
+  advance_time(500ms);
+  EXPECT_GT(server.calls.size(), 0U);
+  EXPECT_LT(server.calls.size(), 100U);
+}
+
 TEST_F(PacingTest, SendsTheHeldCallsToTheNextServer) {
   const std::vector<Outcome> outcomes = start_creates(100);
   server.is_withholding_results = false;
