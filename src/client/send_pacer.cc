@@ -18,22 +18,32 @@ constexpr Duration pacing_duration = 1s;
 constexpr double released_share = 0.125;
 /// A user that offers more than this floods. A flood gets over half of the capacity, so a load that the
 /// cluster can sustain does not remain one after a stall.
-constexpr int max_calls_per_answer = 2;
-constexpr int min_flood_excess = 256;
-constexpr int max_excess = 2 * min_flood_excess;
-/// Calls beyond max_session_call_count fail before they reach the pacer, so they add no excess.
+constexpr std::size_t max_calls_per_answer = 2;
+constexpr std::size_t min_flood_call_count = 32;
+constexpr Duration rate_interval = 250ms;
+/// One interval could be a stall of the cluster, or a burst of the application.
+constexpr std::size_t min_flood_interval_count = 2;
+/// Calls beyond max_session_call_count fail before they reach the pacer, so they are not counted.
 constexpr std::size_t min_flood_backlog = max_session_call_count / 2;
 
 }  // namespace
 
 bool SendPacer::is_flooding(std::uint32_t uid) const {
   const auto user = users_.find(uid);
-  return user != users_.end() &&
-         (user->second.excess > min_flood_excess || user->second.stale_times.size() >= min_flood_backlog);
+  return user != users_.end() && (user->second.excess_interval_count >= min_flood_interval_count ||
+                                  user->second.stale_times.size() >= min_flood_backlog);
 }
 
 void SendPacer::record_overload(std::uint32_t uid, TimePoint now) {
-  users_.try_emplace(uid, initial_credit).first->second.last_notice_time = now;
+  users_.try_emplace(uid, initial_credit, now + rate_interval).first->second.last_notice_time = now;
+}
+
+void SendPacer::User::end_interval(TimePoint now) {
+  const bool has_excess =
+      call_count >= min_flood_call_count && call_count > max_calls_per_answer * answer_count;
+  excess_interval_count = has_excess ? excess_interval_count + 1 : 0;
+  call_count = answer_count = 0;
+  interval_end = now + rate_interval;
 }
 
 void SendPacer::record_answer(std::uint32_t uid) {
@@ -41,14 +51,14 @@ void SendPacer::record_answer(std::uint32_t uid) {
   if (position == users_.end()) return;
   User& user = position->second;
   user.credit += credit_per_answer;
-  user.excess = std::max(user.excess - max_calls_per_answer, 0);
+  ++user.answer_count;
 }
 
 bool SendPacer::request(std::uint32_t uid, std::uint64_t call_id, TimePoint stale_time) {
   const auto position = users_.find(uid);
   if (position == users_.end()) return true;
   User& user = position->second;
-  user.excess = std::min(user.excess + 1, max_excess);
+  ++user.call_count;
   if (user.credit >= 1 && user.stale_times.empty()) {
     user.credit -= 1;
     return true;
@@ -66,6 +76,7 @@ std::optional<std::uint64_t> SendPacer::take_next(TimePoint now) {
     return element.second.stale_times.empty() && now - element.second.last_notice_time >= pacing_duration;
   });
   for (auto& [uid, user] : users_) {
+    if (now >= user.interval_end) user.end_interval(now);
     if (now >= user.next_credit_time) {
       user.next_credit_time = now + credit_interval;
       const bool has_ended = now - user.last_notice_time >= pacing_duration;

@@ -36,10 +36,16 @@ class SendPacer {
  private:
   struct User {
     double credit = 0;  ///< Calls that may be sent.
-    int excess = 0;     ///< Rises with each call, and falls by max_calls_per_answer with each answer.
+    TimePoint interval_end;
+    std::size_t call_count = 0;  ///< In the current interval, like answer_count.
+    std::size_t answer_count = 0;
+    std::size_t excess_interval_count =
+        0;  ///< The latest intervals in a row with far more calls than answers.
     TimePoint last_notice_time;
     TimePoint next_credit_time;
     absl::btree_map<std::uint64_t, TimePoint> stale_times;  ///< Of the waiting calls, by id.
+
+    void end_interval(TimePoint now);
   };
 
   std::map<std::uint32_t, User> users_;

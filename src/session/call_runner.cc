@@ -21,7 +21,7 @@ constexpr Duration min_stuck_call_age = 200ms;
 constexpr Duration overload_notice_interval = 50ms;
 /// One marked call makes all calls of its user a flood for this long. Otherwise the sessions without a mark
 /// would take the capacity of the others, and so be served too well to get one.
-constexpr Duration flood_hold_duration = 500ms;
+constexpr Duration flood_hold_duration = 300ms;
 
 }  // namespace
 
