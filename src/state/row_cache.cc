@@ -71,12 +71,16 @@ RowCache::WriteResult RowCache::write(std::string_view key, RowValue value, LogI
   return {&get_row(slot), old_row};
 }
 
+void RowCache::skip_stored_rows(LogIndex stored_index) {
+  const RowLog::Position stored_end = written_.find_end_of(stored_index);
+  if (ordered_end_ >= stored_end) return;
+  // A skipped row may be the successor of an ordered one.
+  ordered_.clear();
+  ordered_end_ = stored_end;
+}
+
 bool RowCache::order_rows(std::string_view prefixes, LogIndex stored_index, std::size_t max_row_count) {
-  if (const RowLog::Position stored_end = written_.find_end_of(stored_index); ordered_end_ < stored_end) {
-    // A skipped row may be the successor of an ordered one.
-    ordered_.clear();
-    ordered_end_ = stored_end;
-  }
+  skip_stored_rows(stored_index);
   for (std::size_t count = 0; count < max_row_count; ++count) {
     const CachedRow* row = written_.read_next(ordered_end_);
     if (row == nullptr) return true;
@@ -108,6 +112,8 @@ void RowCache::evict(LogIndex stored_index, TimePoint time) {
   while (needs_eviction(stored_, stored_index, time)) stored_.drop_oldest_chunk();
   for (std::size_t count = 0; count < max_written_chunk_count && needs_eviction(written_, stored_index, time);
        ++count) {
+    // Erasing a chunk's rows from the order takes most of a millisecond, which only a recent scan is worth.
+    if (!ordered_.empty()) skip_stored_rows(stored_index);
     unorder_oldest_chunk();
     written_.drop_oldest_chunk();
   }

@@ -92,6 +92,8 @@ class RowCache {
   /// Returns the slot of `key`, and whether it is new. The caller then sets its position.
   std::pair<const Slot&, bool> find_or_add_slot(std::string_view key);
   [[nodiscard]] bool needs_eviction(const RowLog& log, LogIndex stored_index, TimePoint time) const;
+  /// Forgets the order if the store has all rows in it.
+  void skip_stored_rows(LogIndex stored_index);
   void unorder_oldest_chunk();
 
   std::size_t max_log_bytes_;
