@@ -84,3 +84,9 @@ ThreadSanitizer reported races when a restarted server opened its first table fi
 RocksDB's registry of cache deleters and one in a set of strings, under two different RocksDB mutexes. The registry is a
 function-local static, whose guard is invisible in the uninstrumented library; the set is presumed to be one too. Both are
 suppressed by name.
+
+## A health check that had become weaker
+
+With membership faults, `is_healthy` began to accept every drained or removed server. A drained server is reported as
+such even when it is dead, and the upgrade test no longer noticed a server that was never resumed. The check now needs
+every server up, except those whose state the caller names. A drained one must answer, and no change may be in progress.
