@@ -6,13 +6,16 @@
 
 #include <algorithm>
 #include <atomic>
+#include <ctime>
+#include <thread>
 #include <vector>
+
+#include "base/realtime_budget.h"
 
 namespace fieldlock {
 namespace {
 
 constexpr std::size_t min_core_count = 4;
-constexpr std::size_t max_single_server_loop_count = 3;
 /// A moderate value: background threads take RocksDB mutexes that an event loop may wait for.
 constexpr int background_niceness = 5;
 
@@ -63,9 +66,9 @@ CoreRange get_core_range(ThreadRole role, std::size_t core_count, std::size_t ev
       return {middle, core_count};
     default:
       // Many servers on one host are a local cluster, whose clients need cores too.
-      return {event_loop_count > max_single_server_loop_count && 2 * event_loop_count > middle ? last_quarter
-                                                                                               : middle,
-              core_count};
+      return {
+          event_loop_count > max_server_loop_count && 2 * event_loop_count > middle ? last_quarter : middle,
+          core_count};
   }
 }
 
@@ -88,6 +91,16 @@ void avoid_server_cores() {
 }
 
 bool has_core_of_its_own() { return is_placed_event_loop; }
+
+void pause_within_realtime_budget() {
+  // A thread inherits its scheduling class, so it may be real-time without having been placed.
+  thread_local RealtimeBudget budget{sched_getscheduler(0) == SCHED_RR ? read_max_realtime_share() : 1};
+  const TimePoint time = BootClock::now();
+  if (!budget.is_check_due(time)) return;
+  timespec cpu_time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &cpu_time);
+  std::this_thread::sleep_for(budget.get_pause(time, (cpu_time.tv_sec * 1s) + (cpu_time.tv_nsec * 1ns)));
+}
 
 void place_thread(ThreadRole role) {
   // It fails only if the process is already nicer, which is as good.

@@ -10,6 +10,9 @@
 
 namespace fieldlock {
 
+/// The node's loop, and one each for peers and clients.
+constexpr std::size_t max_server_loop_count = 3;
+
 enum class ThreadRole : std::uint8_t {
   event_loop,  ///< Real-time priority, on the first half of the cores.
   generator,   ///< A load generator's event loop: real-time priority, on the third quarter.
@@ -41,6 +44,10 @@ void avoid_server_cores();
 
 /// Returns whether the calling thread is a placed event loop of a server.
 [[nodiscard]] bool has_core_of_its_own();
+
+/// An event loop calls this in each iteration. It sleeps briefly if the thread has real-time priority and
+/// would otherwise exceed its RealtimeBudget.
+void pause_within_realtime_budget();
 
 /// Applies `role` to the calling thread; threads that it starts inherit that. Without placement, it only
 /// lowers the priority of a background thread.

@@ -82,6 +82,7 @@ void EventLoop::remove_watcher(int descriptor) {
 
 void EventLoop::run_iteration() {
   if (throttled_actions_.empty()) std::this_thread::sleep_for(pacer_.get_delay(BootClock::now()));
+  pause_within_realtime_budget();
   poll_watchers(prepare_sleep());
   {
     const std::scoped_lock lock{mutex_};

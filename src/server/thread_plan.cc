@@ -8,9 +8,6 @@
 namespace fieldlock {
 namespace {
 
-/// The node's loop, and one each for peers and clients.
-constexpr std::size_t max_loop_count = 3;
-
 std::size_t count_local_servers(const ServerConfig& config) {
   const std::string& host = config.peer_addresses.at(std::to_underlying(config.server)).host;
   return std::ranges::count(config.peer_addresses, host, &Address::host);
@@ -19,13 +16,13 @@ std::size_t count_local_servers(const ServerConfig& config) {
 }  // namespace
 
 bool has_network_threads(const ServerConfig& config) {
-  return get_usable_core_count() >= 2 * max_loop_count * count_local_servers(config);
+  return get_usable_core_count() >= 2 * max_server_loop_count * count_local_servers(config);
 }
 
 void set_up_thread_placement(const ServerConfig& config) {
   if (!config.uses_realtime_threads) return;
   const std::size_t loop_count =
-      count_local_servers(config) * (has_network_threads(config) ? max_loop_count : 1);
+      count_local_servers(config) * (has_network_threads(config) ? max_server_loop_count : 1);
   log_info(
       enable_thread_placement(loop_count)
           ? "event loops and the journal run with real-time priority"
