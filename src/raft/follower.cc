@@ -63,7 +63,6 @@ void Follower::append_entries(AppendRequest& request) {
       context_.counters.record("raft.log_truncated");
       log.truncate_after(index - 1);
     }
-    context_.ranking.record_proposal(leader_, entry.payload ? entry.payload->size() : 0);
     state_.append_entry(std::move(entry), context_.host);
   }
   verified_index_ = std::max(verified_index_, index);

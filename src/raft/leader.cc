@@ -146,7 +146,7 @@ bool Leader::is_caught_up(ServerId server) const {
 }
 
 void Leader::propose(SharedBytes payload) {
-  context_.ranking.record_proposal(state_.self, payload->size());
+  context_.ranking.record_proposal(payload->size());
   state_.append_entry({state_.term, std::move(payload)}, context_.host);
   if (is_eager_) context_.host.request_sync();
 }
@@ -166,15 +166,24 @@ void Leader::select_eager_followers() {
     std::ranges::sort(followers_, {},
                       [&](const FollowerProgress& follower) { return ranking.get_rank(follower.server); });
   }
-  std::size_t free_slot_count = state_.get_quorum_size() + context_.pipeline.spare_eager_follower_count;
+  const auto is_candidate = [&](const FollowerProgress& follower) {
+    return follower.is_voter && is_caught_up(follower);
+  };
+  const auto idle_count = std::ranges::count_if(followers_, [&](const FollowerProgress& follower) {
+    return is_candidate(follower) && !ranking.is_busy(follower.server);
+  });
   const auto better_count = std::ranges::count_if(followers_, [&](const FollowerProgress& follower) {
-    return follower.is_voter && is_caught_up(follower) &&
+    return is_candidate(follower) && !ranking.is_busy(follower.server) &&
            ranking.get_rank(follower.server) < ranking.get_rank(state_.self);
   });
+  // A busy server is too slow to hide a slow sync, and its own sync costs a leader less than another's.
+  std::size_t free_slot_count =
+      std::clamp<std::size_t>(idle_count + (ranking.is_busy(state_.self) ? 0 : 1), state_.get_quorum_size(),
+                              state_.get_quorum_size() + context_.pipeline.spare_eager_follower_count);
   is_eager_ = std::cmp_less(better_count, free_slot_count);
   if (is_eager_) --free_slot_count;
   for (FollowerProgress& follower : followers_) {
-    const bool is_selected = free_slot_count > 0 && follower.is_voter && is_caught_up(follower);
+    const bool is_selected = free_slot_count > 0 && is_candidate(follower);
     if (is_selected) --free_slot_count;
     follower.is_eager = is_selected || !follower.is_confirmed || follower.is_outgoing_voter ||
                         follower.server == transfer_target_;

@@ -30,6 +30,7 @@ struct ServerStatus {
   bool expects_reply =
       false;  ///< From a receiver that would not send its own status to the sender otherwise.
   bool is_store_lagging = false;
+  std::uint64_t proposal_load = 0;  ///< From FollowerRanking::get_load.
 };
 
 /// Answered with the receiver's Membership.

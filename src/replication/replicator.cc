@@ -15,7 +15,6 @@
 namespace fieldlock {
 namespace {
 
-constexpr std::uint64_t ranking_reset_tick_count = 5;
 /// Below the silence timeout, after which the membership coordinator disregards a status.
 constexpr std::uint64_t progress_report_tick_count = 4;
 
@@ -174,6 +173,7 @@ class Replicator::Components {
 
   bool handle_status(ServerId server, const ServerStatus& status) {
     for (const auto& replica : replicas_) replica->get_group().handle_server_heard(server);
+    environment_.ranking.set_load(server, status.proposal_load);
     learner_.handle_version(server, status.membership_version);
     if (status.expects_reply && !status_peers_.contains(server)) environment_.send(server, make_status());
     return peers_.handle_status(server, status);
@@ -208,7 +208,8 @@ class Replicator::Components {
   /// One timer serves all groups, so that their heartbeats share frames.
   void tick() {
     tick_timer_ = {context_.scheduler, environment_.timing.heartbeat_interval, [this] { tick(); }};
-    if (++tick_count_ % ranking_reset_tick_count == 0) environment_.ranking.reset();
+    ++tick_count_;
+    environment_.ranking.tick(self_);
     stall_policy_.tick();
     const bool must_give_up_leadership = is_journal_behind_followers();
     for (const auto& replica : replicas_) {
@@ -261,6 +262,7 @@ class Replicator::Components {
     ServerStatus status{.can_lead = can_lead(),
                         .membership_version = context_.cluster_map.membership.version,
                         .is_store_lagging = checkpointer_.is_lagging()};
+    status.proposal_load = environment_.ranking.get_load(self_);
     for (const auto& replica : replicas_) {
       if (replica->is_authority())
         status.led_shards.push_back({replica->get_shard(), replica->get_term(), is_settled(*replica)});

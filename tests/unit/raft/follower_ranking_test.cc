@@ -5,19 +5,29 @@
 namespace fieldlock {
 namespace {
 
-TEST(FollowerRankingTest, BusyLeadersRankAfterIdleServersAndBeforeDemotedOnesForOnePeriod) {
-  FollowerRanking ranking{4};
-  ranking.record_proposal(ServerId{0}, 1'000'000);
-  ranking.record_proposal(ServerId{1}, 100'000);
-  ranking.reset();
-  ranking.demote(ServerId{2});
-  EXPECT_LT(ranking.get_rank(ServerId{1}), ranking.get_rank(ServerId{3}));
-  EXPECT_LT(ranking.get_rank(ServerId{3}), ranking.get_rank(ServerId{0}));
-  EXPECT_LT(ranking.get_rank(ServerId{0}), ranking.get_rank(ServerId{2}));
+constexpr ServerId self{0};
+constexpr ServerId peer{1};
 
-  ranking.reset();
-  for (const std::uint64_t index : {0, 1, 2, 3})
-    EXPECT_EQ(ranking.get_rank(static_cast<ServerId>(index)), index);
+TEST(FollowerRankingTest, BusyLeadersRankAfterIdleServersAndBeforeDemotedOnes) {
+  FollowerRanking ranking{4};
+  ranking.record_proposal(1'000'000);
+  ranking.set_load(peer, 100'000);
+  ranking.tick(self);
+  ranking.demote(ServerId{2});
+  EXPECT_TRUE(ranking.is_busy(self));
+  EXPECT_LT(ranking.get_rank(peer), ranking.get_rank(ServerId{3}));
+  EXPECT_LT(ranking.get_rank(ServerId{3}), ranking.get_rank(self));
+  EXPECT_LT(ranking.get_rank(self), ranking.get_rank(ServerId{2}));
+}
+
+TEST(FollowerRankingTest, ReportedLoadCountsAtNextTickAndDecaysWithoutReports) {
+  FollowerRanking ranking{4};
+  ranking.set_load(peer, 100'000);
+  ranking.tick(self);
+  EXPECT_GT(ranking.get_rank(peer), ranking.get_rank(ServerId{3}));
+  ranking.demote(self);
+  for (int count = 0; count < 15; ++count) ranking.tick(self);
+  for (std::uint16_t index = 0; index < 4; ++index) EXPECT_EQ(ranking.get_rank(ServerId{index}), index);
 }
 
 }  // namespace
