@@ -32,4 +32,8 @@ class Descriptor {
 /// Raises the process's soft limit on open descriptors to its hard limit.
 void raise_descriptor_limit();
 
+/// Grows the kernel's descriptor table to the soft limit, by copying `descriptor` briefly. Once a process has
+/// several threads, each doubling of that table blocks for an RCU grace period, about 25 ms.
+void reserve_descriptor_table(const Descriptor& descriptor);
+
 }  // namespace fieldlock

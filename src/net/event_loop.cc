@@ -36,6 +36,7 @@ EventLoop::EventLoop()
   // Edge-triggered, so that each write wakes the loop and the counter never has to be read.
   check(control_epoll(epoll_, EPOLL_CTL_ADD, wake_event_.get(), EPOLLIN | EPOLLET, nullptr) == 0,
         "an event loop can open an epoll descriptor and an eventfd");
+  reserve_descriptor_table(epoll_);
   update_time();
 }
 
