@@ -77,6 +77,8 @@ universal runs. In every run, all 200,000 lookups were answered without leaving 
 - Small checkpoints are expensive. With 500 files in each, 1 million files cost 16.7 us and 490 bytes a file (one
   run), against 4.4 us and 127 bytes for 500,000 files with 50,000 in each.
 
+[store-bursts.md](store-bursts.md) continues this entry.
+
 ## A second pass, on real entries
 
 Three servers ran the writers and readers of `hot-directory` at 8,000 files/s after a preload of 1 million, old and

@@ -87,5 +87,5 @@ Runs of 10 s at 50,000 files/s had looked healthy. Each row is one run with 2 mi
 | 35 s | From the 8th second, job p99 rose to 13 s, with 200 leadership transfers | The preload left every store a backlog of up to 128 MiB. Its checkpoint took 10 s on the quarter of the cores that background threads had, so servers reported a stalled store and handed their hot shards to the few that had finished | Background threads get half of the cores, and the generator waits for the preload's checkpoints. No transfer followed |
 | 32 s | From the 12th second, 100,000 evictions and 300,000 recalls a second | A full grant table counted evicted keys as excess until the sweep came round again, so it evicted every key, popular ones too | Evicted keys are not counted, popular ones stay, and a crowded table admits 200 files/s. Recalls stayed at 12,000/s, and 49,936 files/s completed over 40 s |
 
-Still open: when all stores are slow at once, handing leadership over makes things worse. And in the last run one hot loop
+[store-bursts.md](store-bursts.md) has the later fix of the rule for handing leadership over. In the last run one hot loop
 was saturated for 20 s during compactions, with a job p99 of 4 s.

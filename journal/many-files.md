@@ -49,6 +49,23 @@ installation and every checkpoint would have waited for a compaction of gigabyte
 that span the key range, since a lookup skips the others. With that and 32 shards, catch-up reached 63 to 72% of the
 disk's bandwidth, on a store too small to test the limit; a unit test does.
 
+### Several threads for a shard
+
+The segments' boundaries are now planned when the snapshot opens, by bisecting the key space with RocksDB's size estimates,
+and four segments are built at once. Their chunks alternate on the wire and name their segment. Building whole segments
+ahead and sending them in order would have kept the protocol, but needs either hundreds of MiB for each transfer or
+thousands of small files. `docs/sizing.md` has the result, 2.2 to 2.7 times the rate.
+
+- The reproduction confirmed the guess about inodes: with one thread for a shard, the rate fell from about 190 to about
+  50 MB/s when the senders reached them.
+- What remains is CPU. `snapshot-read` was 27% of the machine and the receiver's writer under 1%. The senders' profile is
+  flat: LZ4 12%, `memmove` and `memcmp` 5% each, and the rest in RocksDB's iterators and table builder. Only sending
+  table files unchanged would reach a fast disk. Their keys have sequence numbers, which RocksDB 7.8 refuses to ingest.
+- **A second cause appeared by accident.** A server that was restarted during a long compaction did not catch up within
+  30 s, twice, although it had received 1.5 GB. The compaction started again and took all of level 0, over 24 tables of
+  checkpoints. The next checkpoint waited for it, and installations wait for the checkpoint in flight. At billions of
+  files that wait would be an hour. Inputs of a running compaction no longer count, and the server was up after 8 s.
+
 ### Resuming
 
 The unit is a segment, not a chunk: a table's properties include a session id, so the bytes of two attempts must not

@@ -39,4 +39,5 @@ A create probes every sorted run of the store for its new name, and one profile 
 loop. The commit "Try a Bloom filter of the names of a shard's busiest directory" answers those probes from memory, and
 the next commit reverts it. In a paired run with 2 million files, RocksDB had 370 samples without it and 286 with it, of
 about 6,300 in all: checkpoints had meanwhile got unpartitioned filters, which took most of that cost away. One percent
-does not pay for a second structure whose mistake would let a name be created twice.
+does not pay for a second structure whose mistake would let a name be created twice. [store-bursts.md](store-bursts.md)
+has a second attempt, inside the store.
