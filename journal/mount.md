@@ -40,7 +40,7 @@ alternating runs at a load average of 62 to 72 on 32 cores:
 It does not help creates in one directory (53 to 319/s without, 236 to 309/s with), because the kernel holds the
 directory's lock exclusively across the lookup and the create.
 
-## Create rate
+## Create rate: first attempts
 
 The target is 10,000 creates/s with 64 processes. A create is five FUSE requests (the lookups of the directory and of the
 name, create, flush, release), of which two reach the cluster. It makes no content file and no getattr. All runs have
@@ -71,6 +71,68 @@ work was not the cause.
 The flush cannot be dropped, because `FOPEN_NOFLUSH` is decided before the first write, and the lookup cannot, because it
 looks the same as that of a `stat`. In one shared directory the kernel holds the directory's lock across both calls to the
 cluster, about 2.6 ms. Only a reply before the commit would shorten that, and it would acknowledge a create that can be lost.
+
+## Request loop
+
+The profile explained the 8,045 creates/s and the 21,000 cached stats/s. On this virtual machine, waking a thread on an
+idle core costs the waker about 14 µs and takes about 50 µs. libfuse's loop kept dozens of threads asleep in `read`, so
+every request woke one, under the lock of the kernel's one input queue. 21,000 stats/s are 63,000 requests/s, or one for
+each 16 µs.
+
+The figures below are single runs of 0.3 to 1 s with 64 processes and 16 servers. The servers changed between the tables,
+so only the figures of one row or table compare. Runs in which the host stole a core or more fell to as little as a
+tenth, for the library too, and are omitted.
+
+| Readers that sleep in `read`; lookups, getattrs and creates reply from the client's I/O thread | Creates/s | Cached stats/s |
+|---|---|---|
+| libfuse's loop, all handlers blocking | 6,212 | 17,942 |
+| 1 reader | 7,867 | 16,592 |
+| 2 | 9,795 | 26,819 |
+| 4 | 7,630 | 42,268 |
+| 8 | 7,697 | 66,973 |
+
+I had expected that to be enough. But each reply wakes its caller, so the I/O thread was 69% busy at 10,000 creates/s.
+Now the readers send the replies, and poll for 200 µs, so that neither the kernel nor the I/O thread must wake them. That
+also removed code, because a completion that runs on a reader may block like any handler.
+
+| Change, by itself | Creates/s before | After | Cached stats/s |
+|---|---|---|---|
+| Polling readers that also reply: up to 12, which leave after 30 µs | (the table above) | 10,600, 9,678 | 77,253 |
+| At most 3 readers, which leave after 200 µs | 10,600, 9,678 | 13,443, 13,563 | 53,133 |
+| The mount keeps off the cores of the real-time threads (4 readers) | 12,481, 11,536 | 13,288, 14,343 | |
+| Creates on three more sessions | 11,317, 15,690, 14,496 | 15,893, 16,740, 16,350 | |
+| Up to 8 readers, the n+1st after n² requests in a row, in place of 4 | 14,946, 17,193, 17,457 | 16,771, 16,566, 17,113 | From 60,576–66,723 to 91,363–118,203 |
+| Callers other than root: no `/proc` read for most lookups | 10,583, 11,333 (root: 13,288, 14,343) | 15,887 to 17,160 (root: 13,147 to 16,088) | |
+| **All, in alternating runs on the same servers** | 9,331, 10,187, 10,011 | 16,958, 18,225, 15,935 | From 35,336–39,373 to 91,346–113,866 |
+
+In that last comparison one process went from 1,665–2,470 to 9,170–12,660 cached stats/s. Beside 32 busy loops there is no
+gain: 16 processes made 1,852 and 2,198 creates/s before and 2,656 and 2,362 after, and one process made 4,233 and 6,850
+stats/s before and 4,690 and 3,270 after.
+
+| Tried | Result |
+|---|---|
+| `sched_yield` while polling | Under 200 creates/s beside 34 compilers, probably because each yield gave a time slice away |
+| A further reader only after 64 requests in a row | 7,920 and 8,713 against 9,962 and 11,180: one reader served nearly everything |
+| Up to 8 readers, a further one after 4 requests in a row | 15,448 to 16,725, about 5% below 4 readers |
+| Real-time priority for the mount | 14,672 and 13,340, the same as the affinity alone |
+| All calls on four sessions, chosen by the caller's pid | 13,147 to 16,088, below the three sessions for creates, and it splits the cache |
+| FUSE over io_uring | Debian's libfuse 3.14 does not offer it |
+
+At 14,400 creates/s, a create took 4.4 ms: 2.6 ms for the commit, 1.0 ms for the lookup of the absent name, and 0.8 ms for
+the five requests and the caller. So a mount that cost nothing would have reached 17,800. Only a grant on a directory's whole set
+of names could remove the lookup's call. Cached stats are now limited by the wake-up of the caller after each reply.
+
+Leaving out the supplementary gids is safe if the directory's cached ownership permits the search both with and without
+its group. A chmod between that check and the lookup can cause a wrong `EACCES`, so that result is repeated with the gids.
+In the other direction the caller had the permission during its system call, which is all that a local file system checks.
+
+## `ENOENT` from `rmdir` in stress-ng
+
+One run of `run-tools` hit a time limit inside stress-ng, which logged `ENOENT` from `rmdir`. The cause was the unmount:
+SIGTERM to a mount under the `dir`, `link` or `symlink` stressor gives that message every time, because the path then leads
+into the empty mount point. Uninterrupted, all seven stressors log nothing. `link` and `symlink` take 13 to 45 s despite their timeout of 3 s.
+
+The `dir` stressor exited with 0 after those failures, so the script could have missed a real one. It now fails on any output.
 
 ## Contents and sizes
 
