@@ -77,6 +77,7 @@ class RaftGroup {  // NOLINT(cppcoreguidelines-special-member-functions)
   void start_election(ElectionKind kind, bool may_exclude_lost_voters);
   void request_votes(Term term, ElectionKind kind, bool may_exclude_lost_voters);
   void conclude_election();
+  [[nodiscard]] std::ptrdiff_t get_candidate_index() const;
   [[nodiscard]] Duration get_preference_delay() const;
   [[nodiscard]] Duration draw_retry_delay();
   void reset_election_timeout();

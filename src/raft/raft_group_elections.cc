@@ -131,10 +131,23 @@ void RaftGroup::conclude_election() {
   leader_->flush();
 }
 
+// A busy leader follows the other voters, because two hot shards would overload its thread.
+std::ptrdiff_t RaftGroup::get_candidate_index() const {
+  const auto get_order = [&](ServerId voter, std::size_t index) {
+    return std::pair{index > 0 && context_.ranking.is_busy(voter), index};
+  };
+  const std::vector<ServerId>& voters = state_.configuration.voters;
+  const auto own_order = get_order(state_.self, state_.get_preference_index(state_.self));
+  std::ptrdiff_t earlier_count = 0;
+  for (std::size_t index = 0; index < voters.size(); ++index)
+    earlier_count += get_order(voters[index], index) < own_order ? 1 : 0;
+  return earlier_count;
+}
+
 Duration RaftGroup::get_preference_delay() const {
   const Duration promise = context_.timing.promise_duration;
   const auto voter_count = static_cast<Duration::rep>(state_.configuration.voters.size());
-  const auto index = static_cast<Duration::rep>(state_.get_preference_index(state_.self));
+  const auto index = get_candidate_index();
   return (promise / 2 / std::max<Duration::rep>(voter_count, 4) * index) +
          (context_.host.is_disk_slow() ? promise / 2 : Duration{});
 }

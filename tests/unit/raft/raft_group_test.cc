@@ -124,6 +124,22 @@ TEST_F(RaftGroupTest, IsSilentDuringStartWait) {
   EXPECT_TRUE(sent_messages.empty());
 }
 
+TEST_F(RaftGroupTest, BusyVoterStartsItsElectionAfterLessPreferredIdleOne) {
+  group.reconfigure({.version = 1, .voters = {second, ServerId{0}, third}});
+  advance_time(timing.get_start_wait());
+  const auto measure_election_timeout = [&] {
+    receive_first_entry(own_incarnation);
+    sent_messages.clear();
+    const TimePoint start_time = scheduler.get_time();
+    while (!find_last_sent<VoteRequest>(third) && scheduler.get_time() < start_time + 10s) advance_time(1ms);
+    return scheduler.get_time() - start_time;
+  };
+  const Duration idle_timeout = measure_election_timeout();
+  ranking.record_proposal(1'000'000);
+  ranking.tick(ServerId{0});
+  EXPECT_EQ(measure_election_timeout(), idle_timeout + (timing.promise_duration / 8));
+}
+
 TEST_F(RaftGroupTest, UnconfirmedCandidateNeedsEveryVote) {
   win_pre_vote();
   grant_vote(second, true);
