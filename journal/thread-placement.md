@@ -58,7 +58,7 @@ pacer is unchanged.
 |---|---|---|
 | 8 to 10 ms on a hot loop, several times a second, each with one page fault | The host backs a huge page at its first touch | A thread touches the loop's heap 8 MiB ahead; 33 to 411 faults a loop in 10 s became 0 to 7 |
 | 450 to 500 ms in the generator | An I/O thread spun with `sched_yield` for a lock whose holder, of normal priority, it had preempted | It sleeps after 16 yields |
-| About 50 ms, every second, from 25,000 files/s | Guessed: the progress thread was preempted while it held a statistics mutex | It got real-time priority too. **The guess was wrong: the stall remained** |
+| About 50 ms, every second, from 25,000 files/s | Guessed: the progress thread was preempted while it held a statistics mutex | It got real-time priority too. **The guess was wrong: the stall remained.** [session-balancing.md](session-balancing.md) has the cause |
 | Every operation in a directory waited for the commit of its chmod (create p99 15.6 against 12.0 ms without the chmod) | The fence dropped the replica | The fence leaves a lower bound |
 
 The first two were at first blamed on the servers' store reads and on the directory's chmod.
