@@ -111,7 +111,7 @@ stats/s before and 4,690 and 3,270 after.
 
 | Tried | Result |
 |---|---|
-| `sched_yield` while polling | Under 200 creates/s beside 34 compilers, probably because each yield gave a time slice away |
+| `sched_yield` while polling | Under 300 creates/s beside 34 compilers on a busy host, probably because each yield gave a time slice away |
 | A further reader only after 64 requests in a row | 7,920 and 8,713 against 9,962 and 11,180: one reader served nearly everything |
 | Up to 8 readers, a further one after 4 requests in a row | 15,448 to 16,725, about 5% below 4 readers |
 | Real-time priority for the mount | 14,672 and 13,340, the same as the affinity alone |
