@@ -10,6 +10,9 @@ namespace {
 constexpr Duration min_residence = 100ms;
 constexpr std::size_t min_chunk_count = 64;
 constexpr std::size_t min_sweep_size = 16;
+/// Erasing a chunk's rows from the order takes most of a millisecond. After this many chunks without a scan,
+/// the order is dropped instead, and the next scan rebuilds it.
+constexpr std::size_t max_unordered_chunk_count = 3;
 
 }  // namespace
 
@@ -71,16 +74,13 @@ RowCache::WriteResult RowCache::write(std::string_view key, RowValue value, LogI
   return {&get_row(slot), old_row};
 }
 
-void RowCache::skip_stored_rows(LogIndex stored_index) {
-  const RowLog::Position stored_end = written_.find_end_of(stored_index);
-  if (ordered_end_ >= stored_end) return;
-  // A skipped row may be the successor of an ordered one.
-  ordered_.clear();
-  ordered_end_ = stored_end;
-}
-
 bool RowCache::order_rows(std::string_view prefixes, LogIndex stored_index, std::size_t max_row_count) {
-  skip_stored_rows(stored_index);
+  unordered_chunk_count_ = 0;
+  if (const RowLog::Position stored_end = written_.find_end_of(stored_index); ordered_end_ < stored_end) {
+    // A skipped row may be the successor of an ordered one.
+    ordered_.clear();
+    ordered_end_ = stored_end;
+  }
   for (std::size_t count = 0; count < max_row_count; ++count) {
     const CachedRow* row = written_.read_next(ordered_end_);
     if (row == nullptr) return true;
@@ -98,6 +98,11 @@ void RowCache::unorder_oldest_chunk() {
   const RowLog::Position end = written_.get_begin() + RowLog::max_chunk_bytes;
   if (ordered_end_ <= end) ordered_.clear();
   if (ordered_.empty()) return;
+  if (++unordered_chunk_count_ > max_unordered_chunk_count) {
+    ordered_.clear();
+    ordered_end_ = 0;
+    return;
+  }
   for (RowLog::Position cursor = 0; cursor < end;) {
     const CachedRow* row = written_.read_next(cursor);
     if (row == nullptr || cursor > end) return;
@@ -112,8 +117,6 @@ void RowCache::evict(LogIndex stored_index, TimePoint time) {
   while (needs_eviction(stored_, stored_index, time)) stored_.drop_oldest_chunk();
   for (std::size_t count = 0; count < max_written_chunk_count && needs_eviction(written_, stored_index, time);
        ++count) {
-    // Erasing a chunk's rows from the order takes most of a millisecond, which only a recent scan is worth.
-    if (!ordered_.empty()) skip_stored_rows(stored_index);
     unorder_oldest_chunk();
     written_.drop_oldest_chunk();
   }

@@ -92,8 +92,6 @@ class RowCache {
   /// Returns the slot of `key`, and whether it is new. The caller then sets its position.
   std::pair<const Slot&, bool> find_or_add_slot(std::string_view key);
   [[nodiscard]] bool needs_eviction(const RowLog& log, LogIndex stored_index, TimePoint time) const;
-  /// Forgets the order if the store has all rows in it.
-  void skip_stored_rows(LogIndex stored_index);
   void unorder_oldest_chunk();
 
   std::size_t max_log_bytes_;
@@ -101,7 +99,8 @@ class RowCache {
   RowLog stored_;
   std::array<Partition, partition_count> partitions_;
   OrderedRows ordered_;
-  RowLog::Position ordered_end_ = 0;  ///< In written_.
+  RowLog::Position ordered_end_ = 0;       ///< In written_.
+  std::size_t unordered_chunk_count_ = 0;  ///< Since the latest order_rows.
 };
 
 }  // namespace fieldlock
