@@ -61,7 +61,9 @@ bool CallTable::start(Exchange& exchange, CallContext& call, std::coroutine_hand
   request_wake(exchange.deadline);
   channel_.request_server();
   if (exchange.is_delayed) back_off(exchange);
-  if (!exchange.is_shareable || !join_equal_read(exchange, call)) send_if_ready(exchange);
+  if (exchange.is_shareable && join_equal_read(exchange, call)) return true;
+  pacer_.record_call(exchange.uid);
+  send_if_ready(exchange);
   return true;
 }
 

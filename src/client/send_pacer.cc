@@ -54,11 +54,14 @@ void SendPacer::record_answer(std::uint32_t uid) {
   ++user.answer_count;
 }
 
+void SendPacer::record_call(std::uint32_t uid) {
+  if (const auto user = users_.find(uid); user != users_.end()) ++user->second.call_count;
+}
+
 bool SendPacer::request(std::uint32_t uid, std::uint64_t call_id, TimePoint stale_time) {
   const auto position = users_.find(uid);
   if (position == users_.end()) return true;
   User& user = position->second;
-  ++user.call_count;
   if (user.credit >= 1 && user.stale_times.empty()) {
     user.credit -= 1;
     return true;

@@ -20,6 +20,8 @@ class SendPacer {
   [[nodiscard]] bool is_flooding(std::uint32_t uid) const;
 
   void record_overload(std::uint32_t uid, TimePoint now);
+  /// Must be called once for each call, however often it is sent.
+  void record_call(std::uint32_t uid);
   void record_answer(std::uint32_t uid);
 
   /// Returns true if the call may be sent now. Otherwise it waits for take_next. After `stale_time`, newer

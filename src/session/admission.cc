@@ -16,6 +16,9 @@ constexpr Duration recovery_duration = 500ms;
 /// A server that stays silent for this much longer than its delay is down, not overloaded.
 constexpr Duration report_lifetime = 200ms;
 constexpr double min_window = 4;
+/// Of a flood's window, in one iteration. Calls that end together would otherwise start together again, and
+/// make long iterations with idle time between them.
+constexpr double max_dispatched_share = 0.07;
 /// Per adjustment. It is small because a report may be several adjustments old.
 constexpr double max_reduction = 0.2;
 
@@ -27,8 +30,8 @@ constexpr double min_transient_total_window = 1024;
 constexpr double min_lasting_total_window = 48;
 /// Floods get at least one call for this many of other users, so heavy users cannot starve them.
 constexpr std::size_t max_other_weight_per_flood_weight = 8;
-/// The target delays, as multiples of the unloaded latency. A call waits for about four iterations.
-constexpr double flood_delay_per_latency = 0.6;
+/// The target delays, as multiples of the unloaded latency. A call waits for about seven iterations.
+constexpr double flood_delay_per_latency = 0.4;
 constexpr double lasting_delay_per_latency = 3;
 /// An overload is lasting once calls have been queued at this many adjustments.
 constexpr std::size_t lasting_adjustment_count = 50;
@@ -88,12 +91,22 @@ void Admission::dispatch_queued_calls() {
       release(*ticket);
       handler_(*ticket, false);
     }
-    while (AdmissionTicket* ticket = window.queue.admit_next(static_cast<std::size_t>(window.size), now)) {
-      if (key.is_flood) flood_weight_ += ticket->weight;
-      handler_(*ticket, true);
-    }
-    window.peak_weight = std::max(window.peak_weight, window.queue.get_admitted_weight());
+    admit_queued_calls(key, window);
   }
+}
+
+void Admission::admit_queued_calls(WindowKey key, Window& window) {
+  const TimePoint now = context_.scheduler.get_time();
+  if (std::exchange(window.dispatch_time, now) != now) window.dispatched_weight = 0;
+  while (!key.is_flood ||
+         static_cast<double>(window.dispatched_weight) < window.size * max_dispatched_share) {
+    AdmissionTicket* ticket = window.queue.admit_next(static_cast<std::size_t>(window.size), now);
+    if (ticket == nullptr) break;
+    window.dispatched_weight += ticket->weight;
+    if (key.is_flood) flood_weight_ += ticket->weight;
+    handler_(*ticket, true);
+  }
+  window.peak_weight = std::max(window.peak_weight, window.queue.get_admitted_weight());
 }
 
 /// A call loads this server too, so the longer of the two delays counts.
@@ -124,7 +137,9 @@ Admission::Policy Admission::get_policy(WindowKey key, const Window& window) con
 
 void Admission::adjust_window(Window& window, const Policy& policy, Duration delay) const {
   const double load = std::chrono::duration<double>{delay} / policy.target_delay;
-  const auto peak_weight = static_cast<double>(std::exchange(window.peak_weight, 0));
+  auto peak_weight = static_cast<double>(std::exchange(window.peak_weight, 0));
+  // max_dispatched_share can keep calls queued although the window is not full.
+  if (window.queue.has_queued_tickets()) peak_weight = std::max(peak_weight, window.size);
   if (load > 1) {
     // A window that is far above its use would take many reductions to have any effect.
     window.size = std::min(window.size, 2 * peak_weight) * (1 - (max_reduction * (1 - (1 / load))));

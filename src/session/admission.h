@@ -57,6 +57,8 @@ class Admission {
     std::size_t peak_weight = 0;  ///< Admitted at once since the latest adjustment.
     TimePoint last_limited_time;  ///< When the server last had a delay or a queue.
     std::size_t queued_adjustment_count = 0;
+    TimePoint dispatch_time;  ///< Identifies the iteration of dispatched_weight.
+    std::size_t dispatched_weight = 0;
     FairQueue queue;
   };
 
@@ -64,6 +66,7 @@ class Admission {
   [[nodiscard]] double divide_among_servers(double total_window) const;
   [[nodiscard]] Policy get_policy(WindowKey key, const Window& window) const;
   Window& open_window(WindowKey key, double size);
+  void admit_queued_calls(WindowKey key, Window& window);
   void adjust_window(Window& window, const Policy& policy, Duration delay) const;
   void schedule_adjustment();
   void adjust_windows();

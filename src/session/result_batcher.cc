@@ -3,9 +3,9 @@
 namespace fieldlock {
 namespace {
 
-constexpr Duration flush_interval = 250us;
+constexpr Duration flush_interval = 500us;
 /// Each flush takes this fraction of the waiting sessions, and at least one.
-constexpr double flushed_share = 0.05;
+constexpr double flushed_share = 0.1;
 
 }  // namespace
 
