@@ -14,6 +14,8 @@ constexpr Duration max_backoff = 200ms;
 constexpr Duration min_scan_interval = 2ms;
 constexpr Duration scan_interval_per_exchange = 10us;
 constexpr Duration max_scan_interval = 50ms;
+/// A move sends all calls again, and a flood would fill any server that it moves to.
+constexpr std::size_t max_moved_exchange_count = 256;
 
 bool is_refusal(const ResultBody& body) {
   return std::visit(
@@ -124,6 +126,8 @@ void CallTable::back_off(Exchange& exchange) {
       context_.get_time() + context_.draw_backoff(initial_backoff, max_backoff, exchange.refusal_count++);
   request_wake(exchange.send_time);
 }
+
+bool CallTable::is_movable() const { return exchanges_.size() <= max_moved_exchange_count; }
 
 void CallTable::handle_open() {
   for (const auto& [call_id, exchange] : exchanges_) send_if_ready(*exchange);

@@ -72,6 +72,7 @@ class CallTable final : private ChannelObserver {
   using ReadKey = std::pair<InodeId, std::string>;
 
   [[nodiscard]] bool has_calls() const override { return !exchanges_.empty(); }
+  [[nodiscard]] bool is_movable() const override;
   void handle_open() override;
   void handle_loss() override;
   void handle_overload(std::uint32_t uid) override { pacer_.record_overload(uid, context_.get_time()); }

@@ -129,7 +129,7 @@ void Channel::dispatch(ServerMessage& message) {
           },
           [&](OverloadNotice& notice) { observer_.handle_overload(notice.uid); },
           [&](Redirect& redirect) {
-            if (redirect.server != server_) selector_.start_move(redirect.server);
+            if (redirect.server != server_ && observer_.is_movable()) selector_.start_move(redirect.server);
           },
           [&](Rejection& rejection) { fail_over(rejection.reason); },
           [&](Welcome& /*welcome*/) { fail_over("second Welcome"); },

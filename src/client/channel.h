@@ -18,6 +18,8 @@ class ChannelObserver {
   virtual ~ChannelObserver() = default;
   /// Returns whether a call waits for the channel.
   [[nodiscard]] virtual bool has_calls() const = 0;
+  /// Returns whether the session should follow a Redirect.
+  [[nodiscard]] virtual bool is_movable() const = 0;
   virtual void handle_open() = 0;
   /// No call that was sent will be answered.
   virtual void handle_loss() = 0;

@@ -13,8 +13,6 @@ constexpr double max_target_delay_ratio = 0.6;
 constexpr Duration max_delay_age = 200ms;
 /// For a session that declined, or could not reach its target.
 constexpr Duration redirect_retry_delay = 1s;
-/// A session sends all its calls again after a move.
-constexpr std::size_t max_moved_call_count = 128;
 
 }  // namespace
 
@@ -47,7 +45,6 @@ void SessionBalancer::update_mean_delays() {
 void SessionBalancer::redirect_session(Session& session) {
   const TimePoint now = context_.scheduler.get_time();
   if (now < session.start_time + options_.min_session_age || now < session.next_redirect_time) return;
-  if (session.call_count > max_moved_call_count) return;
   session.next_redirect_time = now + redirect_retry_delay;
   --remaining_redirect_count_;
   context_.counters.record("session.redirected");

@@ -131,8 +131,7 @@ class SessionServer::Components {
     } else if (status != Status::ok) {
       sessions_.send(session, CallResult{call.call_id, make_failure(call.body, status)});
     } else {
-      // A flood fills any server that it moves to.
-      if (!call.is_flooding) balancer_.record_call(session);
+      balancer_.record_call(session);
       calls_.start_call(session, std::move(call));
     }
     return true;
