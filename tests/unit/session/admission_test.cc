@@ -43,12 +43,18 @@ class AdmissionTest : public SessionFixture {
     answer_requests(1);
   }
 
+  /// Runs enough iterations for the queued calls of a flood to start.
+  void fill_flood_window() {
+    for (int count = 0; count < 15; ++count) advance_time(1us);
+  }
+
   /// Returns the window that a flood has after server 1 has reported `delay` for 200 ms.
   std::size_t measure_flood_window(Duration delay) {
     start_creates(marked_client, 4, 10'000);
     for (int count = 0; count < 20; ++count) {
       answer_requests(requests.size());
       report_delay(delay);
+      fill_flood_window();
     }
     return requests.size();
   }
@@ -202,8 +208,17 @@ TEST_F(AdmissionTest, HeavyUsersDoNotStarveAFlood) {
     start_creates(client, 1, 400);
     flood_count = answer_requests(requests.size())[marked_client];
     report_delay(2ms);
+    fill_flood_window();
   }
   EXPECT_GT(flood_count, 2 * min_window);
+}
+
+TEST_F(AdmissionTest, AFloodsCallsThatEndTogetherAreReplacedOverSeveralIterations) {
+  start_creates(marked_client, 4, 100);
+  answer_requests(min_window);
+  EXPECT_EQ(requests.size(), 2U);
+  fill_flood_window();
+  EXPECT_EQ(requests.size(), min_window);
 }
 
 TEST_F(AdmissionTest, AFloodsResultsAreDelayedAndNoOthers) {
