@@ -54,8 +54,10 @@ class SessionServer::Components {
       reject_revoked(*sessions_.find(connection));
   }
 
+  void flush_calls() { calls_.flush(); }
+
   void flush() {
-    calls_.flush();
+    flush_calls();
     leases_.queue_revoke_batch();
     sessions_.flush();
   }
@@ -199,6 +201,8 @@ void SessionServer::close_revoked_sessions() { components_->close_revoked_sessio
 void SessionServer::receive(Peer sender, const HolderMessage& message) {
   components_->get_holder().receive(sender, message);
 }
+
+void SessionServer::flush_calls() { components_->flush_calls(); }
 
 void SessionServer::flush() { components_->flush(); }
 
