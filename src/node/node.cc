@@ -148,7 +148,6 @@ class Node::Components : public LeadershipListener, public Administration, publi
     // Proposals and frames to clients wait for the mesh's round too. Syncs do not: a commit would take
     // longer.
     const bool is_round_due = mesh.is_round_due();
-    const bool has_rounds = relays.is_busy();
     // Each step can make work for the others, all without I/O.
     for (bool has_work = true; has_work;) {
       context.scheduler.run_ready();
@@ -158,17 +157,11 @@ class Node::Components : public LeadershipListener, public Administration, publi
       }
       maintenance.flush();
       replicator.flush();
-      if (!has_rounds) {
-        sessions.flush();
-      } else if (is_round_due) {
-        sessions.flush_calls();
-      }
+      if (is_round_due) sessions.flush();
       has_work = mesh.deliver_local(handler) ||
                  context.scheduler.get_next_deadline() <= context.scheduler.get_time();
     }
     mesh.flush();
-    // A call waits in several rounds for a frame to a server, and in only one for a frame to its client.
-    if (has_rounds && is_round_due) sessions.flush();
   }
 
   NodeOptions options;

@@ -54,10 +54,8 @@ class SessionServer::Components {
       reject_revoked(*sessions_.find(connection));
   }
 
-  void flush_calls() { calls_.flush(); }
-
   void flush() {
-    flush_calls();
+    calls_.flush();
     leases_.queue_revoke_batch();
     sessions_.flush();
   }
@@ -201,8 +199,6 @@ void SessionServer::close_revoked_sessions() { components_->close_revoked_sessio
 void SessionServer::receive(Peer sender, const HolderMessage& message) {
   components_->get_holder().receive(sender, message);
 }
-
-void SessionServer::flush_calls() { components_->flush_calls(); }
 
 void SessionServer::flush() { components_->flush(); }
 

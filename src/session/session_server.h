@@ -70,8 +70,6 @@ class SessionServer {
 
   /// Sends one frame to each client that has pending messages.
   void flush();
-  /// The part of flush that sends nothing to clients.
-  void flush_calls();
 
   [[nodiscard]] OwnershipReplicas& get_ownership_replicas();
   [[nodiscard]] SessionInspector& get_inspector();
