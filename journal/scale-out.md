@@ -15,7 +15,7 @@ the mean of a server:
 | 256 | Yes | 3,828 | 0.70 | 0.66 | 2.8 | 0.53 | 1.34 |
 
 Without relays, a machine handled 18,000 to 22,000 packets a second at every size, so packets per job set the rate. At 256
-a frame had 1.8 messages, and 2,400 of 10,500 sent packets a second carried no frame: mostly TCP acknowledgements.
+a frame had 1.8 messages, and 2,300 of 10,500 sent packets a second carried no frame: mostly TCP acknowledgements.
 
 Latency also made messages of its own. A request that is unanswered for 100 ms makes the router probe the leader and a voter.
 Among 1,024 shards nearly every request is alone on its route, so there were 858 probes a second, which were 42% of the
@@ -42,7 +42,7 @@ The 80% loss was not examined again. The probes are a likely part of it.
 
 ## Relays and rounds
 
-`docs/scale.md` has the rules and the final runs. One run each, of 8 to 15 s, in jobs/s per server:
+`docs/scale.md` has the rules and the final runs. One run each, of 8 to 15 s, in jobs/s per server; 5,300 is a median:
 
 | Variant | 64 servers | 256 servers |
 |---|---|---|
@@ -56,14 +56,14 @@ The 80% loss was not examined again. The probes are a likely part of it.
 | **Syncs at once, 67%** | 5,300 | 3,703 |
 | Syncs and proposals at once, 67% (2) | | 2,880 |
 
-(1) With a bug that discarded some answers to probes, so that 5 to 11% of the frames went directly. The interval was also
-twice as long for a given network.
+(1) With a bug that discarded some answers to probes, so that 5 to 11% of the frames went directly.
+
 (2) A change of leader stalled the first 4 of its 8 s; the last seconds were as fast as the chosen variant.
 
 All variants with rounds add six round trips to the timeouts for probes and repeated recalls, which cut the router's probes
 at 256 servers from 858 to 171 a second. Relays without rounds, and those timeouts, were not measured by themselves.
 
-Rounds halved the frames to clients, and all but removed separate TCP acknowledgements: both ends of a link send at about
+Rounds about halved the frames to clients, and all but removed separate TCP acknowledgements: both ends of a link send at about
 the same rate, so an acknowledgement leaves with the next frame. At 256 servers, 5,226 frames a second took 5,494 packets.
 
 Within a round, sending to servers before clients should have shortened six waits and lengthened one. It gave 3,886, 3,913
@@ -80,6 +80,9 @@ and 3,986 against 3,922, and was reverted: the commit "Try sending a round's fra
 - **The interval follows the round trip.** A fixed 10 ms would suit these machines, and would ruin the latency limits on a
   network with a round trip of 0.2 ms. Rounds were not measured on such a network.
 - **Only a busy server relays.** Probes on 2 sqrt(N) links would make idle traffic grow with the cluster.
+- **Relays do not always pay.** They save frames only if a round has more messages than the server has links. In the
+  simulator, with a one-way delay below 0.5 ms and 400 calls a second for each of 64 servers, they raised a server's frames
+  from 2,009 to 2,702 a second. Testing that condition needs the round trip before any link is probed; it was not built.
 - **Small clusters are unchanged,** although rounds might gain there on this network too. That would lower the ratio.
 
 ### The limit now
@@ -89,8 +92,8 @@ At 256, latency limits the closed loop. A write makes eight hops, six of them be
 17 ms under load, and a round 11 ms. Shorter rounds add packets faster than they save time. Twice the sessions gained 20% at
 256, and 25% at 16, where the offered rate was nearly reached.
 
-Skew remains. The server with the home shard of a popular directory sent 2.8 to 7 times the mean number of replies,
-probably while the other servers filled their replicas of its files. About 43 calls a second and server took over 500 ms.
+Skew remains. In two runs the busiest server sent 2.8 and 7 times the mean number of replies, probably while the
+others filled their replicas of a popular directory's files. About 43 calls a second and server took over 500 ms.
 
 ### Renewals
 
