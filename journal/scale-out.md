@@ -81,8 +81,9 @@ and 3,986 against 3,922, and was reverted: the commit "Try sending a round's fra
   network with a round trip of 0.2 ms. Rounds were not measured on such a network.
 - **Only a busy server relays.** Probes on 2 sqrt(N) links would make idle traffic grow with the cluster.
 - **Relays do not always pay.** They save frames only if a round has more messages than the server has links. In the
-  simulator, with a one-way delay below 0.5 ms and 400 calls a second for each of 64 servers, they raised a server's frames
-  from 2,009 to 2,702 a second. Testing that condition needs the round trip before any link is probed; it was not built.
+  simulator, with a one-way delay below 0.5 ms and 400 calls a second for each server, they raised a server's frames
+  from 2,009 to 2,702 a second at 64 servers, and from 3,004 to 4,003 at 256.
+  Testing that condition needs the round trip before any link is probed; it was not built.
 - **Small clusters are unchanged,** although rounds might gain there on this network too. That would lower the ratio.
 
 ### The limit now
@@ -99,7 +100,7 @@ others filled their replicas of a popular directory's files. About 43 calls a se
 
 A server that uses all 1,024 shards sends 1,280 renewals a second and answers as many. That is about a seventh of its
 messages, and they travel in existing frames, so they were left alone. The root's authority still answers every server;
-`many-servers.md` says why there is no tree.
+`many-servers.md` says why there is no tree. Relays cut its frames among 1,000 simulated servers from 4,726 to 2,966 a second.
 
 ## What else appeared only at scale
 
