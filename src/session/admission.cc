@@ -31,7 +31,7 @@ constexpr double min_lasting_total_window = 48;
 /// Floods get at least one call for this many of other users, so heavy users cannot starve them.
 constexpr std::size_t max_other_weight_per_flood_weight = 8;
 /// The target delays, as multiples of the unloaded latency. A call waits for about seven iterations.
-constexpr double flood_delay_per_latency = 0.5;
+constexpr double flood_delay_per_latency = 0.7;
 constexpr double lasting_delay_per_latency = 3;
 /// An overload is lasting once calls have been queued at this many adjustments.
 constexpr std::size_t lasting_adjustment_count = 50;
