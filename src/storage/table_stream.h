@@ -20,8 +20,6 @@ class TableStream {
   /// Appends the filter, the index and the footer. The table must not be empty.
   void finish();
 
-  /// Includes the bytes that were taken.
-  [[nodiscard]] std::uint64_t get_file_size() const { return writer_->FileSize(); }
   [[nodiscard]] std::size_t get_pending_byte_count() const { return pending_bytes_->size(); }
   /// Moves the next bytes of the file, up to `max_byte_count`, to the end of `output`.
   void take_bytes(std::size_t max_byte_count, std::string& output);
