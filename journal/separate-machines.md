@@ -118,7 +118,7 @@ Overloaded runs often slowed from second to second. At 70,000 offered:
 The default protects bystanders and loses 14% of the goodput. A probable reason is that a slow machine needs about 3 ms for
 an iteration with little work, so the window shrinks until batches are too small to be efficient. This may also be why a
 crash at 40,000 files/s makes calls wait 6 s, against 1.6 s at 20,000; that was not tested. It is a trade-off with one run on
-one side, so the policy is unchanged.
+one side, so the policy stayed. Its target has since become relative to the unloaded latency ([overload.md](overload.md)).
 
 ### Uncached stats pay for grants
 
