@@ -105,7 +105,7 @@ So 3 times the calm p99 needs iterations of about 0.35 ms, and the task is to ke
 |---|---|---|
 | A fixed window of 16 or 32 for each pair of servers (a probe) | 105,000/s, p99 45 ms | 62,000/s, 6.3 ms; 80,000/s, 10.4 ms. Each call had its own client frame, and wakeups were 15% of the profile |
 | Results of floods wait for each other | 73,000/s, p99 24 ms | 86,000/s, 29 ms; a noisy host. All sessions then answered in one iteration, so they are now flushed in turn; that was not measured alone |
-| Eviction drops the row cache's order | After any listing, 5 to 12 ms in every iteration for 200 ms; p99 26 to 32 ms | No such iteration; p99 7.4 ms. The first fix dropped the order only if it ended before the checkpoint, and missed |
+| Eviction drops the row cache's order | After any listing, 5 to 12 ms in every iteration for 200 ms; p99 26 to 32 ms | No such series; p99 9 to 13 ms. The first fix dropped the order only if it ended before the checkpoint, and missed |
 | At most 15% of a flood's window starts in one iteration | 158,000/s, p99 7.4 ms; loops alternated between bursts and idling | 189,000/s, 6.5 ms |
 | 7%, with results flushed half as often and a target of 0.55 instead of 0.45 | The row above | 251,000/s, 8.6 ms, beside a peak of 257,000 |
 | Layouts wrap around on distinct servers | One directory in 16 had two thirds of its fragments on one of 3 servers: 95,000 to 97,000/s | 186,000/s with an even layout. This may explain some of the earlier spread of the peak |
