@@ -83,6 +83,10 @@ class Node::Components : public LeadershipListener, public Administration, publi
     return status;
   }
 
+  [[nodiscard]] bool is_busy_leader(ServerId server) const override {
+    return replicator.is_busy_leader(server);
+  }
+
   void declare_lost(const std::vector<ServerId>& servers) override { replicator.declare_lost(servers); }
 
   void request_membership_change(const MembershipChange& change) override {

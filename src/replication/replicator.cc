@@ -107,6 +107,8 @@ class Replicator::Components {
     return is_group(shard) ? replicas_by_shard_[std::to_underlying(shard)] : nullptr;
   }
 
+  [[nodiscard]] const FollowerRanking& get_ranking() const { return environment_.ranking; }
+
   [[nodiscard]] bool is_confirmed() const {
     return std::ranges::all_of(replicas_, [](const auto& replica) {
       return replica->get_state().is_confirmed || !replica->is_member();
@@ -324,6 +326,8 @@ std::optional<KnownLeader> Replicator::find_leader(ShardId shard) const {
 ReplicationMetrics Replicator::get_metrics() const { return components_->get_metrics(); }
 
 ShardReplica* Replicator::find_replica(ShardId shard) const { return components_->find_replica(shard); }
+
+bool Replicator::is_busy_leader(ServerId server) const { return components_->get_ranking().is_busy(server); }
 
 bool Replicator::is_confirmed() const { return components_->is_confirmed(); }
 

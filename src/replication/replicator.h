@@ -53,6 +53,8 @@ class Replicator {
   [[nodiscard]] bool is_confirmed() const;
   /// Returns the silent servers that a recovery election of one of this server's shards is waiting for.
   [[nodiscard]] std::vector<ServerId> get_awaited_servers() const;
+  /// See FollowerRanking::is_busy.
+  [[nodiscard]] bool is_busy_leader(ServerId server) const;
   [[nodiscard]] ReplicationMetrics get_metrics() const;
   /// Lets the pending recovery elections of this server's shards proceed without those of `servers` that are
   /// silent. A server that is heard again counts again.

@@ -5,7 +5,11 @@
 namespace fieldlock {
 namespace {
 
-constexpr std::size_t max_batch_frame_count = 256;
+constexpr std::size_t max_batch_frame_count = 32;
+/// Also bounds a batch whose holders were all notified with other keys.
+constexpr std::size_t max_batch_turn_count = 256;
+/// So few holders do not wait for a round over the keys of a storm.
+constexpr std::size_t max_immediate_holder_count = 4;
 constexpr std::size_t max_holder_count_per_turn = 16;
 /// Lets the host read input between two batches.
 constexpr Duration batch_interval = 50us;
@@ -80,7 +84,8 @@ void ClientLeases::revoke(const ShardKey& key, std::span<const ClientGrant> gran
   revoke_count_ += holders.size();
   if (holders.empty()) return;
   revocations_[key].holder_count += holders.size();
-  unnotified_holders_.push_back(std::move(holders));
+  if (holders.size() > max_immediate_holder_count) return unnotified_holders_.push_back(std::move(holders));
+  for (const ConnectionId connection : holders) sessions_.queue_flush(*sessions_.find(connection));
 }
 
 void ClientLeases::acknowledge_recall(const ShardKey& key, const RecallOrigin& origin) {
@@ -106,7 +111,9 @@ void ClientLeases::append_revoked_keys(ShardId shard, std::vector<GrantKey>& key
 
 void ClientLeases::queue_revoke_batch() {
   std::size_t frame_count = 0;
-  while (frame_count < max_batch_frame_count && !unnotified_holders_.empty()) {
+  for (std::size_t turn_count = 0; turn_count < max_batch_turn_count && frame_count < max_batch_frame_count &&
+                                   !unnotified_holders_.empty();
+       ++turn_count) {
     std::vector<ConnectionId> holders = std::move(unnotified_holders_.front());
     unnotified_holders_.pop_front();
     for (std::size_t count = 0; count < max_holder_count_per_turn && !holders.empty(); ++count) {

@@ -61,6 +61,8 @@ class ClientLeases {
   [[nodiscard]] bool is_connected() const;
   [[nodiscard]] std::size_t get_revoking_key_count() const { return revocations_.size(); }
 
+  [[nodiscard]] std::uint64_t get_revoke_count() const { return revoke_count_; }
+
  private:
   struct Revocation {
     std::size_t holder_count = 0;

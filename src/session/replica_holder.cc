@@ -23,13 +23,16 @@ bool are_xattrs_replicated(const std::vector<Xattr>& xattrs) {
 }  // namespace
 
 ReplicaHolder::ReplicaHolder(ServerContext context, Router& router, ReplicaTable& replicas,
-                             ClientLeases& leases)
+                             ClientLeases& leases, const SessionServerOptions& options)
     : context_(context),
       router_(router),
       replicas_(replicas),
       leases_(leases),
       start_time_(context.scheduler.get_time()),
-      shards_(context.cluster_map.shard_count) {
+      shards_(context.cluster_map.shard_count),
+      max_immediate_revoke_count_(options.max_slice_revoke_count / 128),
+      recalls_(context, options.max_slice_revoke_count,
+               std::bind_front(&ReplicaHolder::handle_recall, this)) {
   schedule_renewal();
 }
 
@@ -59,6 +62,7 @@ void ReplicaHolder::receive(Peer sender, const HolderMessage& message) {
   const bool is_addressee = std::holds_alternative<Announcement>(message.body) ||
                             message.incarnation == context_.mesh.get_self().incarnation;
   if (!is_addressee || message.term < state.term) return;
+  if (message.term != state.term || std::holds_alternative<Announcement>(message.body)) recalls_.drain();
   state.term = message.term;
   std::visit(Overloaded{
                  [&](const Announcement& /*announcement*/) {
@@ -66,12 +70,22 @@ void ReplicaHolder::receive(Peer sender, const HolderMessage& message) {
                  },
                  [&](const ReplicaLease& lease) { adopt_lease(message.shard, lease); },
                  [&](const Recall& recall) {
-                   const ShardKey key{message.shard, recall.key};
-                   replicas_.recall(message.shard, recall);
-                   leases_.acknowledge_recall(key, {sender.server, message.term, recall.recall_id});
+                   // The recall of a file with few holders must not wait behind a storm.
+                   const ReplicaReference replica = replicas_.find(recall.key);
+                   if (replica && replica->client_grants.size() > max_immediate_revoke_count_)
+                     return recalls_.add(sender, message);
+                   handle_recall(sender, message);
                  },
              },
              message.body);
+}
+
+std::size_t ReplicaHolder::handle_recall(Peer sender, const HolderMessage& message) {
+  const auto& recall = std::get<Recall>(message.body);
+  const std::uint64_t initial_count = leases_.get_revoke_count();
+  replicas_.recall(message.shard, recall);
+  leases_.acknowledge_recall({message.shard, recall.key}, {sender.server, message.term, recall.recall_id});
+  return leases_.get_revoke_count() - initial_count;
 }
 
 bool ReplicaHolder::adopt_lease(ShardId shard, const ReplicaLease& lease) {
@@ -79,6 +93,7 @@ bool ReplicaHolder::adopt_lease(ShardId shard, const ReplicaLease& lease) {
   if (lease.term < state.term) return false;
   const bool is_same_term = lease.term == state.lease_term;
   const bool is_extension = is_same_term && lease.epoch == state.lease_epoch;
+  if (!is_extension) recalls_.drain();
   discard_if_lapsed(shard);
   if (!is_extension && (is_same_term || !lease.keeps_reasserted)) replicas_.discard_set(shard);
   state = {lease.term, lease.term, lease.epoch};

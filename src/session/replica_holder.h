@@ -4,6 +4,7 @@
 
 #include "protocol/grant_messages.h"
 #include "routing/router.h"
+#include "session/recall_queue.h"
 #include "session/replica_table.h"
 
 namespace fieldlock {
@@ -18,7 +19,8 @@ struct FetchResult {
 /// The holder's side of protocol/grant_messages.h: it obtains replicas, and renews and reasserts them.
 class ReplicaHolder {
  public:
-  ReplicaHolder(ServerContext context, Router& router, ReplicaTable& replicas, ClientLeases& leases);
+  ReplicaHolder(ServerContext context, Router& router, ReplicaTable& replicas, ClientLeases& leases,
+                const SessionServerOptions& options);
 
   /// Reads from the authority with a request for grants, and records those as the reply arrives.
   Router::Pending<FetchResult> fetch(const Target& target, Selection selection);
@@ -32,6 +34,8 @@ class ReplicaHolder {
     std::uint64_t lease_epoch = 0;
   };
 
+  /// Returns the number of client grants that it revoked.
+  std::size_t handle_recall(Peer sender, const HolderMessage& message);
   /// Returns whether grants that accompany `lease` may be recorded.
   bool adopt_lease(ShardId shard, const ReplicaLease& lease);
   void discard_if_lapsed(ShardId shard);
@@ -49,6 +53,8 @@ class ReplicaHolder {
   ClientLeases& leases_;
   TimePoint start_time_;
   std::vector<ShardState> shards_;
+  std::size_t max_immediate_revoke_count_;
+  RecallQueue recalls_;
   std::size_t leased_shard_count_ = 0;  ///< At the last renewal.
   Timer renewal_timer_;
 };

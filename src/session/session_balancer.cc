@@ -8,7 +8,7 @@ constexpr Duration period = 20ms;
 constexpr int smoothing_period_count = 4;
 /// Each redirect costs its target a TLS handshake of about 1 ms.
 constexpr std::size_t max_period_redirect_count = 4;
-constexpr double max_target_delay_ratio = 0.6;
+constexpr double max_target_delay_ratio = 0.5;
 /// An older delay says nothing about a server's load, and the server may be down.
 constexpr Duration max_delay_age = 200ms;
 /// For a session that declined, or could not reach its target.
@@ -22,15 +22,23 @@ void SessionBalancer::start_period() {
   period_end_ = now + period;
   update_mean_delays();
   targets_.clear();
-  const Duration own_delay = mean_delays_[std::to_underlying(context_.mesh.get_self().server)];
-  for (std::size_t index = 0; own_delay >= options_.min_delay && index < mean_delays_.size(); ++index) {
-    const auto server = static_cast<ServerId>(index);
-    if (mean_delays_[index] < own_delay * max_target_delay_ratio && context_.cluster_map.is_active(server) &&
-        context_.mesh.get_last_receive_time(server) > now - max_delay_age) {
-      targets_.push_back(server);
-    }
+  for (std::size_t index = 0; index < mean_delays_.size(); ++index) {
+    if (is_target(static_cast<ServerId>(index))) targets_.push_back(static_cast<ServerId>(index));
   }
   remaining_redirect_count_ = std::min(targets_.size(), max_period_redirect_count);
+}
+
+bool SessionBalancer::is_target(ServerId server) const {
+  const ServerId self = context_.mesh.get_self().server;
+  const Duration own_delay = mean_delays_[std::to_underlying(self)];
+  const Duration delay = mean_delays_[std::to_underlying(server)];
+  if (own_delay < std::min(options_.min_delay, options_.min_leader_delay) || delay >= own_delay ||
+      !context_.cluster_map.is_active(server) ||
+      context_.mesh.get_last_receive_time(server) <= context_.scheduler.get_time() - max_delay_age) {
+    return false;
+  }
+  return (is_busy_leader_(self) && !is_busy_leader_(server)) ||
+         (own_delay >= options_.min_delay && delay < own_delay * max_target_delay_ratio);
 }
 
 void SessionBalancer::update_mean_delays() {

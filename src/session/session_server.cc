@@ -16,10 +16,11 @@ class SessionServer::Components {
       : context_(context),
         administration_(administration),
         sessions_(transport),
-        balancer_(context, sessions_, options.balancer),
+        balancer_(context, sessions_, options.balancer,
+                  std::bind_front(&Administration::is_busy_leader, &administration)),
         leases_(context, sessions_, [this] { return replicas_.get_client_lease_limit(); }),
         replicas_(context, leases_, options),
-        holder_(context, router, replicas_, leases_),
+        holder_(context, router, replicas_, leases_, options),
         reader_(context, router, replicas_, holder_),
         calls_(context, options, router, sessions_, replicas_, reader_) {}
 

@@ -21,6 +21,8 @@ class Administration {  // NOLINT(cppcoreguidelines-special-member-functions)
  public:
   virtual ~Administration() = default;
   [[nodiscard]] virtual StatusResult get_status() = 0;
+  /// Returns whether `server` is among those that propose the most bytes.
+  [[nodiscard]] virtual bool is_busy_leader(ServerId server) const = 0;
   virtual void declare_lost(const std::vector<ServerId>& servers) = 0;
   virtual void request_membership_change(const MembershipChange& change) = 0;
   virtual void start_maintenance(const MaintenanceCall& call,
@@ -38,6 +40,8 @@ struct SessionServerOptions {
   std::size_t max_replica_count = 262'144;
   /// Pairs of a key and a client. At this count, the least recently used replicas are evicted.
   std::size_t max_client_grant_count = 4'194'304;
+  /// After this many revokes, further recalls wait for the next iteration of the event loop.
+  std::size_t max_slice_revoke_count = 512;
   std::size_t max_calls_per_session = 16'384;
   /// Calls in progress in all sessions. More are refused.
   std::size_t max_call_count = 262'144;

@@ -55,7 +55,7 @@ TEST(Simulation, PromisesHoldUnderFaults) {
   expect_counters(result,
                   {"raft.recovery_election_won", "replication.checkpoint_finished", "replication.snapshot",
                    "merge.committed", "split.committed", "txn.ordered", "txn.prepared_aborted"});
-  expect_counters(result, {"session.redirected", "client.moved"});
+  expect_counters(result, {"session.redirected", "client.moved", "session.recalls_deferred"});
   expect_counters(result, {"mesh.relaying_started", "mesh.relaying_stopped", "mesh.silent_link"});
   expect_counters(result, {"session.replica_narrowed", "txn.denied_by_lower_bound"});
   expect_counters(result, {"session.overloaded_server", "session.queued_calls", "session.refused_calls"});

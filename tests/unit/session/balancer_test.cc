@@ -20,16 +20,23 @@ class BalancerTest : public SessionFixture {
 };
 
 TEST_F(BalancerTest, RedirectsOnceToResponsiveServerWithShorterDelay) {
-  const std::vector<Redirect> redirects = run_calls(1ms, 100us, 900ms);
+  const std::vector<Redirect> redirects = run_calls(4ms, 100us, 900ms);
   ASSERT_EQ(redirects.size(), 1U);
   EXPECT_EQ(redirects[0].server, ServerId{1});
 }
 
-TEST_F(BalancerTest, KeepsSessionsAtShortDelay) { EXPECT_TRUE(run_calls(300us, 10us, 1s).empty()); }
+TEST_F(BalancerTest, KeepsSessionsAtShortDelay) { EXPECT_TRUE(run_calls(1ms, 10us, 1s).empty()); }
 
-TEST_F(BalancerTest, KeepsSessionsIfPeersAreAsBusy) { EXPECT_TRUE(run_calls(2ms, 1900us, 1s).empty()); }
+TEST_F(BalancerTest, KeepsSessionsIfPeersAreAsBusy) { EXPECT_TRUE(run_calls(4ms, 3ms, 1s).empty()); }
 
-TEST_F(BalancerTest, KeepsNewSession) { EXPECT_TRUE(run_calls(2ms, 100us, 90ms).empty()); }
+TEST_F(BalancerTest, BusyLeaderRedirectsAtShortDelayUnlessPeerIsOneToo) {
+  busy_leaders = {ServerId{0}, ServerId{1}};
+  EXPECT_TRUE(run_calls(500us, 400us, 1s).empty());
+  busy_leaders = {ServerId{0}};
+  EXPECT_EQ(run_calls(500us, 400us, 500ms).size(), 1U);
+}
+
+TEST_F(BalancerTest, KeepsNewSession) { EXPECT_TRUE(run_calls(20ms, 100us, 90ms).empty()); }
 
 }  // namespace
 }  // namespace fieldlock

@@ -172,6 +172,7 @@ class SessionFixture : public testing::Test, public ScriptedCluster, Transport, 
 
   std::map<ConnectionId, ClientRecord> clients;
   std::set<ShardId> failed_shards;
+  std::set<ServerId> busy_leaders;
   std::uint64_t lease_epoch = 1;
   bool keeps_reasserted = true;
   std::set<std::uint64_t> received_recall_ids;
@@ -208,6 +209,7 @@ class SessionFixture : public testing::Test, public ScriptedCluster, Transport, 
       ASSERT_TRUE(decoder.read(record.messages.emplace_back()));
   }
   void close_client(ConnectionId connection) override { clients[connection].is_closed = true; }
+  [[nodiscard]] bool is_busy_leader(ServerId id) const override { return busy_leaders.contains(id); }
   StatusResult get_status() override { return {.is_up = true}; }
   void declare_lost(const std::vector<ServerId>& /*servers*/) override {
     counters.record("test.declared_lost");
