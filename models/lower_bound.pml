@@ -1,5 +1,5 @@
 /* A directory's ownership, replicated on one server and changed by any number of concurrent chmods and chowns.
- * Follows src/lock/grant_table.cc, src/session/replica_table.cc and MutationPlanner::change_ownership.
+ * Follows src/lock/grant_table.cc, src/session/{replica_table,recall_queue}.cc and MutationPlanner::change_ownership.
  * A lease ends on both sides in one step; leases.pml checks the timing that permits this. */
 #include "common.pml"
 
@@ -26,7 +26,11 @@ typedef Message {
   bit recall_id;
   bool is_of_second_term
 };
-Message to_server[2];
+/* Two messages in flight, and one recall in the server's RecallQueue. */
+#define QUEUED 2
+Message to_server[3];
+/* Real recall ids are never reused, so the acknowledgement of an earlier recall is ignored. */
+bool is_queued_id_outdated;
 
 /* The authority. A failover can undo the latest write unless it has committed. */
 byte ownership = ACCESS_BITS, committed_ownership = ACCESS_BITS;
@@ -72,7 +76,8 @@ inline pop_message() {
 
 /* The recall is sent, and resent, by a step of its own. */
 inline issue_recall(issued_kind, issued_kept) {
-  recall_kind = issued_kind; recall_kept = issued_kept; recall_id = !recall_id
+  recall_kind = issued_kind; recall_kept = issued_kept; recall_id = !recall_id;
+  WHEN(to_server[QUEUED].kind != 0, is_queued_id_outdated = true)
 }
 
 inline advance_recall() {
@@ -130,7 +135,7 @@ inline fail_over() {
 }
 
 inline expire_lease() {
-  erase_replica(); forget_holding(); pop_message(); pop_message();
+  erase_replica(); forget_holding(); pop_message(); pop_message(); clear_queue();
   has_acknowledgement = false; acknowledged_id = 0;
   has_reassertion = false; is_key_reasserted = false; is_recovering = false;
   advance_recall()
@@ -141,24 +146,34 @@ inline expire_lease() {
 #else
 #define HAS_KEY (replica_kind != no_replica)
 #endif
+inline handle_recall(index) {
+  if
+  :: to_server[index].kind == retaining_recall -> skip
+  :: to_server[index].kind == recall && to_server[index].detail != NOTHING_KEPT && replica_kind != no_replica ->
+#ifndef READ_BOUND_AS_VALUE
+    replica_kind = lower_bound;
+#endif
+    replica_ownership = replica_ownership & (to_server[index].detail | OWNER)
+  :: else -> erase_replica()
+  fi;
+  WHEN(to_server[index].is_of_second_term == is_second_term && (index != QUEUED || !is_queued_id_outdated),
+       has_acknowledgement = true; acknowledged_id = to_server[index].recall_id)
+}
+inline clear_queue() { set_message(QUEUED, 0, 0, 0, false); is_queued_id_outdated = false }
+inline drain_queue() {
+  if
+  :: to_server[QUEUED].kind != 0 -> handle_recall(QUEUED); clear_queue()
+  :: else -> skip
+  fi
+}
 inline receive_at_server() {
   if
   :: to_server[0].kind == grant ->
     WHEN(replica_kind != exact_replica, replica_kind = exact_replica; replica_ownership = to_server[0].detail)
   :: to_server[0].kind == announcement ->
+    drain_queue();
     WHEN(is_recovering, has_reassertion = true; is_key_reasserted = HAS_KEY)
-  :: else ->
-    if
-    :: to_server[0].kind == retaining_recall -> skip
-    :: to_server[0].kind == recall && to_server[0].detail != NOTHING_KEPT && replica_kind != no_replica ->
-#ifndef READ_BOUND_AS_VALUE
-      replica_kind = lower_bound;
-#endif
-      replica_ownership = replica_ownership & (to_server[0].detail | OWNER)
-    :: else -> erase_replica()
-    fi;
-    WHEN(to_server[0].is_of_second_term == is_second_term,
-         has_acknowledgement = true; acknowledged_id = to_server[0].recall_id)
+  :: else -> handle_recall(0)
   fi;
   pop_message()
 }
@@ -195,6 +210,11 @@ active proctype system() {
   :: d_step { expire_lease() }
 
   :: d_step { to_server[0].kind != 0 -> receive_at_server() }
+  :: d_step { (to_server[0].kind == recall || to_server[0].kind == retaining_recall) && to_server[QUEUED].kind == 0 ->
+       set_message(QUEUED, to_server[0].kind, to_server[0].detail, to_server[0].recall_id,
+                   to_server[0].is_of_second_term);
+       is_queued_id_outdated = (to_server[0].recall_id != recall_id); pop_message() }
+  :: d_step { to_server[QUEUED].kind != 0 -> drain_queue() }
   :: d_step { to_server[0].kind != 0 -> pop_message() }
   :: d_step { has_acknowledgement = false; acknowledged_id = 0; has_reassertion = false; is_key_reasserted = false }
   :: d_step { erase_replica() }

@@ -1,0 +1,28 @@
+# Bystanders in a wide revoke storm
+
+## Problem
+
+`revoke-storm-wide` revokes 5 million client grants at once. A session server handled all 1,000 recalls in the iterations in which
+they arrived, and bystanders had a p99 of 76 ms. Part of that figure was the generator: its bystanders share I/O threads with 5,000
+sessions that are dropping their caches. The runs below have the bystanders in a second process, on cores of their own.
+
+## Changes
+
+Single runs with one storm in 11 to 18 s. The idle cluster's bystander p99 was 4 to 7 ms. Under the same 250,000 stats a second
+without a chmod, the p99 of a bystander's three calls together was 13 to 38 ms in a second.
+
+| Variant | Bystander p99 / longest, ms | Slowest chmod, ms | Note |
+|---|---|---|---|
+| Before | 62 / 180 | 559 | The two generator processes competed for real-time cores, so this row overstates the p99 |
+| At most 512 revokes and 32 frames in an iteration | 35 / 622; 118 / 794 | 965; 1,096 | Iterations fell to 5 ms at most, and the longest wait got worse |
+| Also, keys with at most 4 holders skip both queues | 21 / 71 | 1,151 | |
+
+The second row was a surprise. A bystander unlinks a file that it has just read, so it needs a recall too, and that one waited behind
+the whole storm. The cost of the third row is that a storm of this size takes twice as long.
+
+## Safety
+
+Recalls are now handled out of order with later grants and with each other. A late recall can only drop or narrow a replica. The queue
+is drained before a change of term or lease epoch and before a reassertion. `models/lower_bound.pml` has the queue. Its first version
+reported a violation, which came from the model's one-bit recall ids: a late acknowledgement matched a newer recall. Real ids are never
+reused, and the model now says so.
