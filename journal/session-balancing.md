@@ -77,3 +77,9 @@ A hot shard's new leader could be another hot server, whose thread cannot carry 
 last. At 50,000 files/s on one machine, one run each, the longest create was 977 ms before and 706 ms after, and the longest
 operation 1.57 and 1.55 s. The first run probably had no such collision, so it shows no gain; the rule is for the half of
 the elections that would.
+
+## Redirects that never stopped
+
+The first rule used delays alone: over 0.4 ms, to a server with at most 60% of it. The counters then showed 20 to 130 redirects a
+second in steady state, as noise moved sessions between the 8 other servers. Each move costs two handshakes and the session's
+cache. Short delays now count only from a busy leader to a server that is not one; one run then had 9 a second, the start included.

@@ -42,7 +42,8 @@ ActorSpec make_preload_actor(std::size_t directory, std::uint64_t file_count,
 ProcessUsage get_usage_since(const ResourceUsage& start) {
   const ResourceUsage end = read_resource_usage();
   return {get_usable_core_count(), convert_seconds(end.process_cpu_seconds - start.process_cpu_seconds),
-          convert_seconds(end.machine_cpu_seconds - start.machine_cpu_seconds), end.peak_resident_kib};
+          convert_seconds(end.machine_cpu_seconds - start.machine_cpu_seconds), end.peak_resident_kib,
+          convert_seconds(end.stolen_cpu_seconds - start.stolen_cpu_seconds)};
 }
 
 constexpr std::uint64_t min_large_preload_count = 500'000;

@@ -26,6 +26,7 @@ struct ProcessUsage {
   Duration process_cpu_time{};
   Duration machine_cpu_time{};
   std::uint64_t peak_resident_kib = 0;
+  Duration stolen_cpu_time{};
 };
 
 /// The results of the jobs of one or more processes.

@@ -140,17 +140,19 @@ Json describe_resources(const Workload& workload, const RunResult& result) {
     peak_resident_kib = std::max(peak_resident_kib, usage.peak_resident_kib);
   }
   const std::uint64_t job_count = result.groups.front().get_series(Metric::job).ended_in_window_count;
-  return {{"process_count", result.processes.size()},
-          {"core_count", first.core_count},
-          {"server_count", std::ranges::count_if(result.status_before.servers, &ServerReport::is_member)},
-          {"copy_count", (2 * result.status_before.failure_tolerance) + 1},
-          {"idle_round_trip_ms", get_milliseconds(result.idle_round_trip)},
-          {"generator_cpu_us_per_job", divide(process_seconds * 1e6, job_count)},
-          {"machine_cpu_us_per_job", divide(machine_seconds * 1e6, job_count)},
-          {"generator_busy_cores", divide(process_seconds, get_seconds(workload.duration))},
-          {"machine_busy_cores", divide(machine_seconds, get_seconds(workload.duration))},
-          {"busiest_machine_share", busiest_share},
-          {"generator_peak_resident_mib", peak_resident_kib / 1024}};
+  return {
+      {"process_count", result.processes.size()},
+      {"core_count", first.core_count},
+      {"server_count", std::ranges::count_if(result.status_before.servers, &ServerReport::is_member)},
+      {"copy_count", (2 * result.status_before.failure_tolerance) + 1},
+      {"idle_round_trip_ms", get_milliseconds(result.idle_round_trip)},
+      {"generator_cpu_us_per_job", divide(process_seconds * 1e6, job_count)},
+      {"machine_cpu_us_per_job", divide(machine_seconds * 1e6, job_count)},
+      {"generator_busy_cores", divide(process_seconds, get_seconds(workload.duration))},
+      {"machine_busy_cores", divide(machine_seconds, get_seconds(workload.duration))},
+      {"machine_stolen_cores", divide(get_seconds(first.stolen_cpu_time), get_seconds(workload.duration))},
+      {"busiest_machine_share", busiest_share},
+      {"generator_peak_resident_mib", peak_resident_kib / 1024}};
 }
 
 Json describe_verification(const RunResult& result) {

@@ -10,8 +10,8 @@ using Json = nlohmann::ordered_json;
 double get_number(const Json& object, const char* key) { return object.at(key).get<double>(); }
 
 std::string format_row(const std::string& name, const Json& series) {
-  return fmt::format("{:<28}{:>11.0f}{:>12.1f}{:>9.3f}{:>9.3f}{:>10.3f}{:>10.2f}{:>8.1f}{:>8.0f}\n", name,
-                     get_number(series, "count"), get_number(series, "per_second"),
+  return fmt::format("{:<28} {:>10.0f} {:>11.1f} {:>8.3f} {:>8.3f} {:>9.3f} {:>9.2f} {:>7.1f} {:>7.0f}\n",
+                     name, get_number(series, "count"), get_number(series, "per_second"),
                      get_number(series, "p50_ms"), get_number(series, "p99_ms"),
                      get_number(series, "p999_ms"), get_number(series, "max_ms"),
                      get_number(series, "success_share") * 100, get_number(series, "failed_count"));
@@ -49,7 +49,7 @@ std::string format_resources(const Json& resources) {
   return processes +
          fmt::format(
              "Set-up: {:.0f} cores, {:.0f} servers, {:.0f} copies, idle round trip {:.3f} ms\n"
-             "CPU per job: {:.1f} us in the generator ({:.1f} cores), {:.1f} us on the machine ({:.1f} "
+             "CPU per job: {:.1f} us in the generator ({:.1f} cores), {:.1f} us on this machine ({:.1f} "
              "cores)\n",
              get_number(resources, "core_count"), get_number(resources, "server_count"),
              get_number(resources, "copy_count"), get_number(resources, "idle_round_trip_ms"),

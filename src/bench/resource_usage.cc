@@ -20,13 +20,14 @@ ResourceUsage read_resource_usage() {
   std::ifstream input{"/proc/stat"};
   std::string label;
   input >> label;
-  std::array<double, 7> ticks{};
+  std::array<double, 8> ticks{};
   for (double& value : ticks) input >> value;
-  const auto [user, nice, system, idle, io_wait, interrupt, soft_interrupt] = ticks;
+  const auto [user, nice, system, idle, io_wait, interrupt, soft_interrupt, steal] = ticks;
+  const auto ticks_per_second = static_cast<double>(sysconf(_SC_CLK_TCK));
 
   return {get_seconds(usage.ru_utime) + get_seconds(usage.ru_stime),
-          (user + nice + system + interrupt + soft_interrupt) / static_cast<double>(sysconf(_SC_CLK_TCK)),
-          static_cast<std::uint64_t>(usage.ru_maxrss)};
+          (user + nice + system + interrupt + soft_interrupt) / ticks_per_second,
+          static_cast<std::uint64_t>(usage.ru_maxrss), steal / ticks_per_second};
 }
 
 }  // namespace fieldlock::bench
