@@ -26,3 +26,6 @@ Recalls are now handled out of order with later grants and with each other. A la
 is drained before a change of term or lease epoch and before a reassertion. `models/lower_bound.pml` has the queue. Its first version
 reported a violation, which came from the model's one-bit recall ids: a late acknowledgement matched a newer recall. Real ids are never
 reused, and the model now says so.
+
+A review found that time in the queue adds to the wait for a paused holder, without a bound. Slices now double as the oldest recall
+ages, and have no limit after a tenth of the lease. The table predates that.

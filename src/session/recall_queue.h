@@ -25,13 +25,20 @@ class RecallQueue {
   void drain();
 
  private:
+  struct Entry {
+    Peer sender;
+    HolderMessage message;
+    TimePoint arrival_time;
+  };
+
+  [[nodiscard]] std::size_t get_slice_limit() const;
   void run_slice();
   void handle_oldest();
 
   ServerContext context_;
   std::size_t max_slice_revoke_count_;
   Handler handler_;
-  std::deque<std::pair<Peer, HolderMessage>> recalls_;
+  std::deque<Entry> recalls_;
   TimePoint slice_time_;
   std::size_t slice_revoke_count_ = 0;
   Timer timer_;

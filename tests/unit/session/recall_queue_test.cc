@@ -1,0 +1,41 @@
+#include "session/recall_queue.h"
+
+#include "unit/session/session_fixture.h"
+
+namespace fieldlock {
+namespace {
+
+class RecallQueueTest : public SessionFixture {
+ protected:
+  static constexpr std::size_t slice_revoke_count = 512;
+
+  void add_recalls(std::uint64_t count) {
+    for (std::uint64_t id = 0; id < count; ++id) queue.add({}, HolderMessage{.body = Recall{id}});
+  }
+
+  std::vector<std::uint64_t> handled_ids;
+  RecallQueue queue{get_context(), slice_revoke_count, [this](Peer /*sender*/, const HolderMessage& message) {
+                      handled_ids.push_back(std::get<Recall>(message.body).recall_id);
+                      return slice_revoke_count;
+                    }};
+};
+
+TEST_F(RecallQueueTest, DefersRecallsBeyondOneSliceAndDrainsThemInOrder) {
+  add_recalls(3);
+  EXPECT_THAT(handled_ids, testing::ElementsAre(0));
+  queue.drain();
+  EXPECT_THAT(handled_ids, testing::ElementsAre(0, 1, 2));
+}
+
+TEST_F(RecallQueueTest, HandlesEveryRecallAfterOneTenthOfTheLease) {
+  add_recalls(10'000);
+  scheduler.set_time(get_time() + 1ms, 0);
+  scheduler.run_ready();
+  EXPECT_EQ(handled_ids.size(), 2U);
+  scheduler.set_time(get_time() + lease_duration / 10, 0);
+  scheduler.run_ready();
+  EXPECT_EQ(handled_ids.size(), 10'000U);
+}
+
+}  // namespace
+}  // namespace fieldlock
