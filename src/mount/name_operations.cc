@@ -54,11 +54,18 @@ void look_up_with_gids(const Request& request, Stat call) {
   request.call_cluster_async(std::move(call), request.get_caller_options(), reply_to_lookup);
 }
 
-void look_up_without_gids(const Request& request, const Stat& call, const CallOptions& options) {
-  request.call_cluster_async(call, options, [call](const Request& completed, Result<StatReply> reply) {
-    // The directory's mode or owner has just changed.
-    if (has_status(reply, Status::access_denied)) return look_up_with_gids(completed, call);
-    reply_to_lookup(completed, std::move(reply));
+/// The answer counts only if the directory still has `ownership`, for which the gids did not matter.
+void look_up_without_gids(const Request& request, const Stat& call, InodeId directory,
+                          const OwnershipGroup& ownership) {
+  const CallOptions options = request.get_unchecked_options();
+  request.call_cluster_async(call, options, [=](const Request& answered, Result<StatReply> reply) {
+    answered.call_cluster_async(Stat{directory, Groups::ownership}, options,
+                                [call, ownership, reply = std::move(reply)](const Request& completed,
+                                                                            const Result<StatReply>& check) {
+                                  if (check && check->attributes.ownership == ownership)
+                                    return reply_to_lookup(completed, reply);
+                                  look_up_with_gids(completed, call);
+                                });
   });
 }
 
@@ -69,10 +76,11 @@ void handle_lookup(const Request& request, fuse_ino_t directory, const char* nam
   const CallOptions options = request.get_unchecked_options();
   if (is_root(options.credentials)) return request.call_cluster_async(call, options, reply_to_lookup);
   request.call_cluster_async(Stat{InodeId{directory}, Groups::ownership}, options,
-                             [call, options](const Request& completed, Result<StatReply> reply) {
+                             [call, options, directory](const Request& completed, Result<StatReply> reply) {
                                if (!reply) return reply_to_lookup(completed, std::move(reply));
                                if (is_searchable_with_any_gids(options.credentials, reply->attributes))
-                                 return look_up_without_gids(completed, call, options);
+                                 return look_up_without_gids(completed, call, InodeId{directory},
+                                                             *reply->attributes.ownership);
                                look_up_with_gids(completed, call);
                              });
 }
