@@ -58,13 +58,20 @@ Task<> LockTable::wait_for_prepared_owners() {
   }
 }
 
+std::vector<std::pair<LockKey, TimePoint>> LockTable::list_waits(ClientId client) const {
+  std::vector<std::pair<LockKey, TimePoint>> waits;
+  for (auto [position, end] = client_waiters_.equal_range(client); position != end; ++position) {
+    if (const std::optional<LockOwner::Wait>& wait = position->second->wait_)
+      waits.emplace_back(wait->key, wait->queue_position->first);
+  }
+  return waits;
+}
+
 void LockTable::settle(const LockKey& key, Lock& lock) {
-  while (!lock.waiters.empty() && lock.admits(lock.waiters.front().mode)) {
-    const Waiter waiter = lock.waiters.front();
-    lock.waiters.pop_front();
+  while (!lock.waiters.empty() && lock.admits(lock.waiters.begin()->second.mode)) {
+    const Waiter waiter = lock.waiters.begin()->second;
     waiter.owner->add_hold(key, lock, waiter.mode);
-    waiter.owner->awaited_key_.reset();
-    waiter.owner->acquisition_waiters_.notify_all();
+    waiter.owner->end_wait(lock);
   }
   if (lock.holders.empty()) locks_.erase(key);
 }
@@ -97,16 +104,21 @@ void LockOwner::acquire_now(std::span<const LockRequest> requests) {
 Task<> LockOwner::acquire_in_order(LockRequest request, TimePoint start_time) {
   if (holds(request)) co_return;
   check(held_.empty() || held_.rbegin()->first < request.key, "locks are acquired in the global order");
-  if (!awaited_key_) {
-    awaited_key_ = request.key;
+  if (!wait_) {
     LockTable::Lock& lock = table_.locks_[request.key];
-    const auto predecessor =
-        std::find_if(lock.waiters.rbegin(), lock.waiters.rend(),
-                     [&](const LockTable::Waiter& waiter) { return waiter.start_time <= start_time; });
-    lock.waiters.insert(predecessor.base(), {this, request.mode, start_time});
+    wait_ = Wait{request.key, lock.waiters.insert({start_time, {this, request.mode}}),
+                 table_.client_waiters_.insert({client, this})};
     table_.settle(request.key, lock);
   }
-  if (awaited_key_) co_await acquisition_waiters_.wait(table_.scheduler_);
+  if (wait_) co_await acquisition_waiters_.wait(table_.scheduler_);
+}
+
+void LockOwner::end_wait(LockTable::Lock& lock) {
+  if (!wait_) return;
+  lock.waiters.erase(wait_->queue_position);
+  table_.client_waiters_.erase(wait_->client_position);
+  wait_.reset();
+  acquisition_waiters_.notify_all();
 }
 
 bool LockOwner::release_from(const LockKey& first_key) {
@@ -121,11 +133,11 @@ bool LockOwner::release_from(const LockKey& first_key) {
 }
 
 void LockOwner::release_all() {
-  if (const std::optional<LockKey> key = std::exchange(awaited_key_, std::nullopt)) {
-    LockTable::Lock& lock = table_.locks_.at(*key);
-    lock.waiters.remove_if([&](const LockTable::Waiter& waiter) { return waiter.owner == this; });
-    table_.settle(*key, lock);
-    acquisition_waiters_.notify_all();
+  if (wait_) {
+    const LockKey key = wait_->key;
+    LockTable::Lock& lock = table_.locks_.at(key);
+    end_wait(lock);
+    table_.settle(key, lock);
   }
   release_from({});
   if (prepare_sequence_ != 0) table_.prepared_owners_.erase(std::exchange(prepare_sequence_, 0));

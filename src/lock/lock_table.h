@@ -5,7 +5,7 @@
 #include <absl/container/node_hash_map.h>
 
 #include <cstdint>
-#include <list>
+#include <map>
 #include <span>
 #include <vector>
 
@@ -31,13 +31,15 @@ class LockTable {
   /// Returns how many owners acquired `key` before `owner`; all of its holders if `owner` is not one.
   [[nodiscard]] std::size_t count_earlier_holders(const LockKey& key, const LockOwner* owner) const;
 
-  /// Calls visit(key, owner, mode, start_time) in no particular order. Only a waiter has a start time.
-  void visit_owners(auto visit) const {
+  /// Calls visit(mode, holders, waiters) for each lock whose key satisfies `is_selected`, in no particular
+  /// order. `waiters` maps start times to a struct with an `owner`.
+  void visit_locks(auto is_selected, auto visit) const {
     for (const auto& [key, lock] : locks_) {
-      for (const LockOwner* holder : lock.holders) visit(key, holder, lock.mode, std::nullopt);
-      for (const Waiter& waiter : lock.waiters) visit(key, waiter.owner, waiter.mode, waiter.start_time);
+      if (is_selected(key)) visit(lock.mode, lock.holders, lock.waiters);
     }
   }
+  /// Returns the keys that owners of `client` wait for, with the start times of their operations.
+  [[nodiscard]] std::vector<std::pair<LockKey, TimePoint>> list_waits(ClientId client) const;
 
   /// A read notes this when it arrives. Owners that prepare later are concurrent with it.
   [[nodiscard]] PrepareSequence get_prepare_sequence() const { return prepare_sequence_; }
@@ -60,12 +62,14 @@ class LockTable {
   struct Waiter {
     LockOwner* owner = nullptr;
     LockMode mode = LockMode::shared;
-    TimePoint start_time;
   };
+  /// By the start time of the operation. After a failover, a directory's queue can have tens of thousands.
+  using WaiterQueue = std::multimap<TimePoint, Waiter>;
+  using ClientWaiters = std::multimap<ClientId, const LockOwner*>;
   struct Lock {
     LockMode mode = LockMode::shared;
     absl::InlinedVector<LockOwner*, 2> holders;  ///< In order of acquisition.
-    std::list<Waiter> waiters;
+    WaiterQueue waiters;
 
     [[nodiscard]] bool admits(LockMode requested) const {
       return holders.empty() || (mode == requested && mode != LockMode::exclusive);
@@ -79,6 +83,7 @@ class LockTable {
 
   Scheduler& scheduler_;
   absl::node_hash_map<LockKey, Lock> locks_;
+  ClientWaiters client_waiters_;
   PrepareSequence prepare_sequence_ = 0;
   absl::btree_map<PrepareSequence, LockOwner*> prepared_owners_;
 };
@@ -118,11 +123,19 @@ class LockOwner {
  private:
   friend class LockTable;
 
+  struct Wait {
+    LockKey key;
+    LockTable::WaiterQueue::iterator queue_position;
+    LockTable::ClientWaiters::iterator client_position;
+  };
+
   void add_hold(const LockKey& key, LockTable::Lock& lock, LockMode mode);
+  /// Removes this owner from the queue of `lock`, and resumes its calls of acquire_in_order.
+  void end_wait(LockTable::Lock& lock);
 
   LockTable& table_;
   absl::btree_map<LockKey, LockMode> held_;
-  std::optional<LockKey> awaited_key_;
+  std::optional<Wait> wait_;
   WaitQueue acquisition_waiters_;
   LockTable::PrepareSequence prepare_sequence_ = 0;  ///< 0 unless prepared.
   WaitQueue release_waiters_;

@@ -93,14 +93,16 @@ void ShardInspector::add_grants(const GrantKey& key, LockReport& report) {
 void ShardInspector::add_transaction_locks(const GrantKey& key, LockReport& report) const {
   std::vector<LockHolder> holders;
   std::vector<std::pair<TimePoint, ClientId>> waiters;
-  space_.locks.visit_owners(
-      [&](const LockKey& lock, const LockOwner* owner, LockMode mode, std::optional<TimePoint> start_time) {
-        if (get_reported_key(lock) != key) return;
-        if (start_time) {
-          waiters.emplace_back(*start_time, owner->client);
-        } else {
+  space_.locks.visit_locks(
+      [&](const LockKey& lock) { return get_reported_key(lock) == key; },
+      [&](LockMode mode, const auto& owners, const auto& queue) {
+        for (const LockOwner* owner : owners)
           holders.push_back(make_holder(HolderKind::transaction, owner->client, mode == LockMode::exclusive));
-        }
+        const std::size_t described_count = std::min(queue.size(), max_reported_waiter_count);
+        report.waiter_count += queue.size() - described_count;
+        auto waiter = queue.begin();
+        for (std::size_t index = 0; index < described_count; ++index, ++waiter)
+          waiters.emplace_back(waiter->first, waiter->second.owner->client);
       });
   limit_holders(holders, holders.size());
   report.holders.insert(report.holders.end(), holders.begin(), holders.end());
@@ -146,11 +148,8 @@ void ShardInspector::add_waits(ClientId client, std::vector<KeyWait>& waits) con
         waits.push_back({get_reported_key(lock.key), get_age_ms(wait.start_time)});
     }
   }
-  space_.locks.visit_owners([&](const LockKey& lock, const LockOwner* owner, LockMode /*mode*/,
-                                std::optional<TimePoint> start_time) {
-    if (start_time && owner->client == client)
-      waits.push_back({get_reported_key(lock), get_age_ms(*start_time)});
-  });
+  for (const auto& [key, start_time] : space_.locks.list_waits(client))
+    waits.push_back({get_reported_key(key), get_age_ms(start_time)});
   std::ranges::sort(waits, std::greater{},
                     [](const KeyWait& wait) { return std::pair{wait.wait_ms, wait.key}; });
   waits.resize(std::min(waits.size(), max_reported_waiter_count));

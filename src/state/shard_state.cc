@@ -1,7 +1,8 @@
 #include "state/shard_state.h"
 
+#include <absl/container/flat_hash_map.h>
+
 #include <algorithm>
-#include <map>
 #include <utility>
 
 #include "base/check.h"
@@ -43,7 +44,7 @@ ShardState::ShardState(Scheduler& scheduler, Store& store, ShardId shard, ShardL
 Task<std::vector<KeyValue>> ShardState::replay_log(std::string recovered_begin) {
   const EvictionGuard guard{*this};
   // The changes to recovered rows bypass the cache, where later writes of unread rows would not replace them.
-  std::map<std::string, std::optional<std::string>, std::less<>> recovered;
+  absl::flat_hash_map<std::string, std::optional<std::string>> recovered;
   LogIndex index = log_.get_checkpoint_index();
   std::size_t change_count = 0;
   for (const SharedBytes& payload : log_.get_payloads_after_checkpoint()) {
@@ -67,6 +68,7 @@ Task<std::vector<KeyValue>> ShardState::replay_log(std::string recovered_begin) 
   for (auto& [key, value] : recovered) {
     if (value) rows.push_back({key, std::move(*value)});
   }
+  std::ranges::sort(rows, {}, &KeyValue::key);
   co_return rows;
 }
 

@@ -107,6 +107,21 @@ TEST_F(LockTableTest, TwoCopiesOfARequestShareOneQueuePosition) {
   EXPECT_TRUE(table.is_empty());
 }
 
+TEST_F(LockTableTest, ListsTheWaitsOfOneClientUntilTheyEnd) {
+  second.client = third.client = ClientId{7};
+  ASSERT_TRUE(try_acquire(first, {low_key, exclusive}) && try_acquire(first, {high_key, exclusive}));
+  const StartedTask admitted{second.acquire_in_order({low_key, exclusive}, TimePoint{1s})};
+  const StartedTask cancelled{third.acquire_in_order({high_key, exclusive}, TimePoint{2s})};
+  const StartedTask other_client{fourth.acquire_in_order({high_key, exclusive}, TimePoint{3s})};
+  const std::vector waits{std::pair{low_key, TimePoint{1s}}, std::pair{high_key, TimePoint{2s}}};
+  EXPECT_EQ(table.list_waits(ClientId{7}), waits);
+  third.release_all();
+  EXPECT_EQ(table.list_waits(ClientId{7}), std::vector{waits.front()});
+  first.release_all();
+  scheduler.advance();
+  EXPECT_TRUE(table.list_waits(ClientId{7}).empty());
+}
+
 TEST_F(LockTableTest, ReleaseFromKeepsTheEarlierKeys) {
   ASSERT_TRUE(try_acquire(first, {low_key, exclusive}) && try_acquire(first, {high_key, exclusive}));
   EXPECT_TRUE(first.release_from(high_key));
