@@ -182,3 +182,53 @@ of full length, and also expects a short one to be refused. The renumbering test
 and it requires three more counters. The other changes only add tests.
 
 The whole check was repeated on `105492a`, after the last change to the product, and passed in 221 s.
+
+## Third check, of commit `150393f`
+
+A third model that wrote none of the code added two scenarios for what had changed since `da062f8`. It found no violation.
+All 145 checks of 10 clusters passed in 232 s, on 1.7 million calls, at a load average of 85 to 145 on 32 cores.
+
+| Scenario | Promise | New check | Cases |
+|---|---|---|---|
+| Redirects | P2 | A mode is linearizable while the reader's session moves | 78,372; 40,295 cached |
+| | P5 | A create or rename returns no error from applying twice | 63,065 |
+| | P1, P4 | Each created file ends with its one expected name, and the total is exact | 45,107 |
+| | P5 | A create that returned `retry` is absent | 145 |
+| Recalls | P2 | A mode is linearizable while its recall is queued | 178,800; 63,600 cached |
+| | P3 | Each chmod of a storm waits for a stopped holder | 240 |
+
+**Redirects.** On 6 servers, 160 sessions without `session_server` wrote into one directory and read cached modes. The
+server with the most sessions was throttled before each of 10 faults, which killed or paused one or two servers.
+`session.redirected` rose by 1,005, and `fieldlock sessions` showed 243 moves.
+
+**Recalls.** On 5 servers, 120 files that 40 sessions on each of two servers had read were chmodded at once, six times. Those two
+servers were paused for 80 ms, so that the recalls arrived together. Servers were killed or paused in three of the storms, and
+a client was stopped in two. `session.recalls_deferred` rose by 69. Both scenarios fail if their counter does not rise.
+
+### Controls
+
+Falsified replies failed 26 of the 29 checks of the 5-server workload, and every new P1, P2, P4 and P5 check. They do not reach
+the new P3 check. A planted bug, which acknowledges a recall when it is queued, failed that check in 125 of 240 cases on
+`de9d37c`. **The P2 check missed that bug**: the stale interval is shorter than the harness needs to send a read.
+
+### Packages, upgrade and mount
+
+| Check | Result |
+|---|---|
+| `check-package`, and `check-installation` after `scripts/install` from a clone | Both pass, with the wheel |
+| Fat LTO objects | No static library is installed. The examples build with GCC 12 against the shared one, and run. The package has 18.3 MB and the wheel 2.3 MB; the stripped `fieldlockd` has 16.3 MB, against 16.2 MB in the second check |
+| [Rolling upgrade](../docs/upgrades.md#measured) to this commit with the version 0.1.1, and back | No failed call and no violation, in two runs of each mode. The first pair was starved of CPU, so it was measured again |
+| `PromtoolAcceptsTheMetricsAndTheRules`, with Debian's promtool 2.42 | Passes |
+| `run-tools` | **Failed** at `stress-ng:dirdeep`, after six programs had passed. The other five stressors and reclamation passed in a second run |
+
+Two `dirdeep` workers "finished prematurely after just 0.53s", with no failed call in the log. The stressor subtracts two
+free-inode counts as unsigned numbers, and skips its first `mkdir` if the count rose. The mount reports the count of its data
+directory's file system, which other processes shared. On plain ext4 the same warning appeared in 4 of 4 runs beside
+an `rm -r`, where `strace` showed the rising count and no `mkdir`, and in 0 of 3 runs without one. Through two mounts with
+the data directory on a tmpfs of its own, 3 of 3 runs passed. The failing run itself was not traced. The test is unchanged.
+
+### Not checked
+
+Relays and rounds, which need over 32 servers; the window for floods; writers that reserve inodes behind explicit locks; and the
+memory bounds. The harness does not assert that the filter of absent names was used. Power loss, partitions and clock drift
+remain outside it.
