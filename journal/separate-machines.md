@@ -62,7 +62,7 @@ line; `/proc/PID/task/PID/schedstat` gave 50%.
 
 ## Throughput with 24 generator machines
 
-16 servers of 8 cores and 24 generators of 4; `docs/cluster-performance.md` has the resulting figures. They are from commit
+16 servers of 8 cores and 24 generators of 4; `docs/cluster-performance.md` had the resulting figures. They are from commit
 816c092, except these from 77a12a5: the main job's 45,846 and 76,207, `many-sessions` at 43,879 and 29,778, 604,000
 creates/s, 402,000 stats/s and the run with 20 million files. The fix of the grant table between the two showed no gain in
 runs of 10 s; the spread between runs is larger. All comparisons below are single runs of 5 or 6 s, with 2,000 sessions and
@@ -134,3 +134,78 @@ one run after it was no faster; there the slowest machine was at 96% and the oth
   was full at 18,600 files/s and 150,000 packets/s, so the steady run used 12,000, and crashes used the main job. The time to
   exact totals when a crash coincides with the end of the load was not measured here.
 - The steady run's lister had not finished its pass 30 s after the window, when the machines were released.
+
+## After sessions learned to move
+
+16 servers of 8 cores and 24 generators of 4 again. `docs/cluster-performance.md` has the figures from commit 150393f. The
+experiments below are on f00fd9f and patches of it. Before, the main job did 43,000 to 49,000 files/s at 50,000 offered, and
+65,000 to 87,000 for 5 s at 100,000 offered. A crash at 40,000 made calls wait 6 s.
+
+Sessions do leave the hot servers: within about 6 s each had under 5 of its 130. The other 8 then pass over 100,000 packets/s
+each, and their tunnels' threads are the next limit, at up to 92% of a core.
+
+### Latency is mostly the network's
+
+A TCP echo between processes that do nothing else had a p99 of 6 ms when idle, and of 65 ms beside 50,000 files/s. It ran
+with normal priority on machines that were 30 to 60% idle, so it includes their scheduling delays. The pipeline's depth and
+the poll interval do not matter beside that. Two runs each, of 8 s at 50,000 files/s with 200,000 preloaded files:
+
+| Entries in flight | Servers' poll interval | create p50 / p99, ms | Job p99, ms |
+|---|---|---|---|
+| 6, the default | 0.2 ms | 49 / 168; 48 / 168 | 375; 367 |
+| 3 | 0.2 ms | 52 / 185; 61 / 146 | 419; 365 |
+| 16 | 0.2 ms | 50 / 156; 56 / 150 | 350; 371 |
+| 6 | 1 ms | 48 / 143; 56 / 208 | 340; 487 |
+
+The p99 misses of `create-only` and `many-sessions` were not profiled separately. With 2,000 or 10,000 files/s, the main job's
+create p99 was still 55 and 63 ms.
+
+### The profile of the slowest leader
+
+In one run at 80,000 offered, two hot servers each executed 129,000 mutations in the sampled interval. One used 4.3 s of
+CPU with a mean event-loop delay of 3 ms. The other used 6.1 s, with a delay of 36 ms, and the run completed 72,783 files/s.
+Its largest entries were the row cache's hash lookup (5.3%), `ResultTable::find` (3.9%), `memmove` (2.9%) and the kernel's
+clearing of new pages (4.5%). No single fix gives the missing 30%.
+
+Overloaded runs still slow down as they go, from about 100,000 in the first seconds to 58,000 in the worst. The cause was
+not isolated.
+
+`stat-cold` is as flat: the row cache's lookup has 9%, `memmove` 6% and the grant and replica tables about 6%. A stat costs
+about 18 µs of `Node` time, on two servers together, and 2 million a second would allow 8. Both targets need several
+`Node` threads in a server; the machines are half idle.
+
+### Not kept: moving a hot shard away from a slow leader
+
+A prototype transferred a server's busiest shard when its delay stayed above 4 ms and twice the median of the other busy
+leaders. The target was the idle voter with the least delay, and the shard did not return during the load.
+
+| 100,000 offered, 15 to 25 s | Files/s |
+|---|---|
+| No transfers | 89,980 |
+| A transfer after 1.5 s | 46,019; 48,319 |
+| After 3 s, with the next section's fix | 55,058 |
+
+A transfer under overload stops its shard for about a second. The new leader replays the log, takes page faults for its
+caches, and then gets the whole backlog at once. It is then the slowest leader itself, and sometimes loses all its shards to
+elections. A useful transfer needs a target that warms its caches first, and a paced resend of the backlog.
+
+### What the prototype found: quadratic lock queues
+
+Profiles of those new leaders had 3 s in `LockOwner::release_all`, and up to 60% in `ShardInspector`. Operations without a
+replica of the directory's ownership lock it on its own shard, which presumably made the long queue. Inserting an older
+waiter and cancelling one each scanned the queue. The log of slow operations scanned every queue for each line, just when the
+server was overloaded. The stalled server lost its shards, and the next leader stalled too, so that throughput was under
+7% of the offered rate for 4 s.
+
+A queue is now an ordered map whose waiters know their position, and waiters are indexed by client. Replaying the log
+had also spent half its time ordering rows that it then dropped; it now sorts only those that remain. Those functions left the top of the
+profiles. The fix's effect on a crash was not measured by itself.
+
+### Other observations
+
+- `rename-disjoint` did 65,177, 62,979 and 61,950 renames/s on f00fd9f, and 65,150, 58,554 and 58,046 on 150393f half an hour
+  later. The rate follows the latency; four times the renamers did 110,000 or more.
+- With the readers' 128 workers, one crash at 60,000 files/s left stats waiting 5.6 s, while no create took over 1.5 s. With 512
+  workers and 75,000 files/s, the longest stat took 1.2 to 2.5 s, so that wait was mostly the generator's queue. The admins' 256
+  workers are the likely cause of their 2.8 to 6.9 s; that was not tested.
+- Without any fault, a saturated slow leader lost shards to elections once in the three runs of 30 s.
