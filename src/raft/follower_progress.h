@@ -35,6 +35,7 @@ struct FollowerProgress {
   bool is_confirmable = false;
 
   TimePoint last_response_time;
+  TimePoint caught_up_time = TimePoint::min();  ///< Of the latest response after which it was caught up.
   /// The send time of the latest request that the follower acknowledged while confirmed.
   TimePoint contact_time = TimePoint::min();
 

@@ -11,6 +11,9 @@ using Phase = FollowerProgress::Phase;
 
 /// Limits the outages that a target which cannot win its elections may cause.
 constexpr Duration transfer_backoff = 1s;
+/// A follower whose checkpoints pause its appends is caught up only at intervals. A change of membership
+/// would starve if it needed all followers of all groups to be caught up at one instant.
+constexpr Duration max_caught_up_age = 2s;
 
 }  // namespace
 
@@ -96,7 +99,10 @@ bool Leader::is_configuration_settled() const {
   const auto has_configuration = [&](ServerId server) {
     if (server == state_.self) return state_.log.get_durable_index() >= configuration_index_;
     const FollowerProgress& follower = *find_follower(server);
-    return is_caught_up(follower) && follower.match_index >= configuration_index_ &&
+    const bool was_caught_up = follower.is_confirmed && follower.phase != Phase::snapshot &&
+                               is_responsive(follower) &&
+                               get_time() < follower.caught_up_time + max_caught_up_age;
+    return (is_caught_up(follower) || was_caught_up) && follower.match_index >= configuration_index_ &&
            follower.configuration_version >= configuration.version;
   };
   return is_established_ && configuration.has_quorum(has_configuration) &&
@@ -261,6 +267,7 @@ void Leader::handle_response(ServerId server, Incarnation incarnation, const App
   follower.is_confirmed = response.is_confirmed && response.send_time >= configuration_time_;
   if (follower.is_confirmed) follower.contact_time = std::max(follower.contact_time, response.send_time);
   if (response.generation == follower.generation) update_phase(follower, response);
+  if (is_caught_up(follower)) follower.caught_up_time = get_time();
   update_quorum();
   if (follower.sent_index < last_index) send_entries(follower);
 }
@@ -272,6 +279,7 @@ void Leader::reset_incarnation(FollowerProgress& follower, Incarnation incarnati
   }
   follower.incarnation = incarnation;
   follower.contact_time = TimePoint::min();
+  follower.caught_up_time = TimePoint::min();
   follower.is_confirmable = false;
   follower.confirmation_index = state_.log.get_last_index();
   follower.first_response_time = get_time();

@@ -79,6 +79,23 @@ TEST_F(MembershipTest, CrashedServerIsReplacedAndReturnsWithOldMembership) {
   EXPECT_EQ(get_cluster().get_count("raft.election_started"), election_count);
 }
 
+TEST_F(MembershipTest, ChangeProceedsWhileLearnersAreCaughtUpOnlyInTurn) {
+  start_cluster(3, 2);
+  get_cluster().set_load(1ms, 4);
+  const auto stall_store = [&](std::size_t server) {
+    get_cluster().get_process(server).get_store().get_device().stall(1400ms);
+  };
+  stall_store(4);
+  begin_change({.added_servers = {{}, {}}});
+  // The stalls overlap, so the backlog of one learner or the other always pauses its appends.
+  for (std::size_t index = 0; index < 12 && get_map().membership.phase == MembershipPhase::learning;
+       ++index) {
+    stall_store(3 + (index % 2));
+    get_cluster().run_for(900ms);
+  }
+  EXPECT_NE(get_map().membership.phase, MembershipPhase::learning);
+}
+
 TEST_F(MembershipTest, AbsentLearnerKeepsOldVotersUntilItIsRemoved) {
   start_cluster(3, 2);
   get_cluster().crash_server(4);
