@@ -41,3 +41,23 @@ With certificates, admission, journaled holders, lower bounds and the new row ca
 |---|---|
 | Seeds 1 to 100,000 | 103.7 million calls; 99,837 passed, 163 undecided, none failed |
 | Eight campaigns of 16 real servers, 450 s each, on separate 8-core machines | 1,674 faults, 164 of them changes of membership; 7.2 million calls; 58 rounds passed with a clean scrub, 1 undecided, none failed. The longest wait under overlapping faults was 19 s |
+
+## A membership change starved (seed 54031)
+
+On 150393f, seeds 12236, 15490, 21426, 21822, 40073 and 54031 of the first 100,000 did not converge within 30 s. None had a
+violation. All have a change of membership and checkpoints of 512 bytes, so a server with many copies pauses its appends
+much of the time. A change needed every follower of every group to be caught up at one instant. In seed 54031, which was
+traced, each lagged by at most 20 entries, but some were always being probed; the change completed after 146 s.
+
+A responsive follower now counts as caught up for 2 s. Confirmation, the version and the log position are still checked
+as of the present, so the quorum that safety needs is unchanged. Remembering it without a limit was rejected, because a
+learner that fell far behind during another group's long copy would become a voter.
+
+| Run | 150393f | 5ced838, with the fix |
+|---|---|---|
+| Seeds 1 to 100,000 | 99,810 passed, 184 undecided, 6 failed | 99,817 passed, 183 undecided, none failed; 102.5 million calls |
+| Eight campaigns of 16 real servers, 450 s each, on separate 8-core machines | 53 rounds passed, 3 undecided, none failed | 55 rounds passed, 3 undecided, none failed |
+| Their faults, and changes of membership among them | 1,548 and 148 | 1,736 and 176 |
+| Their calls, and the longest wait under overlapping faults | 6.7 million; 25 s | 7.0 million; 17 s |
+
+All undecided rounds were of the workload `conflicts`.
