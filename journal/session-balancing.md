@@ -83,3 +83,14 @@ the elections that would.
 The first rule used delays alone: over 0.4 ms, to a server with at most 60% of it. The counters then showed 20 to 130 redirects a
 second in steady state, as noise moved sessions between the 8 other servers. Each move costs two handshakes and the session's
 cache. Short delays now count only from a busy leader to a server that is not one; one run then had 9 a second, the start included.
+
+## The limit that remains
+
+Eight runs of 60 s at 50,000 files/s had create p99s from 8.2 to 12.3 ms, and four held every limit. The median create takes 5 to 6 ms:
+8 iterations of event loops, of which over a third is the kernel's TCP path, and 1.6 ms of journal syncs on a disk that 15 copies share.
+The tail follows the host. With no stolen time a flush had a p99 of 1 ms; with 1.3 to 3.3 stolen cores it had 3.7 to 7.7 ms, and even
+30,000 files/s missed the limit. Not tried: a server's shards on several threads, which is also what separate machines need; starting
+the next sync without a turn of the event loop; fewer, larger appends to lazy followers; a single-round rename.
+
+The longest create while a new directory splits rose from 76 (86) to 104 (122) ms over these changes. Sessions now move during
+those splits, which is the probable cause; it was not traced.
