@@ -232,3 +232,5 @@ the data directory on a tmpfs of its own, 3 of 3 runs passed. The failing run it
 Relays and rounds, which need over 32 servers; the window for floods; writers that reserve inodes behind explicit locks; and the
 memory bounds. The harness does not assert that the filter of absent names was used. Power loss, partitions and clock drift
 remain outside it.
+
+All ten scenarios passed again on `5ced838`, after the last change to the product.
