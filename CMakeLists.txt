@@ -12,9 +12,10 @@ include(cmake/dependencies.cmake)
 include(cmake/targets.cmake)
 enable_testing()
 
-file(GLOB component_lists CONFIGURE_DEPENDS src/*/CMakeLists.txt bindings/*/CMakeLists.txt
-     examples/CMakeLists.txt experiments/CMakeLists.txt tests/*/CMakeLists.txt)
-foreach(component_list IN LISTS component_lists)
+file(GLOB_RECURSE product_lists CONFIGURE_DEPENDS src/CMakeLists.txt tools/CMakeLists.txt)
+file(GLOB other_lists CONFIGURE_DEPENDS bindings/*/CMakeLists.txt examples/CMakeLists.txt
+     experiments/CMakeLists.txt tests/*/CMakeLists.txt)
+foreach(component_list IN LISTS product_lists other_lists)
   cmake_path(GET component_list PARENT_PATH component_directory)
   add_subdirectory(${component_directory})
 endforeach()

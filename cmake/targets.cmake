@@ -1,11 +1,45 @@
 include(GoogleTest)
 
-# Defines the static library fieldlock_NAME from every .cc file under the current directory except main.cc.
-# ARGN lists its dependencies.
+# Sets OUTPUT to the files under the current directory that match PATTERN and belong to no nested component.
+function(list_component_files output pattern)
+  file(GLOB_RECURSE paths CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} ${pattern})
+  file(GLOB nested_lists RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} */CMakeLists.txt)
+  foreach(nested_list IN LISTS nested_lists)
+    cmake_path(GET nested_list PARENT_PATH nested_directory)
+    list(FILTER paths EXCLUDE REGEX "^${nested_directory}/")
+  endforeach()
+  list(TRANSFORM paths PREPEND ${CMAKE_CURRENT_SOURCE_DIR}/)
+  set(${output} ${paths} PARENT_SCOPE)
+endfunction()
+
+# Makes the current component's headers visible to TARGET and its dependents, by their paths below src/ or tools/.
+# Those two directories are on no include path, so including a header of an undeclared dependency fails to compile.
+function(export_component_headers target)
+  set(include_directory ${PROJECT_BINARY_DIR}/headers/${target})
+  file(GLOB_RECURSE stale_paths ${include_directory}/*.h)
+  list_component_files(headers *.h)
+  foreach(header IN LISTS headers)
+    cmake_path(RELATIVE_PATH header BASE_DIRECTORY ${PROJECT_SOURCE_DIR} OUTPUT_VARIABLE project_path)
+    string(REGEX MATCH "/.*" include_path ${project_path})
+    set(forwarding_path ${include_directory}${include_path})
+    cmake_path(GET forwarding_path PARENT_PATH forwarding_directory)
+    cmake_path(RELATIVE_PATH header BASE_DIRECTORY ${forwarding_directory})
+    file(CONFIGURE OUTPUT ${forwarding_path} CONTENT "#include \"${header}\"\n")
+    list(REMOVE_ITEM stale_paths ${forwarding_path})
+  endforeach()
+  if(stale_paths)
+    file(REMOVE ${stale_paths})
+  endif()
+  target_include_directories(${target} PUBLIC ${include_directory})
+endfunction()
+
+# Defines the static library fieldlock_NAME from the current component's .cc files except main.cc. ARGN lists its
+# dependencies.
 function(add_component name)
-  file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cc)
+  list_component_files(sources *.cc)
   list(FILTER sources EXCLUDE REGEX "/main\\.cc$")
   add_library(fieldlock_${name} STATIC ${sources})
+  export_component_headers(fieldlock_${name})
   target_link_libraries(fieldlock_${name} PUBLIC ${ARGN})
   target_compile_options(fieldlock_${name} PRIVATE ${link_time_optimization_options})
 endfunction()

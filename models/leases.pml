@@ -1,6 +1,6 @@
 /* One key, granted by an authority to a session server and from there to a client, and written once.
- * Follows src/lock/{grant_table,holder_leases}.cc, src/shard/{holder,absent_name}_registry.cc and
- * src/session/{replica_holder,client_leases}.cc. With ABSENT_NAME, the key is an absent name.
+ * Follows src/server/locking/{grant_table,holder_leases}.cc, src/server/shard/{holder,absent_name}_registry.cc and
+ * src/server/session/{replica_holder,client_leases}.cc. With ABSENT_NAME, the key is an absent name.
  * Every expiry is a count of remaining ticks, also inside a message, so time is unbounded. */
 #include "common.pml"
 

@@ -1,6 +1,6 @@
 /* Three transactions repeat forever on locks of different shards. Each tries first, and after a conflict
  * acquires in the global order through queues that admit the oldest operation.
- * Follows src/txn/transaction.cc and src/lock/lock_table.cc. */
+ * Follows src/server/transaction/transaction.cc and src/server/locking/lock_table.cc. */
 #include "common.pml"
 
 #define TRANSACTION_COUNT 3

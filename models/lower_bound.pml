@@ -1,5 +1,5 @@
 /* A directory's ownership, replicated on one server and changed by any number of concurrent chmods and chowns.
- * Follows src/lock/grant_table.cc, src/session/{replica_table,recall_queue}.cc and MutationPlanner::change_ownership.
+ * Follows src/server/locking/grant_table.cc, src/server/session/{replica_table,recall_queue}.cc and MutationPlanner::change_ownership.
  * A lease ends on both sides in one step; leases.pml checks the timing that permits this. */
 #include "common.pml"
 

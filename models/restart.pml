@@ -1,4 +1,4 @@
-/* Three voters (f = 1) that restart with a current, old or empty disk. Follows src/raft.
+/* Three voters (f = 1) that restart with a current, old or empty disk. Follows src/server/replication/raft.
  * A log is a bit set: the leader of term t appends bit 2t - 2, its no-op, and the first leader may append bit 1.
  * Logs therefore compare like their last positions. */
 #include "common.pml"

@@ -1,5 +1,5 @@
 /* Two contributors report to a directory's home, which reports to the directory's entry, while a reader
- * gathers. Follows src/totals. Any shard may crash at any time, which drops its uncommitted changes. */
+ * gathers. Follows src/server/totals. Any shard may crash at any time, which drops its uncommitted changes. */
 #include "common.pml"
 
 #define HOME 2

@@ -1,5 +1,5 @@
 /* One transaction with two participants. The coordinator and each participant may fail over once, and the
- * deposed leaders keep running. Follows src/txn/{coordinator,participant}.cc. */
+ * deposed leaders keep running. Follows src/server/transaction/{coordinator,participant}.cc. */
 #include "common.pml"
 
 hidden byte applied_at_most_once, applied_only_if_decided, commit_is_never_lost;

@@ -11,12 +11,12 @@
 #include <thread>
 
 #include "apply_path/publish_workload.h"
-#include "base/check.h"
+#include "common/base/check.h"
 #include "process_usage.h"
-#include "storage/change_coalescer.h"
-#include "storage/rocks_tuning.h"
-#include "storage/shard_state.h"
-#include "storage/store_keys.h"
+#include "server/storage/change_coalescer.h"
+#include "server/storage/rocks_tuning.h"
+#include "server/storage/shard_state.h"
+#include "server/storage/store_keys.h"
 
 namespace fieldlock {
 namespace {

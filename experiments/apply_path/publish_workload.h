@@ -11,9 +11,9 @@
 #include <utility>
 #include <vector>
 
-#include "base/codec.h"
-#include "storage/change_batch.h"
-#include "storage/store.h"
+#include "common/base/codec.h"
+#include "server/storage/change_batch.h"
+#include "server/storage/store.h"
 
 namespace fieldlock {
 

@@ -5,8 +5,8 @@
 #include <optional>
 #include <vector>
 
-#include "metrics/process_exposition.h"
-#include "session/call_monitor.h"
+#include "server/runtime/metrics/process_exposition.h"
+#include "server/session/call_monitor.h"
 #include "unit/lock/test_server.h"
 
 namespace fieldlock {

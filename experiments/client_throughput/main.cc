@@ -4,9 +4,9 @@
 
 #include <semaphore>
 
-#include "base/check.h"
+#include "common/base/check.h"
+#include "common/net/random_seed.h"
 #include "fieldlock/client.h"
-#include "net/random_seed.h"
 
 namespace {
 

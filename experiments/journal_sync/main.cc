@@ -7,10 +7,10 @@
 #include <span>
 #include <string>
 
-#include "base/check.h"
+#include "common/base/check.h"
 #include "process_usage.h"
-#include "storage/posix_file.h"
-#include "storage/segment_format.h"
+#include "server/storage/posix_file.h"
+#include "server/storage/segment_format.h"
 
 namespace fieldlock {
 namespace {

@@ -6,10 +6,10 @@
 #include <map>
 #include <random>
 
-#include "base/check.h"
-#include "base/codec.h"
-#include "maintenance_client/backup_file.h"
-#include "storage/store_keys.h"
+#include "cli/maintenance/backup_file.h"
+#include "common/base/check.h"
+#include "common/base/codec.h"
+#include "server/storage/store_keys.h"
 
 namespace fieldlock {
 namespace {

@@ -6,9 +6,9 @@
 
 #include <array>
 
-#include "base/codec.h"
 #include "call.pb.h"
-#include "protocol/client_messages.h"
+#include "common/base/codec.h"
+#include "common/protocol/client_messages.h"
 
 namespace fieldlock {
 namespace {

@@ -9,12 +9,12 @@
 #include <span>
 #include <thread>
 
-#include "base/check.h"
-#include "base/codec.h"
-#include "namespace/rows.h"
-#include "storage/rocks_database.h"
-#include "storage/rocks_tuning.h"
-#include "storage/store_keys.h"
+#include "common/base/check.h"
+#include "common/base/codec.h"
+#include "server/namespace/rows.h"
+#include "server/storage/rocks_database.h"
+#include "server/storage/rocks_tuning.h"
+#include "server/storage/store_keys.h"
 
 namespace fieldlock {
 namespace {

@@ -4,7 +4,7 @@
 
 #include <thread>
 
-#include "base/check.h"
+#include "common/base/check.h"
 #include "fieldlock/client.h"
 
 namespace {

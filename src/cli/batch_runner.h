@@ -11,8 +11,8 @@
 #include "cli/completion_queue.h"
 #include "cli/line_splitter.h"
 #include "cli/output_thread.h"
+#include "common/json/call_json.h"
 #include "fieldlock/client.h"
-#include "json/call_json.h"
 
 namespace fieldlock::cli {
 

@@ -2,10 +2,10 @@
 
 #include <cstdlib>
 
+#include "cli/cluster/certificates.h"
 #include "cli/cluster_commands.h"
 #include "cli/terminal_text.h"
-#include "cluster/certificates.h"
-#include "json/json_writer.h"
+#include "common/json/json_writer.h"
 
 namespace fieldlock::cli {
 namespace {

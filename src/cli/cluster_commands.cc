@@ -4,9 +4,9 @@
 
 #include <cstdlib>
 
+#include "cli/cluster/cluster_files.h"
+#include "cli/cluster/local_cluster.h"
 #include "cli/cluster_status_text.h"
-#include "cluster/cluster_files.h"
-#include "cluster/local_cluster.h"
 
 namespace fieldlock::cli {
 namespace {

@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 
 #include "cli/terminal_text.h"
-#include "json/json_writer.h"
+#include "common/json/json_writer.h"
 
 namespace fieldlock::cli {
 namespace {

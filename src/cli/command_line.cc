@@ -7,7 +7,7 @@
 #include <sstream>
 
 #include "cli/terminal_text.h"
-#include "json/enum_names.h"
+#include "common/json/enum_names.h"
 
 namespace fieldlock::cli {
 namespace {

@@ -6,8 +6,8 @@
 #include <optional>
 #include <vector>
 
+#include "common/net/descriptor.h"
 #include "fieldlock/client.h"
-#include "net/descriptor.h"
 
 namespace fieldlock::cli {
 

@@ -5,8 +5,8 @@
 
 #include "cli/command_line.h"
 #include "cli/terminal_text.h"
+#include "common/json/json_writer.h"
 #include "history/checker.h"
-#include "json/json_writer.h"
 
 namespace fieldlock::cli {
 namespace {

@@ -7,7 +7,7 @@
 #include <cstdlib>
 
 #include "cli/terminal_text.h"
-#include "json/call_json.h"
+#include "common/json/call_json.h"
 
 namespace fieldlock::cli {
 namespace {

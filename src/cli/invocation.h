@@ -8,8 +8,8 @@
 #include <type_traits>
 #include <vector>
 
+#include "common/net/or_error.h"
 #include "fieldlock/client.h"
-#include "net/or_error.h"
 
 namespace fieldlock::cli {
 

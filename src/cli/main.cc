@@ -5,7 +5,7 @@
 #include <exception>
 
 #include "cli/command_line.h"
-#include "net/descriptor.h"
+#include "common/net/descriptor.h"
 
 int main(int argument_count, char** arguments) {
   using namespace fieldlock::cli;

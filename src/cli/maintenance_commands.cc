@@ -7,14 +7,14 @@
 #include <fstream>
 
 #include "cli/command_line.h"
+#include "cli/maintenance/backup.h"
+#include "cli/maintenance/restore.h"
+#include "cli/maintenance/scrub.h"
 #include "cli/progress_display.h"
 #include "cli/terminal_text.h"
 #include "client/runtime/direct_connections.h"
-#include "config/files.h"
-#include "json/json_writer.h"
-#include "maintenance_client/backup.h"
-#include "maintenance_client/restore.h"
-#include "maintenance_client/scrub.h"
+#include "common/config/files.h"
+#include "common/json/json_writer.h"
 
 namespace fieldlock::cli {
 namespace {

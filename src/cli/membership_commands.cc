@@ -2,8 +2,8 @@
 
 #include <cstdlib>
 
+#include "cli/cluster/membership_change.h"
 #include "cli/cluster_commands.h"
-#include "cluster/membership_change.h"
 
 namespace fieldlock::cli {
 namespace {

@@ -3,7 +3,7 @@
 #include <cstdlib>
 
 #include "cli/terminal_text.h"
-#include "protocol/inspection_text.h"
+#include "common/protocol/inspection_text.h"
 
 namespace fieldlock::cli {
 namespace {

@@ -5,7 +5,7 @@
 #include <functional>
 
 #include "cli/command_line.h"
-#include "json/json_writer.h"
+#include "common/json/json_writer.h"
 
 namespace fieldlock::cli {
 

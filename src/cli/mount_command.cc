@@ -1,8 +1,8 @@
 #include <cstdlib>
 
-#include "base/thread_placement.h"
 #include "cli/command_line.h"
-#include "config/client_config.h"
+#include "common/base/thread_placement.h"
+#include "common/config/client_config.h"
 #include "mount/mount.h"
 
 namespace fieldlock::cli {

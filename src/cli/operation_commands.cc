@@ -7,7 +7,7 @@
 #include <thread>
 
 #include "cli/command_line.h"
-#include "json/call_json.h"
+#include "common/json/call_json.h"
 
 namespace fieldlock::cli {
 namespace {

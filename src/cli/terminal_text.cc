@@ -7,10 +7,10 @@
 #include <chrono>
 #include <utility>
 
-#include "base/overloaded.h"
-#include "json/enum_names.h"
-#include "json/text.h"
-#include "net/or_error.h"
+#include "common/base/overloaded.h"
+#include "common/json/enum_names.h"
+#include "common/json/text.h"
+#include "common/net/or_error.h"
 
 namespace fieldlock::cli {
 namespace {

@@ -6,7 +6,7 @@
 
 #include "cli/monitoring_commands.h"
 #include "cli/terminal_text.h"
-#include "protocol/inspection_text.h"
+#include "common/protocol/inspection_text.h"
 
 namespace fieldlock::cli {
 namespace {

@@ -5,7 +5,7 @@
 #include "cli/command_line.h"
 #include "cli/tree_mutations.h"
 #include "cli/tree_reports.h"
-#include "json/call_json.h"
+#include "common/json/call_json.h"
 
 namespace fieldlock::cli {
 namespace {

@@ -5,8 +5,8 @@
 
 #include "cli/terminal_text.h"
 #include "cli/tree_walker.h"
-#include "json/json_writer.h"
-#include "json/members.h"
+#include "common/json/json_writer.h"
+#include "common/json/members.h"
 
 namespace fieldlock::cli {
 namespace {

@@ -4,7 +4,7 @@
 #include <utility>
 
 #include "cli/terminal_text.h"
-#include "json/json_writer.h"
+#include "common/json/json_writer.h"
 
 namespace fieldlock::cli {
 namespace {

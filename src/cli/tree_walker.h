@@ -7,10 +7,10 @@
 #include <string>
 #include <string_view>
 
-#include "base/task.h"
 #include "cli/completion_queue.h"
 #include "cli/invocation.h"
 #include "cli/progress_display.h"
+#include "common/base/task.h"
 
 namespace fieldlock::cli {
 

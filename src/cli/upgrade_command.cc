@@ -3,8 +3,8 @@
 #include <cstdio>
 #include <cstdlib>
 
+#include "cli/cluster/rolling_upgrade.h"
 #include "cli/cluster_commands.h"
-#include "cluster/rolling_upgrade.h"
 
 namespace fieldlock::cli {
 namespace {

@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "base/overloaded.h"
 #include "client/message_codec.h"
+#include "common/base/overloaded.h"
 
 namespace fieldlock::client {
 namespace {

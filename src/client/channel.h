@@ -8,7 +8,7 @@
 #include "client/grant_cache.h"
 #include "client/server_selector.h"
 #include "client/session_context.h"
-#include "protocol/client_messages.h"
+#include "common/protocol/client_messages.h"
 
 namespace fieldlock::client {
 

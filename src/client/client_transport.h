@@ -4,7 +4,7 @@
 #include <string_view>
 #include <vector>
 
-#include "base/ids.h"
+#include "common/base/ids.h"
 #include "fieldlock/monitoring.h"
 
 namespace fieldlock {

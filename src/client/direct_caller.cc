@@ -4,7 +4,7 @@
 
 #include "client/errors.h"
 #include "client/message_codec.h"
-#include "protocol/cluster_map.h"
+#include "common/protocol/cluster_map.h"
 
 namespace fieldlock::client {
 

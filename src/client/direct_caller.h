@@ -4,10 +4,10 @@
 #include <random>
 #include <set>
 
-#include "base/future.h"
 #include "client/client_transport.h"
+#include "common/base/future.h"
+#include "common/protocol/client_messages.h"
 #include "fieldlock/client.h"
-#include "protocol/client_messages.h"
 
 namespace fieldlock::client {
 

@@ -3,8 +3,8 @@
 #include <optional>
 #include <vector>
 
+#include "common/protocol/mutation.h"
 #include "fieldlock/requests.h"
-#include "protocol/mutation.h"
 
 namespace fieldlock::client {
 

@@ -2,7 +2,7 @@
 
 #include <mutex>
 
-#include "protocol/cluster_map.h"
+#include "common/protocol/cluster_map.h"
 
 namespace fieldlock::client {
 namespace {

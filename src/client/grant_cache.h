@@ -11,9 +11,9 @@
 #include <string_view>
 #include <utility>
 
-#include "base/clock.h"
 #include "client/reader_writer_lock.h"
-#include "protocol/client_messages.h"
+#include "common/base/clock.h"
+#include "common/protocol/client_messages.h"
 
 namespace fieldlock::client {
 

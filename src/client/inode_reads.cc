@@ -2,11 +2,11 @@
 
 #include <algorithm>
 
-#include "base/check.h"
-#include "base/overloaded.h"
 #include "client/errors.h"
-#include "protocol/permissions.h"
-#include "protocol/validation.h"
+#include "common/base/check.h"
+#include "common/base/overloaded.h"
+#include "common/protocol/permissions.h"
+#include "common/protocol/validation.h"
 
 namespace fieldlock::client {
 namespace {

@@ -5,8 +5,8 @@
 
 #include <algorithm>
 
-#include "base/codec.h"
-#include "protocol/validation.h"
+#include "common/base/codec.h"
+#include "common/protocol/validation.h"
 
 namespace fieldlock::client {
 

@@ -4,7 +4,7 @@
 #include <string>
 #include <string_view>
 
-#include "protocol/reads.h"
+#include "common/protocol/reads.h"
 
 namespace fieldlock::client {
 

@@ -3,8 +3,8 @@
 #include <string>
 #include <utility>
 
-#include "base/codec.h"
-#include "protocol/client_messages.h"
+#include "common/base/codec.h"
+#include "common/protocol/client_messages.h"
 
 namespace fieldlock::client {
 

@@ -1,6 +1,6 @@
 #include "client/mutation_plan.h"
 
-#include "protocol/permissions.h"
+#include "common/protocol/permissions.h"
 
 namespace fieldlock::client {
 namespace {

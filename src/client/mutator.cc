@@ -2,7 +2,7 @@
 
 #include <utility>
 
-#include "protocol/validation.h"
+#include "common/protocol/validation.h"
 
 namespace fieldlock::client {
 namespace {

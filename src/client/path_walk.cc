@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
+#include "common/protocol/permissions.h"
 #include "fieldlock/limits.h"
-#include "protocol/permissions.h"
 
 namespace fieldlock::client {
 namespace {

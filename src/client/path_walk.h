@@ -6,8 +6,8 @@
 #include <string_view>
 
 #include "client/grant_cache.h"
+#include "common/protocol/client_messages.h"
 #include "fieldlock/requests.h"
-#include "protocol/client_messages.h"
 
 namespace fieldlock::client {
 

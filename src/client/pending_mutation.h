@@ -2,8 +2,8 @@
 
 #include <optional>
 
+#include "common/protocol/mutation.h"
 #include "fieldlock/client.h"
-#include "protocol/mutation.h"
 
 namespace fieldlock {
 

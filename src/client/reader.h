@@ -1,9 +1,9 @@
 #pragma once
 
-#include "base/task.h"
 #include "client/call_table.h"
 #include "client/errors.h"
 #include "client/path_walk.h"
+#include "common/base/task.h"
 
 namespace fieldlock::client {
 

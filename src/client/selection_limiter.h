@@ -4,7 +4,7 @@
 #include <list>
 #include <memory>
 
-#include "base/scheduler.h"
+#include "common/base/scheduler.h"
 
 namespace fieldlock::client {
 

@@ -6,7 +6,7 @@
 #include <map>
 #include <optional>
 
-#include "base/clock.h"
+#include "common/base/clock.h"
 
 namespace fieldlock::client {
 

@@ -5,7 +5,7 @@
 #include <algorithm>
 
 #include "client/message_codec.h"
-#include "protocol/cluster_map.h"
+#include "common/protocol/cluster_map.h"
 
 namespace fieldlock::client {
 namespace {

@@ -9,7 +9,7 @@
 
 #include "client/selection_limiter.h"
 #include "client/session_context.h"
-#include "protocol/client_messages.h"
+#include "common/protocol/client_messages.h"
 
 namespace fieldlock::client {
 

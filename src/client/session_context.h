@@ -6,9 +6,9 @@
 #include <cstdint>
 #include <string_view>
 
-#include "base/counters.h"
-#include "base/scheduler.h"
 #include "client/client_transport.h"
+#include "common/base/counters.h"
+#include "common/base/scheduler.h"
 
 namespace fieldlock::client {
 

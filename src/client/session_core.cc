@@ -4,8 +4,8 @@
 
 #include <algorithm>
 
-#include "base/check.h"
 #include "client/mutator.h"
+#include "common/base/check.h"
 
 namespace fieldlock {
 

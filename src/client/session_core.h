@@ -6,10 +6,10 @@
 #include <optional>
 #include <string_view>
 
-#include "base/counters.h"
-#include "base/ids.h"
-#include "base/scheduler.h"
 #include "client/client_transport.h"
+#include "common/base/counters.h"
+#include "common/base/ids.h"
+#include "common/base/scheduler.h"
 #include "fieldlock/client.h"
 
 namespace fieldlock {

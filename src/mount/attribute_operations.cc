@@ -6,8 +6,8 @@
 #include <array>
 #include <limits>
 
+#include "common/protocol/permissions.h"
 #include "mount/file_system.h"
-#include "protocol/permissions.h"
 
 namespace fieldlock::mount {
 namespace {

@@ -8,7 +8,7 @@
 #include <charconv>
 #include <memory>
 
-#include "config/files.h"
+#include "common/config/files.h"
 #include "mount/errors.h"
 
 namespace fieldlock::mount {

@@ -7,9 +7,9 @@
 #include <string_view>
 #include <vector>
 
+#include "common/net/descriptor.h"
+#include "common/net/or_error.h"
 #include "fieldlock/types.h"
-#include "net/descriptor.h"
-#include "net/or_error.h"
 
 namespace fieldlock::mount {
 

@@ -5,8 +5,8 @@
 
 #include <memory>
 
+#include "common/protocol/permissions.h"
 #include "mount/file_system.h"
-#include "protocol/permissions.h"
 
 namespace fieldlock::mount {
 namespace {

@@ -3,9 +3,9 @@
 #include <algorithm>
 #include <array>
 
-#include "base/clock.h"
-#include "protocol/permissions.h"
-#include "protocol/type_bits.h"
+#include "common/base/clock.h"
+#include "common/protocol/permissions.h"
+#include "common/protocol/type_bits.h"
 
 namespace fieldlock::mount {
 namespace {

@@ -8,7 +8,7 @@
 #include <csignal>
 #include <memory>
 
-#include "config/files.h"
+#include "common/config/files.h"
 #include "mount/file_system.h"
 
 namespace fieldlock::mount {

@@ -4,8 +4,8 @@
 #include <filesystem>
 #include <string>
 
+#include "common/net/or_error.h"
 #include "fieldlock/client.h"
-#include "net/or_error.h"
 
 namespace fieldlock::mount {
 

@@ -4,9 +4,9 @@
 #include <cstring>
 #include <vector>
 
+#include "common/protocol/permissions.h"
+#include "common/protocol/type_bits.h"
 #include "mount/file_system.h"
-#include "protocol/permissions.h"
-#include "protocol/type_bits.h"
 
 namespace fieldlock::mount {
 namespace {

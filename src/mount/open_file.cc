@@ -4,11 +4,11 @@
 
 #include <algorithm>
 
-#include "base/clock.h"
-#include "base/overloaded.h"
+#include "common/base/clock.h"
+#include "common/base/overloaded.h"
+#include "common/protocol/permissions.h"
 #include "mount/errors.h"
 #include "mount/request_loop.h"
-#include "protocol/permissions.h"
 
 namespace fieldlock::mount {
 namespace {

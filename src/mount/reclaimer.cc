@@ -4,7 +4,7 @@
 #include <condition_variable>
 #include <mutex>
 
-#include "base/clock.h"
+#include "common/base/clock.h"
 #include "mount/errors.h"
 
 namespace fieldlock::mount {

@@ -11,7 +11,7 @@
 #include <cstdlib>
 #include <utility>
 
-#include "base/thread_placement.h"
+#include "common/base/thread_placement.h"
 
 namespace fieldlock::mount {
 namespace {

@@ -11,9 +11,9 @@
 #include <thread>
 #include <vector>
 
-#include "base/clock.h"
-#include "net/descriptor.h"
-#include "net/or_error.h"
+#include "common/base/clock.h"
+#include "common/net/descriptor.h"
+#include "common/net/or_error.h"
 
 namespace fieldlock::mount {
 

@@ -7,7 +7,7 @@
 
 #include "campaign/random_clients.h"
 #include "campaign/round.h"
-#include "net/random_seed.h"
+#include "common/net/random_seed.h"
 
 namespace fieldlock::campaign {
 namespace {

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "campaign/fault_injector.h"
-#include "cluster/cluster_files.h"
+#include "cli/cluster/cluster_files.h"
 #include "cluster/support/take_value.h"
 
 namespace fieldlock::campaign {

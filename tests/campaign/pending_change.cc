@@ -1,6 +1,6 @@
 #include "campaign/pending_change.h"
 
-#include "cluster/membership_survey.h"
+#include "cli/cluster/membership_survey.h"
 
 namespace fieldlock::campaign {
 

@@ -4,7 +4,7 @@
 #include <mutex>
 #include <thread>
 
-#include "protocol/membership.h"
+#include "common/protocol/membership.h"
 
 namespace fieldlock::campaign {
 

@@ -6,7 +6,7 @@
 #include <mutex>
 #include <vector>
 
-#include "json/call_json.h"
+#include "common/json/call_json.h"
 
 namespace fieldlock::campaign {
 

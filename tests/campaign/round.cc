@@ -5,9 +5,9 @@
 #include <thread>
 
 #include "campaign/recorded_session.h"
-#include "cluster/cluster_files.h"
+#include "cli/cluster/cluster_files.h"
 #include "cluster/support/take_value.h"
-#include "config/files.h"
+#include "common/config/files.h"
 
 namespace fieldlock::campaign {
 namespace {

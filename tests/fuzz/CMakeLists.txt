@@ -4,7 +4,7 @@ file(GLOB fuzzer_sources CONFIGURE_DEPENDS *_fuzzer.cc)
 
 # The parsers are compiled into the fuzzers again, because the libraries lack coverage instrumentation.
 set(journal_fuzzer_parsers change_batch.cc change_coalescer.cc segment_format.cc)
-list(TRANSFORM journal_fuzzer_parsers PREPEND ${PROJECT_SOURCE_DIR}/src/storage/)
+list(TRANSFORM journal_fuzzer_parsers PREPEND ${PROJECT_SOURCE_DIR}/src/server/storage/)
 
 foreach(source IN LISTS fuzzer_sources)
   cmake_path(GET source STEM fuzzer)

@@ -6,10 +6,10 @@
 #include <string>
 #include <vector>
 
-#include "base/check.h"
-#include "base/codec.h"
-#include "storage/change_coalescer.h"
-#include "storage/segment_format.h"
+#include "common/base/check.h"
+#include "common/base/codec.h"
+#include "server/storage/change_coalescer.h"
+#include "server/storage/segment_format.h"
 
 namespace fieldlock {
 namespace {

@@ -5,12 +5,12 @@
 #include <string>
 #include <string_view>
 
-#include "base/check.h"
-#include "base/codec.h"
-#include "protocol/client_messages.h"
-#include "protocol/grant_messages.h"
-#include "protocol/shard_messages.h"
-#include "replication/replication_messages.h"
+#include "common/base/check.h"
+#include "common/base/codec.h"
+#include "common/protocol/client_messages.h"
+#include "common/protocol/grant_messages.h"
+#include "common/protocol/shard_messages.h"
+#include "server/replication/replication_messages.h"
 
 namespace fieldlock {
 namespace {

@@ -8,8 +8,8 @@
 
 #include <cstring>
 
-#include "base/check.h"
-#include "base/codec.h"
+#include "common/base/check.h"
+#include "common/base/codec.h"
 
 namespace fieldlock::simulation {
 namespace {

@@ -3,7 +3,7 @@
 #include <list>
 
 #include "client/session_core.h"
-#include "json/call_json.h"
+#include "common/json/call_json.h"
 #include "simulation/network.h"
 #include "simulation/process.h"
 

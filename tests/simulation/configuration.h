@@ -1,6 +1,6 @@
 #pragma once
 
-#include "node/node.h"
+#include "server/runtime/node/node.h"
 #include "simulation/world.h"
 #include "support/simulated_disk.h"
 

@@ -5,7 +5,7 @@
 #include <fstream>
 #include <thread>
 
-#include "protocol/membership.h"
+#include "common/protocol/membership.h"
 #include "simulation/campaign.h"
 #include "simulation/traffic.h"
 

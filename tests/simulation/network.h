@@ -7,7 +7,7 @@
 #include <set>
 #include <string>
 
-#include "base/ids.h"
+#include "common/base/ids.h"
 #include "simulation/world.h"
 
 namespace fieldlock::simulation {

@@ -3,7 +3,7 @@
 #include <deque>
 #include <set>
 
-#include "json/call_json.h"
+#include "common/json/call_json.h"
 #include "simulation/world.h"
 
 namespace fieldlock::simulation {

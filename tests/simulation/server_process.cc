@@ -1,6 +1,6 @@
 #include "simulation/server_process.h"
 
-#include "base/check.h"
+#include "common/base/check.h"
 
 namespace fieldlock::simulation {
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "node/node.h"
+#include "server/runtime/node/node.h"
 #include "simulation/network.h"
 #include "simulation/process.h"
 #include "support/simulated_journal.h"

@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "base/counters.h"
+#include "common/base/counters.h"
 #include "history/checker.h"
 
 namespace fieldlock::simulation {

@@ -3,7 +3,7 @@
 #include <string>
 #include <vector>
 
-#include "base/clock.h"
+#include "common/base/clock.h"
 
 namespace fieldlock::simulation {
 

@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <numeric>
 
-#include "base/check.h"
+#include "common/base/check.h"
 
 namespace fieldlock::simulation {
 namespace {

@@ -6,8 +6,8 @@
 #include <string_view>
 #include <vector>
 
-#include "base/counters.h"
-#include "base/scheduler.h"
+#include "common/base/counters.h"
+#include "common/base/scheduler.h"
 
 namespace fieldlock::simulation {
 

@@ -1,2 +1,2 @@
-add_component(test_support fieldlock_storage fieldlock_protocol)
+add_component(test_support fieldlock_replication)
 target_include_directories(fieldlock_test_support PUBLIC ${PROJECT_SOURCE_DIR}/tests)

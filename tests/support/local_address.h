@@ -1,8 +1,8 @@
 #pragma once
 
-#include "base/check.h"
-#include "net/address.h"
-#include "net/descriptor.h"
+#include "common/base/check.h"
+#include "common/net/address.h"
+#include "common/net/descriptor.h"
 
 namespace fieldlock {
 

@@ -7,10 +7,10 @@
 #include <random>
 #include <string>
 
-#include "base/scheduler.h"
-#include "protocol/membership.h"
-#include "storage/journal.h"
-#include "storage/store.h"
+#include "common/base/scheduler.h"
+#include "common/protocol/membership.h"
+#include "server/storage/journal.h"
+#include "server/storage/store.h"
 
 namespace fieldlock {
 

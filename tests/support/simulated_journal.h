@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "storage/journal.h"
+#include "server/storage/journal.h"
 #include "support/simulated_disk.h"
 
 namespace fieldlock {

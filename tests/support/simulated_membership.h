@@ -1,7 +1,7 @@
 #pragma once
 
-#include "protocol/cluster_map.h"
-#include "replication/membership_store.h"
+#include "common/protocol/cluster_map.h"
+#include "server/replication/membership_store.h"
 #include "support/simulated_disk.h"
 
 namespace fieldlock {

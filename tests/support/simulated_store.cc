@@ -2,9 +2,9 @@
 
 #include <algorithm>
 
-#include "base/check.h"
-#include "base/codec.h"
-#include "storage/change_batch.h"
+#include "common/base/check.h"
+#include "common/base/codec.h"
+#include "server/storage/change_batch.h"
 
 namespace fieldlock {
 namespace {

@@ -3,7 +3,7 @@
 #include <optional>
 #include <vector>
 
-#include "storage/store.h"
+#include "server/storage/store.h"
 #include "support/simulated_disk.h"
 
 namespace fieldlock {

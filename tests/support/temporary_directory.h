@@ -4,7 +4,7 @@
 #include <filesystem>
 #include <string>
 
-#include "base/check.h"
+#include "common/base/check.h"
 
 namespace fieldlock {
 

@@ -4,8 +4,8 @@
 #include <pybind11/pybind11.h>
 #include <pybind11/stl.h>
 
-#include "base/overloaded.h"
-#include "protocol/type_bits.h"
+#include "common/base/overloaded.h"
+#include "common/protocol/type_bits.h"
 #include "session.h"
 
 namespace py = pybind11;

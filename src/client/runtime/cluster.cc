@@ -6,7 +6,7 @@
 #include "client/errors.h"
 #include "client/runtime/server_survey.h"
 #include "client/runtime/session.h"
-#include "config/client_config.h"
+#include "common/config/client_config.h"
 #include "fieldlock/client.h"
 
 namespace fieldlock {

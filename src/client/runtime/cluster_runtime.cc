@@ -1,7 +1,7 @@
 #include "client/runtime/cluster_runtime.h"
 
-#include "net/random_seed.h"
-#include "protocol/cluster_map.h"
+#include "common/net/random_seed.h"
+#include "common/protocol/cluster_map.h"
 
 namespace fieldlock {
 

@@ -8,8 +8,8 @@
 
 #include "client/runtime/client_process.h"
 #include "client/runtime/io_thread.h"
+#include "common/net/connection.h"
 #include "fieldlock/client.h"
-#include "net/connection.h"
 
 namespace fieldlock {
 

@@ -1,6 +1,6 @@
 #include "client/runtime/direct_connections.h"
 
-#include "net/random_seed.h"
+#include "common/net/random_seed.h"
 
 namespace fieldlock::client {
 

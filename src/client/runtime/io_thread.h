@@ -5,7 +5,7 @@
 
 #include "client/selection_limiter.h"
 #include "client/session_core.h"
-#include "net/event_loop.h"
+#include "common/net/event_loop.h"
 
 namespace fieldlock::client {
 

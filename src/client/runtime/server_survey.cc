@@ -4,8 +4,8 @@
 
 #include "client/message_codec.h"
 #include "client/runtime/blocking_call.h"
-#include "net/random_seed.h"
-#include "protocol/cluster_map.h"
+#include "common/net/random_seed.h"
+#include "common/protocol/cluster_map.h"
 
 namespace fieldlock::client {
 namespace {

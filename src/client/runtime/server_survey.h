@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "client/runtime/cluster_runtime.h"
-#include "protocol/client_messages.h"
+#include "common/protocol/client_messages.h"
 
 namespace fieldlock::client {
 

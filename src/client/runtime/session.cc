@@ -2,10 +2,10 @@
 
 #include <fmt/format.h>
 
-#include "base/check.h"
-#include "base/codec.h"
-#include "net/random_seed.h"
-#include "protocol/client_messages.h"
+#include "common/base/check.h"
+#include "common/base/codec.h"
+#include "common/net/random_seed.h"
+#include "common/protocol/client_messages.h"
 
 namespace fieldlock {
 namespace {

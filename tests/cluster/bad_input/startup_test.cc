@@ -3,10 +3,10 @@
 #include <map>
 
 #include "cluster/support/test_cluster.h"
-#include "config/files.h"
-#include "config/server_config.h"
-#include "config/server_lock.h"
-#include "net/listener.h"
+#include "common/config/files.h"
+#include "common/config/server_config.h"
+#include "common/config/server_lock.h"
+#include "common/net/listener.h"
 
 namespace fieldlock {
 namespace {

@@ -1,9 +1,9 @@
 #include <gmock/gmock.h>
 
 #include "cluster/support/test_cluster.h"
-#include "config/client_config.h"
-#include "config/server_config.h"
-#include "net/connection.h"
+#include "common/config/client_config.h"
+#include "common/config/server_config.h"
+#include "common/net/connection.h"
 #include "unit/net/loop_fixture.h"
 
 namespace fieldlock {

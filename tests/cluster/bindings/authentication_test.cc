@@ -5,8 +5,8 @@
 
 #include "cluster/support/take_value.h"
 #include "cluster/support/test_cluster.h"
-#include "config/client_config.h"
-#include "net/certificate_authority.h"
+#include "common/config/client_config.h"
+#include "common/net/certificate_authority.h"
 
 namespace fieldlock {
 namespace {

@@ -7,11 +7,11 @@
 #include <map>
 #include <set>
 
-#include "base/overloaded.h"
 #include "cluster/differential/call_generator.h"
 #include "cluster/differential/kernel_calls.h"
 #include "cluster/support/test_cluster.h"
-#include "json/call_json.h"
+#include "common/base/overloaded.h"
+#include "common/json/call_json.h"
 
 namespace fieldlock::differential {
 namespace {

@@ -14,7 +14,7 @@
 #include <sstream>
 #include <system_error>
 
-#include "net/descriptor.h"
+#include "common/net/descriptor.h"
 
 namespace fieldlock::differential {
 namespace {

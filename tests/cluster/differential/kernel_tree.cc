@@ -5,7 +5,7 @@
 #include <system_error>
 
 #include "cluster/differential/kernel_calls.h"
-#include "json/call_json.h"
+#include "common/json/call_json.h"
 
 namespace fieldlock::differential {
 

@@ -2,8 +2,8 @@
 
 #include <csignal>
 
-#include "cluster/cluster_files.h"
-#include "cluster/server_process.h"
+#include "cli/cluster/cluster_files.h"
+#include "cli/cluster/server_process.h"
 #include "cluster/support/scenario.h"
 
 namespace fieldlock {

@@ -5,7 +5,7 @@
 #include <deque>
 
 #include "cluster/support/scenario.h"
-#include "config/files.h"
+#include "common/config/files.h"
 
 namespace fieldlock {
 namespace {

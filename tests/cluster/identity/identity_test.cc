@@ -4,10 +4,10 @@
 #include <csignal>
 #include <fstream>
 
-#include "cluster/certificates.h"
-#include "cluster/cluster_files.h"
+#include "cli/cluster/certificates.h"
+#include "cli/cluster/cluster_files.h"
 #include "cluster/support/scenario.h"
-#include "config/files.h"
+#include "common/config/files.h"
 
 namespace fieldlock {
 namespace {

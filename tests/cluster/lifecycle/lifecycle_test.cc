@@ -5,8 +5,8 @@
 
 #include "cluster/support/batch_process.h"
 #include "cluster/support/test_cluster.h"
-#include "config/files.h"
-#include "config/server_lock.h"
+#include "common/config/files.h"
+#include "common/config/server_lock.h"
 
 namespace fieldlock {
 namespace {

@@ -2,9 +2,9 @@
 #include <map>
 #include <set>
 
-#include "base/codec.h"
-#include "base/ids.h"
 #include "cluster/maintenance/maintenance_support.h"
+#include "common/base/codec.h"
+#include "common/base/ids.h"
 
 namespace fieldlock {
 namespace {

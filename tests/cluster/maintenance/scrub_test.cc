@@ -1,7 +1,7 @@
 #include "cluster/maintenance/maintenance_support.h"
-#include "namespace/rows.h"
-#include "state/row_batch.h"
-#include "storage/rocks_store.h"
+#include "server/namespace/rows.h"
+#include "server/namespace/state/row_batch.h"
+#include "server/storage/rocks_store.h"
 #include "unit/storage/storage_fixture.h"
 
 namespace fieldlock {

@@ -4,8 +4,8 @@
 #include <thread>
 
 #include "cluster/support/test_cluster.h"
-#include "config/files.h"
-#include "config/server_lock.h"
+#include "common/config/files.h"
+#include "common/config/server_lock.h"
 
 namespace fieldlock {
 namespace {

@@ -1,5 +1,5 @@
 #include "cluster/monitoring/monitoring_fixture.h"
-#include "config/files.h"
+#include "common/config/files.h"
 
 namespace fieldlock {
 namespace {

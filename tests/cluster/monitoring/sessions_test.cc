@@ -1,7 +1,7 @@
 #include "cluster/monitoring/monitoring_fixture.h"
-#include "config/authority_config.h"
-#include "config/client_config.h"
-#include "net/certificate_authority.h"
+#include "common/config/authority_config.h"
+#include "common/config/client_config.h"
+#include "common/net/certificate_authority.h"
 
 namespace fieldlock {
 namespace {

@@ -5,7 +5,7 @@
 #include "cluster/differential/comparison.h"
 #include "cluster/differential/kernel_calls.h"
 #include "cluster/mount/mount_fixture.h"
-#include "protocol/permissions.h"
+#include "common/protocol/permissions.h"
 
 namespace fieldlock::differential {
 namespace {

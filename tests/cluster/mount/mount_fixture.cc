@@ -9,7 +9,7 @@
 #include <fstream>
 #include <system_error>
 
-#include "net/or_error.h"
+#include "common/net/or_error.h"
 
 namespace fieldlock {
 namespace {

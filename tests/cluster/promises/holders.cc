@@ -4,11 +4,11 @@
 
 #include <csignal>
 
-#include "base/check.h"
-#include "base/codec.h"
-#include "config/client_config.h"
-#include "net/random_seed.h"
-#include "protocol/cluster_map.h"
+#include "common/base/check.h"
+#include "common/base/codec.h"
+#include "common/config/client_config.h"
+#include "common/net/random_seed.h"
+#include "common/protocol/cluster_map.h"
 
 namespace fieldlock {
 

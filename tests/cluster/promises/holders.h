@@ -5,8 +5,8 @@
 
 #include "cluster/support/batch_process.h"
 #include "cluster/support/scenario.h"
-#include "net/connection.h"
-#include "protocol/client_messages.h"
+#include "common/net/connection.h"
+#include "common/protocol/client_messages.h"
 
 namespace fieldlock {
 

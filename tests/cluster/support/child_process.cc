@@ -10,7 +10,7 @@
 #include <csignal>
 #include <stdexcept>
 
-#include "net/or_error.h"
+#include "common/net/or_error.h"
 
 namespace fieldlock {
 namespace {

@@ -8,8 +8,8 @@
 #include <string_view>
 #include <vector>
 
-#include "base/clock.h"
-#include "net/descriptor.h"
+#include "common/base/clock.h"
+#include "common/net/descriptor.h"
 
 namespace fieldlock {
 

@@ -4,11 +4,11 @@
 #include <csignal>
 #include <thread>
 
-#include "cluster/cluster_files.h"
-#include "cluster/server_process.h"
+#include "cli/cluster/cluster_files.h"
+#include "cli/cluster/server_process.h"
 #include "cluster/support/take_value.h"
-#include "config/files.h"
-#include "config/server_lock.h"
+#include "common/config/files.h"
+#include "common/config/server_lock.h"
 
 namespace fieldlock {
 namespace {

@@ -9,9 +9,9 @@
 #include <optional>
 #include <string>
 
-#include "base/clock.h"
-#include "cluster/local_cluster.h"
+#include "cli/cluster/local_cluster.h"
 #include "cluster/support/relay.h"
+#include "common/base/clock.h"
 #include "fieldlock/client.h"
 
 namespace fieldlock {

@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "cluster/support/take_value.h"
-#include "net/listener.h"
+#include "common/net/listener.h"
 #include "support/local_address.h"
 
 namespace fieldlock {

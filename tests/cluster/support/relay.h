@@ -8,8 +8,8 @@
 #include <set>
 #include <thread>
 
-#include "net/address.h"
-#include "net/descriptor.h"
+#include "common/net/address.h"
+#include "common/net/descriptor.h"
 
 namespace fieldlock {
 

@@ -2,8 +2,8 @@
 
 #include <stdexcept>
 
+#include "common/net/or_error.h"
 #include "fieldlock/client.h"
-#include "net/or_error.h"
 
 namespace fieldlock {
 

@@ -5,12 +5,12 @@
 #include <iostream>
 #include <stdexcept>
 
-#include "cluster/certificates.h"
-#include "cluster/cluster_files.h"
+#include "cli/cluster/certificates.h"
+#include "cli/cluster/cluster_files.h"
 #include "cluster/support/take_value.h"
-#include "config/files.h"
-#include "net/listener.h"
-#include "net/random_seed.h"
+#include "common/config/files.h"
+#include "common/net/listener.h"
+#include "common/net/random_seed.h"
 
 namespace fieldlock {
 namespace {

@@ -6,10 +6,10 @@
 #include <string>
 #include <vector>
 
-#include "base/principal.h"
 #include "cluster/support/child_process.h"
 #include "cluster/support/controlled_cluster.h"
-#include "net/descriptor.h"
+#include "common/base/principal.h"
+#include "common/net/descriptor.h"
 #include "support/temporary_directory.h"
 
 namespace fieldlock {

@@ -5,9 +5,9 @@
 #include <deque>
 #include <sstream>
 
-#include "maintenance_client/backup.h"
-#include "maintenance_client/restore.h"
-#include "maintenance_client/scrub.h"
+#include "cli/maintenance/backup.h"
+#include "cli/maintenance/restore.h"
+#include "cli/maintenance/scrub.h"
 #include "simulation/client_process.h"
 #include "simulation/configuration.h"
 #include "simulation/maintenance/operator_process.h"

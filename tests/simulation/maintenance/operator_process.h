@@ -1,6 +1,6 @@
 #pragma once
 
-#include "maintenance_client/maintenance_session.h"
+#include "cli/maintenance/maintenance_session.h"
 #include "simulation/network.h"
 #include "simulation/process.h"
 

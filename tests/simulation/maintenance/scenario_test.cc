@@ -2,8 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "server/namespace/state/row_batch.h"
 #include "simulation/maintenance/operated_cluster.h"
-#include "state/row_batch.h"
 
 namespace fieldlock::simulation {
 namespace {

@@ -1,9 +1,9 @@
-#include "base/codec.h"
+#include "common/base/codec.h"
 
 #include <gtest/gtest.h>
 
-#include "protocol/client_messages.h"
-#include "protocol/shard_messages.h"
+#include "common/protocol/client_messages.h"
+#include "common/protocol/shard_messages.h"
 
 namespace fieldlock {
 namespace {

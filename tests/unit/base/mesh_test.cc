@@ -1,4 +1,4 @@
-#include "mesh/mesh.h"
+#include "server/mesh/mesh.h"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>

@@ -1,4 +1,4 @@
-#include "base/realtime_budget.h"
+#include "common/base/realtime_budget.h"
 
 #include <gtest/gtest.h>
 

@@ -5,8 +5,8 @@
 #include <deque>
 #include <map>
 
-#include "mesh/mesh.h"
-#include "mesh/relay_grid.h"
+#include "server/mesh/mesh.h"
+#include "server/mesh/relay_grid.h"
 
 namespace fieldlock {
 namespace {

@@ -1,4 +1,4 @@
-#include "base/thread_placement.h"
+#include "common/base/thread_placement.h"
 
 #include <gtest/gtest.h>
 

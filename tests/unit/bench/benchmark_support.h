@@ -4,8 +4,8 @@
 #include <filesystem>
 
 #include "bench/workload.h"
-#include "config/files.h"
-#include "json/call_json.h"
+#include "common/config/files.h"
+#include "common/json/call_json.h"
 #include "unit/bench/fake_service.h"
 
 namespace fieldlock::bench {

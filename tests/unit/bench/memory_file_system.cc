@@ -3,7 +3,7 @@
 #include <filesystem>
 #include <set>
 
-#include "base/overloaded.h"
+#include "common/base/overloaded.h"
 
 namespace fieldlock::bench {
 namespace {

@@ -5,8 +5,8 @@
 #include <sstream>
 
 #include "bench/benchmark.h"
+#include "common/net/descriptor.h"
 #include "history/checker.h"
-#include "net/descriptor.h"
 #include "unit/bench/benchmark_support.h"
 
 namespace fieldlock::bench {

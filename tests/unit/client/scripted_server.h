@@ -6,12 +6,12 @@
 #include <string_view>
 #include <vector>
 
-#include "base/check.h"
-#include "base/codec.h"
-#include "base/overloaded.h"
-#include "protocol/client_messages.h"
-#include "protocol/cluster_map.h"
-#include "protocol/permissions.h"
+#include "common/base/check.h"
+#include "common/base/codec.h"
+#include "common/base/overloaded.h"
+#include "common/protocol/client_messages.h"
+#include "common/protocol/cluster_map.h"
+#include "common/protocol/permissions.h"
 
 namespace fieldlock::client {
 

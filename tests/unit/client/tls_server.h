@@ -7,10 +7,10 @@
 #include <list>
 #include <thread>
 
-#include "config/client_config.h"
-#include "net/certificate_authority.h"
-#include "net/connection.h"
-#include "net/listener.h"
+#include "common/config/client_config.h"
+#include "common/net/certificate_authority.h"
+#include "common/net/connection.h"
+#include "common/net/listener.h"
 #include "support/local_address.h"
 #include "unit/client/scripted_server.h"
 

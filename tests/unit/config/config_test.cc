@@ -2,10 +2,10 @@
 
 #include <regex>
 
-#include "config/client_config.h"
-#include "config/files.h"
-#include "config/server_config.h"
-#include "net/certificate_authority.h"
+#include "common/config/client_config.h"
+#include "common/config/files.h"
+#include "common/config/server_config.h"
+#include "common/net/certificate_authority.h"
 #include "support/temporary_directory.h"
 
 namespace fieldlock {

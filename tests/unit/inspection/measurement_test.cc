@@ -1,7 +1,7 @@
 #include <gtest/gtest.h>
 
-#include "base/latency_histogram.h"
-#include "session/activity_table.h"
+#include "common/base/latency_histogram.h"
+#include "server/session/activity_table.h"
 
 namespace fieldlock {
 namespace {

@@ -1,9 +1,9 @@
-#include "inspection/wait_diagnosis.h"
+#include "server/maintenance/inspection/wait_diagnosis.h"
 
 #include <gmock/gmock.h>
 
-#include "inspection/cluster_queries.h"
-#include "unit/lock/test_server.h"
+#include "server/maintenance/inspection/cluster_queries.h"
+#include "unit/locking/test_server.h"
 
 namespace fieldlock {
 namespace {

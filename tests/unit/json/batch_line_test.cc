@@ -3,7 +3,7 @@
 
 #include <nlohmann/json.hpp>
 
-#include "json/call_json.h"
+#include "common/json/call_json.h"
 
 namespace fieldlock {
 namespace {

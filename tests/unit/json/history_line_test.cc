@@ -3,8 +3,8 @@
 
 #include <nlohmann/json.hpp>
 
-#include "base/codec.h"
-#include "json/call_json.h"
+#include "common/base/codec.h"
+#include "common/json/call_json.h"
 
 namespace fieldlock {
 namespace {

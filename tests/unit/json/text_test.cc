@@ -1,4 +1,4 @@
-#include "json/text.h"
+#include "common/json/text.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "net/address.h"
+#include "common/net/address.h"
 
 #include <gtest/gtest.h>
 

@@ -1,8 +1,8 @@
-#include "net/certificate_authority.h"
+#include "common/net/certificate_authority.h"
 
 #include <gtest/gtest.h>
 
-#include "net/pem.h"
+#include "common/net/pem.h"
 
 namespace fieldlock {
 namespace {

@@ -1,4 +1,4 @@
-#include "net/connection.h"
+#include "common/net/connection.h"
 
 #include <gmock/gmock.h>
 #include <openssl/ssl.h>
@@ -6,7 +6,7 @@
 
 #include <deque>
 
-#include "net/listener.h"
+#include "common/net/listener.h"
 #include "support/local_address.h"
 #include "unit/net/loop_fixture.h"
 

@@ -1,4 +1,4 @@
-#include "net/event_loop.h"
+#include "common/net/event_loop.h"
 
 #include <gmock/gmock.h>
 #include <sys/epoll.h>

@@ -1,4 +1,4 @@
-#include "net/framing.h"
+#include "common/net/framing.h"
 
 #include <gmock/gmock.h>
 

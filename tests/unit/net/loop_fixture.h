@@ -4,8 +4,8 @@
 
 #include <functional>
 
-#include "net/certificate_authority.h"
-#include "net/event_loop.h"
+#include "common/net/certificate_authority.h"
+#include "common/net/event_loop.h"
 
 namespace fieldlock {
 

@@ -1,4 +1,4 @@
-#include "net/poll_pacer.h"
+#include "common/net/poll_pacer.h"
 
 #include <gtest/gtest.h>
 

@@ -3,7 +3,7 @@
 #include <map>
 #include <set>
 
-#include "protocol/cluster_map.h"
+#include "common/protocol/cluster_map.h"
 
 namespace fieldlock {
 namespace {

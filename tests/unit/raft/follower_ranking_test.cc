@@ -1,4 +1,4 @@
-#include "raft/follower_ranking.h"
+#include "server/replication/raft/follower_ranking.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "raft/raft_group.h"
+#include "server/replication/raft/raft_group.h"
 
 #include <gtest/gtest.h>
 

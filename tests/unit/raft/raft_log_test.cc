@@ -1,4 +1,4 @@
-#include "raft/raft_log.h"
+#include "server/replication/raft/raft_log.h"
 
 #include <gtest/gtest.h>
 

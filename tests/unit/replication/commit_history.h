@@ -3,8 +3,8 @@
 #include <map>
 #include <string>
 
-#include "base/clock.h"
-#include "base/ids.h"
+#include "common/base/clock.h"
+#include "common/base/ids.h"
 
 namespace fieldlock {
 

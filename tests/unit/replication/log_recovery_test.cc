@@ -1,4 +1,4 @@
-#include "replication/log_recovery.h"
+#include "server/replication/log_recovery.h"
 
 #include <gtest/gtest.h>
 

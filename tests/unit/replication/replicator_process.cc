@@ -4,7 +4,7 @@
 
 #include <cmath>
 
-#include "storage/change_batch.h"
+#include "server/storage/change_batch.h"
 
 namespace fieldlock {
 namespace {

@@ -5,7 +5,7 @@
 #include <map>
 #include <memory>
 
-#include "replication/replicator.h"
+#include "server/replication/replicator.h"
 #include "support/simulated_journal.h"
 #include "support/simulated_membership.h"
 #include "support/simulated_store.h"

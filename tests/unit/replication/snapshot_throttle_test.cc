@@ -1,4 +1,4 @@
-#include "replication/snapshot_throttle.h"
+#include "server/replication/snapshot_throttle.h"
 
 #include <gtest/gtest.h>
 

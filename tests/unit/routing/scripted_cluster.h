@@ -6,7 +6,7 @@
 #include <functional>
 #include <set>
 
-#include "routing/router.h"
+#include "server/mesh/routing/router.h"
 
 namespace fieldlock {
 

@@ -1,6 +1,6 @@
-#include "session/call_weight.h"
-#include "session/load_meter.h"
-#include "session/unloaded_latency.h"
+#include "server/session/call_weight.h"
+#include "server/session/load_meter.h"
+#include "server/session/unloaded_latency.h"
 #include "unit/session/session_fixture.h"
 
 namespace fieldlock {

@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include "session/restricted_reads.h"
+#include "server/session/restricted_reads.h"
 #include "unit/session/session_fixture.h"
 
 namespace fieldlock {

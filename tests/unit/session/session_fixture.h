@@ -4,7 +4,7 @@
 
 #include <map>
 
-#include "session/session_server.h"
+#include "server/session/session_server.h"
 #include "unit/routing/scripted_cluster.h"
 
 namespace fieldlock {

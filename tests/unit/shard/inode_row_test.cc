@@ -2,8 +2,8 @@
 
 #include <limits>
 
-#include "namespace/step_applier.h"
-#include "state/row_batch.h"
+#include "server/namespace/state/row_batch.h"
+#include "server/namespace/step_applier.h"
 
 namespace fieldlock {
 namespace {

@@ -1,8 +1,8 @@
 #include <gtest/gtest.h>
 
 #include "fieldlock/limits.h"
-#include "txn/write_barrier.h"
-#include "unit/lock/test_server.h"
+#include "server/transaction/write_barrier.h"
+#include "unit/locking/test_server.h"
 #include "unit/shard/test_shard.h"
 
 namespace fieldlock {

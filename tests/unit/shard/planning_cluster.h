@@ -2,8 +2,8 @@
 
 #include <deque>
 
-#include "namespace/mutation_planner.h"
-#include "namespace/step_applier.h"
+#include "server/namespace/mutation_planner.h"
+#include "server/namespace/step_applier.h"
 #include "unit/shard/test_shard.h"
 
 namespace fieldlock {

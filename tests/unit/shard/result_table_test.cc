@@ -1,9 +1,9 @@
-#include "namespace/result_table.h"
+#include "server/namespace/result_table.h"
 
 #include <gtest/gtest.h>
 
-#include "namespace/rows.h"
-#include "state/row_batch.h"
+#include "server/namespace/rows.h"
+#include "server/namespace/state/row_batch.h"
 #include "unit/state/test_state.h"
 
 namespace fieldlock {

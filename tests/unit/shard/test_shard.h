@@ -1,6 +1,6 @@
 #pragma once
 
-#include "namespace/shard_namespace.h"
+#include "server/namespace/shard_namespace.h"
 #include "unit/state/test_state.h"
 
 namespace fieldlock {

@@ -1,11 +1,11 @@
 #include <gtest/gtest.h>
 
-#include "namespace/rows.h"
-#include "namespace/step_applier.h"
-#include "shard/read_service.h"
-#include "txn/coordinator.h"
-#include "txn/participant.h"
-#include "unit/lock/test_server.h"
+#include "server/namespace/rows.h"
+#include "server/namespace/step_applier.h"
+#include "server/shard/read_service.h"
+#include "server/transaction/coordinator.h"
+#include "server/transaction/participant.h"
+#include "unit/locking/test_server.h"
 #include "unit/shard/test_shard.h"
 
 namespace fieldlock {

@@ -2,8 +2,8 @@
 
 #include <vector>
 
-#include "base/scheduler.h"
-#include "replication/shard_log.h"
+#include "common/base/scheduler.h"
+#include "server/replication/shard_log.h"
 
 namespace fieldlock {
 

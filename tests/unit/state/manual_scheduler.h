@@ -4,8 +4,8 @@
 #include <optional>
 #include <variant>
 
-#include "base/scheduler.h"
-#include "base/task.h"
+#include "common/base/scheduler.h"
+#include "common/base/task.h"
 
 namespace fieldlock {
 

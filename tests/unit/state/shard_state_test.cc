@@ -3,8 +3,8 @@
 #include <map>
 #include <random>
 
-#include "state/row_batch.h"
-#include "storage/change_batch.h"
+#include "server/namespace/state/row_batch.h"
+#include "server/storage/change_batch.h"
 #include "unit/state/test_state.h"
 
 namespace fieldlock {

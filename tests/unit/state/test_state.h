@@ -1,6 +1,6 @@
 #pragma once
 
-#include "state/shard_state.h"
+#include "server/namespace/state/shard_state.h"
 #include "support/simulated_store.h"
 #include "unit/state/fake_shard_log.h"
 #include "unit/state/manual_scheduler.h"

@@ -1,4 +1,4 @@
-#include "storage/change_batch.h"
+#include "server/storage/change_batch.h"
 
 #include <gmock/gmock.h>
 
@@ -8,7 +8,7 @@
 #include <string>
 #include <vector>
 
-#include "storage/change_coalescer.h"
+#include "server/storage/change_coalescer.h"
 #include "unit/storage/storage_fixture.h"
 
 namespace fieldlock {

@@ -1,11 +1,11 @@
-#include "storage/file_journal.h"
+#include "server/storage/file_journal.h"
 
 #include <gmock/gmock.h>
 
 #include <string>
 
-#include "base/codec.h"
-#include "storage/segment_directory.h"
+#include "common/base/codec.h"
+#include "server/storage/segment_directory.h"
 #include "unit/storage/storage_fixture.h"
 
 namespace fieldlock {

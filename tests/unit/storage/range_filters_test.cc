@@ -1,4 +1,4 @@
-#include "storage/range_filters.h"
+#include "server/storage/range_filters.h"
 
 #include <gtest/gtest.h>
 

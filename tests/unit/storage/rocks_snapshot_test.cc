@@ -4,10 +4,10 @@
 #include <latch>
 #include <set>
 
-#include "base/codec.h"
-#include "storage/rocks_tuning.h"
-#include "storage/segment_cursor.h"
-#include "storage/shard_state.h"
+#include "common/base/codec.h"
+#include "server/storage/rocks_tuning.h"
+#include "server/storage/segment_cursor.h"
+#include "server/storage/shard_state.h"
 #include "unit/storage/store_fixture.h"
 
 namespace fieldlock {

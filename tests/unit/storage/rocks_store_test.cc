@@ -1,15 +1,15 @@
-#include "storage/rocks_store.h"
+#include "server/storage/rocks_store.h"
 
 #include <fcntl.h>
 #include <gmock/gmock.h>
 
 #include <random>
 
-#include "base/codec.h"
-#include "storage/posix_file.h"
-#include "storage/rocks_tuning.h"
-#include "storage/staged_tables.h"
-#include "storage/store_keys.h"
+#include "common/base/codec.h"
+#include "server/storage/posix_file.h"
+#include "server/storage/rocks_tuning.h"
+#include "server/storage/staged_tables.h"
+#include "server/storage/store_keys.h"
 #include "unit/storage/store_fixture.h"
 
 namespace fieldlock {

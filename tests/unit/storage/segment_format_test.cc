@@ -1,10 +1,10 @@
-#include "storage/segment_format.h"
+#include "server/storage/segment_format.h"
 
 #include <gtest/gtest.h>
 
 #include <string>
 
-#include "base/codec.h"
+#include "common/base/codec.h"
 
 namespace fieldlock {
 namespace {

@@ -14,8 +14,8 @@
 #include <utility>
 #include <vector>
 
-#include "storage/change_batch.h"
-#include "storage/completion_poster.h"
+#include "server/storage/change_batch.h"
+#include "server/storage/completion_poster.h"
 
 namespace fieldlock {
 

@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "storage/rocks_store.h"
+#include "server/storage/rocks_store.h"
 #include "unit/storage/storage_fixture.h"
 
 namespace fieldlock {

@@ -1,0 +1,30 @@
+#pragma once
+
+// The function behind `fieldlock cluster upgrade`. An error is a message for people.
+
+#include <cstdint>
+#include <filesystem>
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "common/net/or_error.h"
+
+namespace fieldlock {
+
+struct UpgradeOptions {
+  std::filesystem::path directory;
+  std::vector<std::uint32_t> servers;  ///< Default: all that hold shards.
+  /// For servers that run from `directory`. Default: fieldlockd beside the running executable.
+  std::filesystem::path server_executable;
+  /// If not empty, a shell command that restarts the server $FIELDLOCK_SERVER_ID on $FIELDLOCK_SERVER_HOST.
+  std::string restart_command;
+  /// Even then, a server is drained only if the others can keep the failure tolerance.
+  bool should_drain = true;
+  std::function<void(const std::string& line)> report_progress;
+};
+
+/// Restarts the servers one at a time, each only while all the others are up. It stops at the first failure.
+[[nodiscard]] OrError<> upgrade_cluster(const UpgradeOptions& options);
+
+}  // namespace fieldlock

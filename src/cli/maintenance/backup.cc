@@ -1,0 +1,54 @@
+#include "cli/maintenance/backup.h"
+
+#include "cli/maintenance/cut.h"
+#include "server/storage/store_keys.h"
+
+namespace fieldlock {
+namespace {
+
+Task<OrError<>> write_header(Cut& cut, BackupWriter& writer) {
+  const MaintenanceSession& session = cut.get_session();
+  BackupHeader header{.row_format_version = store_format_version,
+                      .backup_id = std::to_underlying(cut.get_id()),
+                      .time_ns = session.get_scheduler().get_wall_time_ns(),
+                      .shard_count = session.get_cluster_map().shard_count,
+                      .name_hash_seed = session.get_cluster_map().name_hash_seed,
+                      .allocator_end = std::to_underlying(root_inode) + 1};
+  const OrError<> result = co_await cut.read_rows(RowKind::allocator, [&](ShardId, const KeyValue& row) {
+    header.allocator_end = std::max(header.allocator_end, decode<std::uint64_t>(row.value).value_or(0));
+  });
+  co_return result ? writer.write_header(header) : result;
+}
+
+Task<OrError<>> write_blocks(Cut& cut, BackupWriter& writer) {
+  MaintenanceSession& session = cut.get_session();
+  const auto copy_rows = [&](std::size_t index) {
+    const auto shard = static_cast<ShardId>(index / backup_row_kinds.size());
+    const RowKind kind = backup_row_kinds.at(index % backup_row_kinds.size());
+    return cut.read_pages(shard, RowsQuery{RowRange::for_kind(kind)}, [&, shard, kind](auto& page) {
+      if (kind == RowKind::entry) session.add_progress(page.block.row_count);
+      return writer.write_block({shard, kind, std::move(page.block)});
+    });
+  };
+  co_return co_await session.run_tasks(cut.get_shard_count() * backup_row_kinds.size(),
+                                       session.get_concurrency(), copy_rows);
+}
+
+}  // namespace
+
+Task<OrError<BackupReport>> back_up_cluster(MaintenanceSession& session, std::ostream& output) {
+  Cut cut{session};
+  BackupWriter writer{output};
+  const OrError<> copied = co_await cut.run_with_cut([&]() -> Task<OrError<>> {
+    OrError<> result = co_await cut.resolve_transactions();
+    if (result) result = co_await write_header(cut, writer);
+    if (result) result = co_await write_blocks(cut, writer);
+    co_return result;
+  });
+  if (!copied) co_return std::unexpected(copied.error());
+  const OrError<BackupSummary> summary = writer.write_trailer();
+  if (!summary) co_return std::unexpected(summary.error());
+  co_return BackupReport{*summary, cut.get_longest_pause()};
+}
+
+}  // namespace fieldlock

@@ -1,0 +1,84 @@
+#pragma once
+
+#include <functional>
+#include <vector>
+
+#include "client/direct_caller.h"
+#include "common/net/or_error.h"
+#include "server/maintenance/maintenance_messages.h"
+
+namespace fieldlock {
+
+struct MaintenanceOptions {
+  /// Of one request, and of the attempts to take a cut or to find a leader.
+  Duration timeout = 30s;
+  /// The longest pause of writes in one attempt to take a cut.
+  Duration max_pause = 100ms;
+  /// Receives the number of directory entries that have been processed.
+  std::function<void(std::uint64_t)> on_progress = [](std::uint64_t /*entry_count*/) {};
+};
+
+/// Typed maintenance requests to the servers of one cluster.
+class MaintenanceSession {
+ public:
+  /// Of the requests that do no bulk work.
+  static constexpr Duration control_timeout = 5s;
+  static constexpr Duration retry_delay = 100ms;
+  using IndexedTask = std::function<Task<OrError<>>(std::size_t index)>;
+
+  /// `server_count` is the number of servers that the transport knows at first.
+  MaintenanceSession(client::DirectCaller& caller, std::uint32_t server_count, MaintenanceOptions options)
+      : caller_(caller), server_count_(server_count), options_(std::move(options)) {}
+
+  [[nodiscard]] Scheduler& get_scheduler() const { return caller_.get_scheduler(); }
+  [[nodiscard]] const MaintenanceOptions& get_options() const { return options_; }
+  [[nodiscard]] const ClusterMap& get_cluster_map() const { return cluster_map_; }
+  [[nodiscard]] std::uint64_t draw_id() { return caller_.draw_id(); }
+  /// Returns enough requests in flight to occupy the scan threads of every server.
+  [[nodiscard]] std::size_t get_concurrency() const { return 4 * cluster_map_.get_members().size(); }
+
+  /// Learns the newest cluster map, and returns the members that answered.
+  Task<Result<std::vector<ServerId>>> find_servers();
+
+  void add_progress(std::uint64_t entry_count) { options_.on_progress(entry_count_ += entry_count); }
+
+  /// The message of an error names the server.
+  template <class Reply>
+  Task<Result<Reply>> call(ServerId server, MaintenanceRequest request, Duration timeout) {
+    const Result<std::string> bytes = co_await exchange(server, encode(request), timeout);
+    if (!bytes) co_return std::unexpected(bytes.error());
+    std::optional<Reply> reply = decode<Reply>(*bytes);
+    if (!reply) co_return make_server_error(server, Status::invalid_argument, "the reply is malformed");
+    co_return std::move(*reply);
+  }
+
+  /// Sends `request` to all `servers` at once. The results are in the same order.
+  template <class Request>
+  Task<std::vector<Result<typename Request::Result>>> broadcast(std::vector<ServerId> servers,
+                                                                Request request) {
+    using Reply = typename Request::Result;
+    std::vector<Result<Reply>> results(servers.size());
+    std::ignore =
+        co_await run_tasks(servers.size(), servers.size(), [&](std::size_t index) -> Task<OrError<>> {
+          results[index] = co_await call<Reply>(servers[index], request, control_timeout);
+          co_return {};
+        });
+    co_return results;
+  }
+
+  /// Runs `make_task` for the indexes below `task_count`, `concurrency` at a time. The first error cancels
+  /// the other tasks.
+  Task<OrError<>> run_tasks(std::size_t task_count, std::size_t concurrency, IndexedTask make_task);
+
+ private:
+  static std::unexpected<Error> make_server_error(ServerId server, Status status, std::string_view message);
+  Task<Result<std::string>> exchange(ServerId server, std::string request, Duration timeout);
+
+  client::DirectCaller& caller_;
+  std::uint32_t server_count_;
+  MaintenanceOptions options_;
+  ClusterMap cluster_map_;
+  std::uint64_t entry_count_ = 0;
+};
+
+}  // namespace fieldlock

@@ -1,0 +1,139 @@
+#include "cli/maintenance/problem_text.h"
+
+#include "common/base/check.h"
+
+namespace fieldlock {
+namespace {
+
+std::string format_counts(const Counts& counts) {
+  return fmt::format("{} files, {} directories and {} bytes", counts.file_count, counts.subdirectory_count,
+                     counts.bytes.get());
+}
+
+std::optional<std::string_view> find_row_name(std::uint64_t kind) {
+  switch (static_cast<RowKind>(kind)) {
+    case RowKind::xattrs:
+      return "the xattrs";
+    case RowKind::directory:
+      return "the directory row";
+    case RowKind::entry:
+      return "an entry";
+    case RowKind::part:
+      return "the part";
+    case RowKind::inode:
+      return "the inode row";
+    case RowKind::link:
+      return "a link";
+    case RowKind::explicit_locks:
+      return "the explicit locks";
+    case RowKind::layout:
+      return "the layout";
+    case RowKind::unreported:
+      return "the report index row";
+    default:
+      return std::nullopt;
+  }
+}
+
+class ImbalanceText {
+ public:
+  explicit ImbalanceText(const FactBalance& balance)
+      : balance_(balance),
+        detail_(balance.key.first_detail),
+        counted_(balance.counted.file_count),
+        stored_(balance.stored.file_count) {}
+
+  [[nodiscard]] ScrubProblem describe_problem() const {
+    switch (balance_.key.kind) {
+      case FactKind::link_count:
+        return describe_link_count();
+      case FactKind::link:
+        return make_problem("wrong_link",
+                            "directory {} has {} names with link id {}, but the inode records {}",
+                            balance_.key.second_detail, counted_, detail_, stored_);
+      case FactKind::direct_totals:
+        return describe_totals("wrong_direct_totals", "the directory holds", "its counters say");
+      case FactKind::nested_totals:
+        return describe_totals("wrong_recursive_totals", "the subdirectories hold", "the counters say");
+      case FactKind::direct_contribution:
+      case FactKind::nested_contribution:
+        return describe_totals("wrong_recursive_totals", fmt::format("shard {} has reported", detail_),
+                               "the directory has accounted");
+      case FactKind::recursive_totals:
+        return describe_totals("wrong_recursive_totals", "the subtree holds", "its parent has accounted");
+      case FactKind::entry_count:
+        return make_problem("wrong_layout", "shard {} holds {} names, but its fragments count {}", detail_,
+                            counted_, stored_);
+      case FactKind::fragment:
+        return describe_presence("wrong_layout", fmt::format("a fragment on shard {}", detail_),
+                                 "the layout");
+      case FactKind::contributor:
+        return describe_presence("wrong_layout", fmt::format("a part on shard {}", detail_), "the directory");
+      case FactKind::directory_row:
+        return make_problem("incomplete_directory", "{} {}", *find_row_name(detail_),
+                            counted_ > stored_ ? "is missing" : "exists without a directory's inode");
+      case FactKind::directory_name:
+        return describe_presence("wrong_link", "an entry's name", "the directory row");
+      case FactKind::xattr_count:
+        return make_problem("wrong_xattr_count", "the inode has {} xattrs, but counts {}", counted_, stored_);
+      case FactKind::report_index:
+        return describe_presence("wrong_report_index", fmt::format("an unreported part on shard {}", detail_),
+                                 "the report index");
+      case FactKind::malformed_row:
+        return make_problem("malformed_row", "on shard {}, {} is undecodable or misplaced", detail_,
+                            *find_row_name(balance_.key.second_detail));
+    }
+    abort_with_message("a decoded FactKind is in range");
+  }
+
+ private:
+  template <class... Arguments>
+  ScrubProblem make_problem(std::string_view kind, fmt::format_string<Arguments...> format,
+                            Arguments&&... arguments) const {
+    return {.kind = std::string{kind},
+            .inode = balance_.key.inode,
+            .message = fmt::format(format, std::forward<Arguments>(arguments)...)};
+  }
+
+  [[nodiscard]] ScrubProblem describe_link_count() const {
+    if (stored_ == 0) return make_problem("dangling_name", "the name refers to no inode of its type");
+    if (counted_ == 0) {
+      return make_problem("orphan_inode", "no name refers to the inode, whose parent is directory {}",
+                          std::to_underlying(balance_.parent));
+    }
+    return make_problem("wrong_link_count", "the inode has {} names, but its link count is {}", counted_,
+                        stored_);
+  }
+
+  [[nodiscard]] ScrubProblem describe_totals(std::string_view kind, std::string_view counted_text,
+                                             std::string_view stored_text) const {
+    return make_problem(kind, "{} {}, but {} {}", counted_text, format_counts(balance_.counted), stored_text,
+                        format_counts(balance_.stored));
+  }
+
+  [[nodiscard]] ScrubProblem describe_presence(std::string_view kind, std::string_view subject,
+                                               std::string_view record) const {
+    return counted_ > stored_ ? make_problem(kind, "{} is missing from {}", subject, record)
+                              : make_problem(kind, "{} records {} that does not exist", record, subject);
+  }
+
+  const FactBalance& balance_;
+  std::uint64_t detail_;
+  std::int64_t counted_;
+  std::int64_t stored_;
+};
+
+}  // namespace
+
+ScrubProblem describe_imbalance(const FactBalance& balance) {
+  return ImbalanceText{balance}.describe_problem();
+}
+
+std::string describe_row(std::string_view key) {
+  const auto kind = static_cast<std::uint8_t>(key.front());
+  const std::optional<std::string_view> name = find_row_name(kind);
+  if (!name) return fmt::format("a row of kind {:#04x}", kind);
+  return fmt::format("{} of inode {}", *name, std::to_underlying(parse_inode_key(key)));
+}
+
+}  // namespace fieldlock

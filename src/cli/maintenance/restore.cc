@@ -1,0 +1,162 @@
+#include "cli/maintenance/restore.h"
+
+#include <algorithm>
+#include <deque>
+
+#include "cli/maintenance/restore_target.h"
+
+namespace fieldlock {
+namespace {
+
+/// Bounds the client's memory, and what it queues for one server.
+constexpr std::size_t max_blocks_in_flight = 24;
+
+using BlockLocation = BackupReader::BlockLocation;
+
+/// Reads the parts of one shard of a backup, in the order of their directories.
+class PartCursor {
+ public:
+  void add_block(const BlockLocation& block) { blocks_.push_back(block); }
+
+  /// Skips the parts of removed directories. A missing part reads as empty.
+  OrError<PartRow> read_part(BackupReader& backup, InodeId directory) {
+    const std::string key = make_key(RowKind::part, directory);
+    while (!blocks_.empty() && (rows_.empty() || rows_.back().key < key)) {
+      OrError<std::vector<KeyValue>> rows = backup.read_rows(blocks_.front());
+      if (!rows) return std::unexpected(rows.error());
+      rows_ = std::move(*rows);
+      blocks_.pop_front();
+    }
+    const auto row = std::ranges::lower_bound(rows_, key, {}, &KeyValue::key);
+    if (row == rows_.end() || row->key != key) return PartRow{};
+    std::optional<PartRow> part = decode<PartRow>(row->value);
+    if (!part) return make_failure("a part of directory {} is malformed", std::to_underlying(directory));
+    return std::move(*part);
+  }
+
+ private:
+  std::deque<BlockLocation> blocks_;
+  std::vector<KeyValue> rows_;
+};
+
+class Restorer {
+ public:
+  Restorer(MaintenanceSession& session, BackupReader& backup)
+      : session_(session),
+        backup_(backup),
+        target_(session, backup.get_summary().header.backup_id),
+        translator_(session.get_cluster_map()) {}
+
+  Task<OrError<>> run_restore() {
+    OrError<> result = co_await target_.begin_restore();
+    if (!result) co_return result;
+    if (!target_.is_loaded()) result = co_await load_tree();
+    if (result) result = co_await target_.finish_restore();
+    if (!result) result.error() += "; repeat the command to continue the restore";
+    co_return result;
+  }
+
+ private:
+  Task<OrError<>> load_tree() {
+    OrError<> result = co_await load_blocks(backup_.find_blocks({RowKind::layout}));
+    if (result) {
+      result = co_await load_blocks(
+          backup_.find_blocks({RowKind::entry, RowKind::inode, RowKind::link, RowKind::xattrs}));
+    }
+    if (result) {
+      for (const BlockLocation& block : backup_.find_blocks({RowKind::part}))
+        part_cursors_[block.shard].add_block(block);
+      // In the order of the inode numbers, which is that of every shard's parts.
+      std::vector<BlockLocation> blocks = backup_.find_blocks({RowKind::directory});
+      std::ranges::sort(blocks, {},
+                        [](const BlockLocation& block) { return std::pair{block.shard, block.offset}; });
+      result = co_await load_blocks(std::move(blocks));
+    }
+    if (result) result = co_await target_.load_rows(make_allocators());
+    co_return result;
+  }
+
+  /// Translates the blocks in order, while earlier ones commit.
+  Task<OrError<>> load_blocks(std::vector<BlockLocation> blocks) {
+    co_return co_await session_.run_tasks(blocks.size(), max_blocks_in_flight,
+                                          [&](std::size_t index) { return load_block(blocks[index]); });
+  }
+
+  Task<OrError<>> load_block(BlockLocation block) {
+    ShardRows output;
+    const OrError<std::size_t> row_count = translate_block(block, output);
+    if (!row_count) co_return std::unexpected(row_count.error());
+    const OrError<> result = co_await target_.load_rows(std::move(output));
+    if (result && block.kind == RowKind::entry) session_.add_progress(*row_count);
+    co_return result;
+  }
+
+  OrError<std::size_t> translate_block(const BlockLocation& block, ShardRows& output) {
+    const OrError<std::vector<KeyValue>> rows = backup_.read_rows(block);
+    if (!rows) return std::unexpected(rows.error());
+    for (const KeyValue& row : *rows) {
+      if (block.kind == RowKind::directory) {
+        if (OrError<> result = translate_directory(row, output); !result)
+          return std::unexpected(result.error());
+      } else if (!translator_.translate_row(block.shard, row, output)) {
+        return make_failure("the block at byte {} holds a malformed row", block.offset);
+      }
+    }
+    return rows->size();
+  }
+
+  OrError<> translate_directory(const KeyValue& row, ShardRows& output) {
+    const InodeId directory = parse_inode_key(row.key);
+    std::optional<DirectoryRow> directory_row = decode<DirectoryRow>(row.value);
+    if (!directory_row) return make_failure("directory {} is malformed", std::to_underlying(directory));
+    std::vector<PartRow> parts;
+    for (const DirectoryRow::Contributor& contributor : directory_row->contributors) {
+      OrError<PartRow> part = part_cursors_[contributor.shard].read_part(backup_, directory);
+      if (!part) return std::unexpected(part.error());
+      parts.push_back(std::move(*part));
+    }
+    translator_.translate_directory(directory, std::move(*directory_row), parts, output);
+    return {};
+  }
+
+  /// Every shard continues above all numbers, also those of shards that this cluster lacks.
+  [[nodiscard]] ShardRows make_allocators() const {
+    ShardRows rows;
+    for (std::uint32_t shard = 0; shard < session_.get_cluster_map().shard_count; ++shard) {
+      rows.add_row(static_cast<ShardId>(shard), make_key(RowKind::allocator),
+                   backup_.get_summary().header.allocator_end);
+    }
+    return rows;
+  }
+
+  MaintenanceSession& session_;
+  BackupReader& backup_;
+  RestoreTarget target_;
+  RowTranslator translator_;
+  std::map<ShardId, PartCursor> part_cursors_;
+};
+
+}  // namespace
+
+Task<OrError<RestoreReport>> restore_cluster(MaintenanceSession& session, BackupReader& backup,
+                                             bool may_renumber_inodes) {
+  if (const auto servers = co_await session.find_servers(); !servers)
+    co_return std::unexpected(servers.error().message);
+  const BackupHeader& header = backup.get_summary().header;
+  const ClusterMap& cluster_map = session.get_cluster_map();
+  const RestoreReport report{cluster_map.shard_count >= header.shard_count,
+                             cluster_map.name_hash_seed == header.name_hash_seed};
+  if (!report.has_same_inode_numbers && !may_renumber_inodes) {
+    co_return make_failure(
+        "the backup has {0} shards and the cluster {1}, so inode numbers would change; create the cluster "
+        "with "
+        "--shards {0}, or pass --renumber-inodes",
+        header.shard_count, cluster_map.shard_count);
+  }
+  Restorer restorer{session, backup};
+  const OrError<> result = co_await restorer.run_restore();
+  if (!result) co_return std::unexpected(result.error());
+  co_return report;
+}
+
+}  // namespace fieldlock

@@ -1,0 +1,284 @@
+#pragma once
+
+// The binary encoding of messages and stored records. A plain aggregate is its own schema: its fields are
+// encoded in declaration order, without tags. Integers and enums are varints (zigzag if signed); strings and
+// vectors have a length prefix; a variant has an index prefix. An enum with an enumerator `last` is
+// range-checked.
+
+#include <algorithm>
+#include <array>
+#include <boost/pfr/core.hpp>
+#include <chrono>
+#include <concepts>
+#include <cstdint>
+#include <limits>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <utility>
+#include <variant>
+#include <vector>
+
+#include "common/base/bytes.h"
+
+namespace fieldlock {
+
+inline constexpr std::size_t max_varint_bytes = 10;
+
+namespace codec_detail {
+template <class Value, template <class...> class Template>
+inline constexpr bool is_instance = false;
+template <template <class...> class Template, class... Arguments>
+inline constexpr bool is_instance<Template<Arguments...>, Template> = true;
+
+/// An aggregate that is encoded as a reversible transformation of itself, with smaller numbers.
+template <class Value>
+concept HasEncodedForm = requires(const Value& value) { value.make_encoded_form(); };
+
+/// The output of a dry run, which is an upper bound of the encoded size.
+struct SizeBound {
+  std::size_t byte_count = 0;
+  [[nodiscard]] SizeBound put(std::uint64_t /*number*/) const { return {byte_count + max_varint_bytes}; }
+  [[nodiscard]] SizeBound put(std::string_view bytes) const { return {byte_count + bytes.size()}; }
+};
+
+/// An output with enough room. It is passed by value, so that it stays in a register.
+struct WritePosition {
+  char* next = nullptr;
+  [[nodiscard]] WritePosition put(std::uint64_t number) const {
+    char* end = next;
+    for (; number >= 0x80U; number >>= 7U) *end++ = static_cast<char>(number | 0x80U);
+    *end++ = static_cast<char>(number);
+    return {end};
+  }
+  [[nodiscard]] WritePosition put(std::string_view bytes) const {
+    return {std::ranges::copy(bytes, next).out};
+  }
+};
+
+template <class Output, class Value>
+Output write(Output output, const Value& value);
+
+template <class Output, class Value, std::size_t... Indexes>
+Output write_fields(Output output, const Value& value, std::index_sequence<Indexes...> /*indexes*/) {
+  ((output = write(output, boost::pfr::get<Indexes>(value))), ...);
+  return output;
+}
+
+template <class Output, class Value>
+Output write(Output output, const Value& value) {
+  if constexpr (std::is_enum_v<Value>) {
+    return write(output, std::to_underlying(value));
+  } else if constexpr (std::unsigned_integral<Value>) {
+    return output.put(value);
+  } else if constexpr (std::signed_integral<Value>) {
+    const auto doubled = static_cast<std::uint64_t>(static_cast<std::int64_t>(value)) << 1U;
+    return output.put(value < 0 ? ~doubled : doubled);
+  } else if constexpr (std::same_as<Value, std::string> || std::same_as<Value, std::string_view>) {
+    return output.put(value.size()).put(std::string_view{value});
+  } else if constexpr (std::same_as<Value, SharedBytes>) {
+    return write(output, value ? std::string_view{*value} : std::string_view{});
+  } else if constexpr (is_instance<Value, std::chrono::duration>) {
+    return write(output, value.count());
+  } else if constexpr (is_instance<Value, std::chrono::time_point>) {
+    return write(output, value.time_since_epoch());
+  } else if constexpr (is_instance<Value, std::optional>) {
+    output = write(output, value.has_value());
+    return value ? write(output, *value) : output;
+  } else if constexpr (is_instance<Value, std::vector>) {
+    output = output.put(value.size());
+    for (const auto& element : value) output = write(output, element);
+    return output;
+  } else if constexpr (is_instance<Value, std::variant>) {
+    output = output.put(value.index());
+    return std::visit([output](const auto& alternative) { return write(output, alternative); }, value);
+  } else if constexpr (std::is_empty_v<Value>) {
+    return output;
+  } else if constexpr (HasEncodedForm<Value>) {
+    return write_fields(output, value.make_encoded_form(),
+                        std::make_index_sequence<boost::pfr::tuple_size_v<Value>>{});
+  } else {
+    return write_fields(output, value, std::make_index_sequence<boost::pfr::tuple_size_v<Value>>{});
+  }
+}
+}  // namespace codec_detail
+
+/// Appends the encoding of `value` to `output`.
+template <class Value>
+void append_encoded(std::string& output, const Value& value) {
+  using codec_detail::WritePosition;
+  const std::size_t max_size = codec_detail::write(codec_detail::SizeBound{}, value).byte_count;
+  // A small value is copied once more, so that `output` grows only by its real size.
+  std::array<char, 1024> buffer;
+  if (max_size <= buffer.size()) {
+    const char* end = codec_detail::write(WritePosition{buffer.data()}, value).next;
+    output.append(buffer.data(), static_cast<std::size_t>(end - buffer.data()));
+    return;
+  }
+  const std::size_t old_size = output.size();
+  output.resize_and_overwrite(old_size + max_size, [&](char* bytes, std::size_t /*size*/) {
+    return codec_detail::write(WritePosition{bytes + old_size}, value).next - bytes;
+  });
+}
+
+inline void append_varint(std::string& output, std::uint64_t value) {
+  if (value < 0x80U) return output.push_back(static_cast<char>(value));
+  append_encoded(output, value);
+}
+
+template <class Value>
+[[nodiscard]] std::string encode(const Value& value) {
+  std::string output;
+  append_encoded(output, value);
+  return output;
+}
+
+/// Reads consecutive values from untrusted bytes. A decoded std::string_view points into the input.
+class Decoder {
+ public:
+  explicit Decoder(std::string_view input) : input_(input) {}
+
+  [[nodiscard]] bool is_at_end() const { return input_.empty(); }
+  [[nodiscard]] std::string_view get_remainder() const { return input_; }
+
+  /// Overwrites `value`. Returns false if the input is malformed.
+  template <class Value>
+  [[nodiscard]] bool read(Value& value) {
+    using codec_detail::is_instance;
+    if constexpr (std::is_enum_v<Value>) {
+      return read_enum(value);
+    } else if constexpr (std::integral<Value>) {
+      return read_integer(value);
+    } else if constexpr (std::same_as<Value, std::string> || std::same_as<Value, std::string_view>) {
+      return read_converted<Length>([&](Length length) { value = take(length.byte_count); });
+    } else if constexpr (std::same_as<Value, SharedBytes>) {
+      return read_converted<std::string>([&](std::string bytes) { value = share_bytes(std::move(bytes)); });
+    } else if constexpr (is_instance<Value, std::chrono::duration>) {
+      return read_converted<typename Value::rep>([&](auto count) { value = Value{count}; });
+    } else if constexpr (is_instance<Value, std::chrono::time_point>) {
+      return read_converted<typename Value::duration>([&](auto duration) { value = Value{duration}; });
+    } else if constexpr (std::same_as<Value, Length>) {
+      return read(value.byte_count) && value.byte_count <= input_.size();
+    } else if constexpr (is_instance<Value, std::optional>) {
+      bool is_present = false;
+      value.reset();
+      return read(is_present) && (!is_present || read(value.emplace(typename Value::value_type{})));
+    } else if constexpr (is_instance<Value, std::vector>) {
+      return read_vector(value);
+    } else if constexpr (is_instance<Value, std::variant>) {
+      std::size_t index = 0;
+      return read(index) &&
+             read_alternative(value, index, std::make_index_sequence<std::variant_size_v<Value>>{});
+    } else if constexpr (std::is_empty_v<Value>) {
+      return true;
+    } else {
+      const bool is_valid = read_fields(value, std::make_index_sequence<boost::pfr::tuple_size_v<Value>>{});
+      if constexpr (codec_detail::HasEncodedForm<Value>) value.restore_from_encoded_form();
+      return is_valid;
+    }
+  }
+
+ private:
+  /// A count of bytes or elements that the remaining input can hold.
+  struct Length {
+    std::size_t byte_count = 0;
+  };
+
+  std::string_view take(std::size_t byte_count) {
+    const std::string_view bytes = input_.substr(0, byte_count);
+    input_.remove_prefix(byte_count);
+    return bytes;
+  }
+
+  template <class Value, std::size_t... Indexes>
+  bool read_fields(Value& value, std::index_sequence<Indexes...> /*indexes*/) {
+    return (read(boost::pfr::get<Indexes>(value)) && ...);
+  }
+
+  bool read_varint(std::uint64_t& value) {
+    if (!input_.empty() && static_cast<std::uint8_t>(input_.front()) < 0x80U) [[likely]] {
+      value = static_cast<std::uint8_t>(input_.front());
+      input_.remove_prefix(1);
+      return true;
+    }
+    return read_long_varint(value);
+  }
+
+  [[gnu::noinline]] bool read_long_varint(std::uint64_t& value) {
+    // Locals stay in registers; `value` and input_ could alias the input.
+    const std::string_view bytes = input_.substr(0, max_varint_bytes);
+    std::uint64_t number = 0;
+    for (std::size_t index = 0; index < bytes.size(); ++index) {
+      const auto byte = static_cast<std::uint8_t>(bytes[index]);
+      number |= std::uint64_t{byte & 0x7FU} << (7 * index);
+      if (byte >= 0x80U) continue;
+      input_.remove_prefix(index + 1);
+      value = number;
+      return true;
+    }
+    return false;
+  }
+
+  template <class Integer>
+  bool read_integer(Integer& value) {
+    std::uint64_t raw = 0;
+    if (!read_varint(raw)) return false;
+    if constexpr (std::signed_integral<Integer>) {
+      const auto number = static_cast<std::int64_t>((raw & 1U) != 0 ? ~(raw >> 1U) : raw >> 1U);
+      value = static_cast<Integer>(number);
+      return std::in_range<Integer>(number);
+    } else {
+      value = static_cast<Integer>(raw);
+      return raw <= std::numeric_limits<Integer>::max();
+    }
+  }
+
+  template <class Enum>
+  bool read_enum(Enum& value) {
+    std::underlying_type_t<Enum> raw{};
+    if (!read(raw)) return false;
+    value = static_cast<Enum>(raw);
+    if constexpr (requires { Enum::last; }) return value <= Enum::last;
+    return true;
+  }
+
+  template <class Raw, class Consumer>
+  bool read_converted(Consumer consume) {
+    Raw raw{};
+    if (!read(raw)) return false;
+    consume(std::move(raw));
+    return true;
+  }
+
+  template <class Element>
+  bool read_vector(std::vector<Element>& elements) {
+    // A larger reservation would let a short input allocate much memory.
+    constexpr std::size_t max_reserved_count = 16384;
+    Length length;
+    if (!read(length)) return false;
+    elements.clear();
+    elements.reserve(std::min(length.byte_count, max_reserved_count));
+    for (std::size_t index = 0; index < length.byte_count; ++index) {
+      if (!read(elements.emplace_back())) return false;
+    }
+    return true;
+  }
+
+  template <class Variant, std::size_t... Indexes>
+  bool read_alternative(Variant& value, std::size_t index, std::index_sequence<Indexes...> /*indexes*/) {
+    return ((index == Indexes && read(value.template emplace<Indexes>())) || ...);
+  }
+
+  std::string_view input_;
+};
+
+/// Decodes `input`, which must hold exactly one value.
+template <class Value>
+[[nodiscard]] std::optional<Value> decode(std::string_view input) {
+  Decoder decoder{input};
+  std::optional<Value> value{Value{}};
+  if (!decoder.read(*value) || !decoder.is_at_end()) value.reset();
+  return value;
+}
+
+}  // namespace fieldlock

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <filesystem>
+#include <string>
+#include <string_view>
+
+#include "common/net/or_error.h"
+
+namespace fieldlock {
+
+inline constexpr mode_t private_file_mode = 0600;
+inline constexpr mode_t public_file_mode = 0644;
+
+/// Reads a whole file of at most 16 MiB.
+[[nodiscard]] OrError<std::string> read_file(const std::filesystem::path& path);
+
+/// Durably and atomically replaces `path`. The contents never have a wider mode than `mode`.
+[[nodiscard]] OrError<> replace_file(const std::filesystem::path& path, std::string_view contents,
+                                     mode_t mode);
+
+/// Durably moves the file `source` to `destination`, unless that exists. A crash may leave `destination`
+/// empty.
+[[nodiscard]] OrError<> publish_file(const std::filesystem::path& source,
+                                     const std::filesystem::path& destination);
+
+/// Creates `directory` and its missing ancestors, durably.
+[[nodiscard]] OrError<> create_directory_tree(const std::filesystem::path& directory);
+
+/// Makes the existence of `path` durable.
+[[nodiscard]] OrError<> sync_parent_directory(const std::filesystem::path& path);
+
+/// Returns false also if `path` cannot be examined.
+[[nodiscard]] bool is_present(const std::filesystem::path& path);
+
+/// Returns "cannot ACTION PATH: REASON", with the reason of errno.
+[[nodiscard]] std::unexpected<std::string> make_file_failure(std::string_view action,
+                                                             const std::filesystem::path& path);
+
+}  // namespace fieldlock

@@ -1,0 +1,143 @@
+#include "common/config/server_config.h"
+
+#include <xxhash.h>
+
+#include "common/config/config_reader.h"
+#include "common/config/files.h"
+
+namespace fieldlock {
+namespace {
+
+constexpr auto file_layout = R"(# Fieldlock server configuration. Keep it private: it holds the server's key.
+
+server_id = {}
+# A relative path starts at the directory of this file.
+data_directory = {}
+client_listen_address = "{}"
+peer_listen_address = "{}"
+# HTTP without authentication: /metrics, /livez and /readyz. Without this key, nothing listens.
+{}
+# An operation is logged when it has waited this long.
+slow_operation_ms = {}
+# Memory for the store's blocks and filters, for the rows of the shards that the server leads, and for the log
+# entries of one checkpoint. Smaller values cost CPU time.
+cache_mib = {}
+row_cache_mib = {}
+checkpoint_mib = {}
+# Event loops and the journal get real-time priority on cores of their own, if the host has enough.
+realtime_threads = {}
+
+# The peer address of each server, in order of server id. Servers that are added later need no entry.
+peer_addresses = {}
+
+# The cluster as it was created. These values must be equal on all servers.
+[cluster]
+id = {}
+server_count = {}
+shard_count = {}
+failure_tolerance = {}
+lease_ms = {}
+name_hash_seed = "{:016x}"
+{}
+{})";
+
+ClusterMap read_cluster_map(ConfigReader& reader, std::uint32_t address_count) {
+  ClusterMap map{.server_count = reader.read_integer("cluster.server_count", 1, address_count, address_count),
+                 .shard_count = reader.read_integer("cluster.shard_count", 1, max_shard_count),
+                 .failure_tolerance = reader.read_integer("cluster.failure_tolerance", 0, max_server_count),
+                 .lease_duration = reader.read_integer("cluster.lease_ms", min_lease_ms, max_lease_ms) * 1ms,
+                 .name_hash_seed = reader.read_hexadecimal("cluster.name_hash_seed")};
+  if (!reader.has_key("cluster.racks")) return map;
+  const std::vector<std::string> racks = reader.read_strings("cluster.racks");
+  if (racks.size() == map.server_count) {
+    map.set_membership(make_initial_membership(racks, map.failure_tolerance));
+  } else {
+    reader.reject_value("cluster.racks", "must have cluster.server_count elements");
+  }
+  return map;
+}
+
+std::string format_racks_line(const ClusterMap& map) {
+  std::vector<std::string> racks;
+  for (const ServerRecord& record : map.membership.servers) racks.push_back(format_toml_string(record.rack));
+  return racks.empty() ? "" : fmt::format("racks = [{}]\n", fmt::join(racks, ", "));
+}
+
+std::string format_metrics_line(const std::optional<Address>& address) {
+  return address ? fmt::format("metrics_listen_address = {:?}", format_address(*address)) : "";
+}
+
+}  // namespace
+
+OrError<ServerConfig> read_server_config(const std::filesystem::path& path) {
+  constexpr std::uint32_t max_cache_mib = 1U << 24U;
+  ConfigReader reader{path};
+  if (reader.has_key("servers") && !reader.has_key("server_id"))
+    return make_failure("{} configures a client; expected a server.toml", path.string());
+  ServerConfig config;
+  config.peer_addresses = reader.read_addresses("peer_addresses");
+  const auto server_count = static_cast<std::uint32_t>(config.peer_addresses.size());
+  config.server = static_cast<ServerId>(reader.read_integer("server_id", 0, server_count - 1));
+  config.data_directory = reader.read_string("data_directory");
+  config.client_listen_address = reader.read_address("client_listen_address");
+  config.peer_listen_address = reader.read_address("peer_listen_address");
+  if (reader.has_key("metrics_listen_address"))
+    config.metrics_listen_address = reader.read_address("metrics_listen_address");
+  config.slow_operation_ms = reader.read_integer("slow_operation_ms", 1, 3'600'000, config.slow_operation_ms);
+  config.cache_mib = reader.read_integer("cache_mib", 8, max_cache_mib, config.cache_mib);
+  config.row_cache_mib = reader.read_integer("row_cache_mib", 8, max_cache_mib, config.row_cache_mib);
+  config.checkpoint_mib = reader.read_integer("checkpoint_mib", 4, 1024, config.checkpoint_mib);
+  config.uses_realtime_threads = reader.read_boolean("realtime_threads", config.uses_realtime_threads);
+  config.cluster_id = reader.read_string("cluster.id");
+  config.cluster_map = read_cluster_map(reader, server_count);
+  config.credentials = reader.read_credentials();
+  if (auto finished = reader.finish_reading(); !finished) return std::unexpected(finished.error());
+  if (auto valid = validate_cluster_map(config.cluster_map); !valid) {
+    return make_failure("{}: {}", path.string(), valid.error());
+  }
+  return config;
+}
+
+OrError<> write_server_config(const std::filesystem::path& path, const ServerConfig& config) {
+  const ClusterMap& map = config.cluster_map;
+  const std::string text =
+      fmt::format(file_layout, std::to_underlying(config.server), format_toml_string(config.data_directory),
+                  format_address(config.client_listen_address), format_address(config.peer_listen_address),
+                  format_metrics_line(config.metrics_listen_address), config.slow_operation_ms,
+                  config.cache_mib, config.row_cache_mib, config.checkpoint_mib, config.uses_realtime_threads,
+                  format_toml_addresses(config.peer_addresses), format_toml_string(config.cluster_id),
+                  map.server_count, map.shard_count, map.failure_tolerance, map.lease_duration / 1ms,
+                  map.name_hash_seed, format_racks_line(map), format_toml_credentials(config.credentials));
+  return replace_file(path, text, private_file_mode);
+}
+
+std::string describe_cluster(const ServerConfig& config) {
+  const ClusterMap& map = config.cluster_map;
+  const std::string racks = format_racks_line(map);
+  return fmt::format(
+      "cluster {:?} ({} servers, {} shards, failure_tolerance {}, name_hash_seed {:016x}{})",
+      config.cluster_id, map.server_count, map.shard_count, map.failure_tolerance, map.name_hash_seed,
+      racks.empty() ? "" : fmt::format(", rack hash {:016x}", XXH3_64bits(racks.data(), racks.size())));
+}
+
+OrError<> validate_cluster_map(const ClusterMap& cluster_map) {
+  const std::uint32_t server_count = cluster_map.server_count;
+  if (server_count < 1 || server_count > max_server_count) {
+    return make_failure("the server count is {}; it must be from 1 to {}", server_count, max_server_count);
+  }
+  if (cluster_map.shard_count < server_count || cluster_map.shard_count > max_shard_count) {
+    return make_failure("shard_count is {}; it must be from the server count, {}, to {}",
+                        cluster_map.shard_count, server_count, max_shard_count);
+  }
+  if (cluster_map.failure_tolerance > get_max_failure_tolerance(server_count)) {
+    return make_failure("failure_tolerance is {}; {} servers allow at most {}", cluster_map.failure_tolerance,
+                        server_count, get_max_failure_tolerance(server_count));
+  }
+  if (const auto lease_ms = cluster_map.lease_duration / 1ms;
+      lease_ms < min_lease_ms || lease_ms > max_lease_ms) {
+    return make_failure("lease_ms is {}; it must be from {} to {}", lease_ms, min_lease_ms, max_lease_ms);
+  }
+  return {};
+}
+
+}  // namespace fieldlock

@@ -1,0 +1,1 @@
+add_component(protocol fieldlock_json)

@@ -1,0 +1,198 @@
+#pragma once
+
+// Messages between the library and a session server. A frame is a sequence of encoded ClientMessage or
+// ServerMessage values. A connection is reliable and ordered; its lease and grants are not carried to
+// another.
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "common/base/clock.h"
+#include "common/protocol/grant_key.h"
+#include "common/protocol/inspection_calls.h"
+#include "common/protocol/membership.h"
+#include "common/protocol/mutation.h"
+#include "common/protocol/reads.h"
+
+namespace fieldlock {
+
+/// The first message of a connection.
+struct Hello {
+  std::uint32_t version = 0;
+  ClientId client{};
+  ClientProcess process;
+};
+
+/// Reads an inode, or looks a name up (which needs search permission) and reads its inode.
+struct ReadCall {
+  Credentials credentials;
+  Target target;
+  Selection selection;
+  bool with_directory_ownership =
+      false;  ///< For a name: the client has no grant on its directory's ownership.
+};
+struct ReadResult {
+  /// Status::stale: target.inode does not exist. Status::not_found: the name is absent.
+  Status status = Status::ok;
+  std::optional<InodeValue> directory;  ///< The ownership group, if requested.
+  bool is_name_granted = false;         ///< Covers the binding to value's inode and type, or the absence.
+  std::optional<InodeValue> value;      ///< Present with Status::ok.
+};
+
+/// Needs read permission, and search permission too if `groups` is not empty. Returns `limit` entries unless
+/// the directory ends. Answered with ListPage.
+struct ListCall {
+  Credentials credentials;
+  InodeId directory{};
+  ListCursor cursor{ListPosition{}};
+  std::uint32_t limit = 0;
+  Groups groups = Groups::none;
+};
+
+/// Answered with TotalsResult.
+struct TotalsCall {
+  InodeId directory{};
+};
+
+struct LocateCall {
+  InodeId inode{};
+};
+struct LocateResult {
+  Status status = Status::ok;
+  ServerId server{};
+  std::vector<ServerId> fragment_servers;
+};
+
+struct StatusCall {};
+struct CounterValue {
+  std::string name;
+  std::uint64_t value = 0;
+};
+struct StatusResult {
+  bool is_up = false;  ///< Confirmed in all its shards.
+  std::uint32_t lease_ms = 0;
+  std::uint32_t failure_tolerance = 0;
+  std::uint32_t shard_count = 0;
+  std::uint32_t led_shard_count = 0;
+  std::uint32_t preferred_shard_count = 0;
+  std::vector<ServerId> awaited_servers;
+  std::vector<CounterValue> counters;
+  Membership membership;  ///< As in ClusterMap: version 0 may have no servers.
+  std::string build_version;
+};
+
+/// Answered with StatusResult.
+struct DeclareLostCall {
+  std::vector<ServerId> servers;
+};
+
+/// Answered at once with StatusResult. Only the leader of the membership group acts on it.
+struct ChangeMembershipCall {
+  MembershipChange change;
+};
+
+/// Carries an encoded MaintenanceRequest.
+struct MaintenanceCall {
+  std::string request;
+};
+struct MaintenanceResult {
+  Status status = Status::ok;
+  std::string body;  ///< With Status::ok, the request's encoded Result; else a message.
+};
+
+using CallBody = std::variant<ReadCall, Mutation, ListCall, TotalsCall, LocateCall, StatusCall,
+                              DeclareLostCall, ChangeMembershipCall, InspectCall, MaintenanceCall>;
+using ResultBody = std::variant<ReadResult, MutationResult, ListPage, TotalsResult, LocateResult,
+                                StatusResult, InspectResult, MaintenanceResult>;
+
+/// The server answers once, unless `timeout` passes first; it then stops working on the call, silently.
+struct Call {
+  std::uint64_t call_id = 0;
+  std::uint32_t timeout_ms = 0;
+  CallBody body;
+  bool is_flooding =
+      false;  ///< During an overload, the user starts calls much faster than they are answered.
+};
+
+/// Requests a LeaseUpdate. The library adds it to other traffic, and also uses it to detect a silent server.
+struct RenewLease {
+  TimePoint sent_time;  ///< On the client's clock.
+};
+
+/// The client has dropped the keys of every Revoke up to `revoke_sequence`.
+struct RevokeAcknowledgement {
+  std::uint64_t revoke_sequence = 0;
+};
+
+/// The client has dropped all grants and closes the connection.
+struct Goodbye {};
+
+using ClientMessage = std::variant<Hello, Call, RenewLease, RevokeAcknowledgement, Goodbye>;
+
+struct Welcome {
+  std::uint64_t name_hash_seed = 0;
+  Duration lease_duration{};
+  std::uint32_t request_epoch = 0;
+};
+
+enum class RejectionCause : std::uint8_t {
+  bad_message,
+  version,
+  revoked_certificate,
+  last = revoked_certificate
+};
+
+/// The server closes the connection after this message. Its encoding, like Hello's first field, is the same
+/// in every protocol version.
+struct Rejection {
+  std::string reason;
+  RejectionCause cause = RejectionCause::bad_message;
+};
+
+struct CallResult {
+  std::uint64_t call_id = 0;
+  ResultBody body;
+};
+
+/// Replaces the client's lease, even with a shorter one: grants are valid until sent_time +
+/// subtract_drift(duration). If the old lease has lapsed or `lease_epoch` changed, the client first drops all
+/// grants. A grant that arrives without a valid lease is ignored.
+struct LeaseUpdate {
+  TimePoint sent_time;  ///< From the latest RenewLease.
+  Duration duration{};
+  std::uint64_t lease_epoch = 0;
+  std::uint32_t request_epoch = 0;
+  /// False if the server hears from no majority, or cannot reach a leader that this session's calls may wait
+  /// for. The client then tries another server.
+  bool is_connected = true;
+};
+
+/// The client drops `keys` and acknowledges at once, also for keys that it does not hold.
+struct Revoke {
+  std::uint64_t revoke_sequence = 0;
+  std::vector<GrantKey> keys;
+};
+
+/// Precedes a LeaseUpdate if servers were added that this connection has not announced.
+struct ServerAddresses {
+  std::vector<std::string> client_addresses;  ///< Indexed by ServerId; empty for the initial servers.
+};
+
+/// Many calls of `uid` in this session await admission. The client paces that user's calls. It is repeated
+/// while the overload lasts.
+struct OverloadNotice {
+  std::uint32_t uid = 0;
+};
+
+/// Advises the client to move its session to `server`, which is less busy. The connection stays usable.
+struct Redirect {
+  ServerId server{};
+};
+
+using ServerMessage = std::variant<Welcome, Rejection, CallResult, LeaseUpdate, Revoke, ServerAddresses,
+                                   OverloadNotice, Redirect>;
+
+}  // namespace fieldlock

@@ -1,0 +1,81 @@
+#pragma once
+
+// Messages between an authority and the servers that hold replicas. Between two servers, messages may be
+// lost, but are never duplicated or reordered, across all channels. A holder is a (server, incarnation).
+
+#include <cstdint>
+#include <optional>
+#include <variant>
+#include <vector>
+
+#include "common/base/clock.h"
+#include "common/base/ids.h"
+#include "common/protocol/grant_key.h"
+
+namespace fieldlock {
+
+/// A holder's lease on all its replicas of one shard, valid until sent_time + subtract_drift(duration).
+/// The holder ignores a lease of an older term, with the grants that accompany it. Before it adopts a lease,
+/// it drops the shard's replicas if the previous lease has lapsed, or if (term, epoch) changed, unless the
+/// term changed and `keeps_reasserted` is set.
+struct ReplicaLease {
+  Term term{};
+  std::uint64_t epoch = 0;
+  bool keeps_reasserted = false;
+  TimePoint sent_time;  ///< Echoed from the request; on the holder's clock.
+  Duration duration{};
+};
+
+/// Authority to each server that may hold grants, from its election until that server has reasserted. In a
+/// small cluster the other servers get one too, which spares them the search for the leader.
+struct Announcement {};
+
+/// Holder to authority, in answer to each Announcement. From now on the holder rejects leases and grants of
+/// older terms. Answered with ReplicaLease if `keys` is not empty.
+struct Reassertion {
+  TimePoint sent_time;
+  /// Replicas of the shard, and every key of the shard that a client may still hold.
+  std::vector<GrantKey> keys;
+  /// How much longer the clients of an earlier incarnation of this server may hold grants.
+  Duration earlier_incarnation_lease{};
+};
+
+/// Holder to authority, several times per lease while it has replicas. Answered with ReplicaLease.
+struct ReplicaRenewal {
+  TimePoint sent_time;
+};
+
+/// Authority to holder; repeated with the same id until completed. The holder revokes `key` from its clients
+/// and grants it no more. It acknowledges receipt at once, and completion when no client can use the key; one
+/// acknowledgement may do both. It does so for unknown keys too.
+struct Recall {
+  std::uint64_t recall_id = 0;
+  GrantKey key;
+  /// Keep the replica, for reads and permission checks on this server, until a Recall without this flag.
+  bool retains_replica = false;
+  /// Replace the replica by a lower bound: its value with only these of the access bits.
+  KeptPermissions kept_permissions;
+};
+
+struct RecallAcknowledgement {
+  std::uint64_t recall_id = 0;
+  bool is_complete = false;
+};
+
+/// Authority to holder.
+struct HolderMessage {
+  ShardId shard{};
+  Term term{};
+  /// The addressee, which ignores a message for another incarnation. Zero in an Announcement.
+  Incarnation incarnation{};
+  std::variant<Announcement, ReplicaLease, Recall> body;
+};
+
+/// Holder to authority. An authority of another term ignores it.
+struct IssuerMessage {
+  ShardId shard{};
+  Term term{};
+  std::variant<Reassertion, ReplicaRenewal, RecallAcknowledgement> body;
+};
+
+}  // namespace fieldlock

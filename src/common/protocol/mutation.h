@@ -1,0 +1,136 @@
+#pragma once
+
+// Mutations as the library sends them: paths are already resolved to inodes and (directory, name) pairs.
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "common/base/ids.h"
+#include "fieldlock/status.h"
+#include "fieldlock/types.h"
+
+namespace fieldlock {
+
+/// The name `name` in the directory `inode`, or `inode` itself if `name` is empty.
+struct Target {
+  InodeId inode{};
+  std::string name;
+  bool operator==(const Target&) const = default;
+};
+
+// The target of these operations is a name.
+
+struct CreateOperation {
+  std::uint16_t mode = 0;
+};
+struct MkdirOperation {
+  std::uint16_t mode = 0;
+  std::uint32_t fragment_count = 0;
+  std::uint32_t server_count = 0;
+};
+struct SymlinkOperation {
+  std::string link_target;
+};
+/// The target is the new name.
+struct LinkOperation {
+  InodeId inode{};
+};
+struct UnlinkOperation {};
+struct RmdirOperation {};
+/// The target is the old name.
+struct RenameOperation {
+  Target destination;
+  bool no_replace = false;
+  bool must_be_directory = false;  ///< One of the paths ended with a slash.
+};
+
+// The target of these operations is an inode or a name. A name saves the lookup when it is bound to a
+// non-symlink on the same shard; otherwise the reply is MutationOutcome::redirected.
+
+struct ChmodOperation {
+  std::uint16_t mode = 0;
+};
+struct ChownOperation {
+  std::optional<std::uint32_t> uid;
+  std::optional<std::uint32_t> gid;
+};
+/// The files for which is_open_for_writing replaces the permission check: those whose owner the sender may
+/// be.
+enum class OpenFileScope : std::uint8_t { all_files, non_root_files, own_files, last = own_files };
+struct SetSizeOperation {
+  std::uint64_t size = 0;
+  bool is_open_for_writing = false;
+  OpenFileScope open_file_scope = OpenFileScope::all_files;  ///< Set by the session server.
+  bool is_written = false;
+};
+struct SetTimesOperation {
+  TimeUpdate atime;
+  TimeUpdate mtime;
+};
+struct SetXattrOperation {
+  Xattr xattr;
+  XattrCondition condition = XattrCondition::any;
+};
+struct RemoveXattrOperation {
+  std::string name;
+};
+/// Replaces the client's hold on `groups`. Groups that the type lacks are ignored.
+struct LockOperation {
+  Groups groups = Groups::none;
+  bool is_exclusive = true;
+};
+/// Succeeds also where the client holds nothing.
+struct UnlockOperation {
+  Groups groups = Groups::none;
+};
+
+using Operation =
+    std::variant<CreateOperation, MkdirOperation, SymlinkOperation, LinkOperation, UnlinkOperation,
+                 RmdirOperation, RenameOperation, ChmodOperation, ChownOperation, SetSizeOperation,
+                 SetTimesOperation, SetXattrOperation, RemoveXattrOperation, LockOperation, UnlockOperation>;
+
+/// An explicit lock that the client believes it holds. A write to one of `groups` fails with lock_lost unless
+/// the lock is still held under `token`.
+struct Fence {
+  InodeId inode{};
+  Groups groups = Groups::none;
+  FencingToken token{};
+};
+
+/// The shard that owns `target` decides the mutation.
+struct Mutation {
+  ClientId client{};
+  std::uint64_t sequence = 0;        ///< Starts at 1.
+  std::uint64_t sequence_floor = 0;  ///< The client needs no result below this sequence any more.
+  std::uint32_t epoch = 0;           ///< The server's request epoch at the first send; resends keep it.
+  bool is_resent = false;            ///< An earlier copy may have reached an authority.
+  Credentials credentials;
+  std::vector<Fence> fences;  ///< All of the session's explicit locks.
+  Target target;
+  Operation operation;
+};
+
+enum class MutationOutcome : std::uint8_t {
+  /// `status` is the final answer. Status::stale: an addressed inode or directory no longer exists.
+  decided,
+  /// Nothing happened and nothing will. The name is bound to `inode`; address that under a new sequence.
+  redirected,
+  /// This copy did nothing, because of overload. It says nothing about other copies.
+  refused,
+  /// This copy did nothing. The shard no longer keeps results of this epoch or sequence.
+  expired,
+  last = expired,
+};
+
+struct MutationResult {
+  MutationOutcome outcome = MutationOutcome::decided;
+  Status status = Status::ok;
+  InodeId inode{};  ///< The inode that was created, locked, unlocked or redirected to.
+  FileType type = FileType::file;
+  FencingToken token{};  ///< Of a LockOperation.
+};
+
+}  // namespace fieldlock

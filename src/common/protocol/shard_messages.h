@@ -1,0 +1,54 @@
+#pragma once
+
+// Requests to an authority, and their replies.
+
+#include <cstdint>
+#include <variant>
+
+#include "common/protocol/mutation.h"
+#include "common/protocol/shard_reads.h"
+#include "common/protocol/totals.h"
+#include "common/protocol/transaction_messages.h"
+
+namespace fieldlock {
+
+struct ShardMutation {
+  using Result = MutationResult;
+  Mutation mutation;
+};
+
+// Every request is idempotent and has a member type Result.
+using ShardRequestBody =
+    std::variant<ShardRead, ShardMutation, ShardList, ShardTotals, ShardLayout, RecallRequest, AcquireRequest,
+                 PrepareRequest, FinishRequest, DecisionRequest, MergeRequest, ContributionReport,
+                 TotalsReport, ContributionRead, ShardAttributes>;
+
+/// The server does not serve the shard in the request's term.
+struct NotLeader {
+  std::optional<ServerId> leader;  ///< The leader that it knows of, possibly itself.
+  Term term{};                     ///< That leader's term.
+  bool may_have_executed = false;  ///< The server lost leadership while it handled the request.
+};
+
+/// The shard does not own the name's hash. The directory's home shard never says so for a removed directory.
+struct WrongShard {};
+
+using ShardReplyBody = std::variant<NotLeader, WrongShard, ShardReadResult, MutationResult, ListPage,
+                                    TotalsResult, ShardLayoutResult, Completion, Facts, PrepareResult,
+                                    Decision, ReportOutcome, Contribution, ShardAttributesResult>;
+
+/// Only the authority of exactly `term` executes it, so a delayed copy cannot reach a later authority.
+struct ShardRequest {
+  std::uint64_t request_id = 0;
+  ShardId shard{};
+  Term term{};
+  ShardRequestBody body;
+};
+
+struct ShardReply {
+  std::uint64_t request_id = 0;
+  Incarnation incarnation{};  ///< Of the requester, which ignores a reply to an earlier incarnation.
+  ShardReplyBody body;
+};
+
+}  // namespace fieldlock

@@ -1,0 +1,72 @@
+#pragma once
+
+// Reads that an authority answers. They check no permissions; the session server does. Status::stale means
+// that the addressed inode does not exist.
+
+#include <cstdint>
+#include <optional>
+#include <string>
+
+#include "common/protocol/grant_messages.h"
+#include "common/protocol/layout.h"
+#include "common/protocol/reads.h"
+
+namespace fieldlock {
+
+struct ShardReadResult {
+  Status status = Status::ok;      ///< Status::not_found: the name is absent.
+  std::optional<Binding> binding;  ///< Of a name that is present.
+  bool is_name_granted = false;
+  /// For a name, present only if its inode is on the same shard and the selection needs no gather.
+  std::optional<InodeValue> value;
+  /// Granted groups that the holder must not grant to clients, because a recall is in progress. A later grant
+  /// without this restriction lifts it.
+  Groups retained_only = Groups::none;
+  /// Present with any grant. The holder must record the grants before it handles the next message.
+  std::optional<ReplicaLease> lease;
+};
+
+/// Reads an inode, or a name and its inode. Groups::dirstat waits for a gather that starts after the read.
+struct ShardRead {
+  using Result = ShardReadResult;
+  InodeId inode{};
+  std::string name;
+  Selection selection;
+  /// Set to request grants: the holder's time before the send.
+  std::optional<TimePoint> sent_time;
+};
+
+/// Lists the rest of the fragment that contains position.name_hash, up to position.end_hash and without
+/// attributes. A page may be short or empty, and has at most one next position.
+struct ShardList {
+  using Result = ListPage;
+  InodeId directory{};
+  ListPosition position;
+  std::uint32_t limit = 0;
+};
+
+struct ShardAttributesResult {
+  std::vector<std::optional<Attributes>> attributes;  ///< For each inode; absent if it does not exist.
+};
+/// Reads simple groups of many inodes of one shard, past every cache.
+struct ShardAttributes {
+  using Result = ShardAttributesResult;
+  std::vector<InodeId> inodes;
+  Groups groups = Groups::none;
+};
+
+struct ShardTotals {
+  using Result = TotalsResult;
+  InodeId directory{};
+};
+
+struct ShardLayoutResult {
+  Status status = Status::ok;  ///< Status::not_directory for other types.
+  Layout layout;
+};
+struct ShardLayout {
+  using Result = ShardLayoutResult;
+  InodeId directory{};
+};
+
+}  // namespace fieldlock

@@ -1,0 +1,27 @@
+#pragma once
+
+// Checks of arguments that need no stored state. The library and the servers both apply them.
+
+#include <string_view>
+
+#include "common/protocol/mutation.h"
+#include "common/protocol/reads.h"
+#include "fieldlock/status.h"
+
+namespace fieldlock {
+
+/// Accepts one path component: 1 to max_name_bytes bytes without '/' or NUL, and neither "." nor "..".
+[[nodiscard]] Status validate_name(std::string_view name);
+
+/// Checks the length and the characters of an xattr name, but not its namespace.
+[[nodiscard]] Status validate_xattr_name(std::string_view name);
+
+/// Checks the arguments that Linux checks before it resolves a path.
+[[nodiscard]] Status validate_operation(const Operation& operation);
+
+[[nodiscard]] Status validate_mutation(const Mutation& mutation);
+
+/// Accepts 1 to max_list_range_count ascending ranges that do not overlap.
+[[nodiscard]] bool is_valid_cursor(const ListCursor& cursor);
+
+}  // namespace fieldlock

@@ -1,1 +1,0 @@
-add_component(lock fieldlock_mesh)

@@ -1,1 +1,0 @@
-add_component(namespace fieldlock_state fieldlock_lock)

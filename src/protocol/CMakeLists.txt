@@ -1,1 +1,0 @@
-add_component(protocol fieldlock_base)

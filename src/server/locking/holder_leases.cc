@@ -1,0 +1,162 @@
+#include "server/locking/holder_leases.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace fieldlock {
+namespace {
+
+constexpr Duration announcement_period = 50ms;
+constexpr Duration check_period = 25ms;
+constexpr Duration recall_resend_period = 50ms;
+
+}  // namespace
+
+HolderLeases::HolderLeases(ServerContext context, ShardId shard, ShardLog& log, Listener& listener)
+    : context_(context),
+      shard_(shard),
+      log_(log),
+      listener_(listener),
+      inherited_lease_end_(log.get_predecessor_contact_bound() +
+                           add_drift(context.cluster_map.lease_duration)) {}
+
+void HolderLeases::start_recovery(const std::vector<ServerId>& registered_servers) {
+  silent_servers_.insert(registered_servers.begin(), registered_servers.end());
+  continue_recovery();
+  if (context_.cluster_map.is_large()) return;
+  for (const ServerId server : context_.cluster_map.get_members()) {
+    if (!silent_servers_.contains(server)) send({server, {}}, Announcement{});
+  }
+}
+
+void HolderLeases::continue_recovery() {
+  const TimePoint time = context_.scheduler.get_time();
+  if (time < inherited_lease_end_ && (!silent_servers_.empty() || time < earlier_incarnation_end_)) {
+    for (const ServerId server : silent_servers_) send({server, {}}, Announcement{});
+    recovery_timer_ = {context_.scheduler, std::min(time + announcement_period, inherited_lease_end_),
+                       [this] { continue_recovery(); }};
+    return;
+  }
+  context_.counters.record(silent_servers_.empty() ? "recall.recovered_by_reassertion"
+                                                   : "recall.recovered_by_expiry");
+  silent_servers_.clear();
+  is_recovering_ = false;
+  recovery_timer_.cancel();
+  recovery_waiters_.notify_all();
+}
+
+Task<> HolderLeases::wait_for_recovery() {
+  if (is_recovering_) co_await recovery_waiters_.wait(context_.scheduler);
+}
+
+bool HolderLeases::may_have_lease(ServerId server) const {
+  const auto position = holder_ids_.lower_bound({server, {}});
+  return is_recovering_ || (position != holder_ids_.end() && position->first.server == server);
+}
+
+HolderLeases::Holder& HolderLeases::add_holder(Peer peer) {
+  const HolderId id{++holder_count_};
+  holder_ids_[peer] = id;
+  schedule_check();
+  return holders_[id] = Holder{.peer = peer};
+}
+
+std::optional<ReplicaLease> HolderLeases::renew(Peer peer, TimePoint sent_time) {
+  if (silent_servers_.contains(peer.server) || !log_.has_read_lease()) return std::nullopt;
+  if (!context_.cluster_map.may_renew_replica_lease(peer.server)) return std::nullopt;
+  const auto known = holder_ids_.find(peer);
+  Holder& holder = known != holder_ids_.end() ? holders_.at(known->second) : add_holder(peer);
+  TimePoint expiry = log_.get_quorum_contact_time() + context_.cluster_map.lease_duration;
+  if (!holder.expiry_limits.empty()) expiry = std::min(expiry, holder.expiry_limits.begin()->second);
+  const Duration duration = expiry - context_.scheduler.get_time();
+  if (duration <= Duration{}) return std::nullopt;
+  holder.expiry = std::max(holder.expiry, expiry);
+  return ReplicaLease{log_.get_term(), std::to_underlying(holder_ids_.at(peer)), holder.keeps_reasserted,
+                      sent_time, duration};
+}
+
+void HolderLeases::send_recall(HolderId holder_id, const GrantKey& key, bool retains_replica,
+                               KeptPermissions kept_permissions) {
+  Holder& holder = holders_.at(holder_id);
+  const Recall recall{++recall_count_, key, retains_replica, kept_permissions};
+  holder.recalls.emplace(recall.recall_id, OutstandingRecall{recall, context_.scheduler.get_time()});
+  holder.expiry_limits.emplace(recall.recall_id, holder.expiry);
+  send(holder.peer, recall);
+}
+
+void HolderLeases::receive(Peer sender, const IssuerMessage& message) {
+  if (message.term == log_.get_term())
+    std::visit([&](const auto& body) { handle(sender, body); }, message.body);
+}
+
+void HolderLeases::handle(Peer sender, const Reassertion& reassertion) {
+  if (silent_servers_.erase(sender.server) != 0) {
+    earlier_incarnation_end_ =
+        std::max(earlier_incarnation_end_,
+                 context_.scheduler.get_time() + add_drift(reassertion.earlier_incarnation_lease));
+    if (!reassertion.keys.empty()) {
+      context_.counters.record("recall.reasserted");
+      Holder& holder = add_holder(sender);
+      holder.keeps_reasserted = true;
+      holder.expiry = inherited_lease_end_;
+      for (const GrantKey& key : reassertion.keys) listener_.on_reasserted(holder_ids_.at(sender), key);
+    }
+    if (silent_servers_.empty()) continue_recovery();
+  }
+  if (reassertion.keys.empty()) return;
+  if (const std::optional<ReplicaLease> lease = renew(sender, reassertion.sent_time)) send(sender, *lease);
+}
+
+void HolderLeases::handle(Peer sender, const ReplicaRenewal& renewal) {
+  if (const std::optional<ReplicaLease> lease = renew(sender, renewal.sent_time))
+    send(sender, *lease, context_.cluster_map.get_renewal_deferral());
+}
+
+void HolderLeases::handle(Peer sender, const RecallAcknowledgement& acknowledgement) {
+  const auto id = holder_ids_.find(sender);
+  if (id == holder_ids_.end()) return;
+  Holder& holder = holders_.at(id->second);
+  holder.expiry_limits.erase(acknowledgement.recall_id);
+  if (!acknowledgement.is_complete) return;
+  if (const auto node = holder.recalls.extract(acknowledgement.recall_id)) {
+    listener_.on_recall_ended(id->second, node.mapped().recall);
+  }
+}
+
+void HolderLeases::send(Peer peer, decltype(HolderMessage::body) body, Duration max_delay) {
+  context_.mesh.send_within(max_delay, peer.server, Channel::holder,
+                            HolderMessage{shard_, log_.get_term(), peer.incarnation, body});
+}
+
+void HolderLeases::check_holders() {
+  const TimePoint time = context_.scheduler.get_time();
+  for (auto position = holders_.begin(); position != holders_.end();) {
+    if (time <= position->second.expiry) {
+      Holder& holder = position++->second;
+      for (auto& [id, outstanding] : holder.recalls) {
+        if (time - outstanding.send_time < recall_resend_period + context_.mesh.get_reply_allowance())
+          continue;
+        outstanding.send_time = time;
+        send(holder.peer, outstanding.recall);
+      }
+      continue;
+    }
+    const auto expired = holders_.extract(position++);
+    holder_ids_.erase(expired.mapped().peer);
+    for (const auto& [id, outstanding] : expired.mapped().recalls) {
+      context_.counters.record("recall.holder_expired");
+      listener_.on_recall_ended(expired.key(), outstanding.recall);
+    }
+  }
+  if (!holders_.empty()) schedule_check();
+}
+
+void HolderLeases::schedule_check() {
+  if (check_timer_.is_pending()) return;
+  // Aligned, so that one wake-up serves all shards of the server.
+  const TimePoint time = context_.scheduler.get_time();
+  check_timer_ = {context_.scheduler, check_period - time.time_since_epoch() % check_period,
+                  [this] { check_holders(); }};
+}
+
+}  // namespace fieldlock

@@ -1,0 +1,152 @@
+#include "server/locking/lock_table.h"
+
+#include <algorithm>
+
+#include "common/base/check.h"
+
+namespace fieldlock {
+
+const LockTable::Lock* LockTable::find_lock(const LockKey& key) const {
+  if (locks_.empty()) return nullptr;
+  const auto position = locks_.find(key);
+  return position == locks_.end() ? nullptr : &position->second;
+}
+
+bool LockTable::is_held_exclusively(const LockKey& key) const {
+  const Lock* lock = find_lock(key);
+  return lock != nullptr && lock->mode == LockMode::exclusive;
+}
+
+bool LockTable::has_writer(const LockKey& key) const {
+  const Lock* lock = find_lock(key);
+  return lock != nullptr && (lock->mode != LockMode::shared || !lock->waiters.empty());
+}
+
+std::size_t LockTable::count_earlier_holders(const LockKey& key, const LockOwner* owner) const {
+  const Lock* lock = find_lock(key);
+  if (lock == nullptr) return 0;
+  return static_cast<std::size_t>(std::ranges::find(lock->holders, owner) - lock->holders.begin());
+}
+
+LockOwner* LockTable::find_prepared_writer(const LockKey& key, PrepareSequence sequence) const {
+  const Lock* lock = find_lock(key);
+  return lock == nullptr || lock->mode == LockMode::shared ? nullptr : find_prepared_holder(lock, sequence);
+}
+
+Task<> LockTable::wait_for_prepared_writers(LockKey key, PrepareSequence sequence) const {
+  while (LockOwner* writer = find_prepared_writer(key, sequence)) co_await writer->wait_for_release();
+}
+
+Task<> LockTable::wait_for_prepared_holders(LockKey key) {
+  const PrepareSequence sequence = prepare_sequence_;
+  while (LockOwner* holder = find_prepared_holder(find_lock(key), sequence))
+    co_await holder->wait_for_release();
+}
+
+LockOwner* LockTable::find_prepared_holder(const Lock* lock, PrepareSequence sequence) {
+  if (lock == nullptr) return nullptr;
+  const auto* holder = std::ranges::find_if(lock->holders, [&](const LockOwner* owner) {
+    return owner->prepare_sequence_ != 0 && owner->prepare_sequence_ <= sequence;
+  });
+  return holder == lock->holders.end() ? nullptr : *holder;
+}
+
+Task<> LockTable::wait_for_prepared_owners() {
+  const PrepareSequence sequence = prepare_sequence_;
+  while (!prepared_owners_.empty() && prepared_owners_.begin()->first <= sequence) {
+    co_await prepared_owners_.begin()->second->wait_for_release();
+  }
+}
+
+std::vector<std::pair<LockKey, TimePoint>> LockTable::list_waits(ClientId client) const {
+  std::vector<std::pair<LockKey, TimePoint>> waits;
+  for (auto [position, end] = client_waiters_.equal_range(client); position != end; ++position) {
+    if (const std::optional<LockOwner::Wait>& wait = position->second->wait_)
+      waits.emplace_back(wait->key, wait->queue_position->first);
+  }
+  return waits;
+}
+
+void LockTable::settle(const LockKey& key, Lock& lock) {
+  while (!lock.waiters.empty() && lock.admits(lock.waiters.begin()->second.mode)) {
+    const Waiter waiter = lock.waiters.begin()->second;
+    waiter.owner->add_hold(key, lock, waiter.mode);
+    waiter.owner->end_wait(lock);
+  }
+  if (lock.holders.empty()) locks_.erase(key);
+}
+
+bool LockOwner::holds(const LockRequest& request) const {
+  const auto position = held_.find(request.key);
+  return position != held_.end() && covers(position->second, request.mode);
+}
+
+bool LockOwner::can_acquire(std::span<const LockRequest> requests) const {
+  return std::ranges::all_of(requests, [&](const LockRequest& request) {
+    const LockTable::Lock* lock = table_.find_lock(request.key);
+    return lock == nullptr || holds(request) || (lock->waiters.empty() && lock->admits(request.mode));
+  });
+}
+
+void LockOwner::add_hold(const LockKey& key, LockTable::Lock& lock, LockMode mode) {
+  check(lock.admits(mode), "the holders of a lock are compatible");
+  lock.mode = mode;
+  lock.holders.push_back(this);
+  held_.emplace(key, mode);
+}
+
+void LockOwner::acquire_now(std::span<const LockRequest> requests) {
+  for (const LockRequest& request : requests) {
+    if (!holds(request)) add_hold(request.key, table_.locks_[request.key], request.mode);
+  }
+}
+
+Task<> LockOwner::acquire_in_order(LockRequest request, TimePoint start_time) {
+  if (holds(request)) co_return;
+  check(held_.empty() || held_.rbegin()->first < request.key, "locks are acquired in the global order");
+  if (!wait_) {
+    LockTable::Lock& lock = table_.locks_[request.key];
+    wait_ = Wait{request.key, lock.waiters.insert({start_time, {this, request.mode}}),
+                 table_.client_waiters_.insert({client, this})};
+    table_.settle(request.key, lock);
+  }
+  if (wait_) co_await acquisition_waiters_.wait(table_.scheduler_);
+}
+
+void LockOwner::end_wait(LockTable::Lock& lock) {
+  if (!wait_) return;
+  lock.waiters.erase(wait_->queue_position);
+  table_.client_waiters_.erase(wait_->client_position);
+  wait_.reset();
+  acquisition_waiters_.notify_all();
+}
+
+bool LockOwner::release_from(const LockKey& first_key) {
+  const std::size_t held_count = held_.size();
+  for (auto position = held_.lower_bound(first_key); position != held_.end();
+       position = held_.erase(position)) {
+    LockTable::Lock& lock = table_.locks_.at(position->first);
+    lock.holders.erase(std::ranges::find(lock.holders, this));
+    table_.settle(position->first, lock);
+  }
+  return held_.size() != held_count;
+}
+
+void LockOwner::release_all() {
+  if (wait_) {
+    const LockKey key = wait_->key;
+    LockTable::Lock& lock = table_.locks_.at(key);
+    end_wait(lock);
+    table_.settle(key, lock);
+  }
+  release_from({});
+  if (prepare_sequence_ != 0) table_.prepared_owners_.erase(std::exchange(prepare_sequence_, 0));
+  release_waiters_.notify_all();
+}
+
+void LockOwner::mark_prepared(bool may_change_counts) {
+  prepare_sequence_ = ++table_.prepare_sequence_;
+  if (may_change_counts) table_.prepared_owners_.emplace(prepare_sequence_, this);
+}
+
+}  // namespace fieldlock

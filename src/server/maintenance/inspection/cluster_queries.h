@@ -1,0 +1,23 @@
+#pragma once
+
+// Reports that combine the knowledge of all servers.
+
+#include <string>
+#include <vector>
+
+#include "server/maintenance/inspection/peer_survey.h"
+
+namespace fieldlock {
+
+/// Returns one report for each key.
+Task<std::vector<LockReport>> survey_locks(PeerSurvey& survey, std::vector<GrantKey> keys);
+
+enum class PathKind : std::uint8_t {
+  directory,  ///< An inode that is no directory stands for its parent.
+  inode,      ///< Such an inode, which does not store its name, is "DIRECTORY/inode:NUMBER".
+};
+
+/// Returns one path for each inode. A path whose top is not known starts with "inode:NUMBER".
+Task<std::vector<std::string>> survey_paths(PeerSurvey& survey, std::vector<InodeId> inodes, PathKind kind);
+
+}  // namespace fieldlock

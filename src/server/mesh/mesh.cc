@@ -1,0 +1,151 @@
+#include "server/mesh/mesh.h"
+
+#include <algorithm>
+
+#include "common/base/check.h"
+
+namespace fieldlock {
+namespace {
+
+constexpr Duration request_epoch_duration = 60s;
+/// An outbox of this size is sent without waiting for the flush, which keeps frames below their limit.
+constexpr std::size_t max_outbox_bytes = std::size_t{1} << 20U;
+constexpr std::size_t max_remembered_incarnation_count = 16;
+/// A write takes three round trips of links, and most of them take less than twice the average.
+constexpr int round_trip_count_per_reply = 6;
+
+}  // namespace
+
+Mesh::Mesh(Scheduler& scheduler, Transport& transport, Peer self, std::uint32_t server_count,
+           RelayRoutes* relays)
+    : scheduler_(scheduler), transport_(transport), self_(self), relays_(relays), peers_(server_count) {
+  schedule_epoch_advance();
+}
+
+std::string& Mesh::prepare_outbox(ServerId server, Duration max_delay) {
+  PeerState& peer = peers_.at(std::to_underlying(server));
+  if (server == self_.server) return peer.outbox;
+  if (peer.outbox.size() >= max_outbox_bytes && !relay_frame(server)) send_frame(server);
+  if (peer.outbox.empty()) {
+    append_encoded(peer.outbox, FrameHeader{self_.incarnation, ++peer.sent_frame_count, peer.gap_count,
+                                            request_epoch_, get_delay(self_.server)});
+  }
+  if (peer.send_deadline == TimePoint::max()) pending_servers_.push_back(server);
+  ++sent_message_count_;
+  if (relays_ != nullptr) relays_->record_message(server);
+  peer.send_deadline = std::min(peer.send_deadline, scheduler_.get_time() + max_delay);
+  return peer.outbox;
+}
+
+void Mesh::send_frame(ServerId server) {
+  PeerState& peer = peers_[std::to_underlying(server)];
+  if (peer.outbox.empty()) return;  // It was relayed.
+  transport_.send_to_server(server, peer.outbox);
+  peer.outbox.clear();
+  peer.has_relay_message = false;
+}
+
+void Mesh::flush() {
+  if (!is_round_due()) return schedule_flush(next_round_time_);
+  if (relays_ != nullptr) prepare_relayed_frames();
+  TimePoint next_deadline = TimePoint::max();
+  const std::size_t sent_count = std::erase_if(pending_servers_, [&](ServerId server) {
+    PeerState& peer = peers_[std::to_underlying(server)];
+    if (peer.send_deadline > scheduler_.get_time()) {
+      next_deadline = std::min(next_deadline, peer.send_deadline);
+      return false;
+    }
+    send_frame(server);
+    peer.send_deadline = TimePoint::max();
+    return true;
+  });
+  if (sent_count > 0 && relays_ != nullptr && relays_->is_busy())
+    next_round_time_ = scheduler_.get_time() + relays_->get_round_interval();
+  if (!pending_servers_.empty()) schedule_flush(next_deadline);
+}
+
+// The timer only wakes the host, which flushes after every run of the scheduler.
+void Mesh::schedule_flush(TimePoint time) {
+  if (deferral_timer_.is_pending() && deferral_deadline_ <= time) return;
+  deferral_deadline_ = time;
+  deferral_timer_ = {scheduler_, time, [] {}};
+}
+
+Duration Mesh::get_reply_allowance() const {
+  return relays_ != nullptr ? round_trip_count_per_reply * relays_->get_round_trip() : Duration{};
+}
+
+bool Mesh::accept_header(PeerState& peer, const FrameHeader& header) {
+  auto position = std::ranges::find(peer.inbound, header.incarnation, &Inbound::incarnation);
+  if (position != peer.inbound.end() && header.sequence <= position->sequence) return false;
+  const bool is_latest = position != peer.inbound.end() && position + 1 == peer.inbound.end();
+  if (!is_latest || header.sequence != position->sequence + 1) {
+    ++peer.gap_count;
+    ++peer.loss_generation;
+  }
+  if (std::exchange(peer.reported_gap_count, header.gap_count) != header.gap_count) ++peer.loss_generation;
+  if (position != peer.inbound.end()) peer.inbound.erase(position);
+  if (peer.inbound.size() == max_remembered_incarnation_count) peer.inbound.erase(peer.inbound.begin());
+  peer.inbound.push_back({header.incarnation, header.sequence});
+  return true;
+}
+
+bool Mesh::receive(ServerId server, std::string_view frame, const Handler& handler) {
+  return receive_frame(server, frame, Path::direct, handler);
+}
+
+bool Mesh::receive_frame(ServerId server, std::string_view frame, Path path, const Handler& handler) {
+  Decoder decoder{frame};
+  FrameHeader header;
+  if (std::to_underlying(server) >= peers_.size() || server == self_.server || !decoder.read(header))
+    return false;
+  PeerState& peer = peers_[std::to_underlying(server)];
+  if (!accept_header(peer, header)) return true;
+  peer.last_receive_time = scheduler_.get_time();
+  peer.delay = header.delay;
+  raise_request_epoch(header.request_epoch);
+  return dispatch({server, header.incarnation}, decoder, path, handler);
+}
+
+bool Mesh::deliver_local(const Handler& handler) {
+  std::string& outbox = peers_[std::to_underlying(self_.server)].outbox;
+  if (outbox.empty()) return false;
+  local_frame_.clear();
+  local_frame_.swap(outbox);
+  Decoder decoder{local_frame_};
+  check(dispatch(self_, decoder, Path::direct, handler), "a server's messages to itself are well-formed");
+  return true;
+}
+
+bool Mesh::dispatch(Peer sender, Decoder& decoder, Path path, const Handler& handler) {
+  while (!decoder.is_at_end()) {
+    Channel channel{};
+    if (!decoder.read(channel)) return false;
+    const bool is_valid = channel == Channel::relay
+                              ? path == Path::direct && receive_relay_message(sender.server, decoder, handler)
+                              : handler(sender, channel, decoder);
+    if (!is_valid) return false;
+  }
+  return true;
+}
+
+TimePoint Mesh::get_last_receive_time(ServerId server) const {
+  return server == self_.server ? scheduler_.get_time()
+                                : peers_.at(std::to_underlying(server)).last_receive_time;
+}
+
+std::uint64_t Mesh::get_loss_generation(ServerId server) const {
+  return peers_.at(std::to_underlying(server)).loss_generation;
+}
+
+void Mesh::raise_request_epoch(std::uint32_t epoch) {
+  if (epoch <= request_epoch_) return;
+  request_epoch_ = epoch;
+  schedule_epoch_advance();
+}
+
+void Mesh::schedule_epoch_advance() {
+  epoch_timer_ = {scheduler_, request_epoch_duration, [this] { raise_request_epoch(request_epoch_ + 1); }};
+}
+
+}  // namespace fieldlock

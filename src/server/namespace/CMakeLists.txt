@@ -1,0 +1,1 @@
+add_component(namespace fieldlock_state fieldlock_locking)

@@ -1,0 +1,79 @@
+#include "server/namespace/step_applier.h"
+
+namespace fieldlock {
+namespace {
+
+/// Replaces the last fragment of `part` and its sibling with their union.
+void merge_last_fragment(PartRow& part) {
+  const PartRow::OwnedFragment added = part.fragments.back();
+  part.fragments.pop_back();
+  const HashRange sibling_range{added.range.prefix ^ 1U, added.range.depth};
+  PartRow::OwnedFragment* sibling = part.find_fragment(sibling_range.get_begin());
+  check(sibling != nullptr && sibling->range == sibling_range, "a fragment merges on its sibling's shard");
+  sibling->range = {added.range.prefix >> 1U, static_cast<std::uint8_t>(added.range.depth - 1)};
+  sibling->entry_count += added.entry_count;
+}
+
+}  // namespace
+
+void StepApplier::operator()(const CreateDirectoryStep& step) const {
+  workspace_.insert(make_key(RowKind::inode, step.directory),
+                    make_inode(FileType::directory, step.name.inode, step.ownership, time_ns_));
+  DirectoryRow row{.name = step.name.name, .mtime_ns = time_ns_, .atime_ns = time_ns_, .ctime_ns = time_ns_};
+  for (const Fragment& fragment : step.layout.fragments) {
+    if (row.find_contributor(fragment.shard) == nullptr) row.contributors.push_back({fragment.shard});
+  }
+  workspace_.insert(make_key(RowKind::directory, step.directory), row);
+  workspace_.insert(make_key(RowKind::layout, step.directory), step.layout);
+}
+
+void StepApplier::operator()(const MoveDirectoryStep& step) const {
+  (*this)(MoveLinkStep{step.directory, 0, step.name.inode});
+  auto row = workspace_.read_existing<DirectoryRow>(make_key(RowKind::directory, step.directory));
+  row.name = step.name.name;
+  workspace_.put_directory(step.directory, row);
+}
+
+void StepApplier::operator()(const EraseDirectoryStep& step) const {
+  erase_inode(workspace_, step.directory, workspace_.read_existing_inode(step.directory));
+  workspace_.erase(make_key(RowKind::directory, step.directory));
+  workspace_.erase(make_key(RowKind::layout, step.directory));
+}
+
+void StepApplier::operator()(const ExtendPartStep& step) const {
+  const std::optional<PartRow> old_part = workspace_.read_part(step.directory);
+  if (!workspace_.is_complete()) return;
+  if (step.ranges.empty()) {
+    // If the directory was removed meanwhile, the answer to this part's report erases it.
+    if (!old_part) workspace_.put_changed_part(step.directory, {});
+    return;
+  }
+  PartRow part = old_part.value_or(PartRow{});
+  for (const HashRange& range : step.ranges) part.fragments.push_back({range, 0});
+  part.fragments.back().entry_count = step.entries.size();
+  if (step.merges_with_sibling) merge_last_fragment(part);
+  for (const auto& [name, entry] : step.entries) {
+    const std::uint64_t name_hash = workspace_.get_namespace().hash_name(step.directory, name);
+    workspace_.defer_write(make_entry_key(step.directory, name_hash, name), encode(entry));
+  }
+  workspace_.put_part(step.directory, part);
+}
+
+void StepApplier::operator()(const ErasePartStep& step) const { workspace_.erase_part(step.directory); }
+
+void StepApplier::operator()(const AddContributorStep& step) const {
+  auto row = workspace_.read_existing<DirectoryRow>(make_key(RowKind::directory, step.directory));
+  if (row.find_contributor(step.contributor) != nullptr) return;
+  row.contributors.push_back({step.contributor});
+  workspace_.put_directory(step.directory, row);
+}
+
+void StepApplier::operator()(const SetLayoutStep& step) const {
+  workspace_.put(make_key(RowKind::layout, step.directory), step.layout);
+}
+
+void StepApplier::operator()(const InstallResultsStep& step) const {
+  workspace_.install_results(step.results);
+}
+
+}  // namespace fieldlock

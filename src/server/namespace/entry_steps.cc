@@ -1,0 +1,50 @@
+#include "server/namespace/step_applier.h"
+
+namespace fieldlock {
+namespace {
+
+void count_entry(Contribution& contribution, const EntryRow& entry, int sign) {
+  (entry.type == FileType::directory ? contribution.direct.subdirectory_count
+                                     : contribution.direct.file_count) += sign;
+  if (entry.accounted) contribution.nested.add(entry.accounted->counts, sign);
+}
+
+}  // namespace
+
+void StepApplier::change_entry(InodeId directory, std::string_view name, const EntryRow* entry,
+                               bool is_counted) const {
+  const std::uint64_t name_hash = workspace_.get_namespace().hash_name(directory, name);
+  std::string key = make_entry_key(directory, name_hash, name);
+  const std::optional<EntryRow> old_entry = workspace_.read<EntryRow>(key);
+  auto part = workspace_.read_existing<PartRow>(make_key(RowKind::part, directory));
+  if (!workspace_.is_complete()) return;
+  PartRow::OwnedFragment* fragment = part.find_fragment(name_hash);
+  check(fragment != nullptr && (entry != nullptr || old_entry), "a locked name stays on its shard");
+
+  if (old_entry) {
+    --fragment->entry_count;
+    // A replaced target leaves the directory even if the name that replaces it was there before.
+    if (is_counted || entry != nullptr) count_entry(part.contribution, *old_entry, -1);
+  }
+  if (entry != nullptr) {
+    ++fragment->entry_count;
+    if (is_counted) count_entry(part.contribution, *entry, 1);
+    workspace_.put(std::move(key), *entry);
+  } else {
+    workspace_.erase(std::move(key));
+  }
+  part.contribution.mtime_ns = time_ns_;
+  part.contribution.mtime_version = part.contribution.version + 1;
+  const PartRow::OwnedFragment changed_fragment = *fragment;
+  workspace_.put_changed_part(directory, std::move(part), changed_fragment);
+}
+
+void StepApplier::operator()(const PutEntryStep& step) const {
+  change_entry(step.directory, step.name, &step.entry, step.is_counted);
+}
+
+void StepApplier::operator()(const EraseEntryStep& step) const {
+  change_entry(step.directory, step.name, nullptr, step.is_counted);
+}
+
+}  // namespace fieldlock

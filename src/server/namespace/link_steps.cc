@@ -1,0 +1,105 @@
+#include "server/namespace/step_applier.h"
+
+namespace fieldlock {
+namespace {
+
+/// Moves the bytes of `row` to `parent`, which becomes the directory of its oldest link. Zero: to none.
+void move_oldest_link(Workspace& workspace, InodeRow& row, InodeId parent) {
+  const InodeId old_parent = std::exchange(row.link.parent, parent);
+  if (row.type != FileType::file || old_parent == parent) return;
+  const auto byte_count = static_cast<std::int64_t>(row.size.size);
+  add_bytes(workspace, old_parent, -byte_count);
+  if (parent != InodeId{}) add_bytes(workspace, parent, byte_count);
+}
+
+/// Sets `field` of the extra link `link_id` to `value`. Link id 0 stands for the list's end in `list_end`.
+void set_neighbor(Workspace& workspace, InodeId inode, std::uint64_t link_id, std::uint64_t LinkRow::* field,
+                  std::uint64_t& list_end, std::uint64_t value) {
+  if (link_id == 0) {
+    list_end = value;
+    return;
+  }
+  auto link = workspace.read_existing<LinkRow>(make_link_key(inode, link_id));
+  link.*field = value;
+  workspace.put(make_link_key(inode, link_id), link);
+}
+
+/// Returns the parent of the extra link that it removes.
+InodeId remove_extra_link(Workspace& workspace, InodeId inode, InodeRow& row, std::uint64_t link_id) {
+  const auto link = workspace.read_existing<LinkRow>(make_link_key(inode, link_id));
+  set_neighbor(workspace, inode, link.previous_link_id, &LinkRow::next_link_id, row.first_extra_link_id,
+               link.next_link_id);
+  set_neighbor(workspace, inode, link.next_link_id, &LinkRow::previous_link_id, row.last_extra_link_id,
+               link.previous_link_id);
+  workspace.erase(make_link_key(inode, link_id));
+  return link.parent;
+}
+
+}  // namespace
+
+InodeRow make_inode(FileType type, InodeId parent, OwnershipGroup ownership, std::int64_t time_ns) {
+  ownership.ctime_ns = time_ns;
+  // The xattr group's change time stays 0 until its first write, which saves its bytes in most inodes.
+  InodeRow row{.type = type, .ownership = ownership, .link = {1, parent, time_ns}};
+  if (type != FileType::directory) row.size = {0, time_ns, time_ns, time_ns};
+  return row;
+}
+
+void erase_inode(Workspace& workspace, InodeId inode, const InodeRow& row) {
+  workspace.erase(make_key(RowKind::inode, inode));
+  if (row.xattr.xattr_count != 0) workspace.erase(make_key(RowKind::xattrs, inode));
+  if (row.has_explicit_locks) workspace.erase(make_key(RowKind::explicit_locks, inode));
+}
+
+void add_bytes(Workspace& workspace, InodeId directory, std::int64_t byte_count) {
+  if (byte_count == 0) return;
+  // The part is absent if the directory was removed after the unlink that this shard applies only now.
+  std::optional<PartRow> part = workspace.read_part(directory);
+  if (!part) return;
+  part->contribution.direct.bytes.add(byte_count);
+  workspace.put_changed_part(directory, std::move(*part));
+}
+
+void StepApplier::operator()(const AddLinkStep& step) const {
+  InodeRow row = workspace_.read_existing_inode(step.inode);
+  workspace_.insert(make_link_key(step.inode, step.link_id), LinkRow{step.parent, row.last_extra_link_id, 0});
+  set_neighbor(workspace_, step.inode, row.last_extra_link_id, &LinkRow::next_link_id,
+               row.first_extra_link_id, step.link_id);
+  row.last_extra_link_id = step.link_id;
+  ++row.link.link_count;
+  row.link.ctime_ns = advance_ctime(row.link.ctime_ns, time_ns_);
+  workspace_.put_inode(step.inode, row);
+}
+
+void StepApplier::operator()(const MoveLinkStep& step) const {
+  InodeRow row = workspace_.read_existing_inode(step.inode);
+  if (step.link_id == row.oldest_link_id) {
+    move_oldest_link(workspace_, row, step.parent);
+  } else {
+    auto link = workspace_.read_existing<LinkRow>(make_link_key(step.inode, step.link_id));
+    link.parent = step.parent;
+    workspace_.put(make_link_key(step.inode, step.link_id), link);
+  }
+  row.link.ctime_ns = advance_ctime(row.link.ctime_ns, time_ns_);
+  workspace_.put_inode(step.inode, row);
+}
+
+void StepApplier::operator()(const RemoveLinkStep& step) const {
+  InodeRow row = workspace_.read_existing_inode(step.inode);
+  if (row.link.link_count == 1) {
+    move_oldest_link(workspace_, row, {});
+    erase_inode(workspace_, step.inode, row);
+    return;
+  }
+  if (step.link_id == row.oldest_link_id) {
+    row.oldest_link_id = row.first_extra_link_id;
+    move_oldest_link(workspace_, row, remove_extra_link(workspace_, step.inode, row, row.oldest_link_id));
+  } else {
+    remove_extra_link(workspace_, step.inode, row, step.link_id);
+  }
+  --row.link.link_count;
+  row.link.ctime_ns = advance_ctime(row.link.ctime_ns, time_ns_);
+  workspace_.put_inode(step.inode, row);
+}
+
+}  // namespace fieldlock

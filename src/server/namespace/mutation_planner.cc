@@ -1,0 +1,204 @@
+#include "server/namespace/mutation_planner.h"
+
+#include <algorithm>
+
+#include "common/protocol/permissions.h"
+
+namespace fieldlock {
+
+using Placement = NameQuery::Fact::Placement;
+
+std::optional<MutationResult> MutationPlanner::plan() {
+  Status status = std::visit([&](const auto& operation) { return plan_operation(*this, operation); },
+                             mutation_.operation);
+  if (is_lock_lost_) status = Status::lock_lost;
+  if (status == Status::ok) return result_;
+  if (status == Status::access_denied) planner_.get_inputs().require_exact_ownership();
+  planner_.discard_changes();
+  if (is_on_wrong_shard_) return std::nullopt;
+  return result_.outcome == MutationOutcome::redirected ? result_ : MutationResult{.status = status};
+}
+
+std::expected<NameSlot, Status> MutationPlanner::look_up(const Target& target, LockMode mode) {
+  const std::uint64_t name_hash =
+      planner_.get_workspace().get_namespace().hash_name(target.inode, target.name);
+  const bool is_addressed = &target == &mutation_.target;
+  const std::optional<ShardId> shard =
+      is_addressed ? planner_.get_shard() : planner_.get_inputs().find_name_shard(target.inode, name_hash);
+  if (!shard) return std::unexpected(Status::retry);
+
+  planner_.lock(LockKey::for_part(target.inode, *shard), LockMode::shared);
+  planner_.lock(LockKey::for_name(target.inode, *shard, name_hash), mode);
+  const auto name =
+      planner_.read(*shard, NameQuery{target.inode, target.name}, NameQuery::Fact{Placement::here});
+  if (name.placement == Placement::elsewhere) {
+    is_on_wrong_shard_ = is_addressed;
+    if (!is_addressed && planner_.get_workspace().is_complete())
+      planner_.get_inputs().invalidate_layout(target.inode);
+    return std::unexpected(Status::retry);
+  }
+  if (name.placement == Placement::not_directory) {
+    // Its removal may be acknowledged already.
+    planner_.lock(LockKey::for_group(target.inode, Groups::ownership), LockMode::shared);
+  }
+  if (name.placement != Placement::here) return std::unexpected(get_placement_error(name.placement));
+
+  const auto ownership = check_search(target.inode);
+  if (!ownership) return std::unexpected(ownership.error());
+  return NameSlot{&target, *shard, name.entry, *ownership};
+}
+
+std::expected<OwnershipGroup, Status> MutationPlanner::check_search(InodeId directory) {
+  const auto [type, ownership] = read_directory_ownership(directory);
+  if (type != FileType::directory) return std::unexpected(type ? Status::not_directory : Status::stale);
+  if (!has_access(get_credentials(), FileType::directory, ownership, execute_access)) {
+    return std::unexpected(Status::access_denied);
+  }
+  return ownership;
+}
+
+OwnershipQuery::Fact MutationPlanner::read_directory_ownership(InodeId directory) {
+  if (get_home_shard(directory) != planner_.get_shard()) {
+    // The replica needs no lock. It is valid when the deciding record is proposed, and from then on every
+    // read of the changed keys waits for that record, so the operation is ordered before a later chmod.
+    const PlanInputs::ReplicaLookup replica = planner_.get_inputs().find_ownership_replica(directory);
+    if (replica.ownership) return {FileType::directory, *replica.ownership};
+    if (!replica.is_unavailable) return {};
+  }
+  return read_ownership(directory);
+}
+
+OwnershipQuery::Fact MutationPlanner::read_ownership(InodeId inode) {
+  planner_.lock(LockKey::for_group(inode, Groups::ownership), LockMode::shared);
+  return planner_.read(get_home_shard(inode), OwnershipQuery{inode});
+}
+
+std::expected<NameSlot, Status> MutationPlanner::look_up_new_name() {
+  auto slot = look_up(mutation_.target);
+  if (!slot) return slot;
+  const Status status = slot->entry ? Status::exists : check_insertion(*slot);
+  if (status != Status::ok) return std::unexpected(status);
+  return slot;
+}
+
+Status MutationPlanner::check_insertion(const NameSlot& slot) const {
+  const bool is_writable =
+      has_access(get_credentials(), FileType::directory, slot.directory_ownership, write_access);
+  return is_writable ? Status::ok : Status::access_denied;
+}
+
+Status MutationPlanner::check_removal(const NameSlot& slot, bool is_directory) {
+  if (!slot.entry) return Status::not_found;
+  if (const Status status = check_insertion(slot); status != Status::ok) return status;
+  if ((slot.directory_ownership.mode & sticky_bit) != 0 &&
+      !is_owner_or_root(get_credentials(), slot.directory_ownership) &&
+      !is_owner_or_root(get_credentials(), read_ownership(slot.entry->inode).ownership)) {
+    return Status::not_permitted;
+  }
+  if (is_directory == (slot.entry->type == FileType::directory)) return Status::ok;
+  return is_directory ? Status::not_directory : Status::is_directory;
+}
+
+namespace {
+
+PriorValue get_prior_value(Planner& planner, const NameSlot& slot) {
+  if (!slot.entry) return PriorValue::absent_name;
+  const ShardNamespace& space = planner.get_workspace().get_namespace();
+  return slot.shard == space.shard && space.is_created_in_term(slot.entry->inode)
+             ? PriorValue::created_in_term
+             : PriorValue::unknown;
+}
+
+void lock_name_for_write(Planner& planner, const NameSlot& slot) {
+  const std::uint64_t name_hash =
+      planner.get_workspace().get_namespace().hash_name(slot.target->inode, slot.target->name);
+  planner.lock(LockKey::for_name(slot.target->inode, slot.shard, name_hash), LockMode::exclusive,
+               LockIntent::write, get_prior_value(planner, slot));
+}
+
+}  // namespace
+
+void MutationPlanner::put_entry(const NameSlot& slot, EntryRow entry, bool is_counted) {
+  lock_name_for_write(planner_, slot);
+  planner_.add_step(slot.shard, PutEntryStep{slot.target->inode, slot.target->name, entry, is_counted,
+                                             slot.entry.has_value()});
+}
+
+void MutationPlanner::erase_entry(const NameSlot& slot, bool is_counted) {
+  lock_name_for_write(planner_, slot);
+  planner_.add_step(slot.shard, EraseEntryStep{slot.target->inode, slot.target->name, is_counted});
+}
+
+OwnershipGroup MutationPlanner::make_ownership(const NameSlot& slot, FileType type,
+                                               std::uint16_t mode) const {
+  const Credentials& credentials = get_credentials();
+  OwnershipGroup ownership{credentials.uid, credentials.gid,
+                           static_cast<std::uint16_t>(mode & permission_bits)};
+  if (type == FileType::directory) ownership.mode &= static_cast<std::uint16_t>(~(setuid_bit | setgid_bit));
+  if ((slot.directory_ownership.mode & setgid_bit) == 0) return ownership;
+  ownership.gid = slot.directory_ownership.gid;
+  if (type == FileType::directory) {
+    ownership.mode |= setgid_bit;
+  } else if ((mode & group_execute_bit) != 0 && !is_root(credentials) &&
+             !is_group_member(credentials, ownership.gid)) {
+    ownership.mode &= static_cast<std::uint16_t>(~setgid_bit);
+  }
+  return ownership;
+}
+
+std::expected<LocalInode, Status> MutationPlanner::resolve_inode() {
+  InodeId inode = mutation_.target.inode;
+  if (!mutation_.target.name.empty()) {
+    const auto slot = look_up(mutation_.target, LockMode::shared);
+    if (!slot) return std::unexpected(slot.error());
+    if (!slot->entry) return std::unexpected(Status::not_found);
+    inode = slot->entry->inode;
+    if (slot->entry->type == FileType::symlink || get_home_shard(inode) != planner_.get_shard()) {
+      result_ = {.outcome = MutationOutcome::redirected, .inode = inode, .type = slot->entry->type};
+      return std::unexpected(Status::retry);
+    }
+  }
+  planner_.lock(LockKey::for_group(inode, Groups::ownership), LockMode::shared);
+  std::optional<InodeRow> row = planner_.get_workspace().read_inode(inode);
+  if (!row) return std::unexpected(Status::stale);
+  return LocalInode{inode, std::move(*row)};
+}
+
+void MutationPlanner::lock_for_write(InodeId inode, FileType type, Groups group, LockMode mode) {
+  const bool governs_names = type == FileType::directory && group == Groups::ownership;
+  planner_.lock(LockKey::for_group(inode, group), mode,
+                governs_names ? LockIntent::write_retained : LockIntent::write);
+  for (const Fence& fence : mutation_.fences) {
+    if (fence.inode != inode || !has_any(fence.groups, group)) continue;
+    if (!planner_.read(get_home_shard(inode), FenceQuery{inode, group, mutation_.client, fence.token},
+                       true)) {
+      is_lock_lost_ = true;
+    }
+  }
+}
+
+void MutationPlanner::change_ownership(LocalInode& inode, OwnershipGroup ownership) {
+  lock_for_write(inode.id, inode.row.type, Groups::ownership);
+  const OwnershipGroup& previous = inode.row.ownership;
+  if (inode.row.type == FileType::directory && ownership.uid == previous.uid &&
+      ownership.gid == previous.gid && ((ownership.mode ^ previous.mode) & ~access_bits) == 0) {
+    planner_.keep_permissions(LockKey::for_group(inode.id, Groups::ownership),
+                              ownership.mode & previous.mode & access_bits);
+  }
+  ownership.ctime_ns = advance_ctime(inode.row.ownership.ctime_ns, planner_.get_time_ns());
+  inode.row.ownership = ownership;
+}
+
+void MutationPlanner::lock_for_removal(InodeId inode, FileType type) {
+  for (const Groups group : simple_groups) {
+    if (has_any(get_applicable_groups(type), group)) lock_for_write(inode, type, group);
+  }
+}
+
+std::uint16_t clear_privilege_bits(const Credentials& credentials, const OwnershipGroup& ownership) {
+  const bool keeps_setgid = (ownership.mode & group_execute_bit) == 0 &&
+                            (is_root(credentials) || is_group_member(credentials, ownership.gid));
+  return ownership.mode & static_cast<std::uint16_t>(~(keeps_setgid ? setuid_bit : setuid_bit | setgid_bit));
+}
+
+}  // namespace fieldlock

@@ -1,0 +1,106 @@
+#pragma once
+
+#include <expected>
+#include <optional>
+
+#include "common/protocol/mutation.h"
+#include "server/namespace/planner.h"
+
+namespace fieldlock {
+
+/// A locked name, with its directory's ownership.
+struct NameSlot {
+  const Target* target = nullptr;
+  ShardId shard{};
+  std::optional<EntryRow> entry;
+  OwnershipGroup directory_ownership;
+};
+
+/// An inode of the coordinator's shard.
+struct LocalInode {
+  InodeId id{};
+  InodeRow row;
+};
+
+/// The building blocks of the operations of one client mutation. Each takes the locks for what it reads.
+class MutationPlanner {
+ public:
+  MutationPlanner(Planner& planner, const Mutation& mutation) : planner_(planner), mutation_(mutation) {}
+
+  /// Plans the mutation. Returns nothing if this shard does not own its target.
+  [[nodiscard]] std::optional<MutationResult> plan();
+
+  [[nodiscard]] Planner& get_planner() { return planner_; }
+  [[nodiscard]] const Mutation& get_mutation() const { return mutation_; }
+  [[nodiscard]] const Credentials& get_credentials() const { return mutation_.credentials; }
+  /// The fields besides the status that a successful operation returns.
+  [[nodiscard]] MutationResult& get_result() { return result_; }
+
+  /// Looks a name up, with search permission.
+  [[nodiscard]] std::expected<NameSlot, Status> look_up(const Target& target,
+                                                        LockMode mode = LockMode::exclusive);
+  /// Returns the ownership of `directory` if the caller may search it.
+  [[nodiscard]] std::expected<OwnershipGroup, Status> check_search(InodeId directory);
+  /// Looks up a name that must be absent, in a directory that must be writable.
+  [[nodiscard]] std::expected<NameSlot, Status> look_up_new_name();
+  [[nodiscard]] Status check_insertion(const NameSlot& slot) const;
+  /// Checks write permission and the sticky bit, and that the entry is a directory exactly if `is_directory`.
+  [[nodiscard]] Status check_removal(const NameSlot& slot, bool is_directory);
+  void put_entry(const NameSlot& slot, EntryRow entry, bool is_counted = true);
+  void erase_entry(const NameSlot& slot, bool is_counted = true);
+
+  [[nodiscard]] OwnershipQuery::Fact read_ownership(InodeId inode);
+  /// Returns the ownership of a new inode in the directory of `slot`.
+  [[nodiscard]] OwnershipGroup make_ownership(const NameSlot& slot, FileType type, std::uint16_t mode) const;
+
+  /// Resolves the target of an operation on attributes, and locks its ownership shared.
+  [[nodiscard]] std::expected<LocalInode, Status> resolve_inode();
+  /// Locks `group` for a write, which the client's explicit lock on it fences.
+  void lock_for_write(InodeId inode, FileType type, Groups group, LockMode mode = LockMode::exclusive);
+  /// Locks and changes the ownership in `inode`, which the caller then stores.
+  void change_ownership(LocalInode& inode, OwnershipGroup ownership);
+  /// Locks every group of an inode that is being removed.
+  void lock_for_removal(InodeId inode, FileType type);
+
+  /// Locks one link of a non-directory for a change that keeps the inode.
+  void lock_link(InodeId inode, std::uint64_t link_id);
+  /// Lets the shard of a regular file count its bytes in the directory of `slot`.
+  void register_contributor(const NameSlot& slot, const EntryRow& entry);
+  /// Drops the link of `entry`, whose name the caller erases or replaces. A directory must be empty.
+  [[nodiscard]] Status remove_link(const EntryRow& entry);
+  /// Locks the statistics and every part of `directory` exclusively, and returns the contributing shards.
+  [[nodiscard]] std::vector<ShardId> stop_fragments(InodeId directory);
+
+ private:
+  [[nodiscard]] OwnershipQuery::Fact read_directory_ownership(InodeId directory);
+  [[nodiscard]] Status remove_directory(InodeId directory);
+
+  Planner& planner_;
+  const Mutation& mutation_;
+  MutationResult result_;
+  bool is_on_wrong_shard_ = false;
+  bool is_lock_lost_ = false;
+};
+
+// One file in operations/ defines each of these. The steps and writes of an operation that fails are
+// discarded.
+Status plan_operation(MutationPlanner& planner, const CreateOperation& operation);
+Status plan_operation(MutationPlanner& planner, const SymlinkOperation& operation);
+Status plan_operation(MutationPlanner& planner, const MkdirOperation& operation);
+Status plan_operation(MutationPlanner& planner, const LinkOperation& operation);
+Status plan_operation(MutationPlanner& planner, const UnlinkOperation& operation);
+Status plan_operation(MutationPlanner& planner, const RmdirOperation& operation);
+Status plan_operation(MutationPlanner& planner, const RenameOperation& operation);
+Status plan_operation(MutationPlanner& planner, const ChmodOperation& operation);
+Status plan_operation(MutationPlanner& planner, const ChownOperation& operation);
+Status plan_operation(MutationPlanner& planner, const SetSizeOperation& operation);
+Status plan_operation(MutationPlanner& planner, const SetTimesOperation& operation);
+Status plan_operation(MutationPlanner& planner, const SetXattrOperation& operation);
+Status plan_operation(MutationPlanner& planner, const RemoveXattrOperation& operation);
+Status plan_operation(MutationPlanner& planner, const LockOperation& operation);
+Status plan_operation(MutationPlanner& planner, const UnlockOperation& operation);
+
+/// Returns `ownership.mode` without the setuid and setgid bits that a change of owner or contents clears.
+std::uint16_t clear_privilege_bits(const Credentials& credentials, const OwnershipGroup& ownership);
+
+}  // namespace fieldlock

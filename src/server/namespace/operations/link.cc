@@ -1,0 +1,26 @@
+#include "server/namespace/mutation_planner.h"
+
+namespace fieldlock {
+
+Status plan_operation(MutationPlanner& planner, const LinkOperation& operation) {
+  const auto slot = planner.look_up_new_name();
+  if (!slot) return slot.error();
+  Planner& plan = planner.get_planner();
+  const ShardId shard = get_home_shard(operation.inode);
+  const auto link_id =
+      std::to_underlying(make_inode_id({}, plan.get_shard(), plan.get_inputs().get_allocated_number()));
+  planner.lock_link(operation.inode, link_id);
+  const auto target =
+      plan.read(shard, LinkTargetQuery{operation.inode}, LinkTargetQuery::Fact{FileType::file});
+  if (!target.type) return Status::stale;
+  if (target.type == FileType::directory) return Status::not_permitted;
+  if (target.is_full) return Status::too_many_links;
+
+  const EntryRow entry{operation.inode, *target.type, link_id};
+  planner.register_contributor(*slot, entry);
+  plan.add_step(shard, AddLinkStep{operation.inode, link_id, slot->target->inode});
+  planner.put_entry(*slot, entry);
+  return Status::ok;
+}
+
+}  // namespace fieldlock

@@ -1,0 +1,61 @@
+// lock and unlock. An explicit lock is a stored row, so it survives a change of leader as it is.
+
+#include "common/protocol/permissions.h"
+#include "fieldlock/limits.h"
+#include "server/namespace/mutation_planner.h"
+
+namespace fieldlock {
+namespace {
+
+/// Returns the holds on `inode` without the client's holds on `groups`.
+std::vector<ExplicitHold> release_groups(MutationPlanner& planner, const LocalInode& inode, Groups groups) {
+  std::vector<ExplicitHold> holds = planner.get_planner().get_workspace().read_holds(inode.id, inode.row);
+  for (ExplicitHold& hold : holds) {
+    if (hold.client == planner.get_mutation().client) hold.groups = hold.groups - groups;
+  }
+  planner.get_result() = {.inode = inode.id, .type = inode.row.type};
+  return holds;
+}
+
+}  // namespace
+
+Status plan_operation(MutationPlanner& planner, const LockOperation& operation) {
+  const auto inode = planner.resolve_inode();
+  if (!inode) return inode.error();
+  // As with flock, whoever could open the file may lock it.
+  const Credentials& credentials = planner.get_credentials();
+  const InodeRow& row = inode->row;
+  if (!is_owner_or_root(credentials, row.ownership) &&
+      !has_access(credentials, row.type, row.ownership, read_access) &&
+      !has_access(credentials, row.type, row.ownership, write_access)) {
+    return Status::access_denied;
+  }
+  const Groups groups = operation.groups & get_applicable_groups(row.type);
+  if (groups == Groups::none) return Status::invalid_argument;
+
+  Planner& plan = planner.get_planner();
+  for (const Groups group : simple_groups) {
+    if (!has_any(groups, group)) continue;
+    plan.lock(LockKey::for_group(inode->id, group), LockMode::exclusive,
+              operation.is_exclusive ? LockIntent::hold_exclusive : LockIntent::hold_shared);
+  }
+  std::vector<ExplicitHold> holds = release_groups(planner, *inode, groups);
+  if (!operation.is_exclusive && holds.size() >= max_inode_lock_holder_count) return Status::no_locks;
+  // Allocated in the deciding run, so that tokens ascend in the order of acquisition.
+  planner.get_result().token = FencingToken{plan.get_workspace().get_namespace().numbers.allocate()};
+  holds.push_back(
+      {planner.get_mutation().client, groups, operation.is_exclusive, planner.get_result().token});
+  plan.get_workspace().put_holds(inode->id, row, std::move(holds));
+  return Status::ok;
+}
+
+Status plan_operation(MutationPlanner& planner, const UnlockOperation& operation) {
+  const auto inode = planner.resolve_inode();
+  if (!inode) return inode.error();
+  std::vector<ExplicitHold> holds = release_groups(planner, *inode, operation.groups);
+  if (!holds.empty())
+    planner.get_planner().get_workspace().put_holds(inode->id, inode->row, std::move(holds));
+  return Status::ok;
+}
+
+}  // namespace fieldlock

@@ -1,0 +1,63 @@
+#include <xxhash.h>
+
+#include <algorithm>
+#include <bit>
+
+#include "server/namespace/mutation_planner.h"
+
+namespace fieldlock {
+namespace {
+
+ShardId choose_home_shard(const ClusterMap& cluster_map, ShardId parent_shard, std::uint64_t number) {
+  const std::uint64_t hash = XXH3_64bits_withSeed(&number, sizeof(number), std::to_underlying(parent_shard));
+  return static_cast<ShardId>(hash % cluster_map.shard_count);
+}
+
+/// Uses one shard on each server, starting with the home shard, so that its changes form large batches.
+Layout make_layout(const ClusterMap& cluster_map, ShardId home, const MkdirOperation& operation) {
+  const std::uint32_t fragment_count =
+      operation.fragment_count != 0 ? operation.fragment_count : std::bit_ceil(operation.server_count);
+  const std::uint32_t server_count = operation.server_count != 0
+                                         ? operation.server_count
+                                         : std::min(fragment_count, cluster_map.get_active_server_count());
+  Layout layout{.min_depth = static_cast<std::uint8_t>(std::countr_zero(fragment_count))};
+  for (std::uint32_t index = 0; index < fragment_count; ++index) {
+    layout.fragments.push_back(
+        {{index, layout.min_depth}, cluster_map.get_shard_after(home, index % server_count)});
+  }
+  return layout;
+}
+
+}  // namespace
+
+Status plan_operation(MutationPlanner& planner, const MkdirOperation& operation) {
+  Planner& plan = planner.get_planner();
+  const auto slot = planner.look_up_new_name();
+  if (!slot) return slot.error();
+  if (operation.server_count > plan.get_cluster_map().server_count) return Status::invalid_argument;
+
+  const std::uint64_t number = plan.get_inputs().get_allocated_number();
+  const ShardId home = choose_home_shard(plan.get_cluster_map(), plan.get_shard(), number);
+  const InodeId directory = make_inode_id(home, plan.get_shard(), number);
+  Layout layout = make_layout(plan.get_cluster_map(), home, operation);
+
+  // These locks make requests that arrive before a participant has applied the commit wait for it.
+  plan.lock(LockKey::for_layout(directory), LockMode::exclusive);
+  for (const Groups group : {Groups::link, Groups::ownership, Groups::xattr, Groups::dirstat}) {
+    plan.lock(LockKey::for_group(directory, group), LockMode::exclusive);
+  }
+  absl::btree_map<ShardId, ExtendPartStep> parts;
+  for (const Fragment& fragment : layout.fragments) parts[fragment.shard].ranges.push_back(fragment.range);
+  for (auto& [shard, part] : parts) {
+    part.directory = directory;
+    plan.lock(LockKey::for_part(directory, shard), LockMode::exclusive);
+    plan.add_step(shard, std::move(part));
+  }
+  const OwnershipGroup ownership = planner.make_ownership(*slot, FileType::directory, operation.mode);
+  plan.add_step(home, CreateDirectoryStep{directory, *slot->target, ownership, std::move(layout)});
+  planner.put_entry(*slot, {directory, FileType::directory});
+  planner.get_result() = {.inode = directory, .type = FileType::directory};
+  return Status::ok;
+}
+
+}  // namespace fieldlock

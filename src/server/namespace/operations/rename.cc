@@ -1,0 +1,99 @@
+// rename. The shard of the old name coordinates. The checks follow the order of Linux.
+
+#include <absl/container/flat_hash_set.h>
+
+#include "common/protocol/permissions.h"
+#include "server/namespace/mutation_planner.h"
+
+namespace fieldlock {
+namespace {
+
+/// After this many restarts, a directory move excludes all others, so that its ancestors stop changing.
+constexpr std::size_t max_shared_move_restart_count = 3;
+
+/// Returns whether `directory` is `ancestor` or lies beneath it. The chain stays locked against moves.
+bool is_within(Planner& plan, InodeId directory, InodeId ancestor) {
+  absl::flat_hash_set<InodeId> visited;
+  // Unvalidated facts can form a cycle or end early; validation then fails and corrects them.
+  while (directory != ancestor) {
+    if (directory == root_inode || directory == InodeId{} || !visited.insert(directory).second) return false;
+    plan.lock(LockKey::for_group(directory, Groups::link), LockMode::shared);
+    directory = plan.read(get_home_shard(directory), ParentQuery{directory},
+                          plan.get_inputs().find_parent_guess(directory));
+  }
+  return true;
+}
+
+Status check_ancestry(Planner& plan, const NameSlot& source, const EntryRow& moved,
+                      const NameSlot& destination) {
+  if (moved.type == FileType::directory) {
+    const bool is_starving = plan.get_inputs().get_restart_count() >= max_shared_move_restart_count;
+    plan.lock(LockKey::for_directory_move(), is_starving ? LockMode::exclusive : LockMode::shared);
+    if (is_within(plan, destination.target->inode, moved.inode)) return Status::invalid_argument;
+  }
+  const bool replaces_ancestor = destination.entry && destination.entry->type == FileType::directory &&
+                                 is_within(plan, source.target->inode, destination.entry->inode);
+  return replaces_ancestor ? Status::not_empty : Status::ok;
+}
+
+Status check_permissions(MutationPlanner& planner, const NameSlot& source, const EntryRow& moved,
+                         const NameSlot& destination) {
+  const bool is_directory = moved.type == FileType::directory;
+  Status status = planner.check_removal(source, is_directory);
+  if (status != Status::ok) return status;
+  status = destination.entry ? planner.check_removal(destination, is_directory)
+                             : planner.check_insertion(destination);
+  if (status != Status::ok || !is_directory || source.target->inode == destination.target->inode ||
+      is_root(planner.get_credentials())) {
+    return status;
+  }
+  // The directory's ".." changes.
+  const OwnershipGroup ownership = planner.read_ownership(moved.inode).ownership;
+  return has_access(planner.get_credentials(), moved.type, ownership, write_access) ? Status::ok
+                                                                                    : Status::access_denied;
+}
+
+void move_link(MutationPlanner& planner, const EntryRow& moved, const NameSlot& destination,
+               bool changes_parent) {
+  const ShardId shard = get_home_shard(moved.inode);
+  if (moved.type == FileType::directory) {
+    planner.lock_for_write(moved.inode, moved.type, Groups::link);
+    planner.get_planner().add_step(shard, MoveDirectoryStep{moved.inode, *destination.target});
+    return;
+  }
+  planner.lock_link(moved.inode, moved.link_id);
+  if (changes_parent) planner.register_contributor(destination, moved);
+  planner.get_planner().add_step(shard, MoveLinkStep{moved.inode, moved.link_id, destination.target->inode});
+}
+
+}  // namespace
+
+Status plan_operation(MutationPlanner& planner, const RenameOperation& operation) {
+  const auto source = planner.look_up(planner.get_mutation().target);
+  if (!source) return source.error();
+  if (!source->entry) {
+    const auto searched = planner.check_search(operation.destination.inode);
+    return searched ? Status::not_found : searched.error();
+  }
+  const auto destination = planner.look_up(operation.destination);
+  if (!destination) return destination.error();
+  const EntryRow& moved = *source->entry;
+  if (operation.no_replace && destination->entry) return Status::exists;
+
+  const bool changes_parent = source->target->inode != destination->target->inode;
+  Status status =
+      changes_parent ? check_ancestry(planner.get_planner(), *source, moved, *destination) : Status::ok;
+  if (status != Status::ok) return status;
+  if (operation.must_be_directory && moved.type != FileType::directory) return Status::not_directory;
+  if (destination->entry && destination->entry->inode == moved.inode) return Status::ok;
+  status = check_permissions(planner, *source, moved, *destination);
+  if (status == Status::ok && destination->entry) status = planner.remove_link(*destination->entry);
+  if (status != Status::ok) return status;
+
+  move_link(planner, moved, *destination, changes_parent);
+  planner.erase_entry(*source, changes_parent);
+  planner.put_entry(*destination, moved, changes_parent);
+  return Status::ok;
+}
+
+}  // namespace fieldlock

@@ -1,0 +1,58 @@
+#include "common/protocol/permissions.h"
+#include "server/namespace/mutation_planner.h"
+
+namespace fieldlock {
+namespace {
+
+using Kind = TimeUpdate::Kind;
+
+/// `times` has the fields atime_ns, mtime_ns and ctime_ns.
+void update_times(auto& times, const SetTimesOperation& operation, std::int64_t time_ns) {
+  const auto update = [&](std::int64_t& field, const TimeUpdate& change) {
+    if (change.kind != Kind::keep) field = change.kind == Kind::now ? time_ns : change.time_ns;
+  };
+  update(times.atime_ns, operation.atime);
+  update(times.mtime_ns, operation.mtime);
+  times.ctime_ns = advance_ctime(times.ctime_ns, time_ns);
+}
+
+/// The new mtime supersedes each part's mtime by version, so that it does not depend on the servers' clocks.
+void plan_directory_times(MutationPlanner& planner, InodeId directory, const SetTimesOperation& operation) {
+  Planner& plan = planner.get_planner();
+  auto row = plan.get_workspace().read_existing<DirectoryRow>(make_key(RowKind::directory, directory));
+  if (operation.mtime.kind == Kind::keep) {
+    plan.lock(LockKey::for_group(directory, Groups::dirstat), LockMode::exclusive);
+  } else {
+    for (const ShardId shard : planner.stop_fragments(directory)) {
+      const auto version = plan.read(shard, MtimeVersionQuery{directory});
+      // The list of shards is not validated yet, so it can name one that the row does not.
+      if (auto* contributor = row.find_contributor(shard)) contributor->mtime_floor = version;
+    }
+  }
+  update_times(row, operation, plan.get_time_ns());
+  plan.get_workspace().put_directory(directory, row);
+}
+
+}  // namespace
+
+Status plan_operation(MutationPlanner& planner, const SetTimesOperation& operation) {
+  auto inode = planner.resolve_inode();
+  if (!inode) return inode.error();
+  if (operation.atime.kind == Kind::keep && operation.mtime.kind == Kind::keep) return Status::ok;
+  InodeRow& row = inode->row;
+  if (!is_owner_or_root(planner.get_credentials(), row.ownership)) {
+    if (operation.atime.kind != Kind::now || operation.mtime.kind != Kind::now) return Status::not_permitted;
+    if (!has_access(planner.get_credentials(), row.type, row.ownership, write_access))
+      return Status::access_denied;
+  }
+  if (row.type == FileType::directory) {
+    plan_directory_times(planner, inode->id, operation);
+    return Status::ok;
+  }
+  planner.lock_for_write(inode->id, row.type, Groups::size);
+  update_times(row.size, operation, planner.get_planner().get_time_ns());
+  planner.get_planner().get_workspace().put_inode(inode->id, row);
+  return Status::ok;
+}
+
+}  // namespace fieldlock

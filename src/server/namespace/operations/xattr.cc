@@ -1,0 +1,60 @@
+// set_xattr and remove_xattr.
+
+#include <algorithm>
+
+#include "common/protocol/permissions.h"
+#include "fieldlock/limits.h"
+#include "server/namespace/mutation_planner.h"
+
+namespace fieldlock {
+namespace {
+
+bool is_within_limits(const std::vector<Xattr>& xattrs) {
+  std::size_t byte_count = 0;
+  for (const Xattr& xattr : xattrs) byte_count += xattr.name.size() + xattr.value.size();
+  return xattrs.size() <= max_xattr_count && byte_count <= max_xattr_total_bytes;
+}
+
+/// Removes the xattr if `value` is null.
+Status plan_xattr_change(MutationPlanner& planner, const std::string& name, const std::string* value,
+                         XattrCondition condition) {
+  auto inode = planner.resolve_inode();
+  if (!inode) return inode.error();
+  InodeRow& row = inode->row;
+  const Status status =
+      check_xattr_access(planner.get_credentials(), row.type, row.ownership, name, write_access);
+  if (status != Status::ok) return status;
+
+  planner.lock_for_write(inode->id, row.type, Groups::xattr);
+  Workspace& workspace = planner.get_planner().get_workspace();
+  std::vector<Xattr> xattrs = workspace.read_xattrs(inode->id, row);
+  auto position = std::ranges::lower_bound(xattrs, name, {}, &Xattr::name);
+  const bool is_present = position != xattrs.end() && position->name == name;
+  if (is_present && condition == XattrCondition::create) return Status::exists;
+  if (!is_present && condition == XattrCondition::replace) return Status::no_data;
+  if (is_present) position = xattrs.erase(position);
+  if (value != nullptr) xattrs.insert(position, {name, *value});
+  if (!is_within_limits(xattrs)) return Status::no_space;
+
+  row.xattr = {static_cast<std::uint32_t>(xattrs.size()),
+               advance_ctime(row.xattr.ctime_ns, planner.get_planner().get_time_ns())};
+  workspace.put_inode(inode->id, row);
+  if (xattrs.empty()) {
+    workspace.erase(make_key(RowKind::xattrs, inode->id));
+  } else {
+    workspace.put(make_key(RowKind::xattrs, inode->id), xattrs);
+  }
+  return Status::ok;
+}
+
+}  // namespace
+
+Status plan_operation(MutationPlanner& planner, const SetXattrOperation& operation) {
+  return plan_xattr_change(planner, operation.xattr.name, &operation.xattr.value, operation.condition);
+}
+
+Status plan_operation(MutationPlanner& planner, const RemoveXattrOperation& operation) {
+  return plan_xattr_change(planner, operation.name, nullptr, XattrCondition::replace);
+}
+
+}  // namespace fieldlock

@@ -1,0 +1,94 @@
+#include "server/namespace/queries.h"
+
+#include <algorithm>
+
+#include "fieldlock/limits.h"
+
+namespace fieldlock {
+
+using Placement = NameQuery::Fact::Placement;
+
+Placement QueryEvaluator::explain_missing_fragment(InodeId directory) const {
+  if (get_home_shard(directory) != workspace_.get_namespace().shard) return Placement::elsewhere;
+  const std::optional<InodeRow> row = workspace_.read_inode(directory);
+  if (!row) return Placement::no_inode;
+  return row->type == FileType::directory ? Placement::elsewhere : Placement::not_directory;
+}
+
+NameQuery::Fact QueryEvaluator::operator()(const NameQuery& query) const {
+  const std::uint64_t name_hash = workspace_.get_namespace().hash_name(query.directory, query.name);
+  if (!workspace_.find_fragment(query.directory, name_hash))
+    return {explain_missing_fragment(query.directory)};
+  return {Placement::here, workspace_.read<EntryRow>(make_entry_key(query.directory, name_hash, query.name))};
+}
+
+OwnershipQuery::Fact QueryEvaluator::operator()(const OwnershipQuery& query) const {
+  const std::optional<InodeRow> row = workspace_.read_inode(query.inode);
+  if (!row) return {};
+  return {row->type, row->ownership};
+}
+
+LinkTargetQuery::Fact QueryEvaluator::operator()(const LinkTargetQuery& query) const {
+  const std::optional<InodeRow> row = workspace_.read_inode(query.inode);
+  if (!row) return {};
+  return {row->type, row->link.link_count >= max_link_count};
+}
+
+bool QueryEvaluator::operator()(const LastLinkQuery& query) const {
+  const std::optional<InodeRow> row = workspace_.read_inode(query.inode);
+  const LockKey key = LockKey::for_group(query.inode, Groups::link);
+  return !row ||
+         row->link.link_count <= 1 + workspace_.get_namespace().locks.count_earlier_holders(key, owner_);
+}
+
+InodeId QueryEvaluator::operator()(const ParentQuery& query) const {
+  const std::optional<InodeRow> row = workspace_.read_inode(query.directory);
+  return row ? row->link.parent : InodeId{};
+}
+
+Layout QueryEvaluator::operator()(const LayoutQuery& query) const {
+  return workspace_.read<Layout>(make_key(RowKind::layout, query.directory)).value_or(Layout{});
+}
+
+std::vector<ShardId> QueryEvaluator::operator()(const ContributorsQuery& query) const {
+  std::vector<ShardId> shards;
+  const DirectoryRow row = workspace_.read_directory(query.directory).value_or(DirectoryRow{});
+  for (const DirectoryRow::Contributor& contributor : row.contributors) shards.push_back(contributor.shard);
+  return shards;
+}
+
+bool QueryEvaluator::operator()(const HasPartQuery& query) const {
+  return workspace_.read_part(query.directory).has_value();
+}
+
+PartRemovalQuery::Fact QueryEvaluator::operator()(const PartRemovalQuery& query) const {
+  const PartRow part = workspace_.read_part(query.directory).value_or(PartRow{});
+  if (std::ranges::any_of(part.fragments, [](const auto& fragment) { return fragment.entry_count != 0; })) {
+    return {.has_entries = true};
+  }
+  const ShardNamespace& space = workspace_.get_namespace();
+  if (part.fragments.empty() || space.shard == get_home_shard(query.directory)) return {};
+  return {.results = space.results.collect(query.directory, false)};
+}
+
+std::uint64_t QueryEvaluator::operator()(const MtimeVersionQuery& query) const {
+  return workspace_.read_part(query.directory).value_or(PartRow{}).contribution.mtime_version;
+}
+
+bool QueryEvaluator::operator()(const FenceQuery& query) const {
+  const std::optional<InodeRow> row = workspace_.read_inode(query.inode);
+  // Without the inode, the write fails for that reason.
+  return !row || std::ranges::any_of(workspace_.read_holds(query.inode, *row), [&](const ExplicitHold& hold) {
+    return hold.client == query.client && hold.token == query.token && has_any(hold.groups, query.group);
+  });
+}
+
+Facts QueryEvaluator::evaluate_all(const std::vector<Query>& queries) const {
+  Facts facts;
+  for (const Query& query : queries) {
+    facts.values.push_back(std::visit([&](const auto& typed) { return encode((*this)(typed)); }, query));
+  }
+  return facts;
+}
+
+}  // namespace fieldlock

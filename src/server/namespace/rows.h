@@ -1,0 +1,122 @@
+#pragma once
+
+// The stored form of the namespace. Each key starts with a RowKind; its numbers are big-endian, so that keys
+// sort like them. Values use base/codec.h, so a change to a row changes the store's format version.
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "common/protocol/reads.h"
+#include "common/protocol/steps.h"
+#include "common/protocol/transaction_messages.h"
+
+namespace fieldlock {
+
+enum class RowKind : std::uint8_t {
+  xattrs = 'A',          ///< inode: std::vector<Xattr>
+  directory = 'D',       ///< directory: DirectoryRow
+  entry = 'E',           ///< directory, name hash, name: EntryRow
+  part = 'F',            ///< directory: PartRow
+  inode = 'I',           ///< inode: InodeRow
+  link = 'L',            ///< inode, link id: LinkRow
+  explicit_locks = 'X',  ///< inode: std::vector<ExplicitHold>
+  layout = 'Y',          ///< directory: Layout
+  // A new authority reads all rows of the following kinds, which are few. Nothing reads them later.
+  allocator = 'a',      ///< The first counter value that is not reserved.
+  decision = 'd',       ///< transaction: the participants of a commit that are not known to have applied it
+  expired_epoch = 'e',  ///< The latest request epoch whose results were dropped.
+  holder = 'h',         ///< server: nothing; present while the server may hold replicas of the shard
+  restore = 'm',        ///< RestoreMarker; present while a restore loads the shard
+  absent_names = 'n',   ///< directory: nothing; present while absent names of it may be granted
+  prepared = 'p',       ///< transaction: PreparedWork
+  result = 'r',         ///< client, slot: sequence, ResultRow
+  unreported = 'u',     ///< directory: nothing; present while PartRow::is_unreported
+};
+inline constexpr std::string_view recovered_row_kinds = "adehmnpru";
+
+struct InodeRow {
+  FileType type = FileType::file;
+  OwnershipGroup ownership;
+  LinkGroup link;
+  XattrGroup xattr;
+  SizeGroup size;
+  std::string link_target;
+  std::uint64_t oldest_link_id = 0;
+  /// The ends of the list of LinkRows, which holds the other links by age; 0 if there are none.
+  std::uint64_t first_extra_link_id = 0;
+  std::uint64_t last_extra_link_id = 0;
+  bool has_explicit_locks = false;
+
+  /// Returns the simple groups among `groups` that apply to the type.
+  [[nodiscard]] Attributes select(InodeId inode, Groups groups) const;
+
+  /// Returns a copy whose times are differences from the link group's change time. Most are then a few bytes
+  /// instead of nine.
+  [[nodiscard]] InodeRow make_encoded_form() const;
+  void restore_from_encoded_form();
+};
+
+struct LinkRow {
+  InodeId parent{};
+  std::uint64_t previous_link_id = 0;
+  std::uint64_t next_link_id = 0;
+};
+
+struct ExplicitHold {
+  ClientId client{};
+  Groups groups = Groups::none;
+  bool is_exclusive = false;
+  FencingToken token{};
+};
+
+/// One shard's share of a directory: its fragments there, if any, and its counters. The home shard always has
+/// one.
+struct PartRow {
+  struct OwnedFragment {
+    HashRange range;
+    std::uint64_t entry_count = 0;
+  };
+  std::vector<OwnedFragment> fragments;
+  Contribution contribution;
+  /// On the home shard, the directory's entry lacks its latest totals; elsewhere, the home lacks
+  /// `contribution`.
+  bool is_unreported = false;
+
+  [[nodiscard]] OwnedFragment* find_fragment(std::uint64_t name_hash);
+};
+
+struct DirectoryRow {
+  struct Contributor {
+    ShardId shard{};
+    Contribution accounted;         ///< Unused for the home shard, whose part is read directly.
+    std::uint64_t mtime_floor = 0;  ///< Its mtime up to this version predates `mtime_ns`.
+  };
+  std::string name;
+  std::vector<Contributor> contributors;  ///< The home shard first.
+  std::int64_t mtime_ns = 0;
+  std::int64_t atime_ns = 0;
+  std::int64_t ctime_ns = 0;
+
+  [[nodiscard]] Contributor* find_contributor(ShardId shard);
+};
+
+std::string make_key(RowKind kind);
+std::string make_key(RowKind kind, InodeId inode);
+std::string make_key(RowKind kind, const TransactionId& transaction);
+std::string make_holder_key(ServerId server);
+std::string make_link_key(InodeId inode, std::uint64_t link_id);
+std::string make_result_key(ClientId client, std::uint64_t slot);
+/// `name_hash` may be name_hash_end, for the end of a range.
+std::string make_entry_key(InodeId directory, std::uint64_t name_hash, std::string_view name);
+
+InodeId parse_inode_key(std::string_view key);
+ServerId parse_holder_key(std::string_view key);
+/// Returns the link id.
+std::uint64_t parse_link_key(std::string_view key);
+TransactionId parse_transaction_key(std::string_view key);
+std::pair<ClientId, std::uint64_t> parse_result_key(std::string_view key);
+ListPosition parse_entry_key(std::string_view key);
+
+}  // namespace fieldlock

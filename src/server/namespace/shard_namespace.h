@@ -1,0 +1,63 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+
+#include "common/protocol/cluster_map.h"
+#include "server/locking/lock_table.h"
+#include "server/namespace/result_table.h"
+#include "server/namespace/state/shard_state.h"
+
+namespace fieldlock {
+
+/// Issues the counter values from which inode numbers, link ids and fencing tokens are made.
+class NumberAllocator {
+ public:
+  explicit NumberAllocator(ShardState& state) : state_(state) {}
+
+  void restore(std::uint64_t reserved_end) { first_ = next_ = reserved_end_ = reserved_end; }
+  /// The value is greater than any that a committed change of this shard used.
+  [[nodiscard]] std::uint64_t allocate();
+  /// Returns the lowest value of this term.
+  [[nodiscard]] std::uint64_t get_first() const { return first_; }
+
+ private:
+  ShardState& state_;
+  std::uint64_t next_ = std::to_underlying(root_inode) + 1;
+  std::uint64_t reserved_end_ = next_;
+  std::uint64_t first_ = next_;
+};
+
+/// What a change did to one part, for the background work that follows it.
+struct PartChange {
+  InodeId directory{};
+  bool became_unreported = false;
+  /// The fragment that gained or lost a name, or accounted the totals of a subdirectory, if any.
+  std::optional<PartRow::OwnedFragment> fragment;
+  bool is_totals_report = false;
+};
+
+/// One shard's share of the namespace, during one term of its leader.
+struct ShardNamespace {
+  const ClusterMap& cluster_map;
+  ShardId shard;
+  ShardState& state;
+  LockTable& locks;
+  ResultTable results{state};
+  NumberAllocator numbers{state};
+  /// Counts the fragments that have left this shard.
+  std::uint64_t layout_change_count = 0;
+  /// Runs in the middle of a change, so it must not write to the state.
+  std::function<void(const PartChange&)> on_part_changed;
+
+  /// Returns whether this authority chose the number `inode`, which no earlier one can have granted.
+  [[nodiscard]] bool is_created_in_term(InodeId inode) const {
+    return get_allocator_shard(inode) == shard && get_inode_counter(inode) >= numbers.get_first();
+  }
+
+  [[nodiscard]] std::uint64_t hash_name(InodeId directory, std::string_view name) const {
+    return fieldlock::hash_name(cluster_map.name_hash_seed, directory, name);
+  }
+};
+
+}  // namespace fieldlock

@@ -1,0 +1,1 @@
+add_component(state fieldlock_storage fieldlock_replication)

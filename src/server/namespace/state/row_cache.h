@@ -1,0 +1,106 @@
+#pragma once
+
+#include <absl/container/btree_set.h>
+#include <absl/container/flat_hash_set.h>
+
+#include <array>
+#include <string_view>
+
+#include "common/base/key_prefix.h"
+#include "server/namespace/state/row_log.h"
+
+namespace fieldlock {
+
+/// The rows that a leader keeps in memory: logs of the written and of the read ones, under one hash index.
+/// Eviction drops chunks and leaves the index alone. A row's address is stable until it is evicted.
+class RowCache {
+ public:
+  struct OrderedRow {
+    explicit OrderedRow(const CachedRow& cached_row) : prefix(cached_row.get_key()), row(&cached_row) {}
+    KeyPrefix prefix;
+    mutable const CachedRow* row;  ///< The latest version of the key.
+  };
+  struct KeyOrder {
+    using is_transparent = void;  // NOLINT(readability-identifier-naming)
+    bool operator()(const OrderedRow& left, const OrderedRow& right) const {
+      return left.prefix != right.prefix ? left.prefix < right.prefix
+                                         : left.row->get_key() < right.row->get_key();
+    }
+    bool operator()(const OrderedRow& left, std::string_view right) const {
+      return left.row->get_key() < right;
+    }
+    bool operator()(std::string_view left, const OrderedRow& right) const {
+      return left < right.row->get_key();
+    }
+  };
+  using OrderedRows = absl::btree_set<OrderedRow, KeyOrder>;
+
+  struct WriteResult {
+    const CachedRow* new_row = nullptr;  ///< Null if the entry's earlier version was overwritten.
+    const CachedRow* old_row = nullptr;  ///< Null if the key was not cached.
+  };
+
+  /// `max_log_bytes` bounds each of the two logs, except for rows that cannot be evicted yet.
+  explicit RowCache(std::size_t max_log_bytes);
+
+  [[nodiscard]] const CachedRow* find(std::string_view key) const;
+  /// Caches what the store holds, unless `key` is cached. Returns the cached row.
+  const CachedRow& insert_stored(std::string_view key, RowValue value, TimePoint time);
+  WriteResult write(std::string_view key, RowValue value, LogIndex index, TimePoint time);
+
+  /// Orders up to `max_row_count` of the rows written since the last call, if their first byte is in
+  /// `prefixes`. It may omit rows with an index up to `stored_index`. Returns whether no row is left.
+  bool order_rows(std::string_view prefixes, LogIndex stored_index, std::size_t max_row_count);
+  /// Is complete after order_rows returned true, until the next write.
+  [[nodiscard]] const OrderedRows& get_ordered() const { return ordered_; }
+
+  /// Evicts the oldest rows with an index up to `stored_index`, down to the size limit.
+  void evict(LogIndex stored_index, TimePoint time);
+
+ private:
+  struct Slot {
+    std::uint64_t key_hash = 0;
+    mutable std::uint64_t position : 63 = 0;
+    mutable std::uint64_t is_written : 1 = 0;
+  };
+  struct Probe {
+    const RowCache* cache = nullptr;
+    std::string_view key;
+    std::uint64_t key_hash = 0;
+  };
+  struct KeyHash {
+    using is_transparent = void;  // NOLINT(readability-identifier-naming)
+    std::size_t operator()(const auto& key) const { return key.key_hash; }
+  };
+  /// A slot whose row was evicted equals no key.
+  struct KeyEqual {
+    using is_transparent = void;  // NOLINT(readability-identifier-naming)
+    bool operator()(const Slot& left, const Slot& right) const { return &left == &right; }
+    bool operator()(const Slot& slot, const Probe& probe) const;
+  };
+  struct Partition {
+    absl::flat_hash_set<Slot, KeyHash, KeyEqual> slots;
+    std::size_t sweep_size = 0;  ///< At this size, the slots of evicted rows are erased.
+  };
+  /// A rehash or a sweep pauses the event loop in proportion to one partition's size.
+  static constexpr std::size_t partition_count = 128;
+
+  [[nodiscard]] Probe make_probe(std::string_view key) const;
+  [[nodiscard]] static std::size_t get_partition_index(const Probe& probe);
+  [[nodiscard]] const RowLog& get_log(const Slot& slot) const { return slot.is_written ? written_ : stored_; }
+  [[nodiscard]] CachedRow& get_row(const Slot& slot) const { return get_log(slot).get_row(slot.position); }
+  /// Returns the slot of `key`, and whether it is new. The caller then sets its position.
+  std::pair<const Slot&, bool> find_or_add_slot(std::string_view key);
+  [[nodiscard]] bool needs_eviction(const RowLog& log, LogIndex stored_index, TimePoint time) const;
+  void unorder_oldest_chunk();
+
+  std::size_t max_log_bytes_;
+  RowLog written_;
+  RowLog stored_;
+  std::array<Partition, partition_count> partitions_;
+  OrderedRows ordered_;
+  RowLog::Position ordered_end_ = 0;       ///< In written_.
+  std::size_t unordered_chunk_count_ = 0;  ///< Since the latest order_rows.
+};
+
+}  // namespace fieldlock

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <cstdint>
+
+#include "server/namespace/workspace.h"
+
+namespace fieldlock {
+
+/// Applies steps to one shard's state. The transaction's locks guarantee that each step can be applied.
+class StepApplier {
+ public:
+  StepApplier(Workspace& workspace, std::int64_t time_ns) : workspace_(workspace), time_ns_(time_ns) {}
+
+  // entry_steps.cc
+  void operator()(const PutEntryStep& step) const;
+  void operator()(const EraseEntryStep& step) const;
+
+  // link_steps.cc
+  void operator()(const AddLinkStep& step) const;
+  void operator()(const MoveLinkStep& step) const;
+  void operator()(const RemoveLinkStep& step) const;
+
+  // directory_steps.cc
+  void operator()(const CreateDirectoryStep& step) const;
+  void operator()(const MoveDirectoryStep& step) const;
+  void operator()(const EraseDirectoryStep& step) const;
+  void operator()(const ExtendPartStep& step) const;
+  void operator()(const ErasePartStep& step) const;
+  void operator()(const AddContributorStep& step) const;
+  void operator()(const SetLayoutStep& step) const;
+  void operator()(const InstallResultsStep& step) const;
+
+ private:
+  /// Replaces the binding of `name` with `entry`, or erases it if `entry` is null.
+  void change_entry(InodeId directory, std::string_view name, const EntryRow* entry, bool is_counted) const;
+
+  Workspace& workspace_;
+  std::int64_t time_ns_;
+};
+
+/// Returns an inode with one link in `parent`.
+InodeRow make_inode(FileType type, InodeId parent, OwnershipGroup ownership, std::int64_t time_ns);
+
+/// Erases an inode with its xattrs and explicit locks.
+void erase_inode(Workspace& workspace, InodeId inode, const InodeRow& row);
+
+/// Adds `byte_count` to this shard's contribution to `directory`.
+void add_bytes(Workspace& workspace, InodeId directory, std::int64_t byte_count);
+
+}  // namespace fieldlock

@@ -1,0 +1,60 @@
+#include "server/namespace/workspace.h"
+
+namespace fieldlock {
+
+std::optional<PartRow::OwnedFragment> Workspace::find_fragment(InodeId directory, std::uint64_t name_hash) {
+  std::optional<PartRow> part = read_untracked<PartRow>(make_key(RowKind::part, directory));
+  const PartRow::OwnedFragment* fragment = part ? part->find_fragment(name_hash) : nullptr;
+  return fragment != nullptr ? std::optional{*fragment} : std::nullopt;
+}
+
+void Workspace::put_changed_part(InodeId directory, PartRow part,
+                                 std::optional<PartRow::OwnedFragment> fragment) {
+  ++part.contribution.version;
+  const bool becomes_unreported = !std::exchange(part.is_unreported, true);
+  if (becomes_unreported) insert(make_key(RowKind::unreported, directory), std::monostate{});
+  put_part(directory, part);
+  part_changes_.push_back({directory, becomes_unreported, fragment});
+}
+
+void Workspace::erase_part(InodeId directory) {
+  const std::optional<PartRow> part = read_part(directory);
+  if (!part) return;
+  erase(make_key(RowKind::part, directory));
+  if (part->is_unreported) erase(make_key(RowKind::unreported, directory));
+}
+
+std::vector<Xattr> Workspace::read_xattrs(InodeId inode, const InodeRow& row) {
+  if (row.xattr.xattr_count == 0) return {};
+  return read_existing<std::vector<Xattr>>(make_key(RowKind::xattrs, inode));
+}
+
+std::vector<ExplicitHold> Workspace::read_holds(InodeId inode, const InodeRow& row) {
+  if (!row.has_explicit_locks) return {};
+  return read_existing<std::vector<ExplicitHold>>(make_key(RowKind::explicit_locks, inode));
+}
+
+void Workspace::put_holds(InodeId inode, InodeRow row, std::vector<ExplicitHold> holds) {
+  std::erase_if(holds, [](const ExplicitHold& hold) { return hold.groups == Groups::none; });
+  row.has_explicit_locks = !holds.empty();
+  put_inode(inode, row);
+  if (holds.empty()) {
+    erase(make_key(RowKind::explicit_locks, inode));
+  } else {
+    put(make_key(RowKind::explicit_locks, inode), holds);
+  }
+}
+
+void Workspace::discard_changes() {
+  discard_writes();
+  part_changes_.clear();
+  handovers_.clear();
+}
+
+void Workspace::commit() {
+  apply();
+  for (const ResultHandover& handover : handovers_) space_->results.install(handover);
+  for (const PartChange& change : part_changes_) space_->on_part_changed(change);
+}
+
+}  // namespace fieldlock

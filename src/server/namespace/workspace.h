@@ -1,0 +1,86 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <optional>
+#include <type_traits>
+#include <vector>
+
+#include "server/namespace/rows.h"
+#include "server/namespace/shard_namespace.h"
+#include "server/namespace/state/row_batch.h"
+
+namespace fieldlock {
+
+/// A RowBatch over the rows of the namespace.
+class Workspace : public RowBatch {
+ public:
+  explicit Workspace(ShardNamespace& space) : RowBatch(space.state), space_(&space) {}
+
+  [[nodiscard]] ShardNamespace& get_namespace() const { return *space_; }
+
+  [[nodiscard]] std::optional<InodeRow> read_inode(InodeId inode) {
+    return read<InodeRow>(make_key(RowKind::inode, inode));
+  }
+  [[nodiscard]] InodeRow read_existing_inode(InodeId inode) {
+    return read_existing<InodeRow>(make_key(RowKind::inode, inode));
+  }
+  void put_inode(InodeId inode, const InodeRow& row) { put(make_key(RowKind::inode, inode), row); }
+
+  [[nodiscard]] std::optional<DirectoryRow> read_directory(InodeId directory) {
+    return read<DirectoryRow>(make_key(RowKind::directory, directory));
+  }
+  void put_directory(InodeId directory, const DirectoryRow& row) {
+    put(make_key(RowKind::directory, directory), row);
+  }
+
+  [[nodiscard]] std::optional<PartRow> read_part(InodeId directory) {
+    return read<PartRow>(make_key(RowKind::part, directory));
+  }
+  /// Returns the fragment of this shard that contains `name_hash`. A reader need not wait for the commit: the
+  /// counters in the same row change constantly, and a fragment arrives only after its transaction is
+  /// decided.
+  [[nodiscard]] std::optional<PartRow::OwnedFragment> find_fragment(InodeId directory,
+                                                                    std::uint64_t name_hash);
+  /// Stores `part` without a change to its counters.
+  void put_part(InodeId directory, const PartRow& part) { put(make_key(RowKind::part, directory), part); }
+  /// Stores `part` under its next version, and marks it unreported.
+  void put_changed_part(InodeId directory, PartRow part, std::optional<PartRow::OwnedFragment> fragment = {});
+  void erase_part(InodeId directory);
+
+  [[nodiscard]] std::vector<Xattr> read_xattrs(InodeId inode, const InodeRow& row);
+  [[nodiscard]] std::vector<ExplicitHold> read_holds(InodeId inode, const InodeRow& row);
+  /// Drops the holds without groups, and stores the rest with `row`.
+  void put_holds(InodeId inode, InodeRow row, std::vector<ExplicitHold> holds);
+
+  void install_results(const ResultHandover& results) { handovers_.push_back(results); }
+
+  void discard_changes();
+  /// Starts a change of the state with everything that was buffered.
+  void commit();
+
+ private:
+  ShardNamespace* space_;
+  absl::InlinedVector<PartChange, 2> part_changes_;
+  std::vector<ResultHandover> handovers_;
+};
+
+/// Repeats `compute(Workspace&)` until it has all its rows, and returns its result. `workspace` is then the
+/// one of that last run, which ended without suspension before the caller resumes.
+template <class Computation>
+Task<std::invoke_result_t<Computation, Workspace&>> compute_with_rows(Workspace& workspace,
+                                                                      Computation compute) {
+  while (true) {
+    workspace = Workspace{workspace.get_namespace()};
+    auto result = compute(workspace);
+    if (workspace.is_complete()) co_return result;
+    co_await workspace.load_missing_rows();
+  }
+}
+
+/// Returns a change time that is later than `previous_ns`, so that equal groups are the same version.
+constexpr std::int64_t advance_ctime(std::int64_t previous_ns, std::int64_t time_ns) {
+  return std::max(previous_ns + 1, time_ns);
+}
+
+}  // namespace fieldlock

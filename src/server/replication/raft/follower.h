@@ -1,0 +1,46 @@
+#pragma once
+
+#include <optional>
+
+#include "server/replication/raft/raft_host.h"
+
+namespace fieldlock {
+
+/// Appends the entries of one leader, in one term, and acknowledges them.
+class Follower {
+ public:
+  Follower(const RaftContext& context, RaftState& state, ServerId leader)
+      : context_(context), state_(state), leader_(leader) {}
+
+  [[nodiscard]] ServerId get_leader() const { return leader_; }
+
+  /// While `is_paused`, the log and the commit index stay as they are.
+  void handle_append(AppendRequest request, bool is_paused);
+  /// Acknowledges the entries that became durable.
+  void handle_sync();
+
+  /// Returns whether the leader's snapshot at `position` is needed to continue from there.
+  [[nodiscard]] bool needs_snapshot(LogPosition position) const;
+  /// Reports that the log matches the leader's up to `index`, the position of a snapshot.
+  void resume_after_snapshot(LogIndex index);
+
+ private:
+  /// Sets the outcome, and the index to probe, by comparing the log with `request`.
+  void compare_log(const AppendRequest& request);
+  void append_entries(AppendRequest& request);
+  /// Handles a request that contradicts the committed entries.
+  void handle_commit_conflict();
+  [[nodiscard]] LogIndex get_match_index() const;
+  void respond(bool is_urgent);
+
+  const RaftContext& context_;
+  RaftState& state_;
+  ServerId leader_;
+  AppendResponse response_;
+  LogIndex verified_index_ = 0;  ///< The log is known to equal the leader's up to here.
+  LogIndex eager_index_ = 0;     ///< The leader awaits the acknowledgement of the entries up to here.
+  std::optional<LogIndex> confirmation_index_;
+  bool is_diverged_ = false;
+};
+
+}  // namespace fieldlock

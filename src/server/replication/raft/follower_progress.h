@@ -1,0 +1,49 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "server/replication/raft/raft_messages.h"
+
+namespace fieldlock {
+
+/// What a leader knows about one follower.
+struct FollowerProgress {
+  enum class Phase : std::uint8_t {
+    streaming,  ///< Entries are sent without waiting for responses.
+    probing,    ///< Heartbeats test whether the follower holds `sent_index`.
+    snapshot,   ///< The follower needs entries that are no longer in memory.
+  };
+
+  ServerId server{};
+  Incarnation incarnation{};  ///< Zero until it is known.
+  Phase phase = Phase::streaming;
+  std::uint64_t generation = 0;
+  LogIndex sent_index = 0;
+  LogIndex match_index = 0;
+  bool is_eager = false;
+
+  bool is_voter = false;
+  bool is_outgoing_voter = false;
+  std::uint64_t configuration_version = 0;
+
+  bool is_confirmed = false;
+  /// The leader's last index and time when it first heard this incarnation.
+  LogIndex confirmation_index = 0;
+  TimePoint first_response_time;
+  /// Whether holding `confirmation_index` confirms the follower.
+  bool is_confirmable = false;
+
+  TimePoint last_response_time;
+  TimePoint caught_up_time = TimePoint::min();  ///< Of the latest response after which it was caught up.
+  /// The send time of the latest request that the follower acknowledged while confirmed.
+  TimePoint contact_time = TimePoint::min();
+
+  void reposition(Phase new_phase, LogIndex index) {
+    phase = new_phase;
+    sent_index = index;
+    ++generation;
+  }
+};
+
+}  // namespace fieldlock

@@ -1,0 +1,103 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "server/replication/raft/election.h"
+#include "server/replication/raft/follower_progress.h"
+#include "server/replication/raft/raft_host.h"
+
+namespace fieldlock {
+
+/// Replicates and commits the log during one term.
+class Leader {  // NOLINT(cppcoreguidelines-special-member-functions)
+ public:
+  /// Appends the term's no-op. The caller then calls flush.
+  Leader(const RaftContext& context, RaftState& state, const Election& election);
+  Leader(const Leader&) = delete;
+  Leader& operator=(const Leader&) = delete;
+
+  /// Returns whether the no-op is committed.
+  [[nodiscard]] bool is_established() const { return is_established_; }
+  [[nodiscard]] bool is_ready_for_proposal() const;
+  [[nodiscard]] bool has_read_lease() const;
+  [[nodiscard]] TimePoint get_quorum_contact_time() const;
+  [[nodiscard]] TimePoint get_predecessor_contact_bound() const { return predecessor_contact_bound_; }
+  /// Returns whether the voters that respond, and are or can become confirmed, form a quorum.
+  [[nodiscard]] bool has_responsive_quorum() const;
+  [[nodiscard]] const std::vector<FollowerProgress>& get_followers() const { return followers_; }
+  /// Returns whether `follower` has responded within the silence timeout.
+  [[nodiscard]] bool is_responsive(const FollowerProgress& follower) const;
+  /// Returns whether `server` is a confirmed follower that is at most a heartbeat interval behind.
+  [[nodiscard]] bool is_caught_up(ServerId server) const;
+
+  /// Returns whether the next configuration may follow: a quorum has this one and every entry that an earlier
+  /// one may have committed, and all learners are caught up.
+  [[nodiscard]] bool is_configuration_settled() const;
+  /// Replaces the state's configuration. This server can vote in `configuration`.
+  void reconfigure(RaftConfiguration configuration);
+
+  void propose(SharedBytes payload);
+  /// Sends the proposed entries.
+  void flush();
+  void send_heartbeats();
+  void handle_response(ServerId server, Incarnation incarnation, const AppendResponse& response);
+  /// Recomputes the commit index and the quorum contact time, and reports progress to the host.
+  void update_quorum();
+
+  /// Holds back proposals until `target` has the whole log, or until a timeout. Does nothing during a
+  /// transfer or soon after the election or a failed transfer.
+  void prepare_transfer(ServerId target);
+  /// Returns the target of the transfer, if it holds the whole log and that is committed.
+  [[nodiscard]] std::optional<ServerId> find_ready_transfer_target() const;
+
+ private:
+  /// The entries whose commit is being timed.
+  struct CommitWatch {
+    LogIndex index = 0;
+    TimePoint send_time;
+    bool is_hedged = false;
+    Timer timer;
+  };
+
+  [[nodiscard]] TimePoint get_time() const { return context_.scheduler.get_time(); }
+  [[nodiscard]] bool is_caught_up(const FollowerProgress& follower) const;
+  [[nodiscard]] const FollowerProgress* find_follower(ServerId server) const;
+  /// Returns the greatest value that a quorum has reached; only confirmed followers count.
+  template <class Value>
+  [[nodiscard]] std::optional<Value> find_quorum_value(Value own_value,
+                                                       Value FollowerProgress::* field) const;
+  /// Makes `followers_` match the configuration.
+  void update_followers();
+  void select_eager_followers();
+  void send_entries(FollowerProgress& follower);
+  void send_append(FollowerProgress& follower, AppendMode mode, std::vector<LogEntry> entries = {});
+  void reset_incarnation(FollowerProgress& follower, Incarnation incarnation);
+  void update_phase(FollowerProgress& follower, const AppendResponse& response);
+  bool update_commit_index();
+  bool update_contact_time();
+  void watch_commit();
+  void hedge_commit();
+  void finish_commit_watch();
+
+  const RaftContext& context_;
+  RaftState& state_;
+  std::vector<FollowerProgress> followers_;  ///< In the order of the ranking at `ranking_version_`.
+  std::uint64_t ranking_version_ = 0;
+  LogIndex no_op_index_;
+  LogIndex configuration_index_;  ///< The last index when this leader began to use the configuration.
+  TimePoint configuration_time_ = TimePoint::min();  ///< Of the latest call of reconfigure.
+  bool is_eager_ = true;                             ///< Whether this server syncs its own entries at once.
+  bool is_established_ = false;
+  TimePoint predecessor_contact_bound_;
+  TimePoint quorum_contact_time_ = TimePoint::min();
+  TimePoint last_flush_time_;
+  LogIndex heartbeat_commit_index_ = 0;  ///< The commit index at the latest heartbeat.
+  LogIndex caught_up_index_ = 0;         ///< The commit index at the heartbeat before that.
+  CommitWatch watch_;
+  std::optional<ServerId> transfer_target_;
+  TimePoint transfer_deadline_;
+  TimePoint next_transfer_time_;
+};
+
+}  // namespace fieldlock

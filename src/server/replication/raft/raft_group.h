@@ -1,0 +1,104 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "server/replication/raft/election.h"
+#include "server/replication/raft/follower.h"
+#include "server/replication/raft/leader.h"
+#include "server/replication/raft/raft_host.h"
+
+namespace fieldlock {
+
+/// One voter of one Raft group: its role changes and its elections. It starts unconfirmed.
+/// docs/replication.md explains why the protocol is safe.
+class RaftGroup {  // NOLINT(cppcoreguidelines-special-member-functions)
+ public:
+  /// The whole log of `state` is durable.
+  RaftGroup(const RaftContext& context, RaftState state);
+  RaftGroup(const RaftGroup&) = delete;
+  RaftGroup& operator=(const RaftGroup&) = delete;
+
+  [[nodiscard]] const RaftState& get_state() const { return state_; }
+  /// Returns null unless this voter is the leader.
+  [[nodiscard]] Leader* find_leader_role() { return leader_.get(); }
+  [[nodiscard]] const Leader* find_leader_role() const { return leader_.get(); }
+  /// Returns whether this voter follows `server` in `term`.
+  [[nodiscard]] bool is_following(ServerId server, Term term) const;
+  /// Returns whether a normal election would have found a leader by now, if one were possible.
+  [[nodiscard]] bool is_awaiting_recovery() const;
+
+  /// `configuration` is durable, and newer than the current one.
+  void reconfigure(RaftConfiguration configuration);
+
+  void receive(ServerId server, Incarnation incarnation, RaftMessage message);
+  /// Called once in each heartbeat interval.
+  void tick();
+  /// Ends this voter's leadership, so that a new term follows.
+  void step_down() { end_role(); }
+  void begin_sync() { state_.log.begin_sync(); }
+  void finish_sync();
+  /// Drops the checkpointed entries up to `index` from memory.
+  void compact_through(LogIndex index) { state_.log.compact_through(index); }
+
+  /// Lets a recovery election proceed without `server`, until the group has a leader or `server` is heard.
+  void declare_lost(ServerId server);
+  [[nodiscard]] bool is_declared_lost(ServerId server) const;
+  /// Revokes declare_lost, here and in the votes of others.
+  void handle_server_heard(ServerId server);
+
+  /// Returns whether the leader's snapshot at `position` must be installed. If not, tells the leader.
+  [[nodiscard]] bool offer_snapshot(LogPosition position);
+  /// Freezes the log until finish_snapshot_installation.
+  void begin_snapshot_installation();
+  /// As begin_snapshot_installation, for an empty snapshot on a server that is no member.
+  void begin_log_removal();
+  void finish_snapshot_installation(LogPosition position);
+  [[nodiscard]] bool is_installing_snapshot() const { return installation_term_.has_value(); }
+
+ private:
+  [[nodiscard]] TimePoint get_time() const { return context_.scheduler.get_time(); }
+  void handle_append_request(ServerId server, AppendRequest request);
+  void handle_append_response(ServerId server, Incarnation incarnation, const AppendResponse& response);
+  void handle_transfer_request(ServerId server, const TransferRequest& request);
+  void schedule_transfer();
+  /// Ends the current role, and enters `term` with a vote for `voted_for`.
+  void enter_term(Term term, std::optional<ServerId> voted_for);
+  void end_role();
+
+  // Defined in raft_group_elections.cc.
+  void handle_vote_request(ServerId server, const VoteRequest& request);
+  void handle_vote_response(ServerId server, Incarnation incarnation, const VoteResponse& response);
+  [[nodiscard]] bool is_bound_by_promise(const VoteRequest& request) const;
+  [[nodiscard]] VoteResponse make_vote_response(Term election_term, ElectionKind kind, bool is_granted) const;
+  void yield_to_better_candidate(ServerId server, LogPosition last_position);
+  void start_pre_vote();
+  void start_election(ElectionKind kind, bool may_exclude_lost_voters);
+  void request_votes(Term term, ElectionKind kind, bool may_exclude_lost_voters);
+  void conclude_election();
+  [[nodiscard]] std::ptrdiff_t get_candidate_index() const;
+  [[nodiscard]] Duration get_preference_delay() const;
+  [[nodiscard]] Duration draw_retry_delay();
+  void reset_election_timeout();
+  void set_election_deadline(TimePoint deadline);
+
+  RaftContext context_;
+  RaftState state_;
+  std::unique_ptr<Leader> leader_;
+  std::optional<Follower> follower_;
+  std::optional<Election> election_;  ///< Only a pre-vote coexists with another role, the follower.
+
+  TimePoint start_wait_end_;
+  TimePoint leader_contact_time_;
+  TimePoint ballot_deadline_;
+  TimePoint election_deadline_;
+  TimePoint election_timer_deadline_ = TimePoint::max();
+  Timer election_timer_;
+  Timer transfer_timer_;
+  bool has_yielded_ = false;
+  std::vector<ServerId> lost_servers_;
+  std::optional<Term> installation_term_;
+};
+
+}  // namespace fieldlock

@@ -1,0 +1,181 @@
+#include "server/replication/raft/raft_group.h"
+
+namespace fieldlock {
+namespace {
+
+/// Covers the difference between the times at which the eager and the lazy followers last heard the leader.
+constexpr Duration election_margin = 20ms;
+/// For this long after its start wait, an unconfirmed voter leaves the elections to any better candidate.
+constexpr Duration start_yield_duration = 5s;
+
+}  // namespace
+
+bool RaftGroup::is_bound_by_promise(const VoteRequest& request) const {
+  return request.kind != ElectionKind::transfer &&
+         (leader_ || get_time() < leader_contact_time_ + context_.timing.promise_duration);
+}
+
+VoteResponse RaftGroup::make_vote_response(Term election_term, ElectionKind kind, bool is_granted) const {
+  return {state_.term,  election_term,       kind,
+          is_granted,   state_.is_confirmed, get_time() - leader_contact_time_,
+          lost_servers_};
+}
+
+void RaftGroup::handle_vote_request(ServerId server, const VoteRequest& request) {
+  const bool is_pre_vote = request.kind == ElectionKind::pre_vote;
+  // A vote is never repeated: a candidate with an old disk may already have led this term.
+  const bool is_term_open =
+      request.term > state_.term || (!is_pre_vote && request.term == state_.term && !state_.voted_for);
+  const bool is_granted = is_term_open && !is_bound_by_promise(request) &&
+                          request.configuration_version >= state_.configuration.version &&
+                          request.last_position >= state_.log.get_last_position();
+  if (is_pre_vote || !is_granted) {
+    if (is_granted) yield_to_better_candidate(server, request.last_position);
+    context_.host.send(server, make_vote_response(request.term, request.kind, is_granted), true);
+    return;
+  }
+  enter_term(request.term, server);
+  set_election_deadline(get_time() + context_.timing.ballot_duration + get_preference_delay());
+  context_.host.request_sync();
+  context_.host.call_when_synced([this, server, term = request.term, kind = request.kind] {
+    if (state_.term != term) return;
+    reset_election_timeout();
+    context_.host.send(server, make_vote_response(term, kind, true), true);
+  });
+}
+
+// Candidates whose pre-votes overlap would split the election. A confirmed voter postpones each attempt only
+// once, because the better candidate may be unable to receive.
+void RaftGroup::yield_to_better_candidate(ServerId server, LogPosition last_position) {
+  if (last_position == state_.log.get_last_position() &&
+      state_.get_preference_index(server) > state_.get_preference_index(state_.self))
+    return;
+  if (election_ && election_->get_kind() == ElectionKind::pre_vote) election_.reset();
+  const Duration promise = context_.timing.promise_duration;
+  if (!state_.is_confirmed && get_time() < start_wait_end_ + start_yield_duration) {
+    set_election_deadline(std::max(election_deadline_, get_time() + promise + get_preference_delay()));
+  } else if (!std::exchange(has_yielded_, true)) {
+    set_election_deadline(std::max(election_deadline_, get_time() + promise / 8));
+  }
+}
+
+void RaftGroup::handle_vote_response(ServerId server, Incarnation incarnation, const VoteResponse& response) {
+  if (response.term > state_.term) {
+    enter_term(response.term, std::nullopt);
+    return;
+  }
+  if (!election_ || election_->get_term() != response.election_term ||
+      election_->get_kind() != response.kind || get_time() >= ballot_deadline_ ||
+      !state_.configuration.can_vote(server))
+    return;
+  if (response.is_granted) {
+    election_->add_vote(server, incarnation, response, get_time());
+    conclude_election();
+  } else {
+    election_->require_vote(server);
+    if (response.kind != ElectionKind::pre_vote)
+      set_election_deadline(std::min(election_deadline_, get_time() + draw_retry_delay()));
+  }
+}
+
+void RaftGroup::start_pre_vote() {
+  has_yielded_ = false;
+  set_election_deadline(get_time() + draw_retry_delay());
+  if (is_installing_snapshot()) return;
+  // The follower role stays, so that a late heartbeat does not interrupt a snapshot or a confirmation.
+  request_votes(Term{std::to_underlying(state_.term) + 1}, ElectionKind::pre_vote, true);
+}
+
+void RaftGroup::start_election(ElectionKind kind, bool may_exclude_lost_voters) {
+  const Term term{std::to_underlying(state_.term) + (may_exclude_lost_voters ? lost_voter_term_gap : 1)};
+  context_.counters.record("raft.election_started");
+  enter_term(term, state_.self);
+  set_election_deadline(TimePoint::max());
+  context_.host.request_sync();
+  context_.host.call_when_synced([this, term, kind, may_exclude_lost_voters] {
+    if (election_deadline_ == TimePoint::max())
+      set_election_deadline(get_time() + context_.timing.ballot_duration);
+    if (state_.term == term && state_.voted_for == state_.self)
+      request_votes(term, kind, may_exclude_lost_voters);
+  });
+}
+
+void RaftGroup::request_votes(Term term, ElectionKind kind, bool may_exclude_lost_voters) {
+  if (!state_.configuration.can_vote(state_.self)) return;
+  Election& election = election_.emplace(state_, term, kind);
+  ballot_deadline_ = get_time() + context_.timing.ballot_duration;
+  for (const ServerId voter : state_.configuration.get_all_voters()) {
+    if (!may_exclude_lost_voters) election.require_vote(voter);
+    if (voter != state_.self)
+      context_.host.send(
+          voter, VoteRequest{term, kind, state_.log.get_last_position(), state_.configuration.version}, true);
+  }
+  election.add_vote(state_.self, state_.incarnation, make_vote_response(term, kind, true), get_time());
+  conclude_election();
+}
+
+void RaftGroup::conclude_election() {
+  if (!election_ || !election_->is_won()) return;
+  const bool excludes_lost_voters = election_->excludes_lost_voters();
+  if (election_->get_kind() == ElectionKind::pre_vote) {
+    start_election(ElectionKind::vote, excludes_lost_voters);
+    return;
+  }
+  if (excludes_lost_voters) context_.counters.record("raft.lost_voters_excluded");
+  context_.counters.record(election_->has_confirmed_quorum() ? "raft.election_won"
+                                                             : "raft.recovery_election_won");
+  state_.is_confirmed = true;
+  leader_ = std::make_unique<Leader>(context_, state_, *election_);
+  election_.reset();
+  set_election_deadline(TimePoint::max());
+  leader_->flush();
+}
+
+// A busy leader follows the other voters, because two hot shards would overload its thread.
+std::ptrdiff_t RaftGroup::get_candidate_index() const {
+  const auto get_order = [&](ServerId voter, std::size_t index) {
+    return std::pair{index > 0 && context_.ranking.is_busy(voter), index};
+  };
+  const std::vector<ServerId>& voters = state_.configuration.voters;
+  const auto own_order = get_order(state_.self, state_.get_preference_index(state_.self));
+  std::ptrdiff_t earlier_count = 0;
+  for (std::size_t index = 0; index < voters.size(); ++index)
+    earlier_count += get_order(voters[index], index) < own_order ? 1 : 0;
+  return earlier_count;
+}
+
+Duration RaftGroup::get_preference_delay() const {
+  const Duration promise = context_.timing.promise_duration;
+  const auto voter_count = static_cast<Duration::rep>(state_.configuration.voters.size());
+  const auto index = get_candidate_index();
+  return (promise / 2 / std::max<Duration::rep>(voter_count, 4) * index) +
+         (context_.host.is_disk_slow() ? promise / 2 : Duration{});
+}
+
+Duration RaftGroup::draw_retry_delay() {
+  const Duration::rep promise = context_.timing.promise_duration.count();
+  return Duration{std::uniform_int_distribution<Duration::rep>{promise / 4, promise / 2}(context_.random)};
+}
+
+void RaftGroup::reset_election_timeout() {
+  has_yielded_ = false;
+  set_election_deadline(get_time() + context_.timing.promise_duration + election_margin +
+                        get_preference_delay());
+}
+
+// Every append postpones the deadline, so the timer is replaced only when it expires or is too late.
+void RaftGroup::set_election_deadline(TimePoint deadline) {
+  election_deadline_ = deadline;
+  if (deadline >= election_timer_deadline_) return;
+  election_timer_deadline_ = deadline;
+  election_timer_ = {context_.scheduler, deadline, [this] {
+                       election_timer_deadline_ = TimePoint::max();
+                       if (get_time() >= election_deadline_) {
+                         start_pre_vote();
+                       } else {
+                         set_election_deadline(election_deadline_);
+                       }
+                     }};
+}
+
+}  // namespace fieldlock

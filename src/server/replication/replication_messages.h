@@ -1,0 +1,65 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <variant>
+#include <vector>
+
+#include "common/protocol/membership.h"
+#include "server/replication/raft/raft_messages.h"
+
+namespace fieldlock {
+
+struct GroupMessage {
+  ShardId shard{};
+  RaftMessage message;
+};
+
+struct LedShard {
+  ShardId shard{};
+  Term term{};
+  bool is_settled = false;  ///< The group is ready for the version after the sender's membership.
+};
+
+/// Sent to the StatusPeers in each heartbeat interval, and when the sender's leaderships change.
+struct ServerStatus {
+  bool can_lead = false;  ///< The sender is confirmed, has a working disk and reaches a quorum.
+  bool hears_receiver = false;
+  std::vector<LedShard> led_shards;
+  std::uint64_t membership_version = 0;
+  bool expects_reply =
+      false;  ///< From a receiver that would not send its own status to the sender otherwise.
+  bool is_store_lagging = false;
+  std::uint64_t proposal_load = 0;  ///< From FollowerRanking::get_load.
+};
+
+/// Answered with the receiver's Membership.
+struct MembershipRequest {};
+
+struct SnapshotChunk {
+  ShardId shard{};
+  Term term{};
+  std::uint64_t snapshot_id = 0;
+  std::uint64_t transfer_id = 0;  ///< Changes when the snapshot is resumed.
+  LogPosition position;
+  std::uint64_t first_segment_index = 0;  ///< Where this transfer starts.
+  std::uint64_t chunk_index = 0;          ///< Within this transfer.
+  SharedBytes bytes;                      ///< Empty in the last chunk.
+};
+
+struct SnapshotAcknowledgement {
+  ShardId shard{};
+  std::uint64_t transfer_id = 0;
+  std::uint64_t written_chunk_count = 0;
+  bool is_finished = false;  ///< The receiver has installed or discarded the snapshot.
+  /// Asks for a new transfer of the same snapshot, which starts at this segment.
+  std::optional<std::uint64_t> resume_segment_index;
+};
+
+/// A sender has at most this many chunks of one snapshot unacknowledged.
+inline constexpr std::size_t snapshot_window_chunk_count = 4;
+
+using ReplicationMessage = std::variant<GroupMessage, ServerStatus, SnapshotChunk, SnapshotAcknowledgement,
+                                        MembershipRequest, Membership>;
+
+}  // namespace fieldlock

@@ -1,0 +1,342 @@
+#include "server/replication/replicator.h"
+
+#include <set>
+
+#include "common/base/overloaded.h"
+#include "server/replication/checkpointer.h"
+#include "server/replication/log_recovery.h"
+#include "server/replication/membership_coordinator.h"
+#include "server/replication/shard_replica.h"
+#include "server/replication/snapshot_receiver.h"
+#include "server/replication/snapshot_sender.h"
+#include "server/replication/status_peers.h"
+#include "server/replication/store_stall_policy.h"
+
+namespace fieldlock {
+namespace {
+
+/// Below the silence timeout, after which the membership coordinator disregards a status.
+constexpr std::uint64_t progress_report_tick_count = 4;
+
+}  // namespace
+
+class Replicator::Components {
+ public:
+  Components(ServerContext context, Storage storage, LeadershipListener& listener,
+             const ReplicationOptions& options)
+      : context_(context),
+        self_(context.mesh.get_self().server),
+        environment_{context,
+                     options,
+                     RaftTiming::from_lease(context.cluster_map.lease_duration),
+                     listener,
+                     SyncBatcher{context, storage.journal},
+                     FollowerRanking{max_server_count}},
+        replicas_by_shard_(context.cluster_map.shard_count + (storage.membership_store != nullptr ? 1 : 0)),
+        peers_(context, environment_.timing, replicas_by_shard_.size()),
+        status_peers_(context, peers_, environment_.timing),
+        checkpointer_(environment_, replicas_, storage.store),
+        stall_policy_(context, checkpointer_, peers_, status_peers_),
+        snapshot_sender_(environment_, replicas_, storage.store),
+        snapshot_receiver_(environment_, checkpointer_, storage.store),
+        learner_(environment_, storage.membership_store,
+                 std::bind_front(&Components::adopt_membership, this)),
+        coordinator_(context, storage.store, learner_, [this] { return are_groups_settled(); }) {
+    configure_replicas(recover_raft_states(std::move(storage.recovered_journal), storage.recovered_store));
+    tick_timer_ = {context.scheduler, Duration{}, [this] { tick(); }};
+  }
+
+  bool receive(Peer sender, Decoder& decoder) {
+    ReplicationMessage decoded;
+    if (!decoder.read(decoded)) return false;
+    return std::visit(Overloaded{[&](GroupMessage& message) {
+                                   ShardReplica* replica = find_replica(message.shard);
+                                   if (replica == nullptr) return is_group(message.shard);
+                                   replica->get_group().receive(sender.server, sender.incarnation,
+                                                                std::move(message.message));
+                                   return true;
+                                 },
+                                 [&](ServerStatus& status) { return handle_status(sender.server, status); },
+                                 [&](MembershipRequest& /*request*/) {
+                                   environment_.send(sender.server, context_.cluster_map.get_membership());
+                                   return true;
+                                 },
+                                 [&](Membership& membership) {
+                                   if (!membership.is_valid()) return false;
+                                   learner_.learn_membership(membership);
+                                   return true;
+                                 },
+                                 [&](SnapshotChunk& chunk) {
+                                   ShardReplica* replica = find_replica(chunk.shard);
+                                   if (replica == nullptr) return is_group(chunk.shard);
+                                   snapshot_receiver_.handle_chunk(sender.server, *replica, std::move(chunk));
+                                   return true;
+                                 },
+                                 [&](SnapshotAcknowledgement& acknowledgement) {
+                                   snapshot_sender_.handle_acknowledgement(sender.server, acknowledgement);
+                                   return true;
+                                 }},
+                      decoded);
+  }
+
+  void flush() {
+    for (ShardReplica* replica : environment_.proposing_replicas) replica->flush();
+    environment_.proposing_replicas.clear();
+    if (environment_.has_leadership_changed) broadcast_status();
+    checkpointer_.flush();
+    environment_.journal.flush();
+  }
+
+  [[nodiscard]] std::optional<KnownLeader> find_leader(ShardId shard) const {
+    const std::optional<KnownLeader> announced = peers_.find_leader(shard);
+    const ShardReplica* replica = find_replica(shard);
+    if (replica == nullptr || !replica->is_authority() ||
+        (announced && announced->term > replica->get_term()))
+      return announced;
+    return KnownLeader{self_, replica->get_term()};
+  }
+
+  [[nodiscard]] ReplicationMetrics get_metrics() const {
+    ReplicationMetrics metrics{environment_.journal.get_sync_age(), environment_.uncheckpointed_bytes};
+    for (const auto& replica : replicas_)
+      replica->add_metrics(metrics, find_leader(replica->get_shard()).has_value());
+    return metrics;
+  }
+
+  [[nodiscard]] ShardReplica* find_replica(ShardId shard) const {
+    return is_group(shard) ? replicas_by_shard_[std::to_underlying(shard)] : nullptr;
+  }
+
+  [[nodiscard]] const FollowerRanking& get_ranking() const { return environment_.ranking; }
+
+  [[nodiscard]] bool is_confirmed() const {
+    return std::ranges::all_of(replicas_, [](const auto& replica) {
+      return replica->get_state().is_confirmed || !replica->is_member();
+    });
+  }
+
+  [[nodiscard]] std::vector<ServerId> get_awaited_servers() const {
+    std::set<ServerId> servers;
+    for (const auto& replica : replicas_) {
+      const RaftGroup& group = replica->get_group();
+      if (!group.is_awaiting_recovery()) continue;
+      for (const ServerId voter : group.get_state().configuration.get_all_voters()) {
+        if (is_silent(voter) && !group.is_declared_lost(voter)) servers.insert(voter);
+      }
+    }
+    return {servers.begin(), servers.end()};
+  }
+
+  void declare_lost(const std::vector<ServerId>& servers) {
+    for (const auto& replica : replicas_) {
+      for (const ServerId voter : replica->get_state().configuration.get_all_voters()) {
+        if (is_silent(voter) && std::ranges::count(servers, voter) != 0)
+          replica->get_group().declare_lost(voter);
+      }
+    }
+  }
+
+  void request_membership_change(const MembershipChange& change) {
+    if (ShardReplica* replica = find_replica(context_.cluster_map.get_membership_group()))
+      coordinator_.request_change(*replica, change);
+  }
+
+ private:
+  /// A group with a recovered state gets a replica even on a former member, which keeps its vote durable.
+  void configure_replicas(std::map<ShardId, RaftState> recovered_states) {
+    for (std::size_t index = 0; index < replicas_by_shard_.size(); ++index) {
+      const auto shard = static_cast<ShardId>(index);
+      RaftConfiguration configuration = make_raft_configuration(context_.cluster_map, shard);
+      if (ShardReplica* replica = replicas_by_shard_[index]) {
+        replica->get_group().reconfigure(std::move(configuration));
+      } else if (configuration.is_member(self_) || recovered_states.contains(shard)) {
+        replicas_.push_back(
+            std::make_unique<ShardReplica>(environment_, shard, std::move(recovered_states[shard])));
+        replicas_by_shard_[index] = replicas_.back().get();
+      }
+    }
+    status_peers_.configure(replicas_);
+  }
+
+  void adopt_membership(const Membership& membership) {
+    const bool is_change_complete = context_.cluster_map.membership.phase == MembershipPhase::retiring &&
+                                    membership.version == context_.cluster_map.membership.version + 1;
+    environment_.listener.on_membership_learned(membership);
+    configure_replicas({});
+    // A server that skipped versions may have learned an outdated one, in which it lacks shards that it
+    // holds.
+    if (is_change_complete && context_.cluster_map.is_active(self_)) {
+      for (const auto& replica : replicas_) {
+        if (!replica->is_member()) snapshot_receiver_.erase_replica_state(*replica);
+      }
+    }
+    broadcast_status();
+  }
+
+  bool handle_status(ServerId server, const ServerStatus& status) {
+    for (const auto& replica : replicas_) replica->get_group().handle_server_heard(server);
+    environment_.ranking.set_load(server, status.proposal_load);
+    learner_.handle_version(server, status.membership_version);
+    if (status.expects_reply && !status_peers_.contains(server)) environment_.send(server, make_status());
+    return peers_.handle_status(server, status);
+  }
+
+  [[nodiscard]] bool is_leaving(const ShardReplica& replica) const {
+    return !RaftConfiguration::contains_server(replica.get_state().configuration.voters, self_);
+  }
+
+  /// A leader that is leaving transfers first, because the next configuration would depose it.
+  [[nodiscard]] bool is_settled(const ShardReplica& replica) const {
+    return context_.cluster_map.membership.phase != MembershipPhase::stable && replica.is_authority() &&
+           !is_leaving(replica) && replica.get_group().find_leader_role()->is_configuration_settled();
+  }
+
+  [[nodiscard]] bool are_groups_settled() const {
+    for (std::size_t index = 0; index < replicas_by_shard_.size(); ++index) {
+      const ShardReplica* replica = replicas_by_shard_[index];
+      if ((replica == nullptr || !is_settled(*replica)) &&
+          !peers_.is_settled(static_cast<ShardId>(index), context_.cluster_map.membership.version))
+        return false;
+    }
+    return true;
+  }
+
+  [[nodiscard]] bool is_group(ShardId shard) const {
+    return std::to_underlying(shard) < replicas_by_shard_.size();
+  }
+
+  [[nodiscard]] bool is_silent(ServerId server) const { return server != self_ && !peers_.is_heard(server); }
+
+  /// One timer serves all groups, so that their heartbeats share frames.
+  void tick() {
+    tick_timer_ = {context_.scheduler, environment_.timing.heartbeat_interval, [this] { tick(); }};
+    ++tick_count_;
+    environment_.ranking.tick(self_);
+    stall_policy_.tick();
+    const bool must_give_up_leadership = is_journal_behind_followers();
+    for (const auto& replica : replicas_) {
+      replica->get_group().tick();
+      if (replica->is_authority())
+        rebalance_leadership(*replica, must_give_up_leadership || is_leaving(*replica));
+    }
+    if (ShardReplica* replica = find_replica(context_.cluster_map.get_membership_group()))
+      coordinator_.tick(*replica);
+    snapshot_sender_.tick();
+    snapshot_receiver_.tick();
+    status_peers_.tick();
+    broadcast_status();
+    if (tick_count_ % progress_report_tick_count == 0) report_membership_progress();
+  }
+
+  /// A stall that also delays the followers, as on a shared device, is no reason to move leadership.
+  [[nodiscard]] bool is_journal_behind_followers() const {
+    return environment_.journal.is_stalled() && std::ranges::any_of(replicas_, [](const auto& replica) {
+             return replica->get_commit_index() > replica->get_state().log.get_durable_index();
+           });
+  }
+
+  /// Transfers to the preferred voter if it can lead, and with `must_give_up` to the best one that can.
+  /// A server with a stalled store transfers as its StoreStallPolicy allows.
+  void rebalance_leadership(ShardReplica& replica, bool must_give_up) {
+    Leader& leader = *replica.get_group().find_leader_role();
+    const std::vector<ServerId>& voters = replica.get_state().configuration.voters;
+    for (const ServerId voter : voters) {
+      if (voter != self_ && peers_.can_lead(voter) && leader.is_caught_up(voter) &&
+          (must_give_up || voter == voters.front() || stall_policy_.try_reserve_transfer(voter))) {
+        leader.prepare_transfer(voter);
+        return;
+      }
+      if (!must_give_up && !stall_policy_.is_outlier()) return;
+    }
+  }
+
+  [[nodiscard]] bool can_lead() const {
+    const auto reaches_quorum = [&](const auto& replica) {
+      const RaftConfiguration& configuration = replica->get_state().configuration;
+      const auto is_connected = [&](ServerId voter) { return voter == self_ || peers_.is_connected(voter); };
+      return configuration.voters.front() != self_ || configuration.has_quorum(is_connected);
+    };
+    return is_confirmed() && !environment_.journal.is_slow() && !checkpointer_.is_stalled() &&
+           !stall_policy_.is_outlier() && std::ranges::all_of(replicas_, reaches_quorum);
+  }
+
+  [[nodiscard]] ServerStatus make_status() const {
+    ServerStatus status{.can_lead = can_lead(),
+                        .membership_version = context_.cluster_map.membership.version,
+                        .is_store_lagging = checkpointer_.is_lagging()};
+    status.proposal_load = environment_.ranking.get_load(self_);
+    for (const auto& replica : replicas_) {
+      if (replica->is_authority())
+        status.led_shards.push_back({replica->get_shard(), replica->get_term(), is_settled(*replica)});
+    }
+    return status;
+  }
+
+  void broadcast_status() {
+    environment_.has_leadership_changed = false;
+    ServerStatus status = make_status();
+    status.expects_reply = true;
+    for (const ServerId server : status_peers_.get_servers()) {
+      status.hears_receiver = peers_.is_heard(server);
+      environment_.send(server, status);
+    }
+  }
+
+  /// During a change of membership, its coordinator must learn from every leader that its groups are settled.
+  void report_membership_progress() {
+    const ClusterMap& cluster_map = context_.cluster_map;
+    if (std::ranges::none_of(replicas_, [&](const auto& replica) { return is_settled(*replica); })) return;
+    const ServerStatus status = make_status();
+    for (const ServerId voter : cluster_map.get_voters(cluster_map.get_membership_group())) {
+      if (voter != self_ && !status_peers_.contains(voter)) environment_.send(voter, status);
+    }
+  }
+
+  ServerContext context_;
+  ServerId self_;
+  ReplicaEnvironment environment_;
+  ShardReplicas replicas_;
+  std::vector<ShardReplica*> replicas_by_shard_;
+  PeerDirectory peers_;
+  StatusPeers status_peers_;
+  Checkpointer checkpointer_;
+  StoreStallPolicy stall_policy_;
+  SnapshotSender snapshot_sender_;
+  SnapshotReceiver snapshot_receiver_;
+  MembershipLearner learner_;
+  MembershipCoordinator coordinator_;
+  Timer tick_timer_;
+  std::uint64_t tick_count_ = 0;
+};
+
+Replicator::Replicator(ServerContext context, Storage storage, LeadershipListener& listener,
+                       const ReplicationOptions& options)
+    : components_(std::make_unique<Components>(context, std::move(storage), listener, options)) {}
+
+Replicator::~Replicator() = default;
+
+bool Replicator::receive(Peer sender, Decoder& decoder) { return components_->receive(sender, decoder); }
+
+void Replicator::flush() { components_->flush(); }
+
+std::optional<KnownLeader> Replicator::find_leader(ShardId shard) const {
+  return components_->find_leader(shard);
+}
+
+ReplicationMetrics Replicator::get_metrics() const { return components_->get_metrics(); }
+
+ShardReplica* Replicator::find_replica(ShardId shard) const { return components_->find_replica(shard); }
+
+bool Replicator::is_busy_leader(ServerId server) const { return components_->get_ranking().is_busy(server); }
+
+bool Replicator::is_confirmed() const { return components_->is_confirmed(); }
+
+std::vector<ServerId> Replicator::get_awaited_servers() const { return components_->get_awaited_servers(); }
+
+void Replicator::declare_lost(const std::vector<ServerId>& servers) { components_->declare_lost(servers); }
+
+void Replicator::request_membership_change(const MembershipChange& change) {
+  components_->request_membership_change(change);
+}
+
+}  // namespace fieldlock

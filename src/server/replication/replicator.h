@@ -1,0 +1,70 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "server/mesh/server_context.h"
+#include "server/replication/membership_store.h"
+#include "server/replication/peer_directory.h"
+#include "server/replication/replication_metrics.h"
+#include "server/replication/replication_options.h"
+#include "server/replication/shard_log.h"
+#include "server/storage/journal.h"
+#include "server/storage/store.h"
+
+namespace fieldlock {
+
+class ShardReplica;
+
+/// A server's durable state, as it was opened.
+struct Storage {
+  Journal& journal;
+  Store& store;
+  RecoveredJournal recovered_journal;
+  RecoveredStore recovered_store;
+  /// If it is null, the membership is fixed and there is no membership group. It must be so on all servers.
+  MembershipStore* membership_store = nullptr;
+};
+
+/// Runs all Raft groups of a server on its one journal: messages, syncs, checkpoints, trimming and snapshots.
+class Replicator {
+ public:
+  Replicator(ServerContext context, Storage storage, LeadershipListener& listener,
+             const ReplicationOptions& options);
+  Replicator(const Replicator&) = delete;
+  Replicator& operator=(const Replicator&) = delete;
+  Replicator(Replicator&&) = delete;
+  Replicator& operator=(Replicator&&) = delete;
+  ~Replicator();
+
+  /// Reads and handles one message of Channel::replication. Returns false if it is malformed.
+  [[nodiscard]] bool receive(Peer sender, Decoder& decoder);
+
+  /// Sends what was proposed, and starts a journal sync or a checkpoint if one is due. Precedes Mesh::flush.
+  void flush();
+
+  /// Returns the server, possibly this one, that has acquired `shard`. Only a member of its group is sure to
+  /// learn of it.
+  [[nodiscard]] std::optional<KnownLeader> find_leader(ShardId shard) const;
+  /// Returns null unless this server is or was a member of the group.
+  [[nodiscard]] ShardReplica* find_replica(ShardId shard) const;
+  /// Returns whether this server is confirmed in all its shards.
+  [[nodiscard]] bool is_confirmed() const;
+  /// Returns the silent servers that a recovery election of one of this server's shards is waiting for.
+  [[nodiscard]] std::vector<ServerId> get_awaited_servers() const;
+  /// See FollowerRanking::is_busy.
+  [[nodiscard]] bool is_busy_leader(ServerId server) const;
+  [[nodiscard]] ReplicationMetrics get_metrics() const;
+  /// Lets the pending recovery elections of this server's shards proceed without those of `servers` that are
+  /// silent. A server that is heard again counts again.
+  void declare_lost(const std::vector<ServerId>& servers);
+  /// Starts `change` if this server leads the membership group and can. The membership shows the outcome.
+  void request_membership_change(const MembershipChange& change);
+
+ private:
+  class Components;
+  std::unique_ptr<Components> components_;
+};
+
+}  // namespace fieldlock

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <vector>
+
+#include "common/base/bytes.h"
+#include "common/base/clock.h"
+#include "common/base/ids.h"
+#include "common/protocol/membership.h"
+
+namespace fieldlock {
+
+/// A shard's replicated log as its leader uses it, during one term.
+class ShardLog {  // NOLINT(cppcoreguidelines-special-member-functions)
+ public:
+  virtual ~ShardLog() = default;
+
+  [[nodiscard]] virtual Term get_term() const = 0;
+  [[nodiscard]] virtual LogIndex get_last_index() const = 0;
+  [[nodiscard]] virtual LogIndex get_commit_index() const = 0;
+
+  /// Returns the last index that this server's Store is known to include.
+  [[nodiscard]] virtual LogIndex get_checkpoint_index() const = 0;
+  /// Returns the payloads of the entries after the checkpoint index, up to the last index.
+  [[nodiscard]] virtual std::vector<SharedBytes> get_payloads_after_checkpoint() const = 0;
+
+  /// Returns whether an entry should be proposed now. While it is false, changes accumulate into a larger
+  /// entry.
+  [[nodiscard]] virtual bool is_ready_for_proposal() const = 0;
+  /// Appends an entry at the last index + 1.
+  virtual void propose(SharedBytes payload) = 0;
+
+  /// Returns whether no other leader can have been elected by the scheduler's current time.
+  [[nodiscard]] virtual bool has_read_lease() const = 0;
+  /// Returns the send time of the latest message that a quorum has acknowledged in this term.
+  [[nodiscard]] virtual TimePoint get_quorum_contact_time() const = 0;
+  /// Returns a time that is not before any quorum contact time of any earlier leader, whose leases nest in
+  /// it.
+  [[nodiscard]] virtual TimePoint get_predecessor_contact_bound() const = 0;
+};
+
+/// Receives leadership events. Its methods may call the ShardLog's const methods only.
+class LeadershipListener {  // NOLINT(cppcoreguidelines-special-member-functions)
+ public:
+  virtual ~LeadershipListener() = default;
+  /// This server leads `shard`, and has committed its whole log, with a no-op of this term. Called at most
+  /// once per term. `log` is valid until on_leadership_lost.
+  virtual void on_leadership_acquired(ShardId shard, ShardLog& log) = 0;
+  /// Also precedes a leadership transfer.
+  virtual void on_leadership_lost(ShardId shard) = 0;
+  /// The commit index or the quorum contact time advanced.
+  virtual void on_progress(ShardId shard) = 0;
+  /// The listener must pass `membership` to ClusterMap::set_membership of the server's cluster map.
+  virtual void on_membership_learned(const Membership& membership) = 0;
+};
+
+}  // namespace fieldlock

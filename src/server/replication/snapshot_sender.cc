@@ -1,0 +1,145 @@
+#include "server/replication/snapshot_sender.h"
+
+#include <ranges>
+
+namespace fieldlock {
+namespace {
+
+/// A reader keeps the store from compacting away any row of any shard that existed when it was opened. The
+/// limit is long enough for the follower's host to reboot.
+constexpr Duration max_suspension_duration = 30min;
+
+}  // namespace
+
+std::optional<FollowerProgress::Phase> SnapshotSender::find_phase(ServerId server, const Transfer& transfer) {
+  const Leader* leader = transfer.replica->get_group().find_leader_role();
+  if (leader == nullptr || transfer.replica->get_term() != transfer.term) return std::nullopt;
+  const auto follower = std::ranges::find(leader->get_followers(), server, &FollowerProgress::server);
+  return follower == leader->get_followers().end() ? std::nullopt : std::optional{follower->phase};
+}
+
+// A follower that is silent or has restarted is probed, and its transfer is suspended meanwhile. A snapshot
+// is useless once the log no longer continues it.
+bool SnapshotSender::is_needed(ServerId server, const Transfer& transfer) {
+  const auto phase = find_phase(server, transfer);
+  return phase && phase != FollowerProgress::Phase::streaming &&
+         (!transfer.reader ||
+          transfer.reader->get_position().index >= transfer.replica->get_state().log.get_base().index);
+}
+
+bool SnapshotSender::is_active(const Transfers::value_type& item) {
+  return find_phase(item.first.first, item.second) == FollowerProgress::Phase::snapshot;
+}
+
+void SnapshotSender::cancel_unneeded_transfers() {
+  const TimePoint time = environment_.context.scheduler.get_time();
+  for (auto& [key, transfer] : transfers_ | std::views::filter(is_active)) transfer.last_active_time = time;
+  std::erase_if(transfers_, [&](const auto& item) {
+    const auto& [key, transfer] = item;
+    return !is_needed(key.first, transfer) || time > transfer.last_active_time + max_suspension_duration;
+  });
+}
+
+void SnapshotSender::tick() {
+  cancel_unneeded_transfers();
+  throttle_.refill(
+      environment_.ranking.take_recent_commit_latency(),
+      std::ranges::any_of(transfers_, is_active) || std::exchange(has_finished_transfer_, false));
+  for (auto& [key, transfer] : transfers_ | std::views::filter(is_active)) {
+    if (transfer.reader) read_next_chunk(key, transfer);
+    if (environment_.context.scheduler.get_time() < transfer.resend_time) continue;
+    environment_.context.counters.record("replication.snapshot_chunks_resent");
+    for (std::size_t index = 0; index < transfer.unacknowledged_chunks.size(); ++index)
+      send_chunk(key, transfer, index);
+  }
+  for (const auto& replica : replicas_) {
+    const Leader* leader = replica->get_group().find_leader_role();
+    if (leader == nullptr) continue;
+    for (const FollowerProgress& follower : leader->get_followers()) {
+      if (follower.phase == FollowerProgress::Phase::snapshot) start_transfer(*replica, follower.server);
+    }
+  }
+}
+
+void SnapshotSender::start_transfer(const ShardReplica& replica, ServerId server) {
+  const TransferKey key{server, replica.get_shard()};
+  if (transfers_.contains(key) || std::ranges::count_if(transfers_, is_active) >= max_snapshot_transfer_count)
+    return;
+  environment_.context.counters.record("replication.snapshot_started");
+  const std::uint64_t id = environment_.context.random();
+  transfers_[key] = {.id = id,
+                     .snapshot_id = id,
+                     .replica = &replica,
+                     .term = replica.get_term(),
+                     .last_active_time = environment_.context.scheduler.get_time()};
+  store_.open_snapshot_reader(replica.get_shard(), [this, key, id](std::unique_ptr<SnapshotReader> reader) {
+    const auto position = transfers_.find(key);
+    if (position == transfers_.end() || position->second.snapshot_id != id) return;
+    position->second.reader = std::move(reader);
+    read_next_chunk(key, position->second);
+  });
+}
+
+void SnapshotSender::read_next_chunk(TransferKey key, Transfer& transfer) {
+  if (transfer.is_reading || transfer.is_read_complete || !throttle_.has_budget() ||
+      transfer.unacknowledged_chunks.size() == snapshot_window_chunk_count)
+    return;
+  if (std::exchange(transfer.must_seek, false)) transfer.reader->seek_segment(transfer.first_segment_index);
+  transfer.is_reading = true;
+  throttle_.charge_chunk();
+  transfer.reader->read_chunk(environment_.options.snapshot_chunk_bytes,
+                              [this, key, &transfer](SharedBytes bytes) {
+                                transfer.is_reading = false;
+                                if (!transfer.must_seek) {
+                                  transfer.is_read_complete = !bytes || bytes->empty();
+                                  transfer.unacknowledged_chunks.push_back(std::move(bytes));
+                                  send_chunk(key, transfer, transfer.unacknowledged_chunks.size() - 1);
+                                }
+                                read_next_chunk(key, transfer);
+                              });
+}
+
+// The new id keeps delayed chunks of the previous transfer out of this one.
+void SnapshotSender::resume_transfer(Transfer& transfer, std::uint64_t segment_index) {
+  if (segment_index > 0) environment_.context.counters.record("replication.snapshot_resumed");
+  transfer.id = environment_.context.random();
+  transfer.first_segment_index = segment_index;
+  transfer.must_seek = true;
+  transfer.is_read_complete = false;
+  transfer.acknowledged_chunk_count = 0;
+  transfer.unacknowledged_chunks.clear();
+}
+
+void SnapshotSender::send_chunk(TransferKey key, Transfer& transfer, std::size_t window_index) {
+  const AppliedPosition position = transfer.reader->get_position();
+  environment_.send(key.first, SnapshotChunk{key.second,
+                                             transfer.term,
+                                             transfer.snapshot_id,
+                                             transfer.id,
+                                             {position.term, position.index},
+                                             transfer.first_segment_index,
+                                             transfer.acknowledged_chunk_count + window_index,
+                                             transfer.unacknowledged_chunks[window_index]});
+  transfer.resend_time = environment_.context.scheduler.get_time() + environment_.timing.promise_duration / 2;
+}
+
+void SnapshotSender::handle_acknowledgement(ServerId server, const SnapshotAcknowledgement& acknowledgement) {
+  const auto position = transfers_.find({server, acknowledgement.shard});
+  if (position == transfers_.end() || position->second.id != acknowledgement.transfer_id) return;
+  Transfer& transfer = position->second;
+  if (acknowledgement.is_finished || !transfer.reader) {
+    transfers_.erase(position);
+    has_finished_transfer_ = true;
+    return;
+  }
+  if (acknowledgement.resume_segment_index) resume_transfer(transfer, *acknowledgement.resume_segment_index);
+  while (transfer.acknowledged_chunk_count < acknowledgement.written_chunk_count &&
+         !transfer.unacknowledged_chunks.empty()) {
+    transfer.unacknowledged_chunks.pop_front();
+    ++transfer.acknowledged_chunk_count;
+  }
+  if (transfer.unacknowledged_chunks.empty()) transfer.resend_time = TimePoint::max();
+  read_next_chunk(position->first, transfer);
+}
+
+}  // namespace fieldlock

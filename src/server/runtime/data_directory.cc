@@ -1,0 +1,135 @@
+#include "server/runtime/data_directory.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+#include <xxhash.h>
+
+#include <cstdio>
+#include <ctime>
+
+#include "common/config/files.h"
+#include "server/runtime/log.h"
+
+namespace fieldlock {
+namespace {
+
+constexpr const char* identity_name = "identity";
+constexpr const char* journal_name = "journal";
+constexpr const char* store_name = "store";
+
+std::string describe_identity(const ServerConfig& config) {
+  return fmt::format("server {} of {}", std::to_underlying(config.server), describe_cluster(config));
+}
+
+/// The checksum tells a damaged file from that of another server.
+std::string format_identity_file(std::string_view identity) {
+  return fmt::format("{}\n{:016x}\n", identity, XXH3_64bits(identity.data(), identity.size()));
+}
+
+/// Returns nothing if the file is absent or damaged.
+OrError<std::optional<std::string>> read_identity_file(const std::filesystem::path& path) {
+  if (!is_present(path)) return std::nullopt;
+  const auto contents = read_file(path);
+  if (!contents) return std::unexpected(contents.error());
+  std::string identity = contents->substr(0, contents->find('\n'));
+  if (*contents != format_identity_file(identity)) return std::nullopt;
+  return identity;
+}
+
+bool is_absent_or_empty(const std::filesystem::path& directory) {
+  std::error_code error;
+  return !is_present(directory) || std::filesystem::is_empty(directory, error);
+}
+
+std::unexpected<OpenError> make_open_error(OpenError::Kind kind, std::string message) {
+  return std::unexpected(OpenError{kind, std::move(message)});
+}
+
+}  // namespace
+
+DataDirectory::DataDirectory(std::filesystem::path path, const ServerConfig& config)
+    : path_(std::move(path)),
+      identity_(describe_identity(config)),
+      has_replicas_(config.cluster_map.failure_tolerance > 0),
+      store_options_{.cache_byte_count = std::size_t{config.cache_mib} << 20U,
+                     .stagger_index = std::to_underlying(config.server)} {}
+
+OrError<DataDirectory> DataDirectory::lock_directory(const std::filesystem::path& path,
+                                                     const ServerConfig& config) {
+  if (auto created = create_directory_tree(path); !created) return std::unexpected(created.error());
+  DataDirectory directory{path, config};
+  directory.lock_ = Descriptor{open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC)};
+  if (!directory.lock_.is_open()) return make_file_failure("open", path);
+  if (flock(directory.lock_.get(), LOCK_EX | LOCK_NB) != 0) {
+    if (errno != EWOULDBLOCK) return make_file_failure("lock", path);
+    return make_failure("data_directory {} is in use by another process", path.string());
+  }
+  if (auto checked = directory.check_identity(); !checked) return std::unexpected(checked.error());
+  return directory;
+}
+
+OrError<> DataDirectory::check_identity() const {
+  const auto stored = read_identity_file(path_ / identity_name);
+  if (!stored) return std::unexpected(stored.error());
+  if (stored->value_or(identity_) == identity_) return {};
+  return make_failure("data_directory {} belongs to {}, but the configuration describes {}", path_.string(),
+                      **stored, identity_);
+}
+
+OrError<OpenedStorage> DataDirectory::open_storage(const CompletionPoster& poster) const {
+  auto storage = open_existing_files(poster);
+  if (!storage && storage.error().kind == OpenError::Kind::damaged) {
+    const std::string damage = fmt::format("{} is damaged: {}", path_.string(), storage.error().message);
+    if (!has_replicas_) {
+      return make_failure("{}; failure_tolerance is 0, so no other server has a copy", damage);
+    }
+    const auto destination = move_damaged_files();
+    if (!destination) return std::unexpected(destination.error());
+    log_warning(fmt::format("{}; moved its files to {}, starting empty", damage, destination->string()));
+    storage = open_existing_files(poster);
+  }
+  if (!storage) return make_failure("cannot open {}: {}", path_.string(), storage.error().message);
+  return std::move(*storage);
+}
+
+std::expected<OpenedStorage, OpenError> DataDirectory::open_existing_files(
+    const CompletionPoster& poster) const {
+  using enum OpenError::Kind;
+  const auto identity = read_identity_file(path_ / identity_name);
+  if (!identity) return make_open_error(io, identity.error());
+  const bool is_initialized = identity->has_value();
+  for (const char* name : {journal_name, store_name}) {
+    if (is_initialized && is_absent_or_empty(path_ / name)) {
+      return make_open_error(damaged, fmt::format("the {} is missing", name));
+    }
+  }
+  auto journal = FileJournal::open(path_ / journal_name, poster);
+  if (!journal) return std::unexpected(journal.error());
+  auto store = RocksStore::open(path_ / store_name, poster, store_options_);
+  if (!store) return std::unexpected(store.error());
+  if (!is_initialized) {
+    if (!journal->recovered.records.empty() || !store->recovered.empty()) {
+      return make_open_error(damaged, "the identity file is missing or corrupt");
+    }
+    const auto written =
+        replace_file(path_ / identity_name, format_identity_file(identity_), public_file_mode);
+    if (!written) return make_open_error(io, written.error());
+  }
+  return OpenedStorage{std::move(*journal), std::move(*store)};
+}
+
+OrError<std::filesystem::path> DataDirectory::move_damaged_files() const {
+  std::string destination = path_ / fmt::format("damaged-{}-XXXXXX", std::time(nullptr));
+  if (mkdtemp(destination.data()) == nullptr) return make_file_failure("create", destination);
+  // A crash between the renames leaves files that count as damaged again.
+  for (const char* name : {journal_name, store_name, identity_name}) {
+    const std::filesystem::path source = path_ / name;
+    if (rename(source.c_str(), (std::filesystem::path{destination} / name).c_str()) != 0 && errno != ENOENT) {
+      return make_file_failure("move", source);
+    }
+  }
+  if (auto synced = sync_parent_directory(destination); !synced) return std::unexpected(synced.error());
+  return destination;
+}
+
+}  // namespace fieldlock

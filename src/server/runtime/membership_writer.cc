@@ -1,0 +1,26 @@
+#include "server/runtime/membership_writer.h"
+
+#include <cstdlib>
+
+#include "common/base/thread_placement.h"
+#include "common/config/membership_file.h"
+#include "server/runtime/log.h"
+
+namespace fieldlock {
+
+void MembershipWriter::write_membership(const Membership& membership, Action on_durable) {
+  log_info(fmt::format("learned membership version {}: {} servers, failure_tolerance {}{}",
+                       membership.version, membership.target.servers.size(),
+                       membership.target.failure_tolerance,
+                       membership.phase == MembershipPhase::stable ? "" : ", in progress"));
+  thread_ = std::jthread{[this, membership, on_durable = std::move(on_durable)]() mutable {
+    place_thread(ThreadRole::worker);
+    if (const auto written = write_membership_file(directory_, name_hash_seed_, membership); !written) {
+      log_warning(written.error() + "; exiting");
+      std::_Exit(EXIT_FAILURE);
+    }
+    loop_.post(std::move(on_durable));
+  }};
+}
+
+}  // namespace fieldlock

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <memory>
+#include <mutex>
+
+#include "server/maintenance/inspection/inspector.h"
+#include "server/runtime/metrics/http_server.h"
+
+namespace fieldlock {
+
+/// Serves /metrics, /livez and /readyz from snapshots that the node's loop publishes. A request therefore
+/// costs that loop nothing, and is answered even if the loop hangs.
+class MetricsService {
+ public:
+  /// Until the first snapshot, the server is live and not ready.
+  MetricsService(Descriptor listening_socket, std::filesystem::path data_directory);
+
+  /// Publishes periodically on the thread of `scheduler`, as long as the result exists.
+  [[nodiscard]] std::unique_ptr<Timer> start_publishing(Scheduler& scheduler,
+                                                        std::function<NodeMetrics()> get_metrics);
+
+ private:
+  struct Snapshot {
+    TimePoint time;
+    NodeMetrics node;
+    Duration loop_cpu_time{};
+    LatencyHistogram loop_delays;
+  };
+
+  void publish_snapshot(Scheduler& scheduler, Timer& timer);
+  [[nodiscard]] HttpResponse handle_request(std::string_view path) const;
+  [[nodiscard]] std::string format_metrics(const Snapshot* snapshot) const;
+
+  std::filesystem::path data_directory_;
+  std::int64_t start_time_ns_ = read_wall_time_ns();
+  std::function<NodeMetrics()> get_metrics_;
+  LatencyHistogram loop_delays_;
+  mutable std::mutex mutex_;
+  std::shared_ptr<const Snapshot> snapshot_;  ///< Guarded by mutex_.
+  HttpServer server_;
+};
+
+}  // namespace fieldlock

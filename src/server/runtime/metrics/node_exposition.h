@@ -1,0 +1,13 @@
+#pragma once
+
+#include "server/maintenance/inspection/inspector.h"
+#include "server/runtime/metrics/exposition_writer.h"
+
+namespace fieldlock {
+
+void write_node_metrics(ExpositionWriter& writer, const NodeMetrics& metrics);
+
+/// Returns why the server cannot do all its work, or an empty string if it can.
+[[nodiscard]] std::string explain_unreadiness(const NodeMetrics& metrics);
+
+}  // namespace fieldlock

@@ -1,0 +1,137 @@
+#include "server/runtime/run_server.h"
+
+#include <sys/epoll.h>
+#include <sys/signalfd.h>
+
+#include <csignal>
+#include <thread>
+
+#include "common/base/check.h"
+#include "common/base/thread_placement.h"
+#include "common/config/files.h"
+#include "common/config/membership_file.h"
+#include "common/config/server_lock.h"
+#include "server/runtime/metrics/metrics_service.h"
+#include "server/runtime/node_host.h"
+#include "server/runtime/prefaulted_heap.h"
+#include "server/runtime/server_credentials.h"
+#include "server/runtime/thread_plan.h"
+
+namespace fieldlock {
+namespace {
+
+sigset_t block_signals(std::initializer_list<int> signal_numbers) {
+  sigset_t signals;
+  sigemptyset(&signals);
+  for (const int signal_number : signal_numbers) sigaddset(&signals, signal_number);
+  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+  return signals;
+}
+
+/// Calls `on_reload` after each SIGHUP. It reads a file and verifies keys, which would stall the event loop.
+std::jthread start_reload_thread(Action on_reload) {
+  return std::jthread{[signals = block_signals({SIGHUP}),
+                       on_reload = std::move(on_reload)](const std::stop_token& stop_token) mutable {
+    const std::stop_callback wake_up{stop_token, [thread = pthread_self()] { pthread_kill(thread, SIGHUP); }};
+    for (int signal_number = 0; sigwait(&signals, &signal_number) == 0 && !stop_token.stop_requested();)
+      on_reload();
+  }};
+}
+
+/// Stops a loop on SIGTERM or SIGINT. Threads that start later inherit its signal mask.
+class SignalWatcher final : public Watcher {
+ public:
+  explicit SignalWatcher(EventLoop& loop) : loop_(loop) {
+    const sigset_t signals = block_signals({SIGTERM, SIGINT});
+    descriptor_ = Descriptor{signalfd(-1, &signals, SFD_CLOEXEC | SFD_NONBLOCK)};
+    check(loop.add_watcher(descriptor_.get(), EPOLLIN, *this), "epoll accepts a signalfd");
+  }
+
+  void deliver_input() override {
+    signalfd_siginfo signal{};
+    if (read(descriptor_.get(), &signal, sizeof(signal)) == sizeof(signal)) loop_.stop();
+  }
+
+ private:
+  EventLoop& loop_;
+  Descriptor descriptor_;
+};
+
+OrError<ListeningSockets> open_listening_sockets(const ServerConfig& config) {
+  auto client = open_listening_socket(config.client_listen_address);
+  if (!client) return std::unexpected(client.error());
+  auto peer = open_listening_socket(config.peer_listen_address);
+  if (!peer) return std::unexpected(peer.error());
+  auto metrics =
+      config.metrics_listen_address ? open_listening_socket(*config.metrics_listen_address) : Descriptor{};
+  if (!metrics) return std::unexpected(metrics.error());
+  return ListeningSockets{std::move(*client), std::move(*peer), std::move(*metrics)};
+}
+
+/// A killed predecessor can release its lock before its ports.
+OrError<ListeningSockets> wait_for_listening_sockets(const ServerConfig& config) {
+  for (const TimePoint deadline = BootClock::now() + 1s;; std::this_thread::sleep_for(20ms)) {
+    auto sockets = open_listening_sockets(config);
+    if (sockets || BootClock::now() >= deadline) return sockets;
+  }
+}
+
+OrError<> run_node(const ServerConfig& config, const StoredMap& stored_map, const TlsContext& tls,
+                   ListeningSockets sockets, const DataDirectory& data_directory, Action on_reload) {
+  set_up_thread_placement(config);
+  EventLoop loop;
+  const auto signal_watcher = std::make_shared<SignalWatcher>(loop);
+  const std::jthread reload_thread = start_reload_thread(std::move(on_reload));
+  std::optional<MetricsService> metrics;
+  if (sockets.metrics.is_open())
+    metrics.emplace(std::move(sockets.metrics), stored_map.directory / config.data_directory);
+  auto storage = data_directory.open_storage(std::bind_front(&EventLoop::post, &loop));
+  if (!storage) return std::unexpected(storage.error());
+  // The node counts its wait after a restart from this time, and opening the storage may have taken long.
+  loop.get_scheduler().set_time(BootClock::now(), read_wall_time_ns());
+  NodeHost host{loop, config, stored_map, tls, std::move(sockets), std::move(*storage)};
+  const auto metrics_timer =
+      metrics ? metrics->start_publishing(loop.get_scheduler(), [&host] { return host.get_metrics(); })
+              : nullptr;
+  use_prefaulted_heap();
+  place_thread(ThreadRole::event_loop);
+  loop.run();
+  place_thread(ThreadRole::worker);
+  log_info("stopping");
+  return {};
+}
+
+}  // namespace
+
+OrError<> run_server(const std::filesystem::path& config_path) {
+  const auto config = read_server_config(config_path);
+  if (!config) return std::unexpected(config.error());
+  const auto tls = create_server_tls_context(*config);
+  if (!tls) return make_failure("{}: {}", config_path.string(), tls.error());
+
+  // The order of these steps lets each usual mistake fail before a file is created.
+  const std::filesystem::path directory = std::filesystem::absolute(config_path).parent_path();
+  if (auto unlocked = wait_for_unlocked_directory(directory); !unlocked) return unlocked;
+  const auto cluster_map = read_current_map(directory, config->cluster_map);
+  if (!cluster_map) return std::unexpected(cluster_map.error());
+  auto sockets = wait_for_listening_sockets(*config);
+  if (!sockets) return std::unexpected(sockets.error());
+  auto data_directory = DataDirectory::lock_directory(directory / config->data_directory, *config);
+  if (!data_directory) return std::unexpected(data_directory.error());
+  data_directory->set_failure_tolerance(cluster_map->failure_tolerance);
+  const auto lock = lock_server_directory(directory);
+  if (!lock) return std::unexpected(lock.error());
+  if (auto written = replace_file(directory / "pid", fmt::format("{}\n", getpid()), public_file_mode);
+      !written) {
+    return written;
+  }
+
+  log_info(fmt::format("starting server {} of {} with pid {}; clients on {}, peers on {}",
+                       std::to_underlying(config->server), describe_cluster(*config), getpid(),
+                       format_address(config->client_listen_address),
+                       format_address(config->peer_listen_address)));
+  return run_node(*config, {*cluster_map, directory}, *tls, std::move(*sockets), *data_directory,
+                  [&] { reload_credentials(config_path, *config, *tls); });
+}
+
+}  // namespace fieldlock

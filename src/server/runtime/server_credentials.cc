@@ -1,0 +1,39 @@
+#include "server/runtime/server_credentials.h"
+
+#include "server/runtime/log.h"
+
+namespace fieldlock {
+namespace {
+
+OrError<TlsContext> read_tls_context(const std::filesystem::path& config_path, ServerConfig config) {
+  const auto stored = read_server_config(config_path);
+  if (!stored) return std::unexpected(stored.error());
+  // With another authority, this server could connect to nobody.
+  if (stored->credentials.authority_certificate != config.credentials.authority_certificate)
+    return make_failure("tls.authority_certificate has changed, which needs a restart of all servers");
+  config.credentials = stored->credentials;
+  return create_server_tls_context(config);
+}
+
+}  // namespace
+
+OrError<TlsContext> create_server_tls_context(const ServerConfig& config) {
+  auto tls = TlsContext::create(config.credentials);
+  if (!tls) return tls;
+  const Principal principal = tls->get_principal();
+  const std::string expected_name = get_server_certificate_name(config.server);
+  if (principal.role == Role::server && principal.name == expected_name) return tls;
+  return make_failure("certificate names {:?}, but server_id requires {:?}",
+                      principal.role == Role::server ? principal.name : get_role_name(principal.role),
+                      expected_name);
+}
+
+void reload_credentials(const std::filesystem::path& config_path, const ServerConfig& config,
+                        TlsContext tls) {
+  const auto replacement = read_tls_context(config_path, config);
+  if (!replacement) return log_warning("kept the old certificate: " + replacement.error());
+  tls.replace_credentials(*replacement);
+  log_info("reloaded the credentials: certificate " + format_serial(tls.get_principal().serial));
+}
+
+}  // namespace fieldlock

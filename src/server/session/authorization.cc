@@ -1,0 +1,55 @@
+#include "server/session/authorization.h"
+
+#include <openssl/sha.h>
+
+#include <array>
+#include <cstring>
+
+#include "common/base/codec.h"
+
+namespace fieldlock {
+namespace {
+
+template <class... Calls>
+bool is_any_of(const CallBody& body) {
+  return (std::holds_alternative<Calls>(body) || ...);
+}
+
+void restrict_mutation(const Principal& principal, ClientId client, Mutation& mutation) {
+  mutation.client = client;
+  principal.restrict_credentials(mutation.credentials);
+  if (auto* set_size = std::get_if<SetSizeOperation>(&mutation.operation);
+      set_size != nullptr && !principal.is_unrestricted()) {
+    set_size->open_file_scope =
+        principal.role == Role::compute_node ? OpenFileScope::non_root_files : OpenFileScope::own_files;
+  }
+}
+
+}  // namespace
+
+bool is_call_permitted(const Principal& principal, const CallBody& body) {
+  return principal.role == Role::admin ||
+         is_any_of<ReadCall, Mutation, ListCall, TotalsCall, LocateCall>(body);
+}
+
+ClientId bind_client_id(CertificateSerial serial, ClientId claimed_client) {
+  const std::string input = encode(serial) + encode(claimed_client);
+  std::array<unsigned char, SHA256_DIGEST_LENGTH> digest{};
+  SHA256(reinterpret_cast<const unsigned char*>(input.data()), input.size(), digest.data());
+  std::uint64_t number = 0;
+  std::memcpy(&number, digest.data(), sizeof(number));
+  return ClientId{number | 1U};
+}
+
+void restrict_call(const Principal& principal, ClientId client, CallBody& body) {
+  if (auto* mutation = std::get_if<Mutation>(&body)) return restrict_mutation(principal, client, *mutation);
+  if (auto* read = std::get_if<ReadCall>(&body)) {
+    // hide_xattrs needs the ownership.
+    if (read->selection.with_xattrs && !principal.is_unrestricted())
+      read->selection.groups = read->selection.groups | Groups::ownership;
+    return principal.restrict_credentials(read->credentials);
+  }
+  if (auto* list = std::get_if<ListCall>(&body)) principal.restrict_credentials(list->credentials);
+}
+
+}  // namespace fieldlock

@@ -1,0 +1,20 @@
+#pragma once
+
+// What a certificate's role permits. See docs/security.md.
+
+#include "common/base/principal.h"
+#include "common/protocol/client_messages.h"
+
+namespace fieldlock {
+
+/// Only the file system's calls are open to every role, so any other call is for admins without being marked.
+[[nodiscard]] bool is_call_permitted(const Principal& principal, const CallBody& body);
+
+/// Returns the id under which the shards know the client that calls itself `claimed_client`. It is equal on
+/// all servers, and the holder of another certificate cannot choose a claim that yields it.
+[[nodiscard]] ClientId bind_client_id(CertificateSerial serial, ClientId claimed_client);
+
+/// Replaces what `body` asserts about its sender with `client`, and with what `principal` may assert.
+void restrict_call(const Principal& principal, ClientId client, CallBody& body);
+
+}  // namespace fieldlock

@@ -1,0 +1,87 @@
+#include "server/session/call_validation.h"
+
+#include <algorithm>
+
+#include "common/base/check.h"
+#include "common/base/overloaded.h"
+#include "common/protocol/validation.h"
+#include "fieldlock/limits.h"
+
+namespace fieldlock {
+namespace {
+
+struct CallValidator {
+  const ClusterMap& cluster_map;
+  ClientId client;
+
+  [[nodiscard]] Status validate_inode(InodeId inode) const {
+    return std::to_underlying(get_home_shard(inode)) < cluster_map.shard_count ? Status::ok : Status::stale;
+  }
+
+  Status operator()(const ReadCall& call) const {
+    if (call.credentials.supplementary_gids.size() > max_supplementary_gid_count)
+      return Status::invalid_argument;
+    const Status status = call.target.name.empty() ? Status::ok : validate_name(call.target.name);
+    return status == Status::ok ? validate_inode(call.target.inode) : status;
+  }
+
+  Status operator()(const Mutation& mutation) const {
+    const auto is_invalid = [&](const Fence& fence) { return validate_inode(fence.inode) != Status::ok; };
+    if (mutation.client != client || std::ranges::any_of(mutation.fences, is_invalid))
+      return Status::invalid_argument;
+    if (const Status status = validate_mutation(mutation); status != Status::ok) return status;
+    InodeId other_inode = mutation.target.inode;
+    if (const auto* link = std::get_if<LinkOperation>(&mutation.operation)) other_inode = link->inode;
+    if (const auto* rename = std::get_if<RenameOperation>(&mutation.operation))
+      other_inode = rename->destination.inode;
+    const Status status = validate_inode(mutation.target.inode);
+    return status == Status::ok ? validate_inode(other_inode) : status;
+  }
+
+  Status operator()(const ListCall& call) const {
+    const bool is_valid = call.credentials.supplementary_gids.size() <= max_supplementary_gid_count &&
+                          call.limit > 0 && call.limit <= max_list_entry_count &&
+                          is_valid_cursor(call.cursor);
+    return is_valid ? validate_inode(call.directory) : Status::invalid_argument;
+  }
+
+  Status operator()(const TotalsCall& call) const { return validate_inode(call.directory); }
+  Status operator()(const LocateCall& call) const { return validate_inode(call.inode); }
+  Status operator()(const StatusCall& /*call*/) const { return Status::ok; }
+  Status operator()(const InspectCall& /*call*/) const { return Status::ok; }
+  Status operator()(const ChangeMembershipCall& /*call*/) const { return Status::ok; }
+  Status operator()(const MaintenanceCall& /*call*/) const { return Status::ok; }
+
+  Status operator()(const DeclareLostCall& call) const {
+    const auto exists = [&](ServerId server) {
+      return std::to_underlying(server) < cluster_map.server_count;
+    };
+    return std::ranges::all_of(call.servers, exists) ? Status::ok : Status::invalid_argument;
+  }
+};
+
+}  // namespace
+
+Status validate_call(const ClusterMap& cluster_map, ClientId client, const CallBody& body) {
+  return std::visit(CallValidator{cluster_map, client}, body);
+}
+
+ResultBody make_failure(const CallBody& body, Status status) {
+  return std::visit(Overloaded{
+                        [&](const ReadCall& /*call*/) -> ResultBody { return ReadResult{status}; },
+                        [&](const Mutation& /*call*/) -> ResultBody {
+                          return MutationResult{
+                              status == Status::retry ? MutationOutcome::refused : MutationOutcome::decided,
+                              status};
+                        },
+                        [&](const ListCall& /*call*/) -> ResultBody { return ListPage{status}; },
+                        [&](const TotalsCall& /*call*/) -> ResultBody { return TotalsResult{status}; },
+                        [&](const LocateCall& /*call*/) -> ResultBody { return LocateResult{status}; },
+                        [](const auto& /*call*/) -> ResultBody {
+                          abort_with_message("the result of an administrative call has no status");
+                        },
+                    },
+                    body);
+}
+
+}  // namespace fieldlock

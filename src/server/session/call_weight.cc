@@ -1,0 +1,47 @@
+#include "server/session/call_weight.h"
+
+#include <span>
+
+namespace fieldlock {
+namespace {
+
+/// A listing counts as one more call for this many entries.
+constexpr std::size_t list_entry_count_per_call = 16;
+/// A call counts as one more for this many bytes, which bounds the memory of queued calls.
+constexpr std::size_t bytes_per_call = 1024;
+
+std::size_t count_variable_bytes(const Mutation& mutation) {
+  const std::size_t byte_count = std::span{mutation.fences}.size_bytes();
+  if (const auto* set_xattr = std::get_if<SetXattrOperation>(&mutation.operation))
+    return byte_count + set_xattr->xattr.value.size();
+  const auto* symlink = std::get_if<SymlinkOperation>(&mutation.operation);
+  return byte_count + (symlink != nullptr ? symlink->link_target.size() : 0);
+}
+
+}  // namespace
+
+const Credentials* find_credentials(const CallBody& body) {
+  return std::visit(
+      [](const auto& call) -> const Credentials* {
+        if constexpr (requires { call.credentials; }) return &call.credentials;
+        return nullptr;
+      },
+      body);
+}
+
+std::size_t get_call_weight(const CallBody& body) {
+  const Credentials* credentials = find_credentials(body);
+  // Names are omitted: a mutation or a read has two at most, which are together below bytes_per_call.
+  std::size_t byte_count =
+      credentials != nullptr ? std::span{credentials->supplementary_gids}.size_bytes() : 0;
+  std::size_t weight = 1;
+  if (const auto* mutation = std::get_if<Mutation>(&body)) {
+    byte_count += count_variable_bytes(*mutation);
+  } else if (const auto* list = std::get_if<ListCall>(&body)) {
+    weight += list->limit / list_entry_count_per_call;
+    for (const ListPosition& position : list->cursor) byte_count += position.name.size();
+  }
+  return weight + (byte_count / bytes_per_call);
+}
+
+}  // namespace fieldlock

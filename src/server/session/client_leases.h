@@ -1,0 +1,89 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <cstdint>
+#include <deque>
+#include <functional>
+#include <span>
+#include <vector>
+
+#include "common/protocol/grant_messages.h"
+#include "server/mesh/server_context.h"
+#include "server/session/session_table.h"
+
+namespace fieldlock {
+
+/// A client that was granted a key. The record is void once that session's lease epoch has changed.
+struct ClientGrant {
+  ConnectionId connection{};
+  std::uint64_t lease_epoch = 0;
+};
+
+/// A Recall that awaits its completion.
+struct RecallOrigin {
+  ServerId server{};
+  Term term{};
+  std::uint64_t recall_id = 0;
+  bool operator==(const RecallOrigin&) const = default;
+};
+
+/// Issues leases to clients, revokes keys from them, and tells authorities when no client can use a key.
+/// docs/leases.md states the invariants.
+class ClientLeases {
+ public:
+  /// `get_replica_limit` returns the earliest end of a replica lease that has client grants.
+  ClientLeases(ServerContext context, SessionTable& sessions, std::function<TimePoint()> get_replica_limit);
+
+  void renew(Session& session, TimePoint client_sent_time);
+  void acknowledge_revokes(Session& session, std::uint64_t revoke_sequence);
+  /// Marks `session` closed, and erases it once its lease has expired, which may be at once.
+  void close_session(Session& session);
+  /// Releases the grants of `session` at once, and erases it.
+  void end_session(Session& session);
+
+  /// Gives the client a valid lease that ends by `replica_expiry`. Returns false if that is impossible.
+  [[nodiscard]] bool prepare_grant(Session& session, TimePoint replica_expiry);
+  /// Returns the session of `grant`, unless the grant has been released.
+  [[nodiscard]] Session* find_holder(const ClientGrant& grant);
+
+  /// Starts to revoke `key`. Until a client acknowledges, its lease ends by `replica_expiry`.
+  void revoke(const ShardKey& key, std::span<const ClientGrant> grants, TimePoint replica_expiry);
+  /// Acknowledges the receipt of a recall now, and its completion when the revokes of `key` have ended.
+  void acknowledge_recall(const ShardKey& key, const RecallOrigin& origin);
+  [[nodiscard]] bool has_revocations(ShardId shard) const;
+  void append_revoked_keys(ShardId shard, std::vector<GrantKey>& keys) const;
+
+  /// Queues frames for a bounded number of clients with unsent revokes, round robin over the keys.
+  void queue_revoke_batch();
+
+  [[nodiscard]] TimePoint get_release_time(const ClientLease& lease) const;
+  [[nodiscard]] bool is_connected() const;
+  [[nodiscard]] std::size_t get_revoking_key_count() const { return revocations_.size(); }
+
+  [[nodiscard]] std::uint64_t get_revoke_count() const { return revoke_count_; }
+
+ private:
+  struct Revocation {
+    std::size_t holder_count = 0;
+    std::vector<RecallOrigin> recalls;
+  };
+
+  [[nodiscard]] TimePoint compute_lease_end(ClientLease& lease) const;
+  void send_lease_update(Session& session, TimePoint end_time);
+  void add_revoke(Session& session, const ShardKey& key, TimePoint replica_expiry);
+  void release_oldest_revoke(ClientLease& lease);
+  void release_all_grants(ClientLease& lease);
+  void schedule_release(Session& session);
+  void send_acknowledgement(ShardId shard, const RecallOrigin& origin, bool is_complete);
+
+  ServerContext context_;
+  SessionTable& sessions_;
+  std::function<TimePoint()> get_replica_limit_;
+  absl::btree_map<ShardKey, Revocation> revocations_;
+  std::deque<std::vector<ConnectionId>> unnotified_holders_;  ///< One element per revoked key.
+  Timer batch_timer_;
+  std::uint64_t& revoke_count_ = context_.counters.get("session.revokes");
+};
+
+}  // namespace fieldlock

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <algorithm>
+#include <utility>
+
+#include "common/base/clock.h"
+
+namespace fieldlock {
+
+/// Estimates how long input waits for a server's thread. Each iteration of the event loop handles all input
+/// that arrived during the previous one, so this is the length of an iteration, averaged over time.
+class LoadMeter {
+ public:
+  static constexpr Duration period = 10ms;
+
+  /// `busy_duration` excludes the time for which the loop slept.
+  void record_iteration(TimePoint now, Duration busy_duration) {
+    weighted_sum_ += busy_duration * (std::chrono::duration<double>{busy_duration} / period);
+    if (now < period_start_ + period) return;
+    const double period_count =
+        std::chrono::duration<double>{now - std::exchange(period_start_, now)} / period;
+    const auto mean = std::chrono::duration_cast<Duration>(std::exchange(weighted_sum_, {}) / period_count);
+    // One long iteration is a preemption or a page fault, not a queue.
+    delay_ = std::min(mean, std::exchange(previous_mean_, mean));
+  }
+
+  [[nodiscard]] Duration get_delay() const { return delay_; }
+
+ private:
+  TimePoint period_start_;
+  std::chrono::duration<double> weighted_sum_{};
+  Duration previous_mean_{};
+  Duration delay_{};
+};
+
+}  // namespace fieldlock

@@ -1,0 +1,184 @@
+#include "server/session/reader.h"
+
+#include "common/base/check.h"
+#include "common/protocol/permissions.h"
+
+namespace fieldlock {
+namespace {
+
+/// The pause before a name is looked up a third time, and each time after that.
+constexpr Duration lookup_backoff = 1ms;
+
+/// Adds `groups` of `source` to `destination`, with the fields that all groups share.
+void merge_value(InodeValue& destination, const InodeValue& source, Groups groups) {
+  destination.attributes.inode = source.attributes.inode;
+  destination.attributes.type = source.attributes.type;
+  destination.attributes.copy_groups(source.attributes, groups);
+  if (source.attributes.type == FileType::symlink) destination.link_target = source.link_target;
+}
+
+void merge_fetch(InodeRead& read, FetchResult fetched) {
+  read.status = fetched.result.status;
+  if (read.status != Status::ok) return;
+  std::optional<InodeValue>& value = fetched.result.value;
+  if (!value) abort_with_message("a successful read of an inode has a value");
+  merge_value(read.value, *value, Groups::all);
+  if (value->xattrs) read.value.xattrs = std::move(value->xattrs);
+  for (std::size_t index = 0; index < simple_groups.size(); ++index) {
+    if (has_any(value->attributes.get_groups(), simple_groups.at(index))) {
+      read.replicas.at(index) = std::move(fetched.group_replicas.at(index));
+    }
+  }
+}
+
+}  // namespace
+
+Reader::Reader(ServerContext context, Router& router, ReplicaTable& replicas, ReplicaHolder& holder)
+    : context_(context),
+      router_(router),
+      replicas_(replicas),
+      holder_(holder),
+      dirstat_reads_(
+          context.scheduler, SharedReads<ShardReadResult>::Sharing::next,
+          [this](InodeId inode) { return call_home_shard(inode, ShardRead{inode, {}, {Groups::dirstat}}); }),
+      totals_reads_(context.scheduler, SharedReads<TotalsResult>::Sharing::next,
+                    [this](InodeId inode) { return call_home_shard(inode, ShardTotals{inode}); }),
+      ownership_reads_(context.scheduler, SharedReads<Status>::Sharing::current,
+                       [this](InodeId inode) { return request_ownership(inode); }) {}
+
+Task<InodeRead> Reader::read_inode(InodeId inode, Selection selection) {
+  InodeRead read;
+  const bool is_known = read_replicas(inode, selection, read);
+  co_await complete_read(inode, selection, is_known, read);
+  co_return read;
+}
+
+Task<NameRead> Reader::read_name(const Target& target, Selection selection) {
+  const std::uint64_t name_hash = hash_name(context_.cluster_map.name_hash_seed, target.inode, target.name);
+  ReplicaReference replica = replicas_.find(GrantKey::for_name(target.inode, name_hash));
+  if (replica && replica->name != target.name) replica = nullptr;
+  for (bool is_retry = false;; is_retry = true) {
+    NameRead read = co_await try_read_name(target, selection, std::exchange(replica, nullptr));
+    if (read.inode.status != Status::retry) co_return read;
+    context_.counters.record("session.inode_vanished_after_lookup");
+    if (is_retry) co_await sleep_for(context_.scheduler, lookup_backoff);
+  }
+}
+
+/// Returns Status::retry if the name's inode no longer exists: the name may have been bound to another.
+Task<NameRead> Reader::try_read_name(const Target& target, Selection selection, ReplicaReference replica) {
+  NameRead read{{}, std::move(replica)};
+  std::optional<Binding> binding;
+  bool is_known = false;
+  if (read.replica) {
+    binding = read.replica->binding;
+  } else {
+    FetchResult fetched =
+        co_await holder_.fetch(target, {selection.groups & Groups::simple, selection.with_xattrs});
+    read.replica = fetched.name_replica;
+    read.inode.status = fetched.result.status;
+    if (read.inode.status != Status::ok) co_return read;
+    binding = fetched.result.binding;
+    is_known = fetched.result.value.has_value();
+    if (is_known) merge_fetch(read.inode, std::move(fetched));
+  }
+  if (!binding) {
+    read.inode.status = Status::not_found;
+    co_return read;
+  }
+  if (!is_known) {
+    read.inode.value.attributes = {binding->inode, binding->type};
+    is_known = read_replicas(binding->inode, selection, read.inode) || binding->type != FileType::symlink;
+  }
+  co_await complete_read(binding->inode, selection, is_known, read.inode);
+  if (read.inode.status == Status::stale) read.inode.status = Status::retry;
+  co_return read;
+}
+
+Task<InodeRead> Reader::read_directory(InodeId directory, const Credentials& credentials,
+                                       std::uint32_t access_mask) {
+  const Selection selection{Groups::ownership};
+  InodeRead read;
+  const bool is_known = read_replicas(directory, selection, read);
+  const std::optional<OwnershipGroup>& ownership = read.value.attributes.ownership;
+  if (!ownership) {
+    const std::optional<OwnershipGroup> bound = find_ownership_lower_bound(directory);
+    if (bound && has_access(credentials, FileType::directory, *bound, access_mask)) co_return read;
+    co_await complete_read(directory, selection, is_known, read);
+  }
+  if (read.status != Status::ok) co_return read;
+  if (read.value.attributes.type != FileType::directory) {
+    read.status = Status::not_directory;
+  } else if (!ownership || !has_access(credentials, FileType::directory, *ownership, access_mask)) {
+    read.status = Status::access_denied;
+  }
+  co_return read;
+}
+
+std::optional<OwnershipGroup> Reader::find_ownership(InodeId directory) {
+  const ReplicaReference replica = replicas_.find(GrantKey::for_group(directory, Groups::ownership));
+  return replica ? replica->value.attributes.ownership : std::nullopt;
+}
+
+std::optional<OwnershipGroup> Reader::find_ownership_lower_bound(InodeId directory) {
+  const std::optional<OwnershipGroup> bound = replicas_.find_lower_bound(directory);
+  if (bound && bounded_directories_.insert(directory).second) tasks_.spawn(replace_lower_bound(directory));
+  return bound;
+}
+
+Task<> Reader::replace_lower_bound(InodeId directory) {
+  co_await ownership_reads_.read(directory);
+  bounded_directories_.erase(directory);
+}
+
+Task<> Reader::fetch_ownership(InodeId directory) { co_await ownership_reads_.read(directory); }
+
+Task<Status> Reader::request_ownership(InodeId directory) {
+  const Target target{directory};
+  co_return (co_await holder_.fetch(target, {Groups::ownership})).result.status;
+}
+
+bool Reader::read_replicas(InodeId inode, Selection selection, InodeRead& read) {
+  GroupReplicas replicas = replicas_.find_groups(inode);
+  bool is_known = false;
+  for (std::size_t index = 0; index < replicas.size(); ++index) {
+    ReplicaReference& replica = replicas.at(index);
+    if (!replica) continue;
+    is_known = true;
+    const bool is_used = is_usable(*replica, selection);
+    merge_value(read.value, replica->value, is_used ? replica->key.group : Groups::none);
+    if (!is_used) continue;
+    if (selection.with_xattrs && replica->key.group == Groups::xattr)
+      read.value.xattrs = replica->value.xattrs;
+    read.replicas.at(index) = std::move(replica);
+  }
+  return is_known;
+}
+
+bool Reader::is_usable(const Replica& replica, Selection selection) const {
+  if (!has_any(selection.groups, replica.key.group)) return false;
+  if (replica.key.group == Groups::xattr && selection.with_xattrs && !replica.value.xattrs) return false;
+  // If the writer gave up or its authority failed, only a new grant makes the replica grantable again.
+  return !replica.retained_since ||
+         context_.scheduler.get_time() < *replica.retained_since + 2 * context_.cluster_map.lease_duration;
+}
+
+Task<> Reader::complete_read(InodeId inode, Selection selection, bool is_known, InodeRead& read) {
+  const Attributes& attributes = read.value.attributes;
+  const auto get_missing_groups = [&] {
+    return (selection.groups & (is_known ? get_applicable_groups(attributes.type) : Groups::all)) -
+           attributes.get_groups();
+  };
+  const Groups missing_groups = get_missing_groups();
+  if (has_any(missing_groups, Groups::simple) || (!is_known && missing_groups == Groups::none)) {
+    const Target target{inode};
+    const bool with_xattrs = selection.with_xattrs && has_any(missing_groups, Groups::xattr);
+    merge_fetch(read, co_await holder_.fetch(target, {missing_groups & Groups::simple, with_xattrs}));
+    is_known = true;
+  }
+  if (read.status == Status::ok && has_any(get_missing_groups(), Groups::dirstat)) {
+    merge_fetch(read, {co_await dirstat_reads_.read(inode)});
+  }
+}
+
+}  // namespace fieldlock

@@ -1,0 +1,66 @@
+#pragma once
+
+#include <set>
+
+#include "server/mesh/routing/ownership_replicas.h"
+#include "server/session/replica_holder.h"
+#include "server/session/shared_reads.h"
+
+namespace fieldlock {
+
+/// Groups of an inode. Each was current at some time during the read.
+struct InodeRead {
+  Status status = Status::ok;
+  InodeValue value;
+  GroupReplicas replicas;  ///< For each group of `value`, the replica that had the same value, if any.
+};
+
+struct NameRead {
+  InodeRead inode;           ///< Status::not_found: the name is absent. Status::stale: the directory is.
+  ReplicaReference replica;  ///< The replica that had the same binding, if any.
+};
+
+/// Reads from valid replicas, and from the authorities for the rest.
+class Reader final : public OwnershipReplicas {
+ public:
+  Reader(ServerContext context, Router& router, ReplicaTable& replicas, ReplicaHolder& holder);
+
+  Task<InodeRead> read_inode(InodeId inode, Selection selection);
+  /// Checks no permission. `target` must outlive the task.
+  Task<NameRead> read_name(const Target& target, Selection selection);
+  /// Reads the ownership of `directory` and checks `access_mask`. `credentials` must outlive the task.
+  Task<InodeRead> read_directory(InodeId directory, const Credentials& credentials,
+                                 std::uint32_t access_mask);
+  Task<TotalsResult> read_totals(InodeId directory) { return totals_reads_.read(directory); }
+
+  [[nodiscard]] std::optional<OwnershipGroup> find_ownership(InodeId directory) override;
+  [[nodiscard]] std::optional<OwnershipGroup> find_ownership_lower_bound(InodeId directory) override;
+  Task<> fetch_ownership(InodeId directory) override;
+
+ private:
+  /// Fills `read` from replicas. Returns whether the inode's existence, type and link target are known.
+  bool read_replicas(InodeId inode, Selection selection, InodeRead& read);
+  [[nodiscard]] bool is_usable(const Replica& replica, Selection selection) const;
+  /// Adds the groups of `selection` that `read` lacks. Without `is_known`, it reads at least the type.
+  Task<> complete_read(InodeId inode, Selection selection, bool is_known, InodeRead& read);
+  Task<NameRead> try_read_name(const Target& target, Selection selection, ReplicaReference replica);
+
+  template <class Request>
+  Task<typename Request::Result> call_home_shard(InodeId inode, Request request) {
+    co_return co_await router_.call(get_home_shard(inode), std::move(request));
+  }
+  Task<Status> request_ownership(InodeId directory);
+  Task<> replace_lower_bound(InodeId directory);
+
+  ServerContext context_;
+  Router& router_;
+  ReplicaTable& replicas_;
+  ReplicaHolder& holder_;
+  SharedReads<ShardReadResult> dirstat_reads_;
+  SharedReads<TotalsResult> totals_reads_;
+  SharedReads<Status> ownership_reads_;
+  std::set<InodeId> bounded_directories_;  ///< Whose replica is being fetched to replace a lower bound.
+  TaskScope tasks_;
+};
+
+}  // namespace fieldlock

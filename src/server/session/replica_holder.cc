@@ -1,0 +1,192 @@
+#include "server/session/replica_holder.h"
+
+#include <algorithm>
+
+#include "common/base/overloaded.h"
+
+namespace fieldlock {
+namespace {
+
+constexpr int renewal_count_per_lease = 10;
+constexpr int large_cluster_renewal_count_per_lease = 5;
+/// With leases from more shards than this, client grants keep no unused replicas. That bounds the renewals.
+constexpr std::size_t max_idle_leased_shard_count = 256;
+/// Larger xattrs are read from the authority each time, which bounds the size of a replica.
+constexpr std::size_t max_replicated_xattr_bytes = 2048;
+
+bool are_xattrs_replicated(const std::vector<Xattr>& xattrs) {
+  std::size_t byte_count = 0;
+  for (const Xattr& xattr : xattrs) byte_count += sizeof(Xattr) + xattr.name.size() + xattr.value.size();
+  return byte_count <= max_replicated_xattr_bytes;
+}
+
+}  // namespace
+
+ReplicaHolder::ReplicaHolder(ServerContext context, Router& router, ReplicaTable& replicas,
+                             ClientLeases& leases, const SessionServerOptions& options)
+    : context_(context),
+      router_(router),
+      replicas_(replicas),
+      leases_(leases),
+      start_time_(context.scheduler.get_time()),
+      shards_(context.cluster_map.shard_count),
+      max_immediate_revoke_count_(options.max_slice_revoke_count / 128),
+      recalls_(context, options.max_slice_revoke_count,
+               std::bind_front(&ReplicaHolder::handle_recall, this)) {
+  schedule_renewal();
+}
+
+Router::Pending<FetchResult> ReplicaHolder::fetch(const Target& target, Selection selection) {
+  Router::Address address = get_home_shard(target.inode);
+  GrantKey name_key;
+  if (!target.name.empty()) {
+    name_key = GrantKey::for_name(target.inode,
+                                  hash_name(context_.cluster_map.name_hash_seed, target.inode, target.name));
+    address = NameAddress{target.inode, name_key.name_hash};
+  }
+  const Future<FetchResult> future{context_.scheduler};
+  const std::uint64_t id =
+      router_.send(address, ShardRead{target.inode, target.name, selection, context_.scheduler.get_time()},
+                   [this, future, name_key, name = target.name](ShardId shard, ShardReplyBody body) mutable {
+                     FetchResult fetched{std::get<ShardReadResult>(std::move(body))};
+                     record_grants(shard, name_key, std::move(name), fetched);
+                     future.set(std::move(fetched));
+                   });
+  return {router_, id, future};
+}
+
+void ReplicaHolder::receive(Peer sender, const HolderMessage& message) {
+  if (std::to_underlying(message.shard) >= shards_.size()) return;
+  ShardState& state = shards_[std::to_underlying(message.shard)];
+  router_.update_leader(message.shard, sender.server, message.term);
+  const bool is_addressee = std::holds_alternative<Announcement>(message.body) ||
+                            message.incarnation == context_.mesh.get_self().incarnation;
+  if (!is_addressee || message.term < state.term) return;
+  if (message.term != state.term || std::holds_alternative<Announcement>(message.body)) recalls_.drain();
+  state.term = message.term;
+  std::visit(Overloaded{
+                 [&](const Announcement& /*announcement*/) {
+                   send_reassertion(sender.server, message.shard, message.term);
+                 },
+                 [&](const ReplicaLease& lease) { adopt_lease(message.shard, lease); },
+                 [&](const Recall& recall) {
+                   // The recall of a file with few holders must not wait behind a storm.
+                   const ReplicaReference replica = replicas_.find(recall.key);
+                   if (replica && replica->client_grants.size() > max_immediate_revoke_count_)
+                     return recalls_.add(sender, message);
+                   handle_recall(sender, message);
+                 },
+             },
+             message.body);
+}
+
+std::size_t ReplicaHolder::handle_recall(Peer sender, const HolderMessage& message) {
+  const auto& recall = std::get<Recall>(message.body);
+  const std::uint64_t initial_count = leases_.get_revoke_count();
+  replicas_.recall(message.shard, recall);
+  leases_.acknowledge_recall({message.shard, recall.key}, {sender.server, message.term, recall.recall_id});
+  return leases_.get_revoke_count() - initial_count;
+}
+
+bool ReplicaHolder::adopt_lease(ShardId shard, const ReplicaLease& lease) {
+  ShardState& state = shards_[std::to_underlying(shard)];
+  if (lease.term < state.term) return false;
+  const bool is_same_term = lease.term == state.lease_term;
+  const bool is_extension = is_same_term && lease.epoch == state.lease_epoch;
+  if (!is_extension) recalls_.drain();
+  discard_if_lapsed(shard);
+  if (!is_extension && (is_same_term || !lease.keeps_reasserted)) replicas_.discard_set(shard);
+  state = {lease.term, lease.term, lease.epoch};
+  ReplicaSet& set = replicas_.get_set(shard);
+  const TimePoint expiry = lease.sent_time + subtract_drift(lease.duration);
+  // The reply to a slow read carries an old sent_time, and does not withdraw a later renewal.
+  set.expiry = is_extension ? std::max(set.expiry, expiry) : expiry;
+  return context_.scheduler.get_time() < set.expiry;
+}
+
+void ReplicaHolder::discard_if_lapsed(ShardId shard) {
+  if (replicas_.get_set(shard).expiry <= context_.scheduler.get_time()) replicas_.discard_set(shard);
+}
+
+void ReplicaHolder::record_grants(ShardId shard, const GrantKey& name_key, std::string name,
+                                  FetchResult& fetched) {
+  const ShardReadResult& result = fetched.result;
+  if (!result.lease || !adopt_lease(shard, *result.lease)) return;
+  if (result.is_name_granted)
+    fetched.name_replica = record_name(shard, name_key, std::move(name), result.binding);
+  if (!result.value) return;
+  for (std::size_t index = 0; index < simple_groups.size(); ++index) {
+    const Groups group = simple_groups.at(index);
+    if (!has_any(result.value->granted & result.value->attributes.get_groups(), group)) continue;
+    fetched.group_replicas.at(index) =
+        record_group(shard, *result.value, group, has_any(result.retained_only, group));
+  }
+}
+
+ReplicaReference ReplicaHolder::record_name(ShardId shard, const GrantKey& key, std::string name,
+                                            std::optional<Binding> binding) {
+  ReplicaReference replica = replicas_.find(key);
+  if (replica && replica->set->shard == shard) {
+    // Of two names with one hash, only the first is replicated.
+    return replica->name == name ? replica : nullptr;
+  }
+  replica = std::make_shared<Replica>(Replica{key, std::move(name), binding});
+  replicas_.insert(shard, replica);
+  return replica;
+}
+
+ReplicaReference ReplicaHolder::record_group(ShardId shard, const InodeValue& value, Groups group,
+                                             bool is_retained_only) {
+  const GrantKey key = GrantKey::for_group(value.attributes.inode, group);
+  // A valid replica has the same value, because a write would have recalled it.
+  ReplicaReference replica = replicas_.find(key);
+  if (!replica) {
+    replica = std::make_shared<Replica>();
+    replica->key = key;
+    replica->value = {{value.attributes.inode, value.attributes.type}, value.link_target};
+    replica->value.attributes.copy_groups(value.attributes, group);
+    replicas_.insert(shard, replica);
+  }
+  if (group == Groups::xattr && value.xattrs && are_xattrs_replicated(*value.xattrs)) {
+    replica->value.xattrs = value.xattrs;
+  }
+  replica->retained_since = is_retained_only ? std::optional{context_.scheduler.get_time()} : std::nullopt;
+  return replica;
+}
+
+void ReplicaHolder::send_reassertion(ServerId leader, ShardId shard, Term term) {
+  const TimePoint now = context_.scheduler.get_time();
+  const TimePoint earlier_lease_end = start_time_ + add_drift(context_.cluster_map.lease_duration);
+  Reassertion reassertion{now, {}, std::max(earlier_lease_end, now) - now};
+  discard_if_lapsed(shard);
+  replicas_.append_keys(shard, reassertion.keys);
+  leases_.append_revoked_keys(shard, reassertion.keys);
+  std::ranges::sort(reassertion.keys);
+  reassertion.keys.erase(std::ranges::unique(reassertion.keys).begin(), reassertion.keys.end());
+  if (!reassertion.keys.empty()) context_.counters.record("session.keys_reasserted");
+  context_.mesh.send(leader, Channel::issuer, IssuerMessage{shard, term, std::move(reassertion)});
+}
+
+void ReplicaHolder::renew_leases() {
+  const bool keeps_client_grants = std::exchange(leased_shard_count_, 0) <= max_idle_leased_shard_count;
+  for (std::size_t index = 0; index < shards_.size(); ++index) {
+    const auto shard = static_cast<ShardId>(index);
+    discard_if_lapsed(shard);
+    replicas_.discard_set_if_idle(shard, keeps_client_grants);
+    if (replicas_.get_set(shard).is_empty() && !leases_.has_revocations(shard)) continue;
+    ++leased_shard_count_;
+    context_.mesh.send_within(
+        context_.cluster_map.get_renewal_deferral(), router_.get_leader(shard), Channel::issuer,
+        IssuerMessage{shard, shards_[index].term, ReplicaRenewal{context_.scheduler.get_time()}});
+  }
+  replicas_.sweep();
+  schedule_renewal();
+}
+
+void ReplicaHolder::schedule_renewal() {
+  const ClusterMap& cluster_map = context_.cluster_map;
+  const int count = cluster_map.is_large() ? large_cluster_renewal_count_per_lease : renewal_count_per_lease;
+  renewal_timer_ = {context_.scheduler, cluster_map.lease_duration / count, [this] { renew_leases(); }};
+}
+
+}  // namespace fieldlock

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <vector>
+
+#include "common/protocol/grant_messages.h"
+#include "server/mesh/routing/router.h"
+#include "server/session/recall_queue.h"
+#include "server/session/replica_table.h"
+
+namespace fieldlock {
+
+/// An authority's answer, and the replicas that hold the same values.
+struct FetchResult {
+  ShardReadResult result;
+  ReplicaReference name_replica;
+  GroupReplicas group_replicas;
+};
+
+/// The holder's side of protocol/grant_messages.h: it obtains replicas, and renews and reasserts them.
+class ReplicaHolder {
+ public:
+  ReplicaHolder(ServerContext context, Router& router, ReplicaTable& replicas, ClientLeases& leases,
+                const SessionServerOptions& options);
+
+  /// Reads from the authority with a request for grants, and records those as the reply arrives.
+  Router::Pending<FetchResult> fetch(const Target& target, Selection selection);
+
+  void receive(Peer sender, const HolderMessage& message);
+
+ private:
+  struct ShardState {
+    Term term{};  ///< Leases of older terms are rejected.
+    Term lease_term{};
+    std::uint64_t lease_epoch = 0;
+  };
+
+  /// Returns the number of client grants that it revoked.
+  std::size_t handle_recall(Peer sender, const HolderMessage& message);
+  /// Returns whether grants that accompany `lease` may be recorded.
+  bool adopt_lease(ShardId shard, const ReplicaLease& lease);
+  void discard_if_lapsed(ShardId shard);
+  void record_grants(ShardId shard, const GrantKey& name_key, std::string name, FetchResult& fetched);
+  ReplicaReference record_name(ShardId shard, const GrantKey& key, std::string name,
+                               std::optional<Binding> binding);
+  ReplicaReference record_group(ShardId shard, const InodeValue& value, Groups group, bool is_retained_only);
+  void send_reassertion(ServerId leader, ShardId shard, Term term);
+  void renew_leases();
+  void schedule_renewal();
+
+  ServerContext context_;
+  Router& router_;
+  ReplicaTable& replicas_;
+  ClientLeases& leases_;
+  TimePoint start_time_;
+  std::vector<ShardState> shards_;
+  std::size_t max_immediate_revoke_count_;
+  RecallQueue recalls_;
+  std::size_t leased_shard_count_ = 0;  ///< At the last renewal.
+  Timer renewal_timer_;
+};
+
+}  // namespace fieldlock

@@ -1,0 +1,93 @@
+#include "server/session/restricted_reads.h"
+
+#include "common/base/overloaded.h"
+#include "common/protocol/permissions.h"
+#include "server/session/call_validation.h"
+
+namespace fieldlock {
+namespace {
+
+bool can_read_xattr(const Principal& principal, FileType type, const OwnershipGroup& ownership,
+                    std::string_view name) {
+  // A compute node can act as any owner but root, who can chmod, and as a member of any group but 0 or of
+  // none.
+  const auto can_read_as = [&](const Credentials& credentials) {
+    return check_xattr_access(credentials, type, ownership, name, read_access) == Status::ok;
+  };
+  if (principal.role != Role::compute_node) return can_read_as(principal.user);
+  const std::uint32_t other_gid = ownership.gid == 1 ? 2 : 1;
+  return ownership.uid != 0 || can_read_as({anonymous_id, other_gid}) ||
+         (ownership.gid != 0 && can_read_as({anonymous_id, ownership.gid}));
+}
+
+std::vector<InodeId> list_mutated_inodes(const Mutation& mutation) {
+  // A client must be able to release its lock on an inode that it can no longer reach.
+  if (std::holds_alternative<UnlockOperation>(mutation.operation) && mutation.target.name.empty()) return {};
+  if (const auto* link = std::get_if<LinkOperation>(&mutation.operation))
+    return {mutation.target.inode, link->inode};
+  if (const auto* rename = std::get_if<RenameOperation>(&mutation.operation))
+    return {mutation.target.inode, rename->destination.inode};
+  return {mutation.target.inode};
+}
+
+std::vector<InodeId> list_addressed_inodes(const CallBody& body) {
+  using Inodes = std::vector<InodeId>;
+  return std::visit(Overloaded{[](const Mutation& mutation) { return list_mutated_inodes(mutation); },
+                               [](const ReadCall& call) { return Inodes{call.target.inode}; },
+                               [](const ListCall& call) { return Inodes{call.directory}; },
+                               [](const TotalsCall& call) { return Inodes{call.directory}; },
+                               [](const LocateCall& call) { return Inodes{call.inode}; },
+                               [](const auto& /*call*/) { return Inodes{}; }},
+                    body);
+}
+
+Task<Status> check_inode_ancestors(Reader& reader, const Credentials& user, InodeId start) {
+  for (InodeId inode = start; inode != root_inode;) {
+    const InodeRead read = co_await reader.read_inode(inode, {Groups::link});
+    if (read.status != Status::ok && inode == start) co_return read.status;
+    const std::optional<LinkGroup>& link = read.value.attributes.link;
+    // A read shows only the oldest link, and the user may reach the file through another.
+    if (link && link->link_count > 1) break;
+    Status status = read.status;
+    if (link) status = (co_await reader.read_directory(link->parent, user, execute_access)).status;
+    if (status != Status::ok && status != Status::stale) co_return status;
+    // A stale ancestor was removed after `start` had moved elsewhere.
+    inode = link && status == Status::ok ? link->parent : start;
+  }
+  co_return Status::ok;
+}
+
+}  // namespace
+
+void hide_xattrs(const Principal& principal, InodeRead& read) {
+  const Attributes& attributes = read.value.attributes;
+  if (!read.value.xattrs || !attributes.ownership) return;
+  std::vector<Xattr>& xattrs = *read.value.xattrs;
+  std::erase_if(xattrs, [&](const Xattr& xattr) { return !is_xattr_listed(principal.user, xattr.name); });
+  for (Xattr& xattr : xattrs) {
+    if (can_read_xattr(principal, attributes.type, *attributes.ownership, xattr.name)) continue;
+    xattr.value.clear();
+    // A chmod can make the value readable, and does not revoke the xattr group.
+    for (ReplicaReference& replica : read.replicas) {
+      if (replica && replica->key.group == Groups::xattr) replica = nullptr;
+    }
+  }
+}
+
+Task<Status> check_ancestors(Reader& reader, Credentials user, const CallBody& body) {
+  for (const InodeId inode : list_addressed_inodes(body)) {
+    // The call itself reports a stale inode, or finds the result of its earlier copy.
+    const Status status = co_await check_inode_ancestors(reader, user, inode);
+    if (status != Status::ok && status != Status::stale) co_return status;
+  }
+  co_return Status::ok;
+}
+
+ResultBody make_denial(const CallBody& body, Status status) {
+  // An earlier copy of a resent mutation may have been applied.
+  const auto* mutation = std::get_if<Mutation>(&body);
+  if (mutation != nullptr && mutation->is_resent) return MutationResult{MutationOutcome::expired};
+  return make_failure(body, status);
+}
+
+}  // namespace fieldlock

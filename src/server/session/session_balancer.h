@@ -1,0 +1,53 @@
+#pragma once
+
+#include <functional>
+#include <vector>
+
+#include "server/mesh/server_context.h"
+#include "server/session/session_table.h"
+
+namespace fieldlock {
+
+struct BalancerOptions {
+  /// A server whose input waits less than this on average keeps its sessions.
+  Duration min_delay = 2ms;
+  /// The same for a busy leader, if the target is not one. Delays this short are too noisy to decide alone.
+  Duration min_leader_delay = 300us;
+  /// Short-lived sessions would only pay for a second handshake.
+  Duration min_session_age = 100ms;
+};
+
+/// Moves sessions from a server with a long event-loop delay to servers with a much shorter one. The leaders
+/// of a hot directory then spend their thread on its shards. See journal/session-balancing.md.
+class SessionBalancer {
+ public:
+  SessionBalancer(ServerContext context, SessionTable& sessions, const BalancerOptions& options,
+                  std::function<bool(ServerId)> is_busy_leader)
+      : context_(context),
+        sessions_(sessions),
+        options_(options),
+        is_busy_leader_(std::move(is_busy_leader)) {}
+
+  /// Called for each call, so a session is redirected with a probability in proportion to its load.
+  void record_call(Session& session) {
+    if (context_.scheduler.get_time() >= period_end_) start_period();
+    if (remaining_redirect_count_ > 0) redirect_session(session);
+  }
+
+ private:
+  void start_period();
+  void update_mean_delays();
+  [[nodiscard]] bool is_target(ServerId server) const;
+  void redirect_session(Session& session);
+
+  ServerContext context_;
+  SessionTable& sessions_;
+  BalancerOptions options_;
+  std::function<bool(ServerId)> is_busy_leader_;
+  TimePoint period_end_ = TimePoint::min();
+  std::vector<Duration> mean_delays_;  ///< Indexed by ServerId.
+  std::vector<ServerId> targets_;
+  std::size_t remaining_redirect_count_ = 0;
+};
+
+}  // namespace fieldlock

@@ -1,0 +1,210 @@
+#include "server/session/session_server.h"
+
+#include <fmt/format.h>
+
+#include "server/session/authorization.h"
+#include "server/session/call_runner.h"
+#include "server/session/call_validation.h"
+#include "server/session/session_inspector.h"
+
+namespace fieldlock {
+
+class SessionServer::Components {
+ public:
+  Components(ServerContext context, Transport& transport, Router& router, Administration& administration,
+             const SessionServerOptions& options)
+      : context_(context),
+        administration_(administration),
+        sessions_(transport),
+        balancer_(context, sessions_, options.balancer,
+                  std::bind_front(&Administration::is_busy_leader, &administration)),
+        leases_(context, sessions_, [this] { return replicas_.get_client_lease_limit(); }),
+        replicas_(context, leases_, options),
+        holder_(context, router, replicas_, leases_, options),
+        reader_(context, router, replicas_, holder_),
+        calls_(context, options, router, sessions_, replicas_, reader_) {}
+
+  void handle_client_connect(ConnectionId connection, Principal principal) {
+    sessions_.find_or_add(connection).principal = std::move(principal);
+  }
+
+  void receive_from_client(ConnectionId connection, std::string_view frame) {
+    // Frames can still arrive after this server has closed the connection and erased its session.
+    Session* found = sessions_.find(connection);
+    if (found == nullptr || found->is_closed) return;
+    Session& session = *found;
+    Decoder decoder{frame};
+    for (bool is_open = session.client || check_version(session, frame); is_open && !decoder.is_at_end();) {
+      ClientMessage message;
+      if (!decoder.read(message)) {
+        is_open = reject(session, "the frame is malformed");
+      } else if (session.client.has_value() == std::holds_alternative<Hello>(message)) {
+        is_open = reject(session, "Hello must be the first message of a connection, and only the first");
+      } else {
+        is_open = std::visit([&](auto& body) { return handle_message(session, body); }, message);
+      }
+    }
+  }
+
+  void handle_client_disconnect(ConnectionId connection) {
+    if (Session* session = sessions_.find(connection)) leases_.close_session(*session);
+  }
+
+  void close_revoked_sessions() {
+    for (const ConnectionId connection : sessions_.find_revoked_sessions(context_.cluster_map.membership))
+      reject_revoked(*sessions_.find(connection));
+  }
+
+  void flush() {
+    calls_.flush();
+    leases_.queue_revoke_batch();
+    sessions_.flush();
+  }
+
+  ReplicaHolder& get_holder() { return holder_; }
+  Reader& get_reader() { return reader_; }
+  SessionInspector& get_inspector() { return inspector_; }
+
+ private:
+  // These return whether the session is still open. If it is not, it may have been destroyed.
+
+  bool reject(Session& session, std::string reason, RejectionCause cause = RejectionCause::bad_message) {
+    context_.counters.record("session.rejected");
+    sessions_.send(session, Rejection{std::move(reason), cause});
+    sessions_.close_connection(session);
+    leases_.close_session(session);
+    return false;
+  }
+
+  /// It reads only the start of Hello, because the rest may differ between versions.
+  bool check_version(Session& session, std::string_view first_frame) {
+    Decoder decoder{first_frame};
+    std::size_t message_index = 0;
+    std::uint32_t version = 0;
+    if (!decoder.read(message_index) || message_index != 0 || !decoder.read(version)) return true;
+    auto supported = check_protocol_version(version);
+    return supported || reject(session, std::move(supported.error()), RejectionCause::version);
+  }
+
+  bool reject_revoked(Session& session) {
+    context_.counters.record("session.revoked_certificate");
+    return reject(session, fmt::format("certificate {} is revoked", format_serial(session.principal.serial)),
+                  RejectionCause::revoked_certificate);
+  }
+
+  bool handle_message(Session& session, const Hello& hello) {
+    if (context_.cluster_map.membership.is_revoked(session.principal.serial)) return reject_revoked(session);
+    if (hello.client == ClientId{}) return reject(session, "the client id must not be 0");
+    session.claimed_client = hello.client;
+    session.client = bind_client_id(session.principal.serial, hello.client);
+    if (auto refusal = inspector_.register_client(session, hello.process))
+      return reject(session, std::move(*refusal));
+    sessions_.send(session, Welcome{context_.cluster_map.name_hash_seed, context_.cluster_map.lease_duration,
+                                    context_.mesh.get_request_epoch()});
+    return true;
+  }
+
+  bool handle_message(Session& session, Call& call) {
+    if (!is_call_permitted(session.principal, call.body)) {
+      return reject(session, fmt::format("this request needs an admin certificate, but the role is {}",
+                                         get_role_name(session.principal.role)));
+    }
+    if (const auto* maintenance = std::get_if<MaintenanceCall>(&call.body)) {
+      start_maintenance(session.connection, call.call_id, *maintenance);
+      return true;
+    }
+    const Status status = validate_call(context_.cluster_map, session.claimed_client, call.body);
+    restrict_call(session.principal, session.client.value_or(ClientId{}), call.body);
+    const auto* declare_lost = std::get_if<DeclareLostCall>(&call.body);
+    if (declare_lost != nullptr) {
+      if (status != Status::ok) {
+        return reject(session, fmt::format("server ids must be below {}", context_.cluster_map.server_count));
+      }
+      administration_.declare_lost(declare_lost->servers);
+    }
+    const auto* change_membership = std::get_if<ChangeMembershipCall>(&call.body);
+    if (change_membership != nullptr) administration_.request_membership_change(change_membership->change);
+    if (declare_lost != nullptr || change_membership != nullptr ||
+        std::holds_alternative<StatusCall>(call.body)) {
+      sessions_.send(session, CallResult{call.call_id, administration_.get_status()});
+    } else if (auto* inspect = std::get_if<InspectCall>(&call.body)) {
+      inspector_.start_call({session.connection, call.call_id}, std::move(*inspect));
+    } else if (status != Status::ok) {
+      sessions_.send(session, CallResult{call.call_id, make_failure(call.body, status)});
+    } else {
+      balancer_.record_call(session);
+      calls_.start_call(session, std::move(call));
+    }
+    return true;
+  }
+
+  bool handle_message(Session& session, const RenewLease& renewal) {
+    leases_.renew(session, renewal.sent_time);
+    return true;
+  }
+
+  bool handle_message(Session& session, const RevokeAcknowledgement& acknowledgement) {
+    if (acknowledgement.revoke_sequence > session.sent_revoke_sequence) {
+      return reject(session, fmt::format("revoke_sequence {} was not sent", acknowledgement.revoke_sequence));
+    }
+    leases_.acknowledge_revokes(session, acknowledgement.revoke_sequence);
+    return true;
+  }
+
+  bool handle_message(Session& session, const Goodbye& /*goodbye*/) {
+    sessions_.close_connection(session);
+    leases_.end_session(session);
+    return false;
+  }
+
+  void start_maintenance(ConnectionId connection, std::uint64_t call_id, const MaintenanceCall& call) {
+    administration_.start_maintenance(call, [this, connection, call_id](MaintenanceResult result) {
+      Session* session = sessions_.find(connection);
+      if (session != nullptr && !session->is_closed)
+        sessions_.send(*session, CallResult{call_id, std::move(result)});
+    });
+  }
+
+  ServerContext context_;
+  Administration& administration_;
+  SessionTable sessions_;
+  SessionBalancer balancer_;
+  ClientLeases leases_;
+  ReplicaTable replicas_;
+  ReplicaHolder holder_;
+  Reader reader_;
+  CallRunner calls_;
+  SessionInspector inspector_{context_, sessions_, leases_, replicas_, calls_.get_monitor()};
+};
+
+SessionServer::SessionServer(ServerContext context, Transport& transport, Router& router,
+                             Administration& administration, const SessionServerOptions& options)
+    : components_(std::make_unique<Components>(context, transport, router, administration, options)) {}
+
+SessionServer::~SessionServer() = default;
+
+void SessionServer::handle_client_connect(ConnectionId connection, Principal principal) {
+  components_->handle_client_connect(connection, std::move(principal));
+}
+
+void SessionServer::receive_from_client(ConnectionId connection, std::string_view frame) {
+  components_->receive_from_client(connection, frame);
+}
+
+void SessionServer::handle_client_disconnect(ConnectionId connection) {
+  components_->handle_client_disconnect(connection);
+}
+
+void SessionServer::close_revoked_sessions() { components_->close_revoked_sessions(); }
+
+void SessionServer::receive(Peer sender, const HolderMessage& message) {
+  components_->get_holder().receive(sender, message);
+}
+
+void SessionServer::flush() { components_->flush(); }
+
+OwnershipReplicas& SessionServer::get_ownership_replicas() { return components_->get_reader(); }
+
+SessionInspector& SessionServer::get_inspector() { return components_->get_inspector(); }
+
+}  // namespace fieldlock

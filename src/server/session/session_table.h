@@ -1,0 +1,104 @@
+#pragma once
+
+#include <absl/container/node_hash_map.h>
+
+#include <cstdint>
+#include <deque>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "common/base/principal.h"
+#include "common/base/scheduler.h"
+#include "common/protocol/client_messages.h"
+#include "server/mesh/mesh.h"
+
+namespace fieldlock {
+
+/// A key as granted by one shard. A split can move a name's key to another shard.
+struct ShardKey {
+  ShardId shard{};
+  GrantKey key;
+  auto operator<=>(const ShardKey&) const = default;
+};
+
+struct UnacknowledgedRevoke {
+  std::uint64_t sequence = 0;
+  ShardKey key;
+  TimePoint lease_limit;   ///< Not later than that of any later revoke.
+  TimePoint release_time;  ///< When the key counts as released without an acknowledgement.
+};
+
+/// The issuer's record of one client's lease. Times are on the server's clock unless stated otherwise.
+struct ClientLease {
+  std::uint64_t epoch = 1;
+  TimePoint client_sent_time;                 ///< Of the latest RenewLease, on the client's clock.
+  TimePoint renewal_time = TimePoint::min();  ///< When that RenewLease arrived.
+  TimePoint end_time = TimePoint::min();      ///< According to the latest LeaseUpdate.
+  bool is_limited_by_revoke = false;
+  bool has_grants = false;  ///< A grant was issued in this epoch.
+  std::deque<UnacknowledgedRevoke> revokes;
+  Timer release_timer;
+};
+
+struct Session {
+  ConnectionId connection{};
+  Principal principal;
+  ClientId claimed_client{};       ///< From Hello.
+  std::optional<ClientId> client;  ///< From bind_client_id; absent before Hello.
+  ClientProcess process;
+  TimePoint start_time;
+  bool is_closed = false;
+  std::size_t call_count = 0;
+  std::uint32_t last_uid = 0;  ///< Also charged for the calls that have no credentials.
+  /// Until then, lease updates tell the client to try another server.
+  TimePoint failover_advice_end = TimePoint::min();
+  TimePoint next_overload_notice_time;
+  TimePoint next_redirect_time;
+  std::size_t announced_server_count = 0;  ///< Of the latest ServerAddresses.
+  ClientLease lease;
+
+  std::string outbox;
+  bool is_flush_queued = false;
+  bool has_delayed_results = false;  ///< It waits in the ResultBatcher.
+  std::uint64_t sent_revoke_sequence = 0;
+  std::vector<GrantKey> unsent_revoked_keys;  ///< The keys of the next Revoke.
+};
+
+/// The sessions and their outgoing frames. A closed session stays until its grants are released.
+class SessionTable {
+ public:
+  explicit SessionTable(Transport& transport) : transport_(transport) {}
+
+  [[nodiscard]] Session* find(ConnectionId connection);
+  Session& find_or_add(ConnectionId connection);
+  /// Returns the open sessions whose certificates `membership` revokes, in the order of their ids.
+  [[nodiscard]] std::vector<ConnectionId> find_revoked_sessions(const Membership& membership) const;
+  void erase(ConnectionId connection) { sessions_.erase(connection); }
+  /// In no particular order.
+  [[nodiscard]] const auto& get_all() const { return sessions_; }
+
+  /// Queues `message` behind the keys that were revoked so far.
+  void send(Session& session, const ServerMessage& message);
+  /// Like send, but `message` waits for another message or for queue_flush.
+  void send_deferred(Session& session, const ServerMessage& message);
+  /// Adds `key` to the next Revoke and returns its sequence. It leaves with any frame, but causes none.
+  std::uint64_t add_revoked_key(Session& session, const GrantKey& key);
+  /// Makes the next flush send a frame to `session`.
+  void queue_flush(Session& session);
+  void flush();
+
+  /// Sends the queued messages and closes the connection.
+  void close_connection(Session& session);
+
+ private:
+  void append_message(Session& session, const ServerMessage& message);
+  void append_revoke(Session& session);
+  void send_frame(Session& session);
+
+  Transport& transport_;
+  absl::node_hash_map<ConnectionId, Session> sessions_;
+  std::vector<ConnectionId> flush_queue_;
+};
+
+}  // namespace fieldlock

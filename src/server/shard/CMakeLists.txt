@@ -1,0 +1,1 @@
+add_component(shard fieldlock_transaction fieldlock_totals)

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include "server/locking/grant_table.h"
+#include "server/namespace/state/shard_state.h"
+#include "server/shard/authority_options.h"
+
+namespace fieldlock {
+
+/// Journals the directories whose absent names may be granted by one shard. In any other directory a new
+/// authority can create names before it has recovered the grants of its predecessor. A directory whose names
+/// change often loses its row, after its grants of absent names have been recalled.
+class AbsentNameRegistry {
+ public:
+  AbsentNameRegistry(ServerContext context, ShardState& state, GrantTable& grants,
+                     const AuthorityOptions& options)
+      : context_(context),
+        state_(state),
+        grants_(grants),
+        max_name_change_count_(options.max_absent_grant_changes_per_second) {}
+
+  /// Adopts the row of an earlier authority.
+  void restore(InodeId directory);
+
+  /// Registers `directory` if it can be. Returns the index whose commit permits grants of its absent names.
+  [[nodiscard]] LogIndex register_directory(InodeId directory);
+  [[nodiscard]] bool may_grant_in(InodeId directory) const;
+  /// `directory` gained or lost a name. Does not write to the state.
+  void record_name_change(InodeId directory);
+
+ private:
+  enum class Phase : std::uint8_t {
+    registered,
+    recalling,  ///< The row exists, and no absent name is granted.
+    suspended,  ///< The row is erased, and is not written again while the names change often.
+  };
+  struct Registration {
+    Phase phase = Phase::registered;
+    LogIndex index = 0;
+    TimePoint last_use_time;
+    std::uint32_t name_change_count = 0;  ///< Since the last check.
+  };
+
+  void check_directories();
+  Task<> unregister_directory(InodeId directory);
+  void schedule_check();
+
+  ServerContext context_;
+  ShardState& state_;
+  GrantTable& grants_;
+  std::uint32_t max_name_change_count_;
+  absl::btree_map<InodeId, Registration> registrations_;
+  Timer check_timer_;
+  TaskScope tasks_;
+};
+
+}  // namespace fieldlock

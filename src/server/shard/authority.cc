@@ -1,0 +1,173 @@
+#include "server/shard/authority.h"
+
+#include <type_traits>
+
+namespace fieldlock {
+namespace {
+
+constexpr Duration result_expiry_period = 60s;
+
+template <class Type, class... Candidates>
+concept OneOf = (std::same_as<Type, Candidates> || ...);
+
+std::size_t get_max_cached_bytes(const AuthorityOptions& options, const ClusterMap& cluster_map) {
+  const std::size_t led_shard_count =
+      ((cluster_map.shard_count - 1) / cluster_map.get_active_server_count()) + 1;
+  // A shard caches read rows and written rows.
+  return std::min(options.max_cached_bytes, options.max_server_cached_bytes / (2 * led_shard_count));
+}
+
+}  // namespace
+
+Authority::Authority(const AuthorityEnvironment& environment, ShardId shard, ShardLog& log)
+    : context_(environment.context),
+      state_(context_.scheduler, environment.store, shard, log,
+             {get_max_cached_bytes(environment.options, context_.cluster_map), make_key(RowKind::entry),
+              std::string{recovered_row_kinds}}),
+      locks_(context_.scheduler),
+      space_{.cluster_map = context_.cluster_map,
+             .shard = shard,
+             .state = state_,
+             .locks = locks_,
+             .on_part_changed = [this](const PartChange& change) { handle_part_change(change); }},
+      grants_(context_, shard, log, environment.options.max_granted_key_count),
+      holders_(context_, state_, grants_.get_leases()),
+      absent_names_(context_, state_, grants_, environment.options),
+      barrier_(context_, space_, grants_),
+      participant_(context_, environment.router, space_, barrier_),
+      coordinator_(context_, environment.router, environment.replicas, space_, barrier_),
+      gatherer_(context_, environment.router, space_,
+                std::bind_front(&Participant::list_prepared_contributors, &participant_)),
+      balancer_(coordinator_, grants_, environment.options),
+      reporter_(context_, environment.router, space_,
+                std::bind_front(&FragmentBalancer::consider_merge, &balancer_)),
+      reads_(space_, grants_, holders_, absent_names_, gatherer_),
+      mutations_(coordinator_, environment.options.max_mutation_count) {
+  tasks_.spawn(recover());
+}
+
+Task<> Authority::recover() {
+  if (!restore_rows(co_await state_.replay_log(make_key(RowKind::allocator)))) co_return;
+  context_.mesh.raise_request_epoch(
+      std::max(space_.results.get_expired_epoch() + 1, space_.results.get_latest_epoch()));
+  if (space_.shard == get_home_shard(root_inode)) co_await create_root();
+  is_serving_ = true;
+  context_.counters.record("shard.authority_started");
+  grants_.get_leases().start_recovery(holders_.get_servers());
+  co_await expire_results();
+}
+
+bool Authority::restore_rows(const std::vector<KeyValue>& rows) {
+  is_restoring_ = std::ranges::count(rows, make_key(RowKind::restore), &KeyValue::key) != 0;
+  if (is_restoring_) return false;
+  for (const KeyValue& row : rows) restore_row(row);
+  return true;
+}
+
+void Authority::restore_row(const KeyValue& row) {
+  switch (static_cast<RowKind>(row.key.front())) {
+    case RowKind::allocator:
+      return space_.numbers.restore(decode_row<std::uint64_t>(row.value));
+    case RowKind::decision:
+      return coordinator_.restore(parse_transaction_key(row.key),
+                                  decode_row<std::vector<ShardId>>(row.value));
+    case RowKind::expired_epoch:
+      return space_.results.restore_expired_epoch(decode_row<std::uint32_t>(row.value));
+    case RowKind::holder:
+      return holders_.restore(row.key);
+    case RowKind::absent_names:
+      return absent_names_.restore(parse_inode_key(row.key));
+    case RowKind::prepared:
+      return participant_.restore(parse_transaction_key(row.key), decode_row<PreparedWork>(row.value));
+    case RowKind::result:
+      return space_.results.restore_result(row.key, row.value);
+    case RowKind::unreported:
+      return reporter_.start_reporting(parse_inode_key(row.key));
+    default:
+      abort_with_message("every stored key starts with a RowKind");
+  }
+}
+
+Task<> Authority::create_root() {
+  Workspace workspace{space_};
+  co_await compute_with_rows(workspace, [&](Workspace& rows) {
+    if (rows.read_inode(root_inode)) return false;
+    const StepApplier apply{rows, context_.scheduler.get_wall_time_ns()};
+    apply(CreateDirectoryStep{root_inode, {root_inode, {}}, {.mode = 0755}, {{{HashRange{}, space_.shard}}}});
+    apply(ExtendPartStep{root_inode, {HashRange{}}});
+    return true;
+  });
+  workspace.commit();
+  co_await state_.wait_for_commit(state_.get_latest_index());
+}
+
+Task<> Authority::expire_results() {
+  while (true) {
+    co_await sleep_for(context_.scheduler, result_expiry_period);
+    space_.results.expire(context_.mesh.get_request_epoch());
+  }
+}
+
+void Authority::handle_part_change(const PartChange& change) {
+  if (change.became_unreported) reporter_.start_reporting(change.directory);
+  if (!change.fragment) return;
+  if (!change.is_totals_report) absent_names_.record_name_change(change.directory);
+  balancer_.consider_split(change.directory, *change.fragment);
+}
+
+bool Authority::is_quiescent() const {
+  return is_serving_ && locks_.is_empty() && participant_.is_idle() && coordinator_.is_idle() &&
+         reporter_.is_idle() && balancer_.is_idle() && mutations_.is_idle();
+}
+
+void Authority::receive(Peer sender, ShardRequest request) {
+  std::visit([&](auto& body) { tasks_.spawn(serve({sender, request.request_id}, std::move(body))); },
+             request.body);
+}
+
+template <class Request>
+Task<> Authority::serve(Requester requester, Request request) {
+  const auto position = unanswered_.insert(unanswered_.end(), requester);
+  ShardReplyBody reply;
+  if constexpr (OneOf<Request, ShardRead>) {
+    reply = co_await reads_.handle(requester.peer, std::move(request));
+  } else if constexpr (OneOf<Request, ShardTotals, ShardLayout>) {
+    reply = co_await reads_.handle(request);
+  } else if constexpr (OneOf<Request, ShardList>) {
+    reply = co_await list_fragment(space_, std::move(request));
+  } else if constexpr (OneOf<Request, ShardAttributes>) {
+    reply = co_await read_attributes(space_, std::move(request));
+  } else if constexpr (OneOf<Request, ShardMutation>) {
+    reply = co_await mutations_.handle(request);
+  } else if constexpr (OneOf<Request, DecisionRequest>) {
+    reply = co_await coordinator_.handle(request);
+  } else if constexpr (OneOf<Request, MergeRequest>) {
+    reply = co_await balancer_.handle(request);
+  } else if constexpr (OneOf<Request, ContributionRead>) {
+    reply = co_await gatherer_.handle(request);
+  } else if constexpr (OneOf<Request, ContributionReport>) {
+    reply = co_await reporter_.handle(request);
+  } else if constexpr (OneOf<Request, TotalsReport>) {
+    const std::optional<ReportOutcome> outcome = co_await reporter_.handle(std::move(request));
+    reply = outcome ? ShardReplyBody{*outcome} : WrongShard{};
+  } else {
+    reply = co_await participant_.handle(std::move(request));
+  }
+  unanswered_.erase(position);
+  // No client waits for these.
+  constexpr bool is_background = OneOf<Request, FinishRequest, ContributionReport, TotalsReport>;
+  send_reply(requester, std::move(reply), is_background ? Urgency::deferred : Urgency::immediate);
+}
+
+void Authority::send_reply(const Requester& requester, ShardReplyBody body, Urgency urgency) {
+  context_.mesh.send(requester.peer.server, Channel::shard_reply,
+                     ShardReply{requester.request_id, requester.peer.incarnation, std::move(body)}, urgency);
+}
+
+void Authority::refuse_unanswered_requests() {
+  for (const Requester& requester : unanswered_) {
+    send_reply(requester, NotLeader{.may_have_executed = true}, Urgency::immediate);
+  }
+}
+
+}  // namespace fieldlock

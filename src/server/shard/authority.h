@@ -1,0 +1,85 @@
+#pragma once
+
+#include <list>
+
+#include "server/shard/fragment_balancer.h"
+#include "server/shard/mutation_service.h"
+#include "server/shard/read_service.h"
+#include "server/shard/shard_inspector.h"
+#include "server/totals/reporter.h"
+#include "server/transaction/participant.h"
+
+namespace fieldlock {
+
+/// What an authority uses of its server.
+struct AuthorityEnvironment {
+  ServerContext context;
+  Router& router;
+  OwnershipReplicas& replicas;
+  Store& store;
+  const AuthorityOptions& options;
+};
+
+/// The leader of one shard, for one term. Everything that it does not journal ends with it.
+class Authority {
+ public:
+  Authority(const AuthorityEnvironment& environment, ShardId shard, ShardLog& log);
+
+  [[nodiscard]] Term get_term() const { return state_.get_term(); }
+  /// Returns whether it has read its state and accepts requests.
+  [[nodiscard]] bool is_serving() const { return is_serving_; }
+  /// Returns whether a restore is loading the shard, so that this authority will not serve.
+  [[nodiscard]] bool is_restoring() const { return is_restoring_; }
+  [[nodiscard]] bool is_quiescent() const;
+
+  /// Requires is_serving and a request of this term.
+  void receive(Peer sender, ShardRequest request);
+  void receive(Peer sender, const IssuerMessage& message) { grants_.get_leases().receive(sender, message); }
+  void handle_progress() { state_.handle_progress(); }
+  void flush() { state_.flush(); }
+  [[nodiscard]] ShardInspector& get_inspector() { return inspector_; }
+
+  /// Tells the senders of unanswered requests to look for the next leader. Precedes destruction.
+  void refuse_unanswered_requests();
+
+ private:
+  struct Requester {
+    Peer peer;
+    std::uint64_t request_id = 0;
+  };
+
+  Task<> recover();
+  /// Returns false if the shard must not serve.
+  bool restore_rows(const std::vector<KeyValue>& rows);
+  void restore_row(const KeyValue& row);
+  Task<> create_root();
+  Task<> expire_results();
+  void handle_part_change(const PartChange& change);
+
+  template <class Request>
+  Task<> serve(Requester requester, Request request);
+  void send_reply(const Requester& requester, ShardReplyBody body, Urgency urgency);
+
+  ServerContext context_;
+  ShardState state_;
+  LockTable locks_;
+  ShardNamespace space_;
+  GrantTable grants_;
+  HolderRegistry holders_;
+  AbsentNameRegistry absent_names_;
+  WriteBarrier barrier_;
+  Participant participant_;
+  Coordinator coordinator_;
+  Gatherer gatherer_;
+  FragmentBalancer balancer_;
+  Reporter reporter_;
+  ReadService reads_;
+  MutationService mutations_;
+  ShardInspector inspector_{context_, space_, grants_, barrier_, gatherer_};
+  bool is_serving_ = false;
+  bool is_restoring_ = false;
+  std::list<Requester> unanswered_;
+  TaskScope tasks_;
+};
+
+}  // namespace fieldlock

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+#include "common/base/clock.h"
+
+namespace fieldlock {
+
+/// Bounds and thresholds of one shard's authority.
+struct AuthorityOptions {
+  /// Keys with replicas. Above this, the oldest are recalled.
+  std::size_t max_granted_key_count = 65'536;
+  /// Memory for rows that were read from the store, and as much again for checkpointed writes.
+  std::size_t max_cached_bytes = std::size_t{8} << 20U;
+  /// Lowers max_cached_bytes, so that the shards which a server normally leads stay within this total.
+  std::size_t max_server_cached_bytes = std::size_t{128} << 20U;
+  /// A directory's absent names are not granted while its names on the shard change more often than this.
+  std::uint32_t max_absent_grant_changes_per_second = 32;
+  /// Mutations in progress. More are refused.
+  std::size_t max_mutation_count = 32'768;
+  /// A fragment splits at this size, until its directory is spread over the servers.
+  std::uint64_t split_entry_count = 1024;
+  /// A smaller fragment splits after this many changes within one second.
+  std::uint64_t split_changes_per_second = 2000;
+  /// Fragments merge when their directory has had fewer entries than this, and no change, for merge_delay.
+  std::uint64_t merge_entry_count = 64;
+  Duration merge_delay = 3s;
+};
+
+}  // namespace fieldlock

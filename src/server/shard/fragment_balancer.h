@@ -1,0 +1,45 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <map>
+#include <set>
+
+#include "server/shard/authority_options.h"
+#include "server/shard/fragment_move.h"
+
+namespace fieldlock {
+
+/// Decides when the fragments of one shard split and merge. A directory splits early, while little data
+/// moves, and only until it is spread over the servers: the size of a fragment costs nothing by itself.
+class FragmentBalancer {
+ public:
+  FragmentBalancer(Coordinator& coordinator, GrantTable& grants, const AuthorityOptions& options);
+
+  /// Follows each change of a name in `fragment`. A split starts after the current change.
+  void consider_split(InodeId directory, const PartRow::OwnedFragment& fragment);
+  /// Follows changes to the totals of a directory whose home is here.
+  void consider_merge(InodeId directory, const DirectoryRow& row, const PartRow& home_part);
+
+  Task<Completion> handle(MergeRequest request);
+  [[nodiscard]] bool is_idle() const { return moving_.empty(); }
+
+ private:
+  [[nodiscard]] int get_max_split_depth() const;
+  [[nodiscard]] bool count_change(InodeId directory);
+  [[nodiscard]] bool is_nearly_empty(const DirectoryRow& row) const;
+  /// The caller has added `directory` to moving_.
+  Task<> move_fragment(FragmentMove::Kind kind, InodeId directory, HashRange fragment);
+  Task<> merge_when_idle(InodeId directory);
+
+  Coordinator& coordinator_;
+  GrantTable& grants_;
+  AuthorityOptions options_;
+  std::set<InodeId> moving_;
+  absl::flat_hash_map<InodeId, std::uint64_t> change_counts_;  ///< Since change_window_start_.
+  TimePoint change_window_start_;
+  std::map<InodeId, TimePoint> merge_times_;
+  TaskScope tasks_;
+};
+
+}  // namespace fieldlock

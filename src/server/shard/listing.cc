@@ -1,0 +1,82 @@
+#include <algorithm>
+
+#include "server/namespace/queries.h"
+#include "server/shard/read_service.h"
+
+namespace fieldlock {
+namespace {
+
+/// Bounds the time that one page takes on the event loop.
+constexpr std::uint32_t max_page_entry_count = 4096;
+
+/// Yields the fragment that contains `name_hash`, or else the reply that says why there is none.
+Task<std::variant<HashRange, ShardReplyBody>> find_range(ShardNamespace& space, InodeId directory,
+                                                         std::uint64_t name_hash) {
+  using Placement = NameQuery::Fact::Placement;
+  Workspace workspace{space};
+  Placement placement{};
+  const auto fragment = co_await compute_with_rows(workspace, [&](Workspace& rows) {
+    const auto found = rows.find_fragment(directory, name_hash);
+    if (!found) placement = QueryEvaluator{rows, nullptr}.explain_missing_fragment(directory);
+    return found;
+  });
+  if (fragment) co_return fragment->range;
+  if (placement == Placement::elsewhere) co_return WrongShard{};
+  co_await space.state.wait_until_readable(workspace.get_required_index());
+  co_return ListPage{get_placement_error(placement)};
+}
+
+}  // namespace
+
+Task<ShardReplyBody> list_fragment(ShardNamespace& space, ShardList request) {
+  const ListPosition& position = request.position;
+  if (position.name_hash >= position.end_hash) co_return ListPage{};
+  co_await space.locks.wait_for_prepared_holders(LockKey::for_part(request.directory, space.shard));
+  co_await space.locks.wait_for_prepared_holders(LockKey::for_group(request.directory, Groups::ownership));
+  auto found = co_await find_range(space, request.directory, position.name_hash);
+  if (auto* reply = std::get_if<ShardReplyBody>(&found)) co_return std::move(*reply);
+  const std::uint64_t range_end = std::min(std::get<HashRange>(found).get_end(), position.end_hash);
+
+  const std::uint64_t layout_change_count = space.layout_change_count;
+  const ScanPage scanned = co_await space.state.scan(
+      make_entry_key(request.directory, position.name_hash, position.name) + '\0',
+      make_entry_key(request.directory, range_end, {}), std::clamp(request.limit, 1U, max_page_entry_count));
+  // Entries that moved to another shard during the scan would be missed, so the caller asks again.
+  if (space.layout_change_count != layout_change_count) co_return ListPage{.next = {position}};
+
+  ListPage page;
+  page.entries.reserve(scanned.rows.size());
+  for (const auto& [key, value] : scanned.rows) {
+    const auto entry = decode_row<EntryRow>(value);
+    page.entries.push_back({parse_entry_key(key).name, {.inode = entry.inode, .type = entry.type}});
+  }
+  if (scanned.resume_after) {
+    page.next.emplace_back(parse_entry_key(*scanned.resume_after)).end_hash = position.end_hash;
+  } else if (range_end != position.end_hash) {
+    page.next.push_back({range_end, {}, position.end_hash});
+  }
+  co_await space.state.wait_until_readable(scanned.required_index);
+  co_return page;
+}
+
+Task<ShardReplyBody> read_attributes(ShardNamespace& space, ShardAttributes request) {
+  const LockTable::PrepareSequence arrival = space.locks.get_prepare_sequence();
+  std::vector<std::string> keys;
+  keys.reserve(request.inodes.size());
+  for (const InodeId inode : request.inodes) {
+    keys.push_back(make_key(RowKind::inode, inode));
+    // A transaction that changes an inode of another shard always holds its link group.
+    co_await space.locks.wait_for_prepared_writers(LockKey::for_group(inode, Groups::link), arrival);
+  }
+  const BulkRead read = co_await space.state.read_in_bulk(keys);
+  ShardAttributesResult result{std::vector<std::optional<Attributes>>(keys.size())};
+  for (std::size_t index = 0; index < keys.size(); ++index) {
+    if (const std::optional<std::string>& value = read.values[index]) {
+      result.attributes[index] = decode_row<InodeRow>(*value).select(request.inodes[index], request.groups);
+    }
+  }
+  co_await space.state.wait_until_readable(read.required_index);
+  co_return result;
+}
+
+}  // namespace fieldlock

@@ -1,0 +1,68 @@
+#include "server/shard/mutation_service.h"
+
+#include "server/namespace/mutation_planner.h"
+#include "server/transaction/transaction.h"
+
+namespace fieldlock {
+namespace {
+
+class PlannableMutation : public Plannable {
+ public:
+  explicit PlannableMutation(const Mutation& mutation) : mutation_(mutation) {}
+
+  void plan(Planner& planner) override {
+    // Checked in every run: while this copy waited, a merge may have brought the result of another copy.
+    result = planner.get_workspace().get_namespace().results.find(mutation_);
+    is_repeated = result.has_value();
+    if (!is_repeated) result = MutationPlanner{planner, mutation_}.plan();
+  }
+
+  std::optional<MutationResult> result;  ///< Absent on the wrong shard.
+  bool is_repeated = false;
+
+ private:
+  const Mutation& mutation_;
+};
+
+}  // namespace
+
+Task<MutationService::Execution> MutationService::execute(const Mutation& mutation) {
+  ShardState& state = coordinator_.space.state;
+  if (const auto* link = std::get_if<LinkOperation>(&mutation.operation))
+    co_await coordinator_.space.locks.wait_for_older_links(link->inode);
+  PlannableMutation operation{mutation};
+  const LogIndex required_index = co_await Transaction{coordinator_, operation, mutation.client}.run();
+  if (!operation.result) co_return {};
+
+  const MutationResult result = *operation.result;
+  if (operation.is_repeated) {
+    coordinator_.context.counters.record("mutation.repeated");
+    co_return {result, state.get_latest_index()};
+  }
+  const bool is_success = result.outcome == MutationOutcome::decided && result.status == Status::ok;
+  // The error of a resent mutation is journaled too, so that a delayed first copy cannot apply later.
+  if (!is_success && !mutation.is_resent) co_return {result, required_index};
+  ++executed_count_;
+  coordinator_.space.results.record(mutation, result);
+  co_return {result, state.get_latest_index(), true};
+}
+
+Task<ShardReplyBody> MutationService::handle(const ShardMutation& request) {
+  const Mutation& mutation = request.mutation;
+  const MutationId id{mutation.client, mutation.sequence};
+  while (running_.contains(id)) co_await running_.at(id).wait(coordinator_.context.scheduler);
+  if (running_.size() >= max_mutation_count_) co_return MutationResult{.outcome = MutationOutcome::refused};
+
+  running_.try_emplace(id);
+  const Execution execution = co_await execute(mutation);
+  running_.extract(id).mapped().notify_all();
+  if (!execution.result) co_return WrongShard{};
+  if (execution.is_journaled) {
+    co_await coordinator_.space.state.wait_for_commit(execution.required_index);
+  } else {
+    co_await coordinator_.space.state.wait_until_readable(execution.required_index);
+  }
+  co_return *execution.result;
+}
+
+}  // namespace fieldlock

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <memory>
+#include <utility>
+
+#include "common/protocol/shard_messages.h"
+#include "server/transaction/coordinator.h"
+
+namespace fieldlock {
+
+/// Runs client mutations, each at most once.
+class MutationService {
+ public:
+  MutationService(Coordinator& coordinator, std::size_t max_mutation_count)
+      : coordinator_(coordinator),
+        max_mutation_count_(max_mutation_count),
+        executed_count_(coordinator.context.counters.get("mutation.executed")) {}
+
+  /// `request` must outlive the task. Its session server has checked it with validate_call; servers trust
+  /// each other.
+  Task<ShardReplyBody> handle(const ShardMutation& request);
+  [[nodiscard]] bool is_idle() const { return running_.empty(); }
+
+ private:
+  using MutationId = std::pair<ClientId, std::uint64_t>;
+
+  struct Execution {
+    std::optional<MutationResult> result;  ///< Absent on the wrong shard.
+    LogIndex required_index = 0;
+    bool is_journaled = false;
+  };
+
+  /// A coroutine of its own, so that the next mutation reuses its large frame while that is in the CPU cache.
+  Task<Execution> execute(const Mutation& mutation);
+
+  Coordinator& coordinator_;
+  std::size_t max_mutation_count_;
+  std::uint64_t& executed_count_;
+  absl::flat_hash_map<MutationId, WaitQueue> running_;  ///< With the later copies that wait for each.
+};
+
+}  // namespace fieldlock

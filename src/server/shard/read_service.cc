@@ -1,0 +1,211 @@
+#include "server/shard/read_service.h"
+
+#include "server/namespace/queries.h"
+#include "server/totals/directory_sums.h"
+
+namespace fieldlock {
+namespace {
+
+using Placement = NameQuery::Fact::Placement;
+
+bool has_same_groups(const std::optional<InodeValue>& left, const std::optional<InodeValue>& right) {
+  if (!left || !right) return false;
+  return encode(left->attributes) == encode(right->attributes);
+}
+
+}  // namespace
+
+void ReadService::evaluate_inode(Workspace& workspace, InodeId inode, const Selection& selection,
+                                 LockTable::PrepareSequence arrival, Evaluation& evaluation) const {
+  const std::optional<InodeRow> row = workspace.read_inode(inode);
+  Groups groups = row ? selection.groups & get_applicable_groups(row->type) & Groups::simple : Groups::none;
+  // Creation and removal lock every group, so any one of them guards the inode's existence.
+  if (groups == Groups::none) groups = Groups::ownership;
+  for (const Groups group : simple_groups) {
+    if (evaluation.prepared_writer != nullptr || !has_any(groups, group)) continue;
+    evaluation.prepared_writer = space_.locks.find_prepared_writer(LockKey::for_group(inode, group), arrival);
+  }
+  if (!row) return;
+  InodeValue& value =
+      evaluation.result.value.emplace(InodeValue{row->select(inode, selection.groups), row->link_target});
+  if (selection.with_xattrs && value.attributes.xattr) value.xattrs = workspace.read_xattrs(inode, *row);
+}
+
+ReadService::Evaluation ReadService::evaluate(Workspace& workspace, const ShardRead& read,
+                                              LockTable::PrepareSequence arrival) const {
+  Evaluation evaluation;
+  ShardReadResult& result = evaluation.result;
+  if (read.name.empty()) {
+    evaluate_inode(workspace, read.inode, read.selection, arrival, evaluation);
+    if (!result.value) result.status = Status::stale;
+  } else if (const auto name = QueryEvaluator{workspace, nullptr}(NameQuery{read.inode, read.name});
+             name.placement != Placement::here) {
+    evaluation.is_wrong_shard = name.placement == Placement::elsewhere;
+    result.status = get_placement_error(name.placement);
+    const LockKey key = name.placement == Placement::not_directory
+                            ? LockKey::for_group(read.inode, Groups::ownership)
+                            : LockKey::for_part(read.inode, space_.shard);
+    evaluation.prepared_writer = space_.locks.find_prepared_writer(key, arrival);
+  } else {
+    evaluation.name_key =
+        LockKey::for_name(read.inode, space_.shard, space_.hash_name(read.inode, read.name));
+    evaluation.name_index = workspace.get_required_index();
+    evaluation.prepared_writer = space_.locks.find_prepared_writer(*evaluation.name_key, arrival);
+    result.status = name.entry ? Status::ok : Status::not_found;
+    if (name.entry) {
+      result.binding = {name.entry->inode, name.entry->type};
+      const bool needs_gather =
+          has_any(read.selection.groups & get_applicable_groups(name.entry->type), Groups::dirstat);
+      if (get_home_shard(name.entry->inode) == space_.shard && !needs_gather) {
+        evaluate_inode(workspace, name.entry->inode, read.selection, arrival, evaluation);
+      }
+    }
+  }
+  evaluation.required_index = workspace.get_required_index();
+  return evaluation;
+}
+
+Task<ReadService::Evaluation> ReadService::evaluate_decided(const ShardRead& read) {
+  const LockTable::PrepareSequence arrival = space_.locks.get_prepare_sequence();
+  while (true) {
+    Workspace workspace{space_};
+    Evaluation evaluation = evaluate(workspace, read, arrival);
+    if (!workspace.is_complete()) {
+      co_await workspace.load_missing_rows();
+    } else if (evaluation.prepared_writer != nullptr) {
+      co_await evaluation.prepared_writer->wait_for_release();
+    } else {
+      co_return evaluation;
+    }
+  }
+}
+
+Task<ShardReplyBody> ReadService::handle(Peer sender, ShardRead read) {
+  Evaluation evaluation = co_await evaluate_decided(read);
+  if (const LogIndex index = read.sent_time ? register_grants(sender.server, evaluation) : 0;
+      !space_.state.is_committed(index)) {
+    co_await space_.state.wait_for_commit(index);
+    evaluation = co_await evaluate_decided(read);
+  }
+  if (evaluation.is_wrong_shard) co_return WrongShard{};
+
+  std::optional<DirstatGroup> statistics;
+  if (const auto& value = evaluation.result.value; value && value->attributes.type == FileType::directory) {
+    const InodeId directory = value->attributes.inode;
+    if (has_any(read.selection.groups, Groups::dirstat)) {
+      statistics = co_await gatherer_.read_statistics(directory);
+      if (!statistics) co_return ShardReadResult{Status::stale};
+      evaluation = co_await evaluate_decided(read);
+    } else if (const GrantKey key = GrantKey::for_group(directory, Groups::ownership);
+               read.sent_time && read.name.empty() && value->attributes.ownership &&
+               grants_.is_write_imminent(key)) {
+      // Without a replica, every create in the directory would become a transaction with this shard.
+      co_await grants_.wait_for_imminent_write(key);
+      evaluation = co_await evaluate_decided(read);
+    }
+  }
+
+  bool is_current = space_.state.is_readable(evaluation.required_index);
+  if (!is_current) {
+    co_await space_.state.wait_until_readable(evaluation.required_index);
+    if (read.sent_time) {
+      // The committed value may be granted only if it is still the latest one.
+      const Evaluation latest = co_await evaluate_decided(read);
+      is_current =
+          !latest.is_wrong_shard && space_.state.is_readable(latest.name_index) &&
+          latest.result.status == evaluation.result.status &&
+          latest.result.binding == evaluation.result.binding &&
+          (!evaluation.result.value || has_same_groups(latest.result.value, evaluation.result.value));
+    }
+  }
+  if (is_current && read.sent_time) add_grants(sender, *read.sent_time, evaluation);
+  if (evaluation.result.value) evaluation.result.value->attributes.dirstat = statistics;
+  co_return std::move(evaluation.result);
+}
+
+LogIndex ReadService::register_grants(ServerId server, const Evaluation& evaluation) {
+  const LogIndex index = holders_.register_server(server);
+  if (!evaluation.name_key || evaluation.result.binding) return index;
+  // The single lookup that precedes a create is not granted, so it need not wait for a commit.
+  const std::optional<GrantKey> name = evaluation.name_key->get_grant_key();
+  if (!name || !grants_.is_popular(*name)) return index;
+  return std::max(index, absent_names_.register_directory(name->inode));
+}
+
+void ReadService::add_grants(Peer sender, TimePoint sent_time, Evaluation& evaluation) {
+  ShardReadResult& result = evaluation.result;
+  if ((!evaluation.name_key && !result.value) || !holders_.may_grant_to(sender.server)) return;
+  const bool is_absent_name = evaluation.name_key && !result.binding;
+  const auto is_directory = [](const auto& inode) { return inode.type == FileType::directory; };
+  const bool is_on_path =
+      result.binding ? is_directory(*result.binding) : result.value && is_directory(result.value->attributes);
+  const std::optional<GrantKey> name =
+      evaluation.name_key ? evaluation.name_key->get_grant_key() : std::nullopt;
+  if (!is_on_path) {
+    const Groups groups = result.value ? result.value->attributes.get_groups() : Groups::none;
+    const GrantKey key = name ? *name : GrantKey::for_group(result.value->attributes.inode, groups);
+    if (!grants_.admit(key, is_absent_name)) return;
+  }
+  if (is_absent_name && !absent_names_.may_grant_in(evaluation.name_key->inode)) return;
+  result.lease = grants_.get_leases().renew(sender, sent_time);
+  if (!result.lease) return;
+  const auto holder = static_cast<HolderId>(result.lease->epoch);
+
+  if (name) {
+    // Under a name that is about to change, a grant on the inode would only have to be recalled too.
+    if (space_.locks.has_writer(*evaluation.name_key)) return;
+    result.is_name_granted =
+        grants_.grant(*name, holder, GrantScope::clients, is_absent_name) != GrantScope::none;
+  }
+  if (!result.value) return;
+  const Attributes& attributes = result.value->attributes;
+  for (const Groups group : simple_groups) {
+    if (!has_any(attributes.get_groups(), group)) continue;
+    if (space_.locks.has_writer(LockKey::for_group(attributes.inode, group))) continue;
+    const bool is_useful_to_server = is_directory(attributes) && group == Groups::ownership;
+    const GrantScope scope = grants_.grant(GrantKey::for_group(attributes.inode, group), holder,
+                                           is_useful_to_server ? GrantScope::server : GrantScope::clients);
+    if (scope != GrantScope::none) result.value->granted = result.value->granted | group;
+    if (scope == GrantScope::server) result.retained_only = result.retained_only | group;
+  }
+}
+
+template <class Result, class Computation>
+Task<ShardReplyBody> ReadService::read_directory(InodeId directory, Computation compute) {
+  const LockTable::PrepareSequence arrival = space_.locks.get_prepare_sequence();
+  // The ownership guards the existence of the inode, which may be a file.
+  for (const LockKey& key :
+       {LockKey::for_group(directory, Groups::ownership), LockKey::for_layout(directory)}) {
+    co_await space_.locks.wait_for_prepared_writers(key, arrival);
+  }
+  Workspace workspace{space_};
+  Result result = co_await compute_with_rows(workspace, [&](Workspace& rows) {
+    std::optional<Result> found = compute(rows);
+    return found ? std::move(*found)
+                 : Result{get_placement_error(
+                       QueryEvaluator{rows, nullptr}.explain_missing_fragment(directory))};
+  });
+  co_await space_.state.wait_until_readable(workspace.get_required_index());
+  co_return result;
+}
+
+Task<ShardReplyBody> ReadService::handle(ShardTotals read) {
+  const InodeId directory = read.directory;
+  return read_directory<TotalsResult>(directory, [directory](Workspace& rows) -> std::optional<TotalsResult> {
+    const std::optional<DirectoryRow> row = read_contributions(rows, directory);
+    if (!row) return std::nullopt;
+    return TotalsResult{Status::ok, sum_recursive_totals(*row).counts.clamp_for_reply()};
+  });
+}
+
+Task<ShardReplyBody> ReadService::handle(ShardLayout read) {
+  const InodeId directory = read.directory;
+  return read_directory<ShardLayoutResult>(
+      directory, [directory](Workspace& rows) -> std::optional<ShardLayoutResult> {
+        std::optional<Layout> layout = rows.read<Layout>(make_key(RowKind::layout, directory));
+        if (!layout) return std::nullopt;
+        return ShardLayoutResult{Status::ok, std::move(*layout)};
+      });
+}
+
+}  // namespace fieldlock

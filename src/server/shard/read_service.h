@@ -1,0 +1,62 @@
+#pragma once
+
+#include <optional>
+
+#include "common/protocol/shard_messages.h"
+#include "server/locking/grant_table.h"
+#include "server/namespace/workspace.h"
+#include "server/shard/absent_name_registry.h"
+#include "server/shard/holder_registry.h"
+#include "server/totals/gatherer.h"
+
+namespace fieldlock {
+
+/// Answers the reads of session servers, and grants replicas.
+///
+/// A read sees the latest state, and its reply waits until that state has committed under this leader's
+/// lease. It first waits for the transactions that were prepared on its keys when it arrived, because their
+/// coordinators may have acknowledged them. A reply must be sent without suspension, to precede any recall.
+class ReadService {
+ public:
+  ReadService(ShardNamespace& space, GrantTable& grants, HolderRegistry& holders,
+              AbsentNameRegistry& absent_names, Gatherer& gatherer)
+      : space_(space), grants_(grants), holders_(holders), absent_names_(absent_names), gatherer_(gatherer) {}
+
+  Task<ShardReplyBody> handle(Peer sender, ShardRead read);
+  Task<ShardReplyBody> handle(ShardTotals read);
+  Task<ShardReplyBody> handle(ShardLayout read);
+
+ private:
+  struct Evaluation {
+    ShardReadResult result;
+    bool is_wrong_shard = false;
+    std::optional<LockKey> name_key;
+    LogIndex name_index = 0;  ///< The entry that the binding depends on.
+    LogIndex required_index = 0;
+    LockOwner* prepared_writer = nullptr;
+  };
+
+  Evaluation evaluate(Workspace& workspace, const ShardRead& read, LockTable::PrepareSequence arrival) const;
+  void evaluate_inode(Workspace& workspace, InodeId inode, const Selection& selection,
+                      LockTable::PrepareSequence arrival, Evaluation& evaluation) const;
+  /// Evaluates `read` once no earlier transaction is undecided on its keys.
+  Task<Evaluation> evaluate_decided(const ShardRead& read);
+  /// Returns the index whose commit permits grants of `evaluation` to `server`.
+  LogIndex register_grants(ServerId server, const Evaluation& evaluation);
+  void add_grants(Peer sender, TimePoint sent_time, Evaluation& evaluation);
+  /// Yields what `compute` does, or the error that says why `directory` is none.
+  template <class Result, class Computation>
+  Task<ShardReplyBody> read_directory(InodeId directory, Computation compute);
+
+  ShardNamespace& space_;
+  GrantTable& grants_;
+  HolderRegistry& holders_;
+  AbsentNameRegistry& absent_names_;
+  Gatherer& gatherer_;
+};
+
+/// Lists one page of a fragment.
+Task<ShardReplyBody> list_fragment(ShardNamespace& space, ShardList request);
+Task<ShardReplyBody> read_attributes(ShardNamespace& space, ShardAttributes request);
+
+}  // namespace fieldlock

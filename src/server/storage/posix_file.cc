@@ -1,0 +1,92 @@
+#include "server/storage/posix_file.h"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <cerrno>
+#include <system_error>
+
+namespace fieldlock {
+
+PosixFile::PosixFile(std::filesystem::path path, int flags)
+    : path_(std::move(path)), descriptor_(::open(path_.c_str(), flags | O_CLOEXEC, S_IRUSR | S_IWUSR)) {
+  throw_if_failed(descriptor_, "open");
+}
+
+PosixFile& PosixFile::operator=(PosixFile&& other) noexcept {
+  std::swap(path_, other.path_);
+  std::swap(descriptor_, other.descriptor_);
+  return *this;
+}
+
+PosixFile::~PosixFile() {
+  if (descriptor_ >= 0) ::close(descriptor_);
+}
+
+std::uint64_t PosixFile::get_size() const {
+  struct stat status{};
+  throw_if_failed(::fstat(descriptor_, &status), "stat");
+  return static_cast<std::uint64_t>(status.st_size);
+}
+
+std::size_t PosixFile::read_at(std::uint64_t offset, std::span<char> buffer) const {
+  std::size_t read_count = 0;
+  while (read_count < buffer.size()) {
+    const std::span<char> remainder = buffer.subspan(read_count);
+    const ssize_t result =
+        ::pread(descriptor_, remainder.data(), remainder.size(), static_cast<off_t>(offset + read_count));
+    if (result < 0 && errno == EINTR) continue;
+    throw_if_failed(result, "read");
+    if (result == 0) break;
+    read_count += static_cast<std::size_t>(result);
+  }
+  return read_count;
+}
+
+std::string PosixFile::read_all() const {
+  std::string bytes(get_size(), '\0');
+  bytes.resize(read_at(0, bytes));
+  return bytes;
+}
+
+void PosixFile::write_at(std::uint64_t offset, std::string_view bytes) const {
+  while (!bytes.empty()) {
+    const ssize_t result = ::pwrite(descriptor_, bytes.data(), bytes.size(), static_cast<off_t>(offset));
+    if (result < 0 && errno == EINTR) continue;
+    throw_if_failed(result, "write");
+    bytes.remove_prefix(static_cast<std::size_t>(result));
+    offset += static_cast<std::uint64_t>(result);
+  }
+}
+
+void PosixFile::sync_data() const { throw_if_failed(::fdatasync(descriptor_), "sync"); }
+
+void PosixFile::sync_all() const { throw_if_failed(::fsync(descriptor_), "sync"); }
+
+void PosixFile::lock() const { throw_if_failed(::flock(descriptor_, LOCK_EX | LOCK_NB), "lock"); }
+
+void PosixFile::request_direct_io() const {
+  // After a failure, the same writes and syncs are as durable through the page cache.
+  ::fcntl(descriptor_, F_SETFL, O_DIRECT);
+}
+
+void PosixFile::throw_if_failed(std::int64_t result, std::string_view operation) const {
+  if (result >= 0) return;
+  const int error_number = errno;
+  throw std::system_error{error_number, std::generic_category(),
+                          fmt::format("cannot {} {}", operation, path_.string())};
+}
+
+void create_durable_directory(const std::filesystem::path& directory) {
+  std::filesystem::path ancestor;
+  for (const std::filesystem::path& component : std::filesystem::absolute(directory)) {
+    const std::filesystem::path parent = ancestor;
+    ancestor /= component;
+    if (std::filesystem::create_directory(ancestor)) PosixFile{parent, O_RDONLY | O_DIRECTORY}.sync_all();
+  }
+}
+
+}  // namespace fieldlock

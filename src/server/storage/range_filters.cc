@@ -1,0 +1,147 @@
+#include "server/storage/range_filters.h"
+
+#include <xxhash.h>
+
+#include <algorithm>
+#include <span>
+#include <string>
+#include <utility>
+
+#include "server/storage/store_keys.h"
+
+namespace fieldlock {
+namespace {
+
+constexpr std::size_t min_filter_bytes = std::size_t{64} << 10U;
+/// A stored name takes about 30 bytes, so a new filter has room for the range to triple.
+constexpr std::size_t stored_bytes_per_filter_byte = 10;
+/// Bounds the scans by the lookups that they would have saved: about 20 keys for each.
+constexpr std::size_t filter_bytes_per_absent_lookup = 64;
+
+/// Returns the bounds of the database's keys that start with `prefix` in `shard`.
+std::pair<std::string, std::string> make_key_bounds(ShardId shard, std::span<const char> prefix) {
+  std::string begin = make_data_key(shard, {prefix.data(), prefix.size()});
+  std::string end = make_prefix_end_key(begin);
+  return {std::move(begin), std::move(end)};
+}
+
+}  // namespace
+
+std::size_t RangeFilters::RangeHash::operator()(const Range& range) const {
+  return XXH3_64bits_withSeed(range.prefix.data(), range.prefix.size(), std::to_underlying(range.shard));
+}
+
+RangeFilters::~RangeFilters() {
+  drop_filters_if([](const Range& /*range*/, Filter& /*filter*/) { return true; });
+}
+
+std::optional<RangeFilters::Range> RangeFilters::find_range(ShardId shard, std::string_view key) {
+  if (key.size() <= range_prefix_size) return std::nullopt;
+  Range range{.shard = shard};
+  key.copy(range.prefix.data(), range_prefix_size);
+  return range;
+}
+
+bool RangeFilters::excludes_key(ShardId shard, std::string_view key) {
+  const std::optional<Range> range = find_range(shard, key);
+  const auto position = range ? filters_.find(*range) : filters_.end();
+  if (position == filters_.end()) return false;
+  Filter& filter = *position->second;
+  filter.is_used = true;
+  return filter.is_complete && filter.keys && !filter.keys->may_contain(key);
+}
+
+RangeFilters::Candidate& RangeFilters::get_candidate(const Range& range) {
+  return candidates_.at(RangeHash{}(range) % candidates_.size());
+}
+
+void RangeFilters::record_absent_key(ShardId shard, std::string_view key) {
+  const std::optional<Range> range = find_range(shard, key);
+  if (!range || filters_.contains(*range)) return;
+  // Of the ranges that share a slot, one with the majority of the lookups keeps it.
+  Candidate& candidate = get_candidate(*range);
+  if (candidate.absent_count == 0) candidate = {.range = *range};
+  if (candidate.range != *range) {
+    --candidate.absent_count;
+  } else if (++candidate.absent_count >= candidate.next_attempt_count && !is_building_) {
+    candidate.next_attempt_count = 2 * candidate.absent_count;
+    allocate_filter(*range, candidate.absent_count);
+  }
+}
+
+void RangeFilters::allocate_filter(const Range& range, std::uint64_t absent_count) {
+  const std::size_t max_byte_count =
+      std::min(context_.max_byte_count - std::min(context_.max_byte_count, get_byte_count()),
+               absent_count * filter_bytes_per_absent_lookup);
+  const auto filter = filters_[range] = std::make_shared<Filter>();
+  is_building_ = true;
+  const auto allocate = [database = context_.database, range, filter, max_byte_count] {
+    const auto [begin, end] = make_key_bounds(range.shard, range.prefix);
+    const std::size_t byte_count =
+        min_filter_bytes + (database->estimate_stored_bytes(begin, end) / stored_bytes_per_filter_byte);
+    if (byte_count <= max_byte_count) filter->keys.emplace(byte_count);
+  };
+  dispatcher_.dispatch(*context_.checkpoint_thread, allocate,
+                       [this, range, filter] { fill_filter(range, filter); });
+}
+
+void RangeFilters::fill_filter(const Range& range, const std::shared_ptr<Filter>& filter) {
+  if (!filter->keys) {
+    filters_.erase(range);
+    is_building_ = false;
+    return;
+  }
+  if (Candidate& candidate = get_candidate(range); candidate.range == range) candidate = {};
+  const auto scan = [database = context_.database, range, filter] {
+    const auto [begin, end] = make_key_bounds(range.shard, range.prefix);
+    const auto add_key = [&](std::string_view key, std::string_view /*value*/) {
+      filter->keys->add_key(key.substr(shard_prefix_size));
+      return !filter->is_dropped.load(std::memory_order_relaxed);
+    };
+    rocksdb::ReadOptions options;
+    options.fill_cache = false;
+    database->scan(begin, end, add_key, options);
+  };
+  dispatcher_.dispatch(*context_.scan_threads, scan, [this, filter] {
+    filter->is_complete = true;
+    is_building_ = false;
+  });
+}
+
+RangeFilters::KeyAdder RangeFilters::make_key_adder() const {
+  return [filters = filters_](ShardId shard, std::string_view key) {
+    const std::optional<Range> range = filters.empty() ? std::nullopt : find_range(shard, key);
+    const auto position = range ? filters.find(*range) : filters.end();
+    if (position == filters.end()) return;
+    if (std::optional<KeyFilter>& keys = position->second->keys) keys->add_key(key);
+  };
+}
+
+void RangeFilters::drop_ineffective_filters() {
+  drop_filters_if([](const Range& /*range*/, Filter& filter) {
+    return filter.is_complete && filter.keys &&
+           (!std::exchange(filter.is_used, false) || filter.keys->is_full());
+  });
+}
+
+void RangeFilters::drop_filters(ShardId shard) {
+  drop_filters_if([shard](const Range& range, Filter& /*filter*/) { return range.shard == shard; });
+}
+
+void RangeFilters::drop_filters_if(absl::FunctionRef<bool(const Range&, Filter&)> predicate) {
+  absl::erase_if(filters_, [&](const Filters::value_type& item) {
+    const bool is_dropped = predicate(item.first, *item.second);
+    if (is_dropped) item.second->is_dropped = true;
+    return is_dropped;
+  });
+}
+
+std::size_t RangeFilters::get_byte_count() const {
+  std::size_t byte_count = 0;
+  for (const auto& [range, filter] : filters_) {
+    if (filter->is_complete && filter->keys) byte_count += filter->keys->get_byte_count();
+  }
+  return byte_count;
+}
+
+}  // namespace fieldlock

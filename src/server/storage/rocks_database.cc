@@ -1,0 +1,179 @@
+#include "server/storage/rocks_database.h"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <rocksdb/listener.h>
+
+#include <algorithm>
+#include <chrono>
+#include <thread>
+#include <utility>
+
+#include "common/base/check.h"
+#include "common/base/thread_placement.h"
+#include "server/storage/nonblocking_file_system.h"
+#include "server/storage/posix_file.h"
+#include "server/storage/rocks_tuning.h"
+#include "server/storage/storage_exception.h"
+#include "server/storage/store_keys.h"
+
+namespace fieldlock {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::string_view staging_directory_name = "staging";
+/// Opening reads few blocks, so without this file a server would restart into the same corrupt block forever.
+constexpr std::string_view damage_marker_name = "DAMAGED";
+
+void throw_if_failed(const fs::path& directory, const rocksdb::Status& status) {
+  if (status.ok()) return;
+  const std::string message = fmt::format("store {}: {}", directory.string(), status.ToString());
+  if (!status.IsCorruption() && !status.IsPathNotFound()) {
+    throw StorageException{{.kind = OpenError::Kind::io, .message = message}};
+  }
+  PosixFile{directory / damage_marker_name, O_WRONLY | O_CREAT}.write_at(0, status.ToString());
+  throw StorageException{{.kind = OpenError::Kind::damaged, .message = message}};
+}
+
+/// Finds the damage that opening the database would not report.
+void check_directory(const fs::path& directory) {
+  const auto throw_damage = [&](std::string_view reason) {
+    throw StorageException{{.kind = OpenError::Kind::damaged,
+                            .message = fmt::format("store {}: {}", directory.string(), reason)}};
+  };
+  if (fs::exists(directory / damage_marker_name)) {
+    throw_damage("an earlier run found " + PosixFile{directory / damage_marker_name, O_RDONLY}.read_all());
+  }
+  const auto is_table = [](const fs::directory_entry& entry) { return entry.path().extension() == ".sst"; };
+  if (!fs::exists(directory / "CURRENT") &&
+      std::ranges::any_of(fs::directory_iterator{directory}, is_table)) {
+    throw_damage("table files exist, but the file CURRENT is missing");
+  }
+}
+
+class BackgroundListener final : public rocksdb::EventListener {
+ public:
+  explicit BackgroundListener(fs::path directory) : directory_(std::move(directory)) {}
+
+  void OnCompactionBegin(rocksdb::DB* /*database*/, const rocksdb::CompactionJobInfo& /*job*/) override {
+    place_thread(ThreadRole::background);
+  }
+
+  void OnBackgroundError(rocksdb::BackgroundErrorReason /*reason*/, rocksdb::Status* status) override {
+    try {
+      throw_if_failed(directory_, *status);
+    } catch (const std::exception& error) {
+      abort_with_message(error.what());
+    }
+  }
+
+ private:
+  fs::path directory_;
+};
+
+}  // namespace
+
+RocksDatabase::RocksDatabase(const fs::path& directory, rocksdb::Options options)
+    : directory_(directory), options_(std::move(options)) {
+  create_durable_directory(directory);
+  check_directory(directory);
+  options_.listeners.push_back(std::make_shared<BackgroundListener>(directory));
+  rocksdb::DB* database = nullptr;
+  check_status(rocksdb::DB::Open(options_, directory, &database));
+  database_.reset(database);
+  fs::remove_all(directory / staging_directory_name);
+  fs::create_directory(directory / staging_directory_name);
+}
+
+Store::Lookup RocksDatabase::try_get(std::string_view key, std::string& value) const {
+  NonblockingReadScope scope;
+  const rocksdb::Status status = database_->Get({}, key, &value);
+  if (scope.has_missed()) return Store::Lookup::needs_io;
+  if (status.ok()) return Store::Lookup::found;
+  // The blocking retry reports an error, on a thread that may write the damage marker.
+  return status.IsNotFound() ? Store::Lookup::absent : Store::Lookup::needs_io;
+}
+
+std::optional<std::string> RocksDatabase::get(std::string_view key,
+                                              const rocksdb::ReadOptions& options) const {
+  std::string value;
+  const rocksdb::Status status = database_->Get(options, key, &value);
+  if (status.IsNotFound()) return std::nullopt;
+  check_status(status);
+  return value;
+}
+
+void RocksDatabase::scan(std::string_view begin, std::string_view end, PairVisitor visit,
+                         rocksdb::ReadOptions options) const {
+  if (begin >= end) return;
+  const rocksdb::Slice upper_bound{end};
+  options.iterate_upper_bound = &upper_bound;
+  const std::unique_ptr<rocksdb::Iterator> iterator{database_->NewIterator(options)};
+  iterator->Seek(begin);
+  while (iterator->Valid() && visit(iterator->key().ToStringView(), iterator->value().ToStringView())) {
+    iterator->Next();
+  }
+  check_status(iterator->status());
+}
+
+std::uint64_t RocksDatabase::estimate_stored_bytes(std::string_view begin, std::string_view end) const {
+  const rocksdb::Range range{begin, end};
+  std::uint64_t byte_count = 0;
+  check_status(database_->GetApproximateSizes(&range, 1, &byte_count));
+  return byte_count;
+}
+
+std::shared_ptr<const rocksdb::Snapshot> RocksDatabase::take_snapshot() const {
+  return {database_->GetSnapshot(),
+          [this](const rocksdb::Snapshot* snapshot) { database_->ReleaseSnapshot(snapshot); }};
+}
+
+std::string RocksDatabase::make_staging_path() {
+  return directory_ / staging_directory_name / fmt::format("{}.sst", ++staging_file_count_);
+}
+
+void RocksDatabase::ingest_files(const std::vector<std::string>& paths) {
+  rocksdb::IngestExternalFileOptions options;
+  options.move_files = true;
+  options.write_global_seqno = false;
+  // While a snapshot exists, RocksDB gives each file a new sequence number and adds it to level 0, instead of
+  // reading every sorted run in search of a lower level.
+  const auto snapshot = take_snapshot();
+  check_status(database_->IngestExternalFile(paths, options));
+}
+
+void RocksDatabase::check_status(const rocksdb::Status& status) const { throw_if_failed(directory_, status); }
+
+void RocksDatabase::wait_for_compaction() const {
+  // RocksDB's own write stalls do not apply to ingestion.
+  constexpr std::chrono::milliseconds poll_interval{10};
+  while (has_backpressure_ && count_level0_checkpoints() >= max_level0_file_count)
+    std::this_thread::sleep_for(poll_interval);
+}
+
+// A lookup skips a table of a snapshot by its key range, and a server that catches up receives hundreds. A
+// checkpoint ends with positions, so its range includes nearly every key. A compaction of the whole store can
+// take an hour, so its inputs must not hold up checkpoints either.
+int RocksDatabase::count_level0_checkpoints() const {
+  rocksdb::ColumnFamilyMetaData metadata;
+  database_->GetColumnFamilyMetaData(&metadata);
+  return static_cast<int>(std::ranges::count_if(metadata.levels.front().files, [](const auto& file) {
+    return !file.being_compacted && file.smallestkey < position_key_prefix &&
+           file.largestkey >= position_key_prefix;
+  }));
+}
+
+}  // namespace fieldlock
+
+#if __has_feature(thread_sanitizer)
+/// Debian's RocksDB is not instrumented, so ThreadSanitizer misses its atomic reference counts and the guards
+/// of its function-local statics. A report with a RocksDB frame is thus unreliable: it pairs a read with the
+/// later release of a table file, for example. One such static is a std::unordered_set of strings, a type
+/// that Fieldlock does not use.
+extern "C" const char* __tsan_default_suppressions() {  // NOLINT(readability-identifier-naming)
+  return "race:^rocksdb::\n"
+         "race:^std::_Sp_counted_ptr_inplace<rocksdb::\n"
+         "race:^std::_Hashtable<std::__cxx11::basic_string*std::__detail::_Identity\n";
+}
+#endif

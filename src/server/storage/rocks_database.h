@@ -1,0 +1,62 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+#include <rocksdb/db.h>
+
+#include <atomic>
+#include <filesystem>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "server/storage/store.h"
+
+namespace fieldlock {
+
+/// A RocksDB database that changes only by ingesting table files, so it uses no memtable and no WAL. Methods
+/// are thread-safe, and except for try_get they block and throw.
+class RocksDatabase {
+ public:
+  /// Returns false to end the scan.
+  using PairVisitor = absl::FunctionRef<bool(std::string_view key, std::string_view value)>;
+
+  RocksDatabase(const std::filesystem::path& directory, rocksdb::Options options);
+
+  [[nodiscard]] Store::Lookup try_get(std::string_view key, std::string& value) const;
+  [[nodiscard]] std::optional<std::string> get(std::string_view key,
+                                               const rocksdb::ReadOptions& options = {}) const;
+  /// Visits the pairs with begin <= key < end.
+  void scan(std::string_view begin, std::string_view end, PairVisitor visit,
+            rocksdb::ReadOptions options = {}) const;
+  /// Returns about how many bytes of table files hold the keys with begin <= key < end.
+  [[nodiscard]] std::uint64_t estimate_stored_bytes(std::string_view begin, std::string_view end) const;
+  [[nodiscard]] std::shared_ptr<const rocksdb::Snapshot> take_snapshot() const;
+
+  /// Returns a new path for a table file. The next open deletes the file unless it was ingested.
+  [[nodiscard]] std::string make_staging_path();
+  /// Moves the files into the database, atomically and durably.
+  void ingest_files(const std::vector<std::string>& paths);
+  /// Returns when level 0 has room for another checkpoint.
+  void wait_for_compaction() const;
+  /// Ends waits for compaction, for a shutdown.
+  void disable_backpressure() { has_backpressure_ = false; }
+
+  [[nodiscard]] const std::filesystem::path& get_directory() const { return directory_; }
+  [[nodiscard]] const rocksdb::Options& get_options() const { return options_; }
+
+  /// Throws unless `status` is OK. After corruption, every later open fails as damaged.
+  void check_status(const rocksdb::Status& status) const;
+
+ private:
+  [[nodiscard]] int count_level0_checkpoints() const;
+
+  std::filesystem::path directory_;
+  rocksdb::Options options_;
+  std::unique_ptr<rocksdb::DB> database_;
+  std::atomic<std::uint64_t> staging_file_count_ = 0;
+  std::atomic<bool> has_backpressure_ = true;
+};
+
+}  // namespace fieldlock

@@ -1,0 +1,66 @@
+#pragma once
+
+#include <cstddef>
+#include <expected>
+#include <filesystem>
+#include <memory>
+
+#include "server/storage/completion_poster.h"
+#include "server/storage/open_error.h"
+#include "server/storage/store.h"
+
+namespace fieldlock {
+
+struct RocksStoreOptions {
+  /// Bounds the cached data blocks, indexes and filters together.
+  std::size_t cache_byte_count = std::size_t{256} << 20U;
+  unsigned read_thread_count = 4;
+  std::size_t max_snapshot_segment_bytes = std::size_t{128} << 20U;
+  /// Stores with consecutive values compact at different times.
+  unsigned stagger_index = 0;
+};
+
+/// A Store in one RocksDB database. Destroy it on the event loop's thread, after its snapshot readers and
+/// writers: the destructor waits for work in progress, and no callback runs afterwards, even one that is
+/// already posted.
+class RocksStore final : public Store {
+ public:
+  struct Opened {
+    std::unique_ptr<RocksStore> store;
+    RecoveredStore recovered;
+  };
+
+  /// Creates `directory` if it is absent, and locks it against other processes. Blocks.
+  [[nodiscard]] static std::expected<Opened, OpenError> open(const std::filesystem::path& directory,
+                                                             CompletionPoster poster,
+                                                             const RocksStoreOptions& options = {});
+
+  RocksStore(const RocksStore&) = delete;
+  RocksStore& operator=(const RocksStore&) = delete;
+  RocksStore(RocksStore&&) = delete;
+  RocksStore& operator=(RocksStore&&) = delete;
+  ~RocksStore() override;
+
+  [[nodiscard]] Lookup try_get(ShardId shard, std::string_view key, std::string& value) override;
+  void get(ShardId shard, std::vector<std::string> keys,
+           std::move_only_function<void(std::vector<std::optional<std::string>>)> on_read) override;
+  void scan(ShardId shard, std::string begin, std::string end, std::size_t limit,
+            std::move_only_function<void(std::vector<KeyValue>)> on_read) override;
+  void write_checkpoint(std::vector<ShardCheckpoint> checkpoints, Action on_durable) override;
+  void open_snapshot_reader(ShardId shard,
+                            std::move_only_function<void(std::unique_ptr<SnapshotReader>)> on_open) override;
+  [[nodiscard]] std::unique_ptr<SnapshotWriter> open_snapshot_writer(ShardId shard,
+                                                                     std::uint64_t snapshot_id) override;
+  void open_view(ShardId shard, std::move_only_function<void(std::unique_ptr<StoreView>)> on_open) override;
+
+  /// Returns the memory of the filters that answer lookups of absent keys.
+  [[nodiscard]] std::size_t get_filter_byte_count() const;
+
+ private:
+  struct State;
+  explicit RocksStore(std::unique_ptr<State> state);
+
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace fieldlock

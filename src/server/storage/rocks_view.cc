@@ -1,0 +1,67 @@
+#include "server/storage/rocks_view.h"
+
+#include <utility>
+
+#include "server/storage/shard_state.h"
+#include "server/storage/store_keys.h"
+
+namespace fieldlock {
+namespace {
+
+class SnapshotPairs final : public PairSource {
+ public:
+  SnapshotPairs(const RocksDatabase& database, ShardId shard)
+      : database_(database), shard_(shard), snapshot_(database.take_snapshot()) {
+    options_.snapshot = snapshot_.get();
+    options_.fill_cache = false;
+  }
+
+  [[nodiscard]] LogIndex read_applied_index() const {
+    return read_position(database_, shard_, options_).index;
+  }
+
+  void scan(std::string_view begin, std::string_view end, Visitor visit) const override {
+    const auto visit_pair = [&](std::string_view key, std::string_view value) {
+      return visit(key.substr(shard_prefix_size), value);
+    };
+    database_.scan(make_data_key(shard_, begin), make_data_key(shard_, end), visit_pair, options_);
+  }
+
+ private:
+  const RocksDatabase& database_;
+  ShardId shard_;
+  std::shared_ptr<const rocksdb::Snapshot> snapshot_;
+  rocksdb::ReadOptions options_;
+};
+
+class RocksView final : public StoreView {
+ public:
+  RocksView(const RocksDatabase& database, ShardId shard, WorkerPool& threads, const CompletionPoster& poster)
+      : pairs_(std::make_shared<SnapshotPairs>(database, shard)),
+        applied_index_(pairs_->read_applied_index()),
+        threads_(threads),
+        dispatcher_(poster) {}
+
+  [[nodiscard]] LogIndex get_applied_index() const override { return applied_index_; }
+
+  void run_job(Job job, std::move_only_function<void(std::string)> on_done) override {
+    dispatcher_.dispatch(
+        threads_, [pairs = pairs_, job = std::move(job)]() mutable { return job(*pairs); },
+        std::move(on_done));
+  }
+
+ private:
+  std::shared_ptr<const SnapshotPairs> pairs_;
+  LogIndex applied_index_;
+  WorkerPool& threads_;
+  JobDispatcher dispatcher_;
+};
+
+}  // namespace
+
+std::unique_ptr<StoreView> open_rocks_view(const RocksDatabase& database, ShardId shard, WorkerPool& threads,
+                                           const CompletionPoster& poster) {
+  return std::make_unique<RocksView>(database, shard, threads, poster);
+}
+
+}  // namespace fieldlock

@@ -1,0 +1,167 @@
+#include "server/storage/segment_directory.h"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <iterator>
+#include <random>
+#include <string>
+
+#include "common/base/check.h"
+#include "server/storage/paced_writer.h"
+#include "server/storage/storage_exception.h"
+
+namespace fieldlock {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::string_view segment_extension = ".segment";
+constexpr std::string_view spare_extension = ".spare";
+/// A checkpoint trims several segments at once, and each deleted one must later be prewritten again.
+constexpr std::size_t max_spare_count = 8;
+
+/// Names sort in the order of generations.
+fs::path get_file_name(std::uint64_t generation, std::string_view extension) {
+  return fmt::format("{:016x}{}", generation, extension);
+}
+
+PosixFile open_locked_directory(const fs::path& path) {
+  create_durable_directory(path);
+  PosixFile directory{path, O_RDONLY | O_DIRECTORY};
+  directory.lock();
+  return directory;
+}
+
+std::vector<fs::path> list_files(const fs::path& directory, std::string_view extension) {
+  std::vector<fs::path> paths;
+  for (const fs::directory_entry& entry : fs::directory_iterator{directory}) {
+    if (entry.path().extension() == extension) paths.push_back(entry.path());
+  }
+  std::ranges::sort(paths);
+  return paths;
+}
+
+[[noreturn]] void throw_journal_error(const fs::path& path, std::string_view message,
+                                      OpenError::Kind kind = OpenError::Kind::damaged) {
+  throw StorageException{{.kind = kind, .message = fmt::format("journal {}: {}", path.string(), message)}};
+}
+
+ParsedSegment read_segment(const fs::path& path) {
+  const PosixFile file{path, O_RDWR};
+  // A killed process may have left its last batch unsynced, and recovered records count as durable.
+  file.sync_data();
+  auto parsed = parse_segment(file.read_all());
+  if (!parsed) throw_journal_error(path, parsed.error().message, parsed.error().kind);
+  if (path.filename() != get_file_name(parsed->generation, segment_extension)) {
+    throw_journal_error(path, fmt::format("the header has generation {:x}", parsed->generation));
+  }
+  return std::move(*parsed);
+}
+
+/// A sync over written blocks needs no commit of the file system's own journal; one over holes does.
+void prewrite_file(const PosixFile& file, std::uint64_t byte_count, std::chrono::nanoseconds duration) {
+  BlockBuffer zeros;
+  zeros.assign({}, std::string(PacedWriter::slice_byte_count, '\0'));
+  PacedWriter writer{file, duration / (1 + (byte_count / PacedWriter::slice_byte_count))};
+  while (writer.get_byte_count() < byte_count)
+    writer.append_bytes(zeros.get_bytes().substr(0, byte_count - writer.get_byte_count()));
+}
+
+std::uint64_t generate_salt() {
+  std::random_device device;
+  return std::uniform_int_distribution<std::uint64_t>{}(device);
+}
+
+}  // namespace
+
+SegmentDirectory::SegmentDirectory(const fs::path& path, const FileJournalOptions& options)
+    : path_(path),
+      options_(options),
+      directory_(open_locked_directory(path)),
+      next_byte_count_(options.min_segment_byte_count) {
+  check(options.min_segment_byte_count % journal_block_size == 0 &&
+            options.max_segment_byte_count % journal_block_size == 0,
+        "segment sizes are multiples of journal_block_size");
+}
+
+RecoveredSegments SegmentDirectory::recover() {
+  RecoveredSegments recovered;
+  RecoveredJournal& journal = recovered.journal;
+  JournalSequence trim_sequence = 1;
+  std::vector<fs::path> unused_paths = list_files(path_, spare_extension);
+  for (const fs::path& path : list_files(path_, segment_extension)) {
+    ParsedSegment segment = read_segment(path);
+    next_generation_ = segment.generation + 1;
+    if (segment.records.empty()) {
+      unused_paths.push_back(path);
+      continue;
+    }
+    if (journal.records.empty()) journal.first_sequence = segment.first_sequence;
+    const JournalSequence expected_sequence = journal.first_sequence + journal.records.size();
+    if (segment.first_sequence != expected_sequence) {
+      throw_journal_error(path, fmt::format("the first record is {}, expected {}", segment.first_sequence,
+                                            expected_sequence));
+    }
+    trim_sequence = segment.trim_sequence;
+    std::ranges::move(segment.records, std::back_inserter(journal.records));
+    recovered.segments.push_back(
+        {.generation = segment.generation, .end_sequence = journal.first_sequence + journal.records.size()});
+  }
+  if (journal.first_sequence > trim_sequence) {
+    throw_journal_error(
+        path_, fmt::format("records {} to {} are missing", trim_sequence, journal.first_sequence - 1));
+  }
+  for (const fs::path& path : unused_paths) fs::remove(path);
+  return recovered;
+}
+
+PreparedSegment SegmentDirectory::prepare_segment(std::chrono::nanoseconds prewrite_duration) {
+  const fs::path spare_path = take_spare(prewrite_duration);
+  const SegmentIdentity identity{.generation = next_generation_++, .salt = generate_salt()};
+  {
+    const PosixFile spare{spare_path, O_WRONLY};
+    spare.request_direct_io();
+    BlockBuffer header;
+    encode_segment_header(identity, header);
+    spare.write_at(0, header.get_bytes());
+    spare.sync_data();
+  }
+  const fs::path segment_path = path_ / get_file_name(identity.generation, segment_extension);
+  fs::rename(spare_path, segment_path);
+  directory_.sync_all();
+  PreparedSegment segment{
+      .file = {segment_path, O_WRONLY}, .identity = identity, .byte_count = next_byte_count_};
+  segment.file.request_direct_io();
+  next_byte_count_ = std::min<std::uint64_t>(next_byte_count_ * 2, options_.max_segment_byte_count);
+  return segment;
+}
+
+void SegmentDirectory::retire_segment(std::uint64_t generation) {
+  const fs::path segment_path = path_ / get_file_name(generation, segment_extension);
+  if (spares_.size() < max_spare_count && fs::file_size(segment_path) >= options_.max_segment_byte_count) {
+    spares_.push_back(path_ / get_file_name(generation, spare_extension));
+    fs::rename(segment_path, spares_.back());
+  } else {
+    fs::remove(segment_path);
+  }
+  // A crash must not bring back this segment without the next one.
+  directory_.sync_all();
+}
+
+fs::path SegmentDirectory::take_spare(std::chrono::nanoseconds prewrite_duration) {
+  if (!spares_.empty()) {
+    fs::path path = std::move(spares_.back());
+    spares_.pop_back();
+    if (fs::file_size(path) > next_byte_count_) fs::resize_file(path, next_byte_count_);
+    return path;
+  }
+  fs::path path = path_ / get_file_name(next_generation_, spare_extension);
+  const PosixFile file{path, O_WRONLY | O_CREAT | O_EXCL};
+  file.request_direct_io();
+  prewrite_file(file, next_byte_count_, prewrite_duration);
+  return path;
+}
+
+}  // namespace fieldlock

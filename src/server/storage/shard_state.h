@@ -1,0 +1,30 @@
+#pragma once
+
+// Blocking operations on the shards in a database. Each throws on failure.
+
+#include <span>
+
+#include "server/storage/rocks_database.h"
+#include "server/storage/staged_tables.h"
+#include "server/storage/store.h"
+
+namespace fieldlock {
+
+/// Checks the format version, or stores it in a new database, and returns the shards' positions.
+[[nodiscard]] RecoveredStore recover_shards(RocksDatabase& database);
+
+/// Returns the zero position for a shard without state.
+[[nodiscard]] AppliedPosition read_position(const RocksDatabase& database, ShardId shard,
+                                            const rocksdb::ReadOptions& options);
+
+/// Positions sort after all data keys, in the order of shards.
+void stage_position(StagedTables& tables, ShardId shard, const AppliedPosition& position);
+
+/// Sorts `checkpoints` by shard, and applies them atomically. `on_put` gets each key that will have a value.
+void apply_checkpoints(RocksDatabase& database, std::span<ShardCheckpoint> checkpoints,
+                       absl::FunctionRef<void(ShardId shard, std::string_view key)> on_put);
+
+/// Atomically deletes a shard's keys and position.
+void erase_shard(RocksDatabase& database, ShardId shard);
+
+}  // namespace fieldlock

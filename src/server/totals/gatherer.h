@@ -1,0 +1,53 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "server/locking/scatter_lock.h"
+#include "server/mesh/routing/router.h"
+#include "server/namespace/workspace.h"
+
+namespace fieldlock {
+
+/// Answers reads of directory statistics by gathering the contributors' counters. A gather writes nothing, so
+/// a crash inside one loses nothing.
+class Gatherer {
+ public:
+  using ContributorLister = std::function<std::vector<ShardId>(InodeId directory)>;
+
+  Gatherer(ServerContext context, Router& router, ShardNamespace& space,
+           ContributorLister list_prepared_contributors)
+      : context_(context),
+        router_(router),
+        space_(space),
+        list_prepared_contributors_(std::move(list_prepared_contributors)) {}
+
+  /// Waits for a gather that starts after this call. Yields nothing if the directory does not exist.
+  [[nodiscard]] Future<std::optional<DirstatGroup>> read_statistics(InodeId directory);
+
+  Task<Contribution> handle(ContributionRead request);
+  [[nodiscard]] bool is_gathering(InodeId directory) const { return locks_.contains(directory); }
+
+ private:
+  struct ScatterLock {
+    ScatterLockState state = ScatterLockState::scattered;
+    std::vector<Future<std::optional<DirstatGroup>>> next_readers;
+  };
+
+  /// Applies `event`, and returns whether a gather must start.
+  static bool transition(ScatterLock& lock, ScatterLockEvent event);
+  Task<> run_gathers(InodeId directory);
+  Task<std::optional<DirstatGroup>> gather(InodeId directory);
+  /// Includes the contributors of prepared transactions, whose shards may already have acknowledged changes.
+  std::optional<DirectoryRow> read_all_contributors(Workspace& workspace, InodeId directory) const;
+
+  ServerContext context_;
+  Router& router_;
+  ShardNamespace& space_;
+  ContributorLister list_prepared_contributors_;
+  std::map<InodeId, ScatterLock> locks_;  ///< Those that are not scattered.
+  TaskScope tasks_;
+};
+
+}  // namespace fieldlock

@@ -1,0 +1,185 @@
+#include "server/transaction/participant.h"
+
+#include <algorithm>
+
+#include "server/namespace/queries.h"
+#include "server/namespace/step_applier.h"
+
+namespace fieldlock {
+namespace {
+
+constexpr Duration inquiry_delay = 200ms;
+constexpr Duration inquiry_check_period = 50ms;
+
+/// Returns whether a gather must wait for `step`.
+bool may_change_counts(const Step& step) {
+  // A rename to a new name in the same directory changes no count, and its coordinator sets the same mtime.
+  if (const auto* put = std::get_if<PutEntryStep>(&step)) return put->is_counted || put->is_replacement;
+  // A split or merge leaves the counters on their shards, and a gather includes prepared contributors.
+  return !std::holds_alternative<ExtendPartStep>(step) && !std::holds_alternative<InstallResultsStep>(step) &&
+         !std::holds_alternative<AddContributorStep>(step) && !std::holds_alternative<SetLayoutStep>(step);
+}
+
+}  // namespace
+
+std::shared_ptr<Participant::Branch> Participant::get_branch(const TransactionId& id) {
+  std::shared_ptr<Branch>& branch = branches_[id];
+  if (!branch) branch = std::make_shared<Branch>(space_.locks, context_.scheduler.get_time() + inquiry_delay);
+  if (!inquiry_timer_.is_pending())
+    inquiry_timer_ = {context_.scheduler, inquiry_check_period, [this] { start_inquiries(); }};
+  return branch;
+}
+
+void Participant::hold_prepared(Branch& branch, PreparedWork work) {
+  branch.locks.acquire_now(work.locks);
+  branch.locks.mark_prepared(std::ranges::any_of(work.steps, may_change_counts));
+  branch.prepared = std::move(work);
+}
+
+void Participant::restore(const TransactionId& id, PreparedWork work) {
+  context_.counters.record("txn.prepared_restored");
+  const std::shared_ptr<Branch> branch = get_branch(id);
+  branch->inquiry_time = context_.scheduler.get_time();
+  hold_prepared(*branch, std::move(work));
+}
+
+std::vector<ShardId> Participant::list_prepared_contributors(InodeId directory) const {
+  std::vector<ShardId> contributors;
+  if (!space_.locks.has_writer(LockKey::for_group(directory, Groups::dirstat))) return contributors;
+  for (const auto& [id, branch] : branches_) {
+    if (!branch->prepared) continue;
+    for (const Step& step : branch->prepared->steps) {
+      const auto* addition = std::get_if<AddContributorStep>(&step);
+      if (addition != nullptr && addition->directory == directory)
+        contributors.push_back(addition->contributor);
+    }
+  }
+  return contributors;
+}
+
+Task<Completion> Participant::handle(RecallRequest request) {
+  co_await barrier_.clear(request.client, std::move(request.locks), request.mode);
+  co_return Completion{};
+}
+
+Task<Facts> Participant::handle(AcquireRequest request) {
+  std::shared_ptr<Branch> branch;
+  if (request.release_from || !request.locks.empty()) {
+    branch = get_branch(request.transaction);
+    branch->locks.client = request.client;
+    if (request.release_from) branch->locks.release_from(*request.release_from);
+    const TimePoint start_time = context_.scheduler.get_time() - request.age;
+    for (const LockRequest& lock : request.locks) {
+      if (!branch->is_finished) co_await branch->locks.acquire_in_order(lock, start_time);
+    }
+  } else if (const auto known = branches_.find(request.transaction); known != branches_.end()) {
+    branch = known->second;
+  }
+  Workspace workspace{space_};
+  co_return co_await compute_with_rows(workspace, [&](Workspace& rows) {
+    return QueryEvaluator{rows, branch ? &branch->locks : nullptr}.evaluate_all(request.queries);
+  });
+}
+
+PrepareResult Participant::vote(Workspace& workspace, const Branch& branch,
+                                const PrepareRequest& request) const {
+  if (branch.prepared) return {Vote::prepared};
+  PrepareResult result{Vote::prepared,
+                       QueryEvaluator{workspace, &branch.locks}.evaluate_all(request.queries)};
+  const bool is_valid = result.facts.values == request.expected.values;
+  if (branch.is_finished || !branch.locks.can_acquire(request.work.locks)) {
+    result.vote = Vote::conflict;
+  } else if (!is_valid) {
+    result.vote = Vote::mismatch;
+  } else if (barrier_.is_blocked(workspace, request.client, request.work.locks)) {
+    result.vote = Vote::needs_recall;
+  }
+  if (is_valid) result.facts = {};
+  return result;
+}
+
+Task<PrepareResult> Participant::handle(PrepareRequest request) {
+  const auto ended_term = ended_terms_.find(request.transaction.coordinator);
+  if (ended_term != ended_terms_.end() && request.transaction.term <= ended_term->second) {
+    context_.counters.record("txn.prepare_of_ended_term");
+    co_return PrepareResult{Vote::conflict};
+  }
+  const std::shared_ptr<Branch> branch = get_branch(request.transaction);
+  branch->locks.client = request.client;
+  for (const Step& step : request.work.steps) {
+    // A repeated request must not wait for its own branch.
+    const auto* link = std::get_if<AddLinkStep>(&step);
+    if (link != nullptr && !branch->prepared) co_await space_.locks.wait_for_older_links(link->inode);
+  }
+  Workspace workspace{space_};
+  PrepareResult result =
+      co_await compute_with_rows(workspace, [&](Workspace& rows) { return vote(rows, *branch, request); });
+  if (result.vote != Vote::prepared) co_return result;
+  if (!branch->prepared) {
+    workspace.insert(make_key(RowKind::prepared, request.transaction), request.work);
+    workspace.commit();
+    branch->prepared_index = space_.state.get_latest_index();
+    hold_prepared(*branch, std::move(request.work));
+    context_.counters.record("txn.prepare_proposed");
+  }
+  co_await space_.state.wait_for_commit(branch->prepared_index);
+  context_.counters.record("txn.prepared");
+  co_return result;
+}
+
+Task<Completion> Participant::handle(FinishRequest request) {
+  if (request.is_restored) {
+    Term& ended_term = ended_terms_[request.transaction.coordinator];
+    ended_term = std::max(ended_term, request.transaction.term);
+  }
+  co_await finish(request.transaction, request.decision);
+  if (request.decision == Decision::commit) {
+    co_await space_.state.wait_for_commit_lazily(space_.state.get_latest_index());
+    // A deposed leader would take a transaction that its successor prepared for an applied one.
+    if (!space_.state.is_readable(0)) co_await space_.state.wait_until_readable(0);
+  }
+  co_return Completion{};
+}
+
+Task<> Participant::finish(TransactionId id, Decision decision) {
+  const auto known = branches_.find(id);
+  if (known == branches_.end()) co_return;
+  const std::shared_ptr<Branch> branch = known->second;
+  if (const std::optional<PreparedWork>& work = branch->prepared) {
+    Workspace workspace{space_};
+    if (decision == Decision::commit) {
+      const bool is_finished = co_await compute_with_rows(workspace, [&](Workspace& rows) {
+        if (branch->is_finished) return true;
+        for (const Step& step : work->steps) std::visit(StepApplier{rows, work->time_ns}, step);
+        return false;
+      });
+      if (is_finished) co_return;
+    }
+    workspace.erase(make_key(RowKind::prepared, id));
+    workspace.commit();
+    if (decision == Decision::commit) barrier_.record_writes(branch->locks.client, work->locks);
+    context_.counters.record(decision == Decision::commit ? "txn.applied" : "txn.prepared_aborted");
+  }
+  branch->is_finished = true;
+  branch->locks.release_all();
+  branches_.erase(id);
+}
+
+void Participant::start_inquiries() {
+  for (const auto& [id, branch] : branches_) {
+    if (branch->inquiry_time <= context_.scheduler.get_time()) tasks_.spawn(inquire(id, branch));
+  }
+  if (!branches_.empty())
+    inquiry_timer_ = {context_.scheduler, inquiry_check_period, [this] { start_inquiries(); }};
+}
+
+Task<> Participant::inquire(TransactionId id, std::shared_ptr<Branch> branch) {
+  branch->inquiry_time = TimePoint::max();
+  const Decision decision = co_await router_.call(id.coordinator, DecisionRequest{id});
+  branch->inquiry_time = context_.scheduler.get_time() + inquiry_delay;
+  if (decision == Decision::undecided || branch->is_finished) co_return;
+  context_.counters.record(decision == Decision::commit ? "txn.in_doubt_committed" : "txn.in_doubt_aborted");
+  co_await finish(id, decision);
+}
+
+}  // namespace fieldlock

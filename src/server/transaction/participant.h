@@ -1,0 +1,60 @@
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "server/mesh/routing/router.h"
+#include "server/transaction/write_barrier.h"
+
+namespace fieldlock {
+
+/// One shard's role in the transactions that other shards coordinate. Every request may arrive more than
+/// once.
+class Participant {
+ public:
+  Participant(ServerContext context, Router& router, ShardNamespace& space, WriteBarrier& barrier)
+      : context_(context), router_(router), space_(space), barrier_(barrier) {}
+
+  /// Takes over a transaction that an earlier authority prepared.
+  void restore(const TransactionId& id, PreparedWork work);
+  [[nodiscard]] bool is_idle() const { return branches_.empty(); }
+  /// Returns the shards that prepared transactions add to the contributors of `directory`.
+  [[nodiscard]] std::vector<ShardId> list_prepared_contributors(InodeId directory) const;
+
+  Task<Completion> handle(RecallRequest request);
+  Task<Facts> handle(AcquireRequest request);
+  Task<PrepareResult> handle(PrepareRequest request);
+  Task<Completion> handle(FinishRequest request);
+
+ private:
+  /// This shard's share of one transaction. A handler that resumes checks `is_finished` first.
+  struct Branch {
+    Branch(LockTable& table, TimePoint time) : locks(table), inquiry_time(time) {}
+    LockOwner locks;
+    std::optional<PreparedWork> prepared;
+    LogIndex prepared_index = 0;
+    bool is_finished = false;
+    TimePoint inquiry_time;  ///< When to ask the coordinator whether the transaction still runs.
+  };
+
+  std::shared_ptr<Branch> get_branch(const TransactionId& id);
+  PrepareResult vote(Workspace& workspace, const Branch& branch, const PrepareRequest& request) const;
+  static void hold_prepared(Branch& branch, PreparedWork work);
+  Task<> finish(TransactionId id, Decision decision);
+  /// Asks about the transactions that have lasted long, whose coordinator may have failed.
+  void start_inquiries();
+  Task<> inquire(TransactionId id, std::shared_ptr<Branch> branch);
+
+  ServerContext context_;
+  Router& router_;
+  ShardNamespace& space_;
+  WriteBarrier& barrier_;
+  std::map<TransactionId, std::shared_ptr<Branch>> branches_;
+  /// The latest term of each coordinator whose commits a successor has delivered. A delayed PrepareRequest of
+  /// that term could otherwise prepare an applied transaction again.
+  std::map<ShardId, Term> ended_terms_;
+  Timer inquiry_timer_;
+  TaskScope tasks_;
+};
+
+}  // namespace fieldlock

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "server/namespace/planner.h"
+#include "server/transaction/coordinator.h"
+
+namespace fieldlock {
+
+/// Remembers what one operation has learned from other shards, and fetches what its plan lacks.
+class RemoteInputs : public PlanInputs {
+ public:
+  explicit RemoteInputs(Coordinator& coordinator) : coordinator_(coordinator) {}
+
+  const std::string* find_fact(ShardId shard, const Query& query, bool has_guess) override;
+  [[nodiscard]] std::optional<InodeId> find_parent_guess(InodeId directory) const override;
+  std::optional<ShardId> find_name_shard(InodeId directory, std::uint64_t name_hash) override;
+  void invalidate_layout(InodeId directory) override;
+  ReplicaLookup find_ownership_replica(InodeId directory) override;
+  void require_exact_ownership() override;
+  std::uint64_t get_allocated_number() override;
+  [[nodiscard]] std::size_t get_restart_count() const override { return restart_count_; }
+
+  void count_restart() { ++restart_count_; }
+  /// Empty `facts` change nothing.
+  void learn(ShardId shard, const std::vector<Query>& queries, Facts facts);
+
+  /// Forgets what earlier runs of the plan lacked.
+  void begin_run();
+  /// Returns whether the last run of the plan had all its inputs.
+  [[nodiscard]] bool is_complete() const {
+    return missing_facts_.empty() && !missing_replica_ && !missing_layout_;
+  }
+  /// Returns whether the last run showed a name to be elsewhere. Its layout may be locked by a split.
+  [[nodiscard]] bool needs_layout() const { return missing_layout_.has_value(); }
+  Task<> fetch_missing(TransactionId transaction);
+
+ private:
+  Task<> fetch_layout(InodeId directory);
+
+  Coordinator& coordinator_;
+  absl::btree_map<std::pair<ShardId, std::string>, std::string> facts_;  ///< By encoded query.
+  std::optional<ShardId> name_shard_;  ///< An operation has at most one name besides its target.
+  std::size_t layout_fetch_count_ = 0;
+  std::vector<InodeId> unavailable_replicas_;
+  std::optional<std::uint64_t> allocated_number_;
+  std::size_t restart_count_ = 0;
+
+  absl::btree_map<ShardId, std::vector<Query>> missing_facts_;
+  std::optional<InodeId> missing_replica_;
+  std::optional<InodeId> bounded_directory_;  ///< This run used a lower bound of its ownership.
+  bool needs_exact_ownership_ = false;
+  std::optional<InodeId> missing_layout_;
+};
+
+}  // namespace fieldlock

@@ -1,0 +1,260 @@
+#include "server/transaction/transaction.h"
+
+#include "server/transaction/ordered_reservations.h"
+
+#include <algorithm>
+
+namespace fieldlock {
+namespace {
+
+/// Wrong guesses cause the first mismatches. More of them mean contention, which the FIFO queues resolve.
+constexpr std::size_t max_try_count = 4;
+
+template <class Range>
+std::vector<LockRequest> to_vector(const Range& locks) {
+  return {locks.begin(), locks.end()};
+}
+
+}  // namespace
+
+Transaction::Transaction(Coordinator& coordinator, Plannable& operation, ClientId client,
+                         Acquisition acquisition)
+    : coordinator_(coordinator),
+      operation_(operation),
+      client_(client),
+      acquisition_(acquisition),
+      start_time_(coordinator.context.scheduler.get_time()),
+      inputs_(coordinator),
+      local_locks_(coordinator.space.locks),
+      plan_(coordinator.space, inputs_, local_locks_, 0) {
+  local_locks_.client = client;
+}
+
+Task<LogIndex> Transaction::run() {
+  for (std::size_t attempt_count = 1;; ++attempt_count) {
+    const Vote vote = co_await run_attempt();
+    if (vote == Vote::prepared) decide();
+    end_attempt();
+    if (vote == Vote::prepared) co_return plan_.get_workspace().get_required_index();
+    if (vote == Vote::needs_recall) {
+      co_await clear_barriers();
+    } else if (acquisition_ == Acquisition::ordered) {
+      coordinator_.context.counters.record("txn.restarted");
+      inputs_.count_restart();
+    } else if (vote == Vote::conflict || attempt_count >= max_try_count) {
+      coordinator_.context.counters.record("txn.ordered");
+      acquisition_ = Acquisition::ordered;
+    }
+  }
+}
+
+bool Transaction::run_plan() {
+  // The participants journal the time with their steps.
+  if (prepared_work_.empty()) time_ns_ = coordinator_.context.scheduler.get_wall_time_ns();
+  inputs_.begin_run();
+  plan_ = Planner{coordinator_.space, inputs_, local_locks_, time_ns_};
+  operation_.plan(plan_);
+  return plan_.get_workspace().is_complete() && inputs_.is_complete();
+}
+
+Task<> Transaction::fetch_missing() {
+  Workspace& workspace = plan_.get_workspace();
+  return workspace.is_complete() ? inputs_.fetch_missing(id_.value_or(TransactionId{}))
+                                 : workspace.load_missing_rows();
+}
+
+Task<bool> Transaction::complete_plan() {
+  while (!run_plan()) {
+    if (plan_.get_workspace().is_complete() && inputs_.needs_layout()) co_return false;
+    co_await fetch_missing();
+  }
+  co_return true;
+}
+
+Task<Vote> Transaction::run_attempt() {
+  while (!run_plan()) co_await fetch_missing();
+  if (!std::exchange(has_queued_, true) && coordinator_.barrier.has_earlier_waiters(plan_.get_locks())) {
+    co_return Vote::needs_recall;
+  }
+  if (acquisition_ == Acquisition::ordered) {
+    if (const Vote vote = co_await acquire_in_order(); vote != Vote::prepared) co_return vote;
+  }
+  while (true) {
+    if (const std::optional<Vote> vote = check_local_locks()) {
+      if (*vote != Vote::prepared) co_return *vote;
+      if (matches_prepared()) {
+        plan_.apply_local_steps();
+        if (plan_.get_workspace().is_complete()) co_return Vote::prepared;
+      } else if (!prepared_work_.empty()) {
+        co_return Vote::mismatch;
+      } else if (const Vote remote_vote = co_await prepare_participants(); remote_vote != Vote::prepared) {
+        co_return remote_vote;
+      }
+    }
+    if (!plan_.get_workspace().is_complete()) co_await fetch_missing();
+    if (!co_await complete_plan()) co_return Vote::mismatch;
+  }
+}
+
+std::optional<Vote> Transaction::check_local_locks() {
+  const bool is_local = plan_.get_remote_work().empty();
+  const Planner::Locks subset = is_local ? Planner::Locks{} : plan_.get_locks(plan_.get_shard());
+  const Planner::Locks& locks = is_local ? plan_.get_locks() : subset;
+  const bool is_blocked = coordinator_.barrier.is_blocked(plan_.get_workspace(), client_, locks);
+  if (!plan_.get_workspace().is_complete()) return std::nullopt;
+  if (is_blocked) return Vote::needs_recall;
+  if (!local_locks_.can_acquire(locks)) return Vote::conflict;
+  // A local plan takes effect before anything else runs, so it need not enter the lock table.
+  if (!is_local) local_locks_.acquire_now(locks);
+  return Vote::prepared;
+}
+
+const LockRequest* Transaction::find_unheld_lock() const {
+  return std::ranges::find_if(plan_.get_locks(), [&](const LockRequest& request) {
+    if (request.key.shard == plan_.get_shard()) return !local_locks_.holds(request);
+    const auto held = remote_locks_.find(request.key);
+    return held == remote_locks_.end() || !covers(held->second, request.mode);
+  });
+}
+
+Task<Vote> Transaction::acquire_in_order() {
+  while (true) {
+    if (const LockRequest* lock = find_unheld_lock(); lock != plan_.get_locks().end()) {
+      operation_.forget_reads();
+      co_await release_from(lock->key);
+      co_await acquire_run(lock);
+    } else if (!co_await operation_.read_under_locks()) {
+      co_return Vote::prepared;
+    }
+    if (!co_await complete_plan()) co_return Vote::mismatch;
+  }
+}
+
+Task<> Transaction::release_from(LockKey first_key) {
+  absl::btree_set<ShardId> shards;
+  for (auto held = remote_locks_.lower_bound(first_key); held != remote_locks_.end();
+       held = remote_locks_.erase(held)) {
+    shards.insert(held->first.shard);
+  }
+  if (local_locks_.release_from(first_key) || !shards.empty()) {
+    coordinator_.context.counters.record("txn.lock_set_changed");
+    inputs_.count_restart();
+  }
+  std::vector<Router::Pending<Facts>> calls;
+  for (const ShardId shard : shards)
+    calls.push_back(coordinator_.router.call(shard, AcquireRequest{get_id(), first_key}));
+  for (const auto& call : calls) co_await call;
+}
+
+Task<> Transaction::acquire_run(const LockRequest* first) {
+  // A run ends where the facts that it brings may change the later locks.
+  const LockKey& key = first->key;
+  const auto* end = std::find_if(first, plan_.get_locks().end(), [&](const LockRequest& request) {
+    return request.key.shard != key.shard || request.key.kind != key.kind;
+  });
+  if (key.shard == plan_.get_shard()) {
+    for (const LockRequest& request : std::span{first, end})
+      co_await local_locks_.acquire_in_order(request, start_time_);
+    co_return;
+  }
+  const std::vector<Query>& queries = plan_.get_remote_work().at(key.shard).queries;
+  contacted_shards_.insert(key.shard);
+  Facts facts = co_await coordinator_.router.call(
+      key.shard, AcquireRequest{get_id(),
+                                {},
+                                {first, end},
+                                queries,
+                                coordinator_.context.scheduler.get_time() - start_time_,
+                                client_});
+  inputs_.learn(key.shard, queries, std::move(facts));
+  for (const LockRequest& request : std::span{first, end}) remote_locks_.emplace(request.key, request.mode);
+}
+
+std::string Transaction::encode_work(ShardId shard, const RemoteWork& work) const {
+  std::string bytes = encode(work);
+  for (const LockRequest& lock : plan_.get_locks()) {
+    if (lock.key.shard == shard) append_encoded(bytes, lock);
+  }
+  return bytes;
+}
+
+Task<Vote> Transaction::prepare_participants() {
+  std::vector<Router::Pending<PrepareResult>> calls;
+  for (const auto& [shard, work] : plan_.get_remote_work()) {
+    prepared_work_.emplace(shard, encode_work(shard, work));
+    contacted_shards_.insert(shard);
+    calls.push_back(coordinator_.router.call(
+        shard, PrepareRequest{get_id(),
+                              client_,
+                              work.queries,
+                              work.expected,
+                              {time_ns_, to_vector(plan_.get_locks(shard)), work.steps}}));
+  }
+  coordinator_.context.counters.record("txn.prepare_sent");
+  Vote vote = Vote::prepared;
+  auto call = calls.begin();
+  for (const auto& [shard, work] : plan_.get_remote_work()) {
+    PrepareResult result = co_await *call++;
+    vote = std::max(vote, result.vote);
+    inputs_.learn(shard, work.queries, std::move(result.facts));
+  }
+  co_return vote;
+}
+
+bool Transaction::matches_prepared() {
+  return std::ranges::all_of(plan_.get_remote_work(), [&](const auto& element) {
+    const auto prepared = prepared_work_.find(element.first);
+    return prepared != prepared_work_.end() && prepared->second == encode_work(element.first, element.second);
+  });
+}
+
+void Transaction::decide() {
+  plan_.get_workspace().commit();
+  std::vector<ShardId> participants;
+  for (const auto& [shard, work] : plan_.get_remote_work()) {
+    if (work.steps.empty()) continue;
+    participants.push_back(shard);
+    contacted_shards_.erase(shard);
+  }
+  coordinator_.barrier.record_writes(client_, plan_.get_locks());
+  if (participants.empty()) return;
+  const TransactionId id = get_id();
+  coordinator_.commit(id, std::move(participants));
+  for (const ShardId shard : std::exchange(contacted_shards_, {})) coordinator_.release(id, shard);
+  id_.reset();
+}
+
+void Transaction::end_attempt() {
+  local_locks_.release_all();
+  if (!id_) return;
+  coordinator_.abort(*id_);
+  for (const ShardId shard : std::exchange(contacted_shards_, {})) coordinator_.release(*id_, shard);
+  id_.reset();
+  remote_locks_.clear();
+  prepared_work_.clear();
+}
+
+Task<> Transaction::clear_barriers() {
+  // A participant may have corrected a fact, and the keys of the corrected plan are the ones to recall.
+  while (!run_plan()) co_await fetch_missing();
+  const bool is_starving = std::exchange(has_cleared_barriers_, true) &&
+                           coordinator_.context.scheduler.get_time() - start_time_ > reservation_duration &&
+                           std::ranges::any_of(plan_.get_locks(), OrderedReservations::is_reservable);
+  OrderedReservations reservations{coordinator_, client_};
+  if (is_starving) co_await reservations.reserve_inodes(plan_.get_locks());
+  const BarrierMode mode = is_starving ? BarrierMode::recall : BarrierMode::clear;
+  std::vector<Router::Pending<Completion>> calls;
+  for (const auto& [shard, work] : plan_.get_remote_work()) {
+    calls.push_back(
+        coordinator_.router.call(shard, RecallRequest{client_, to_vector(plan_.get_locks(shard)), mode}));
+  }
+  co_await coordinator_.barrier.clear(client_, to_vector(plan_.get_locks(plan_.get_shard())), mode);
+  for (const auto& call : calls) co_await call;
+}
+
+const TransactionId& Transaction::get_id() {
+  if (!id_) id_ = coordinator_.begin();
+  return *id_;
+}
+
+}  // namespace fieldlock

@@ -1,1 +1,0 @@
-add_component(shard fieldlock_txn fieldlock_totals)

@@ -1,1 +1,0 @@
-add_component(state fieldlock_storage fieldlock_base)

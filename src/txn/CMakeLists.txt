@@ -1,1 +1,0 @@
-add_component(txn fieldlock_namespace fieldlock_routing)

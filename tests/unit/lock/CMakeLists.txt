@@ -1,1 +1,0 @@
-add_test_suite(lock_test fieldlock_lock)

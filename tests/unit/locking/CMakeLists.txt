@@ -1,0 +1,1 @@
+add_test_suite(locking_test fieldlock_locking)

@@ -1,0 +1,1 @@
+add_test_suite(runtime_test fieldlock_runtime)

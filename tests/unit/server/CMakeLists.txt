@@ -1,1 +1,0 @@
-add_test_suite(server_test fieldlock_server)

@@ -1,0 +1,190 @@
+#include <fmt/format.h>
+
+#include <CLI/CLI.hpp>
+#include <algorithm>
+#include <cstring>
+#include <fstream>
+#include <functional>
+
+#include "bench/benchmark.h"
+#include "bench/history_service.h"
+#include "bench/report.h"
+#include "bench/resource_usage.h"
+#include "common/base/thread_placement.h"
+#include "common/config/client_config.h"
+#include "common/config/files.h"
+#include "common/net/descriptor.h"
+
+namespace fieldlock::bench {
+namespace {
+
+constexpr int violation_exit_code = 1;
+constexpr int error_exit_code = 2;
+
+struct Arguments {
+  std::string config_path;
+  std::string workload_path;
+  std::string history_path;
+  std::string clock_address;
+  Overrides overrides;
+  CoordinatorOptions coordination;
+  double coordination_timeout_seconds = 600;
+  std::uint32_t io_thread_count = std::clamp(get_usable_core_count() / 5, 1UZ, 16UZ);
+  bool is_across_machines = false;
+  bool is_json = false;
+  bool has_normal_priority = false;
+};
+
+void add_options(CLI::App& app, Arguments& arguments) {
+  Overrides& overrides = arguments.overrides;
+  app.add_option("--config", arguments.config_path, "The cluster's client.toml")
+      ->envname("FIELDLOCK_CONFIG")
+      ->required();
+  app.add_option("--workload", arguments.workload_path,
+                 "A workload file, such as workloads/hot-directory.toml")
+      ->required();
+  app.add_option("--rate", overrides.rate, "Jobs per second, which each rate_factor multiplies")
+      ->check(CLI::Range(1e-6, 1e8));
+  app.add_option("--duration", overrides.duration_seconds, "Measured seconds")->check(CLI::Range(1e-3, 1e6));
+  app.add_option("--warmup", overrides.warmup_seconds, "Seconds of load before the measurement")
+      ->check(CLI::Range(0.0, 1e6));
+  app.add_option("--preload", overrides.preload_count, "Files created in the first directory beforehand")
+      ->check(CLI::Range(0, 1'000'000'000));
+  app.add_option("--sessions", overrides.session_count, "Sessions of the first actor group")
+      ->check(CLI::Range(1, 1'000'000));
+  app.add_option("--seed", overrides.seed, "Seed of all random choices (default: random)");
+  app.add_option("--history", arguments.history_path,
+                 "Write every call to this file; slows loops of cache hits");
+  app.add_flag("--normal-priority", arguments.has_normal_priority,
+               "Beside servers on this host, do not use real-time priority or choose cores");
+  app.add_option("--io-threads", arguments.io_thread_count, "I/O threads of the client library")
+      ->check(CLI::Range(1, 256))
+      ->capture_default_str();
+  app.add_flag("--across-machines", arguments.is_across_machines,
+               "Add 3 idle round trips to each call's limit, and 11 to each job's");
+  app.add_flag("--json", arguments.is_json, "Print the result as one JSON object");
+}
+
+void add_process_options(CLI::App& app, Arguments& arguments) {
+  CoordinatorOptions& coordination = arguments.coordination;
+  const auto validate_run_id = [](const std::string& text) -> std::string {
+    return text.empty() || text.size() > 200 || text.contains('/') ? "needs 1 to 200 bytes and no '/'" : "";
+  };
+  CLI::Option* count =
+      app.add_option("--process-count", coordination.process.count, "Processes that share the run")
+          ->check(CLI::Range(1, 10'000));
+  CLI::Option* index = app.add_option("--process-index", coordination.process.index,
+                                      "This process, from 0. Process 0 prints the report");
+  CLI::Option* run_id = app.add_option("--run-id", coordination.run_id,
+                                       "A name that is new on the cluster, and the same in all processes")
+                            ->check(validate_run_id);
+  count->needs(index->needs(count), run_id->needs(count));
+  app.add_option("--coordination-timeout", arguments.coordination_timeout_seconds,
+                 "Seconds to wait for another process")
+      ->check(CLI::Range(1e-3, 1e6))
+      ->capture_default_str()
+      ->needs(count);
+  app.add_option("--clock-address", arguments.clock_address,
+                 "HOST:PORT at which process 0 serves its clock over UDP, for a history of several processes")
+      ->needs(count, "--history");
+}
+
+std::expected<std::unique_ptr<HistoryClock>, std::string> open_clock(const Arguments& arguments) {
+  const CoordinatorOptions& coordination = arguments.coordination;
+  if (arguments.history_path.empty() || coordination.process.count == 1)
+    return std::make_unique<HistoryClock>();
+  const OrError<Address> address = parse_address(arguments.clock_address);
+  if (!address) return std::unexpected("--history in several processes needs --clock-address HOST:PORT");
+  const ClockOptions options{*address, coordination.run_id,
+                             convert_seconds(arguments.coordination_timeout_seconds)};
+  try {
+    return coordination.process.index == 0 ? serve_clock(options) : follow_clock(options);
+  } catch (const RunError& error) {
+    return std::unexpected(error.what());
+  }
+}
+
+/// Omits the seed, which process 0 chooses for all.
+std::uint64_t compute_fingerprint(std::string_view text, const Workload& workload, bool has_history) {
+  return std::hash<std::string>{}(fmt::format("{} {} {} {} {} {} {}", text, has_history, workload.rate,
+                                              workload.duration.count(), workload.warmup.count(),
+                                              workload.directories.front().preload_count,
+                                              workload.actors.front().session_count));
+}
+
+int report_error(std::string_view message) {
+  fmt::print(stderr, "fieldlock-bench: {}\n", message);
+  return error_exit_code;
+}
+
+/// Beside local servers, the I/O threads stay off the servers' cores, and their delays must not count as
+/// latency.
+Result<Cluster> open_cluster(const Arguments& arguments) {
+  const auto config = read_client_config(arguments.config_path);
+  const bool is_beside_servers = config && is_local_cluster(*config);
+  if (is_beside_servers && !arguments.has_normal_priority && arguments.coordination.process.count == 1)
+    enable_thread_placement(config->servers.size());
+  place_thread(ThreadRole::generator);
+  Result<Cluster> cluster = Cluster::open(arguments.config_path, {arguments.io_thread_count});
+  place_thread(ThreadRole::worker);
+  return cluster;
+}
+
+int run_command(const Arguments& arguments) {
+  const Process process = arguments.coordination.process;
+  if (process.index >= process.count)
+    return report_error(
+        fmt::format("--process-index {} must be below --process-count {}", process.index, process.count));
+  const auto text = read_file(arguments.workload_path);
+  if (!text) return report_error(text.error());
+  const auto workload = parse_workload(*text, arguments.overrides);
+  if (!workload) return report_error(fmt::format("{}: {}", arguments.workload_path, workload.error()));
+
+  if (arguments.overrides.rate && std::ranges::none_of(workload->actors, &ActorSpec::rate_factor))
+    fmt::print(stderr, "fieldlock-bench: --rate has no effect, because no actor group has a rate_factor\n");
+  raise_descriptor_limit();  // Each session needs a descriptor.
+  Result<Cluster> cluster = open_cluster(arguments);
+  if (!cluster) return report_error(cluster.error().message);
+  const std::unique_ptr<Service> service = make_cluster_service(std::move(*cluster));
+
+  const bool has_history = !arguments.history_path.empty();
+  RunOptions options{.coordination = arguments.coordination};
+  options.coordination.fingerprint = compute_fingerprint(*text, *workload, has_history);
+  options.coordination.timeout = convert_seconds(arguments.coordination_timeout_seconds);
+  options.report_progress = [](std::string_view line) { fmt::print(stderr, "{}\n", line); };
+  std::ofstream history;
+  if (has_history) history.open(arguments.history_path);
+  if (!history)
+    return report_error(fmt::format("cannot write {}: {}", arguments.history_path, std::strerror(errno)));
+  const auto clock = open_clock(arguments);
+  if (!clock) return report_error(clock.error());
+  HistoryService history_service{*service, history, **clock, process};
+  if (has_history) options.history = &history_service;
+
+  const auto result = run_benchmark(*workload, *service, options);
+  if (!result) return report_error(result.error());
+  const int exit_code = result->violation_count == 0 ? 0 : violation_exit_code;
+  if (process.index != 0) return exit_code;
+  const nlohmann::ordered_json report = build_report(*workload, *result, arguments.is_across_machines);
+  fmt::print("{}", arguments.is_json
+                       ? report.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace) + "\n"
+                       : format_report(report));
+  return exit_code;
+}
+
+}  // namespace
+}  // namespace fieldlock::bench
+
+int main(int argument_count, char** argument_values) {
+  CLI::App app{"Runs a workload on a Fieldlock cluster, checks every answer and reports rates and latencies.",
+               "fieldlock-bench"};
+  fieldlock::bench::Arguments arguments;
+  fieldlock::bench::add_options(app, arguments);
+  fieldlock::bench::add_process_options(app, arguments);
+  try {
+    app.parse(argument_count, argument_values);
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error) == 0 ? 0 : fieldlock::bench::error_exit_code;
+  }
+  return fieldlock::bench::run_command(arguments);
+}

@@ -1,0 +1,161 @@
+#pragma once
+
+// A workload file in memory. docs/benchmarks.md describes each key.
+
+#include <algorithm>
+#include <array>
+#include <cstdint>
+#include <expected>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "bench/metric.h"
+#include "common/base/clock.h"
+#include "fieldlock/types.h"
+
+namespace fieldlock::bench {
+
+inline Duration convert_seconds(double seconds) {
+  return std::chrono::duration_cast<Duration>(std::chrono::duration<double>{seconds});
+}
+
+/// What a step acts on.
+enum class Target : std::uint8_t {
+  current,
+  new_file,
+  temporary,
+  existing,
+  oldest,
+  directory,
+  ancestor,
+  pool
+};
+inline constexpr std::array<std::string_view, 8> target_names{"current", "new",       "temporary", "existing",
+                                                              "oldest",  "directory", "ancestor",  "pool"};
+
+struct PoolSpec {
+  FileType type = FileType::file;
+  std::uint64_t name_count = 0;
+  bool is_private = false;  ///< Each worker has two names of its own.
+  double occupied_share = 0;
+  std::size_t origin = 0;  ///< Index of the directory in which the initial files are created.
+};
+
+struct DirectorySpec {
+  std::string name;
+  std::uint32_t depth = 3;
+  std::uint32_t copy_count = 1;
+  bool is_private = false;     ///< A worker always uses the same copy.
+  bool is_sequential = false;  ///< A worker uses the next copy in each job.
+  double copy_zipf_exponent = 0;
+  std::uint32_t fragment_count = 0;
+  std::uint32_t server_count = 0;
+  std::vector<std::uint32_t> server_ids;
+  std::uint64_t preload_count = 0;  ///< For each copy.
+  std::uint64_t retained_count = 0;
+  std::string name_template;
+  std::optional<PoolSpec> pool;
+};
+
+struct StepSpec {
+  Metric operation = Metric::stat;  ///< Below operation_count.
+  Target target = Target::current;
+  std::size_t directory = 0;                 ///< Index into Workload::directories.
+  std::optional<std::size_t> new_directory;  ///< Destination of a link, or of a rename into a pool.
+  Groups groups = Groups::all;
+  double zipf_exponent = 0;
+  double absent_share = 0;
+  std::uint64_t busiest_count = 0;  ///< 0: all preloaded files.
+  std::uint32_t page_size = 1000;
+  double opposing_share = 0;
+  bool no_replace = false;
+};
+
+struct JobSpec {
+  double weight = 1;
+  std::vector<StepSpec> steps;
+};
+
+/// Arrivals happen only in the first `active` of each `period`, at the same mean rate.
+struct BurstSpec {
+  Duration period{};
+  Duration active{};
+};
+
+struct LatencyLimit {
+  Metric metric = Metric::job;
+  bool is_on_max = false;  ///< Otherwise on the 99th percentile.
+  Duration limit{};
+};
+
+struct ActorSpec {
+  std::string name;
+  std::string label;  ///< If not empty, the key under which all its operations are reported.
+  std::uint32_t session_count = 1;
+  std::uint32_t workers_per_session = 1;
+  std::size_t first_worker_index = 0;          ///< The count of the workers that run in earlier processes.
+  std::optional<std::uint32_t> process_index;  ///< Modulo the process count. Runs the whole group.
+  std::uint64_t cached_grant_count = 0;
+  double rate = 0;         ///< Jobs per second.
+  double rate_factor = 0;  ///< Jobs per second as a multiple of Workload::rate. Both 0: closed loop.
+  bool has_even_arrivals = false;
+  std::optional<BurstSpec> burst;
+  bool has_dedicated_threads = false;
+  Credentials credentials;
+  std::vector<LatencyLimit> limits;
+  std::vector<JobSpec> jobs;
+
+  [[nodiscard]] bool is_open_loop() const { return rate > 0 || rate_factor > 0; }
+  [[nodiscard]] double get_rate(double base_rate) const { return rate + (rate_factor * base_rate); }
+  [[nodiscard]] std::size_t get_worker_count() const {
+    return std::size_t{session_count} * workers_per_session;
+  }
+  /// Returns whether any step satisfies `predicate`.
+  template <class Predicate>
+  [[nodiscard]] bool has_step(Predicate predicate) const {
+    return std::ranges::any_of(jobs,
+                               [&](const JobSpec& job) { return std::ranges::any_of(job.steps, predicate); });
+  }
+};
+
+/// Values of command-line flags. They replace those of the file.
+struct Overrides {
+  std::optional<double> rate;
+  std::optional<double> duration_seconds;
+  std::optional<double> warmup_seconds;
+  std::optional<std::uint64_t> preload_count;  ///< Of the first directory.
+  std::optional<std::uint32_t> session_count;  ///< Of the first actor group.
+  std::optional<std::uint64_t> seed;
+};
+
+struct Workload {
+  double rate = 0;
+  Duration duration{};
+  Duration warmup{};
+  std::chrono::milliseconds timeout{};
+  std::uint64_t seed = 0;
+  std::vector<DirectorySpec> directories;
+  std::vector<ActorSpec> actors;  ///< The first group's jobs are the headline figure.
+
+  /// Returns whether any step satisfies `predicate`.
+  template <class Predicate>
+  [[nodiscard]] bool has_step(Predicate predicate) const {
+    return std::ranges::any_of(actors, [&](const ActorSpec& actor) { return actor.has_step(predicate); });
+  }
+};
+
+/// The owner of preloaded files, and the default of actors.
+inline constexpr std::uint32_t default_uid = 1000;
+inline constexpr std::uint32_t default_gid = 100;
+
+/// Returns why the steps of `job` cannot run in their order, or nothing.
+[[nodiscard]] std::optional<std::string> find_job_error(const Workload& workload, const ActorSpec& actor,
+                                                        const JobSpec& job);
+
+/// Parses and validates the TOML `text`. An error names the key and the line.
+[[nodiscard]] std::expected<Workload, std::string> parse_workload(std::string_view text,
+                                                                  const Overrides& overrides = {});
+
+}  // namespace fieldlock::bench

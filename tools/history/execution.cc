@@ -1,0 +1,130 @@
+#include "history/execution.h"
+
+#include "common/protocol/permissions.h"
+
+namespace fieldlock::history {
+
+const Write* Trace::find_write(const Register* destination) const {
+  const auto position = std::ranges::find(writes, destination, &Write::destination);
+  return position != writes.end() ? &*position : nullptr;
+}
+
+bool Execution::advance() {
+  while (!choices_.empty() && ++choices_.back().index == choices_.back().count) choices_.pop_back();
+  choice_position_ = 0;
+  read_position_ = 0;
+  walk_results_.clear();
+  trace_ = {};
+  if (choices_.empty()) return false;
+  reads_.resize(choices_.back().read_count);
+  return true;
+}
+
+std::size_t Execution::choose(std::size_t count) {
+  if (count == 1) return 0;
+  if (choice_position_ == choices_.size()) choices_.push_back({0, count, read_position_});
+  return choices_[choice_position_++].index;
+}
+
+const Observation& Execution::choose_observation() {
+  const Alternatives& alternatives = reads_[read_position_++];
+  const Observation& observation = alternatives[choose(alternatives.size())];
+  step_count_ += observation.versions.size();
+  trace_.last_check = observation.check;
+  return trace_.observations.emplace_back(observation);
+}
+
+bool Execution::is_state_visited(std::initializer_list<std::uint64_t> state) {
+  // Before its last choice, an execution repeats the previous one.
+  if (input_.is_final || choices_.empty() || choice_position_ < choices_.size()) return false;
+  std::vector<std::uint64_t> key = walk_results_;
+  key.insert(key.end(), state);
+  return !visited_states_.insert(std::move(key)).second;
+}
+
+void Execution::record_walk_result(InodeId result) {
+  if (!input_.is_final) walk_results_.push_back(std::to_underlying(result));
+}
+
+bool Execution::guess(Check check) {
+  trace_.undecided = check;
+  return choose(2) == 0;
+}
+
+InodeId Execution::look_up(InodeId directory, std::string_view name, Check check, bool is_update) {
+  const auto normalize = [&](InodeId inode) { return model_.normalize(inode); };
+  return observe<InodeId>({directory, Field::name, name}, check, is_update, normalize).value_or(InodeId{});
+}
+
+bool Execution::test_ownership(InodeId inode, const std::function<bool(const OwnershipGroup&)>& predicate) {
+  if (is_root(get_credentials())) return true;
+  if (inode == any_file) return guess(Check::permission);
+  const auto evaluate = [&](const Ownership& ownership) { return predicate(to_group(ownership)); };
+  return observe<Ownership>({inode, Field::ownership}, Check::permission, false, evaluate).value_or(false);
+}
+
+bool Execution::has_permission(InodeId inode, std::uint32_t access_mask) {
+  return test_ownership(inode, [&](const OwnershipGroup& ownership) {
+    return has_access(get_credentials(), get_type(inode), ownership, access_mask);
+  });
+}
+
+bool Execution::is_existing(InodeId inode) {
+  if (model_.has_untracked_links(inode)) return guess(Check::field_group);
+  const auto has_link = [](const Links& links) { return !links.empty(); };
+  return observe<Links>({inode, Field::links}, Check::field_group, false, has_link).value_or(false);
+}
+
+const std::vector<InodeId>& Execution::list_possible_parents(InodeId directory) {
+  const RegisterKey key{directory, Field::links};
+  trace_.observations.push_back({&model_.get_register(key), {}, get_start(), Check::path});
+  trace_.last_check = Check::path;
+  const auto [position, is_new] = possible_parents_.try_emplace(directory);
+  std::vector<InodeId>& parents = position->second;
+  if (!is_new) return parents;
+  visit_versions(key, get_start(), [&](const Version& version) {
+    const Links& links = std::get<Links>(version.value);
+    if (!links.empty() && std::ranges::count(parents, links.front().directory) == 0)
+      parents.push_back(links.front().directory);
+  });
+  return parents;
+}
+
+bool Execution::require(bool condition, Status error) {
+  if (!condition && input_.status != error && !expects_success()) return true;
+  return require_strictly(condition, error);
+}
+
+bool Execution::require_strictly(bool condition, Status error) {
+  if (condition) return true;
+  trace_.is_explained = input_.status == error;
+  trace_.detail = get_status_name(error);
+  return false;
+}
+
+void Execution::succeed() {
+  if (!expects_success()) return;
+  const auto conflict = std::ranges::find_if(trace_.observations, [&](const Observation& observation) {
+    return observation.is_update && observation.is_consumed &&
+           trace_.find_write(observation.source) != nullptr;
+  });
+  trace_.is_explained = conflict == trace_.observations.end();
+  if (trace_.is_explained) return;
+  trace_.last_check = conflict->check;
+  trace_.observations.push_back(Observation{*conflict});
+}
+
+void Execution::write(const RegisterKey& key, Value value) {
+  trace_.writes.push_back({&model_.get_register(key), std::move(value)});
+}
+
+void Execution::add_delta(InodeId directory, Statistic statistic, Range range) {
+  CounterBounds* counter = &model_.get_directory(directory).get_bounds(statistic);
+  auto delta = std::ranges::find(trace_.deltas, counter, &Delta::counter);
+  if (delta == trace_.deltas.end()) delta = trace_.deltas.insert(delta, {counter});
+  delta->range = delta->range + range;
+  // Bytes change on each inode's own shard, so the moved and the replaced file of a rename are two changes.
+  delta->partial = statistic == Statistic::byte_count ? delta->partial + range.unite({}) : delta->range;
+}
+
+}  // namespace fieldlock::history

@@ -1,0 +1,181 @@
+// Operations that change one inode.
+
+#include "common/protocol/permissions.h"
+#include "history/path_walk.h"
+#include "history/semantics.h"
+
+namespace fieldlock::history {
+namespace {
+
+bool is_owner(Execution& execution, InodeId inode) {
+  return execution.test_ownership(inode, [&](const OwnershipGroup& ownership) {
+    return is_owner_or_root(execution.get_credentials(), ownership);
+  });
+}
+
+/// `update` returns the new ownership, or nothing if the caller may not change it.
+template <class Update>
+void update_ownership(Execution& execution, InodeId inode, Update update) {
+  if (inode == any_file) {
+    if (execution.require(is_owner(execution, inode), Status::not_permitted)) execution.succeed();
+    return;
+  }
+  const RegisterKey key{inode, Field::ownership};
+  const auto result = execution.observe<Ownership>(key, Check::permission, true, update);
+  if (!result || !execution.require_strictly(result->has_value(), Status::not_permitted)) return;
+  execution.write(key, **result);
+  execution.succeed();
+}
+
+void update_xattr(Execution& execution, const Location& location, std::string_view name, XattrValue value,
+                  XattrCondition condition) {
+  const std::optional<InodeId> inode = resolve_inode(execution, location, true);
+  if (!inode || !require_xattr_access(execution, *inode, name, write_access)) return;
+  const RegisterKey key{*inode, Field::xattr, name};
+  if (condition != XattrCondition::any) {
+    const auto has_value = [](const XattrValue& old_value) { return old_value.has_value(); };
+    const bool is_present =
+        *inode == any_file
+            ? execution.guess(Check::field_group)
+            : execution.observe<XattrValue>(key, Check::field_group, true, has_value).value_or(false);
+    const bool is_create = condition == XattrCondition::create;
+    if (!execution.require(is_present != is_create, is_create ? Status::exists : Status::no_data)) return;
+  }
+  if (*inode != any_file) execution.write(key, value);
+  execution.succeed();
+}
+
+/// Returns false if `inode` no longer exists.
+bool add_size_delta(Execution& execution, InodeId inode, std::uint64_t new_size) {
+  if (execution.get_model().has_untracked_links(inode)) return true;
+  const auto get_holder = [](const Links& links) {
+    return links.empty() ? InodeId{} : links.front().directory;
+  };
+  const InodeId holder =
+      execution.observe<Links>({inode, Field::links}, Check::field_group, false, get_holder)
+          .value_or(InodeId{});
+  if (holder == InodeId{}) return false;
+  const auto size = static_cast<std::int64_t>(new_size);
+  execution.add_delta(holder, Statistic::byte_count, Range{size, size} + -get_size_range(execution, inode));
+  return true;
+}
+
+}  // namespace
+
+Range get_size_range(Execution& execution, InodeId inode) {
+  if (inode == any_file || execution.get_type(inode) != FileType::file) return {};
+  std::optional<Range> range;
+  const auto include = [&](std::uint64_t size) {
+    const Range point{static_cast<std::int64_t>(size), static_cast<std::int64_t>(size)};
+    range = range ? range->unite(point) : point;
+    return true;
+  };
+  execution.verify<std::uint64_t>({inode, Field::size}, Check::field_group, execution.get_start(), include);
+  return range.value_or(Range{});
+}
+
+bool require_xattr_access(Execution& execution, InodeId inode, std::string_view name,
+                          std::uint32_t access_mask) {
+  if (inode == any_file) {
+    return execution.require(execution.has_permission(inode, access_mask), Status::access_denied);
+  }
+  const auto evaluate = [&](const Ownership& ownership) {
+    return check_xattr_access(execution.get_credentials(), execution.get_type(inode), to_group(ownership),
+                              name, access_mask);
+  };
+  const std::optional<Status> status =
+      execution.observe<Ownership>({inode, Field::ownership}, Check::permission, false, evaluate);
+  return status && execution.require(*status == Status::ok, *status);
+}
+
+void execute(Execution& execution, const Chmod& request) {
+  const std::optional<InodeId> inode = resolve_inode(execution, request.location, true);
+  if (!inode) return;
+  const Credentials& credentials = execution.get_credentials();
+  update_ownership(execution, *inode, [&](Ownership ownership) -> std::optional<Ownership> {
+    if (!is_owner_or_root(credentials, to_group(ownership))) return std::nullopt;
+    ownership.mode = get_tracked_mode(request.mode, execution.get_type(*inode));
+    if (!is_root(credentials) && !is_group_member(credentials, ownership.gid)) {
+      ownership.mode &= ~std::uint32_t{setgid_bit};
+    }
+    return ownership;
+  });
+}
+
+void execute(Execution& execution, const Chown& request) {
+  const std::optional<InodeId> inode = resolve_inode(execution, request.location, request.follow);
+  if (!inode) return;
+  const Credentials& credentials = execution.get_credentials();
+  update_ownership(execution, *inode, [&](const Ownership& old) -> std::optional<Ownership> {
+    const Ownership result{request.uid.value_or(old.uid), request.gid.value_or(old.gid), old.mode};
+    if (is_root(credentials) || (!request.uid && !request.gid)) return result;
+    const bool is_allowed = credentials.uid == old.uid && result.uid == old.uid &&
+                            (result.gid == old.gid || is_group_member(credentials, result.gid));
+    return is_allowed ? std::optional{result} : std::nullopt;
+  });
+}
+
+void execute(Execution& execution, const SetSize& request) {
+  const std::optional<InodeId> inode = resolve_inode(execution, request.location, true);
+  if (!inode || !execution.require(execution.get_type(*inode) != FileType::directory, Status::is_directory) ||
+      !execution.require(request.is_open_for_writing || execution.has_permission(*inode, write_access),
+                         Status::access_denied) ||
+      !execution.expects_success()) {
+    return;
+  }
+  if (*inode != any_file) {
+    if (request.size > max_tracked_size_bytes) {
+      execution.get_trace().oversized_file = *inode;
+      return;
+    }
+    if (!add_size_delta(execution, *inode, request.size)) return;
+    execution.write({*inode, Field::size}, request.size);
+    execution.write({*inode, Field::mtime}, Mtime{});
+  }
+  execution.succeed();
+}
+
+void execute(Execution& execution, const SetTimes& request) {
+  using Kind = TimeUpdate::Kind;
+  const bool is_uniform = request.atime.kind == request.mtime.kind;
+  if (is_uniform && request.mtime.kind == Kind::keep) {
+    execution.get_trace().is_explained = true;
+    return;
+  }
+  const std::optional<InodeId> inode = resolve_inode(execution, request.location, request.follow);
+  if (!inode) return;
+  const bool is_touch = is_uniform && request.mtime.kind == Kind::now;
+  const auto is_allowed = [&](const OwnershipGroup& ownership) {
+    const Credentials& credentials = execution.get_credentials();
+    return is_owner_or_root(credentials, ownership) ||
+           (is_touch && has_access(credentials, execution.get_type(*inode), ownership, write_access));
+  };
+  if (!execution.require(execution.test_ownership(*inode, is_allowed),
+                         is_touch ? Status::access_denied : Status::not_permitted)) {
+    return;
+  }
+  if (*inode != any_file && request.mtime.kind != Kind::keep) {
+    execution.write({*inode, Field::mtime},
+                    request.mtime.kind == Kind::value ? Mtime{request.mtime.time_ns} : Mtime{});
+  }
+  execution.succeed();
+}
+
+void execute(Execution& execution, const SetXattr& request) {
+  update_xattr(execution, request.location, request.name, request.value, request.condition);
+}
+
+void execute(Execution& execution, const RemoveXattr& request) {
+  update_xattr(execution, request.location, request.name, std::nullopt, XattrCondition::replace);
+}
+
+void execute(Execution& execution, const Lock& request) {
+  if (resolve_inode(execution, request.location, true)) execution.get_trace().is_explained = true;
+}
+
+void execute(Execution& execution, const Unlock& /*request*/) {
+  // The library releases the inode that the path named when it was locked, and may not resolve it again.
+  execution.get_trace().is_explained = true;
+}
+
+}  // namespace fieldlock::history
