@@ -19,7 +19,7 @@ install(FILES fieldlockd.service DESTINATION lib/systemd/system)
 install(FILES sysusers.conf DESTINATION lib/sysusers.d RENAME fieldlock.conf)
 
 install(EXPORT fieldlock NAMESPACE fieldlock:: FILE fieldlockConfig.cmake DESTINATION lib/cmake/fieldlock)
-write_basic_package_version_file(fieldlockConfigVersion.cmake COMPATIBILITY SameMinorVersion)
+write_basic_package_version_file(fieldlockConfigVersion.cmake COMPATIBILITY SameMajorVersion)
 install(FILES ${CMAKE_CURRENT_BINARY_DIR}/fieldlockConfigVersion.cmake DESTINATION lib/cmake/fieldlock)
 configure_file(fieldlock.pc.in fieldlock.pc @ONLY)
 install(FILES ${CMAKE_CURRENT_BINARY_DIR}/fieldlock.pc DESTINATION lib/pkgconfig)
