@@ -9,13 +9,14 @@
 #include <ostream>
 
 #include "common/base/codec.h"
+#include "server/storage/format_version.h"
 #include "server/storage/store_keys.h"
 
 namespace fieldlock {
 namespace {
 
 constexpr std::string_view signature = "FIELDLOCK-BACKUP";
-constexpr char backup_format_version = 1;
+constexpr char backup_format_version = 2;
 constexpr std::uint64_t max_record_bytes = 8 * row_block_target_bytes;
 
 static_assert(std::endian::native == std::endian::little);
@@ -107,16 +108,13 @@ OrError<> BackupReader::read_header() {
   const OrError<std::string> start = read_bytes(signature.size() + 1);
   if (input_->bad()) return std::unexpected(start.error());
   if (!start || !start->starts_with(signature)) return make_failure("the file is not a Fieldlock backup");
-  if (start->back() != backup_format_version) {
-    return make_failure("the backup has format version {}, but this build reads version {}",
-                        static_cast<std::uint8_t>(start->back()), int{backup_format_version});
-  }
+  if (const auto error =
+          find_format_version_error(static_cast<std::uint8_t>(start->back()), backup_format_version))
+    return make_failure("the backup has {}", *error);
   const OrError<BackupHeader> header = read_record<BackupHeader>();
   if (!header) return std::unexpected(header.error());
-  if (header->row_format_version != store_format_version) {
-    return make_failure("the backup has row format version {}, but this build reads version {}",
-                        header->row_format_version, store_format_version);
-  }
+  if (const auto error = find_format_version_error(header->row_format_version, store_format_version))
+    return make_failure("the backup has row {}", *error);
   if (header->shard_count == 0 || header->shard_count > max_shard_count)
     return make_damage_failure(start->size(), "has an invalid shard count");
   summary_.header = *header;

@@ -11,6 +11,7 @@
 #include <string>
 
 #include "common/base/codec.h"
+#include "server/storage/format_version.h"
 
 namespace fieldlock {
 namespace {
@@ -75,11 +76,8 @@ std::expected<SegmentIdentity, OpenError> parse_identity(std::string_view segmen
       header->checksum != compute_header_checksum(*header, header->identity)) {
     return make_damage_error("the segment header is corrupt");
   }
-  if (header->format_version != journal_format_version) {
-    return std::unexpected(OpenError{.kind = OpenError::Kind::incompatible,
-                                     .message = fmt::format("the format version is {}, expected {}",
-                                                            header->format_version, journal_format_version)});
-  }
+  if (const auto error = find_format_version_error(header->format_version, journal_format_version))
+    return std::unexpected(OpenError{OpenError::Kind::incompatible, "the segment has " + *error});
   return header->identity;
 }
 

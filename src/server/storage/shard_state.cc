@@ -1,13 +1,12 @@
 #include "server/storage/shard_state.h"
 
-#include <fmt/core.h>
-
 #include <algorithm>
 #include <utility>
 
 #include "common/base/check.h"
 #include "common/base/codec.h"
 #include "server/storage/change_coalescer.h"
+#include "server/storage/format_version.h"
 #include "server/storage/storage_exception.h"
 #include "server/storage/store_keys.h"
 
@@ -21,32 +20,34 @@ Value decode_metadata(const RocksDatabase& database, std::string_view bytes) {
   return value.value_or(Value{});
 }
 
-void store_format_version_in_new_database(RocksDatabase& database) {
-  database.scan({}, format_version_key, [&](std::string_view /*key*/, std::string_view /*value*/) {
-    database.check_status(rocksdb::Status::Corruption("the format version is missing"));
-    return false;
-  });
+/// Returns 0 for a new database.
+std::uint64_t read_format_version(const RocksDatabase& database) {
+  const std::optional<std::string> stored = database.get(format_version_key);
+  if (!stored) {
+    database.scan({}, format_version_key, [&](std::string_view /*key*/, std::string_view /*value*/) {
+      database.check_status(rocksdb::Status::Corruption("the format version is missing"));
+      return false;
+    });
+    return 0;
+  }
+  const auto version = decode_metadata<std::uint64_t>(database, *stored);
+  if (const auto error = find_format_version_error(version, store_format_version))
+    throw StorageException{{.kind = OpenError::Kind::incompatible, .message = "the store has " + *error}};
+  return version;
+}
+
+/// Precedes every other write, so that an older build never reads a row that it cannot decode.
+void upgrade_format_version(RocksDatabase& database) {
+  if (read_format_version(database) == store_format_version) return;
   StagedTables tables{database};
   tables.put(format_version_key, encode(store_format_version));
   tables.commit();
 }
 
-void check_format_version(RocksDatabase& database) {
-  const std::optional<std::string> stored = database.get(format_version_key);
-  if (!stored) {
-    store_format_version_in_new_database(database);
-  } else if (const auto version = decode_metadata<std::uint64_t>(database, *stored);
-             version != store_format_version) {
-    throw StorageException{{.kind = OpenError::Kind::incompatible,
-                            .message = fmt::format("the store's format version is {}, expected {}", version,
-                                                   store_format_version)}};
-  }
-}
-
 }  // namespace
 
 RecoveredStore recover_shards(RocksDatabase& database) {
-  check_format_version(database);
+  upgrade_format_version(database);
   RecoveredStore recovered;
   database.scan(position_key_prefix, format_version_key, [&](std::string_view key, std::string_view value) {
     unsigned shard_number = 0;

@@ -10,7 +10,7 @@
 
 namespace fieldlock {
 
-/// Checks the format version, or stores it in a new database, and returns the shards' positions.
+/// Checks the format version, raises it to the current one, and returns the shards' positions.
 [[nodiscard]] RecoveredStore recover_shards(RocksDatabase& database);
 
 /// Returns the zero position for a shard without state.

@@ -140,6 +140,22 @@ TEST_F(RocksStoreTest, RefusesANewerFormatVersion) {
   expect_open_error(OpenError::Kind::incompatible);
 }
 
+TEST_F(RocksStoreTest, ReadsFormatVersion1AndRaisesIt) {
+  write_checkpoint({make_checkpoint(shard, 1, {{"a", "1"}})});
+  close_store();
+  const rocksdb::Options options = make_rocks_options(RocksStoreOptions{}.cache_byte_count);
+  {
+    RocksDatabase database{get_directory(), options};
+    StagedTables tables{database};
+    tables.put(format_version_key, encode(std::uint64_t{1}));
+    tables.commit();
+  }
+  reopen_store();
+  EXPECT_EQ(scan_pairs(shard), (Pairs{{"a", "1"}}));
+  close_store();
+  EXPECT_EQ((RocksDatabase{get_directory(), options}.get(format_version_key)), encode(std::uint64_t{2}));
+}
+
 TEST_F(RocksStoreTest, RefusesADirectoryInUse) { expect_open_error(OpenError::Kind::io); }
 
 TEST_F(RocksStoreTest, SkipsAPostedCallbackAfterDestruction) {

@@ -79,6 +79,12 @@ TEST(SegmentFormat, IgnoresBatchesOfAnEarlierGeneration) {
   EXPECT_EQ(count_records(make_segment(identity, 4).replace(0, current.size(), current)), 1);
 }
 
+TEST(SegmentFormat, ReadsVersion1) {
+  BlockBuffer blocks;
+  encode_segment_header(identity, blocks, 1);
+  EXPECT_EQ(count_records(make_segment(identity, 3).replace(0, journal_block_size, blocks.get_bytes())), 3);
+}
+
 TEST(SegmentFormat, DistinguishesANewerVersionFromDamage) {
   BlockBuffer blocks;
   encode_segment_header(identity, blocks, journal_format_version + 1);
