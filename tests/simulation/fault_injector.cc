@@ -66,6 +66,25 @@ void FaultInjector::heal() {
   }
 }
 
+void FaultInjector::cut_redundant_links() {
+  const std::size_t server_count = targets_.servers.size();
+  const std::uint32_t cut_percent = random_.pick({0U, 0U, 0U, 10U, 40U, server_count <= 7 ? 100U : 70U});
+  const std::size_t root_index = random_.draw_below(server_count);
+  for (std::size_t index = 2; index < server_count; ++index) {
+    const std::size_t parent_index = random_.draw_below(index);
+    for (std::size_t other_index = 0; other_index < index; ++other_index) {
+      if (other_index == parent_index || !random_.draw_percent(cut_percent)) continue;
+      Network::Host from = (root_index + index) % server_count;
+      Network::Host to = (root_index + other_index) % server_count;
+      if (random_.draw_percent(50)) std::swap(from, to);
+      record("permanent_link_cut");
+      world_.trace("the link from server {} to server {} stays blocked", from, to);
+      targets_.network.block(from, to);
+      if (random_.draw_percent(50)) targets_.network.block(to, from);
+    }
+  }
+}
+
 void FaultInjector::schedule_fault() {
   world_.schedule(random_.draw_duration(0s, 2 * mean_interval_), [this] {
     if (!is_active_) return;

@@ -21,6 +21,8 @@ class FaultInjector {
   void start();
   /// Stops injecting, ends every network fault and pause, and starts all servers.
   void heal();
+  /// In some seeds, blocks links between servers for the rest of the run. A spanning tree stays intact.
+  void cut_redundant_links();
 
  private:
   struct Fault {

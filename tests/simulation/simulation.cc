@@ -105,6 +105,8 @@ class Simulation {
     world_.run_for(configuration_.fault_duration);
     changer_->stop();
     injector_->heal();
+    // A server that leaves the membership stops relaying, which could disconnect the others.
+    if (options_.has_faults && configuration_.spare_server_count == 0) injector_->cut_redundant_links();
     return true;
   }
 

@@ -57,6 +57,8 @@ TEST(Simulation, PromisesHoldUnderFaults) {
                    "merge.committed", "split.committed", "txn.ordered", "txn.prepared_aborted"});
   expect_counters(result, {"session.redirected", "client.moved", "session.recalls_deferred"});
   expect_counters(result, {"mesh.relaying_started", "mesh.relaying_stopped", "mesh.silent_link"});
+  expect_counters(
+      result, {"fault.permanent_link_cut", "mesh.link_failed", "mesh.detour_lost", "mesh.link_recovered"});
   expect_counters(result, {"session.replica_narrowed", "txn.denied_by_lower_bound"});
   expect_counters(result, {"session.overloaded_server", "session.queued_calls", "session.refused_calls"});
 }

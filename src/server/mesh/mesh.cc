@@ -17,8 +17,13 @@ constexpr int round_trip_count_per_reply = 6;
 }  // namespace
 
 Mesh::Mesh(Scheduler& scheduler, Transport& transport, Peer self, std::uint32_t server_count,
-           RelayRoutes* relays)
-    : scheduler_(scheduler), transport_(transport), self_(self), relays_(relays), peers_(server_count) {
+           RelayRoutes* relays, Detours* detours)
+    : scheduler_(scheduler),
+      transport_(transport),
+      self_(self),
+      relays_(relays),
+      detours_(detours),
+      peers_(server_count) {
   schedule_epoch_advance();
 }
 
@@ -29,6 +34,7 @@ std::string& Mesh::prepare_outbox(ServerId server, Duration max_delay) {
   if (peer.outbox.empty()) {
     append_encoded(peer.outbox, FrameHeader{self_.incarnation, ++peer.sent_frame_count, peer.gap_count,
                                             request_epoch_, get_delay(self_.server)});
+    if (detours_ != nullptr) detours_->record_sent_frame(server);
   }
   if (peer.send_deadline == TimePoint::max()) pending_servers_.push_back(server);
   ++sent_message_count_;
@@ -40,7 +46,11 @@ std::string& Mesh::prepare_outbox(ServerId server, Duration max_delay) {
 void Mesh::send_frame(ServerId server) {
   PeerState& peer = peers_[std::to_underlying(server)];
   if (peer.outbox.empty()) return;  // It was relayed.
-  transport_.send_to_server(server, peer.outbox);
+  if (detours_ != nullptr) {
+    detours_->send_frame(server, peer.outbox);
+  } else {
+    transport_.send_to_server(server, peer.outbox);
+  }
   peer.outbox.clear();
   peer.has_relay_message = false;
 }
@@ -91,7 +101,11 @@ bool Mesh::accept_header(PeerState& peer, const FrameHeader& header) {
 }
 
 bool Mesh::receive(ServerId server, std::string_view frame, const Handler& handler) {
-  return receive_frame(server, frame, Path::direct, handler);
+  if (detours_ == nullptr || !Detours::is_detour_frame(frame))
+    return receive_frame(server, frame, Path::direct, handler);
+  return detours_->receive_frame(server, frame, [&](ServerId origin, std::string_view payload) {
+    return receive_frame(origin, payload, Path::detour, handler);
+  });
 }
 
 bool Mesh::receive_frame(ServerId server, std::string_view frame, Path path, const Handler& handler) {
@@ -102,6 +116,7 @@ bool Mesh::receive_frame(ServerId server, std::string_view frame, Path path, con
   PeerState& peer = peers_[std::to_underlying(server)];
   if (!accept_header(peer, header)) return true;
   peer.last_receive_time = scheduler_.get_time();
+  if (detours_ != nullptr) detours_->record_received_frame(server, path == Path::direct);
   peer.delay = header.delay;
   raise_request_epoch(header.request_epoch);
   return dispatch({server, header.incarnation}, decoder, path, handler);
@@ -121,9 +136,10 @@ bool Mesh::dispatch(Peer sender, Decoder& decoder, Path path, const Handler& han
   while (!decoder.is_at_end()) {
     Channel channel{};
     if (!decoder.read(channel)) return false;
-    const bool is_valid = channel == Channel::relay
-                              ? path == Path::direct && receive_relay_message(sender.server, decoder, handler)
-                              : handler(sender, channel, decoder);
+    const bool is_valid =
+        channel == Channel::relay
+            ? path != Path::relayed && receive_relay_message(sender.server, decoder, handler)
+            : handler(sender, channel, decoder);
     if (!is_valid) return false;
   }
   return true;
@@ -132,6 +148,11 @@ bool Mesh::dispatch(Peer sender, Decoder& decoder, Path path, const Handler& han
 TimePoint Mesh::get_last_receive_time(ServerId server) const {
   return server == self_.server ? scheduler_.get_time()
                                 : peers_.at(std::to_underlying(server)).last_receive_time;
+}
+
+bool Mesh::is_superseded(Peer peer) const {
+  const std::vector<Inbound>& inbound = peers_.at(std::to_underlying(peer.server)).inbound;
+  return !inbound.empty() && inbound.back().incarnation != peer.incarnation;
 }
 
 std::uint64_t Mesh::get_loss_generation(ServerId server) const {

@@ -10,6 +10,7 @@
 #include "common/base/codec.h"
 #include "common/base/ids.h"
 #include "common/base/scheduler.h"
+#include "server/mesh/detours.h"
 #include "server/mesh/relay_routes.h"
 
 namespace fieldlock {
@@ -53,8 +54,8 @@ enum class Urgency : std::uint8_t {
 
 /// Coalesces the messages to each server, itself included, into one frame per flush. Frames are numbered, and
 /// a receiver drops any frame that is not newer than the last, so messages from one incarnation can be lost
-/// but never duplicated or reordered. A relayed frame keeps its number, so that also holds when a route
-/// changes.
+/// but never duplicated or reordered. A frame keeps its number through relays and detours, so that also
+/// holds when a route changes.
 class Mesh {
  public:
   static constexpr Duration max_deferral = 10ms;
@@ -62,11 +63,11 @@ class Mesh {
   /// Reads one message from `decoder` and handles it. Returns false if it is malformed.
   using Handler = std::function<bool(Peer sender, Channel channel, Decoder& decoder)>;
 
-  /// Without `relays`, all frames go directly.
+  /// Without `relays` and `detours`, all frames go directly.
   Mesh(Scheduler& scheduler, Transport& transport, Peer self, std::uint32_t server_count,
-       RelayRoutes* relays = nullptr);
+       RelayRoutes* relays = nullptr, Detours* detours = nullptr);
 
-  /// See RelayRoutes::configure.
+  /// See RelayRoutes::configure and Detours::set_members.
   void configure_relays(const ClusterMap& cluster_map, const std::set<ServerId>& neighbors);
 
   template <class Message>
@@ -102,6 +103,9 @@ class Mesh {
 
   /// Returns when a frame from `server` last arrived; TimePoint::min() if none has.
   [[nodiscard]] TimePoint get_last_receive_time(ServerId server) const;
+
+  /// Returns whether the latest frame from `peer.server` came from another incarnation than `peer`.
+  [[nodiscard]] bool is_superseded(Peer peer) const;
 
   /// Returns a number that changes whenever messages to or from `server` may have been lost, as far as this
   /// server has noticed. Loss is noticed with the next frame that arrives from `server`.
@@ -145,7 +149,7 @@ class Mesh {
     Duration delay{};
   };
 
-  enum class Path : std::uint8_t { direct, relayed };
+  enum class Path : std::uint8_t { direct, detour, relayed };
 
   std::string& prepare_outbox(ServerId server, Duration max_delay);
   void send_frame(ServerId server);
@@ -166,6 +170,7 @@ class Mesh {
   Transport& transport_;
   Peer self_;
   RelayRoutes* relays_;
+  Detours* detours_;
   std::vector<PeerState> peers_;
   std::vector<ServerId> pending_servers_;  ///< Other servers whose outbox is not empty.
   std::string local_frame_;

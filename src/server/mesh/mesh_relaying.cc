@@ -7,6 +7,7 @@ namespace fieldlock {
 
 void Mesh::configure_relays(const ClusterMap& cluster_map, const std::set<ServerId>& neighbors) {
   if (relays_ != nullptr) relays_->configure(cluster_map, neighbors);
+  if (detours_ != nullptr) detours_->set_members(cluster_map.get_members());
 }
 
 void Mesh::send_relay_message(ServerId server, const RelayMessage& message) {

@@ -26,7 +26,9 @@ class Node::Components : public LeadershipListener, public Administration, publi
       : options(node_options),
         random(options.random_seed),
         relays(scheduler, counters, options.server, options.relay),
-        mesh(scheduler, transport, {options.server, Incarnation{random() | 1U}}, max_server_count, &relays),
+        detours(scheduler, transport, counters, options.server, options.detour),
+        mesh(scheduler, transport, {options.server, Incarnation{random() | 1U}}, max_server_count, &relays,
+             &detours),
         context{options.cluster_map, scheduler, mesh, counters, random},
         store(storage.store),
         router(context),
@@ -172,6 +174,7 @@ class Node::Components : public LeadershipListener, public Administration, publi
   Counters counters;
   std::mt19937_64 random;
   RelayRoutes relays;
+  Detours detours;
   Mesh mesh;
   ServerContext context;
   Store& store;
