@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "common/base/check.h"
+
 namespace fieldlock {
 namespace {
 
@@ -56,7 +58,7 @@ bool HolderLeases::may_have_lease(ServerId server) const {
 
 HolderLeases::Holder& HolderLeases::add_holder(Peer peer) {
   const HolderId id{++holder_count_};
-  holder_ids_[peer] = id;
+  check(holder_ids_.emplace(peer, id).second, "an incarnation has one lease at a time");
   schedule_check();
   return holders_[id] = Holder{.peer = peer};
 }

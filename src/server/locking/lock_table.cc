@@ -73,7 +73,9 @@ void LockTable::settle(const LockKey& key, Lock& lock) {
     waiter.owner->add_hold(key, lock, waiter.mode);
     waiter.owner->end_wait(lock);
   }
-  if (lock.holders.empty()) locks_.erase(key);
+  if (!lock.holders.empty()) return;
+  check(lock.waiters.empty(), "a lock without holders has no waiters");
+  locks_.erase(key);
 }
 
 bool LockOwner::holds(const LockRequest& request) const {
@@ -92,7 +94,7 @@ void LockOwner::add_hold(const LockKey& key, LockTable::Lock& lock, LockMode mod
   check(lock.admits(mode), "the holders of a lock are compatible");
   lock.mode = mode;
   lock.holders.push_back(this);
-  held_.emplace(key, mode);
+  check(held_.emplace(key, mode).second, "an owner holds a lock once");
 }
 
 void LockOwner::acquire_now(std::span<const LockRequest> requests) {
@@ -122,11 +124,14 @@ void LockOwner::end_wait(LockTable::Lock& lock) {
 }
 
 bool LockOwner::release_from(const LockKey& first_key) {
+  check(prepare_sequence_ == 0, "a prepared owner keeps all its locks until its decision");
   const std::size_t held_count = held_.size();
   for (auto position = held_.lower_bound(first_key); position != held_.end();
        position = held_.erase(position)) {
     LockTable::Lock& lock = table_.locks_.at(position->first);
-    lock.holders.erase(std::ranges::find(lock.holders, this));
+    auto* const holder = std::ranges::find(lock.holders, this);
+    check(holder != lock.holders.end(), "an owner is among the holders of each of its locks");
+    lock.holders.erase(holder);
     table_.settle(position->first, lock);
   }
   return held_.size() != held_count;
@@ -139,12 +144,13 @@ void LockOwner::release_all() {
     end_wait(lock);
     table_.settle(key, lock);
   }
-  release_from({});
   if (prepare_sequence_ != 0) table_.prepared_owners_.erase(std::exchange(prepare_sequence_, 0));
+  release_from({});
   release_waiters_.notify_all();
 }
 
 void LockOwner::mark_prepared(bool may_change_counts) {
+  check(prepare_sequence_ == 0, "an owner is prepared once");
   prepare_sequence_ = ++table_.prepare_sequence_;
   if (may_change_counts) table_.prepared_owners_.emplace(prepare_sequence_, this);
 }

@@ -99,6 +99,7 @@ class LockOwner {
   ~LockOwner() { release_all(); }
 
   [[nodiscard]] bool holds(const LockRequest& request) const;
+  [[nodiscard]] bool holds_any() const { return !held_.empty(); }
   /// Returns whether each lock is held already, or has no conflicting holder and no waiter.
   [[nodiscard]] bool can_acquire(std::span<const LockRequest> requests) const;
   /// Requires can_acquire.

@@ -1,5 +1,7 @@
 #include "server/transaction/coordinator.h"
 
+#include "common/base/check.h"
+
 namespace fieldlock {
 
 TransactionId Coordinator::begin() {
@@ -7,7 +9,9 @@ TransactionId Coordinator::begin() {
   return {space.shard, space.state.get_term(), transaction_count_};
 }
 
-void Coordinator::abort(const TransactionId& id) { running_.erase(id.number); }
+void Coordinator::abort(const TransactionId& id) {
+  check(running_.erase(id.number) == 1, "only a running transaction aborts");
+}
 
 void Coordinator::release(const TransactionId& id, ShardId shard) { tasks_.spawn(deliver_abort(id, shard)); }
 
@@ -16,12 +20,16 @@ Task<> Coordinator::deliver_abort(TransactionId id, ShardId shard) {
 }
 
 void Coordinator::commit(const TransactionId& id, std::vector<ShardId> participants) {
+  check(id.term == space.state.get_term() && running_.contains(id.number),
+        "only a running transaction commits");
   space.state.write(make_key(RowKind::decision, id), encode(participants), true);
   context.counters.record("txn.decision_proposed");
   tasks_.spawn(deliver_commit(id, std::move(participants), space.state.get_latest_index()));
 }
 
 void Coordinator::restore(const TransactionId& id, std::vector<ShardId> participants) {
+  check(id.coordinator == space.shard && id.term < space.state.get_term(),
+        "a restored decision belongs to an earlier term of this shard");
   context.counters.record("txn.decision_restored");
   tasks_.spawn(deliver_commit(id, std::move(participants), 0));
 }
@@ -30,7 +38,7 @@ Task<> Coordinator::deliver_commit(TransactionId id, std::vector<ShardId> partic
   co_await space.state.wait_for_commit(index);
   const bool is_restored = id.term != space.state.get_term();
   if (!is_restored) running_.erase(id.number);
-  committed_.insert(id);
+  check(committed_.insert(id).second, "a transaction is decided once");
   context.counters.record("txn.decided");
   std::vector<Router::Pending<Completion>> calls;
   calls.reserve(participants.size());
@@ -44,6 +52,7 @@ Task<> Coordinator::deliver_commit(TransactionId id, std::vector<ShardId> partic
 Task<Decision> Coordinator::handle(DecisionRequest request) {
   const TransactionId& id = request.transaction;
   const Term term = space.state.get_term();
+  check(id.coordinator == space.shard, "only the coordinator of a transaction reports its decision");
   // A restored commit arrives only as a FinishRequest, which also fences the requests of its term.
   if (committed_.contains(id)) co_return id.term == term ? Decision::commit : Decision::undecided;
   // This authority has committed its whole log, so it knows every commit of an earlier term.

@@ -3,6 +3,7 @@
 namespace fieldlock {
 
 void Follower::handle_append(AppendRequest request, bool is_paused) {
+  check(request.term == state_.term, "a follower accepts entries only from the leader of its term");
   response_.send_time = request.send_time;
   response_.generation = request.generation;
   // An earlier incarnation may have acknowledged the leader's configuration.
@@ -66,6 +67,8 @@ void Follower::append_entries(AppendRequest& request) {
     state_.append_entry(std::move(entry), context_.host);
   }
   verified_index_ = std::max(verified_index_, index);
+  check(std::max(verified_index_, state_.commit_index) <= log.get_last_index(),
+        "a follower keeps its verified and its committed entries");
 }
 
 // Only a recovery election that excluded this server as lost can have dropped entries that it saw committed.

@@ -152,6 +152,7 @@ bool Leader::is_caught_up(ServerId server) const {
 }
 
 void Leader::propose(SharedBytes payload) {
+  check(state_.voted_for == state_.self && state_.is_confirmed, "a leader is confirmed and has its own vote");
   context_.ranking.record_proposal(payload->size());
   state_.append_entry({state_.term, std::move(payload)}, context_.host);
   if (is_eager_) context_.host.request_sync();
@@ -316,6 +317,8 @@ bool Leader::update_commit_index() {
   const LogIndex index =
       find_quorum_value(state_.log.get_durable_index(), &FollowerProgress::match_index).value_or(0);
   if (index < no_op_index_ || index <= state_.commit_index) return false;
+  check(state_.log.get_position(index).term == state_.term,
+        "a leader commits by quorum only an entry of its own term");
   state_.raise_commit_index(index, context_.host);
   if (watch_.index != 0 && index >= watch_.index) finish_commit_watch();
   return true;

@@ -67,6 +67,7 @@ void RaftGroup::handle_append_request(ServerId server, AppendRequest request) {
     return;
   }
   if (!is_following(server, request.term)) {
+    check(request.term > state_.term || (!leader_ && !follower_), "a term has one leader");
     // Recording a vote for the leader keeps a voter that forgot its own from voting again in this term.
     enter_term(request.term, server);
     follower_.emplace(context_, state_, server);
@@ -125,6 +126,8 @@ void RaftGroup::finish_sync() {
 }
 
 void RaftGroup::enter_term(Term term, std::optional<ServerId> voted_for) {
+  check(term >= state_.term, "the term never decreases");
+  check(term > state_.term || voted_for, "a vote is not withdrawn within its term");
   end_role();
   if (term == state_.term && voted_for == state_.voted_for) return;
   state_.term = term;
@@ -175,6 +178,7 @@ void RaftGroup::begin_log_removal() {
 }
 
 void RaftGroup::finish_snapshot_installation(LogPosition position) {
+  check(!leader_, "a snapshot never replaces the log of a leader");
   state_.log = RaftLog{position};
   state_.commit_index = position.index;
   // The leader of a later term verifies the new log by itself.

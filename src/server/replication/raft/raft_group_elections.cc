@@ -34,6 +34,8 @@ void RaftGroup::handle_vote_request(ServerId server, const VoteRequest& request)
     context_.host.send(server, make_vote_response(request.term, request.kind, is_granted), true);
     return;
   }
+  check(request.term > state_.term || (!leader_ && !follower_),
+        "no vote is granted in a term whose leader is known");
   enter_term(request.term, server);
   set_election_deadline(get_time() + context_.timing.ballot_duration + get_preference_delay());
   context_.host.request_sync();
@@ -124,6 +126,8 @@ void RaftGroup::conclude_election() {
   if (excludes_lost_voters) context_.counters.record("raft.lost_voters_excluded");
   context_.counters.record(election_->has_confirmed_quorum() ? "raft.election_won"
                                                              : "raft.recovery_election_won");
+  check(election_->get_term() == state_.term && !leader_ && !follower_,
+        "an election is won in the current term, which has no other leader");
   state_.is_confirmed = true;
   leader_ = std::make_unique<Leader>(context_, state_, *election_);
   election_.reset();

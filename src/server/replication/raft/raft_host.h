@@ -4,6 +4,7 @@
 #include <random>
 #include <vector>
 
+#include "common/base/check.h"
 #include "common/base/counters.h"
 #include "common/base/scheduler.h"
 #include "server/replication/raft/follower_ranking.h"
@@ -121,11 +122,13 @@ struct RaftState {
   }
 
   void append_entry(LogEntry entry, RaftHost& host) {
+    check(entry.term <= term, "no entry has a later term than its server");
     host.write_entry(log.get_last_index() + 1, entry);
     log.append(std::move(entry));
   }
 
   void raise_commit_index(LogIndex index, RaftHost& host) {
+    check(index <= log.get_last_index(), "the commit index is within the log");
     if (index > commit_index) host.on_commit(log.get_byte_count(std::exchange(commit_index, index), index));
   }
 };

@@ -34,6 +34,7 @@ std::vector<SharedBytes> RaftLog::get_payloads(LogIndex after, LogIndex through)
 }
 
 void RaftLog::append(LogEntry entry) {
+  check(entry.term >= get_last_position().term, "the terms of a log never decrease");
   const std::uint64_t end_offset =
       get_end_offset(get_last_index()) + entry.payload->size() + entry_overhead_bytes;
   entries_.push_back({std::move(entry), end_offset});
