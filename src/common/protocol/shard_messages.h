@@ -15,13 +15,22 @@ namespace fieldlock {
 struct ShardMutation {
   using Result = MutationResult;
   Mutation mutation;
+  /// What remained of the caller's timeout when this copy was sent, rounded up. 0: there is no timeout.
+  std::uint32_t timeout_ms = 0;
+};
+
+/// The sender awaits no reply to the copy `request_id`, or to earlier copies of that request. The authority
+/// drops those that are still queued.
+struct CancelRequest {
+  using Result = Completion;
+  std::uint64_t request_id = 0;
 };
 
 // Every request is idempotent and has a member type Result.
 using ShardRequestBody =
     std::variant<ShardRead, ShardMutation, ShardList, ShardTotals, ShardLayout, RecallRequest, AcquireRequest,
                  PrepareRequest, FinishRequest, DecisionRequest, MergeRequest, ContributionReport,
-                 TotalsReport, ContributionRead, ShardAttributes>;
+                 TotalsReport, ContributionRead, ShardAttributes, CancelRequest>;
 
 /// The server does not serve the shard in the request's term.
 struct NotLeader {

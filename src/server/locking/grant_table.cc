@@ -101,6 +101,7 @@ GrantScope GrantTable::grant(const GrantKey& key, HolderId holder, GrantScope mi
   if (holding == lock.holdings.end()) holding = &lock.holdings.emplace_back(Holding{holder});
   lock.may_be_absent_name = lock.may_be_absent_name || is_absent_name;
   holding->scope = std::max(holding->scope, scope);
+  holding->is_only_reasserted = false;
   return scope;
 }
 
@@ -179,11 +180,12 @@ void GrantTable::advance_recall(const GrantKey& key, SimpleLock& lock) {
 void GrantTable::on_recall_ended(HolderId holder, const Recall& recall) {
   SimpleLock& lock = locks_.at(recall.key);
   auto* holding = std::ranges::find(lock.holdings, holder, &Holding::holder);
-  check(holding != lock.holdings.end(), "a recalled holder stays in the table until its recall ends");
+  check(holding != lock.holdings.end() && holding->is_recalled,
+        "a recalled holder stays in the table until its recall ends");
   if (recall.retains_replica && leases_.is_live(holder)) {
-    *holding = {holder, GrantScope::server, false};
+    *holding = {holder, GrantScope::server, false, 0, holding->is_only_reasserted};
   } else if (recall.kept_permissions && leases_.is_live(holder)) {
-    *holding = {holder, GrantScope::none, false, *recall.kept_permissions};
+    *holding = {holder, GrantScope::none, false, *recall.kept_permissions, holding->is_only_reasserted};
   } else {
     lock.holdings.erase(holding);
   }
@@ -192,11 +194,12 @@ void GrantTable::on_recall_ended(HolderId holder, const Recall& recall) {
 }
 
 void GrantTable::on_reasserted(HolderId holder, const GrantKey& key) {
+  check(leases_.is_recovering(), "keys are reasserted only during the recovery");
   SimpleLock& lock = get_lock(key);
   lock.may_be_absent_name = key.group == Groups::none;
   auto& holdings = lock.holdings;
   if (std::ranges::count(holdings, holder, &Holding::holder) == 0)
-    holdings.push_back({holder, GrantScope::clients});
+    holdings.push_back({.holder = holder, .scope = GrantScope::clients, .is_only_reasserted = true});
 }
 
 Task<> GrantTable::wait_for_recall(GrantKey key) {
@@ -227,12 +230,17 @@ Task<> GrantTable::recall_keys(std::function<bool(const GrantKey&)> is_selected)
   for (const GrantKey& key : keys) co_await wait_for_recall(key);
 }
 
-void GrantTable::record_write(const GrantKey& key) {
+void GrantTable::record_write(const GrantKey& key, KeptPermissions kept_permissions, bool predates_recovery) {
   const auto position = locks_.find(key);
   if (position == locks_.end()) return;
   SimpleLock& lock = position->second;
   refresh(lock);
-  // A transaction that an earlier authority prepared can meet a key that was reasserted needlessly.
+  for (const Holding& holding : lock.holdings) {
+    check(holding.survives(kept_permissions) || !leases_.is_live(holding.holder) ||
+              (predates_recovery && holding.is_only_reasserted),
+          "a key is written only after its grants have ended");
+  }
+  // The remaining holders, or the recall of their lower bounds, keep the lock in its state.
   if (std::ranges::any_of(lock.holdings, [](const Holding& holding) {
         return holding.is_recalled || holding.scope != GrantScope::none;
       })) {

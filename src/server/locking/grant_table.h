@@ -48,7 +48,11 @@ class GrantTable : private HolderLeases::Listener {
   Task<> recall_names(InodeId directory, HashRange range);
   /// Recalls every name of `directory` that may be granted as absent. The caller grants no more of them.
   Task<> recall_absent_names(InodeId directory);
-  void record_write(const GrantKey& key);
+  /// Follows a write of `key`, and aborts if the key is granted. With `predates_recovery`, the write was
+  /// prepared before all holders had reasserted, so that `key` may have been reasserted although no valid
+  /// grant exists.
+  void record_write(const GrantKey& key, KeptPermissions kept_permissions = {},
+                    bool predates_recovery = false);
 
   [[nodiscard]] bool is_write_imminent(const GrantKey& key);
   /// Waits briefly for an imminent write, so that the reader can get a replica.
@@ -71,7 +75,8 @@ class GrantTable : private HolderLeases::Listener {
     GrantScope scope = GrantScope::none;
     bool is_recalled = false;
     std::uint16_t lower_bound_permissions =
-        0;  ///< With GrantScope::none: the most that its lower bound permits.
+        0;                            ///< With GrantScope::none: the most that its lower bound permits.
+    bool is_only_reasserted = false;  ///< This authority has not granted it.
 
     /// Returns whether it is a lower bound that stays true after a write.
     [[nodiscard]] bool survives(KeptPermissions kept_permissions) const {

@@ -11,6 +11,8 @@ namespace fieldlock {
 namespace {
 
 constexpr Duration sweep_interval = 100ms;
+/// Sessions that disconnect together share a sweep.
+constexpr Duration disconnect_sweep_delay = 10ms;
 /// One user can fill 4/5 of max_call_count, and each further user 4/5 of the rest.
 constexpr std::size_t max_user_weight_per_free_weight = 4;
 /// A shard keeps a result until its epoch is old. A resent mutation can be ahead of a cluster that has
@@ -38,7 +40,7 @@ CallRunner::CallRunner(ServerContext context, const SessionServerOptions& option
       refused_call_count_(context.counters.get("session.refused_calls")),
       admission_(context, options.admission.max_window,
                  std::bind_front(&CallRunner::handle_admission, this)) {
-  schedule_sweep();
+  schedule_sweep(sweep_interval);
 }
 
 CallRunner::~CallRunner() {
@@ -137,7 +139,8 @@ void CallRunner::handle_admission(AdmissionTicket& ticket, bool is_admitted) {
   auto& call = static_cast<ActiveCall&>(ticket);  // NOLINT(cppcoreguidelines-pro-type-static-cast-downcast)
   const std::unique_ptr<CallBody> body = std::move(call.queued_body);
   const Session* session = sessions_.find(call.connection);
-  if (is_admitted && session != nullptr) return run_call(*session, call.position, std::move(*body));
+  if (is_admitted && session != nullptr && !is_abandoned(call))
+    return run_call(*session, call.position, std::move(*body));
   ++refused_call_count_;
   send_result(call.position, make_failure(*body, Status::retry));
 }
@@ -150,6 +153,7 @@ void CallRunner::run_call(const Session& session, CallPosition position, CallBod
 Task<> CallRunner::run_after_ancestor_check(CallPosition call, Credentials user, CallBody body) {
   const Status status = co_await check_ancestors(reader_, std::move(user), body);
   if (status != Status::ok) co_return send_result(call, make_denial(body, status));
+  if (is_abandoned(*call)) co_return send_result(call, make_failure(body, Status::retry));
   dispatch_call(call, body);
 }
 
@@ -169,14 +173,15 @@ void CallRunner::dispatch_call(CallPosition position, CallBody& body) {
 
 void CallRunner::forward_mutation(CallPosition call, Mutation mutation) {
   const Router::Address address = get_address(mutation.target);
-  call->request_id =
-      router_.send(address, ShardMutation{std::move(mutation)},
-                   [this, call](ShardId /*shard*/, const ShardReplyBody& body) {
-                     const auto& result = std::get<MutationResult>(body);
-                     if (result.outcome == MutationOutcome::decided && result.status == Status::ok)
-                       admission_.record_commit(call->start_time);
-                     send_result(call, result);
-                   });
+  call->request_id = router_.send(
+      address, ShardMutation{std::move(mutation)},
+      [this, call](ShardId /*shard*/, const ShardReplyBody& body) {
+        const auto& result = std::get<MutationResult>(body);
+        if (result.outcome == MutationOutcome::decided && result.status == Status::ok)
+          admission_.record_commit(call->start_time);
+        send_result(call, result);
+      },
+      call->deadline);
 }
 
 Task<> CallRunner::run_read(CallPosition call, ReadCall read) {
@@ -250,8 +255,18 @@ void CallRunner::send_result(CallPosition call, ResultBody result) {
   if (Session* session = end_call(call)) deliver_result(*session, *call, std::move(result));
 }
 
-void CallRunner::schedule_sweep() {
-  sweep_timer_ = {context_.scheduler, sweep_interval, [this] { cancel_abandoned_calls(); }};
+bool CallRunner::is_abandoned(const ActiveCall& call) const {
+  const Session* session = sessions_.find(call.connection);
+  return session == nullptr || session->is_closed || context_.scheduler.get_time() >= call.deadline;
+}
+
+void CallRunner::handle_disconnect(const Session& session) {
+  if (session.call_count != 0 && !std::exchange(has_disconnected_caller_, true))
+    schedule_sweep(disconnect_sweep_delay);
+}
+
+void CallRunner::schedule_sweep(Duration delay) {
+  sweep_timer_ = {context_.scheduler, delay, [this] { cancel_abandoned_calls(); }};
 }
 
 void CallRunner::advise_failover() {
@@ -268,8 +283,7 @@ void CallRunner::cancel_abandoned_calls() {
   if (router_.has_unreachable_leader()) advise_failover();
   for (auto next = calls_.begin(); next != calls_.end();) {
     const auto call = next++;
-    const Session* session = sessions_.find(call->connection);
-    if (session != nullptr && !session->is_closed && context_.scheduler.get_time() < call->deadline) continue;
+    if (!is_abandoned(*call)) continue;
     context_.counters.record("session.call_abandoned");
     monitor_.end_call(call->trace, Status::unknown);
     router_.cancel(call->request_id);
@@ -277,7 +291,8 @@ void CallRunner::cancel_abandoned_calls() {
   }
   finished_calls_.clear();
   absl::erase_if(users_, [](const auto& element) { return element.second.weight == 0; });
-  schedule_sweep();
+  has_disconnected_caller_ = false;
+  schedule_sweep(sweep_interval);
 }
 
 }  // namespace fieldlock

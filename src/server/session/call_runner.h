@@ -21,6 +21,8 @@ class CallRunner {  // NOLINT(cppcoreguidelines-special-member-functions)
 
   /// `call` must be valid.
   void start_call(Session& session, Call call);
+  /// Cancels the calls of `session` soon. The caller closes it next.
+  void handle_disconnect(const Session& session);
   /// Starts the queued calls that may start, and frees those that have ended. It must not run inside a task.
   void flush();
   [[nodiscard]] CallMonitor& get_monitor() { return monitor_; }
@@ -67,7 +69,8 @@ class CallRunner {  // NOLINT(cppcoreguidelines-special-member-functions)
   Session* end_call(CallPosition call);
   void deliver_result(Session& session, const ActiveCall& call, ResultBody&& result);
   void send_result(CallPosition call, ResultBody result);
-  void schedule_sweep();
+  [[nodiscard]] bool is_abandoned(const ActiveCall& call) const;
+  void schedule_sweep(Duration delay);
   void advise_failover();
   void cancel_abandoned_calls();
 
@@ -87,6 +90,7 @@ class CallRunner {  // NOLINT(cppcoreguidelines-special-member-functions)
   std::list<ActiveCall> calls_;
   std::list<ActiveCall> finished_calls_;
   ResultBatcher flood_results_{context_.scheduler, sessions_};
+  bool has_disconnected_caller_ = false;
   Timer sweep_timer_;
 };
 

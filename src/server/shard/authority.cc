@@ -10,6 +10,14 @@ constexpr Duration result_expiry_period = 60s;
 template <class Type, class... Candidates>
 concept OneOf = (std::same_as<Type, Candidates> || ...);
 
+template <class Request>
+TimePoint get_deadline(const Request& request, TimePoint now) {
+  if constexpr (OneOf<Request, ShardMutation>) {
+    if (request.timeout_ms != 0) return now + std::chrono::milliseconds{request.timeout_ms};
+  }
+  return TimePoint::max();
+}
+
 std::size_t get_max_cached_bytes(const AuthorityOptions& options, const ClusterMap& cluster_map) {
   const std::size_t led_shard_count =
       ((cluster_map.shard_count - 1) / cluster_map.get_active_server_count()) + 1;
@@ -42,7 +50,8 @@ Authority::Authority(const AuthorityEnvironment& environment, ShardId shard, Sha
       reporter_(context_, environment.router, space_,
                 std::bind_front(&FragmentBalancer::consider_merge, &balancer_)),
       reads_(space_, grants_, holders_, absent_names_, gatherer_),
-      mutations_(coordinator_, environment.options.max_mutation_count) {
+      mutations_(coordinator_, environment.options.max_mutation_count),
+      unanswered_(context_, environment.options.requester_silence_timeout) {
   tasks_.spawn(recover());
 }
 
@@ -127,7 +136,9 @@ void Authority::receive(Peer sender, ShardRequest request) {
 
 template <class Request>
 Task<> Authority::serve(Requester requester, Request request) {
-  const auto position = unanswered_.insert(unanswered_.end(), requester);
+  UnansweredRequests::Entry entry{requester,
+                                  Cancellation{get_deadline(request, context_.scheduler.get_time())}};
+  unanswered_.add(entry);
   ShardReplyBody reply;
   if constexpr (OneOf<Request, ShardRead>) {
     reply = co_await reads_.handle(requester.peer, std::move(request));
@@ -138,7 +149,14 @@ Task<> Authority::serve(Requester requester, Request request) {
   } else if constexpr (OneOf<Request, ShardAttributes>) {
     reply = co_await read_attributes(space_, std::move(request));
   } else if constexpr (OneOf<Request, ShardMutation>) {
-    reply = co_await mutations_.handle(request);
+    reply = co_await mutations_.handle(request, entry.cancellation);
+  } else if constexpr (OneOf<Request, RecallRequest>) {
+    // A coordinator that still awaits this reply finds the barrier again when it prepares.
+    co_await entry.cancellation.run_interruptibly(participant_.handle(std::move(request)));
+    reply = Completion{};
+  } else if constexpr (OneOf<Request, CancelRequest>) {
+    unanswered_.cancel({requester.peer, request.request_id});
+    reply = Completion{};
   } else if constexpr (OneOf<Request, DecisionRequest>) {
     reply = co_await coordinator_.handle(request);
   } else if constexpr (OneOf<Request, MergeRequest>) {
@@ -153,9 +171,9 @@ Task<> Authority::serve(Requester requester, Request request) {
   } else {
     reply = co_await participant_.handle(std::move(request));
   }
-  unanswered_.erase(position);
   // No client waits for these.
-  constexpr bool is_background = OneOf<Request, FinishRequest, ContributionReport, TotalsReport>;
+  constexpr bool is_background =
+      OneOf<Request, FinishRequest, CancelRequest, ContributionReport, TotalsReport>;
   send_reply(requester, std::move(reply), is_background ? Urgency::deferred : Urgency::immediate);
 }
 
@@ -165,8 +183,8 @@ void Authority::send_reply(const Requester& requester, ShardReplyBody body, Urge
 }
 
 void Authority::refuse_unanswered_requests() {
-  for (const Requester& requester : unanswered_) {
-    send_reply(requester, NotLeader{.may_have_executed = true}, Urgency::immediate);
+  for (const UnansweredRequests::Entry& entry : unanswered_.get_all()) {
+    send_reply(entry.requester, NotLeader{.may_have_executed = true}, Urgency::immediate);
   }
 }
 

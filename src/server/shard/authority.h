@@ -1,11 +1,10 @@
 #pragma once
 
-#include <list>
-
 #include "server/shard/fragment_balancer.h"
 #include "server/shard/mutation_service.h"
 #include "server/shard/read_service.h"
 #include "server/shard/shard_inspector.h"
+#include "server/shard/unanswered_requests.h"
 #include "server/totals/reporter.h"
 #include "server/transaction/participant.h"
 
@@ -43,11 +42,6 @@ class Authority {
   void refuse_unanswered_requests();
 
  private:
-  struct Requester {
-    Peer peer;
-    std::uint64_t request_id = 0;
-  };
-
   Task<> recover();
   /// Returns false if the shard must not serve.
   bool restore_rows(const std::vector<KeyValue>& rows);
@@ -78,7 +72,7 @@ class Authority {
   ShardInspector inspector_{context_, space_, grants_, barrier_, gatherer_};
   bool is_serving_ = false;
   bool is_restoring_ = false;
-  std::list<Requester> unanswered_;
+  UnansweredRequests unanswered_;
   TaskScope tasks_;
 };
 

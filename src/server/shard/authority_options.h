@@ -19,6 +19,8 @@ struct AuthorityOptions {
   std::uint32_t max_absent_grant_changes_per_second = 32;
   /// Mutations in progress. More are refused.
   std::size_t max_mutation_count = 32'768;
+  /// The queued requests of a server that is silent for this long are dropped.
+  Duration requester_silence_timeout = 1s;
   /// A fragment splits at this size, until its directory is spread over the servers.
   std::uint64_t split_entry_count = 1024;
   /// A smaller fragment splits after this many changes within one second.

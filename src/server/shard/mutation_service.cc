@@ -26,12 +26,18 @@ class PlannableMutation : public Plannable {
 
 }  // namespace
 
-Task<MutationService::Execution> MutationService::execute(const Mutation& mutation) {
+Task<MutationService::Execution> MutationService::execute(const Mutation& mutation,
+                                                          Cancellation& cancellation) {
   ShardState& state = coordinator_.space.state;
   if (const auto* link = std::get_if<LinkOperation>(&mutation.operation))
-    co_await coordinator_.space.locks.wait_for_older_links(link->inode);
+    co_await cancellation.run_interruptibly(coordinator_.space.locks.wait_for_older_links(link->inode));
   PlannableMutation operation{mutation};
-  const LogIndex required_index = co_await Transaction{coordinator_, operation, mutation.client}.run();
+  const std::optional<LogIndex> required_index =
+      co_await Transaction{coordinator_, operation, mutation.client, cancellation}.run();
+  if (!required_index) {
+    coordinator_.context.counters.record("mutation.dropped");
+    co_return {MutationResult{.outcome = MutationOutcome::refused}};
+  }
   if (!operation.result) co_return {};
 
   const MutationResult result = *operation.result;
@@ -41,20 +47,25 @@ Task<MutationService::Execution> MutationService::execute(const Mutation& mutati
   }
   const bool is_success = result.outcome == MutationOutcome::decided && result.status == Status::ok;
   // The error of a resent mutation is journaled too, so that a delayed first copy cannot apply later.
-  if (!is_success && !mutation.is_resent) co_return {result, required_index};
+  if (!is_success && !mutation.is_resent) co_return {result, *required_index};
   ++executed_count_;
   coordinator_.space.results.record(mutation, result);
   co_return {result, state.get_latest_index(), true};
 }
 
-Task<ShardReplyBody> MutationService::handle(const ShardMutation& request) {
+Task<> MutationService::wait_for_earlier_copies(MutationId id) {
+  while (running_.contains(id)) co_await running_.at(id).wait(coordinator_.context.scheduler);
+}
+
+Task<ShardReplyBody> MutationService::handle(const ShardMutation& request, Cancellation& cancellation) {
   const Mutation& mutation = request.mutation;
   const MutationId id{mutation.client, mutation.sequence};
-  while (running_.contains(id)) co_await running_.at(id).wait(coordinator_.context.scheduler);
+  if (running_.contains(id) && !co_await cancellation.run_interruptibly(wait_for_earlier_copies(id)))
+    co_return MutationResult{.outcome = MutationOutcome::refused};
   if (running_.size() >= max_mutation_count_) co_return MutationResult{.outcome = MutationOutcome::refused};
 
   running_.try_emplace(id);
-  const Execution execution = co_await execute(mutation);
+  const Execution execution = co_await execute(mutation, cancellation);
   running_.extract(id).mapped().notify_all();
   if (!execution.result) co_return WrongShard{};
   if (execution.is_journaled) {

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "common/protocol/shard_messages.h"
+#include "server/transaction/cancellation.h"
 #include "server/transaction/coordinator.h"
 
 namespace fieldlock {
@@ -19,8 +20,8 @@ class MutationService {
         executed_count_(coordinator.context.counters.get("mutation.executed")) {}
 
   /// `request` must outlive the task. Its session server has checked it with validate_call; servers trust
-  /// each other.
-  Task<ShardReplyBody> handle(const ShardMutation& request);
+  /// each other. A copy that `cancellation` drops is refused, and leaves no result.
+  Task<ShardReplyBody> handle(const ShardMutation& request, Cancellation& cancellation);
   [[nodiscard]] bool is_idle() const { return running_.empty(); }
 
  private:
@@ -33,7 +34,8 @@ class MutationService {
   };
 
   /// A coroutine of its own, so that the next mutation reuses its large frame while that is in the CPU cache.
-  Task<Execution> execute(const Mutation& mutation);
+  Task<Execution> execute(const Mutation& mutation, Cancellation& cancellation);
+  Task<> wait_for_earlier_copies(MutationId id);
 
   Coordinator& coordinator_;
   std::size_t max_mutation_count_;

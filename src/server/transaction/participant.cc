@@ -30,7 +30,11 @@ std::shared_ptr<Participant::Branch> Participant::get_branch(const TransactionId
   return branch;
 }
 
-void Participant::hold_prepared(Branch& branch, PreparedWork work) {
+void Participant::hold_prepared(Branch& branch, PreparedWork work) const {
+  check(!branch.prepared && !branch.is_finished, "a branch is prepared once, before it finishes");
+  for (const LockRequest& lock : work.locks)
+    check(lock.key.shard == space_.shard, "a participant prepares only locks of its own shard");
+  branch.predates_recovery = barrier_.is_recovering();
   branch.locks.acquire_now(work.locks);
   branch.locks.mark_prepared(std::ranges::any_of(work.steps, may_change_counts));
   branch.prepared = std::move(work);
@@ -145,6 +149,10 @@ Task<> Participant::finish(TransactionId id, Decision decision) {
   const auto known = branches_.find(id);
   if (known == branches_.end()) co_return;
   const std::shared_ptr<Branch> branch = known->second;
+  check(decision != Decision::undecided, "a branch finishes with a commit or an abort");
+  check(branch->decision == Decision::undecided || branch->decision == decision,
+        "a transaction has one decision");
+  branch->decision = decision;
   if (const std::optional<PreparedWork>& work = branch->prepared) {
     Workspace workspace{space_};
     if (decision == Decision::commit) {
@@ -155,9 +163,12 @@ Task<> Participant::finish(TransactionId id, Decision decision) {
       });
       if (is_finished) co_return;
     }
+    for (const LockRequest& lock : work->locks)
+      check(branch->locks.holds(lock), "a prepared branch holds its locks until it is applied or aborted");
     workspace.erase(make_key(RowKind::prepared, id));
     workspace.commit();
-    if (decision == Decision::commit) barrier_.record_writes(branch->locks.client, work->locks);
+    if (decision == Decision::commit)
+      barrier_.record_writes(branch->locks.client, work->locks, branch->predates_recovery);
     context_.counters.record(decision == Decision::commit ? "txn.applied" : "txn.prepared_aborted");
   }
   branch->is_finished = true;

@@ -34,12 +34,14 @@ class Participant {
     std::optional<PreparedWork> prepared;
     LogIndex prepared_index = 0;
     bool is_finished = false;
+    bool predates_recovery = false;  ///< It was prepared before the grants of earlier authorities were known.
+    Decision decision = Decision::undecided;
     TimePoint inquiry_time;  ///< When to ask the coordinator whether the transaction still runs.
   };
 
   std::shared_ptr<Branch> get_branch(const TransactionId& id);
   PrepareResult vote(Workspace& workspace, const Branch& branch, const PrepareRequest& request) const;
-  static void hold_prepared(Branch& branch, PreparedWork work);
+  void hold_prepared(Branch& branch, PreparedWork work) const;
   Task<> finish(TransactionId id, Decision decision);
   /// Asks about the transactions that have lasted long, whose coordinator may have failed.
   void start_inquiries();

@@ -30,14 +30,19 @@ Transaction::Transaction(Coordinator& coordinator, Plannable& operation, ClientI
   local_locks_.client = client;
 }
 
-Task<LogIndex> Transaction::run() {
+bool Transaction::is_cancelled() const {
+  return cancellation_->is_due(coordinator_.context.scheduler.get_time());
+}
+
+Task<std::optional<LogIndex>> Transaction::run() {
   for (std::size_t attempt_count = 1;; ++attempt_count) {
     const Vote vote = co_await run_attempt();
     if (vote == Vote::prepared) decide();
     end_attempt();
     if (vote == Vote::prepared) co_return plan_.get_workspace().get_required_index();
+    if (is_cancelled()) co_return std::nullopt;
     if (vote == Vote::needs_recall) {
-      co_await clear_barriers();
+      if (!co_await cancellation_->run_interruptibly(clear_barriers())) co_return std::nullopt;
     } else if (acquisition_ == Acquisition::ordered) {
       coordinator_.context.counters.record("txn.restarted");
       inputs_.count_restart();
@@ -72,12 +77,15 @@ Task<bool> Transaction::complete_plan() {
 }
 
 Task<Vote> Transaction::run_attempt() {
-  while (!run_plan()) co_await fetch_missing();
+  while (!is_cancelled() && !run_plan()) co_await cancellation_->run_interruptibly(fetch_missing());
+  if (is_cancelled()) co_return Vote::conflict;
   if (!std::exchange(has_queued_, true) && coordinator_.barrier.has_earlier_waiters(plan_.get_locks())) {
     co_return Vote::needs_recall;
   }
   if (acquisition_ == Acquisition::ordered) {
-    if (const Vote vote = co_await acquire_in_order(); vote != Vote::prepared) co_return vote;
+    const std::optional<Vote> vote = co_await cancellation_->run_interruptibly(acquire_in_order());
+    if (!vote || is_cancelled()) co_return Vote::conflict;
+    if (*vote != Vote::prepared) co_return *vote;
   }
   while (true) {
     if (const std::optional<Vote> vote = check_local_locks()) {
@@ -209,9 +217,11 @@ bool Transaction::matches_prepared() {
 }
 
 void Transaction::decide() {
+  check(inputs_.is_complete(), "a transaction decides a plan that had all its inputs");
   plan_.get_workspace().commit();
   std::vector<ShardId> participants;
   for (const auto& [shard, work] : plan_.get_remote_work()) {
+    check(id_ && prepared_work_.contains(shard), "every participant has prepared before the decision");
     if (work.steps.empty()) continue;
     participants.push_back(shard);
     contacted_shards_.erase(shard);
@@ -235,6 +245,7 @@ void Transaction::end_attempt() {
 }
 
 Task<> Transaction::clear_barriers() {
+  check(!id_ && !local_locks_.holds_any(), "a transaction holds no lock while it waits for a client");
   // A participant may have corrected a fact, and the keys of the corrected plan are the ones to recall.
   while (!run_plan()) co_await fetch_missing();
   const bool is_starving = std::exchange(has_cleared_barriers_, true) &&

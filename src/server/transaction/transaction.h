@@ -5,6 +5,7 @@
 
 #include <optional>
 
+#include "server/transaction/cancellation.h"
 #include "server/transaction/remote_inputs.h"
 
 namespace fieldlock {
@@ -31,12 +32,19 @@ class Transaction {
  public:
   enum class Acquisition : std::uint8_t { try_first, ordered };
 
+  Transaction(Coordinator& coordinator, Plannable& operation, ClientId client, Cancellation& cancellation)
+      : Transaction(coordinator, operation, client) {
+    cancellation_ = &cancellation;
+  }
   Transaction(Coordinator& coordinator, Plannable& operation, ClientId client,
               Acquisition acquisition = Acquisition::try_first);
 
   /// Ends, without suspension, after the plan's local writes have started a change of the state. Returns the
   /// index that must be readable before a result that changed nothing is revealed.
-  Task<LogIndex> run();
+  ///
+  /// Returns nothing, having changed nothing, if the cancellation is due before an attempt has its locks. An
+  /// attempt that has begun to prepare runs to its end.
+  Task<std::optional<LogIndex>> run();
 
  private:
   /// Runs the operation once. Returns whether it had all inputs.
@@ -45,6 +53,8 @@ class Transaction {
   /// Returns false, having stopped, if a layout must be fetched while locks are held.
   Task<bool> complete_plan();
 
+  [[nodiscard]] bool is_cancelled() const;
+  /// A cancelled attempt yields Vote::conflict.
   Task<Vote> run_attempt();
   Task<Vote> acquire_in_order();
   /// Returns the first lock of the plan that is not held, or the end.
@@ -69,6 +79,8 @@ class Transaction {
   Plannable& operation_;
   ClientId client_;
   Acquisition acquisition_;
+  Cancellation default_cancellation_;  ///< Never due.
+  Cancellation* cancellation_ = &default_cancellation_;
   TimePoint start_time_;
   RemoteInputs inputs_;
   LockOwner local_locks_;

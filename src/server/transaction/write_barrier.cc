@@ -7,6 +7,8 @@
 namespace fieldlock {
 namespace {
 
+constexpr std::size_t max_interrupted_wait_count = 1024;
+
 /// Returns how many of the oldest `holds` must end before `client` can add one. Holds of dead clients end in
 /// no other way while nobody writes. Many end together, so that few lockers wait for a lease.
 std::size_t get_excess_hold_count(std::span<const ExplicitHold> holds, ClientId client) {
@@ -69,6 +71,41 @@ class WriteBarrier::QueuePosition {  // NOLINT(cppcoreguidelines-special-member-
   std::list<Waiter>::iterator waiter_;
 };
 
+class WriteBarrier::BreakDeadline {  // NOLINT(cppcoreguidelines-special-member-functions)
+ public:
+  /// `tokens` identify the conflicting holds.
+  BreakDeadline(WriteBarrier& barrier, InodeId inode, Groups groups, std::vector<FencingToken> tokens)
+      : barrier_(barrier),
+        key_(inode, groups),
+        tokens_(std::move(tokens)),
+        start_time_(barrier.context_.scheduler.get_time()) {
+    std::ranges::sort(tokens_);
+    const auto earlier = barrier.interrupted_waits_.extract(key_);
+    if (earlier && std::ranges::includes(earlier.mapped().tokens, tokens_))
+      start_time_ -= earlier.mapped().duration;
+  }
+  ~BreakDeadline() {
+    if (tokens_.empty()) return;
+    auto& waits = barrier_.interrupted_waits_;
+    if (waits.size() >= max_interrupted_wait_count)
+      waits.erase(
+          std::next(waits.begin(), static_cast<std::ptrdiff_t>(barrier_.context_.random() % waits.size())));
+    waits[key_] = {std::move(tokens_), barrier_.context_.scheduler.get_time() - start_time_};
+  }
+
+  [[nodiscard]] TimePoint get_time() const {
+    return start_time_ + add_drift(barrier_.context_.cluster_map.lease_duration);
+  }
+  /// The wait was not interrupted.
+  void finish_wait() { tokens_.clear(); }
+
+ private:
+  WriteBarrier& barrier_;
+  std::pair<InodeId, Groups> key_;
+  std::vector<FencingToken> tokens_;
+  TimePoint start_time_;
+};
+
 bool WriteBarrier::is_blocked(Workspace& workspace, ClientId client,
                               std::span<const LockRequest> locks) const {
   return std::ranges::any_of(locks, [&](const LockRequest& request) {
@@ -118,12 +155,13 @@ Task<> WriteBarrier::wait_for_explicit_locks(ClientId client, InodeId inode, std
   Groups groups = Groups::none;
   for (const LockRequest& request : locks) groups = groups | request.key.get_group();
   QueuePosition position{*this, inode, groups};
-  std::optional<TimePoint> deadline;
+  std::optional<BreakDeadline> deadline;
   Workspace workspace{space_};
   const bool is_write = locks.front().intent >= LockIntent::write;
   const ReservationKey reservation{inode, mode == BarrierMode::reserve ? client : ClientId{}};
   for (bool needs_reservation = mode == BarrierMode::reserve;; needs_reservation = true) {
     bool is_own_lock = false;
+    std::vector<FencingToken> conflicting_tokens;
     const bool has_conflict = co_await compute_with_rows(workspace, [&](Workspace& rows) {
       const std::optional<InodeRow> row = rows.read_inode(inode);
       if (!row) return false;
@@ -132,6 +170,9 @@ Task<> WriteBarrier::wait_for_explicit_locks(ClientId client, InodeId inode, std
         return hold.client == client && has_any(hold.groups, groups);
       });
       if (!drop_conflicting_holds(holds, client, locks)) return false;
+      for (const ExplicitHold& hold : holds) {
+        if (hold.groups == Groups::none) conflicting_tokens.push_back(hold.token);
+      }
       rows.put_holds(inode, *row, std::move(holds));
       return true;
     });
@@ -139,13 +180,13 @@ Task<> WriteBarrier::wait_for_explicit_locks(ClientId client, InodeId inode, std
     const bool is_holder_write = is_own_lock && is_write;
     const bool is_first = position.is_first() && (is_write || !is_reserved(inode, groups));
     if (!has_conflict && (is_first || is_holder_write)) {
+      if (deadline) deadline->finish_wait();
       if (is_write && needs_reservation) reserve_groups(reservation, groups);
       co_return;
     }
-    if (is_first && !deadline) {
-      deadline = context_.scheduler.get_time() + add_drift(context_.cluster_map.lease_duration);
-    }
-    if (deadline && context_.scheduler.get_time() >= *deadline) {
+    if (is_first && !deadline) deadline.emplace(*this, inode, groups, std::move(conflicting_tokens));
+    if (deadline && context_.scheduler.get_time() >= deadline->get_time()) {
+      deadline->finish_wait();
       context_.counters.record("recall.explicit_lock_expired");
       workspace.commit();
       if (is_write) reserve_groups(reservation, groups);
@@ -153,7 +194,7 @@ Task<> WriteBarrier::wait_for_explicit_locks(ClientId client, InodeId inode, std
     }
     const Future<> wakeup = position.wait();
     const Timer timeout =
-        deadline ? Timer{context_.scheduler, *deadline, [wakeup] { wakeup.set(); }} : Timer{};
+        deadline ? Timer{context_.scheduler, deadline->get_time(), [wakeup] { wakeup.set(); }} : Timer{};
     co_await wakeup;
   }
 }
@@ -188,9 +229,12 @@ bool WriteBarrier::has_earlier_waiters(std::span<const LockRequest> locks) const
   });
 }
 
-void WriteBarrier::record_writes(ClientId client, std::span<const LockRequest> locks) {
+void WriteBarrier::record_writes(ClientId client, std::span<const LockRequest> locks,
+                                 bool predates_recovery) {
   for (const LockRequest& request : locks) {
-    if (const auto key = request.get_written_key()) grants_.record_write(*key);
+    if (request.key.shard != space_.shard) continue;
+    if (const auto key = request.get_written_key())
+      grants_.record_write(*key, request.kept_permissions, predates_recovery);
     if (request.key.kind != LockKey::Kind::inode) continue;
     for (const ClientId owner : {ClientId{}, client})
       release_reservation({request.key.inode, owner}, request.key.get_group());

@@ -42,8 +42,10 @@ class WriteBarrier {
   /// behind it while its transaction returns with the write. `mode` selects a part of this.
   Task<> clear(ClientId client, std::vector<LockRequest> locks, BarrierMode mode = BarrierMode::clear);
 
-  /// Follows the change that `locks` protected.
-  void record_writes(ClientId client, std::span<const LockRequest> locks);
+  /// Follows the change that `locks` protected. See GrantTable::record_write for `predates_recovery`.
+  void record_writes(ClientId client, std::span<const LockRequest> locks, bool predates_recovery = false);
+  /// Returns whether grants of earlier authorities may still be reasserted.
+  [[nodiscard]] bool is_recovering() const { return grants_.get_leases().is_recovering(); }
   /// Returns whether a request for an explicit lock among `locks` would overtake a waiter.
   [[nodiscard]] bool has_earlier_waiters(std::span<const LockRequest> locks) const;
   [[nodiscard]] const IntrusiveList<Wait, &Wait::hook>& get_waits() const { return waits_; }
@@ -63,6 +65,14 @@ class WriteBarrier {
 
   /// A position in the FIFO queue of one inode's explicit locks.
   class QueuePosition;
+  /// The time at which the first waiter breaks the conflicting explicit locks.
+  class BreakDeadline;
+  /// How long dropped requests have waited for the same holds. It counts toward the lease of those holds,
+  /// which callers with a shorter timeout could otherwise never break.
+  struct InterruptedWait {
+    std::vector<FencingToken> tokens;  ///< Ascending.
+    Duration duration{};
+  };
 
   void notify_waiters(InodeId inode);
   void reserve_groups(ReservationKey key, Groups groups);
@@ -76,6 +86,7 @@ class WriteBarrier {
   GrantTable& grants_;
   std::map<InodeId, std::list<Waiter>> queues_;
   std::map<ReservationKey, Reservation> reservations_;
+  std::map<std::pair<InodeId, Groups>, InterruptedWait> interrupted_waits_;
   IntrusiveList<Wait, &Wait::hook> waits_;
 };
 

@@ -74,6 +74,7 @@ class ScriptedCluster {
   Scheduler scheduler;
   Counters counters;
   std::deque<ReceivedRequest> requests;
+  std::vector<std::uint64_t> cancelled_request_ids;
   std::size_t probe_count = 0;
   std::set<ServerId> unreachable_receivers;  ///< Frames to these servers are lost.
   std::function<void()> on_flush;
@@ -132,6 +133,10 @@ class ScriptedCluster {
   }
 
   void handle_request(const ReceivedRequest& request) {
+    if (const auto* cancel = std::get_if<CancelRequest>(&request.message.body)) {
+      cancelled_request_ids.push_back(cancel->request_id);
+      return send_reply(request, Completion{});
+    }
     if (request.message.term != Term{}) {
       requests.push_back(request);
       return;

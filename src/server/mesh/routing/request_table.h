@@ -28,6 +28,7 @@ struct RoutedRequest {
   RequestAddress address;
   ReplyCallback on_reply;  ///< Empty in a free slot.
   TimePoint sent_time;
+  TimePoint deadline;              ///< No copy is sent after it.
   std::uint64_t copy_number = 0;   ///< The position of the latest copy among all that the router sent.
   bool is_in_flight = false;       ///< The latest copy is unanswered.
   bool may_have_executed = false;  ///< Some copy other than the one in flight may have been executed.
@@ -47,6 +48,11 @@ class RequestTable {
   static constexpr std::uint64_t id_step = std::uint64_t{1} << 24U;
   /// No request has this slot index.
   static constexpr std::uint64_t reserved_slot_index = 0;
+
+  /// Compares two ids of one slot, also across a wrap of its counter.
+  [[nodiscard]] static bool is_later_copy(std::uint64_t id, std::uint64_t other_id) {
+    return static_cast<std::int64_t>(id - other_id) > 0;
+  }
 
   RoutedRequest& add(RequestAddress address, ShardRequestBody body, ReplyCallback on_reply);
   /// Frees the slot and returns the request's callback.

@@ -11,6 +11,8 @@ constexpr Duration tick_interval = 10ms;
 constexpr Duration min_resend_age = 40ms;
 /// How long a copy stays unanswered before a probe checks the leader and exposes a lost final frame.
 constexpr Duration silence_timeout = 100ms;
+/// An authority that hears nothing from this server for longer drops its queued requests by itself.
+constexpr Duration notification_timeout = 2s;
 
 bool is_refusal(const ShardReplyBody& body) {
   const auto* result = std::get_if<MutationResult>(&body);
@@ -28,15 +30,30 @@ Router::Router(ServerContext context)
   }
 }
 
-std::uint64_t Router::send(Address address, ShardRequestBody body, ReplyCallback on_reply) {
+std::uint64_t Router::send(Address address, ShardRequestBody body, ReplyCallback on_reply,
+                           TimePoint deadline) {
   RoutedRequest& request = requests_.add(address, std::move(body), std::move(on_reply));
+  request.deadline = deadline;
   dispatch(request);
   schedule_tick();
   return request.id;
 }
 
+void Router::send_notification(ShardId shard, ShardRequestBody body) {
+  const std::uint64_t id =
+      send(shard, std::move(body), [](ShardId /*shard*/, const ShardReplyBody& /*body*/) {});
+  notifications_.emplace_back(context_.scheduler.get_time() + notification_timeout, id);
+}
+
 void Router::cancel(std::uint64_t id) {
-  if (RoutedRequest* request = requests_.find(id)) requests_.remove(*request);
+  RoutedRequest* request = requests_.find(id);
+  if (request == nullptr) return;
+  const ShardRequest& message = request->message;
+  const bool is_droppable = std::holds_alternative<ShardMutation>(message.body) ||
+                            std::holds_alternative<RecallRequest>(message.body);
+  if (is_droppable && (request->is_in_flight || request->may_have_executed))
+    send_notification(message.shard, CancelRequest{message.request_id});
+  requests_.remove(*request);
 }
 
 std::optional<ShardId> Router::find_shard(NameAddress address) {
@@ -74,6 +91,7 @@ ShardId Router::resolve_address(const Address& address) {
 
 void Router::dispatch(RoutedRequest& request) {
   if (std::exchange(request.is_in_flight, false)) request.may_have_executed = true;
+  if (context_.scheduler.get_time() >= request.deadline) return request.hook.unlink();
   const ShardId shard = resolve_address(request.address);
   if (std::exchange(request.message.shard, shard) != shard) {
     // The callback must name the shard that replied.
@@ -102,6 +120,11 @@ void Router::send_copy(RoutedRequest& request, ShardRoute& route) {
   if (body != nullptr && request.may_have_executed && !std::exchange(body->mutation.is_resent, true)) {
     // An error in reply to a first copy is not journaled, so this copy could still apply after it.
     request.first_accepted_id = request.message.request_id;
+  }
+  if (body != nullptr && request.deadline != TimePoint::max()) {
+    body->timeout_ms = static_cast<std::uint32_t>(
+        std::chrono::ceil<std::chrono::milliseconds>(request.deadline - context_.scheduler.get_time())
+            .count());
   }
   request.is_in_flight = true;
   request.sent_time = context_.scheduler.get_time();
@@ -205,6 +228,10 @@ void Router::schedule_tick() {
 
 void Router::run_tick() {
   is_tick_scheduled_ = false;
+  while (!notifications_.empty() && notifications_.front().first <= context_.scheduler.get_time()) {
+    cancel(notifications_.front().second);
+    notifications_.pop_front();
+  }
   for (std::size_t index = 0; index < context_.cluster_map.server_count; ++index) {
     const std::uint64_t generation = context_.mesh.get_loss_generation(static_cast<ServerId>(index));
     if (generation != losses_[index].generation) losses_[index] = {generation, copy_count_};

@@ -3,6 +3,7 @@
 #include <absl/container/node_hash_map.h>
 
 #include <cstdint>
+#include <deque>
 #include <functional>
 #include <optional>
 #include <utility>
@@ -34,9 +35,13 @@ class Router {
 
   explicit Router(ServerContext context);
 
-  /// Returns an id for cancel.
-  std::uint64_t send(Address address, ShardRequestBody body, ReplyCallback on_reply);
-  /// Stops resending and drops the callback. Does nothing if the request has ended.
+  /// Returns an id for cancel. After `deadline` no copy is sent, and the request lasts until it is cancelled.
+  std::uint64_t send(Address address, ShardRequestBody body, ReplyCallback on_reply,
+                     TimePoint deadline = TimePoint::max());
+  /// Sends a request whose reply nobody awaits. It is resent like any other, for a limited time.
+  void send_notification(ShardId shard, ShardRequestBody body);
+  /// Stops resending and drops the callback. An authority that has queued a mutation or a RecallRequest drops
+  /// it. Does nothing if the request has ended.
   void cancel(std::uint64_t id);
 
   /// A request in flight. Await it once; destroying it cancels the request.
@@ -134,7 +139,8 @@ class Router {
   std::vector<ShardRoute> routes_;
   std::vector<LossRecord> losses_;  ///< By server.
   absl::node_hash_map<InodeId, RequestList> layout_waiters_;
-  RequestList delayed_;  ///< Dispatched again at the next tick.
+  RequestList delayed_;                                            ///< Dispatched again at the next tick.
+  std::deque<std::pair<TimePoint, std::uint64_t>> notifications_;  ///< Their deadlines and ids, oldest first.
   std::uint64_t copy_count_ = 0;
   TimePoint last_unreachable_time_ = TimePoint::min();
   bool is_tick_scheduled_ = false;
