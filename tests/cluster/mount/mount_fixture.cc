@@ -19,7 +19,8 @@ long require_success(long return_value, const std::string& description) {
   return return_value;
 }
 
-/// Mounts without the product, so that a defect in it cannot skip its tests.
+}  // namespace
+
 bool can_mount_fuse() {
   const Descriptor device{::open("/dev/fuse", O_RDWR | O_CLOEXEC)};
   const TemporaryDirectory directory;
@@ -28,8 +29,6 @@ bool can_mount_fuse() {
          ::mount("probe", directory.get_path().c_str(), "fuse", 0, options.c_str()) == 0 &&
          ::umount2(directory.get_path().c_str(), MNT_DETACH) == 0;
 }
-
-}  // namespace
 
 TestMount::TestMount(const TestCluster& cluster, const std::string& name)
     : root_(std::filesystem::canonical(cluster.get_temporary_directory()) / name) {

@@ -43,6 +43,9 @@ class Mount : public testing::Test {
   std::optional<TestMount> second_;
 };
 
+/// Mounts without the product, so that a defect in it cannot skip its tests.
+[[nodiscard]] bool can_mount_fuse();
+
 [[nodiscard]] std::filesystem::path get_data_directory(const ClusterSandbox& cluster);
 
 // These throw std::system_error on a failure.

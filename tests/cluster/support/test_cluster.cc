@@ -34,13 +34,14 @@ std::optional<Descriptor> reserve_ports(std::uint16_t base_port) {
 
 }  // namespace
 
-ClusterSandbox::ClusterSandbox() {
+ClusterSandbox::ClusterSandbox(const Initializer& initialize) {
   const auto try_random_range = [this] {
     base_port_ = first_test_port + (read_random_seed() % port_range_count * (port_count + 1));
     port_reservation_ = reserve_ports(base_port_).value_or(Descriptor{});
     return port_reservation_.is_open();
   };
   if (!wait_until(try_random_range, 300s)) throw std::runtime_error("no port range is free");
+  if (initialize) initialize(*this);
 }
 
 ClusterSandbox::~ClusterSandbox() {
@@ -69,8 +70,9 @@ std::filesystem::path ClusterSandbox::get_server_directory(std::uint32_t server)
   return fieldlock::get_server_directory(get_cluster_directory(), server);
 }
 
-TestCluster::TestCluster(const TestClusterOptions& options)
-    : ControlledCluster({.directory = get_cluster_directory(),
+TestCluster::TestCluster(const TestClusterOptions& options, const Initializer& initialize)
+    : ClusterSandbox(initialize),
+      ControlledCluster({.directory = get_cluster_directory(),
                          .server_count = options.server_count,
                          .settings = {.base_port = get_base_port(),
                                       .lease_ms = options.lease_ms,

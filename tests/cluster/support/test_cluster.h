@@ -22,7 +22,11 @@ class ClusterSandbox {
   /// Enough for 16 servers.
   static constexpr std::uint32_t port_count = 48;
 
-  ClusterSandbox();
+  /// Writes a test's files into the new sandbox.
+  using Initializer = std::function<void(const ClusterSandbox&)>;
+
+  explicit ClusterSandbox(const Initializer& initialize);
+  ClusterSandbox() : ClusterSandbox(nullptr) {}
   ClusterSandbox(const ClusterSandbox&) = delete;
   ClusterSandbox& operator=(const ClusterSandbox&) = delete;
   ~ClusterSandbox();
@@ -55,7 +59,7 @@ struct TestClusterOptions {
 /// A ControlledCluster in a sandbox.
 class TestCluster : public ClusterSandbox, public ControlledCluster {
  public:
-  explicit TestCluster(const TestClusterOptions& options = {});
+  explicit TestCluster(const TestClusterOptions& options = {}, const Initializer& initialize = {});
 
   /// Runs `fieldlock` with FIELDLOCK_CONFIG set to this cluster's client.toml.
   CommandResult run_cli(std::vector<std::string> arguments, std::string_view input = {}) const;

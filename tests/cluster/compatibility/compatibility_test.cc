@@ -1,0 +1,143 @@
+// Opens data that release 0.1.0 wrote. The script write-fixture describes the archive.
+
+#include <fcntl.h>
+
+#include <regex>
+
+#include "cluster/maintenance/maintenance_support.h"
+#include "cluster/mount/mount_fixture.h"
+#include "cluster/support/batch_process.h"
+#include "common/config/files.h"
+
+namespace fieldlock {
+namespace {
+
+using nlohmann::json;
+
+constexpr std::uint32_t fixture_base_port = 9100;
+constexpr std::uint32_t fixture_server_count = 3;
+constexpr int load_directory_count = 6;
+
+/// Returns `reply` without the keys that `expected` lacks, and with its entries in name order.
+json normalize_reply(const json& reply, const json& expected) {
+  json result;
+  for (const auto& item : expected.items()) result[item.key()] = reply.value(item.key(), json{});
+  if (result.contains("entries")) {
+    std::ranges::sort(result["entries"].get_ref<json::array_t&>(), {},
+                      [](const json& entry) { return entry.at("name").get<std::string>(); });
+  }
+  return result;
+}
+
+class ReleasedData : public testing::Test {
+ protected:
+  ReleasedData() {
+    const CommandResult result = ChildProcess{
+        {"/bin/tar", "-xf", FIXTURE_DIRECTORY "/0.1.0.tar.xz", "-C",
+         fixture.get_path()}}.wait_for_exit();
+    if (result.exit_code != 0) throw std::runtime_error{result.standard_error};
+    expected = json::parse(take_value(read_file(fixture.get_path() / "expected.json")));
+  }
+
+  /// Moves the cluster and the data directory into `sandbox`. Only the configuration's ports change.
+  void install_cluster(const ClusterSandbox& sandbox) const {
+    std::filesystem::rename(fixture.get_path() / "cluster", sandbox.get_cluster_directory());
+    std::filesystem::rename(fixture.get_path() / "contents", get_data_directory(sandbox));
+    std::vector paths{sandbox.get_client_config_path()};
+    for (std::uint32_t server = 0; server < fixture_server_count; ++server)
+      paths.push_back(sandbox.get_server_directory(server) / "server.toml");
+    for (const auto& path : paths) {
+      std::string text = take_value(read_file(path));
+      for (std::uint32_t offset = 0; offset < 3 * fixture_server_count; ++offset) {
+        text = std::regex_replace(text, std::regex{fmt::format(":{}\"", fixture_base_port + offset)},
+                                  fmt::format(":{}\"", sandbox.get_base_port() + offset));
+      }
+      take_value(replace_file(path, text, private_file_mode));
+    }
+  }
+
+  [[nodiscard]] TestCluster start_released_cluster() const {
+    return TestCluster{{}, [this](const ClusterSandbox& sandbox) { install_cluster(sandbox); }};
+  }
+
+  void expect_recorded_replies(const TestCluster& cluster) const {
+    BatchProcess batch{cluster.get_client_config_path()};
+    ASSERT_GT(expected.at("calls").size(), 1000);
+    for (const json& call : expected.at("calls")) {
+      const json& reply = call.at("reply");
+      ASSERT_EQ(normalize_reply(batch.call(call.at("request")), reply), normalize_reply(reply, reply))
+          << call.at("request");
+    }
+  }
+
+  /// Each worker's inode has one name: that of its last acknowledged step, or of the step in flight.
+  void expect_acknowledged_renames(Client& client) const {
+    std::multimap<std::size_t, int> steps_by_worker;
+    for (int index = 0; index < load_directory_count; ++index) {
+      const ListReply page = take_value(client.call(List{fmt::format("/load/{}", index)}));
+      for (const DirectoryEntry& entry : page.entries)
+        steps_by_worker.emplace(std::stoul(entry.name),
+                                std::stoi(entry.name.substr(entry.name.find('-') + 1)));
+    }
+    const std::vector<int> step_counts = expected.at("acknowledged_step_counts");
+    for (std::size_t worker = 0; worker < step_counts.size(); ++worker) {
+      ASSERT_EQ(steps_by_worker.count(worker), 1) << "worker " << worker;
+      EXPECT_THAT(steps_by_worker.find(worker)->second - step_counts[worker], testing::AnyOf(0, 1));
+    }
+  }
+
+  TemporaryDirectory fixture;
+  json expected;
+};
+
+TEST_F(ReleasedData, KilledClusterRecoversAndAcceptsWrites) {
+  const TestCluster cluster = start_released_cluster();
+  Client client = cluster.open_session();
+  expect_recorded_replies(cluster);
+  expect_acknowledged_renames(client);
+  wait_for_clean_tree(cluster);
+
+  take_value(client.call(Chmod{"/scratch/locked", 0600}));
+  EXPECT_EQ(get_result_status(client.call(Create{"/tree/split/1.bam.tmp"})), Status::exists);
+  take_value(client.call(Rename{"/tree/split/1.bam.tmp", "/tree/split/1.bam"}));
+  const CommandResult removal =
+      cluster.run_cli({"rm", "-r", "--uid", "0", "/tree", "/files", "/load", "/scratch"});
+  EXPECT_EQ(removal.exit_code, 0) << removal.standard_error;
+  wait_for_clean_tree(cluster);
+  EXPECT_EQ(take_value(client.call(Totals{"/"})).totals, RecursiveTotals{});
+}
+
+TEST_F(ReleasedData, EmptyServerRebuildsFromReleasedStores) {
+  const TestCluster cluster{{}, [this](const ClusterSandbox& sandbox) {
+                              install_cluster(sandbox);
+                              std::filesystem::remove_all(sandbox.get_server_directory(0) / "data");
+                            }};
+  Client client = cluster.open_session();
+  expect_recorded_replies(cluster);
+  expect_acknowledged_renames(client);
+  wait_for_clean_tree(cluster);
+}
+
+TEST_F(ReleasedData, BackupRestores) {
+  const TestCluster cluster;
+  run_report(cluster, {"restore", fixture.get_path() / "tree.backup"});
+  wait_for_clean_tree(cluster);
+  expect_recorded_replies(cluster);
+}
+
+TEST_F(ReleasedData, MountReadsAndExtendsTheContents) {
+  if (!can_mount_fuse()) GTEST_SKIP() << "needs /dev/fuse and the right to mount";
+  const TestCluster cluster = start_released_cluster();
+  const TestMount first{cluster, "first"};
+  const TestMount second{cluster, "second"};
+  const std::map<std::string, std::string> contents = expected.at("contents");
+  ASSERT_FALSE(contents.empty());
+  for (const auto& [name, text] : contents) {
+    EXPECT_TRUE(read_path(first.get_path("files/" + name)) == text) << name;
+    write_text(open_path(first.get_path("files/" + name), O_WRONLY | O_APPEND), "appended");
+    EXPECT_TRUE(read_path(second.get_path("files/" + name)) == text + "appended") << name;
+  }
+}
+
+}  // namespace
+}  // namespace fieldlock
