@@ -1,10 +1,9 @@
-#include <fmt/format.h>
-
 #include <cstdio>
 #include <cstdlib>
 #include <exception>
 
 #include "cli/command_line.h"
+#include "common/json/terminal_escape.h"
 #include "common/net/descriptor.h"
 
 int main(int argument_count, char** arguments) {
@@ -27,7 +26,7 @@ int main(int argument_count, char** arguments) {
       throw CommandError{"cannot write to standard output: " + fieldlock::describe_errno()};
     return exit_code;
   } catch (const std::exception& error) {
-    fmt::print(stderr, "fieldlock: {}\n", error.what());
+    fieldlock::print_diagnostic("fieldlock", error.what());
     return EXIT_FAILURE;
   }
 }

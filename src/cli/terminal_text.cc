@@ -3,25 +3,15 @@
 #include <fmt/chrono.h>
 #include <fmt/format.h>
 
-#include <algorithm>
 #include <chrono>
 #include <utility>
 
 #include "common/base/overloaded.h"
 #include "common/json/enum_names.h"
-#include "common/json/text.h"
 #include "common/net/or_error.h"
 
 namespace fieldlock::cli {
 namespace {
-
-/// UTF-8 sequences compare in the order of their code points.
-bool is_control_character(std::string_view character) {
-  // NOLINTBEGIN(misc-misleading-bidirectional)
-  return character < " " || (character >= "\x7F" && character <= "\xC2\x9F") ||
-         (character >= "\u2028" && character <= "\u202E") || (character >= "\u2066" && character <= "\u2069");
-  // NOLINTEND(misc-misleading-bidirectional)
-}
 
 std::string explain_status(Status status) {
   switch (status) {
@@ -107,21 +97,6 @@ std::string format_totals(const RecursiveTotals& totals) {
 }
 
 }  // namespace
-
-std::string escape_for_terminal(std::string_view bytes) {
-  std::string text;
-  while (!bytes.empty()) {
-    const std::size_t length = get_utf8_sequence_length(bytes);
-    const std::string_view character = bytes.substr(0, std::max<std::size_t>(length, 1));
-    if (length == 0 || is_control_character(character)) {
-      for (const char byte : character) text += fmt::format("\\x{:02x}", static_cast<std::uint8_t>(byte));
-    } else {
-      text += character == "\\" ? "\\\\" : character;
-    }
-    bytes.remove_prefix(character.size());
-  }
-  return text;
-}
 
 std::string describe_error(const Error& error) {
   return fmt::format(

@@ -6,12 +6,10 @@
 #include <string>
 #include <string_view>
 
+#include "common/json/terminal_escape.h"
 #include "fieldlock/client.h"
 
 namespace fieldlock::cli {
-
-/// Replaces control characters, bidirectional controls and bytes that are not UTF-8 by \xHH, and \ by \\.
-[[nodiscard]] std::string escape_for_terminal(std::string_view bytes);
 
 /// Returns, for example, "ENOENT (No such file or directory)".
 [[nodiscard]] std::string describe_error(const Error& error);

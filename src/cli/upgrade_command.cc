@@ -5,6 +5,7 @@
 
 #include "cli/cluster/rolling_upgrade.h"
 #include "cli/cluster_commands.h"
+#include "common/json/terminal_escape.h"
 
 namespace fieldlock::cli {
 namespace {
@@ -12,7 +13,7 @@ namespace {
 int run_upgrade(const UpgradeOptions& arguments, const Invocation& /*invocation*/) {
   UpgradeOptions options = arguments;
   options.report_progress = [](const std::string& line) {
-    fmt::print("{}\n", line);
+    fmt::print("{}\n", escape_control_characters(line));
     std::fflush(stdout);
   };
   get_value_or_throw(upgrade_cluster(options));

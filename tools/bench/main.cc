@@ -13,6 +13,7 @@
 #include "common/base/thread_placement.h"
 #include "common/config/client_config.h"
 #include "common/config/files.h"
+#include "common/json/terminal_escape.h"
 #include "common/net/descriptor.h"
 
 namespace fieldlock::bench {
@@ -113,7 +114,7 @@ std::uint64_t compute_fingerprint(std::string_view text, const Workload& workloa
 }
 
 int report_error(std::string_view message) {
-  fmt::print(stderr, "fieldlock-bench: {}\n", message);
+  print_diagnostic("fieldlock-bench", message);
   return error_exit_code;
 }
 
@@ -151,7 +152,9 @@ int run_command(const Arguments& arguments) {
   RunOptions options{.coordination = arguments.coordination};
   options.coordination.fingerprint = compute_fingerprint(*text, *workload, has_history);
   options.coordination.timeout = convert_seconds(arguments.coordination_timeout_seconds);
-  options.report_progress = [](std::string_view line) { fmt::print(stderr, "{}\n", line); };
+  options.report_progress = [](std::string_view line) {
+    fmt::print(stderr, "{}\n", escape_control_characters(line));
+  };
   std::ofstream history;
   if (has_history) history.open(arguments.history_path);
   if (!history)
@@ -166,9 +169,10 @@ int run_command(const Arguments& arguments) {
   const int exit_code = result->violation_count == 0 ? 0 : violation_exit_code;
   if (process.index != 0) return exit_code;
   const nlohmann::ordered_json report = build_report(*workload, *result, arguments.is_across_machines);
-  fmt::print("{}", arguments.is_json
-                       ? report.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace) + "\n"
-                       : format_report(report));
+  fmt::print(
+      "{}", arguments.is_json
+                ? report.dump(-1, ' ', /*ensure_ascii=*/true, nlohmann::json::error_handler_t::replace) + "\n"
+                : format_report(report));
   return exit_code;
 }
 
@@ -181,6 +185,7 @@ int main(int argument_count, char** argument_values) {
   fieldlock::bench::Arguments arguments;
   fieldlock::bench::add_options(app, arguments);
   fieldlock::bench::add_process_options(app, arguments);
+  app.failure_message(fieldlock::format_parse_error);
   try {
     app.parse(argument_count, argument_values);
   } catch (const CLI::ParseError& error) {

@@ -4,6 +4,7 @@
 #include <random>
 
 #include "bench/service.h"
+#include "common/json/terminal_escape.h"
 #include "fill/creation.h"
 #include "fill/verification.h"
 
@@ -103,12 +104,13 @@ int main(int argument_count, char** argument_values) try {
                "fieldlock-fill"};
   fill::Arguments arguments;
   fill::add_options(app, arguments);
+  app.failure_message(format_parse_error);
   CLI11_PARSE(app, argument_count, argument_values);
   const Cluster cluster =
       bench::get_or_throw(Cluster::open(arguments.config_path, arguments.cluster), "--config");
   (app.got_subcommand("create") ? fill::run_creation : fill::run_verification)(cluster, arguments);
   return 0;
 } catch (const std::exception& error) {
-  fmt::print(stderr, "fieldlock-fill: {}\n", error.what());
+  fieldlock::print_diagnostic("fieldlock-fill", error.what());
   return 1;
 }

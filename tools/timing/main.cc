@@ -7,6 +7,7 @@
 
 #include "bench/histogram.h"
 #include "bench/service.h"
+#include "common/json/terminal_escape.h"
 #include "common/net/descriptor.h"
 #include "timing/inputs.h"
 
@@ -166,6 +167,7 @@ int main(int argument_count, char** argument_values) try {
                "fieldlock-time"};
   timing::Arguments arguments;
   timing::add_options(app, arguments);
+  app.failure_message(format_parse_error);
   CLI11_PARSE(app, argument_count, argument_values);
   arguments.program.path = std::filesystem::read_symlink("/proc/self/exe").replace_filename("fieldlock");
   raise_descriptor_limit();
@@ -173,6 +175,6 @@ int main(int argument_count, char** argument_values) try {
   timing::print_table(arguments);
   return 0;
 } catch (const std::exception& error) {
-  fmt::print(stderr, "fieldlock-time: {}\n", error.what());
+  fieldlock::print_diagnostic("fieldlock-time", error.what());
   return 1;
 }

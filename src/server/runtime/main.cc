@@ -1,6 +1,7 @@
 #include <CLI/CLI.hpp>
 #include <csignal>
 
+#include "common/json/terminal_escape.h"
 #include "common/net/descriptor.h"
 #include "server/runtime/build_version.h"
 #include "server/runtime/log.h"
@@ -25,6 +26,7 @@ int main(int argument_count, char** arguments) {
       ->type_name("FILE")
       ->required();
   app.set_version_flag("--version", fieldlock::get_build_version());
+  app.failure_message(fieldlock::format_parse_error);
   CLI11_PARSE(app, argument_count, arguments);
 
   // A closed log pipe must not stop the server.
