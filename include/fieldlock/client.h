@@ -62,6 +62,8 @@ struct ServerReport {
   std::uint32_t preferred_shard_count = 0;  ///< Those among them whose preferred leader it is.
   std::vector<std::pair<std::string, std::uint64_t>> counters;  ///< Cumulative since the server started.
   std::string build_version;                                    ///< Empty if the server did not answer.
+  bool is_stalled = false;  ///< It accepted the TCP connection and did not answer, so its process exists.
+  bool is_at_connection_limit = false;  ///< It refuses new sessions, because it lacks file descriptors.
 
   [[nodiscard]] bool is_member() const {
     return state != ServerState::drained && state != ServerState::removed;
@@ -76,7 +78,14 @@ struct ClusterStatus {
   std::uint64_t membership_version = 0;
   bool is_membership_changing = false;
   std::vector<ServerReport> servers;
-  std::vector<std::uint32_t> awaited_servers;  ///< Servers that a recovery election is waiting for.
+  std::vector<std::uint32_t> awaited_servers;    ///< Servers that a recovery election is waiting for.
+  std::uint32_t shard_count_without_quorum = 0;  ///< Shards of which no majority of voters answered.
+
+  [[nodiscard]] std::uint32_t get_serving_shard_count() const {
+    std::uint32_t serving_shard_count = 0;
+    for (const ServerReport& server : servers) serving_shard_count += server.led_shard_count;
+    return serving_shard_count;
+  }
 };
 
 /// One session: a connection, a lease and a grant cache. It connects on first use, and resends and fails over
@@ -150,7 +159,8 @@ class Cluster {
   [[nodiscard]] Result<ClusterStatus> get_status(std::chrono::milliseconds timeout = std::chrono::seconds{
                                                      2}) const;
 
-  /// Lets recovery elections proceed without `servers`, which must be down.
+  /// Lets recovery elections proceed without `servers`, which must be down. Fails with `retry` if a shard has
+  /// no quorum without them; the declaration then holds only if it can help another shard.
   [[nodiscard]] Result<void> declare_lost(const std::vector<std::uint32_t>& servers) const;
 
   // The monitoring calls need an admin certificate, and no quorum. docs/monitoring.md describes them.

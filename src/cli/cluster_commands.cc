@@ -6,7 +6,9 @@
 
 #include "cli/cluster/cluster_files.h"
 #include "cli/cluster/local_cluster.h"
+#include "cli/cluster/lost_servers.h"
 #include "cli/cluster_status_text.h"
+#include "common/json/terminal_escape.h"
 
 namespace fieldlock::cli {
 namespace {
@@ -43,9 +45,10 @@ void add_settings_options(const Command& command, ClusterSettings& settings) {
 
 int run_start(const StartOptions& options, const Invocation& /*invocation*/) {
   const StartReport report = get_value_or_throw(start_cluster(options));
-  for (const std::string& warning : report.warnings) fmt::print(stderr, "fieldlock: warning: {}\n", warning);
+  for (const std::string& warning : report.warnings) print_diagnostic("fieldlock: warning", warning);
   fmt::print("Started {} of {} servers. Every shard serves.\nexport FIELDLOCK_CONFIG={}\n",
-             report.started_server_count, report.server_count, report.client_config_path.string());
+             report.started_server_count, report.server_count,
+             quote_for_shell(report.client_config_path.string()));
   return EXIT_SUCCESS;
 }
 
@@ -54,7 +57,7 @@ int run_init(const InitArguments& arguments, const Invocation& /*invocation*/) {
   fmt::print(
       "Wrote the files of {} servers to {}.\n"
       "Copy each server-ID directory to its host, and run there: fieldlockd --config server-ID/server.toml\n",
-      arguments.hosts.size(), arguments.directory.string());
+      arguments.hosts.size(), escape_for_terminal(arguments.directory.string()));
   return EXIT_SUCCESS;
 }
 
@@ -71,8 +74,8 @@ int run_status(const StatusArguments& arguments, const Invocation& invocation) {
 }
 
 int run_declare_lost(const ServerIds& servers, const Invocation& invocation) {
-  get_value_or_throw(invocation.open_cluster().declare_lost(servers));
-  fmt::print("Recovery proceeds without these servers: {}\n", fmt::join(servers, " "));
+  get_value_or_throw(recover_without_servers(invocation.open_cluster(), servers));
+  fmt::print("Every shard serves without these servers: {}\n", fmt::join(servers, " "));
   return EXIT_SUCCESS;
 }
 

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+
 #include "cli/terminal_text.h"
 #include "common/json/json_writer.h"
 
@@ -13,6 +15,8 @@ void write_server(JsonWriter& writer, const ServerReport& server, bool includes_
   writer.write("id", server.id);
   writer.write("address", server.address);
   writer.write("state", server.state);
+  writer.write("is_stalled", server.is_stalled);
+  writer.write("is_at_connection_limit", server.is_at_connection_limit);
   if (!server.build_version.empty()) writer.write("build_version", server.build_version);
   writer.write("led_shard_count", server.led_shard_count);
   writer.write("preferred_shard_count", server.preferred_shard_count);
@@ -23,6 +27,37 @@ void write_server(JsonWriter& writer, const ServerReport& server, bool includes_
     writer.end_object();
   }
   writer.end_object();
+}
+
+/// Returns `description` with the ids of the servers that have `flag`, or nothing if none has it.
+std::string format_flagged_servers(const ClusterStatus& status, bool ServerReport::* flag,
+                                   std::string_view description) {
+  std::vector<std::uint32_t> ids;
+  for (const ServerReport& server : status.servers) {
+    if (server.*flag) ids.push_back(server.id);
+  }
+  return ids.empty() ? "" : fmt::format("{}: {}\n", description, fmt::join(ids, " "));
+}
+
+/// Recommends `declare-lost` only if it can succeed, and no awaited server is known to run.
+std::string format_recovery_advice(const ClusterStatus& status) {
+  const std::string ids = fmt::to_string(fmt::join(status.awaited_servers, " "));
+  const std::string text = ids.empty() ? "" : fmt::format("Recovery is waiting for these servers: {}\n", ids);
+  if (status.shard_count_without_quorum > 0) {
+    return text +
+           fmt::format("{} shards have no quorum, and serve only after enough of their servers return.\n",
+                       status.shard_count_without_quorum);
+  }
+  if (ids.empty()) return "";
+  const auto is_running = [&](std::uint32_t id) {
+    return id < status.servers.size() &&
+           (status.servers[id].is_stalled || !status.servers[id].build_version.empty());
+  };
+  if (std::ranges::any_of(status.awaited_servers, is_running))
+    return text + "Some of them are running. Check their processes, disks and network.\n";
+  return text +
+         fmt::format("Start them. Only if they will never return, run: fieldlock cluster declare-lost {}\n",
+                     ids);
 }
 
 }  // namespace
@@ -41,6 +76,7 @@ std::string format_status_json(const ClusterStatus& status, bool includes_counte
   write_setting("membership_version", status.membership_version);
   writer.write("is_membership_changing", status.is_membership_changing);
   writer.write("awaited_servers", status.awaited_servers);
+  write_setting("shard_count_without_quorum", status.shard_count_without_quorum);
   writer.write_key("servers");
   writer.begin_array();
   for (const ServerReport& server : status.servers) write_server(writer, server, includes_counters);
@@ -52,27 +88,25 @@ std::string format_status_json(const ClusterStatus& status, bool includes_counte
 std::string format_status_table(const ClusterStatus& status, bool includes_counters) {
   constexpr std::string_view row_format = "{:>6}  {:<24}  {:<11}  {:>10}  {}\n";
   std::string text = fmt::format(row_format, "SERVER", "ADDRESS", "STATE", "LED SHARDS", "BUILD");
-  std::uint32_t serving_shard_count = 0;
   for (const ServerReport& server : status.servers) {
-    serving_shard_count += server.led_shard_count;
     text += fmt::format(row_format, server.id, escape_for_terminal(server.address),
                         get_enum_name(server.state), server.led_shard_count,
                         server.build_version.empty() ? "-" : escape_for_terminal(server.build_version));
     if (!includes_counters) continue;
     for (const auto& [name, value] : server.counters) text += fmt::format("{:8}{} {}\n", "", name, value);
   }
-  if (status.shard_count == 0) return text + "\nNo server answers.\n";
-  text += fmt::format("\n{} of {} shards serve. Failure tolerance: {}. Lease: {} ms.\n", serving_shard_count,
-                      status.shard_count, status.failure_tolerance, status.lease_ms);
+  const std::string warnings =
+      format_flagged_servers(status, &ServerReport::is_stalled,
+                             "These servers are stalled (they accept connections, but do not answer)") +
+      format_flagged_servers(status, &ServerReport::is_at_connection_limit,
+                             "These servers refuse new sessions at their descriptor limit (ulimit -Hn)");
+  if (status.shard_count == 0) return text + "\nNo server answers.\n" + warnings;
+  text += fmt::format("\n{} of {} shards serve. Failure tolerance: {}. Lease: {} ms.\n",
+                      status.get_serving_shard_count(), status.shard_count, status.failure_tolerance,
+                      status.lease_ms);
   if (status.is_membership_changing)
     text += "A change of membership is in progress. It needs each new server to be up.\n";
-  if (!status.awaited_servers.empty()) {
-    text += fmt::format(
-        "Recovery is waiting for these servers: {0}\n"
-        "Start them. Only if they will never return, run: fieldlock cluster declare-lost {0}\n",
-        fmt::to_string(fmt::join(status.awaited_servers, " ")));
-  }
-  return text;
+  return text + warnings + format_recovery_advice(status);
 }
 
 }  // namespace fieldlock::cli

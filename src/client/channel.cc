@@ -131,6 +131,7 @@ void Channel::dispatch(ServerMessage& message) {
           [&](Redirect& redirect) {
             if (redirect.server != server_ && observer_.is_movable()) selector_.start_move(redirect.server);
           },
+          [](ConnectionLimitNotice& /*notice*/) {},
           [&](Rejection& rejection) { fail_over(rejection.reason); },
           [&](Welcome& /*welcome*/) { fail_over("second Welcome"); },
       },

@@ -7,6 +7,7 @@
 #include "client/runtime/server_survey.h"
 #include "client/runtime/session.h"
 #include "common/config/client_config.h"
+#include "common/protocol/cluster_map.h"
 #include "fieldlock/client.h"
 
 namespace fieldlock {
@@ -54,22 +55,58 @@ Result<std::vector<client::ServerAnswer>> survey_all_servers(Cluster::Runtime& r
   return answers;
 }
 
-/// Reports the newest membership among `answers`.
-void add_membership(const std::vector<client::ServerAnswer>& answers, ClusterStatus& status) {
-  const StatusResult* newest = nullptr;
+/// Returns the map with the newest membership among `answers`. It has no shards if no server answered.
+ClusterMap find_newest_map(const std::vector<client::ServerAnswer>& answers) {
+  ClusterMap map{.server_count = static_cast<std::uint32_t>(answers.size()), .shard_count = 0};
   for (const client::ServerAnswer& answer : answers) {
-    if (!answer.status || answer.status->membership.version <= status.membership_version) continue;
-    newest = &*answer.status;
-    status.membership_version = newest->membership.version;
+    if (!answer.status) continue;
+    const Membership& membership = answer.status->membership;
+    if (map.shard_count != 0 && membership.version <= map.membership.version) continue;
+    if (!membership.servers.empty()) map.set_membership(membership);
+    map.shard_count = answer.status->shard_count;
+    map.failure_tolerance = answer.status->failure_tolerance;
   }
-  if (newest == nullptr) return;
-  status.failure_tolerance = newest->failure_tolerance;
-  status.is_membership_changing = newest->membership.phase != MembershipPhase::stable;
+  // client.toml may list only some of the servers.
+  map.server_count = std::max(map.server_count, (2 * map.failure_tolerance) + 1);
+  return map;
+}
+
+void add_membership(const ClusterMap& map, ClusterStatus& status) {
+  const Membership& membership = map.membership;
+  if (membership.version == 0) return;
+  status.membership_version = membership.version;
+  status.failure_tolerance = map.failure_tolerance;
+  status.is_membership_changing = membership.phase != MembershipPhase::stable;
   for (ServerReport& report : status.servers) {
     const auto server = static_cast<ServerId>(report.id);
-    if (report.id >= newest->membership.servers.size() || newest->membership.is_member(server)) continue;
-    report.state = newest->membership.has_left(server) ? ServerState::removed : ServerState::drained;
+    if (report.id >= membership.servers.size() || membership.is_member(server)) continue;
+    report.state = membership.has_left(server) ? ServerState::removed : ServerState::drained;
   }
+}
+
+std::uint32_t count_shards_without_quorum(const ClusterMap& map,
+                                          const std::vector<client::ServerAnswer>& answers) {
+  const auto has_answered = [&](ServerId server) {
+    return std::to_underlying(server) < answers.size() && answers[std::to_underlying(server)].status;
+  };
+  const auto lacks_majority = [&](const std::vector<ServerId>& voters) {
+    return !voters.empty() && 2 * std::ranges::count_if(voters, has_answered) <= std::ssize(voters);
+  };
+  std::uint32_t shard_count = 0;
+  for (std::uint32_t index = 0; index < map.shard_count; ++index) {
+    const auto shard = static_cast<ShardId>(index);
+    if (lacks_majority(map.get_voters(shard)) || lacks_majority(map.get_outgoing_voters(shard)))
+      ++shard_count;
+  }
+  return shard_count;
+}
+
+std::unexpected<Error> make_no_quorum_error(const ClusterStatus& status, std::string_view consequence) {
+  return make_error(
+      Status::retry,
+      fmt::format("{} of {} shards have no quorum among the servers that answer, and no declaration replaces "
+                  "one; {}. Start more servers, or restore a backup into a new cluster",
+                  status.shard_count_without_quorum, status.shard_count, consequence));
 }
 
 }  // namespace
@@ -112,8 +149,10 @@ Result<ClusterStatus> Cluster::get_status(std::chrono::milliseconds timeout) con
   bool has_answer = false;
   for (std::uint32_t id = 0; id < answers->size(); ++id) {
     const client::ServerAnswer& answer = (*answers)[id];
-    status.servers.push_back(
-        {.id = id, .address = format_address(runtime_->get_address(static_cast<ServerId>(id)))});
+    status.servers.push_back({.id = id,
+                              .address = format_address(runtime_->get_address(static_cast<ServerId>(id))),
+                              .is_stalled = answer.is_stalled,
+                              .is_at_connection_limit = answer.is_at_connection_limit});
     if (!answer.rejection.empty()) rejection = fmt::format("server {}: {}", id, answer.rejection);
     if (!answer.status) continue;
     has_answer = true;
@@ -123,7 +162,9 @@ Result<ClusterStatus> Cluster::get_status(std::chrono::milliseconds timeout) con
   }
   // Servers that reject this client are running, so reporting all of them as down would mislead.
   if (!has_answer && !rejection.empty()) return make_error(Status::access_denied, rejection);
-  add_membership(*answers, status);
+  const ClusterMap map = find_newest_map(*answers);
+  add_membership(map, status);
+  status.shard_count_without_quorum = count_shards_without_quorum(map, *answers);
   status.awaited_servers.assign(awaited_servers.begin(), awaited_servers.end());
   return status;
 }
@@ -146,6 +187,10 @@ Result<void> Cluster::declare_lost(const std::vector<std::uint32_t>& servers) co
     recipients.push_back(static_cast<ServerId>(report.id));
   }
   if (recipients.empty()) return make_error(Status::retry, "no server is reachable");
+  const bool lacks_quorum = status->shard_count_without_quorum > 0;
+  if (lacks_quorum &&
+      status->shard_count_without_quorum + status->get_serving_shard_count() >= status->shard_count)
+    return make_no_quorum_error(*status, "nothing was declared");
 
   const auto answers = client::survey_servers(*runtime_, recipients, declaration, declaration_timeout);
   if (!answers) return std::unexpected(answers.error());
@@ -154,6 +199,7 @@ Result<void> Cluster::declare_lost(const std::vector<std::uint32_t>& servers) co
     return make_error(Status::unknown, fmt::format("server {} did not confirm the declaration; repeat it",
                                                    std::to_underlying(recipients[index])));
   }
+  if (lacks_quorum) return make_no_quorum_error(*status, "the declaration holds for the other shards");
   return {};
 }
 

@@ -11,34 +11,51 @@ namespace fieldlock::client {
 namespace {
 
 constexpr std::chrono::milliseconds max_timeout = 1h;
+/// A server at its connection limit closes its oldest handshakes while many clients connect.
+constexpr std::uint32_t max_connect_attempt_count = 8;
 
 /// One survey, which runs on an I/O thread and leaves nothing there when it calls back.
 class Survey {
  public:
-  void start(Cluster::Runtime& runtime, EventLoop& loop, const std::vector<ServerId>& servers,
-             std::string_view frame, Duration timeout, Callback<std::vector<ServerAnswer>> callback) {
+  Survey(Cluster::Runtime& runtime, EventLoop& loop, const std::vector<ServerId>& servers,
+         std::string_view frame)
+      : runtime_(runtime),
+        loop_(loop),
+        servers_(servers),
+        frame_(frame),
+        connections_(servers.size()),
+        answers_(servers.size()) {}
+
+  void start(Duration timeout, Callback<std::vector<ServerAnswer>> callback) {
     callback_ = std::move(callback);
-    answers_.resize(servers.size());
-    for (std::size_t index = 0; index < servers.size(); ++index) {
-      ConnectionCallbacks callbacks{
-          .on_frame = [this, index](std::string_view reply) { receive(index, reply); },
-          .on_close =
-              [this, index](const CloseReason& reason) {
-                if (reason.cause == CloseCause::authentication) answers_[index].rejection = reason.message;
-                close(index);
-              },
-      };
-      connections_.push_back(runtime.connect(loop, servers[index], std::move(callbacks)));
-      connections_.back().send(frame);
-    }
-    timer_ = Timer{loop.get_scheduler(), timeout, [this] { finish(); }};
+    for (std::size_t index = 0; index < servers_.size(); ++index) connect(index, 1);
+    timer_ = Timer{loop_.get_scheduler(), timeout, [this] { finish(); }};
   }
 
  private:
+  void connect(std::size_t index, std::uint32_t attempt_count) {
+    const auto handle_close = [this, index, attempt_count](const CloseReason& reason) {
+      ServerAnswer& answer = answers_[index];
+      const bool was_connected = std::exchange(answer.is_stalled, false);
+      if (was_connected && reason.cause == CloseCause::network && attempt_count < max_connect_attempt_count)
+        return connect(index, attempt_count + 1);
+      if (reason.cause == CloseCause::authentication) answer.rejection = reason.message;
+      close(index);
+    };
+    connections_[index] =
+        runtime_.connect(loop_, servers_[index],
+                         {.on_frame = [this, index](std::string_view reply) { receive(index, reply); },
+                          .on_close = handle_close,
+                          .on_tcp_connect = [this, index] { answers_[index].is_stalled = true; }});
+    connections_[index].send(frame_);
+  }
+
   void receive(std::size_t index, std::string_view frame) {
     Decoder decoder{frame};
     ServerMessage message;
     while (!decoder.is_at_end() && decoder.read(message)) {
+      if (std::holds_alternative<ConnectionLimitNotice>(message))
+        answers_[index].is_at_connection_limit = true;
       if (const auto* rejection = std::get_if<Rejection>(&message)) {
         answers_[index].rejection = rejection->reason;
         return close(index);
@@ -55,6 +72,7 @@ class Survey {
   }
 
   void close(std::size_t index) {
+    answers_[index].is_stalled = false;
     connections_[index] = {};
     if (std::ranges::all_of(connections_, &Connection::is_empty)) finish();
   }
@@ -66,6 +84,10 @@ class Survey {
     std::exchange(callback_, nullptr)(std::move(answers_));
   }
 
+  Cluster::Runtime& runtime_;
+  EventLoop& loop_;
+  const std::vector<ServerId>& servers_;
+  std::string_view frame_;
   std::vector<Connection> connections_;
   std::vector<ServerAnswer> answers_;
   Callback<std::vector<ServerAnswer>> callback_;
@@ -83,11 +105,9 @@ Result<std::vector<ServerAnswer>> survey_servers(Cluster::Runtime& runtime,
   append_message(frame,
                  Call{.call_id = 1, .timeout_ms = static_cast<std::uint32_t>(timeout.count()), .body = body});
   EventLoop& loop = runtime.select_thread().get_loop();
-  Survey survey;
+  Survey survey{runtime, loop, servers, frame};
   return wait_for_result<std::vector<ServerAnswer>>([&](Callback<std::vector<ServerAnswer>> callback) {
-    loop.post([&, callback = std::move(callback)]() mutable {
-      survey.start(runtime, loop, servers, frame, timeout, std::move(callback));
-    });
+    loop.post([&, callback = std::move(callback)]() mutable { survey.start(timeout, std::move(callback)); });
   });
 }
 

@@ -14,6 +14,8 @@ struct ServerAnswer {
   std::optional<StatusResult> status;  ///< Empty if the server did not answer.
   std::string rejection;               ///< Why the server and this client cannot talk, if that is the cause.
   std::optional<InspectResult> inspection;  ///< In place of `status`, for an InspectCall.
+  bool is_stalled = false;                  ///< The TCP connection was still established at the timeout.
+  bool is_at_connection_limit = false;
 };
 
 /// Sends `body`, a StatusCall or DeclareLostCall, to each of `servers` on a connection of its own. Blocks

@@ -28,8 +28,9 @@ std::optional<Rejection> find_refusal(std::string_view frame) {
   static const char rejection_index = static_cast<char>(ServerMessage{Rejection{}}.index());
   if (!frame.starts_with(rejection_index)) return std::nullopt;
   std::optional<Rejection> rejection = decode<Rejection>(frame.substr(1));
-  if (rejection && rejection->cause == RejectionCause::bad_message) return std::nullopt;
-  return rejection;
+  const bool is_transient = rejection && (rejection->cause == RejectionCause::bad_message ||
+                                          rejection->cause == RejectionCause::connection_limit);
+  return is_transient ? std::nullopt : rejection;
 }
 
 }  // namespace
@@ -90,8 +91,8 @@ void Client::Session::receive_frame(ServerId server, std::string_view frame) {
     rejecting_servers_.clear();
     return core_->receive(server, frame);
   }
-  // A revocation holds on all servers, those that are down included.
-  if (refusal->cause == RejectionCause::revoked_certificate) {
+  // A revocation or an eviction holds on all servers, those that are down included.
+  if (refusal->cause == RejectionCause::revoked_certificate || refusal->cause == RejectionCause::evicted) {
     for (std::uint32_t id = 0; id < runtime_->get_server_count(); ++id)
       rejecting_servers_.insert(static_cast<ServerId>(id));
   }

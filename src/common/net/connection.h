@@ -35,6 +35,8 @@ struct ConnectionCallbacks {
   std::move_only_function<void(std::string_view frame)> on_frame;
   /// The last callback; also reports a failure to connect.
   std::move_only_function<void(const CloseReason& reason)> on_close;
+  /// For Connection::connect: the TCP connection is established, and the handshake has begun.
+  std::move_only_function<void()> on_tcp_connect;
 };
 
 struct ConnectionOptions {

@@ -77,6 +77,11 @@ void Connection::Stream::finish_connecting() {
   getsockopt(socket_.get(), SOL_SOCKET, SO_ERROR, &error_number, &length);
   if (error_number != 0) return fail({CloseCause::network, describe_errno(error_number)});
   start_handshake();
+  if (callbacks_.on_tcp_connect) {
+    loop_.get_scheduler().post([weak = get_weak_pointer()] {
+      if (const auto self = weak.lock(); self && !self->is_abandoned_) self->callbacks_.on_tcp_connect();
+    });
+  }
   schedule_handshake_step();
 }
 

@@ -142,7 +142,9 @@ enum class RejectionCause : std::uint8_t {
   bad_message,
   version,
   revoked_certificate,
-  last = revoked_certificate
+  evicted,
+  connection_limit,
+  last = connection_limit
 };
 
 /// The server closes the connection after this message. Its encoding, like Hello's first field, is the same
@@ -192,7 +194,10 @@ struct Redirect {
   ServerId server{};
 };
 
+/// The first message on an administrative connection to a server that refuses new sessions.
+struct ConnectionLimitNotice {};
+
 using ServerMessage = std::variant<Welcome, Rejection, CallResult, LeaseUpdate, Revoke, ServerAddresses,
-                                   OverloadNotice, Redirect>;
+                                   OverloadNotice, Redirect, ConnectionLimitNotice>;
 
 }  // namespace fieldlock

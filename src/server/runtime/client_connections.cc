@@ -2,16 +2,36 @@
 
 #include <algorithm>
 
+#include "common/base/codec.h"
+#include "common/protocol/client_messages.h"
 #include "common/protocol/cluster_map.h"
 
 namespace fieldlock {
 namespace {
 
+struct ConnectionLimits {
+  std::size_t max_session_count = 0;
+  std::size_t max_overflow_count = 0;
+};
+
 /// Clients must not take the descriptors that the store and the peers need: an I/O error stops the process.
-std::size_t get_max_connection_count() {
+/// It is read for each connection, so that prlimit takes effect without a restart.
+ConnectionLimits read_connection_limits() {
   constexpr std::size_t max_reserved_count = 8192;
   const auto limit = static_cast<std::size_t>(sysconf(_SC_OPEN_MAX));
-  return limit - std::min(limit / 2, max_reserved_count);
+  const std::size_t reserved_count = std::min(limit / 2, max_reserved_count);
+  return {limit - reserved_count, reserved_count / 16};
+}
+
+bool starts_administrative_call(std::string_view first_frame) {
+  Decoder decoder{first_frame};
+  ClientMessage hello;
+  ClientMessage message;
+  if (!decoder.read(hello) || !decoder.read(message) || !std::holds_alternative<Call>(message)) return false;
+  const CallBody& body = std::get<Call>(message).body;
+  return std::holds_alternative<StatusCall>(body) || std::holds_alternative<DeclareLostCall>(body) ||
+         std::holds_alternative<ChangeMembershipCall>(body) || std::holds_alternative<InspectCall>(body) ||
+         std::holds_alternative<MaintenanceCall>(body);
 }
 
 }  // namespace
@@ -21,7 +41,6 @@ ClientConnections::ClientConnections(EventLoop& loop, TlsContext tls, Descriptor
     : loop_(loop),
       tls_(std::move(tls)),
       callbacks_(std::move(callbacks)),
-      max_connection_count_(get_max_connection_count()),
       listener_(loop, std::move(listening_socket), std::bind_front(&ClientConnections::accept_socket, this)) {
 }
 
@@ -36,22 +55,33 @@ void ClientConnections::close_connection(ConnectionId id) {
 
 void ClientConnections::accept_socket(OrError<Descriptor> socket, const SocketAddress& remote) {
   if (!socket) return log_warning(socket.error());
-  if (connections_.size() >= max_connection_count_) {
-    return log_warning(fmt::format(
-        "refused a client: {} are connected; raise the descriptor limit (ulimit -n)", connections_.size()));
+  const ConnectionLimits limits = read_connection_limits();
+  const bool is_overflow = connections_.size() >= limits.max_session_count;
+  if (is_overflow) {
+    log_warning(
+        fmt::format("refusing new sessions: {} clients are connected; raise the descriptor limit (ulimit -n)",
+                    connections_.size()));
+    // After the limit was lowered, the open sessions alone can exceed it.
+    if (unclassified_connections_.size() + administrative_connections_.size() >= limits.max_overflow_count &&
+        !evict_unclassified_connection())
+      return;
   }
   const ConnectionId id{++accepted_count_};
+  if (is_overflow) unclassified_connections_.insert(id);
   ConnectionCallbacks callbacks{
       .on_open = [this, id] { admit_connection(id); },
-      .on_frame = [this, id](std::string_view frame) { callbacks_.on_frame(id, frame); },
+      .on_frame =
+          [this, id](std::string_view frame) {
+            if (!unclassified_connections_.contains(id) || classify_overflow_connection(id, frame))
+              callbacks_.on_frame(id, frame);
+          },
       .on_close =
           [this, id, remote](const CloseReason& reason) {
             if (reason.cause == CloseCause::authentication || reason.cause == CloseCause::protocol) {
               log_warning(fmt::format("closed client {}: {}", format_address(get_numeric_address(remote)),
                                       reason.message));
             }
-            connections_.erase(id);
-            callbacks_.on_disconnect(id);
+            remove_connection(id);
           }};
   ConnectionOptions options{.max_frame_bytes = max_client_frame_bytes};
   connections_.emplace(
@@ -65,6 +95,33 @@ void ClientConnections::admit_connection(ConnectionId id) {
   log_warning(
       fmt::format("refused a client: the certificate {:?} is not a client's", connection.get_peer_name()));
   connection.close();
+}
+
+bool ClientConnections::evict_unclassified_connection() {
+  if (unclassified_connections_.empty()) return false;
+  remove_connection(*unclassified_connections_.begin());
+  return true;
+}
+
+bool ClientConnections::classify_overflow_connection(ConnectionId id, std::string_view first_frame) {
+  if (starts_administrative_call(first_frame)) {
+    unclassified_connections_.erase(id);
+    administrative_connections_.insert(id);
+    send_frame(id, encode(ServerMessage{ConnectionLimitNotice{}}));
+    return true;
+  }
+  send_frame(id,
+             encode(ServerMessage{Rejection{"the server is at its descriptor limit, and refuses new sessions",
+                                            RejectionCause::connection_limit}}));
+  close_connection(id);
+  return false;
+}
+
+void ClientConnections::remove_connection(ConnectionId id) {
+  unclassified_connections_.erase(id);
+  administrative_connections_.erase(id);
+  connections_.erase(id);
+  callbacks_.on_disconnect(id);
 }
 
 void ClientConnections::log_warning(std::string_view message) {

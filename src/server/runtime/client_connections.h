@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <functional>
+#include <set>
 #include <string_view>
 
 #include "common/base/ids.h"
@@ -12,7 +13,8 @@
 
 namespace fieldlock {
 
-/// The connections on a server's client port.
+/// The connections on a server's client port. Beyond the limit for sessions it accepts a few overflow
+/// connections, which serve only administrative calls, so that operators still reach a full server.
 class ClientConnections {
  public:
   struct Callbacks {
@@ -32,15 +34,22 @@ class ClientConnections {
  private:
   void accept_socket(OrError<Descriptor> socket, const SocketAddress& remote);
   void admit_connection(ConnectionId id);
+  /// Closes the oldest unclassified connection, if there is one.
+  bool evict_unclassified_connection();
+  /// Returns whether the overflow connection `id` may stay open, judging by its first frame.
+  bool classify_overflow_connection(ConnectionId id, std::string_view first_frame);
+  void remove_connection(ConnectionId id);
   void log_warning(std::string_view message);
 
   EventLoop& loop_;
   TlsContext tls_;
   Callbacks callbacks_;
   ThrottledLog log_;
-  std::size_t max_connection_count_;
   std::uint64_t accepted_count_ = 0;
   absl::flat_hash_map<ConnectionId, Connection> connections_;
+  /// The overflow connections that started with an administrative call, and the other ones.
+  std::set<ConnectionId> administrative_connections_;
+  std::set<ConnectionId> unclassified_connections_;
   Listener listener_;
 };
 

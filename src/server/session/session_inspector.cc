@@ -70,7 +70,7 @@ InspectResult SessionInspector::evict_client(const EvictQuery& query, Connection
 void SessionInspector::close_evicted_session(Session& session, Duration remaining) {
   if (session.is_closed) return;
   context_.counters.record("session.evicted");
-  sessions_.send(session, Rejection{describe_eviction(remaining)});
+  sessions_.send(session, Rejection{describe_eviction(remaining), RejectionCause::evicted});
   sessions_.close_connection(session);
   leases_.close_session(session);
 }

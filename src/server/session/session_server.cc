@@ -98,7 +98,7 @@ class SessionServer::Components {
     session.claimed_client = hello.client;
     session.client = bind_client_id(session.principal.serial, hello.client);
     if (auto refusal = inspector_.register_client(session, hello.process))
-      return reject(session, std::move(*refusal));
+      return reject(session, std::move(*refusal), RejectionCause::evicted);
     sessions_.send(session, Welcome{context_.cluster_map.name_hash_seed, context_.cluster_map.lease_duration,
                                     context_.mesh.get_request_epoch()});
     return true;
