@@ -75,8 +75,8 @@ Attributes apply_change(const Request& request, InodeId inode, const AttributeCh
     file->change_attributes(change, options);
     return file->read_attributes(options);
   }
-  std::visit([&](const auto& call) { check_result(file_system.client.call(call, options)); }, change);
-  return check_result(file_system.client.stat(inode, Groups::simple, options)).attributes;
+  std::visit([&](const auto& call) { check_result(request.try_call_cluster(call, options)); }, change);
+  return check_result(request.try_call_cluster(Stat{inode, Groups::simple}, options)).attributes;
 }
 
 void handle_setattr(const Request& request, fuse_ino_t number, struct stat* values, int fields,
@@ -126,7 +126,7 @@ void handle_getxattr(const Request& request, fuse_ino_t inode, const char* name,
   if (total == total_xattrs.end())
     return reply_xattr_bytes(request, request.call_cluster(GetXattr{InodeId{inode}, name}).value, max_bytes);
   const Result<TotalsReply> reply =
-      request.file_system.client.call(Totals{InodeId{inode}}, request.get_unchecked_options());
+      request.try_call_cluster(Totals{InodeId{inode}}, request.get_unchecked_options());
   if (has_status(reply, Status::not_directory)) throw_errno(ENODATA);
   reply_xattr_bytes(request, std::to_string(check_result(reply).totals.*total->member), max_bytes);
 }

@@ -1,6 +1,7 @@
 #include "mount/directory_stream.h"
 
 #include "mount/errors.h"
+#include "mount/request_wait.h"
 
 namespace fieldlock::mount {
 
@@ -16,13 +17,13 @@ auto DirectoryStream::find_entry(std::size_t offset) -> const Entry* {
 }
 
 void DirectoryStream::read_dot_entries() {
-  const Result<StatReply> reply = client_.stat(directory_, Groups::link, options_);
+  const Result<StatReply> reply = call_until_deadline(client_, Stat{directory_, Groups::link}, options_);
   if (has_status(reply, Status::stale)) throw_errno(ENOENT);
   entries_ = {{".", directory_}, {"..", check_result(reply).attributes.link->parent}};
 }
 
 void DirectoryStream::read_page() {
-  Result<ListReply> result = client_.call(List{directory_, *cursor_}, options_);
+  Result<ListReply> result = call_until_deadline(client_, List{directory_, *cursor_}, options_);
   if (has_status(result, Status::stale)) throw_errno(ENOENT);
   ListReply page = check_result(std::move(result));
   for (DirectoryEntry& entry : page.entries)

@@ -4,6 +4,7 @@
 
 #include <atomic>
 #include <chrono>
+#include <memory>
 #include <system_error>
 #include <vector>
 
@@ -15,6 +16,7 @@
 #include "mount/open_file_table.h"
 #include "mount/reclaimer.h"
 #include "mount/request_loop.h"
+#include "mount/request_wait.h"
 
 namespace fieldlock::mount {
 
@@ -66,36 +68,52 @@ struct FileSystem {
 struct Request {
   fuse_req_t handle;
   FileSystem& file_system;
+  RequestDeadline deadline{BootClock::now() + file_system.call_timeout, fuse_req_ctx(handle)->pid};
 
   /// Has the caller's uid, gid and supplementary gids.
   [[nodiscard]] CallOptions get_caller_options() const;
   /// For calls that check no permission. It saves reading the supplementary gids from /proc.
   [[nodiscard]] CallOptions get_unchecked_options() const;
 
+  template <class Call>
+  [[nodiscard]] Result<typename Call::Reply> try_call_cluster(Call call, const CallOptions& options) const {
+    return call_until_deadline(file_system.client, std::move(call), options);
+  }
+
   /// Calls the cluster as the caller.
   template <class Call>
   typename Call::Reply call_cluster(Call call) const {
-    return check_result(file_system.client.call(std::move(call), get_caller_options()));
+    return check_result(try_call_cluster(std::move(call), get_caller_options()));
   }
 
   /// Frees this thread during the call, and continues the request with the nonblocking
   /// `handler(const Request&, Result<Reply>)`.
   template <class Call, class Handler>
-  void call_cluster_async(Call call, const CallOptions& options, Handler handler) const {
-    file_system.loop.suspend_request();
+  void call_cluster_async(Call call, CallOptions options, Handler handler) const {
+    using Reply = Call::Reply;
+    RequestLoop& loop = file_system.loop;
+    loop.suspend_request();
+    auto suspended = std::make_shared<SuspendedCall>();
+    suspended->caller_thread_id = deadline.caller_thread_id;
     // A reply wakes the caller, which takes too long for the client's one I/O thread.
-    auto callback = [*this, handler = std::move(handler)](Result<typename Call::Reply> result) mutable {
+    suspended->callback = [*this, handler = std::move(handler)](Result<AnyReply> result) mutable {
       file_system.loop.complete_request(
           [*this, handler = std::move(handler), result = std::move(result)]() mutable {
-            run_handler(handler, std::move(result));
+            run_handler(handler, result ? Result<Reply>{std::get<Reply>(std::move(*result))}
+                                        : std::unexpected(std::move(result.error())));
           });
     };
+    options.timeout = deadline.get_remaining_time();
     Client& client = std::same_as<Call, Create> ? file_system.select_create_client() : file_system.client;
-    client.call_async(std::move(call), options, std::move(callback));
+    client.execute_async(std::move(call), options, [suspended](Result<AnyReply> result) {
+      suspended->complete_call(std::move(result));
+    });
+    loop.watch_call(std::move(suspended));
   }
 
   template <class Handler, class... Arguments>
   void run_handler(Handler&& handler, Arguments&&... arguments) const {
+    const DeadlineScope scope{deadline};
     try {
       std::forward<Handler>(handler)(*this, std::forward<Arguments>(arguments)...);
     } catch (const std::system_error& error) {

@@ -19,8 +19,8 @@ void remove_name(const Request& request, const Location& location, Call call) {
   FileSystem& file_system = request.file_system;
   const CallOptions options = request.get_caller_options();
   const Result<StatReply> victim =
-      file_system.client.call(Stat{location, Groups::none, /*follow=*/false}, options);
-  check_result(file_system.client.call(std::move(call), options));
+      request.try_call_cluster(Stat{location, Groups::none, /*follow=*/false}, options);
+  check_result(request.try_call_cluster(std::move(call), options));
   if (victim && victim->attributes.type == FileType::file)
     file_system.open_files.acquire_file(victim->attributes.inode)->mark_unlinked();
   request.reply_ok();
@@ -105,15 +105,15 @@ void handle_symlink(const Request& request, const char* target, fuse_ino_t direc
 }
 
 void handle_readlink(const Request& request, fuse_ino_t inode) {
-  const ReadlinkReply reply = check_result(
-      request.file_system.client.call(Readlink{InodeId{inode}}, request.get_unchecked_options()));
+  const ReadlinkReply reply =
+      check_result(request.try_call_cluster(Readlink{InodeId{inode}}, request.get_unchecked_options()));
   fuse_reply_readlink(request.handle, reply.target.c_str());
 }
 
 void handle_link(const Request& request, fuse_ino_t inode, fuse_ino_t directory, const char* name) {
   // Reading first keeps a failed read from reporting an applied link as failed.
   const Result<StatReply> reply =
-      request.file_system.client.stat(InodeId{inode}, Groups::simple, request.get_unchecked_options());
+      request.try_call_cluster(Stat{InodeId{inode}, Groups::simple}, request.get_unchecked_options());
   Attributes attributes = include_open_file(request, check_result(reply).attributes);
   request.call_cluster(Link{InodeId{inode}, make_location(directory, name)});
   ++attributes.link->link_count;
@@ -141,7 +141,7 @@ void handle_rename(const Request& request, fuse_ino_t directory, const char* nam
 void handle_opendir(const Request& request, fuse_ino_t directory, fuse_file_info* info) {
   FileSystem& file_system = request.file_system;
   const CallOptions options = request.get_caller_options();
-  check_result(file_system.client.call(Access{InodeId{directory}, read_access}, options));
+  check_result(request.try_call_cluster(Access{InodeId{directory}, read_access}, options));
   info->fh = file_system.directory_handles.add_handle(
       std::make_unique<DirectoryStream>(file_system.client, InodeId{directory}, options));
   if (fuse_reply_open(request.handle, info) != 0) file_system.directory_handles.take_handle(info->fh);

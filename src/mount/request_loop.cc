@@ -9,9 +9,12 @@
 #include <algorithm>
 #include <array>
 #include <cstdlib>
+#include <iterator>
 #include <utility>
 
 #include "common/base/thread_placement.h"
+#include "mount/caller_state.h"
+#include "mount/request_wait.h"
 
 namespace fieldlock::mount {
 namespace {
@@ -19,7 +22,6 @@ namespace {
 /// Each blocked request takes one thread, and a write can wait for a whole lease.
 constexpr std::size_t max_thread_count = 1024;
 constexpr Duration completion_poll_interval = 1ms;
-constexpr useconds_t exit_check_interval_us = 100'000;
 
 /// Not null while this thread is a reader.
 thread_local RequestLoop* reading_loop = nullptr;
@@ -39,7 +41,8 @@ OrError<> RequestLoop::serve_session(fuse_session* session) {
   // libfuse's signal handler only sets a flag. The loop also repeats a failed start of a thread.
   while (fuse_session_exited(session_) == 0) {
     if (reader_count_ == 0) add_reader();
-    ::usleep(exit_check_interval_us);
+    ::usleep(signal_poll_interval / 1us);
+    complete_calls_of_killed_callers();
   }
   stop_threads();
   while (suspended_request_count_ != 0) {
@@ -64,6 +67,23 @@ void RequestLoop::complete_request(Completion completion) {
   const bool needs_wake = std::exchange(needs_wake_, false);
   lock.unlock();
   if (needs_wake) ::eventfd_write(wake_event_.get(), 1);
+}
+
+void RequestLoop::watch_call(std::shared_ptr<SuspendedCall> call) {
+  if (call->is_completed) return;
+  const std::scoped_lock lock{mutex_};
+  new_calls_.push_back(std::move(call));
+}
+
+void RequestLoop::complete_calls_of_killed_callers() {
+  std::erase_if(polled_calls_, [](const auto& call) { return call->is_completed.load(); });
+  for (const auto& call : polled_calls_) {
+    if (has_fatal_signal(call->caller_thread_id))
+      call->complete_call(std::unexpected(Error{.status = Status::unknown}));
+  }
+  const std::scoped_lock lock{mutex_};
+  std::ranges::move(new_calls_, std::back_inserter(polled_calls_));
+  new_calls_.clear();
 }
 
 void RequestLoop::run_thread() {

@@ -7,6 +7,7 @@
 #include <cstddef>
 #include <deque>
 #include <functional>
+#include <memory>
 #include <mutex>
 #include <thread>
 #include <vector>
@@ -14,8 +15,21 @@
 #include "common/base/clock.h"
 #include "common/net/descriptor.h"
 #include "common/net/or_error.h"
+#include "fieldlock/client.h"
 
 namespace fieldlock::mount {
+
+/// A call to the cluster for which a request waits without a thread.
+struct SuspendedCall {
+  /// Runs `callback` with the first result, and ignores a second.
+  void complete_call(Result<AnyReply> result) {
+    if (!is_completed.exchange(true)) std::exchange(callback, nullptr)(std::move(result));
+  }
+
+  pid_t caller_thread_id = 0;
+  Callback<AnyReply> callback;
+  std::atomic<bool> is_completed = false;
+};
 
 /// The threads that serve a FUSE session. Thread-safe.
 ///
@@ -41,8 +55,11 @@ class RequestLoop {
   [[nodiscard]] std::size_t get_suspended_request_count() const { return suspended_request_count_; }
   /// Runs `completion` on a reader: at once if this thread is one. Never blocks otherwise.
   void complete_request(Completion completion);
+  /// Completes `call` with Status::unknown if a signal kills its caller.
+  void watch_call(std::shared_ptr<SuspendedCall> call);
 
  private:
+  void complete_calls_of_killed_callers();
   void run_thread();
   /// Returns when this thread is no longer a reader.
   void run_reader(fuse_buf& buffer);
@@ -67,6 +84,9 @@ class RequestLoop {
   std::atomic<std::size_t> suspended_request_count_ = 0;
   std::atomic<int> read_error_number_ = 0;
 
+  /// The calls that have waited for a whole poll interval. Only serve_session's thread uses them.
+  std::vector<std::shared_ptr<SuspendedCall>> polled_calls_;
+
   std::mutex mutex_;
   // These two change only under `mutex_`.
   std::atomic<bool> has_completions_ = false;
@@ -74,6 +94,7 @@ class RequestLoop {
       0;  ///< Includes the threads that were activated to become readers.
 
   std::deque<Completion> completions_;  ///< At most one for each request of the kernel.
+  std::vector<std::shared_ptr<SuspendedCall>> new_calls_;
   std::condition_variable activation_condition_;
   std::size_t activation_count_ = 0;  ///< Activations that no thread has taken yet.
   std::size_t idle_thread_count_ = 0;

@@ -1,0 +1,59 @@
+#include "mount/caller_state.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <array>
+#include <csignal>
+#include <cstdint>
+#include <fstream>
+#include <string>
+#include <string_view>
+
+#include "common/base/clock.h"
+#include "common/net/descriptor.h"
+
+namespace fieldlock::mount {
+namespace {
+
+/// A thread has no readable stack until it sleeps, a few microseconds after it has queued its request.
+constexpr Duration max_stack_wait = 200us;
+
+constexpr std::uint64_t make_signal_mask(auto... signal_numbers) {
+  return ((std::uint64_t{1} << static_cast<unsigned>(signal_numbers - 1)) | ...);
+}
+
+}  // namespace
+
+bool has_fatal_signal(pid_t thread_id) {
+  std::uint64_t pending_mask = 0;
+  std::uint64_t nonfatal_mask =
+      make_signal_mask(SIGCHLD, SIGCONT, SIGURG, SIGWINCH, SIGSTOP, SIGTSTP, SIGTTIN, SIGTTOU);
+  std::ifstream status{fmt::format("/proc/{}/status", thread_id)};
+  for (std::string line; std::getline(status, line);) {
+    const std::string key = line.substr(0, line.find(':'));
+    const auto parse_mask = [&] { return std::stoull(line.substr(key.size() + 1), nullptr, 16); };
+    if (key == "SigPnd" || key == "ShdPnd") pending_mask |= parse_mask();
+    if (key == "SigBlk" || key == "SigIgn" || key == "SigCgt") nonfatal_mask |= parse_mask();
+  }
+  return (pending_mask & ~nonfatal_mask) != 0;
+}
+
+bool is_in_permission_check(pid_t thread_id) {
+  const Descriptor file{::open(fmt::format("/proc/{}/stack", thread_id).c_str(), O_RDONLY | O_CLOEXEC)};
+  if (!file.is_open()) return false;
+  std::array<char, 4096> buffer;
+  const TimePoint deadline = BootClock::now() + max_stack_wait;
+  while (true) {
+    const bool is_last_attempt = BootClock::now() >= deadline;
+    const ssize_t byte_count = ::pread(file.get(), buffer.data(), buffer.size(), 0);
+    if (byte_count < 0) return false;
+    const std::string_view stack{buffer.data(), static_cast<std::size_t>(byte_count)};
+    if (stack.contains(" fuse_getattr") || stack.contains(" vfs_getattr")) return false;
+    if (stack.contains(" fuse_permission")) return true;
+    if (is_last_attempt) return false;
+  }
+}
+
+}  // namespace fieldlock::mount

@@ -1,0 +1,16 @@
+#pragma once
+
+// What /proc reports about a thread that waits for a reply. Each function returns false if it cannot tell.
+
+#include <sys/types.h>
+
+namespace fieldlock::mount {
+
+/// Returns whether a pending signal will terminate the thread when its system call returns.
+[[nodiscard]] bool has_fatal_signal(pid_t thread_id);
+
+/// Returns whether the thread's getattr request comes from a permission check, which uses only the mode and
+/// the owner. The request itself equals that of a stat, so this reads the thread's kernel stack.
+[[nodiscard]] bool is_in_permission_check(pid_t thread_id);
+
+}  // namespace fieldlock::mount

@@ -1,0 +1,71 @@
+#include "mount/request_wait.h"
+
+#include <algorithm>
+#include <future>
+#include <utility>
+
+#include "mount/caller_state.h"
+#include "mount/errors.h"
+#include "mount/request_loop.h"
+
+namespace fieldlock::mount {
+namespace {
+
+thread_local const RequestDeadline* current_deadline = nullptr;
+
+}  // namespace
+
+std::chrono::milliseconds RequestDeadline::get_remaining_time() const {
+  return std::max(std::chrono::ceil<std::chrono::milliseconds>(time - BootClock::now()), 1ms);
+}
+
+DeadlineScope::DeadlineScope(const RequestDeadline& deadline)
+    : previous_deadline_(std::exchange(current_deadline, &deadline)) {}
+
+DeadlineScope::~DeadlineScope() { current_deadline = previous_deadline_; }
+
+bool poll_until_deadline(const std::function<bool(Duration)>& try_wait) {
+  RequestLoop::prepare_to_block();
+  while (!try_wait(signal_poll_interval)) {
+    if (current_deadline == nullptr) continue;
+    if (BootClock::now() >= current_deadline->time || has_fatal_signal(current_deadline->caller_thread_id))
+      return false;
+  }
+  return true;
+}
+
+std::unique_lock<std::timed_mutex> lock_until_deadline(std::timed_mutex& mutex) {
+  std::unique_lock lock{mutex, std::try_to_lock};
+  // ThreadSanitizer intercepts a timed lock only on the system clock.
+  const auto try_lock = [&](Duration duration) {
+    return lock.try_lock_until(std::chrono::system_clock::now() + duration);
+  };
+  if (!lock && !poll_until_deadline(try_lock)) throw_errno(EAGAIN);
+  return lock;
+}
+
+void wait_until_deadline(std::condition_variable& condition, std::unique_lock<std::mutex>& lock,
+                         const std::function<bool()>& predicate) {
+  const auto try_wait = [&](Duration duration) { return condition.wait_for(lock, duration, predicate); };
+  if (!predicate() && !poll_until_deadline(try_wait)) throw_errno(EAGAIN);
+}
+
+Result<AnyReply> execute_until_deadline(Client& client, AnyRequest request, CallOptions options) {
+  if (current_deadline == nullptr) return client.execute(std::move(request), options);
+  options.timeout = current_deadline->get_remaining_time();
+  std::promise<Result<AnyReply>> promise;
+  std::future<Result<AnyReply>> future = promise.get_future();
+  client.execute_async(std::move(request), options,
+                       [promise = std::move(promise)](Result<AnyReply> result) mutable {
+                         promise.set_value(std::move(result));
+                       });
+  if (future.wait_for(0s) != std::future_status::ready) RequestLoop::prepare_to_block();
+  // The client enforces the deadline, because only it can tell `retry` from `unknown`.
+  while (future.wait_for(signal_poll_interval) != std::future_status::ready) {
+    if (has_fatal_signal(current_deadline->caller_thread_id))
+      return std::unexpected(Error{.status = Status::unknown});
+  }
+  return future.get();
+}
+
+}  // namespace fieldlock::mount

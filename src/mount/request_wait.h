@@ -1,0 +1,61 @@
+#pragma once
+
+// All waits of one request of the kernel share one deadline, and end early if a signal kills the caller.
+
+#include <sys/types.h>
+
+#include <chrono>
+#include <condition_variable>
+#include <functional>
+#include <mutex>
+
+#include "common/base/clock.h"
+#include "fieldlock/client.h"
+
+namespace fieldlock::mount {
+
+/// The kernel reports only the first signal of a request, and not whether it is fatal. So waits poll.
+inline constexpr Duration signal_poll_interval = 100ms;
+
+struct RequestDeadline {
+  TimePoint time;
+  pid_t caller_thread_id = 0;  ///< 0 for a caller outside this process's PID namespace.
+
+  /// At least 1 ms, so that a call can still be answered from the cache.
+  [[nodiscard]] std::chrono::milliseconds get_remaining_time() const;
+};
+
+/// Makes `deadline` govern the waits of this thread. Outside any scope, they have no deadline.
+class DeadlineScope {
+ public:
+  explicit DeadlineScope(const RequestDeadline& deadline);
+  DeadlineScope(const DeadlineScope&) = delete;
+  DeadlineScope& operator=(const DeadlineScope&) = delete;
+  ~DeadlineScope();
+
+ private:
+  const RequestDeadline* previous_deadline_;
+};
+
+/// Repeats `try_wait(max_duration)` until it returns true. Returns false if the request must end first.
+[[nodiscard]] bool poll_until_deadline(const std::function<bool(Duration)>& try_wait);
+
+// These two throw EAGAIN if the request must end first.
+[[nodiscard]] std::unique_lock<std::timed_mutex> lock_until_deadline(std::timed_mutex& mutex);
+void wait_until_deadline(std::condition_variable& condition, std::unique_lock<std::mutex>& lock,
+                         const std::function<bool()>& predicate);
+
+[[nodiscard]] Result<AnyReply> execute_until_deadline(Client& client, AnyRequest request,
+                                                      CallOptions options);
+
+/// Like Client::call. If the caller is killed, the status is `unknown`: the call stays in flight, and applies
+/// wholly or not at all.
+template <class Call>
+[[nodiscard]] Result<typename Call::Reply> call_until_deadline(Client& client, Call call,
+                                                               const CallOptions& options) {
+  Result<AnyReply> result = execute_until_deadline(client, std::move(call), options);
+  if (!result) return std::unexpected(std::move(result.error()));
+  return std::get<typename Call::Reply>(std::move(*result));
+}
+
+}  // namespace fieldlock::mount
