@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "fieldlock/types.h"
+#include "fieldlock/write_lock.h"
 
 namespace fieldlock {
 
@@ -71,6 +72,7 @@ struct Create {
   using Reply = InodeReply;
   Location location;
   std::uint32_t mode = 0644;
+  WriterId writer{};  ///< For mounts: the first holder of the write lock.
 };
 struct Mkdir {
   using Reply = InodeReply;
@@ -119,6 +121,7 @@ struct SetSize {
   bool is_open_for_writing = false;
   /// The caller's content store holds all `size` bytes. See SizeGroup::written_size.
   bool is_written = false;
+  write_lock::Step step{};  ///< For mounts.
 };
 struct SetTimes {
   using Reply = EmptyReply;

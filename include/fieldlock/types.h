@@ -71,14 +71,36 @@ struct XattrGroup {
   bool operator==(const XattrGroup&) const = default;
 };
 
+/// Identifies one acquisition of a file's write lock. The writer chooses it at random; zero means none.
+enum class WriterId : std::uint64_t {};
+
+/// What mounts record about the contents of a regular file. It keeps its default value while no mount writes
+/// the file and no truncation discards contents. docs/write-lock.md describes the protocol.
+struct ContentState {
+  /// Selects the file of the content store, which must exist if SizeGroup::written_size is not 0.
+  std::uint64_t generation = 0;
+  /// The generations above `generation`, up to this one, are reserved for copies.
+  std::uint64_t last_generation = 0;
+  WriterId writer{};                ///< The holder of the write lock.
+  std::uint64_t copy_checksum = 0;  ///< Of the bytes that were last copied from an abandoned generation.
+  /// Any bytes that the store holds beyond the written size are unpublished writes, never truncated bytes.
+  bool is_tail_valid = false;
+  /// A writer lost the lock and may still change this generation, so the next writer must copy it.
+  bool is_abandoned = false;
+  bool is_publication_requested = false;  ///< A reader waits for the writer's size.
+  bool is_recalled = false;               ///< A request waits for the write lock. It is not stored.
+  bool operator==(const ContentState&) const = default;
+};
+
 struct SizeGroup {
   std::uint64_t size = 0;
   std::int64_t mtime_ns = 0;
   std::int64_t atime_ns = 0;
   std::int64_t ctime_ns = 0;
   /// The count of leading bytes that a content store holds; the rest of the file reads as zeros. It is the
-  /// lowest size since the last SetSize with `is_written`.
+  /// lowest size since a mount last published, or since the last SetSize with `is_written`.
   std::uint64_t written_size = 0;
+  ContentState content;
   bool operator==(const SizeGroup&) const = default;
 };
 

@@ -13,7 +13,7 @@ std::optional<std::uint32_t> normalize_id(std::optional<std::uint32_t> id) {
 }
 
 MutationPlan make_plan(const Create& create) {
-  return {&create.location, CreateOperation{mask_mode(create.mode)}};
+  return {&create.location, CreateOperation{mask_mode(create.mode), create.writer}};
 }
 MutationPlan make_plan(const Mkdir& mkdir) {
   return {&mkdir.location, MkdirOperation{mask_mode(mkdir.mode), mkdir.fragment_count, mkdir.server_count}};
@@ -37,7 +37,8 @@ MutationPlan make_plan(const Chown& chown) {
 MutationPlan make_plan(const SetSize& set) {
   return {&set.location, SetSizeOperation{.size = set.size,
                                           .is_open_for_writing = set.is_open_for_writing,
-                                          .is_written = set.is_written}};
+                                          .is_written = set.is_written,
+                                          .step = set.step}};
 }
 MutationPlan make_plan(const SetTimes& set) {
   return {&set.location, SetTimesOperation{set.atime, set.mtime}, nullptr, set.follow};

@@ -35,6 +35,11 @@ inline constexpr bool is_instance<Template<Arguments...>, Template> = true;
 template <class Value>
 concept HasEncodedForm = requires(const Value& value) { value.make_encoded_form(); };
 
+/// An aggregate whose last field is omitted while it has its default value, so that encodings from before
+/// that field existed stay valid. Nothing may follow such an aggregate in an encoding.
+template <class Value>
+concept HasOptionalLastField = Value::has_optional_last_field;
+
 /// The output of a dry run, which is an upper bound of the encoded size.
 struct SizeBound {
   std::size_t byte_count = 0;
@@ -63,6 +68,18 @@ template <class Output, class Value, std::size_t... Indexes>
 Output write_fields(Output output, const Value& value, std::index_sequence<Indexes...> /*indexes*/) {
   ((output = write(output, boost::pfr::get<Indexes>(value))), ...);
   return output;
+}
+
+template <class Output, class Value>
+Output write_aggregate(Output output, const Value& value) {
+  constexpr std::size_t field_count = boost::pfr::tuple_size_v<Value>;
+  if constexpr (HasOptionalLastField<Value>) {
+    output = write_fields(output, value, std::make_index_sequence<field_count - 1>{});
+    const auto& field = boost::pfr::get<field_count - 1>(value);
+    return field == std::remove_cvref_t<decltype(field)>{} ? output : write(output, field);
+  } else {
+    return write_fields(output, value, std::make_index_sequence<field_count>{});
+  }
 }
 
 template <class Output, class Value>
@@ -95,10 +112,9 @@ Output write(Output output, const Value& value) {
   } else if constexpr (std::is_empty_v<Value>) {
     return output;
   } else if constexpr (HasEncodedForm<Value>) {
-    return write_fields(output, value.make_encoded_form(),
-                        std::make_index_sequence<boost::pfr::tuple_size_v<Value>>{});
+    return write_aggregate(output, value.make_encoded_form());
   } else {
-    return write_fields(output, value, std::make_index_sequence<boost::pfr::tuple_size_v<Value>>{});
+    return write_aggregate(output, value);
   }
 }
 }  // namespace codec_detail
@@ -172,7 +188,7 @@ class Decoder {
     } else if constexpr (std::is_empty_v<Value>) {
       return true;
     } else {
-      const bool is_valid = read_fields(value, std::make_index_sequence<boost::pfr::tuple_size_v<Value>>{});
+      const bool is_valid = read_aggregate(value);
       if constexpr (codec_detail::HasEncodedForm<Value>) value.restore_from_encoded_form();
       return is_valid;
     }
@@ -193,6 +209,18 @@ class Decoder {
   template <class Value, std::size_t... Indexes>
   bool read_fields(Value& value, std::index_sequence<Indexes...> /*indexes*/) {
     return (read(boost::pfr::get<Indexes>(value)) && ...);
+  }
+
+  template <class Value>
+  bool read_aggregate(Value& value) {
+    constexpr std::size_t field_count = boost::pfr::tuple_size_v<Value>;
+    if constexpr (codec_detail::HasOptionalLastField<Value>) {
+      auto& field = boost::pfr::get<field_count - 1>(value);
+      field = {};
+      return read_fields(value, std::make_index_sequence<field_count - 1>{}) && (is_at_end() || read(field));
+    } else {
+      return read_fields(value, std::make_index_sequence<field_count>{});
+    }
   }
 
   bool read_varint(std::uint64_t& value) {

@@ -71,7 +71,8 @@ enum class LockIntent : std::uint8_t {
   hold_exclusive,  ///< All explicit locks of other clients.
   write,           ///< Those, and all grants.
   write_retained,  ///< The same, but replicas stay usable while clients are recalled.
-  last = write_retained,
+  recall_writer,   ///< The same as for `write`, and the holder of the file's write lock.
+  last = recall_writer,
 };
 
 /// What is known of a key before it is written. It shows which grants of earlier authorities may exist.

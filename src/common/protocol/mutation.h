@@ -11,6 +11,7 @@
 #include "common/base/ids.h"
 #include "fieldlock/status.h"
 #include "fieldlock/types.h"
+#include "fieldlock/write_lock.h"
 
 namespace fieldlock {
 
@@ -25,6 +26,7 @@ struct Target {
 
 struct CreateOperation {
   std::uint16_t mode = 0;
+  WriterId writer{};
 };
 struct MkdirOperation {
   std::uint16_t mode = 0;
@@ -65,6 +67,7 @@ struct SetSizeOperation {
   bool is_open_for_writing = false;
   OpenFileScope open_file_scope = OpenFileScope::all_files;  ///< Set by the session server.
   bool is_written = false;
+  write_lock::Step step;
 };
 struct SetTimesOperation {
   TimeUpdate atime;

@@ -49,7 +49,9 @@ void InodeRow::restore_from_encoded_form() { reflect_times(*this); }
 
 Attributes InodeRow::select(InodeId inode, Groups groups) const {
   Attributes attributes{.inode = inode, .type = type};
-  attributes.copy_groups({.ownership = ownership, .link = link, .xattr = xattr, .size = size},
+  const SizeGroup size_group{size.size,     size.mtime_ns,     size.atime_ns,
+                             size.ctime_ns, size.written_size, content};
+  attributes.copy_groups({.ownership = ownership, .link = link, .xattr = xattr, .size = size_group},
                          groups & get_applicable_groups(type));
   return attributes;
 }

@@ -37,17 +37,33 @@ enum class RowKind : std::uint8_t {
 inline constexpr std::string_view recovered_row_kinds = "adehmnpru";
 
 struct InodeRow {
+  /// A SizeGroup without its ContentState.
+  struct Size {
+    std::uint64_t size = 0;
+    std::int64_t mtime_ns = 0;
+    std::int64_t atime_ns = 0;
+    std::int64_t ctime_ns = 0;
+    std::uint64_t written_size = 0;
+    bool operator==(const Size&) const = default;
+  };
+  /// Rows of format version 1 end before `content`.
+  static constexpr bool has_optional_last_field = true;
+
   FileType type = FileType::file;
   OwnershipGroup ownership;
   LinkGroup link;
   XattrGroup xattr;
-  SizeGroup size;
+  Size size;
   std::string link_target;
   std::uint64_t oldest_link_id = 0;
   /// The ends of the list of LinkRows, which holds the other links by age; 0 if there are none.
   std::uint64_t first_extra_link_id = 0;
   std::uint64_t last_extra_link_id = 0;
   bool has_explicit_locks = false;
+  ContentState content;
+
+  /// Returns whether the data directory may hold the generations from `generation` to `last_generation`.
+  [[nodiscard]] bool may_have_contents() const { return size.written_size != 0 || content != ContentState{}; }
 
   /// Returns the simple groups among `groups` that apply to the type.
   [[nodiscard]] Attributes select(InodeId inode, Groups groups) const;

@@ -5,6 +5,7 @@
 
 #include "common/protocol/cluster_map.h"
 #include "server/locking/lock_table.h"
+#include "server/locking/writer_recalls.h"
 #include "server/namespace/result_table.h"
 #include "server/namespace/state/shard_state.h"
 
@@ -45,6 +46,7 @@ struct ShardNamespace {
   LockTable& locks;
   ResultTable results{state};
   NumberAllocator numbers{state};
+  WriterRecalls writer_recalls;
   /// Counts the fragments that have left this shard.
   std::uint64_t layout_change_count = 0;
   /// Runs in the middle of a change, so it must not write to the state.

@@ -28,6 +28,9 @@ void ReadService::evaluate_inode(Workspace& workspace, InodeId inode, const Sele
   if (!row) return;
   InodeValue& value =
       evaluation.result.value.emplace(InodeValue{row->select(inode, selection.groups), row->link_target});
+  if (row->content.writer != WriterId{} && value.attributes.size)
+    value.attributes.size->content.is_recalled =
+        space_.writer_recalls.is_recalled(inode, row->content.writer);
   if (selection.with_xattrs && value.attributes.xattr) value.xattrs = workspace.read_xattrs(inode, *row);
 }
 

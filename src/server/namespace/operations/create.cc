@@ -6,7 +6,7 @@ namespace fieldlock {
 namespace {
 
 Status plan_new_inode(MutationPlanner& planner, FileType type, std::uint16_t mode,
-                      const std::string& link_target) {
+                      const std::string& link_target, WriterId writer = {}) {
   const auto slot = planner.look_up_new_name();
   if (!slot) return slot.error();
   Planner& plan = planner.get_planner();
@@ -16,6 +16,8 @@ Status plan_new_inode(MutationPlanner& planner, FileType type, std::uint16_t mod
       make_inode(type, slot->target->inode, planner.make_ownership(*slot, type, mode), plan.get_time_ns());
   row.link_target = link_target;
   row.size.size = link_target.size();
+  row.content.writer = writer;
+  row.content.is_tail_valid = writer != WriterId{};
   plan.get_workspace().insert(make_key(RowKind::inode, inode), row);
   planner.put_entry(*slot, {inode, type});
   planner.get_result() = {.inode = inode, .type = type};
@@ -25,7 +27,7 @@ Status plan_new_inode(MutationPlanner& planner, FileType type, std::uint16_t mod
 }  // namespace
 
 Status plan_operation(MutationPlanner& planner, const CreateOperation& operation) {
-  return plan_new_inode(planner, FileType::file, operation.mode, {});
+  return plan_new_inode(planner, FileType::file, operation.mode, {}, operation.writer);
 }
 
 Status plan_operation(MutationPlanner& planner, const SymlinkOperation& operation) {

@@ -1,15 +1,136 @@
+// set_size, and the steps of the write lock that it carries. models/write_lock.pml models them.
+
 #include <algorithm>
+#include <variant>
 
 #include "common/protocol/permissions.h"
 #include "fieldlock/limits.h"
-#include "server/namespace/mutation_planner.h"
+#include "server/namespace/content_planning.h"
 
 namespace fieldlock {
+namespace {
+
+using namespace write_lock;  // NOLINT(google-build-using-namespace)
+
+/// Applies one step to `inode`. Each method returns whether the condition of its step held.
+class SizeStepPlanner {
+ public:
+  SizeStepPlanner(MutationPlanner& planner, LocalInode& inode, const SetSizeOperation& operation)
+      : planner_(planner), inode_(inode), content_(inode.row.content), operation_(operation) {}
+
+  bool operator()(const Truncate& step) {
+    if (step.writer == WriterId{}) {
+      lock_size_without_writer(planner_, inode_);
+    } else if (!lock_size_of_writer(step.writer)) {
+      return false;
+    }
+    truncate_file();
+    return true;
+  }
+
+  bool operator()(const Acquire& step) {
+    lock_size_without_writer(planner_, inode_);
+    if (step.should_truncate) truncate_file();
+    if (!content_.is_abandoned) content_.writer = step.writer;
+    return true;
+  }
+
+  bool operator()(const Publish& step) {
+    if (!lock_size_of_writer(step.writer)) return false;
+    if (step.mtime_ns) extend_file(*step.mtime_ns);
+    content_.is_tail_valid = step.is_tail_valid;
+    content_.is_publication_requested = false;
+    if (step.should_release) content_.writer = {};
+    return true;
+  }
+
+  bool operator()(const ClearPrivileges& /*step*/) {
+    clear_privileges();
+    return true;
+  }
+
+  bool operator()(const RequestPublication& step) {
+    content_.is_publication_requested = true;
+    return lock_size_of_writer(step.writer);
+  }
+
+  bool operator()(const RecoverSize& step) {
+    lock_size();
+    const bool is_unchanged = content_.writer == step.writer && content_.generation == step.generation &&
+                              inode_.row.size.ctime_ns == step.ctime_ns;
+    if (!is_unchanged || !content_.is_tail_valid) return false;
+    extend_file(step.mtime_ns);
+    return true;
+  }
+
+  bool operator()(const ReserveGeneration& step) {
+    lock_size();
+    return content_.is_abandoned && step.generation == ++content_.last_generation;
+  }
+
+  bool operator()(const SwitchGeneration& step) {
+    lock_size();
+    const std::uint64_t written_size = inode_.row.size.written_size;
+    if (!content_.is_abandoned || content_.generation != step.source || step.target <= step.source ||
+        step.target > content_.last_generation || operation_.size < written_size) {
+      return false;
+    }
+    if (content_.is_tail_valid && operation_.size > written_size) extend_file(step.mtime_ns);
+    switch_generation(planner_.get_planner().get_workspace(), inode_, step.target);
+    if (content_.is_tail_valid) content_.copy_checksum = step.checksum;
+    return true;
+  }
+
+ private:
+  void lock_size() { planner_.lock_for_write(inode_.id, FileType::file, Groups::size); }
+
+  bool lock_size_of_writer(WriterId writer) {
+    lock_size();
+    return writer != WriterId{} && content_.writer == writer;
+  }
+
+  void clear_privileges() {
+    const Credentials& credentials = planner_.get_credentials();
+    OwnershipGroup ownership = inode_.row.ownership;
+    if (!is_root(credentials)) ownership.mode = clear_privilege_bits(credentials, ownership);
+    if (ownership != inode_.row.ownership) planner_.change_ownership(inode_, ownership);
+  }
+
+  void truncate_file() {
+    clear_privileges();
+    set_size(operation_.size, planner_.get_planner().get_time_ns());
+    truncate_contents(planner_.get_planner().get_workspace(), inode_, operation_.size);
+    if (operation_.is_written) inode_.row.size.written_size = operation_.size;
+  }
+
+  void extend_file(std::int64_t mtime_ns) {
+    InodeRow::Size& size = inode_.row.size;
+    size.written_size = std::max(size.written_size, operation_.size);
+    set_size(std::max(size.size, operation_.size), mtime_ns);
+  }
+
+  void set_size(std::uint64_t new_size, std::int64_t mtime_ns) {
+    Planner& plan = planner_.get_planner();
+    InodeRow::Size& size = inode_.row.size;
+    add_bytes(plan.get_workspace(), inode_.row.link.parent,
+              static_cast<std::int64_t>(new_size) - static_cast<std::int64_t>(size.size));
+    size.size = new_size;
+    size.mtime_ns = mtime_ns;
+    size.ctime_ns = advance_ctime(size.ctime_ns, plan.get_time_ns());
+  }
+
+  MutationPlanner& planner_;
+  LocalInode& inode_;
+  ContentState& content_;
+  const SetSizeOperation& operation_;
+};
+
+}  // namespace
 
 Status plan_operation(MutationPlanner& planner, const SetSizeOperation& operation) {
   auto inode = planner.resolve_inode();
   if (!inode) return inode.error();
-  InodeRow& row = inode->row;
+  const InodeRow& row = inode->row;
   if (row.type != FileType::file)
     return row.type == FileType::directory ? Status::is_directory : Status::invalid_argument;
   const Credentials& credentials = planner.get_credentials();
@@ -22,18 +143,8 @@ Status plan_operation(MutationPlanner& planner, const SetSizeOperation& operatio
   }
   if (operation.size > max_file_size_bytes) return Status::file_too_large;
 
-  OwnershipGroup ownership = row.ownership;
-  if (!is_root(credentials)) ownership.mode = clear_privilege_bits(credentials, ownership);
-  if (ownership != row.ownership) planner.change_ownership(*inode, ownership);
-
-  planner.lock_for_write(inode->id, row.type, Groups::size);
-  Planner& plan = planner.get_planner();
-  add_bytes(plan.get_workspace(), row.link.parent,
-            static_cast<std::int64_t>(operation.size) - static_cast<std::int64_t>(row.size.size));
-  row.size = {operation.size, plan.get_time_ns(), row.size.atime_ns,
-              advance_ctime(row.size.ctime_ns, plan.get_time_ns()),
-              operation.is_written ? operation.size : std::min(operation.size, row.size.written_size)};
-  plan.get_workspace().put_inode(inode->id, row);
+  if (!std::visit(SizeStepPlanner{planner, *inode, operation}, operation.step)) return Status::lock_lost;
+  planner.get_planner().get_workspace().put_inode(inode->id, row);
   return Status::ok;
 }
 

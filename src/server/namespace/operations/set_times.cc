@@ -1,5 +1,5 @@
 #include "common/protocol/permissions.h"
-#include "server/namespace/mutation_planner.h"
+#include "server/namespace/content_planning.h"
 
 namespace fieldlock {
 namespace {
@@ -49,7 +49,7 @@ Status plan_operation(MutationPlanner& planner, const SetTimesOperation& operati
     plan_directory_times(planner, inode->id, operation);
     return Status::ok;
   }
-  planner.lock_for_write(inode->id, row.type, Groups::size);
+  lock_size_without_writer(planner, *inode);
   update_times(row.size, operation, planner.get_planner().get_time_ns());
   planner.get_planner().get_workspace().put_inode(inode->id, row);
   return Status::ok;

@@ -1,0 +1,44 @@
+#include "server/locking/writer_recalls.h"
+
+#include <utility>
+
+namespace fieldlock {
+namespace {
+
+/// An expired recall is kept for this many timeouts, because its waiter may still be waiting for grants or
+/// explicit locks.
+constexpr int retention_timeout_count = 2;
+
+}  // namespace
+
+Future<> WriterRecalls::start_recall(Scheduler& scheduler, InodeId inode, WriterId writer, Duration timeout) {
+  Entry& entry = entries_[inode];
+  if (std::exchange(entry.writer, writer) != writer) {
+    entry.is_expired = false;
+    const auto expire_recall = [this, &scheduler, &entry, inode, timeout] {
+      entry.is_expired = true;
+      entry.waiters.notify_all();
+      entry.timer = {scheduler, retention_timeout_count * timeout, [this, inode] { entries_.erase(inode); }};
+    };
+    entry.timer = {scheduler, timeout, expire_recall};
+  }
+  Future<> wakeup = entry.waiters.wait(scheduler);
+  if (entry.is_expired) entry.waiters.notify_all();
+  return wakeup;
+}
+
+void WriterRecalls::notify_waiters(InodeId inode) {
+  if (const auto position = entries_.find(inode); position != entries_.end())
+    position->second.waiters.notify_all();
+}
+
+bool WriterRecalls::is_recalled(InodeId inode, WriterId writer) const {
+  const auto position = entries_.find(inode);
+  return position != entries_.end() && position->second.writer == writer;
+}
+
+bool WriterRecalls::is_expired(InodeId inode, WriterId writer) const {
+  return is_recalled(inode, writer) && entries_.at(inode).is_expired;
+}
+
+}  // namespace fieldlock

@@ -1,0 +1,36 @@
+#include "server/namespace/content_planning.h"
+
+#include <algorithm>
+
+namespace fieldlock {
+
+void lock_size_without_writer(MutationPlanner& planner, LocalInode& inode) {
+  planner.lock_for_write(inode.id, inode.row.type, Groups::size);
+  ContentState& content = inode.row.content;
+  if (content.writer == WriterId{}) return;
+  planner.get_planner().lock(LockKey::for_group(inode.id, Groups::size), LockMode::exclusive,
+                             LockIntent::recall_writer);
+  content.writer = {};
+  content.is_publication_requested = false;
+  content.is_abandoned = true;
+}
+
+void truncate_contents(Workspace& workspace, LocalInode& inode, std::uint64_t size) {
+  ContentState& content = inode.row.content;
+  std::uint64_t& written_size = inode.row.size.written_size;
+  // The length of an abandoned generation is unknown.
+  if (size >= written_size && !content.is_abandoned) return;
+  written_size = std::min(written_size, size);
+  // An empty file starts a new generation, which has no bytes to cut off or to copy.
+  content.is_tail_valid = size == 0;
+  if (size == 0) switch_generation(workspace, inode, ++content.last_generation);
+}
+
+void switch_generation(Workspace& /*workspace*/, LocalInode& inode, std::uint64_t generation) {
+  ContentState& content = inode.row.content;
+  content.generation = generation;
+  content.copy_checksum = 0;
+  content.is_abandoned = false;
+}
+
+}  // namespace fieldlock
