@@ -118,6 +118,10 @@ bool WriteBarrier::is_blocked(Workspace& workspace, ClientId client,
     if (!concerns_explicit_locks(request)) return false;
     const std::optional<InodeRow> row = workspace.read_inode(request.key.inode);
     if (!row) return false;
+    if (request.intent == LockIntent::recall_writer &&
+        !space_.writer_recalls.is_expired(request.key.inode, row->content.writer)) {
+      return true;
+    }
     std::vector<ExplicitHold> holds = workspace.read_holds(request.key.inode, *row);
     return drop_conflicting_holds(holds, client, {&request, 1});
   });
@@ -133,6 +137,11 @@ Task<> WriteBarrier::clear(ClientId client, std::vector<LockRequest> locks, Barr
   waits_.push_back(wait);
   const auto is_written = [](const LockRequest& request) { return request.get_written_key().has_value(); };
   if (std::ranges::any_of(locks, is_written)) co_await grants_.get_leases().wait_for_recovery();
+  std::optional<Future<>> writer_recall;
+  if (const auto request = std::ranges::find(locks, LockIntent::recall_writer, &LockRequest::intent);
+      request != locks.end() && mode != BarrierMode::reserve) {
+    writer_recall = co_await start_writer_recall(request->key.inode);
+  }
   std::vector<GrantKey> keys;
   std::map<InodeId, std::vector<LockRequest>> locks_by_inode;
   for (const LockRequest& request : locks) {
@@ -143,11 +152,22 @@ Task<> WriteBarrier::clear(ClientId client, std::vector<LockRequest> locks, Barr
                            request.kept_permissions);
     }
   }
-  // The leases of grants and of explicit locks run out together.
+  // The leases of grants, explicit locks and the write lock run out together.
   for (auto& [inode, inode_locks] : locks_by_inode) {
     co_await wait_for_explicit_locks(client, inode, std::move(inode_locks), mode);
   }
   for (const GrantKey& key : keys) co_await grants_.wait_for_recall(key);
+  if (writer_recall) co_await *writer_recall;
+}
+
+Task<std::optional<Future<>>> WriteBarrier::start_writer_recall(InodeId inode) {
+  Workspace workspace{space_};
+  const std::optional<InodeRow> row =
+      co_await compute_with_rows(workspace, [&](Workspace& rows) { return rows.read_inode(inode); });
+  if (!row || row->content.writer == WriterId{}) co_return std::nullopt;
+  context_.counters.record("recall.writer_awaited");
+  co_return space_.writer_recalls.start_recall(context_.scheduler, inode, row->content.writer,
+                                               add_drift(context_.cluster_map.lease_duration));
 }
 
 Task<> WriteBarrier::wait_for_explicit_locks(ClientId client, InodeId inode, std::vector<LockRequest> locks,

@@ -78,6 +78,8 @@ class WriteBarrier {
   void reserve_groups(ReservationKey key, Groups groups);
   [[nodiscard]] bool is_reserved(InodeId inode, Groups groups) const;
   void release_reservation(ReservationKey key, Groups written_groups);
+  /// Returns the result of WriterRecalls::start_recall, or nothing if `inode` has no writer.
+  Task<std::optional<Future<>>> start_writer_recall(InodeId inode);
   Task<> wait_for_explicit_locks(ClientId client, InodeId inode, std::vector<LockRequest> locks,
                                  BarrierMode mode);
 

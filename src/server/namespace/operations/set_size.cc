@@ -12,6 +12,10 @@ namespace {
 
 using namespace write_lock;  // NOLINT(google-build-using-namespace)
 
+/// A publication sets the ctime to the time of the last write, as the writer has already reported it, unless
+/// that is further in the past than this.
+constexpr std::int64_t max_ctime_lag_ns = 2'000'000'000;
+
 /// Applies one step to `inode`. Each method returns whether the condition of its step held.
 class SizeStepPlanner {
  public:
@@ -116,7 +120,8 @@ class SizeStepPlanner {
               static_cast<std::int64_t>(new_size) - static_cast<std::int64_t>(size.size));
     size.size = new_size;
     size.mtime_ns = mtime_ns;
-    size.ctime_ns = advance_ctime(size.ctime_ns, plan.get_time_ns());
+    size.ctime_ns = advance_ctime(
+        size.ctime_ns, std::clamp(mtime_ns, plan.get_time_ns() - max_ctime_lag_ns, plan.get_time_ns()));
   }
 
   MutationPlanner& planner_;
