@@ -1,9 +1,9 @@
 #include "cli/tree_reports.h"
 
-#include <algorithm>
 #include <utility>
 
 #include "cli/terminal_text.h"
+#include "cli/tree_row_printer.h"
 #include "cli/tree_walker.h"
 #include "common/json/json_writer.h"
 #include "common/json/members.h"
@@ -11,37 +11,12 @@
 namespace fieldlock::cli {
 namespace {
 
-/// Prints one line per path: at once, or sorted by path after each operand.
-class RowPrinter {
- public:
-  RowPrinter(TreeWalker& walker, bool is_sorted) : walker_(&walker), is_sorted_(is_sorted) {}
-
-  void add_row(const std::string& path, std::string line) {
-    walker_->count_entry();
-    if (is_sorted_) {
-      rows_.emplace_back(path, std::move(line));
-    } else {
-      walker_->print_output(line);
-    }
-  }
-
-  void print_sorted_rows() {
-    std::ranges::sort(rows_);
-    for (const auto& [path, line] : std::exchange(rows_, {})) walker_->print_output(line);
-  }
-
- private:
-  TreeWalker* walker_;
-  bool is_sorted_;
-  std::vector<std::pair<std::string, std::string>> rows_;
-};
-
-std::string format_json_row(const TreeEntry& entry, const AnyReply& reply,
+std::string format_json_row(const std::string& path, const AnyReply& reply,
                             const std::optional<std::string>& target = std::nullopt) {
   std::string line;
   JsonWriter writer{line};
   writer.begin_object();
-  writer.write("path", entry.path);
+  writer.write("path", path);
   write_result_members(writer, reply, /*is_read=*/false, LineFormat::batch);
   writer.write("target", target);
   writer.end_line();
@@ -56,12 +31,12 @@ struct LsReport {
 
   [[nodiscard]] Groups get_groups() const { return arguments.is_long ? Groups::all : Groups::none; }
 
-  [[nodiscard]] std::string format_row(const TreeEntry& entry,
+  [[nodiscard]] std::string format_row(const std::string& path, bool is_operand, const Attributes& attributes,
                                        const std::optional<std::string>& target) const {
-    if (is_json) return format_json_row(entry, StatReply{entry.attributes}, target);
-    const bool shows_path = arguments.is_recursive || arguments.paths.size() > 1;
-    return fmt::format("{}{}{}\n", arguments.is_long ? format_long_columns(entry.attributes) : "",
-                       escape_for_terminal(shows_path ? entry.path : entry.location.path),
+    if (is_json) return format_json_row(path, StatReply{attributes}, target);
+    const bool shows_path = is_operand || arguments.is_recursive || arguments.paths.size() > 1;
+    return fmt::format("{}{}{}\n", arguments.is_long ? format_long_columns(attributes) : "",
+                       escape_for_terminal(shows_path ? path : path.substr(path.rfind('/') + 1)),
                        target ? " -> " + escape_for_terminal(*target) : "");
   }
 
@@ -72,7 +47,9 @@ struct LsReport {
       if (!link) co_return walker.report_entry_error(entry, link.error());
       target = link->target;
     }
-    rows.add_row(entry.path, format_row(entry, target));
+    rows.add_row(entry,
+                 [this, is_operand = entry.depth == 0, attributes = entry.attributes, target](
+                     const std::string& path) { return format_row(path, is_operand, attributes, target); });
   }
 
   Task<> visit_entry(TreeEntry entry) {
@@ -91,10 +68,11 @@ struct DuReport {
   RowPrinter rows{walker, arguments.is_sorted};
 
   void add_row(const TreeEntry& entry, const RecursiveTotals& totals) {
-    rows.add_row(entry.path, is_json
-                                 ? format_json_row(entry, TotalsReply{totals})
-                                 : fmt::format("{}\t{}\t{}\t{}\n", totals.byte_count, totals.file_count,
-                                               totals.subdirectory_count, escape_for_terminal(entry.path)));
+    rows.add_row(entry, [this, totals](const std::string& path) {
+      return is_json ? format_json_row(path, TotalsReply{totals})
+                     : fmt::format("{}\t{}\t{}\t{}\n", totals.byte_count, totals.file_count,
+                                   totals.subdirectory_count, escape_for_terminal(path));
+    });
   }
 
   Task<> visit_entry(TreeEntry entry) {
@@ -127,7 +105,7 @@ Task<> report_operands(Report& report, Groups groups) {
     } else {
       report.walker.report_error(path, entry.error());
     }
-    report.rows.print_sorted_rows();
+    report.rows.print_sorted_rows(path);
   }
 }
 

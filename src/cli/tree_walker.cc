@@ -1,7 +1,9 @@
 #include "cli/tree_walker.h"
 
 #include <cstdio>
+#include <ranges>
 #include <utility>
+#include <vector>
 
 #include "cli/terminal_text.h"
 #include "common/json/json_writer.h"
@@ -13,6 +15,18 @@ namespace {
 constexpr std::size_t max_active_task_count = 256;
 
 }  // namespace
+
+std::string TreeEntry::build_path() const {
+  std::vector<std::string_view> components;
+  for (const TreeEntry* entry = this; entry != nullptr; entry = entry->parent)
+    components.push_back(entry->location.path);
+  std::string path;
+  for (const std::string_view component : std::views::reverse(components)) {
+    if (!path.empty() && !path.ends_with('/')) path += '/';
+    path += component;
+  }
+  return path;
+}
 
 Task<> TreeWalker::TaskGroup::start_task(Task<> task) {
   if (walker_->active_task_count_ >= max_active_task_count) {
@@ -60,12 +74,11 @@ void TreeWalker::run_task(Task<> task) {
 Task<Result<TreeEntry>> TreeWalker::find_operand(std::string path, Groups groups, bool follow) {
   const Result<StatReply> stat = co_await call(Stat{.location = path, .groups = groups, .follow = follow});
   if (!stat) co_return std::unexpected(stat.error());
-  co_return TreeEntry{.location = path, .path = path, .attributes = stat->attributes};
+  co_return TreeEntry{.location = path, .attributes = stat->attributes};
 }
 
 Task<Result<void>> TreeWalker::visit_children(const TreeEntry& directory, Groups groups, Visitor visit) {
   const InodeId handle = directory.attributes.inode;
-  const std::string prefix = directory.path.ends_with('/') ? directory.path : directory.path + '/';
   TaskGroup children{*this};
   Result<void> result;
   for (std::optional<std::string> cursor = ""; cursor;) {
@@ -79,9 +92,10 @@ Task<Result<void>> TreeWalker::visit_children(const TreeEntry& directory, Groups
     }
     for (const DirectoryEntry& entry : page->entries) {
       TreeEntry child{.location = {handle, entry.name},
-                      .path = prefix + entry.name,
                       .attributes = entry.attributes,
-                      .depth = directory.depth + 1};
+                      .depth = directory.depth + 1,
+                      .parent = &directory,
+                      .id = ++last_entry_id_};
       co_await children.start_task(visit(std::move(child)));
     }
     cursor = std::move(page->cursor);
@@ -92,7 +106,7 @@ Task<Result<void>> TreeWalker::visit_children(const TreeEntry& directory, Groups
 
 void TreeWalker::report_entry_error(const TreeEntry& entry, const Error& error) {
   const bool is_gone = error.status == Status::not_found || error.status == Status::stale;
-  if (entry.depth == 0 || !is_gone) report_error(entry.path, error);
+  if (entry.depth == 0 || !is_gone) report_error(entry.build_path(), error);
 }
 
 void TreeWalker::report_error(std::string_view path, const Error& error) {

@@ -17,10 +17,13 @@ namespace fieldlock::cli {
 struct TreeEntry {
   Location
       location;  ///< Below an operand, the parent's handle and a name, so that no symlink is ever followed.
-  std::string path;  ///< For output only.
   Attributes attributes;
-  std::uint32_t depth = 0;  ///< 0 for an operand.
+  std::uint32_t depth = 0;            ///< 0 for an operand.
+  const TreeEntry* parent = nullptr;  ///< Null for an operand. Valid until the visit of this entry ends.
+  std::uint64_t id = 0;               ///< Unique among the entries below an operand, whose id is 0.
 
+  /// For output only. Entries store no path, because their paths together are quadratic in the depth.
+  [[nodiscard]] std::string build_path() const;
   [[nodiscard]] bool is_directory() const { return attributes.type == FileType::directory; }
 };
 
@@ -102,6 +105,7 @@ class TreeWalker {
   CompletionQueue completions_;
   Client client_;
   ProgressDisplay progress_;
+  std::uint64_t last_entry_id_ = 0;
   std::uint64_t entry_count_ = 0;
   std::uint64_t failure_count_ = 0;
   Status first_failure_ = Status::ok;
