@@ -80,6 +80,22 @@ Task<> RemoteInputs::fetch_layout(InodeId directory) {
   name_shard_ = result.status == Status::ok ? std::nullopt : std::optional{get_home_shard(directory)};
 }
 
+Task<> RemoteInputs::fetch_ancestors(InodeId directory, TransactionId transaction) {
+  const auto make_fact_key = [](InodeId inode) {
+    return std::pair{get_home_shard(inode), encode(Query{ParentQuery{inode}})};
+  };
+  while (true) {
+    directory = decode_row<InodeId>(facts_.at(make_fact_key(directory)));
+    if (directory == root_inode || directory == InodeId{} || facts_.contains(make_fact_key(directory)) ||
+        find_parent_guess(directory)) {
+      co_return;
+    }
+    const AcquireRequest request{.transaction = transaction, .queries = {ParentQuery{directory}}};
+    const ShardId shard = get_home_shard(directory);
+    learn(shard, request.queries, co_await coordinator_.router.call(shard, request));
+  }
+}
+
 Task<> RemoteInputs::fetch_missing(TransactionId transaction) {
   if (missing_layout_) {
     co_await fetch_layout(*missing_layout_);
@@ -99,6 +115,12 @@ Task<> RemoteInputs::fetch_missing(TransactionId transaction) {
   }
   auto call = calls.begin();
   for (const auto& [shard, queries] : missing_facts_) learn(shard, queries, co_await *call++);
+  for (const auto& [shard, queries] : missing_facts_) {
+    for (const Query& query : queries) {
+      if (const auto* parent_query = std::get_if<ParentQuery>(&query))
+        co_await fetch_ancestors(parent_query->directory, transaction);
+    }
+  }
 }
 
 }  // namespace fieldlock

@@ -41,6 +41,9 @@ class RemoteInputs : public PlanInputs {
 
  private:
   Task<> fetch_layout(InodeId directory);
+  /// Fetches the unknown ancestors above the parent of `directory`, which must be known. The plan would
+  /// otherwise run again for each of them, in quadratic time.
+  Task<> fetch_ancestors(InodeId directory, TransactionId transaction);
 
   Coordinator& coordinator_;
   absl::btree_map<std::pair<ShardId, std::string>, std::string> facts_;  ///< By encoded query.

@@ -1,6 +1,6 @@
 // rename. The shard of the old name coordinates. The checks follow the order of Linux.
 
-#include <absl/container/flat_hash_set.h>
+#include <absl/container/btree_set.h>
 
 #include "common/protocol/permissions.h"
 #include "server/namespace/mutation_planner.h"
@@ -13,15 +13,16 @@ constexpr std::size_t max_shared_move_restart_count = 3;
 
 /// Returns whether `directory` is `ancestor` or lies beneath it. The chain stays locked against moves.
 bool is_within(Planner& plan, InodeId directory, InodeId ancestor) {
-  absl::flat_hash_set<InodeId> visited;
+  absl::btree_set<InodeId> visited;
   // Unvalidated facts can form a cycle or end early; validation then fails and corrects them.
-  while (directory != ancestor) {
-    if (directory == root_inode || directory == InodeId{} || !visited.insert(directory).second) return false;
-    plan.lock(LockKey::for_group(directory, Groups::link), LockMode::shared);
+  while (directory != ancestor && directory != root_inode && directory != InodeId{} &&
+         visited.insert(directory).second) {
     directory = plan.read(get_home_shard(directory), ParentQuery{directory},
                           plan.get_inputs().find_parent_guess(directory));
   }
-  return true;
+  // In ascending order, each lock is appended to the plan's sorted list.
+  for (const InodeId inode : visited) plan.lock(LockKey::for_group(inode, Groups::link), LockMode::shared);
+  return directory == ancestor;
 }
 
 Status check_ancestry(Planner& plan, const NameSlot& source, const EntryRow& moved,
