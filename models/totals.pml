@@ -93,6 +93,33 @@ inline resolve_received_reports(shard, next_state) {
   skip
 }
 
+/* A rollup makes the home report a prediction. Its count is one that the directory never has. */
+mtype = { unused, reserved, released };
+mtype prediction_state = unused;
+Counter prediction;
+
+#ifdef PREDICTION_SHARES_VERSION
+#define RESERVED_VERSION_COUNT 1
+#else
+#define RESERVED_VERSION_COUNT 2
+#endif
+inline reserve_prediction() {
+  prediction.version =
+      latest[HOME].own.version + latest[HOME].accounted[0].version + latest[HOME].accounted[1].version + 1;
+  prediction.count = 9;
+  latest[HOME].own.version = latest[HOME].own.version + RESERVED_VERSION_COUNT;
+  latest[HOME].is_unreported = true;
+#ifdef PREDICT_BEFORE_COMMIT
+  prediction_state = released
+#else
+  prediction_state = reserved
+#endif
+}
+inline resolve_prediction(shard, next_state) {
+  WHEN(shard == HOME && prediction_state == reserved, prediction_state = next_state);
+  WHEN(prediction_state == unused, prediction.version = 0; prediction.count = 0)
+}
+
 /* The gather. A reader's floor is each contributor's committed version when it arrived. */
 mtype = { absent, waiting, joined };
 mtype reader = absent;
@@ -112,6 +139,7 @@ inline crash_shard(shard) {
   copy_state(latest[shard], committed[shard]);
   WHEN(shard != PARENT, end_call(shard));
   resolve_received_reports(shard, sent);
+  resolve_prediction(shard, unused);
   WHEN(shard == HOME, reset_gather())
 }
 
@@ -138,7 +166,8 @@ inline crash_shard(shard) {
   :: d_step { call_state[shard] == sent -> copy_counter(delayed_report[shard], report[shard]) } \
   :: d_step { account_report(shard, delayed_report[shard]) }
 #define SHARD_STEPS(shard) \
-  :: d_step { copy_state(committed[shard], latest[shard]); resolve_received_reports(shard, acknowledged) } \
+  :: d_step { copy_state(committed[shard], latest[shard]); resolve_received_reports(shard, acknowledged); \
+       resolve_prediction(shard, released) } \
   :: d_step { crash_shard(shard) }
 #define GATHER_STEP(shard) \
   :: d_step { is_gathering && !is_gathered[shard] -> \
@@ -160,7 +189,13 @@ active proctype system() {
        REQUIRE(gather_is_fresh, reader != joined || IS_FRESH(0) && IS_FRESH(1)); reset_gather() }
 #else
   SENDER_STEPS(0) SENDER_STEPS(1) SENDER_STEPS(HOME)
-  DELAY_STEPS(0) DELAY_STEPS(HOME)
+  DELAY_STEPS(HOME)
+#ifdef ROLLUP
+  :: d_step { prediction_state == unused -> reserve_prediction() }
+  :: d_step { prediction_state == released -> account_report(HOME, prediction) }
+#else
+  DELAY_STEPS(0)
+#endif
   :: d_step { IS_REPORTED(0) && IS_REPORTED(1) && IS_REPORTED(HOME) ->
        REQUIRE(totals_are_exact, committed[PARENT].own.count == committed[0].own.count + committed[1].own.count) }
 #endif

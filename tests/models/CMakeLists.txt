@@ -32,6 +32,9 @@ add_model_test(totals verified)
 add_model_test(totals verified GATHER)
 add_broken_variants(totals totals_are_exact
   COUNT_REPORT_TWICE NO_VERSION_CHECK REPORT_UNCOMMITTED ACKNOWLEDGE_BEFORE_COMMIT CLEAR_AFTER_OLD_REPORT)
+add_model_test(totals verified ROLLUP)
+add_model_test(totals totals_are_exact ROLLUP PREDICTION_SHARES_VERSION)
+add_model_test(totals totals_are_exact ROLLUP PREDICT_BEFORE_COMMIT)
 add_model_test(totals gather_is_fresh GATHER JOIN_RUNNING_GATHER)
 
 add_model_test(lock_order verified)

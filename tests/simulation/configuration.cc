@@ -67,6 +67,13 @@ Configuration draw_configuration(Random& random) {
                   .min_messages_per_second = random.pick({0U, 0U, 1000U, 3000U}),
                   .exempts_neighbors = node.cluster_map.server_count >= 12};
   }
+  TotalsOptions& totals = node.authority.totals;
+  shrink(random, totals.max_hop_count, {1, 1, 2});
+  shrink(random, totals.max_rollup_directory_count, {2, 4});
+  shrink(random, totals.max_batch_directory_count, {1});
+  shrink(random, totals.max_cached_parent_count, {3});
+  shrink(random, totals.suspension_timeout, {5ms, 200ms});
+  shrink(random, totals.sample_interval, {1});
   return result;
 }
 

@@ -6,6 +6,7 @@
 #include <variant>
 
 #include "common/protocol/mutation.h"
+#include "common/protocol/rollup_messages.h"
 #include "common/protocol/shard_reads.h"
 #include "common/protocol/totals.h"
 #include "common/protocol/transaction_messages.h"
@@ -30,7 +31,7 @@ struct CancelRequest {
 using ShardRequestBody =
     std::variant<ShardRead, ShardMutation, ShardList, ShardTotals, ShardLayout, RecallRequest, AcquireRequest,
                  PrepareRequest, FinishRequest, DecisionRequest, MergeRequest, ContributionReport,
-                 TotalsReport, ContributionRead, ShardAttributes, CancelRequest>;
+                 TotalsReport, ContributionRead, ShardAttributes, CancelRequest, RollupNotice, RollupRequest>;
 
 /// The server does not serve the shard in the request's term.
 struct NotLeader {
@@ -42,9 +43,10 @@ struct NotLeader {
 /// The shard does not own the name's hash. The directory's home shard never says so for a removed directory.
 struct WrongShard {};
 
-using ShardReplyBody = std::variant<NotLeader, WrongShard, ShardReadResult, MutationResult, ListPage,
-                                    TotalsResult, ShardLayoutResult, Completion, Facts, PrepareResult,
-                                    Decision, ReportOutcome, Contribution, ShardAttributesResult>;
+using ShardReplyBody =
+    std::variant<NotLeader, WrongShard, ShardReadResult, MutationResult, ListPage, TotalsResult,
+                 ShardLayoutResult, Completion, Facts, PrepareResult, Decision, ReportOutcome, Contribution,
+                 ShardAttributesResult, RollupResult>;
 
 /// Only the authority of exactly `term` executes it, so a delayed copy cannot reach a later authority.
 struct ShardRequest {

@@ -77,6 +77,8 @@ struct ContributionReport {
   InodeId directory{};
   ShardId contributor{};
   Contribution contribution;
+  std::uint32_t hop_count = 0;  ///< As in TotalsReport.
+  bool is_urgent = false;       ///< A rollup waits for the reply.
 };
 
 /// A directory's committed totals, to the shard that stores its entry.
@@ -86,6 +88,10 @@ struct TotalsReport {
   std::string name;
   InodeId directory{};
   VersionedTotals totals;
+  /// The longest chain of reports that led to this one since a rollup was last requested.
+  std::uint32_t hop_count = 0;
+  /// A rollup waits for the reply, which follows once the home of `parent` has the totals.
+  bool is_urgent = false;
 };
 
 /// One step of a gather.

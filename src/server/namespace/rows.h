@@ -32,9 +32,10 @@ enum class RowKind : std::uint8_t {
   absent_names = 'n',   ///< directory: nothing; present while absent names of it may be granted
   prepared = 'p',       ///< transaction: PreparedWork
   result = 'r',         ///< client, slot: sequence, ResultRow
-  unreported = 'u',     ///< directory: nothing; present while PartRow::is_unreported
+  sampled_directory = 's',  ///< directory, possibly removed: nothing; see AncestorCache
+  unreported = 'u',         ///< directory: nothing; present while PartRow::is_unreported
 };
-inline constexpr std::string_view recovered_row_kinds = "adehmnpru";
+inline constexpr std::string_view recovered_row_kinds = "adehmnprsu";
 
 struct InodeRow {
   /// A SizeGroup without its ContentState.

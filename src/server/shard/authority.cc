@@ -47,8 +47,9 @@ Authority::Authority(const AuthorityEnvironment& environment, ShardId shard, Sha
       gatherer_(context_, environment.router, space_,
                 std::bind_front(&Participant::list_prepared_contributors, &participant_)),
       balancer_(coordinator_, grants_, environment.options),
-      reporter_(context_, environment.router, space_,
+      reporter_(context_, environment.router, space_, environment.options.totals,
                 std::bind_front(&FragmentBalancer::consider_merge, &balancer_)),
+      rollup_coordinator_(context_, environment.router, state_, environment.options.totals),
       reads_(space_, grants_, holders_, absent_names_, gatherer_),
       mutations_(coordinator_, environment.options.max_mutation_count),
       unanswered_(context_, environment.options.requester_silence_timeout) {
@@ -90,6 +91,8 @@ void Authority::restore_row(const KeyValue& row) {
       return participant_.restore(parse_transaction_key(row.key), decode_row<PreparedWork>(row.value));
     case RowKind::result:
       return space_.results.restore_result(row.key, row.value);
+    case RowKind::sampled_directory:
+      return rollup_coordinator_.restore_sample_row(parse_inode_key(row.key));
     case RowKind::unreported:
       return reporter_.start_reporting(parse_inode_key(row.key));
     default:
@@ -126,7 +129,7 @@ void Authority::handle_part_change(const PartChange& change) {
 
 bool Authority::is_quiescent() const {
   return is_serving_ && locks_.is_empty() && participant_.is_idle() && coordinator_.is_idle() &&
-         reporter_.is_idle() && balancer_.is_idle() && mutations_.is_idle();
+         reporter_.is_idle() && rollup_coordinator_.is_idle() && balancer_.is_idle() && mutations_.is_idle();
 }
 
 void Authority::receive(Peer sender, ShardRequest request) {
@@ -139,6 +142,8 @@ Task<> Authority::serve(Requester requester, Request request) {
   UnansweredRequests::Entry entry{requester,
                                   Cancellation{get_deadline(request, context_.scheduler.get_time())}};
   unanswered_.add(entry);
+  bool is_urgent = false;
+  if constexpr (OneOf<Request, ContributionReport, TotalsReport>) is_urgent = request.is_urgent;
   ShardReplyBody reply;
   if constexpr (OneOf<Request, ShardRead>) {
     reply = co_await reads_.handle(requester.peer, std::move(request));
@@ -168,13 +173,18 @@ Task<> Authority::serve(Requester requester, Request request) {
   } else if constexpr (OneOf<Request, TotalsReport>) {
     const std::optional<ReportOutcome> outcome = co_await reporter_.handle(std::move(request));
     reply = outcome ? ShardReplyBody{*outcome} : WrongShard{};
+  } else if constexpr (OneOf<Request, RollupNotice>) {
+    reply = rollup_coordinator_.handle(request);
+  } else if constexpr (OneOf<Request, RollupRequest>) {
+    reply = co_await rollup_participant_.handle(std::move(request));
   } else {
     reply = co_await participant_.handle(std::move(request));
   }
   // No client waits for these.
   constexpr bool is_background =
       OneOf<Request, FinishRequest, CancelRequest, ContributionReport, TotalsReport>;
-  send_reply(requester, std::move(reply), is_background ? Urgency::deferred : Urgency::immediate);
+  send_reply(requester, std::move(reply),
+             is_background && !is_urgent ? Urgency::deferred : Urgency::immediate);
 }
 
 void Authority::send_reply(const Requester& requester, ShardReplyBody body, Urgency urgency) {

@@ -6,6 +6,8 @@
 #include "server/shard/shard_inspector.h"
 #include "server/shard/unanswered_requests.h"
 #include "server/totals/reporter.h"
+#include "server/totals/rollup_coordinator.h"
+#include "server/totals/rollup_participant.h"
 #include "server/transaction/participant.h"
 
 namespace fieldlock {
@@ -67,6 +69,8 @@ class Authority {
   Gatherer gatherer_;
   FragmentBalancer balancer_;
   Reporter reporter_;
+  RollupParticipant rollup_participant_{context_.scheduler, space_, reporter_};
+  RollupCoordinator rollup_coordinator_;  ///< Idle unless this is the rollup_shard.
   ReadService reads_;
   MutationService mutations_;
   ShardInspector inspector_{context_, space_, grants_, barrier_, gatherer_};

@@ -4,6 +4,7 @@
 #include <cstdint>
 
 #include "common/base/clock.h"
+#include "server/totals/totals_options.h"
 
 namespace fieldlock {
 
@@ -28,6 +29,7 @@ struct AuthorityOptions {
   /// Fragments merge when their directory has had fewer entries than this, and no change, for merge_delay.
   std::uint64_t merge_entry_count = 64;
   Duration merge_delay = 3s;
+  TotalsOptions totals;
 };
 
 }  // namespace fieldlock

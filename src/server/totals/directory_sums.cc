@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "server/namespace/queries.h"
+
 namespace fieldlock {
 
 std::optional<DirectoryRow> read_contributions(Workspace& workspace, InodeId directory) {
@@ -21,6 +23,17 @@ VersionedTotals sum_recursive_totals(const DirectoryRow& row) {
     totals.counts.add(contributor.accounted.nested);
   }
   return totals;
+}
+
+std::optional<TotalsReport> make_totals_report(Workspace& workspace, InodeId directory) {
+  const std::optional<DirectoryRow> row = read_contributions(workspace, directory);
+  if (!row) return std::nullopt;
+  return make_totals_report(workspace, directory, *row);
+}
+
+TotalsReport make_totals_report(Workspace& workspace, InodeId directory, const DirectoryRow& row) {
+  const InodeId parent = QueryEvaluator{workspace, nullptr}(ParentQuery{directory});
+  return {parent, row.name, directory, sum_recursive_totals(row)};
 }
 
 DirstatGroup sum_statistics(const DirectoryRow& row) {

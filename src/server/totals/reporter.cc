@@ -1,15 +1,13 @@
 #include "server/totals/reporter.h"
 
+#include <algorithm>
+
 #include "server/namespace/queries.h"
+#include "server/totals/ancestor_cache.h"
 #include "server/totals/directory_sums.h"
 
 namespace fieldlock {
 namespace {
-
-// The pause after a report. An idle directory reports at once; these bound the commits that a busy one
-// causes.
-constexpr Duration contribution_report_pause = 50ms;
-constexpr Duration totals_report_pause = 20ms;
 
 ReportOutcome account_contribution(Workspace& workspace, const ContributionReport& report) {
   std::optional<DirectoryRow> row = workspace.read_directory(report.directory);
@@ -28,7 +26,36 @@ ReportOutcome account_contribution(Workspace& workspace, const ContributionRepor
 }  // namespace
 
 void Reporter::start_reporting(InodeId directory) {
-  if (reporting_.insert(directory).second) tasks_.spawn(run_reports(directory));
+  if (reporting_.try_emplace(directory).second) tasks_.spawn(run_reports(directory));
+}
+
+void Reporter::suspend_reports(InodeId directory, std::uint64_t rollup_id) {
+  Suspension& suspension = suspensions_[directory];
+  suspension.rollup_id = rollup_id;
+  suspension.timeout = {context_.scheduler, options_.suspension_timeout, [this, directory, rollup_id] {
+                          context_.counters.record("rollup.suspension_expired");
+                          resume_reports(directory, rollup_id);
+                        }};
+}
+
+void Reporter::resume_reports(InodeId directory, std::uint64_t rollup_id) {
+  if (is_suspended_by(directory, rollup_id)) suspensions_.extract(directory).mapped().waiters.notify_all();
+}
+
+bool Reporter::is_suspended_by(InodeId directory, std::uint64_t rollup_id) const {
+  const auto position = suspensions_.find(directory);
+  return position != suspensions_.end() && position->second.rollup_id == rollup_id;
+}
+
+Router::Pending<ReportOutcome> Reporter::send_report(TotalsReport report) {
+  context_.counters.record("report.totals_sent");
+  const Router::NameAddress address{report.parent, space_.hash_name(report.parent, report.name)};
+  return router_.call(address, std::move(report));
+}
+
+Router::Pending<ReportOutcome> Reporter::send_report(const ContributionReport& report) {
+  context_.counters.record("report.contribution_sent");
+  return router_.call(get_home_shard(report.directory), report);
 }
 
 Task<> Reporter::run_reports(InodeId directory) {
@@ -44,33 +71,37 @@ Task<> Reporter::run_reports(InodeId directory) {
     if (is_home) {
       outcome = co_await report_totals(workspace, directory, *part, part_version);
     } else {
+      const ContributionReport report{directory, space_.shard, part->contribution,
+                                      std::exchange(reporting_.at(directory), 0)};
       co_await space_.state.wait_for_commit(workspace.get_required_index());
-      context_.counters.record("report.contribution_sent");
-      outcome = co_await router_.call(get_home_shard(directory),
-                                      ContributionReport{directory, space_.shard, part->contribution});
+      outcome = co_await send_report(report);
     }
     co_await record_outcome(directory, part_version, outcome);
-    co_await sleep_for(context_.scheduler, is_home ? totals_report_pause : contribution_report_pause);
+    co_await sleep_for(context_.scheduler,
+                       is_home ? options_.totals_report_pause : options_.contribution_report_pause);
   }
   reporting_.erase(directory);
 }
 
 Task<ReportOutcome> Reporter::report_totals(Workspace& workspace, InodeId directory, const PartRow& part,
                                             std::uint64_t& part_version) {
-  InodeId parent{};
+  TotalsReport report;
   const std::optional<DirectoryRow> row = co_await compute_with_rows(workspace, [&](Workspace& rows) {
-    parent = QueryEvaluator{rows, nullptr}(ParentQuery{directory});
-    return read_contributions(rows, directory);
+    std::optional<DirectoryRow> contributions = read_contributions(rows, directory);
+    if (contributions) report = make_totals_report(rows, directory, *contributions);
+    return contributions;
   });
   if (!row) co_return ReportOutcome::directory_removed;
+  if (const auto suspension = suspensions_.find(directory); suspension != suspensions_.end()) {
+    co_await suspension->second.waiters.wait(context_.scheduler);
+    co_return ReportOutcome::deferred;
+  }
+  report.hop_count = std::exchange(reporting_.at(directory), 0);
   part_version = row->contributors.front().accounted.version;
   on_directory_changed_(directory, *row, part);
   if (directory == root_inode) co_return ReportOutcome::accounted;
   co_await space_.state.wait_for_commit(workspace.get_required_index());
-  context_.counters.record("report.totals_sent");
-  const Router::NameAddress address{parent, space_.hash_name(parent, row->name)};
-  co_return co_await router_.call(address,
-                                  TotalsReport{parent, row->name, directory, sum_recursive_totals(*row)});
+  co_return co_await send_report(std::move(report));
 }
 
 Task<> Reporter::record_outcome(InodeId directory, std::uint64_t part_version, ReportOutcome outcome) {
@@ -106,14 +137,17 @@ Task<ReportOutcome> Reporter::handle(ContributionReport report) {
   }
   workspace.commit();
   context_.counters.record("report.contribution_accounted");
-  co_await space_.state.wait_for_commit_lazily(space_.state.get_latest_index());
+  raise_hop_count(report.directory, report.hop_count + 1);
+  co_await wait_until_durable(report.is_urgent);
   // A deposed leader could take a directory that it has never seen for a removed one.
   if (outcome == ReportOutcome::directory_removed) co_await space_.state.wait_until_readable(0);
   co_return outcome;
 }
 
-std::optional<ReportOutcome> Reporter::account(Workspace& workspace, const TotalsReport& report) {
+std::optional<ReportOutcome> Reporter::account(Workspace& workspace, const TotalsReport& report,
+                                               Counts& change) {
   using Placement = NameQuery::Fact::Placement;
+  change = {};
   auto [placement, entry] = QueryEvaluator{workspace, nullptr}(NameQuery{report.parent, report.name});
   if (placement == Placement::elsewhere) return std::nullopt;
   const std::uint64_t name_hash = space_.hash_name(report.parent, report.name);
@@ -127,10 +161,11 @@ std::optional<ReportOutcome> Reporter::account(Workspace& workspace, const Total
   if (report.totals.version <= accounted.version) return ReportOutcome::accounted;
   entry->accounted = report.totals;
   workspace.put(make_entry_key(report.parent, name_hash, report.name), *entry);
-  if (report.totals.counts != accounted.counts) {
+  change = report.totals.counts;
+  change.add(accounted.counts, -1);
+  if (change != Counts{}) {
     auto part = workspace.read_existing<PartRow>(make_key(RowKind::part, report.parent));
-    part.contribution.nested.add(report.totals.counts);
-    part.contribution.nested.add(accounted.counts, -1);
+    part.contribution.nested.add(change);
     workspace.put_changed_part(report.parent, std::move(part));
   }
   return ReportOutcome::accounted;
@@ -138,18 +173,51 @@ std::optional<ReportOutcome> Reporter::account(Workspace& workspace, const Total
 
 Task<std::optional<ReportOutcome>> Reporter::handle(TotalsReport report) {
   Workspace workspace{space_};
+  Counts change;
   const auto outcome =
-      co_await compute_with_rows(workspace, [&](Workspace& rows) { return account(rows, report); });
+      co_await compute_with_rows(workspace, [&](Workspace& rows) { return account(rows, report, change); });
   if (outcome != ReportOutcome::accounted) co_return outcome;
   workspace.commit();
   context_.counters.record("report.totals_accounted");
+  if (!report.is_urgent && change != Counts{}) track_depth(report, change);
+  std::optional<PartRow> part = workspace.read_part(report.parent);
   // Reports count as load, so that a directory with many busy subdirectories splits over the servers.
-  if (std::optional<PartRow> part = workspace.read_part(report.parent)) {
+  if (part && !report.is_urgent) {
     if (const auto* fragment = part->find_fragment(space_.hash_name(report.parent, report.name)))
       space_.on_part_changed({report.parent, false, *fragment, true});
   }
-  co_await space_.state.wait_for_commit_lazily(space_.state.get_latest_index());
-  co_return outcome;
+  co_await wait_until_durable(report.is_urgent);
+  if (!report.is_urgent || !part || get_home_shard(report.parent) == space_.shard) co_return outcome;
+  co_return co_await send_report(ContributionReport{.directory = report.parent,
+                                                    .contributor = space_.shard,
+                                                    .contribution = part->contribution,
+                                                    .is_urgent = true});
+}
+
+Future<> Reporter::wait_until_durable(bool is_urgent) {
+  const LogIndex index = space_.state.get_latest_index();
+  return is_urgent ? space_.state.wait_for_commit(index) : space_.state.wait_for_commit_lazily(index);
+}
+
+void Reporter::track_depth(const TotalsReport& report, const Counts& change) {
+  const bool needs_rollup = report.hop_count + 1 >= options_.max_hop_count;
+  if (!needs_rollup) raise_hop_count(report.parent, report.hop_count + 1);
+  // Renames can build a deep tree from the bottom up, without any long chain of reports.
+  const bool extends_sample = std::cmp_greater_equal(change.subdirectory_count, options_.max_hop_count) &&
+                              is_sample_candidate(report.directory, options_.sample_interval);
+  if (needs_rollup || extends_sample) tasks_.spawn(send_notice({report.directory, needs_rollup}));
+}
+
+void Reporter::raise_hop_count(InodeId directory, std::uint32_t hop_count) {
+  const auto position = reporting_.find(directory);
+  if (position != reporting_.end()) position->second = std::max(position->second, hop_count);
+}
+
+Task<> Reporter::send_notice(RollupNotice notice) {
+  const auto [position, is_new] = notices_in_flight_.emplace(notice.directory, notice.needs_rollup);
+  if (!is_new) co_return;
+  co_await router_.call(rollup_shard, notice);
+  notices_in_flight_.erase(position);
 }
 
 }  // namespace fieldlock

@@ -1,0 +1,51 @@
+#pragma once
+
+// A rollup updates the recursive totals of all levels of a deep tree in parallel. See docs/totals.md.
+
+#include <cstdint>
+#include <vector>
+
+#include "common/protocol/totals.h"
+#include "common/protocol/transaction_messages.h"
+
+namespace fieldlock {
+
+/// Its authority coordinates all rollups, one at a time.
+inline constexpr ShardId rollup_shard = get_home_shard(root_inode);
+
+/// Tells the coordinator about a directory of a deep tree.
+struct RollupNotice {
+  using Result = Completion;
+  InodeId directory{};
+  /// False if the directory has only gained a large subtree, so that it is a candidate for the sample.
+  bool needs_rollup = false;
+};
+
+/// The steps of a rollup, in order. Each starts when the previous one has ended for all directories.
+enum class RollupStep : std::uint8_t {
+  suspend,  ///< Suspends the regular reports, and returns the totals once the parent's home has them.
+  read,     ///< Returns the totals. It needs no rollup.
+  predict,  ///< Reports the given totals, unless the suspension has ended.
+  resume,
+  last = resume,
+};
+
+struct DirectoryTotals {
+  InodeId directory{};
+  Counts counts;
+  InodeId parent{};  ///< Only in a result. Zero if the directory is removed or its report was deferred.
+};
+
+struct RollupResult {
+  std::vector<DirectoryTotals> directories;  ///< Empty after `predict` and `resume`.
+};
+
+/// One step for directories with one home shard.
+struct RollupRequest {
+  using Result = RollupResult;
+  std::uint64_t rollup_id = 0;
+  RollupStep step{};
+  std::vector<DirectoryTotals> directories;
+};
+
+}  // namespace fieldlock

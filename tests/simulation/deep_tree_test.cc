@@ -1,0 +1,113 @@
+// P4 at the depth of the longest path. All durations are simulated.
+
+#include "simulation/slow_cluster.h"
+
+namespace fieldlock::simulation {
+namespace {
+
+class DeepTree : public testing::Test {
+ public:
+  static constexpr std::uint64_t depth = 2048;
+
+  /// Builds the chain from the bottom up, so that no change has passed through it and no ancestor is cached.
+  /// One level in 8 has fragments on several servers.
+  DeepTree() {
+    cluster.start_servers();
+    for (std::uint64_t level = 0; level < depth; ++level) {
+      const std::string path = fmt::format("/{}", level);
+      directories.push_back(cluster.execute_call(Mkdir{path, 0755, level % 8 == 0 ? 4U : 0U}).inode);
+      if (level > 0) cluster.execute_call(Rename{fmt::format("/{}", level - 1), {directories.back(), "d"}});
+    }
+    expect_exact_totals(0, 1s);
+  }
+
+  void create_file(std::uint64_t index, std::size_t level = 0) {
+    cluster.execute_call(Create{{directories.at(level), fmt::format("file{}", index)}});
+  }
+
+  void expect_exact_totals(std::uint64_t file_count, Duration timeout) {
+    const Duration start_time = cluster.world.get_time();
+    while (cluster.execute_call(Totals{"/"}).totals != RecursiveTotals{file_count, depth, 0})
+      ASSERT_LT(cluster.world.get_time() - start_time, timeout);
+    fmt::print("exact after {} ms\n", (cluster.world.get_time() - start_time) / 1ms);
+  }
+
+  SlowCluster cluster{1};
+  std::vector<InodeId> directories;  ///< The deepest first.
+};
+
+TEST_F(DeepTree, EveryAncestorBecomesExactAlsoAfterAPowerLoss) {
+  create_file(0);
+  expect_exact_totals(1, 2s);
+  create_file(1);
+  expect_exact_totals(2, 1s);
+  create_file(2);
+  for (ServerProcess& server : cluster.servers) server.crash(true);
+  cluster.start_servers();
+  create_file(3);
+  expect_exact_totals(4, 2s);
+  for (std::uint64_t level = 0; level < depth; ++level)
+    ASSERT_EQ(cluster.execute_call(Totals{directories[level]}).totals, (RecursiveTotals{4, level, 0}));
+
+  // No change is pending now, so only the stored sample can shorten the next search for ancestors.
+  for (ServerProcess& server : cluster.servers) server.crash(true);
+  cluster.start_servers();
+  create_file(4);
+  expect_exact_totals(5, 2s);
+}
+
+TEST_F(DeepTree, TotalsTrailByAtMostOneSecondUnderLoad) {
+  create_file(0);
+  expect_exact_totals(1, 2s);
+  std::vector<Duration> acknowledgement_times{0s};
+  std::uint64_t previous_count = 1;
+  Duration max_lag{};
+  for (std::uint64_t index = 1; index <= 150; ++index) {
+    create_file(index, index < 75 ? 0 : cluster.random.draw_below(depth));
+    const Duration read_time = acknowledgement_times.emplace_back(cluster.world.get_time());
+    const std::uint64_t file_count = cluster.execute_call(Totals{"/"}).totals.file_count;
+    ASSERT_LE(file_count, index + 1);
+    EXPECT_LE(std::exchange(previous_count, file_count), file_count);
+    if (file_count <= index) max_lag = std::max(max_lag, read_time - acknowledgement_times[file_count]);
+  }
+  fmt::print("the longest lag is {} ms\n", max_lag / 1ms);
+  EXPECT_LT(max_lag, 1s);
+  expect_exact_totals(acknowledgement_times.size(), 1s);
+}
+
+TEST_F(DeepTree, TotalsBecomeExactAfterTheCoordinatorCrashesInARollup) {
+  std::uint64_t file_count = 0;
+  ServerProcess& coordinator = cluster.servers.front();
+  for (const std::string_view crash_probe : {"rollup.started", "rollup.predicted"}) {
+    create_file(file_count++);
+    expect_exact_totals(file_count, 2s);
+    cluster.world.run_for(1s);
+    coordinator.set_probe_observer([&](ServerProcess& server, std::string_view probe) {
+      if (probe != crash_probe) return;
+      // Only some of the shards get this step.
+      cluster.network.block(0, 2);
+      server.request_crash(/*is_output_sent=*/true);
+    });
+    create_file(file_count++);
+    expect_exact_totals(file_count, 5s);
+    cluster.world.run_for(4s);
+    for (std::uint64_t level = 0; level < depth; level += 31)
+      ASSERT_EQ(cluster.execute_call(Totals{directories[level]}).totals.file_count, file_count);
+    EXPECT_FALSE(coordinator.is_running());
+    coordinator.set_probe_observer({});
+    cluster.network.unblock(0, 2);
+    cluster.start_servers();
+  }
+}
+
+TEST_F(DeepTree, TotalsBecomeExactAfterMovesOutdateTheCachedAncestors) {
+  create_file(0);
+  expect_exact_totals(1, 2s);
+  cluster.execute_call(Rename{{directories[depth / 2], "d"}, "/lower"});
+  cluster.execute_call(Rename{fmt::format("/{}", depth - 1), {directories.front(), "d"}});
+  create_file(1, depth / 2);
+  expect_exact_totals(2, 2s);
+}
+
+}  // namespace
+}  // namespace fieldlock::simulation
