@@ -73,7 +73,8 @@ std::string format_record_json(const CertificateRecord& record) {
 int run_issue(const IssueArguments& arguments, const Invocation& /*invocation*/) {
   const CertificateSerial serial = get_value_or_throw(
       issue_client_certificate(arguments.directory, make_principal(arguments), arguments.output_path));
-  fmt::print("Wrote certificate {} to {}.\n", format_serial(serial), arguments.output_path);
+  fmt::print("Wrote certificate {} to {}.\n", format_serial(serial),
+             escape_for_terminal(arguments.output_path));
   return EXIT_SUCCESS;
 }
 
@@ -83,7 +84,10 @@ int run_renew(const RenewArguments& arguments, const Invocation& /*invocation*/)
         get_value_or_throw(renew_server_certificate(arguments.directory, server));
     fmt::print("Wrote certificate {} to server-{}/server.toml.\n", format_serial(serial), server);
   }
-  fmt::print("For a server on another host, copy the file there and run: systemctl reload fieldlockd\n");
+  fmt::print(
+      "For a server on another host, copy the file there and run:\n"
+      "  install -o fieldlock -g fieldlock -m 600 server.toml /var/lib/fieldlock/server.toml\n"
+      "  systemctl reload fieldlockd\n");
   return EXIT_SUCCESS;
 }
 

@@ -16,7 +16,9 @@ inline constexpr mode_t public_file_mode = 0644;
 /// Reads a whole file of at most 16 MiB.
 [[nodiscard]] OrError<std::string> read_file(const std::filesystem::path& path);
 
-/// Durably and atomically replaces `path`. The contents never have a wider mode than `mode`.
+/// Durably and atomically replaces `path`, or the file that it links to. An existing file keeps its owner,
+/// group, mode and ACL. A new or world-writable file gets `mode`. The temporary file is never more
+/// accessible.
 [[nodiscard]] OrError<> replace_file(const std::filesystem::path& path, std::string_view contents,
                                      mode_t mode);
 
