@@ -4,6 +4,7 @@
 
 #include "cli/cluster/membership_change.h"
 #include "cli/cluster_commands.h"
+#include "common/json/terminal_escape.h"
 
 namespace fieldlock::cli {
 namespace {
@@ -21,7 +22,7 @@ void print_report(const ChangeReport& report, const ChangeOptions& options) {
   fmt::print(
       "Copy each new server-ID directory of {0} to its host, and run there: fieldlockd --config "
       "server-ID/server.toml\nThen run: fieldlock cluster wait --directory {0}\n",
-      options.directory.string());
+      quote_for_shell(options.directory.string()));
 }
 
 int run_change(const ChangeOptions& options, const Invocation& /*invocation*/) {

@@ -148,8 +148,6 @@ OrError<std::vector<CertificateRecord>> list_certificates(const std::filesystem:
 
 OrError<std::vector<std::uint32_t>> revoke_certificates(const std::filesystem::path& directory,
                                                         const std::vector<CertificateSerial>& serials) {
-  const auto lock = lock_cluster_directory(directory);
-  if (!lock) return std::unexpected(lock.error());
   const auto configs = read_cluster_configs(directory);
   if (!configs) return std::unexpected(configs.error());
   for (const CertificateSerial serial : serials) {
@@ -157,9 +155,11 @@ OrError<std::vector<std::uint32_t>> revoke_certificates(const std::filesystem::p
       return std::unexpected(checked.error());
   }
   CallBody call = StatusCall{};
+  if (auto survey = refresh_membership(directory, call, BootClock::now() + first_contact_timeout); !survey)
+    return std::unexpected(survey.error());
   for (const TimePoint deadline = BootClock::now() + revocation_timeout; BootClock::now() < deadline;
        std::this_thread::sleep_for(poll_interval)) {
-    const auto survey = refresh_membership(directory, call);
+    const auto survey = refresh_membership(directory, call, deadline);
     if (!survey) return std::unexpected(survey.error());
     if (auto silent_servers = find_silent_servers(*survey, serials)) return std::move(*silent_servers);
     const MembershipChange change{.base_version = survey->newest.version, .revoked_certificates = serials};

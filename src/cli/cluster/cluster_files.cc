@@ -70,6 +70,13 @@ OrError<> write_added_server(const std::filesystem::path& cluster_directory, Ser
   return write_membership_file(directory, config.cluster_map.name_hash_seed, membership);
 }
 
+OrError<Descriptor> lock_path(const std::filesystem::path& path) {
+  Descriptor lock{open(path.c_str(), O_RDONLY | O_CLOEXEC)};
+  if (!lock.is_open()) return make_file_failure("read", path);
+  if (flock(lock.get(), LOCK_EX) != 0) return make_file_failure("lock", path);
+  return lock;
+}
+
 }  // namespace
 
 std::filesystem::path get_client_config_path(const std::filesystem::path& cluster_directory) {
@@ -145,9 +152,12 @@ OrError<std::unique_ptr<CertificateAuthority>> load_cluster_authority(
 }
 
 OrError<Descriptor> lock_cluster_directory(const std::filesystem::path& cluster_directory) {
-  Descriptor lock{open(cluster_directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC)};
-  if (!lock.is_open() || flock(lock.get(), LOCK_EX) != 0) return make_file_failure("lock", cluster_directory);
-  return lock;
+  return lock_path(cluster_directory);
+}
+
+OrError<Descriptor> lock_membership_changes(const std::filesystem::path& cluster_directory) {
+  // Every change needs this file, and no command replaces it.
+  return lock_path(get_authority_config_path(cluster_directory));
 }
 
 OrError<ClusterConfigs> create_cluster_configs(const std::vector<std::string>& hosts,

@@ -46,6 +46,9 @@ struct ClusterConfigs {
 /// Waits until no other command holds `cluster_directory`. Closing the result releases it.
 [[nodiscard]] OrError<Descriptor> lock_cluster_directory(const std::filesystem::path& cluster_directory);
 
+/// Waits until no other command is committing a change of membership. It precedes lock_cluster_directory.
+[[nodiscard]] OrError<Descriptor> lock_membership_changes(const std::filesystem::path& cluster_directory);
+
 /// Returns the configuration of a new cluster, with new credentials.
 [[nodiscard]] OrError<ClusterConfigs> create_cluster_configs(const std::vector<std::string>& hosts,
                                                              const ClusterSettings& settings);

@@ -14,8 +14,9 @@ namespace {
 constexpr Duration poll_interval = 200ms;
 constexpr std::chrono::seconds commit_timeout = 60s;
 
-OrError<Membership> read_newest_membership(const std::filesystem::path& directory, const CallBody& call) {
-  const auto survey = refresh_membership(directory, call);
+OrError<Membership> read_newest_membership(const std::filesystem::path& directory, const CallBody& call,
+                                           TimePoint deadline) {
+  const auto survey = refresh_membership(directory, call, deadline);
   if (!survey) return std::unexpected(survey.error());
   return survey->newest;
 }
@@ -24,7 +25,8 @@ OrError<Membership> read_newest_membership(const std::filesystem::path& director
 OrError<Membership> submit_change(const std::filesystem::path& directory, const MembershipChange& change) {
   for (const TimePoint deadline = BootClock::now() + commit_timeout; BootClock::now() < deadline;
        std::this_thread::sleep_for(poll_interval)) {
-    auto membership = read_newest_membership(directory, ChangeMembershipCall{change});
+    auto membership = read_newest_membership(directory, ChangeMembershipCall{change}, deadline);
+    if (!membership && BootClock::now() >= deadline) break;
     if (!membership || membership->version > change.base_version) return membership;
   }
   return make_failure("the change is not committed after {} s; it needs a quorum, and may still take effect",
@@ -91,12 +93,13 @@ OrError<> check_prerequisites(const ChangeOptions& options) {
 }
 
 OrError<ChangeReport> commit_change(const ChangeOptions& options) {
-  const auto lock = lock_cluster_directory(options.directory);
+  const auto lock = lock_membership_changes(options.directory);
   if (!lock) return std::unexpected(lock.error());
   const auto authority = read_authority_config(get_authority_config_path(options.directory));
   if (!authority) return std::unexpected(authority.error());
   if (auto checked = check_prerequisites(options); !checked) return std::unexpected(checked.error());
-  const auto base = read_newest_membership(options.directory, StatusCall{});
+  const auto base =
+      read_newest_membership(options.directory, StatusCall{}, BootClock::now() + first_contact_timeout);
   if (!base) return std::unexpected(base.error());
   const auto change = make_change(options, *base, *authority);
   if (!change) return std::unexpected(change.error());
@@ -130,13 +133,13 @@ OrError<LaunchedServers> launch_servers(const ChangeOptions& options,
 OrError<ChangeReport> wait_until_stable(const ChangeOptions& options,
                                         const LaunchedServers& launched_servers) {
   const TimePoint deadline = BootClock::now() + options.timeout;
-  // The lock is released between polls, because another command may have to remove a server that is absent.
+  // It holds no lock between polls, because another command may have to remove a server that is absent.
   for (;; std::this_thread::sleep_for(poll_interval)) {
-    const auto lock = lock_cluster_directory(options.directory);
-    if (!lock) return std::unexpected(lock.error());
-    const auto membership = read_newest_membership(options.directory, StatusCall{});
+    const auto membership = read_newest_membership(options.directory, StatusCall{}, deadline);
     if (!membership) return std::unexpected(membership.error());
     if (membership->phase == MembershipPhase::stable) {
+      const auto lock = lock_cluster_directory(options.directory);
+      if (!lock) return std::unexpected(lock.error());
       if (auto stopped = stop_removed_servers(options.directory, *membership); !stopped)
         return std::unexpected(stopped.error());
       return ChangeReport{.membership = *membership};
@@ -166,6 +169,11 @@ OrError<ChangeReport> change_membership(const ChangeOptions& options) {
   return completed;
 }
 
-OrError<ChangeReport> wait_for_change(const ChangeOptions& options) { return wait_until_stable(options, {}); }
+OrError<ChangeReport> wait_for_change(const ChangeOptions& options) {
+  const auto membership =
+      read_newest_membership(options.directory, StatusCall{}, BootClock::now() + first_contact_timeout);
+  if (!membership) return std::unexpected(membership.error());
+  return wait_until_stable(options, {});
+}
 
 }  // namespace fieldlock

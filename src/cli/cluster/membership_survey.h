@@ -4,6 +4,7 @@
 #include <map>
 #include <optional>
 
+#include "common/base/clock.h"
 #include "common/net/or_error.h"
 #include "common/protocol/client_messages.h"
 
@@ -14,9 +15,13 @@ struct MembershipSurvey {
   std::map<ServerId, std::optional<Membership>> answers;  ///< Of each server that has not left.
 };
 
+/// How long a command waits for its first answer. A cluster that is silent for longer is probably stopped.
+inline constexpr Duration first_contact_timeout = 15s;
+
 /// Sends `call` to all servers, and updates the files of the cluster directory `directory` with the newest
-/// membership. Fails if no server answers. The caller holds lock_cluster_directory.
+/// membership. While no server answers, it repeats the call until `deadline`. It takes
+/// lock_cluster_directory only for the update, so that `cluster start` can end an outage.
 [[nodiscard]] OrError<MembershipSurvey> refresh_membership(const std::filesystem::path& directory,
-                                                           const CallBody& call);
+                                                           const CallBody& call, TimePoint deadline = {});
 
 }  // namespace fieldlock
