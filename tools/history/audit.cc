@@ -161,14 +161,19 @@ InodeId find_directory(const Call& call, InodeId subject) {
   return location.path.empty() ? location.base : subject;
 }
 
-}  // namespace
-
-void audit_final_state(const std::vector<Call>& calls, Sweep& sweep, const CheckOptions& options,
-                       Report& report) {
+Time find_last_change(const std::vector<Call>& calls, const CheckOptions& options) {
   Time last_change = options.recovery_time_ns;
   for (const Call& call : calls) {
     if (call.is_mutation() && call.may_have_applied()) last_change = std::max(last_change, call.end);
   }
+  return last_change;
+}
+
+}  // namespace
+
+void audit_final_state(const std::vector<Call>& calls, Sweep& sweep, const CheckOptions& options,
+                       Report& report) {
+  const Time last_change = find_last_change(calls, options);
   Audit audit{report};
   for (std::size_t index = 0; index < calls.size(); ++index) {
     const Call& call = calls[index];
@@ -177,6 +182,23 @@ void audit_final_state(const std::vector<Call>& calls, Sweep& sweep, const Check
     audit.add_read(call, directory, call.start - options.quiet_duration_ns > last_change);
   }
   if (audit.check_directories()) audit.check_whole_tree(sweep.list_existing_inodes(last_change));
+}
+
+void require_checked_audit(const std::vector<Call>& calls, const Sweep& sweep, const CheckOptions& options,
+                           Report& report) {
+  const Time last_change = find_last_change(calls, options);
+  bool has_listing = false;
+  std::vector<const Call*> unchecked_reads;
+  for (std::size_t index = 0; index < calls.size(); ++index) {
+    const Call& call = calls[index];
+    if (call.start <= last_change || call.reply == nullptr) continue;
+    has_listing = has_listing || std::holds_alternative<ListReply>(*call.reply);
+    if (!sweep.is_checked(index)) unchecked_reads.push_back(&call);
+  }
+  if (!has_listing || unchecked_reads.empty()) return;
+  report.add_violation(Check::audit, unchecked_reads.front()->record_index,
+                       fmt::format("{} reads of the final audit were not checked; the first is {}",
+                                   unchecked_reads.size(), describe_call(*unchecked_reads.front())));
 }
 
 }  // namespace fieldlock::history

@@ -11,4 +11,8 @@ namespace fieldlock::history {
 void audit_final_state(const std::vector<Call>& calls, Sweep& sweep, const CheckOptions& options,
                        Report& report);
 
+/// Reports a violation if the history ends with listings, and `sweep` did not check all of its final reads.
+void require_checked_audit(const std::vector<Call>& calls, const Sweep& sweep, const CheckOptions& options,
+                           Report& report);
+
 }  // namespace fieldlock::history

@@ -16,13 +16,23 @@ Report check_calls(const std::vector<Call>& calls, const CheckOptions& options, 
   sweep.run();
   check_fencing(calls, sweep.get_subjects(), report);
   audit_final_state(calls, sweep, options, report);
+  if (!limits.stops_at_truncation) require_checked_audit(calls, sweep, options, report);
   return report;
 }
 
-SearchLimits make_wide_limits(std::size_t call_count) {
+SearchLimits make_default_limits(const CheckOptions& options) {
+  return {.max_tracked_execution_count =
+              std::min(SearchLimits{}.max_tracked_execution_count, options.max_execution_count),
+          .max_execution_count = options.max_execution_count,
+          .remaining_step_count = options.max_step_count};
+}
+
+SearchLimits make_wide_limits(std::size_t call_count, const CheckOptions& options) {
   return {.max_link_version_count = 8192,
           .max_crowded_link_version_count = 256,
-          .max_tracked_execution_count = 50'000,
+          .max_tracked_execution_count = std::min<std::size_t>(50'000, options.max_execution_count),
+          .max_execution_count = options.max_execution_count,
+          .stops_at_truncation = true,
           .remaining_step_count = 60'000'000 + (1000 * call_count)};
 }
 
@@ -66,10 +76,10 @@ Report check_history(std::span<const HistoryRecord> records, const CheckOptions&
   Report report;
   const std::vector<Call> calls = collect_calls(records, report);
   report.call_count = calls.size();
-  Report first = check_calls(calls, options, {.remaining_step_count = options.max_step_count}, report);
+  Report first = check_calls(calls, options, make_default_limits(options), report);
   if (first.get_verdict() != Verdict::undecided || first.is_step_limit_reached) return first;
-  // Both sweeps are sound. Wide limits decide more, but often exceed any affordable time.
-  Report second = check_calls(calls, options, make_wide_limits(calls.size()), report);
+  // Wide limits decide more, but often exceed any affordable time.
+  Report second = check_calls(calls, options, make_wide_limits(calls.size(), options), report);
   return second.get_verdict() != Verdict::undecided ? second : first;
 }
 

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "common/json/call_json.h"
+#include "history/search_limits.h"
 
 namespace fieldlock::history {
 
@@ -78,6 +79,7 @@ struct CheckOptions {
   std::int64_t recovery_time_ns = std::numeric_limits<std::int64_t>::min() / 2;
   /// Limits the work of the first sweep, in steps of Execution::take_step_count.
   std::uint64_t max_step_count = std::numeric_limits<std::uint64_t>::max();
+  std::size_t max_execution_count = SearchLimits{}.max_execution_count;  ///< For one call, in both sweeps.
 };
 
 /// Checks `records`, in any order, against the promises. They must share one clock and hold every mutation

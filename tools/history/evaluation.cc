@@ -5,11 +5,9 @@
 namespace fieldlock::history {
 namespace {
 
-constexpr std::size_t max_execution_count = 200'000;
-
 Evaluation enumerate(Model& model, const ExecutionInput& input, std::size_t limit,
                      std::uint64_t& remaining_count) {
-  Evaluation evaluation;
+  Evaluation evaluation{.has_all_reads = !input.merges_walks};
   Execution execution{model, input};
   std::size_t execution_count = 0;
   for (bool has_next = true; has_next; has_next = execution.advance()) {
@@ -70,12 +68,17 @@ Evaluation evaluate(Model& model, const ExecutionInput& input, SearchLimits& lim
   while (true) {
     Evaluation evaluation = enumerate(model, input, limits.max_tracked_execution_count, remaining_count);
     if (evaluation.is_complete || remaining_count == 0) return evaluation;
-    if (!stop_tracking_moved_files(model, evaluation))
-      return enumerate(model, input, max_execution_count, remaining_count);
+    if (!stop_tracking_moved_files(model, evaluation)) break;
   }
+  Evaluation evaluation = enumerate(model, input, limits.max_execution_count, remaining_count);
+  if (evaluation.is_complete || input.merges_walks) return evaluation;
+  ExecutionInput merging_input = input;
+  merging_input.merges_walks = true;
+  return enumerate(model, merging_input, limits.max_execution_count, remaining_count);
 }
 
 std::vector<Observation> Evaluation::find_certain_observations() const {
+  if (!has_all_reads) return {};
   std::vector<Observation> certain = explanations.front().observations;
   const auto is_empty = [](const Observation& observation) { return observation.versions.empty(); };
   std::erase_if(certain, is_empty);

@@ -11,6 +11,7 @@ struct Evaluation {
   Trace closest_failure;            ///< Of the others, the one that read the most.
   std::vector<Register*> sources;   ///< Every register that any execution read.
   bool is_complete = true;          ///< False if the executions could not be enumerated.
+  bool has_all_reads = true;        ///< False with ExecutionInput::merges_walks.
 
   /// Returns the reads that all explanations make, each with the versions that any of them sees.
   [[nodiscard]] std::vector<Observation> find_certain_observations() const;
@@ -18,7 +19,8 @@ struct Evaluation {
   [[nodiscard]] InodeId find_subject() const;
 };
 
-/// Enumerates the executions. Where they are too many, it first stops tracking the files that they move.
+/// Enumerates the executions. Where they are too many, it first stops tracking the files that they move, and
+/// then merges path walks.
 [[nodiscard]] Evaluation evaluate(Model& model, const ExecutionInput& input, SearchLimits& limits);
 
 }  // namespace fieldlock::history

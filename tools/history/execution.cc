@@ -36,14 +36,14 @@ const Observation& Execution::choose_observation() {
 
 bool Execution::is_state_visited(std::initializer_list<std::uint64_t> state) {
   // Before its last choice, an execution repeats the previous one.
-  if (input_.is_final || choices_.empty() || choice_position_ < choices_.size()) return false;
+  if (!input_.merges_walks || choices_.empty() || choice_position_ < choices_.size()) return false;
   std::vector<std::uint64_t> key = walk_results_;
   key.insert(key.end(), state);
   return !visited_states_.insert(std::move(key)).second;
 }
 
 void Execution::record_walk_result(InodeId result) {
-  if (!input_.is_final) walk_results_.push_back(std::to_underlying(result));
+  if (input_.merges_walks) walk_results_.push_back(std::to_underlying(result));
 }
 
 bool Execution::guess(Check check) {

@@ -64,6 +64,9 @@ struct ExecutionInput {
   bool is_final = true;  ///< False while the call is unfinished, when counters may still change.
   const Traversal* traversal = nullptr;
   const CheckOptions& options;
+  /// Whether path walks that reach one state continue only once. The executions then have all possible
+  /// results and writes, but not all possible reads.
+  bool merges_walks = !is_final;
 };
 
 /// Enumerates the executions of one call. Each read may see any version that was current during the call, so
@@ -90,7 +93,7 @@ class Execution {
   bool guess(Check check);
 
   /// Returns true, and the execution must end, if an earlier one has continued from `state` of a path walk.
-  /// Always false in the final evaluation, which also needs the reads that lead to the state.
+  /// Always false without ExecutionInput::merges_walks.
   bool is_state_visited(std::initializer_list<std::uint64_t> state);
   /// Makes `result` of a finished walk a part of all later states.
   void record_walk_result(InodeId result);

@@ -92,6 +92,8 @@ void execute(Execution& execution, const Chmod& request) {
   const std::optional<InodeId> inode = resolve_inode(execution, request.location, true);
   if (!inode) return;
   const Credentials& credentials = execution.get_credentials();
+  if (*inode == any_file)
+    execution.get_model().get_untracked_writes().modes.insert(get_tracked_mode(request.mode, FileType::file));
   update_ownership(execution, *inode, [&](Ownership ownership) -> std::optional<Ownership> {
     if (!is_owner_or_root(credentials, to_group(ownership))) return std::nullopt;
     ownership.mode = get_tracked_mode(request.mode, execution.get_type(*inode));
@@ -106,6 +108,9 @@ void execute(Execution& execution, const Chown& request) {
   const std::optional<InodeId> inode = resolve_inode(execution, request.location, request.follow);
   if (!inode) return;
   const Credentials& credentials = execution.get_credentials();
+  UntrackedWrites& untracked_writes = execution.get_model().get_untracked_writes();
+  if (*inode == any_file && request.uid) untracked_writes.uids.insert(*request.uid);
+  if (*inode == any_file && request.gid) untracked_writes.gids.insert(*request.gid);
   update_ownership(execution, *inode, [&](const Ownership& old) -> std::optional<Ownership> {
     const Ownership result{request.uid.value_or(old.uid), request.gid.value_or(old.gid), old.mode};
     if (is_root(credentials) || (!request.uid && !request.gid)) return result;
@@ -123,7 +128,9 @@ void execute(Execution& execution, const SetSize& request) {
       !execution.expects_success()) {
     return;
   }
-  if (*inode != any_file) {
+  if (*inode == any_file) {
+    execution.get_model().get_untracked_writes().sizes.insert(request.size);
+  } else {
     if (request.size > max_tracked_size_bytes) {
       execution.get_trace().oversized_file = *inode;
       return;

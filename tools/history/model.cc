@@ -35,6 +35,11 @@ Version& Model::add_version(Register& owner, Value value, CallIndex writer, Time
   if (const auto* inode = std::get_if<InodeId>(&value); inode != nullptr && *inode != InodeId{}) {
     record_binding(owner, *inode);
   }
+  const RegisterKey& key = owner.get_key();
+  if (key.field == Field::ownership && key.inode == make_placeholder_inode(writer) &&
+      std::ranges::count(possible_placeholders_, key.inode) == 0) {
+    possible_placeholders_.push_back(key.inode);
+  }
   Version& version = versions_.emplace_back(
       Version{.owner = &owner, .value = std::move(value), .writer = writer, .last_start = start});
   owner.add_version(version);

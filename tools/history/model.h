@@ -46,6 +46,14 @@ struct DirectoryModel {
   }
 };
 
+/// The values that mutations may have given to any untracked file.
+struct UntrackedWrites {
+  absl::flat_hash_set<std::uint32_t> uids;
+  absl::flat_hash_set<std::uint32_t> gids;
+  absl::flat_hash_set<std::uint32_t> modes;
+  absl::flat_hash_set<std::uint64_t> sizes;
+};
+
 /// Every state that the namespace may have had up to the time of the sweep.
 class Model {
  public:
@@ -57,6 +65,11 @@ class Model {
   void identify_placeholder(InodeId placeholder, InodeId number) {
     placeholders_.emplace(number, placeholder);
   }
+  /// Returns the placeholders that may have been created.
+  [[nodiscard]] const std::vector<InodeId>& get_possible_placeholders() const {
+    return possible_placeholders_;
+  }
+  [[nodiscard]] UntrackedWrites& get_untracked_writes() { return untracked_writes_; }
   /// Returns the normalized inode that replies and handles name as `number`, if the model knows it.
   [[nodiscard]] std::optional<InodeId> find_inode(InodeId number) const;
   [[nodiscard]] const InodeModel& get_inode(InodeId inode) const { return inodes_.at(inode); }
@@ -96,6 +109,8 @@ class Model {
   absl::node_hash_map<InodeId, DirectoryModel> directories_;
   absl::flat_hash_set<const Register*> bound_names_;
   absl::flat_hash_map<InodeId, InodeId> placeholders_;  ///< By inode number.
+  std::vector<InodeId> possible_placeholders_;
+  UntrackedWrites untracked_writes_;
   bool has_untracked_file_ = false;
 };
 

@@ -20,9 +20,15 @@ class PathWalk {
                                   location.path.empty() ? Status::not_found : Status::invalid_argument);
       return std::nullopt;
     }
-    const std::optional<InodeId> base = execution_.get_model().find_inode(location.base);
-    if (!base) execution_.get_trace().is_unbounded = true;
-    return base;
+    const Model& model = execution_.get_model();
+    if (const std::optional<InodeId> base = model.find_inode(location.base)) return base;
+    // The handle belongs to a creation without a reply, or to no inode.
+    const std::vector<InodeId>& candidates = model.get_possible_placeholders();
+    if (const std::size_t index = execution_.choose(candidates.size() + 1); index < candidates.size())
+      return model.normalize(candidates[index]);
+    execution_.get_trace().is_unbounded = candidates.empty();
+    execution_.require_strictly(false, Status::not_found);
+    return std::nullopt;
   }
 
   std::optional<Entry> walk_to_parent(InodeId directory, std::string_view path) {

@@ -49,10 +49,41 @@ bool verify_xattr_count(Execution& execution, InodeId inode, std::uint64_t count
   return false;
 }
 
+/// Each value must be one that the file had while it was tracked, or that a mutation may have given it since.
+bool verify_untracked_attributes(Execution& execution, const Attributes& seen) {
+  Model& model = execution.get_model();
+  // Without a reply to its creation, the file has no registers under this number.
+  if (model.get_register({seen.inode, Field::ownership}).get_live_count() == 0) return true;
+  const auto is_possible = [&]<class Stored>(Field field, std::type_identity<Stored>, auto projection,
+                                             const auto& written_values, auto value) {
+    bool is_found = written_values.contains(value);
+    model.get_register({seen.inode, field}).visit_candidates(min_time, [&](const Version& version) {
+      is_found = is_found || std::invoke(projection, std::get<Stored>(version.value)) == value;
+    });
+    return is_found;
+  };
+  const UntrackedWrites& writes = model.get_untracked_writes();
+  constexpr std::type_identity<Ownership> ownership;
+  const bool has_possible_ownership =
+      !seen.ownership ||
+      (is_possible(Field::ownership, ownership, &Ownership::uid, writes.uids, seen.ownership->uid) &&
+       is_possible(Field::ownership, ownership, &Ownership::gid, writes.gids, seen.ownership->gid) &&
+       is_possible(Field::ownership, ownership, &Ownership::mode, writes.modes,
+                   get_tracked_mode(seen.ownership->mode, seen.type)));
+  if (has_possible_ownership && (!seen.size || is_possible(Field::size, std::type_identity<std::uint64_t>{},
+                                                           std::identity{}, writes.sizes, seen.size->size))) {
+    return true;
+  }
+  execution.get_trace().last_check = Check::field_group;
+  execution.get_trace().detail =
+      fmt::format("attributes that some call gave to inode {}", std::to_underlying(seen.inode));
+  return false;
+}
+
 bool verify_attributes(Execution& execution, InodeId inode, const Attributes& seen) {
   if (inode == any_file) {
     execution.get_trace().undecided = Check::field_group;
-    return true;
+    return verify_untracked_attributes(execution, seen);
   }
   const auto verify = [&]<class Stored>(Field field, std::type_identity<Stored>, auto predicate) {
     return execution.verify<Stored>({inode, field}, Check::field_group, execution.get_start(), predicate);
@@ -90,7 +121,11 @@ bool verify_entry(Execution& execution, InodeId directory, const DirectoryEntry&
                                  matches)) {
     return false;
   }
-  const std::optional<InodeId> inode = model.find_inode(entry.attributes.inode);
+  std::optional<InodeId> inode = model.find_inode(entry.attributes.inode);
+  // The name identifies an inode whose creation had no reply.
+  if (const auto& versions = execution.get_trace().observations.back().versions;
+      !inode && versions.size() == 1)
+    inode = model.normalize(std::get<InodeId>(versions.front()->value));
   return entry.attributes.get_groups() == Groups::none || !inode ||
          verify_attributes(execution, *inode, entry.attributes);
 }

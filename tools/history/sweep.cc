@@ -1,5 +1,7 @@
 #include "history/sweep.h"
 
+#include <fmt/format.h>
+
 #include <queue>
 
 #include "history/tally.h"
@@ -157,7 +159,7 @@ void Sweep::attribute_refused_writes(CallIndex index) {
 }
 
 void Sweep::announce(CallIndex index, OpenMutation& mutation, const Evaluation& evaluation) {
-  if (!evaluation.is_complete) is_stopped_ = true;
+  if (!evaluation.is_complete) handle_truncation(index, mutation);
   for (Register* source : evaluation.sources) subscribe(index, mutation, *source);
   for (const Version* added : mutation.effects.announce(evaluation.explanations, now_)) {
     Register* changed = added->owner;
@@ -174,12 +176,29 @@ void Sweep::announce(CallIndex index, OpenMutation& mutation, const Evaluation& 
   }
 }
 
+void Sweep::handle_truncation(CallIndex index, OpenMutation& mutation) {
+  if (limits_.stops_at_truncation || limits_.remaining_step_count == 0) is_stopped_ = true;
+  if (is_stopped_ || std::exchange(mutation.is_truncated, true)) return;
+  if (!first_truncated_call_) first_truncated_call_ = index;
+  ++report_.get_counts(Check::path).undecided_count;
+  announce_current_effects(index, mutation);
+}
+
+void Sweep::announce_current_effects(CallIndex index, OpenMutation& mutation) {
+  Call instant_call = calls_[index];
+  instant_call.start = now_;
+  const ExecutionInput input{instant_call, index,   Status::ok, get_created_inode(instant_call, index),
+                             false,        nullptr, options_};
+  announce(index, mutation, evaluate(model_, input, limits_));
+}
+
 void Sweep::notify_subscribers(const Version& added) {
   std::erase_if(added.owner->subscribers, [&](CallIndex subscriber) {
     const auto position = open_mutations_.find(subscriber);
     if (position == open_mutations_.end() || position->second.is_committed) return true;
     bool& is_queued = position->second.is_queued;
-    if (is_queued || subscriber == added.writer || has_equivalent_version(added, subscriber)) return false;
+    if (is_queued || subscriber == added.writer) return false;
+    if (!position->second.is_truncated && has_equivalent_version(added, subscriber)) return false;
     is_queued = true;
     announce_queue_.push_back(subscriber);
     return false;
@@ -240,6 +259,8 @@ void Sweep::commit(CallIndex index, const Version* observed) {
   announce(index, mutation, evaluation);
   if (is_stopped_) return;
   conclude(index, evaluation);
+  // Some of the explanations prove nothing about what all of them write.
+  if (!evaluation.is_complete) evaluation.explanations.clear();
   mutation.effects.commit(evaluation.explanations, now_);
   if (calls_[index].status == Status::unknown) mutation.effects.settle_deltas(now_);
 }
@@ -256,12 +277,22 @@ void Sweep::run_queues() {
     announce_queue_.pop_front();
     OpenMutation& mutation = open_mutations_.at(index);
     mutation.is_queued = false;
-    announce(index, mutation, evaluate(model_, make_input(index, false), limits_));
+    if (mutation.is_truncated) {
+      announce_current_effects(index, mutation);
+    } else {
+      announce(index, mutation, evaluate(model_, make_input(index, false), limits_));
+    }
   }
 }
 
 void Sweep::conclude(CallIndex index, const Evaluation& evaluation) {
+  const std::size_t violation_count = report_.violations.size();
   tally_call(calls_[index], evaluation, report_);
+  if (first_truncated_call_ && report_.violations.size() > violation_count) {
+    report_.violations.back().message += fmt::format("; not all effects of record {} were enumerated",
+                                                     calls_[*first_truncated_call_].record_index + 1);
+  }
+  is_checked_[index] = evaluation.is_complete || !evaluation.explanations.empty();
   if (!evaluation.is_complete || evaluation.explanations.empty()) return;
   subjects_[index] = evaluation.find_subject();
   for (const Observation& observation : evaluation.find_certain_observations()) {

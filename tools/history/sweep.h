@@ -9,18 +9,28 @@ namespace fieldlock::history {
 
 /// Visits the starts and ends of all calls in time order. A mutation announces its possible effects when it
 /// starts, and again whenever a register that it read gains a version. When a call ends, some execution must
-/// explain its result. The model always contains the true state, so a violation is never a false alarm.
+/// explain its result. Until a search is truncated, the model contains the true state, so no violation is a
+/// false alarm.
 class Sweep {
  public:
   Sweep(const std::vector<Call>& calls, const CheckOptions& options, const SearchLimits& limits,
         Report& report)
-      : calls_(calls), options_(options), limits_(limits), report_(report), subjects_(calls.size()) {}
+      : calls_(calls),
+        options_(options),
+        limits_(limits),
+        report_(report),
+        subjects_(calls.size()),
+        is_checked_(calls.size()) {}
 
-  /// After a mutation whose effects it cannot enumerate, it counts all remaining calls as undecided.
+  /// If it cannot enumerate all effects of a mutation, it continues with those that it found. Calls that they
+  /// explain are checked as strictly as ever. Each later violation says that it may stem from the missing
+  /// ones.
   void run();
 
   /// Returns, for each call, the inode that it addressed; zero if the history does not determine it.
   [[nodiscard]] const std::vector<InodeId>& get_subjects() const { return subjects_; }
+  /// Returns whether call `index` was explained or reported as a violation.
+  [[nodiscard]] bool is_checked(std::size_t index) const { return is_checked_[index]; }
   /// Returns the inodes that certainly exist from `since` on.
   [[nodiscard]] std::vector<InodeId> list_existing_inodes(Time since) {
     return is_stopped_ ? std::vector<InodeId>{} : model_.list_existing_inodes(since);
@@ -32,6 +42,7 @@ class Sweep {
     std::vector<Register*> subscriptions;
     bool is_committed = false;
     bool is_queued = false;
+    bool is_truncated = false;
   };
 
   void add_created_inodes();
@@ -43,6 +54,9 @@ class Sweep {
   void attribute_refused_writes(CallIndex index);
 
   void announce(CallIndex index, OpenMutation& mutation, const Evaluation& evaluation);
+  void handle_truncation(CallIndex index, OpenMutation& mutation);
+  /// Announces what a mutation with too many executions would do if it applied entirely at this moment.
+  void announce_current_effects(CallIndex index, OpenMutation& mutation);
   void notify_subscribers(const Version& added);
   /// Returns whether `reader` could already read the value of `added`, which then gives it no new execution.
   [[nodiscard]] bool has_equivalent_version(const Version& added, CallIndex reader) const;
@@ -67,6 +81,8 @@ class Sweep {
   Time now_ = min_time;
   bool is_stopped_ = false;
   std::vector<InodeId> subjects_;
+  std::vector<bool> is_checked_;
+  std::optional<CallIndex> first_truncated_call_;
   absl::node_hash_map<CallIndex, OpenMutation> open_mutations_;
   std::deque<CallIndex> announce_queue_;
   std::deque<const Version*> commit_queue_;  ///< Observed versions of open mutations.
