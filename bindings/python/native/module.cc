@@ -1,11 +1,11 @@
 // The module fieldlock._native. fieldlock/_native.pyi declares its contents.
 
-#include <pthread.h>
 #include <pybind11/pybind11.h>
 #include <pybind11/stl.h>
 
 #include "common/base/overloaded.h"
 #include "common/protocol/type_bits.h"
+#include "finalization.h"
 #include "session.h"
 
 namespace py = pybind11;
@@ -20,7 +20,8 @@ struct Request {
 
 std::string encode_name(const py::handle& name) {
   PyObject* bytes = nullptr;
-  if (PyUnicode_FSConverter(name.ptr(), static_cast<void*>(&bytes)) == 0) throw py::error_already_set{};
+  if (call_interpreter(PyUnicode_FSConverter, name.ptr(), static_cast<void*>(&bytes)) == 0)
+    throw py::error_already_set{};
   return py::reinterpret_steal<py::bytes>(bytes);
 }
 
@@ -162,6 +163,7 @@ void define_stat_result(py::module_& module) {
 
 template <class Element, class Convert>
 py::list make_list(std::vector<Element>& elements, Convert convert) {
+  const CollectorPause collector_pause;
   py::list list;
   for (Element& element : elements) list.append(convert(element));
   return list;
@@ -194,10 +196,16 @@ py::object convert_result(Result<AnyReply>& result) {
       *result);
 }
 
-py::list execute_batch(const Session& session, const py::iterable& requests, const CallOptions& options) {
+std::vector<AnyRequest> convert_requests(const py::iterable& requests) {
+  const auto list = py::reinterpret_steal<py::list>(call_interpreter(PySequence_List, requests.ptr()));
+  if (!list) throw py::error_already_set{};
   std::vector<AnyRequest> values;
-  for (const py::handle request : requests) values.push_back(request.cast<const Request&>().value);
-  std::vector<Result<AnyReply>> results = session.execute_batch(std::move(values), options);
+  for (const py::handle request : list) values.push_back(request.cast<const Request&>().value);
+  return values;
+}
+
+py::list execute_batch(const Session& session, const py::iterable& requests, const CallOptions& options) {
+  std::vector<Result<AnyReply>> results = session.execute_batch(convert_requests(requests), options);
   return make_list(results, convert_result);
 }
 
@@ -235,7 +243,6 @@ void define_session(py::module_& module) {
 
 PYBIND11_MODULE(_native, module) {  // NOLINT
   using namespace fieldlock::python;
-  pthread_atfork(nullptr, nullptr, Session::handle_fork);
   module.attr("version") = FIELDLOCK_VERSION;
   define_requests(module);
   define_stat_result(module);

@@ -4,6 +4,8 @@
 #include <mutex>
 #include <stdexcept>
 
+#include "finalization.h"
+
 namespace py = pybind11;
 
 namespace fieldlock::python {
@@ -11,8 +13,6 @@ namespace {
 
 constexpr std::size_t max_batch_call_count = 1024;
 constexpr std::chrono::milliseconds signal_check_interval{100};
-
-std::uint64_t fork_count = 0;  // NOLINT(cppcoreguidelines-avoid-non-const-global-variables)
 
 /// The results of concurrent calls. The callbacks share it, because a signal can end the wait early.
 class ResultCollector : public std::enable_shared_from_this<ResultCollector> {
@@ -45,7 +45,7 @@ class ResultCollector : public std::enable_shared_from_this<ResultCollector> {
   std::vector<Result<AnyReply>> wait_for_results() {
     while (get_completed_count() < results_.size()) {
       if (PyErr_CheckSignals() != 0) throw py::error_already_set{};
-      const py::gil_scoped_release without_gil;
+      const GilRelease without_gil;
       std::ignore = wait_for_completed_count(results_.size());
     }
     return std::move(results_);
@@ -69,8 +69,7 @@ Value get_or_throw(Result<Value> result) {
 
 Session::Session(const std::string& config_path, const SessionOptions& options)
     : client_(std::make_shared<Client>(
-          get_or_throw(get_or_throw(Cluster::open(config_path)).open_session(options)))),
-      fork_count_at_open_(fork_count) {}
+          get_or_throw(get_or_throw(Cluster::open(config_path)).open_session(options)))) {}
 
 Result<AnyReply> Session::execute(AnyRequest request, const CallOptions& options) const {
   const auto collector = std::make_shared<ResultCollector>(1);
@@ -84,7 +83,7 @@ std::vector<Result<AnyReply>> Session::execute_batch(std::vector<AnyRequest> req
   for (std::size_t index = 0; index < requests.size();) {
     if (PyErr_CheckSignals() != 0) throw py::error_already_set{};
     const std::shared_ptr<Client> client = get_client();
-    const py::gil_scoped_release without_gil;
+    const GilRelease without_gil;
     // Taking the GIL can cost a switch interval, so it is taken only as often as signals need.
     const auto deadline = std::chrono::steady_clock::now() + signal_check_interval;
     while (index < requests.size() && std::chrono::steady_clock::now() < deadline) {
@@ -100,27 +99,20 @@ std::vector<Result<AnyReply>> Session::execute_batch(std::vector<AnyRequest> req
 
 Result<AnyReply> Session::resend(const Error& error, const CallOptions& options) const {
   const std::shared_ptr<Client> client = get_client();
-  const py::gil_scoped_release without_gil;
+  const GilRelease without_gil;
   return client->resend(error.pending, options.timeout);
 }
 
 void Session::close() {
   std::shared_ptr<Client> client = std::move(client_);
   if (!client) return;
-  if (fork_count_at_open_ != fork_count) {
-    // ~Client would wait forever for the parent's I/O thread.
-    std::ignore = new std::shared_ptr<Client>{std::move(client)};
-    return;
-  }
-  const py::gil_scoped_release without_gil;
+  const GilRelease without_gil;
   client.reset();
 }
 
-void Session::handle_fork() { ++fork_count; }
-
 std::shared_ptr<Client> Session::get_client() const {
   if (!client_) throw std::invalid_argument{"the client is closed"};
-  if (fork_count_at_open_ != fork_count) {
+  if (fork_generation_ != get_fork_generation()) {
     throw std::invalid_argument{"the client was opened before a fork; open a new one in the child process"};
   }
   return client_;

@@ -5,6 +5,7 @@
 #include <memory>
 #include <vector>
 
+#include "common/net/process_lifetime.h"
 #include "fieldlock/client.h"
 
 namespace fieldlock::python {
@@ -26,15 +27,12 @@ class Session {
   [[nodiscard]] Result<AnyReply> resend(const Error& error, const CallOptions& options) const;
   void close();
 
-  /// Invalidates all existing sessions, whose I/O threads do not exist in the child of a fork.
-  static void handle_fork();
-
  private:
   /// Throws std::invalid_argument if the session is closed or belongs to the parent process.
   [[nodiscard]] std::shared_ptr<Client> get_client() const;
 
   std::shared_ptr<Client> client_;
-  std::uint64_t fork_count_at_open_;
+  std::uint32_t fork_generation_ = get_fork_generation();
 };
 
 }  // namespace fieldlock::python

@@ -1,16 +1,29 @@
 // The C functions for errors, handles and resends.
 
+#include <pthread.h>
+
 #include <cerrno>
 #include <span>
 
 #include "client/c_api/calls.h"
+#include "common/base/check.h"
 
 namespace fieldlock::c_api {
 namespace {
 
 static_assert(FIELDLOCK_LOCK_LOST == std::to_underlying(Status::last));
 
-thread_local Error latest_error;  // NOLINT(cppcoreguidelines-avoid-non-const-global-variables)
+/// Not a thread_local object, because exit() destroys those before it runs the program's atexit handlers.
+Error& get_latest_error() {
+  static const pthread_key_t key = [] {
+    pthread_key_t created{};
+    check(pthread_key_create(&created, [](void* error) { delete static_cast<Error*>(error); }) == 0,
+          "a thread-specific key is available");
+    return created;
+  }();
+  if (pthread_getspecific(key) == nullptr) pthread_setspecific(key, new Error);
+  return *static_cast<Error*>(pthread_getspecific(key));
+}
 
 bool is_enumerator(fieldlock_status status) { return status <= FIELDLOCK_LOCK_LOST; }
 
@@ -23,7 +36,7 @@ std::uint64_t get_reply_value(const AnyReply& reply) {
 }  // namespace
 
 fieldlock_status record_error(Error error) {
-  latest_error = std::move(error);
+  const Error& latest_error = get_latest_error() = std::move(error);
   return static_cast<fieldlock_status>(latest_error.status);
 }
 
@@ -59,7 +72,7 @@ int fieldlock_get_errno(fieldlock_status status) {
   return is_enumerator(status) ? get_errno(static_cast<Status>(status)) : EINVAL;
 }
 
-const char* fieldlock_get_error_message() { return latest_error.message.c_str(); }
+const char* fieldlock_get_error_message() { return get_latest_error().message.c_str(); }
 
 fieldlock_status fieldlock_open_cluster(const char* config_path, fieldlock_cluster** cluster) {
   if (config_path == nullptr || cluster == nullptr) return reject_argument("config_path or cluster is NULL");
@@ -80,6 +93,7 @@ fieldlock_status fieldlock_open_session(const fieldlock_cluster* cluster, fieldl
 void fieldlock_close_session(fieldlock_client* client) { delete client; }
 
 fieldlock_pending* fieldlock_take_pending() {
+  Error& latest_error = get_latest_error();
   return latest_error.pending ? new fieldlock_pending{std::move(latest_error.pending)} : nullptr;
 }
 

@@ -1,7 +1,9 @@
 #include "fieldlock/client.h"
 
+#include <atomic>
 #include <shared_mutex>
 
+#include "client/argument_errors.h"
 #include "client/inode_reads.h"
 #include "client/runtime/blocking_call.h"
 #include "client/runtime/session.h"
@@ -60,7 +62,7 @@ class EffectiveOptions {
   std::optional<CallOptions> restricted_;
 };
 
-std::optional<Result<AnyReply>> read_cache(const client::GrantCache& cache, const AnyRequest& request,
+std::optional<Result<AnyReply>> walk_cache(const client::GrantCache& cache, const AnyRequest& request,
                                            const Credentials& credentials) {
   const std::optional<client::InodeRead> read = client::plan_inode_read(request);
   if (!read) return std::nullopt;
@@ -71,6 +73,24 @@ std::optional<Result<AnyReply>> read_cache(const client::GrantCache& cache, cons
   Result<AnyReply> reply = client::make_read_reply(request, credentials, cached.get_walk(), true);
   if (!reply) reply.error().is_cached = true;
   return reply;
+}
+
+std::optional<Result<AnyReply>> read_cache(const client::GrantCache& cache, const AnyRequest& request,
+                                           const Credentials& credentials) {
+  std::optional<Result<AnyReply>> result = walk_cache(cache, request, credentials);
+  if (result && !*result) client::explain_argument_error(request, result->error());
+  return result;
+}
+
+void retain_until_process_ends(std::shared_ptr<Client::Session> session) {
+  struct Node {
+    std::shared_ptr<Client::Session> session;
+    const Node* next = nullptr;
+  };
+  // The list keeps the sessions reachable, so that leak checkers do not report them.
+  static std::atomic<const Node*> first_node = nullptr;
+  auto* node = new Node{std::move(session)};
+  node->next = first_node.exchange(node);
 }
 
 }  // namespace
@@ -87,6 +107,10 @@ Client& Client::operator=(Client&& other) noexcept {
 
 Client::~Client() {
   if (!session_) return;
+  // The child of a fork must leave the parent's connection and locks alone. At exit, other threads may still
+  // call a static Client.
+  if (session_->is_inherited() || is_process_exiting()) retain_until_process_ends(session_);
+  if (session_->is_inherited()) return;
   if (client::IoThread::get_current() != nullptr) {
     // A callback must not block, so the session outlives the Client until it is closed.
     session_->shut_down([session = session_] {});
@@ -103,12 +127,13 @@ Credentials Client::get_effective_credentials(Credentials credentials) const {
 }
 
 Result<StatReply> Client::stat(const Location& location, Groups groups, const CallOptions& options) {
+  if (session_->is_inherited()) return Cluster::Runtime::make_inherited_error();
   const EffectiveOptions effective{session_->get_principal(), options};
   if (const CachedWalk cached{session_->get_cache(),
                               location,
                               {.selection = {groups & Groups::all}},
                               effective.get_options().credentials};
-      cached.get_status()) {
+      cached.get_status() && cached.get_status() != Status::invalid_argument) {
     if (cached.get_status() != Status::ok) return client::make_local_error(*cached.get_status());
     return client::make_stat_reply(cached.get_walk(), groups, true);
   }
@@ -116,6 +141,7 @@ Result<StatReply> Client::stat(const Location& location, Groups groups, const Ca
 }
 
 Result<AnyReply> Client::execute(AnyRequest request, const CallOptions& options) {
+  if (session_->is_inherited()) return Cluster::Runtime::make_inherited_error();
   const EffectiveOptions effective{session_->get_principal(), options};
   if (auto cached = read_cache(session_->get_cache(), request, effective.get_options().credentials))
     return std::move(*cached);
@@ -125,6 +151,7 @@ Result<AnyReply> Client::execute(AnyRequest request, const CallOptions& options)
 }
 
 void Client::execute_async(AnyRequest request, const CallOptions& options, Callback<AnyReply> callback) {
+  if (session_->is_inherited()) return callback(Cluster::Runtime::make_inherited_error());
   const EffectiveOptions effective{session_->get_principal(), options};
   // On its own thread the core answers from the cache too, and a miss is then not walked twice.
   if (!session_->is_on_io_thread()) {
@@ -137,6 +164,7 @@ void Client::execute_async(AnyRequest request, const CallOptions& options, Callb
 
 Result<AnyReply> Client::resend(const std::shared_ptr<PendingMutation>& pending,
                                 std::chrono::milliseconds timeout) {
+  if (session_->is_inherited()) return Cluster::Runtime::make_inherited_error();
   return client::wait_for_result<AnyReply>(
       [&](Callback<AnyReply> callback) { session_->resend(pending, timeout, std::move(callback)); });
 }

@@ -131,6 +131,7 @@ Result<Cluster> Cluster::open(const std::filesystem::path& config_path, const Cl
 }
 
 Result<Client> Cluster::open_session(const SessionOptions& options) const {
+  if (runtime_->is_inherited()) return Runtime::make_inherited_error();
   if (options.session_server >= get_server_count()) {
     return make_unknown_server_error(*options.session_server, get_server_count());
   }

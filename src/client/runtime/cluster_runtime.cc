@@ -1,5 +1,6 @@
 #include "client/runtime/cluster_runtime.h"
 
+#include "client/errors.h"
 #include "common/net/random_seed.h"
 #include "common/protocol/cluster_map.h"
 
@@ -15,10 +16,20 @@ Cluster::Runtime::Runtime(std::vector<Address> addresses, TlsContext tls, std::u
 }
 
 Cluster::Runtime::~Runtime() {
+  if (is_inherited()) {
+    // Their loops share the epoll instances and the sockets with the parent.
+    for (auto& thread : threads_) std::ignore = thread.release();
+    return;
+  }
   // A callback can drop the last reference, and a thread cannot join itself.
   if (client::IoThread::get_current() != nullptr) {
     std::thread{[threads = std::move(threads_)]() mutable { threads.clear(); }}.detach();
   }
+}
+
+std::unexpected<Error> Cluster::Runtime::make_inherited_error() {
+  return client::make_local_error(Status::invalid_argument,
+                                  "the cluster was opened before a fork; open it again in the child process");
 }
 
 std::uint32_t Cluster::Runtime::get_server_count() const {

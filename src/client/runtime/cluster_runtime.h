@@ -9,6 +9,7 @@
 #include "client/runtime/client_process.h"
 #include "client/runtime/io_thread.h"
 #include "common/net/connection.h"
+#include "common/net/process_lifetime.h"
 #include "fieldlock/client.h"
 
 namespace fieldlock {
@@ -24,6 +25,10 @@ class Cluster::Runtime {
   [[nodiscard]] static std::shared_ptr<Runtime> get_shared(const Cluster& cluster) {
     return cluster.runtime_;
   }
+
+  /// Returns whether this process is the child of a fork, in which the I/O threads do not exist.
+  [[nodiscard]] bool is_inherited() const { return fork_generation_ != get_fork_generation(); }
+  [[nodiscard]] static std::unexpected<Error> make_inherited_error();
 
   /// It grows when the cluster does.
   [[nodiscard]] std::uint32_t get_server_count() const;
@@ -41,6 +46,7 @@ class Cluster::Runtime {
   [[nodiscard]] Connection connect(EventLoop& loop, ServerId server, ConnectionCallbacks callbacks) const;
 
  private:
+  const std::uint32_t fork_generation_ = get_fork_generation();
   mutable std::mutex addresses_mutex_;
   std::vector<Address> addresses_;
   TlsContext tls_;

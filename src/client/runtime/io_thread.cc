@@ -1,8 +1,11 @@
 #include "client/runtime/io_thread.h"
 
+#include <openssl/crypto.h>
 #include <pthread.h>
 
 #include <csignal>
+
+#include "common/net/process_lifetime.h"
 
 namespace fieldlock::client {
 namespace {
@@ -36,6 +39,8 @@ void IoThread::run() {
   pthread_setname_np(pthread_self(), "fieldlock-io");
   current_io_thread = this;
   loop_.run();
+  const ForkGuard fork_guard;
+  OPENSSL_thread_stop();
 }
 
 }  // namespace fieldlock::client

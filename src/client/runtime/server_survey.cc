@@ -99,6 +99,7 @@ class Survey {
 Result<std::vector<ServerAnswer>> survey_servers(Cluster::Runtime& runtime,
                                                  const std::vector<ServerId>& servers, const CallBody& body,
                                                  std::chrono::milliseconds timeout) {
+  if (runtime.is_inherited()) return Cluster::Runtime::make_inherited_error();
   timeout = std::clamp(timeout, 1ms, max_timeout);
   std::string frame;
   append_message(frame, Hello{protocol_version, ClientId{read_random_seed() | 1U}, runtime.get_process()});

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "client/errors.h"
 #include "common/base/check.h"
 #include "common/base/codec.h"
 #include "common/net/random_seed.h"
@@ -9,6 +10,8 @@
 
 namespace fieldlock {
 namespace {
+
+constexpr std::size_t max_late_call_count = 262'144;
 
 SessionCoreOptions make_core_options(Cluster::Runtime& runtime, client::IoThread& thread,
                                      const SessionOptions& options) {
@@ -45,6 +48,7 @@ Client::Session::Session(std::shared_ptr<Cluster::Runtime> runtime, const Sessio
 // Posted actions run in order and shut_down is posted last, so they need not own the session.
 
 void Client::Session::execute(AnyRequest request, const CallOptions& options, Callback<AnyReply> callback) {
+  if (is_on_io_thread() && is_closing_) return reject_late_call(std::move(callback));
   // A callback that repeats a rejected call would otherwise recurse without a bound.
   if (is_on_io_thread() && !is_rejected_by_all_servers()) {
     // The lease must be checked at a time after the call began, and the loop read the clock before.
@@ -58,6 +62,19 @@ void Client::Session::execute(AnyRequest request, const CallOptions& options, Ca
       });
 }
 
+// A callback may start a call after every result. Recursion would overflow the stack, and a loop without
+// max_late_call_count would keep ~Client from returning.
+void Client::Session::reject_late_call(Callback<AnyReply> callback) {
+  if (++late_call_count_ > max_late_call_count) return;
+  late_callbacks_.push_back(std::move(callback));
+  if (late_callbacks_.size() > 1) return;
+  for (std::size_t index = 0; index < late_callbacks_.size();
+       ++index)  // NOLINT(modernize-loop-convert): it grows.
+    std::exchange(late_callbacks_[index],
+                  nullptr)(client::make_local_error(Status::retry, "the session is closed"));
+  late_callbacks_.clear();
+}
+
 void Client::Session::resend(std::shared_ptr<PendingMutation> pending, std::chrono::milliseconds timeout,
                              Callback<AnyReply> callback) {
   thread_.get_loop().post(
@@ -68,10 +85,11 @@ void Client::Session::resend(std::shared_ptr<PendingMutation> pending, std::chro
 
 void Client::Session::shut_down(Action on_closed) {
   thread_.get_loop().post([this, on_closed = std::move(on_closed)]() mutable {
+    is_closing_ = true;
     core_->close([this, on_closed = std::move(on_closed)]() mutable {
       check(connections_.empty(), "a closed session has no connection");
       thread_.cancel_flush(*core_);
-      core_.reset();
+      if (!is_process_exiting()) core_.reset();
       on_closed();
     });
   });

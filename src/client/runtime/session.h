@@ -4,6 +4,7 @@
 #include <memory>
 #include <optional>
 #include <set>
+#include <vector>
 
 #include "client/runtime/cluster_runtime.h"
 #include "client/session_core.h"
@@ -17,6 +18,7 @@ class Client::Session final : private ClientTransport {
 
   [[nodiscard]] const client::GrantCache& get_cache() const { return cache_; }
   [[nodiscard]] const Principal& get_principal() const { return runtime_->get_principal(); }
+  [[nodiscard]] bool is_inherited() const { return runtime_->is_inherited(); }
   [[nodiscard]] bool is_on_io_thread() const { return client::IoThread::get_current() == &thread_; }
 
   void execute(AnyRequest request, const CallOptions& options, Callback<AnyReply> callback);
@@ -39,12 +41,17 @@ class Client::Session final : private ClientTransport {
   /// Once every server has rejected this client, calls fail with `summary` and `reason`.
   void handle_rejection(ServerId server, const std::string& reason, std::string_view summary);
   [[nodiscard]] bool is_rejected_by_all_servers() const;
+  /// Fails a call that a callback starts while the session closes.
+  void reject_late_call(Callback<AnyReply> callback);
 
   std::shared_ptr<Cluster::Runtime> runtime_;
   client::IoThread& thread_;
   std::map<ServerId, Connection> connections_;
   /// The servers whose latest connection was rejected, since any server last sent a frame.
   std::set<ServerId> rejecting_servers_;
+  bool is_closing_ = false;
+  std::size_t late_call_count_ = 0;
+  std::vector<Callback<AnyReply>> late_callbacks_;
   std::optional<SessionCore> core_;  ///< Empty after shut_down, because its timers belong to the I/O thread.
   const client::GrantCache& cache_;
 };

@@ -3,6 +3,7 @@
 #include "common/base/check.h"
 #include "common/net/certificate_subject.h"
 #include "common/net/pem.h"
+#include "common/net/process_lifetime.h"
 
 namespace fieldlock {
 namespace {
@@ -29,6 +30,11 @@ OrError<> verify_certificate(X509_STORE* store, X509* certificate) {
                       X509_verify_cert_error_string(X509_STORE_CTX_get_error(verification.get())));
 }
 
+void free_context(SSL_CTX* context) {
+  const ForkGuard fork_guard;
+  SSL_CTX_free(context);
+}
+
 }  // namespace
 
 std::string get_server_certificate_name(ServerId server) {
@@ -45,6 +51,7 @@ OrError<Principal> parse_principal(const std::string& certificate) {
 }
 
 OrError<TlsContext> TlsContext::create(const TlsCredentials& credentials) {
+  const ForkGuard fork_guard;
   const auto authority = parse_pem(credentials.authority_certificate, PEM_read_bio_X509);
   if (!authority) return make_failure("authority_certificate is not a PEM certificate");
   if (auto principal = parse_principal(credentials.certificate); !principal)
@@ -53,7 +60,7 @@ OrError<TlsContext> TlsContext::create(const TlsCredentials& credentials) {
   const auto key = parse_pem(credentials.private_key, PEM_read_bio_PrivateKey);
   if (!key) return make_failure("private_key is not an unencrypted PEM private key");
 
-  std::shared_ptr<SSL_CTX> context{SSL_CTX_new(TLS_method()), SSL_CTX_free};
+  std::shared_ptr<SSL_CTX> context{SSL_CTX_new(TLS_method()), free_context};
   if (!context) return make_failure("cannot initialize TLS: {}", take_openssl_error());
   configure_protocol(context.get());
   if (SSL_CTX_use_cert_and_key(context.get(), certificate.get(), key.get(), nullptr, 1) != 1) {

@@ -4,6 +4,7 @@
 
 #include "common/base/check.h"
 #include "common/net/certificate_subject.h"
+#include "common/net/process_lifetime.h"
 
 namespace fieldlock {
 namespace {
@@ -13,7 +14,9 @@ constexpr std::uint32_t max_record_count_per_key = 1U << 23U;
 
 }  // namespace
 
-TlsSession::TlsSession(const TlsContext& context, TlsRole role) : ssl_(SSL_new(context.get_handle().get())) {
+TlsSession::TlsSession(const TlsContext& context, TlsRole role) {
+  const ForkGuard fork_guard;
+  ssl_.reset(SSL_new(context.get_handle().get()));
   static const BIO_METHOD* const method = create_bio_method();
   BIO* bio = BIO_new(method);
   check(ssl_ && bio != nullptr, "OpenSSL allocates a session");
@@ -21,6 +24,11 @@ TlsSession::TlsSession(const TlsContext& context, TlsRole role) : ssl_(SSL_new(c
   BIO_set_init(bio, 1);
   SSL_set_bio(ssl_.get(), bio, bio);
   (role == TlsRole::connecting ? SSL_set_connect_state : SSL_set_accept_state)(ssl_.get());
+}
+
+TlsSession::~TlsSession() {
+  const ForkGuard fork_guard;
+  ssl_.reset();
 }
 
 BIO_METHOD* TlsSession::create_bio_method() {
@@ -56,6 +64,7 @@ int TlsSession::write_bio(BIO* bio, const char* data, int byte_count) {
 }
 
 std::expected<bool, CloseReason> TlsSession::advance_handshake(int socket, std::string& ciphertext) {
+  const ForkGuard fork_guard;
   handshake_socket_ = socket;
   output_ = &ciphertext;
   ERR_clear_error();

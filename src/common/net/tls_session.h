@@ -19,6 +19,7 @@ class TlsSession {
   TlsSession(const TlsContext& context, TlsRole role);
   TlsSession(const TlsSession&) = delete;
   TlsSession& operator=(const TlsSession&) = delete;
+  ~TlsSession();
 
   /// Returns whether the handshake is complete. It reads `socket` itself, and no byte beyond the handshake,
   /// so that all frames take the loop's normal path. Appends its output, alerts included, to `ciphertext`.

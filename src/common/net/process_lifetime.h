@@ -1,0 +1,25 @@
+#pragma once
+
+// What the library must know about fork and exit, both of which can happen while its threads run.
+
+#include <cstdint>
+
+namespace fieldlock {
+
+/// Returns a number that changes in the child of each fork.
+[[nodiscard]] std::uint32_t get_fork_generation();
+
+/// Returns whether the main thread is in exit(), which destroys static objects while other threads run.
+[[nodiscard]] bool is_process_exiting();
+
+/// Delays fork() while it exists. It covers the OpenSSL calls that take process-wide locks, which would stay
+/// locked in the child. Guards may nest.
+class ForkGuard {
+ public:
+  ForkGuard();
+  ForkGuard(const ForkGuard&) = delete;
+  ForkGuard& operator=(const ForkGuard&) = delete;
+  ~ForkGuard();
+};
+
+}  // namespace fieldlock
