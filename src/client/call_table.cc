@@ -181,6 +181,19 @@ void CallTable::complete(Exchange& exchange) {
   exchange.waiter.resume();
 }
 
+void CallTable::record_stale_inode(CallContext& call) {
+  context_.record("client.stale_inode");
+  ++call.stale_count;
+  release_names(call);
+}
+
+void CallTable::release_names(CallContext& call) {
+  for (const std::uint64_t call_id : call.reserving_call_ids) {
+    if (channel_.get_server()) channel_.send(ReleaseName{call_id});
+  }
+  call.reserving_call_ids.clear();
+}
+
 void CallTable::abort_all() {
   is_aborting_ = true;
   while (!exchanges_.empty()) complete(*exchanges_.begin()->second);

@@ -21,7 +21,13 @@ struct CallContext {
   TimePoint deadline;
   /// The call may use the answer to any read that is sent in this frame or a later one.
   std::uint64_t first_frame_number = 0;
-  bool is_cached = true;  ///< No exchange has been needed so far.
+  bool is_cached = true;                          ///< No exchange has been needed so far.
+  unsigned stale_count = 0;                       ///< How often an inode that a path led to had been removed.
+  std::vector<std::uint64_t> reserving_call_ids;  ///< The lookups whose names are reserved.
+
+  /// Returns whether lookups reserve their names. One stale inode usually means a removal, and two mean that
+  /// a name keeps being replaced.
+  [[nodiscard]] bool is_reserving_names() const { return stale_count >= 2; }
 };
 
 /// One protocol call, from its first send to its result or timeout.
@@ -62,6 +68,11 @@ class CallTable final : private ChannelObserver {
   /// Awaiting the result sends exchange.call and fills exchange.result. The waiting task may be destroyed
   /// only together with the table.
   [[nodiscard]] Awaiter perform(Exchange& exchange, CallContext& call) { return {{}, *this, exchange, call}; }
+
+  /// Precedes another resolution of a path whose inode had been removed.
+  void record_stale_inode(CallContext& call);
+  /// Must follow the last exchange of `call`.
+  void release_names(CallContext& call);
 
   /// Times out all exchanges, and those that their tasks start next.
   void abort_all();

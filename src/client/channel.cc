@@ -51,6 +51,8 @@ void Channel::send(const Call& call) {
   queue_message(call);
 }
 
+void Channel::send(const ReleaseName& release) { queue_message(release); }
+
 void Channel::flush() {
   if (frame_.empty()) return;
   context_.get_transport().send(*server_, frame_);
@@ -127,6 +129,7 @@ void Channel::dispatch(ServerMessage& message) {
           [&](ServerAddresses& servers) {
             selector_.raise_server_count(context_.get_transport().learn_addresses(servers.client_addresses));
           },
+          [&](ReceiptRequest& /*request*/) { queue_message(Receipt{}); },
           [&](OverloadNotice& notice) { observer_.handle_overload(notice.uid); },
           [&](Redirect& redirect) {
             if (redirect.server != server_ && observer_.is_movable()) selector_.start_move(redirect.server);

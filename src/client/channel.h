@@ -43,6 +43,7 @@ class Channel {
   void request_server();
   /// Needs a server.
   void send(const Call& call);
+  void send(const ReleaseName& release);
   void flush();
   /// Drops all grants, says Goodbye and closes all connections.
   void close();

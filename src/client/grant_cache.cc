@@ -3,6 +3,7 @@
 #include <mutex>
 
 #include "common/protocol/cluster_map.h"
+#include "common/protocol/xattr_selection.h"
 
 namespace fieldlock::client {
 namespace {
@@ -17,14 +18,6 @@ bool is_directory(const CachedName& name) {
 
 bool has_directory_ownership(const InodeValue& value, Groups groups) {
   return value.attributes.type == FileType::directory && has_any(value.granted & groups, Groups::ownership);
-}
-
-std::size_t count_variable_bytes(const InodeValue& value) {
-  std::size_t byte_count = value.link_target.size();
-  if (!value.xattrs) return byte_count;
-  for (const Xattr& xattr : *value.xattrs)
-    byte_count += sizeof(Xattr) + xattr.name.size() + xattr.value.size();
-  return byte_count;
 }
 
 }  // namespace
@@ -118,6 +111,7 @@ void GrantCache::insert_inode(const InodeValue& value) {
   cached.link_target = value.link_target;
   cached.granted = cached.granted | groups;
   if (has_any(groups, Groups::xattr) && value.xattrs) cached.xattrs = value.xattrs;
+  if (has_any(groups, Groups::xattr)) merge_partial_xattrs(cached.partial_xattrs, value.partial_xattrs);
   update_weight(entry, count_variable_bytes(cached));
 }
 
@@ -135,7 +129,9 @@ void GrantCache::revoke_group(InodeId inode, Groups group) {
   Attributes remaining{.inode = inode, .type = cached.attributes.type};
   remaining.copy_groups(cached.attributes, cached.granted);
   cached.attributes = remaining;
-  if (has_any(group, Groups::xattr)) cached.xattrs.reset();
+  if (!has_any(group, Groups::xattr)) return;
+  cached.xattrs.reset();
+  cached.partial_xattrs = {};
 }
 
 template <class Value>

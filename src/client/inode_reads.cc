@@ -7,6 +7,7 @@
 #include "common/base/overloaded.h"
 #include "common/protocol/permissions.h"
 #include "common/protocol/validation.h"
+#include "common/protocol/xattr_selection.h"
 
 namespace fieldlock::client {
 namespace {
@@ -34,6 +35,11 @@ Result<AnyReply> make_xattr_reply(const std::string& name, const Credentials& cr
   const Status status =
       check_xattr_access(credentials, value.attributes.type, *value.attributes.ownership, name, read_access);
   if (status != Status::ok) return make_error(status);
+  if (!value.xattrs) {
+    const std::optional<std::string>& found = find_xattr_lookup(value.partial_xattrs, name)->value;
+    if (!found) return make_error(Status::no_data);
+    return GetXattrReply{*found, is_cached};
+  }
   const auto xattr = std::ranges::lower_bound(*value.xattrs, name, {}, &Xattr::name);
   if (xattr == value.xattrs->end() || xattr->name != name) return make_error(Status::no_data);
   return GetXattrReply{xattr->value, is_cached};
@@ -42,9 +48,12 @@ Result<AnyReply> make_xattr_reply(const std::string& name, const Credentials& cr
 ListXattrReply make_xattr_list_reply(const Credentials& credentials, const InodeValue& value,
                                      bool is_cached) {
   ListXattrReply reply{.is_cached = is_cached};
-  for (const Xattr& xattr : *value.xattrs) {
-    if (is_xattr_listed(credentials, xattr.name)) reply.names.push_back(xattr.name);
+  if (value.xattrs) {
+    for (const Xattr& xattr : *value.xattrs) reply.names.push_back(xattr.name);
+  } else {
+    reply.names = *value.partial_xattrs.names;
   }
+  std::erase_if(reply.names, [&](const std::string& name) { return !is_xattr_listed(credentials, name); });
   return reply;
 }
 
@@ -59,7 +68,8 @@ std::optional<InodeRead> plan_inode_read(const AnyRequest& request) {
           },
           [](const Access& access) { return plan_access(access); },
           [](const GetXattr& get) -> Plan {
-            const Selection selection{.groups = Groups::ownership | Groups::xattr, .with_xattrs = true};
+            const Selection selection{
+                .groups = Groups::ownership | Groups::xattr, .with_xattrs = true, .xattr_name = get.name};
             return InodeRead{get.location, {.selection = selection}, validate_xattr_name(get.name)};
           },
           [](const ListXattr& list) -> Plan {

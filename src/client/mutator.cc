@@ -53,7 +53,8 @@ Task<Result<AnyReply>> Mutator::run(const AnyRequest& request, MutationPlan& pla
   std::optional<InodePair> stale_inodes;
   for (bool needs_inode = false;;) {
     if (!mutation.is_resent) {
-      const Status status = co_await resolver_.resolve(plan, needs_inode, mutation, call);
+      const Status status =
+          co_await resolver_.resolve(plan, needs_inode || call.is_reserving_names(), mutation, call);
       if (status != Status::ok) co_return make_error(status);
       // Inode numbers are never reused, so the same addresses would be stale again.
       if (stale_inodes == get_addressed_inodes(mutation)) {
@@ -70,6 +71,7 @@ Task<Result<AnyReply>> Mutator::run(const AnyRequest& request, MutationPlan& pla
       needs_inode = true;
     } else if (result->status == Status::stale && !is_unlock) {
       context_.record("client.stale_mutation");
+      calls_.record_stale_inode(call);
       stale_inodes = get_addressed_inodes(mutation);
     } else {
       co_return make_reply(plan, mutation, *result);

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/protocol/permissions.h"
+#include "common/protocol/xattr_selection.h"
 #include "fieldlock/limits.h"
 
 namespace fieldlock::client {
@@ -22,9 +23,10 @@ bool is_special_name(std::string_view name) {
 
 bool is_parent_goal(WalkGoal goal) { return goal == WalkGoal::parent || goal == WalkGoal::searched_parent; }
 
-bool covers_selection(const InodeValue& value, Groups present_groups, Selection selection) {
+bool covers_selection(const InodeValue& value, Groups present_groups, const Selection& selection) {
   const Groups needed = selection.groups & get_applicable_groups(value.attributes.type);
-  return needed - present_groups == Groups::none && (!selection.with_xattrs || value.xattrs);
+  return needed - present_groups == Groups::none &&
+         (!selection.with_xattrs || has_selected_xattrs(value, selection));
 }
 
 /// Returns the index of the first character of `path` at or after `index` that is not a slash.
@@ -54,7 +56,7 @@ void PathWalk::start() {
 }
 
 std::optional<Status> PathWalk::advance(const GrantCache& cache, ResolvedPrefix* prefix, TimePoint now) {
-  cache_ = cache.is_lease_valid(now) ? &cache : nullptr;
+  cache_ = uses_cache_ && cache.is_lease_valid(now) ? &cache : nullptr;
   // Without an answer, the walk is at its start.
   prefix_ = cache_ != nullptr && state_ == State::walking && !answer_ && !rest_.empty() ? prefix : nullptr;
   if (prefix_ != nullptr) skip_prefix();
@@ -171,7 +173,7 @@ void PathWalk::follow_symlink(std::string_view link_target) {
   if (rest_.starts_with('/')) enter_directory(root_inode);
 }
 
-void PathWalk::read_inode(Selection selection, bool is_ancestor) {
+void PathWalk::read_inode(const Selection& selection, bool is_ancestor) {
   state_ = State::reading_inode;
   read_selection_ = selection;
   is_reading_ancestor_ = is_ancestor;
@@ -230,7 +232,7 @@ std::optional<Status> PathWalk::check_search() {
   return is_searchable_ ? Status::ok : Status::access_denied;
 }
 
-const InodeValue* PathWalk::find_value(Selection selection) {
+const InodeValue* PathWalk::find_value(const Selection& selection) {
   if (answer_ && answer_->attributes.inode == inode_ &&
       covers_selection(*answer_, answer_->attributes.get_groups(), selection)) {
     return &*answer_;

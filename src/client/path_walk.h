@@ -57,6 +57,9 @@ class PathWalk {
   /// Returns the final status, or nothing if the walk needs the answer to make_read. `prefix` may be null.
   [[nodiscard]] std::optional<Status> advance(const GrantCache& cache, ResolvedPrefix* prefix, TimePoint now);
 
+  /// Makes the walk read every further component from the server.
+  void bypass_cache() { uses_cache_ = false; }
+
   [[nodiscard]] ReadCall make_read() const;
   /// Returns whether the read concerns an ancestor, which other calls probably need too.
   [[nodiscard]] bool is_reading_ancestor() const { return is_reading_ancestor_; }
@@ -90,18 +93,19 @@ class PathWalk {
   void enter_directory(InodeId directory);
   void enter_binding(Binding binding, std::string_view link_target);
   void follow_symlink(std::string_view link_target);
-  void read_inode(Selection selection, bool is_ancestor);
+  void read_inode(const Selection& selection, bool is_ancestor);
   void read_name();
 
   /// Returns whether the current inode is a directory that may be searched. Otherwise the state changes.
   [[nodiscard]] bool require_search(Groups further_groups = Groups::none);
   [[nodiscard]] std::optional<Status> check_search();
-  [[nodiscard]] const InodeValue* find_value(Selection selection);
+  [[nodiscard]] const InodeValue* find_value(const Selection& selection);
   [[nodiscard]] bool is_plain_last_name() const;
 
   const Location& location_;
   const Credentials& credentials_;
   WalkOptions options_;
+  bool uses_cache_ = true;
   const GrantCache* cache_ = nullptr;  ///< Null without a valid lease.
   /// Null once a step has depended on more than the bindings and ownership of cached directories.
   ResolvedPrefix* prefix_ = nullptr;

@@ -55,6 +55,7 @@ OrStatus<AnyReply> make_reply(const Locate& /*locate*/, ResultBody& body) {
 }  // namespace
 
 Task<Status> Reader::finish_walk(PathWalk& walk, CallContext& call) {
+  if (call.is_reserving_names()) walk.bypass_cache();
   // The rare reads have their own coroutine, which keeps this frame small.
   if (const std::optional<Status> status = walk.advance(cache_, &prefix_, context_.get_time()))
     co_return *status;
@@ -63,10 +64,17 @@ Task<Status> Reader::finish_walk(PathWalk& walk, CallContext& call) {
 
 Task<Status> Reader::read_remaining_steps(PathWalk& walk, CallContext& call) {
   while (true) {
-    Exchange exchange{.call = {.body = walk.make_read()}, .is_shareable = walk.is_reading_ancestor()};
+    Exchange exchange{.call = {.body = walk.make_read()}};
+    auto& read = std::get<ReadCall>(exchange.call.body);
+    read.reserves_name = call.is_reserving_names() && !read.target.name.empty();
+    exchange.is_shareable = walk.is_reading_ancestor() && !call.is_reserving_names();
     co_await calls_.perform(exchange, call);
+    if (read.reserves_name) call.reserving_call_ids.push_back(exchange.call.call_id);
     if (!exchange.result) co_return Status::retry;
-    walk.accept_answer(std::get<ReadResult>(std::move(*exchange.result)));
+    auto& answer = std::get<ReadResult>(*exchange.result);
+    if (answer.status == Status::stale) calls_.record_stale_inode(call);
+    if (call.is_reserving_names()) walk.bypass_cache();
+    walk.accept_answer(std::move(answer));
     if (const std::optional<Status> status = walk.advance(cache_, &prefix_, context_.get_time()))
       co_return *status;
   }
@@ -106,6 +114,7 @@ Task<Result<AnyReply>> Reader::run_query(const Request& request, CallContext& ca
     if (reply) co_return std::move(*reply);
     if (reply.error() != Status::stale || binding->inode == location.base)
       co_return make_error(reply.error());
+    calls_.record_stale_inode(call);
   }
 }
 

@@ -70,6 +70,7 @@ struct SessionCore::State {
     std::optional<client::MutationPlan> plan = client::plan_mutation(request);
     Task<Result<AnyReply>> task = plan ? mutator.run(request, *plan, call) : reader.run(request, call);
     Result<AnyReply> result = co_await task;
+    calls.release_names(call);
     describe_error(result, call);
     callback(std::move(result));
   }
@@ -79,6 +80,7 @@ struct SessionCore::State {
     pending->is_being_resent = true;
     Result<AnyReply> result = co_await mutator.run(pending->request, plan, call, pending);
     pending->is_being_resent = false;
+    calls.release_names(call);
     describe_error(result, call);
     if (result || !result.error().pending) pending->result = result;
     pending.reset();

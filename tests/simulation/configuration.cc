@@ -50,6 +50,20 @@ Configuration draw_configuration(Random& random) {
                               .max_unpaced_call_count = random.pick({0U, 16U}),
                               .max_queue_duration = random.pick<Duration>({5ms, 30ms, 1s})};
   }
+  shrink(random, node.authority.max_small_xattr_bytes, {0, 64});
+  shrink(random, node.authority.max_read_bytes, {1});
+  shrink(random, node.authority.name_reservation_duration, {1ms, 20ms});
+  if (random.draw_percent(20)) node.authority.requester_silence_timeout = 300ms;
+  if (random.draw_percent(30)) {
+    node.session.replies = {.max_reserved_bytes = random.pick<std::size_t>({1, 1U << 20U}),
+                            .max_unread_bytes = random.pick<std::size_t>({1, 1U << 20U}),
+                            .max_session_bytes = random.pick<std::size_t>({1, 1U << 20U}),
+                            .receipt_interval_bytes = 1,
+                            .max_uncounted_bytes = 0,
+                            .short_listing_entry_count = 2,
+                            .max_queue_duration = random.pick<Duration>({5ms, 1s}),
+                            .receipt_timeout = 200ms};
+  }
   result.disk.max_latency = random.pick<Duration>({400us, 1500us, 8ms});
   result.max_network_latency = random.pick<Duration>({100us, 500us, 4ms});
   result.client_count = random.draw_between(2, 5);

@@ -32,7 +32,8 @@ struct ReadCall {
   Target target;
   Selection selection;
   bool with_directory_ownership =
-      false;  ///< For a name: the client has no grant on its directory's ownership.
+      false;                   ///< For a name: the client has no grant on its directory's ownership.
+  bool reserves_name = false;  ///< Keeps the name from being replaced until ReleaseName, or a short timeout.
 };
 struct ReadResult {
   /// Status::stale: target.inode does not exist. Status::not_found: the name is absent.
@@ -130,7 +131,16 @@ struct RevokeAcknowledgement {
 /// The client has dropped all grants and closes the connection.
 struct Goodbye {};
 
-using ClientMessage = std::variant<Hello, Call, RenewLease, RevokeAcknowledgement, Goodbye>;
+/// Ends the reservation that the ReadCall `call_id` made.
+struct ReleaseName {
+  std::uint64_t call_id = 0;
+};
+
+/// Answers a ReceiptRequest.
+struct Receipt {};
+
+using ClientMessage =
+    std::variant<Hello, Call, RenewLease, RevokeAcknowledgement, Goodbye, ReleaseName, Receipt>;
 
 struct Welcome {
   std::uint64_t name_hash_seed = 0;
@@ -197,7 +207,10 @@ struct Redirect {
 /// The first message on an administrative connection to a server that refuses new sessions.
 struct ConnectionLimitNotice {};
 
+/// The client answers at once with a Receipt, which shows that it has read all earlier results.
+struct ReceiptRequest {};
+
 using ServerMessage = std::variant<Welcome, Rejection, CallResult, LeaseUpdate, Revoke, ServerAddresses,
-                                   OverloadNotice, Redirect, ConnectionLimitNotice>;
+                                   OverloadNotice, Redirect, ConnectionLimitNotice, ReceiptRequest>;
 
 }  // namespace fieldlock

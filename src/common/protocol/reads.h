@@ -16,7 +16,22 @@ namespace fieldlock {
 /// What a read needs from an inode.
 struct Selection {
   Groups groups = Groups::none;
-  bool with_xattrs = false;  ///< With Groups::xattr: also the names and values.
+  bool with_xattrs =
+      false;  ///< With Groups::xattr: also the value of `xattr_name`, or all names if it is empty.
+  std::string xattr_name;
+  /// The session server has reserved memory for a large value or list of names, which is otherwise omitted.
+  bool accepts_large_xattrs = false;
+};
+
+struct XattrLookup {
+  std::string name;
+  std::optional<std::string> value;  ///< Absent if the inode has no such xattr.
+};
+
+/// What has been read of an inode whose xattrs are too large to send together.
+struct PartialXattrs {
+  std::optional<std::vector<std::string>> names;
+  std::vector<XattrLookup> lookups;  ///< Sorted by name.
 };
 
 struct InodeValue {
@@ -24,6 +39,7 @@ struct InodeValue {
   std::string link_target;                   ///< Of a symlink. It never changes.
   std::optional<std::vector<Xattr>> xattrs;  ///< Sorted by name; covered by the grant on Groups::xattr.
   Groups granted = Groups::none;             ///< Groups that the receiver may cache until they are revoked.
+  PartialXattrs partial_xattrs;              ///< Used without `xattrs`, and covered by the same grant.
 };
 
 /// The inode that a name is bound to.
@@ -44,6 +60,9 @@ struct ListPosition {
 /// What remains of a listing. Its ranges can be read in parallel.
 using ListCursor = std::vector<ListPosition>;
 inline constexpr std::size_t max_list_range_count = 16;
+
+/// About the memory of a DirectoryEntry with the longest name.
+inline constexpr std::size_t max_list_entry_bytes = 512;
 
 struct ListPage {
   Status status = Status::ok;

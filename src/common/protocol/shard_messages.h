@@ -27,11 +27,18 @@ struct CancelRequest {
   std::uint64_t request_id = 0;
 };
 
+/// Ends the reservation of a ShardRead.
+struct ReleaseNameRequest {
+  using Result = Completion;
+  std::uint64_t reservation_id = 0;
+};
+
 // Every request is idempotent and has a member type Result.
 using ShardRequestBody =
     std::variant<ShardRead, ShardMutation, ShardList, ShardTotals, ShardLayout, RecallRequest, AcquireRequest,
                  PrepareRequest, FinishRequest, DecisionRequest, MergeRequest, ContributionReport,
-                 TotalsReport, ContributionRead, ShardAttributes, CancelRequest, RollupNotice, RollupRequest>;
+                 TotalsReport, ContributionRead, ShardAttributes, CancelRequest, RollupNotice, RollupRequest,
+                 ReleaseNameRequest>;
 
 /// The server does not serve the shard in the request's term.
 struct NotLeader {

@@ -34,6 +34,8 @@ struct ShardRead {
   Selection selection;
   /// Set to request grants: the holder's time before the send.
   std::optional<TimePoint> sent_time;
+  /// Unless 0, the authority first reserves `name` under this id of the sender. See NameReservations.
+  std::uint64_t reservation_id = 0;
 };
 
 /// Lists the rest of the fragment that contains position.name_hash, up to position.end_hash and without

@@ -22,6 +22,12 @@ bool LockTable::has_writer(const LockKey& key) const {
   return lock != nullptr && (lock->mode != LockMode::shared || !lock->waiters.empty());
 }
 
+TimePoint LockTable::get_reader_start_time(const LockKey& key) const {
+  const Lock* lock = find_lock(key);
+  if (lock == nullptr || lock->waiters.empty()) return scheduler_.get_time();
+  return lock->waiters.begin()->first - (lock->mode == LockMode::shared ? 0ns : 1ns);
+}
+
 std::size_t LockTable::count_earlier_holders(const LockKey& key, const LockOwner* owner) const {
   const Lock* lock = find_lock(key);
   if (lock == nullptr) return 0;

@@ -28,6 +28,9 @@ class LockTable {
   [[nodiscard]] bool is_held_exclusively(const LockKey& key) const;
   /// Returns whether anyone holds `key` for writing, or waits for it.
   [[nodiscard]] bool has_writer(const LockKey& key) const;
+  /// Returns a start time with which a shared request for `key` waits for one writer at most, and overtakes
+  /// no writer that is next. Readers and writers then alternate.
+  [[nodiscard]] TimePoint get_reader_start_time(const LockKey& key) const;
   /// Returns how many owners acquired `key` before `owner`; all of its holders if `owner` is not one.
   [[nodiscard]] std::size_t count_earlier_holders(const LockKey& key, const LockOwner* owner) const;
 

@@ -2,7 +2,6 @@
 
 #include "common/base/check.h"
 #include "common/base/overloaded.h"
-#include "common/protocol/permissions.h"
 #include "server/session/call_validation.h"
 #include "server/session/call_weight.h"
 #include "server/session/restricted_reads.h"
@@ -28,14 +27,15 @@ constexpr Duration flood_hold_duration = 300ms;
 }  // namespace
 
 CallRunner::CallRunner(ServerContext context, const SessionServerOptions& options, Router& router,
-                       SessionTable& sessions, ReplicaTable& replicas, Reader& reader)
+                       SessionTable& sessions, ClientLeases& leases, ReplicaTable& replicas, Reader& reader)
     : context_(context),
       options_(options),
       router_(router),
       sessions_(sessions),
+      leases_(leases),
       replicas_(replicas),
       reader_(reader),
-      lister_(router, reader),
+      reads_(context, options.replies, router, sessions, reader),
       started_call_count_(context.counters.get("session.calls")),
       refused_call_count_(context.counters.get("session.refused_calls")),
       admission_(context, options.admission.max_window,
@@ -72,6 +72,7 @@ void CallRunner::start_call(Session& session, Call call) {
 void CallRunner::flush() {
   admission_.dispatch_queued_calls();
   finished_calls_.clear();
+  reads_.get_budget().admit_reservations();
 }
 
 bool CallRunner::has_future_epoch(const CallBody& body) const {
@@ -185,20 +186,15 @@ void CallRunner::forward_mutation(CallPosition call, Mutation mutation) {
 }
 
 Task<> CallRunner::run_read(CallPosition call, ReadCall read) {
-  InodeRead directory;
-  NameRead found;
-  if (read.target.name.empty()) {
-    found.inode = co_await reader_.read_inode(read.target.inode, read.selection);
-  } else {
-    directory = co_await reader_.read_directory(read.target.inode, read.credentials, execute_access);
-    found.inode.status = directory.status;
-    if (directory.status == Status::ok) found = co_await reader_.read_name(read.target, read.selection);
-  }
+  ReadRunner::Values values;
+  co_await reads_.read_values(*call, call->call_id, read, values);
+  auto& [directory, found] = values;
   monitor_.end_call(call->trace, found.inode.status);
   // Nothing may suspend between the grants and the result that carries them.
   Session* session = end_call(call);
   if (session == nullptr) co_return;
   if (!session->principal.is_unrestricted()) hide_xattrs(session->principal, found.inode);
+  const std::size_t byte_count = reads_.count_reply_bytes(found.inode.value);
   ReadResult result{found.inode.status};
   if (read.with_directory_ownership && directory.value.attributes.ownership) {
     result.directory = grant_value(*session, std::move(directory));
@@ -206,10 +202,15 @@ Task<> CallRunner::run_read(CallPosition call, ReadCall read) {
   result.is_name_granted = replicas_.grant_to_client(*session, found.replica);
   if (result.status == Status::ok) result.value = grant_value(*session, std::move(found.inode));
   deliver_result(*session, *call, std::move(result));
+  if (byte_count != 0) reads_.get_budget().record_reply(*session, byte_count);
 }
 
 Task<> CallRunner::run_list(CallPosition call, ListCall list) {
-  send_result(call, co_await lister_.list_directory(list));
+  ListPage page = co_await reads_.list_directory(*call, list);
+  const std::size_t byte_count = ReadRunner::count_reply_bytes(page);
+  send_result(call, std::move(page));
+  if (Session* session = sessions_.find(call->connection))
+    reads_.get_budget().record_reply(*session, byte_count);
 }
 
 Task<> CallRunner::run_totals(CallPosition call, InodeId directory) {
@@ -279,7 +280,17 @@ void CallRunner::advise_failover() {
   }
 }
 
+void CallRunner::close_stalled_sessions() {
+  for (const ConnectionId connection : reads_.get_budget().sweep_sessions()) {
+    context_.counters.record("session.closed_with_unread_replies");
+    Session& session = *sessions_.find(connection);
+    sessions_.close_connection(session);
+    leases_.close_session(session);
+  }
+}
+
 void CallRunner::cancel_abandoned_calls() {
+  close_stalled_sessions();
   if (router_.has_unreachable_leader()) advise_failover();
   for (auto next = calls_.begin(); next != calls_.end();) {
     const auto call = next++;

@@ -7,7 +7,7 @@
 
 #include "server/session/admission.h"
 #include "server/session/call_monitor.h"
-#include "server/session/lister.h"
+#include "server/session/read_runner.h"
 #include "server/session/result_batcher.h"
 
 namespace fieldlock {
@@ -16,7 +16,7 @@ namespace fieldlock {
 class CallRunner {  // NOLINT(cppcoreguidelines-special-member-functions)
  public:
   CallRunner(ServerContext context, const SessionServerOptions& options, Router& router,
-             SessionTable& sessions, ReplicaTable& replicas, Reader& reader);
+             SessionTable& sessions, ClientLeases& leases, ReplicaTable& replicas, Reader& reader);
   ~CallRunner();
 
   /// `call` must be valid.
@@ -26,6 +26,7 @@ class CallRunner {  // NOLINT(cppcoreguidelines-special-member-functions)
   /// Starts the queued calls that may start, and frees those that have ended. It must not run inside a task.
   void flush();
   [[nodiscard]] CallMonitor& get_monitor() { return monitor_; }
+  [[nodiscard]] ReadRunner& get_reads() { return reads_; }
 
  private:
   struct User {
@@ -72,15 +73,17 @@ class CallRunner {  // NOLINT(cppcoreguidelines-special-member-functions)
   [[nodiscard]] bool is_abandoned(const ActiveCall& call) const;
   void schedule_sweep(Duration delay);
   void advise_failover();
+  void close_stalled_sessions();
   void cancel_abandoned_calls();
 
   ServerContext context_;
   SessionServerOptions options_;
   Router& router_;
   SessionTable& sessions_;
+  ClientLeases& leases_;
   ReplicaTable& replicas_;
   Reader& reader_;
-  Lister lister_;
+  ReadRunner reads_;
   CallMonitor monitor_{context_};
   std::uint64_t& started_call_count_;
   std::uint64_t& refused_call_count_;

@@ -19,7 +19,8 @@ struct CallValidator {
   }
 
   Status operator()(const ReadCall& call) const {
-    if (call.credentials.supplementary_gids.size() > max_supplementary_gid_count)
+    if (call.credentials.supplementary_gids.size() > max_supplementary_gid_count ||
+        call.selection.xattr_name.size() > max_xattr_name_bytes || call.selection.accepts_large_xattrs)
       return Status::invalid_argument;
     const Status status = call.target.name.empty() ? Status::ok : validate_name(call.target.name);
     return status == Status::ok ? validate_inode(call.target.inode) : status;

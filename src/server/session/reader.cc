@@ -17,13 +17,23 @@ void merge_value(InodeValue& destination, const InodeValue& source, Groups group
   if (source.attributes.type == FileType::symlink) destination.link_target = source.link_target;
 }
 
+/// Returns `selection` for `groups` only.
+Selection narrow_selection(Selection selection, Groups groups) {
+  selection.groups = selection.groups & groups;
+  selection.with_xattrs = selection.with_xattrs && has_any(selection.groups, Groups::xattr);
+  return selection;
+}
+
 void merge_fetch(InodeRead& read, FetchResult fetched) {
   read.status = fetched.result.status;
   if (read.status != Status::ok) return;
   std::optional<InodeValue>& value = fetched.result.value;
   if (!value) abort_with_message("a successful read of an inode has a value");
   merge_value(read.value, *value, Groups::all);
-  if (value->xattrs) read.value.xattrs = std::move(value->xattrs);
+  if (value->attributes.xattr) {
+    read.value.xattrs = std::move(value->xattrs);
+    read.value.partial_xattrs = std::move(value->partial_xattrs);
+  }
   for (std::size_t index = 0; index < simple_groups.size(); ++index) {
     if (has_any(value->attributes.get_groups(), simple_groups.at(index))) {
       read.replicas.at(index) = std::move(fetched.group_replicas.at(index));
@@ -53,20 +63,33 @@ Task<InodeRead> Reader::read_inode(InodeId inode, Selection selection) {
   co_return read;
 }
 
-Task<NameRead> Reader::read_name(const Target& target, Selection selection) {
+std::unique_ptr<ReservedName> Reader::make_reservation(const Target& target) {
+  const NameAddress address{target.inode,
+                            hash_name(context_.cluster_map.name_hash_seed, target.inode, target.name)};
+  return std::make_unique<ReservedName>(router_, address, ++reservation_count_);
+}
+
+Task<NameRead> Reader::read_name(const Target& target, Selection selection, const ReservedName* reservation) {
   const std::uint64_t name_hash = hash_name(context_.cluster_map.name_hash_seed, target.inode, target.name);
   ReplicaReference replica = replicas_.find(GrantKey::for_name(target.inode, name_hash));
-  if (replica && replica->name != target.name) replica = nullptr;
+  if (replica && (replica->name != target.name || reservation != nullptr)) replica = nullptr;
+  std::unique_ptr<ReservedName> own_reservation;
   for (bool is_retry = false;; is_retry = true) {
-    NameRead read = co_await try_read_name(target, selection, std::exchange(replica, nullptr));
+    NameRead read = co_await try_read_name(target, selection, std::exchange(replica, nullptr),
+                                           reservation != nullptr ? reservation->get_id() : 0);
     if (read.inode.status != Status::retry) co_return read;
     context_.counters.record("session.inode_vanished_after_lookup");
     if (is_retry) co_await sleep_for(context_.scheduler, lookup_backoff);
+    // The inode of a reserved name vanishes only if the reservation times out, or a failover or split ends
+    // it.
+    own_reservation = make_reservation(target);
+    reservation = own_reservation.get();
   }
 }
 
 /// Returns Status::retry if the name's inode no longer exists: the name may have been bound to another.
-Task<NameRead> Reader::try_read_name(const Target& target, Selection selection, ReplicaReference replica) {
+Task<NameRead> Reader::try_read_name(const Target& target, const Selection& selection,
+                                     ReplicaReference replica, std::uint64_t reservation_id) {
   NameRead read{{}, std::move(replica)};
   std::optional<Binding> binding;
   bool is_known = false;
@@ -74,7 +97,7 @@ Task<NameRead> Reader::try_read_name(const Target& target, Selection selection, 
     binding = read.replica->binding;
   } else {
     FetchResult fetched =
-        co_await holder_.fetch(target, {selection.groups & Groups::simple, selection.with_xattrs});
+        co_await holder_.fetch(target, narrow_selection(selection, Groups::simple), reservation_id);
     read.replica = fetched.name_replica;
     read.inode.status = fetched.result.status;
     if (read.inode.status != Status::ok) co_return read;
@@ -138,7 +161,7 @@ Task<Status> Reader::request_ownership(InodeId directory) {
   co_return (co_await holder_.fetch(target, {Groups::ownership})).result.status;
 }
 
-bool Reader::read_replicas(InodeId inode, Selection selection, InodeRead& read) {
+bool Reader::read_replicas(InodeId inode, const Selection& selection, InodeRead& read) {
   GroupReplicas replicas = replicas_.find_groups(inode);
   bool is_known = false;
   for (std::size_t index = 0; index < replicas.size(); ++index) {
@@ -155,7 +178,7 @@ bool Reader::read_replicas(InodeId inode, Selection selection, InodeRead& read) 
   return is_known;
 }
 
-bool Reader::is_usable(const Replica& replica, Selection selection) const {
+bool Reader::is_usable(const Replica& replica, const Selection& selection) const {
   if (!has_any(selection.groups, replica.key.group)) return false;
   if (replica.key.group == Groups::xattr && selection.with_xattrs && !replica.value.xattrs) return false;
   // If the writer gave up or its authority failed, only a new grant makes the replica grantable again.
@@ -163,7 +186,7 @@ bool Reader::is_usable(const Replica& replica, Selection selection) const {
          context_.scheduler.get_time() < *replica.retained_since + 2 * context_.cluster_map.lease_duration;
 }
 
-Task<> Reader::complete_read(InodeId inode, Selection selection, bool is_known, InodeRead& read) {
+Task<> Reader::complete_read(InodeId inode, const Selection& selection, bool is_known, InodeRead& read) {
   const Attributes& attributes = read.value.attributes;
   const auto get_missing_groups = [&] {
     return (selection.groups & (is_known ? get_applicable_groups(attributes.type) : Groups::all)) -
@@ -172,8 +195,8 @@ Task<> Reader::complete_read(InodeId inode, Selection selection, bool is_known, 
   const Groups missing_groups = get_missing_groups();
   if (has_any(missing_groups, Groups::simple) || (!is_known && missing_groups == Groups::none)) {
     const Target target{inode};
-    const bool with_xattrs = selection.with_xattrs && has_any(missing_groups, Groups::xattr);
-    merge_fetch(read, co_await holder_.fetch(target, {missing_groups & Groups::simple, with_xattrs}));
+    merge_fetch(read,
+                co_await holder_.fetch(target, narrow_selection(selection, missing_groups & Groups::simple)));
     is_known = true;
   }
   if (read.status == Status::ok && has_any(get_missing_groups(), Groups::dirstat)) {

@@ -1,9 +1,11 @@
 #pragma once
 
+#include <memory>
 #include <set>
 
 #include "server/mesh/routing/ownership_replicas.h"
 #include "server/session/replica_holder.h"
+#include "server/session/reserved_name.h"
 #include "server/session/shared_reads.h"
 
 namespace fieldlock {
@@ -26,8 +28,11 @@ class Reader final : public OwnershipReplicas {
   Reader(ServerContext context, Router& router, ReplicaTable& replicas, ReplicaHolder& holder);
 
   Task<InodeRead> read_inode(InodeId inode, Selection selection);
-  /// Checks no permission. `target` must outlive the task.
-  Task<NameRead> read_name(const Target& target, Selection selection);
+  /// Checks no permission. The lookup makes `reservation`, if there is one. It and `target` must outlive the
+  /// task.
+  Task<NameRead> read_name(const Target& target, Selection selection,
+                           const ReservedName* reservation = nullptr);
+  [[nodiscard]] std::unique_ptr<ReservedName> make_reservation(const Target& target);
   /// Reads the ownership of `directory` and checks `access_mask`. `credentials` must outlive the task.
   Task<InodeRead> read_directory(InodeId directory, const Credentials& credentials,
                                  std::uint32_t access_mask);
@@ -39,11 +44,12 @@ class Reader final : public OwnershipReplicas {
 
  private:
   /// Fills `read` from replicas. Returns whether the inode's existence, type and link target are known.
-  bool read_replicas(InodeId inode, Selection selection, InodeRead& read);
-  [[nodiscard]] bool is_usable(const Replica& replica, Selection selection) const;
+  bool read_replicas(InodeId inode, const Selection& selection, InodeRead& read);
+  [[nodiscard]] bool is_usable(const Replica& replica, const Selection& selection) const;
   /// Adds the groups of `selection` that `read` lacks. Without `is_known`, it reads at least the type.
-  Task<> complete_read(InodeId inode, Selection selection, bool is_known, InodeRead& read);
-  Task<NameRead> try_read_name(const Target& target, Selection selection, ReplicaReference replica);
+  Task<> complete_read(InodeId inode, const Selection& selection, bool is_known, InodeRead& read);
+  Task<NameRead> try_read_name(const Target& target, const Selection& selection, ReplicaReference replica,
+                               std::uint64_t reservation_id);
 
   template <class Request>
   Task<typename Request::Result> call_home_shard(InodeId inode, Request request) {
@@ -60,6 +66,7 @@ class Reader final : public OwnershipReplicas {
   SharedReads<TotalsResult> totals_reads_;
   SharedReads<Status> ownership_reads_;
   std::set<InodeId> bounded_directories_;  ///< Whose replica is being fetched to replace a lower bound.
+  std::uint64_t reservation_count_ = 0;
   TaskScope tasks_;
 };
 

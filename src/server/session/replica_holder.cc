@@ -36,7 +36,8 @@ ReplicaHolder::ReplicaHolder(ServerContext context, Router& router, ReplicaTable
   schedule_renewal();
 }
 
-Router::Pending<FetchResult> ReplicaHolder::fetch(const Target& target, Selection selection) {
+Router::Pending<FetchResult> ReplicaHolder::fetch(const Target& target, Selection selection,
+                                                  std::uint64_t reservation_id) {
   Router::Address address = get_home_shard(target.inode);
   GrantKey name_key;
   if (!target.name.empty()) {
@@ -46,7 +47,9 @@ Router::Pending<FetchResult> ReplicaHolder::fetch(const Target& target, Selectio
   }
   const Future<FetchResult> future{context_.scheduler};
   const std::uint64_t id =
-      router_.send(address, ShardRead{target.inode, target.name, selection, context_.scheduler.get_time()},
+      router_.send(address,
+                   ShardRead{target.inode, target.name, std::move(selection), context_.scheduler.get_time(),
+                             reservation_id},
                    [this, future, name_key, name = target.name](ShardId shard, ShardReplyBody body) mutable {
                      FetchResult fetched{std::get<ShardReadResult>(std::move(body))};
                      record_grants(shard, name_key, std::move(name), fetched);

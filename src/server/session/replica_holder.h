@@ -23,7 +23,8 @@ class ReplicaHolder {
                 const SessionServerOptions& options);
 
   /// Reads from the authority with a request for grants, and records those as the reply arrives.
-  Router::Pending<FetchResult> fetch(const Target& target, Selection selection);
+  Router::Pending<FetchResult> fetch(const Target& target, Selection selection,
+                                     std::uint64_t reservation_id = 0);
 
   void receive(Peer sender, const HolderMessage& message);
 

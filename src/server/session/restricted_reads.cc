@@ -61,16 +61,24 @@ Task<Status> check_inode_ancestors(Reader& reader, const Credentials& user, Inod
 
 void hide_xattrs(const Principal& principal, InodeRead& read) {
   const Attributes& attributes = read.value.attributes;
-  if (!read.value.xattrs || !attributes.ownership) return;
-  std::vector<Xattr>& xattrs = *read.value.xattrs;
-  std::erase_if(xattrs, [&](const Xattr& xattr) { return !is_xattr_listed(principal.user, xattr.name); });
-  for (Xattr& xattr : xattrs) {
-    if (can_read_xattr(principal, attributes.type, *attributes.ownership, xattr.name)) continue;
-    xattr.value.clear();
+  if (!attributes.ownership) return;
+  const auto is_unlisted = [&](std::string_view name) { return !is_xattr_listed(principal.user, name); };
+  const auto hide_value = [&, ownership = *attributes.ownership](std::string_view name, std::string& value) {
+    if (can_read_xattr(principal, attributes.type, ownership, name)) return;
+    value.clear();
     // A chmod can make the value readable, and does not revoke the xattr group.
     for (ReplicaReference& replica : read.replicas) {
       if (replica && replica->key.group == Groups::xattr) replica = nullptr;
     }
+  };
+  if (auto& xattrs = read.value.xattrs) {
+    std::erase_if(*xattrs, [&](const Xattr& xattr) { return is_unlisted(xattr.name); });
+    for (Xattr& xattr : *xattrs) hide_value(xattr.name, xattr.value);
+  }
+  if (auto& names = read.value.partial_xattrs.names) std::erase_if(*names, is_unlisted);
+  for (XattrLookup& lookup : read.value.partial_xattrs.lookups) {
+    if (is_unlisted(lookup.name)) lookup.value.reset();
+    if (lookup.value) hide_value(lookup.name, *lookup.value);
   }
 }
 

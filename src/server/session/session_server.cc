@@ -22,7 +22,7 @@ class SessionServer::Components {
         replicas_(context, leases_, options),
         holder_(context, router, replicas_, leases_, options),
         reader_(context, router, replicas_, holder_),
-        calls_(context, options, router, sessions_, replicas_, reader_) {}
+        calls_(context, options, router, sessions_, leases_, replicas_, reader_) {}
 
   void handle_client_connect(ConnectionId connection, Principal principal) {
     sessions_.find_or_add(connection).principal = std::move(principal);
@@ -47,7 +47,10 @@ class SessionServer::Components {
   }
 
   void handle_client_disconnect(ConnectionId connection) {
-    if (Session* session = sessions_.find(connection)) leases_.close_session(*session);
+    Session* session = sessions_.find(connection);
+    if (session == nullptr) return;
+    calls_.handle_disconnect(*session);
+    leases_.close_session(*session);
   }
 
   void close_revoked_sessions() {
@@ -151,7 +154,18 @@ class SessionServer::Components {
     return true;
   }
 
+  bool handle_message(Session& session, const ReleaseName& release) {
+    calls_.get_reads().release_name(session.connection, release.call_id);
+    return true;
+  }
+
+  bool handle_message(Session& session, const Receipt& /*receipt*/) {
+    return calls_.get_reads().get_budget().handle_receipt(session.connection) ||
+           reject(session, "no Receipt was requested");
+  }
+
   bool handle_message(Session& session, const Goodbye& /*goodbye*/) {
+    calls_.handle_disconnect(session);
     sessions_.close_connection(session);
     leases_.end_session(session);
     return false;

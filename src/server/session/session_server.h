@@ -10,6 +10,7 @@
 #include "server/mesh/routing/ownership_replicas.h"
 #include "server/mesh/routing/router.h"
 #include "server/mesh/server_context.h"
+#include "server/session/reply_budget.h"
 #include "server/session/session_balancer.h"
 
 namespace fieldlock {
@@ -47,6 +48,7 @@ struct SessionServerOptions {
   std::size_t max_call_count = 262'144;
   AdmissionOptions admission;
   BalancerOptions balancer;
+  ReplyBudgetOptions replies;
 };
 
 /// Serves the clients that are connected to this server, from its replicas and through the router.

@@ -50,7 +50,7 @@ Authority::Authority(const AuthorityEnvironment& environment, ShardId shard, Sha
       reporter_(context_, environment.router, space_, environment.options.totals,
                 std::bind_front(&FragmentBalancer::consider_merge, &balancer_)),
       rollup_coordinator_(context_, environment.router, state_, environment.options.totals),
-      reads_(space_, grants_, holders_, absent_names_, gatherer_),
+      reads_(context_, environment.options, space_, grants_, holders_, absent_names_, gatherer_),
       mutations_(coordinator_, environment.options.max_mutation_count),
       unanswered_(context_, environment.options.requester_silence_timeout) {
   tasks_.spawn(recover());
@@ -147,12 +147,11 @@ Task<> Authority::serve(Requester requester, Request request) {
   ShardReplyBody reply;
   if constexpr (OneOf<Request, ShardRead>) {
     reply = co_await reads_.handle(requester.peer, std::move(request));
-  } else if constexpr (OneOf<Request, ShardTotals, ShardLayout>) {
-    reply = co_await reads_.handle(request);
-  } else if constexpr (OneOf<Request, ShardList>) {
-    reply = co_await list_fragment(space_, std::move(request));
-  } else if constexpr (OneOf<Request, ShardAttributes>) {
-    reply = co_await read_attributes(space_, std::move(request));
+  } else if constexpr (OneOf<Request, ShardTotals, ShardLayout, ShardList, ShardAttributes>) {
+    reply = co_await reads_.handle(std::move(request));
+  } else if constexpr (OneOf<Request, ReleaseNameRequest>) {
+    reads_.handle(requester.peer, request);
+    reply = Completion{};
   } else if constexpr (OneOf<Request, ShardMutation>) {
     reply = co_await mutations_.handle(request, entry.cancellation);
   } else if constexpr (OneOf<Request, RecallRequest>) {
@@ -182,7 +181,7 @@ Task<> Authority::serve(Requester requester, Request request) {
   }
   // No client waits for these.
   constexpr bool is_background =
-      OneOf<Request, FinishRequest, CancelRequest, ContributionReport, TotalsReport>;
+      OneOf<Request, FinishRequest, CancelRequest, ReleaseNameRequest, ContributionReport, TotalsReport>;
   send_reply(requester, std::move(reply),
              is_background && !is_urgent ? Urgency::deferred : Urgency::immediate);
 }

@@ -22,6 +22,13 @@ struct AuthorityOptions {
   std::size_t max_mutation_count = 32'768;
   /// The queued requests of a server that is silent for this long are dropped.
   Duration requester_silence_timeout = 1s;
+  /// Memory for the listings and xattr rows that are being read from the store. Further reads wait.
+  std::size_t max_read_bytes = std::size_t{32} << 20U;
+  /// An inode's xattrs are sent together up to this size. A larger value or list of names needs
+  /// Selection::accepts_large_xattrs.
+  std::size_t max_small_xattr_bytes = 2048;
+  /// The longest time for which a reservation keeps a name from being replaced.
+  Duration name_reservation_duration = 250ms;
   /// A fragment splits at this size, until its directory is spread over the servers.
   std::uint64_t split_entry_count = 1024;
   /// A smaller fragment splits after this many changes within one second.

@@ -28,21 +28,24 @@ Task<std::variant<HashRange, ShardReplyBody>> find_range(ShardNamespace& space, 
 
 }  // namespace
 
-Task<ShardReplyBody> list_fragment(ShardNamespace& space, ShardList request) {
+Task<ShardReplyBody> ReadService::handle(ShardList request) {
   const ListPosition& position = request.position;
   if (position.name_hash >= position.end_hash) co_return ListPage{};
-  co_await space.locks.wait_for_prepared_holders(LockKey::for_part(request.directory, space.shard));
-  co_await space.locks.wait_for_prepared_holders(LockKey::for_group(request.directory, Groups::ownership));
-  auto found = co_await find_range(space, request.directory, position.name_hash);
+  co_await space_.locks.wait_for_prepared_holders(LockKey::for_part(request.directory, space_.shard));
+  co_await space_.locks.wait_for_prepared_holders(LockKey::for_group(request.directory, Groups::ownership));
+  const std::uint32_t limit = std::clamp(request.limit, 1U, max_page_entry_count);
+  ByteSemaphore::Permit permit{read_memory_, limit * max_list_entry_bytes};
+  co_await permit;
+  auto found = co_await find_range(space_, request.directory, position.name_hash);
   if (auto* reply = std::get_if<ShardReplyBody>(&found)) co_return std::move(*reply);
   const std::uint64_t range_end = std::min(std::get<HashRange>(found).get_end(), position.end_hash);
 
-  const std::uint64_t layout_change_count = space.layout_change_count;
-  const ScanPage scanned = co_await space.state.scan(
-      make_entry_key(request.directory, position.name_hash, position.name) + '\0',
-      make_entry_key(request.directory, range_end, {}), std::clamp(request.limit, 1U, max_page_entry_count));
+  const std::uint64_t layout_change_count = space_.layout_change_count;
+  const ScanPage scanned =
+      co_await space_.state.scan(make_entry_key(request.directory, position.name_hash, position.name) + '\0',
+                                 make_entry_key(request.directory, range_end, {}), limit);
   // Entries that moved to another shard during the scan would be missed, so the caller asks again.
-  if (space.layout_change_count != layout_change_count) co_return ListPage{.next = {position}};
+  if (space_.layout_change_count != layout_change_count) co_return ListPage{.next = {position}};
 
   ListPage page;
   page.entries.reserve(scanned.rows.size());
@@ -55,27 +58,29 @@ Task<ShardReplyBody> list_fragment(ShardNamespace& space, ShardList request) {
   } else if (range_end != position.end_hash) {
     page.next.push_back({range_end, {}, position.end_hash});
   }
-  co_await space.state.wait_until_readable(scanned.required_index);
+  co_await space_.state.wait_until_readable(scanned.required_index);
   co_return page;
 }
 
-Task<ShardReplyBody> read_attributes(ShardNamespace& space, ShardAttributes request) {
-  const LockTable::PrepareSequence arrival = space.locks.get_prepare_sequence();
+Task<ShardReplyBody> ReadService::handle(ShardAttributes request) {
+  const LockTable::PrepareSequence arrival = space_.locks.get_prepare_sequence();
   std::vector<std::string> keys;
   keys.reserve(request.inodes.size());
   for (const InodeId inode : request.inodes) {
     keys.push_back(make_key(RowKind::inode, inode));
     // A transaction that changes an inode of another shard always holds its link group.
-    co_await space.locks.wait_for_prepared_writers(LockKey::for_group(inode, Groups::link), arrival);
+    co_await space_.locks.wait_for_prepared_writers(LockKey::for_group(inode, Groups::link), arrival);
   }
-  const BulkRead read = co_await space.state.read_in_bulk(keys);
+  ByteSemaphore::Permit permit{read_memory_, keys.size() * max_list_entry_bytes};
+  co_await permit;
+  const BulkRead read = co_await space_.state.read_in_bulk(keys);
   ShardAttributesResult result{std::vector<std::optional<Attributes>>(keys.size())};
   for (std::size_t index = 0; index < keys.size(); ++index) {
     if (const std::optional<std::string>& value = read.values[index]) {
       result.attributes[index] = decode_row<InodeRow>(*value).select(request.inodes[index], request.groups);
     }
   }
-  co_await space.state.wait_until_readable(read.required_index);
+  co_await space_.state.wait_until_readable(read.required_index);
   co_return result;
 }
 

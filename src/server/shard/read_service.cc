@@ -1,6 +1,8 @@
 #include "server/shard/read_service.h"
 
+#include "fieldlock/limits.h"
 #include "server/namespace/queries.h"
+#include "server/shard/xattr_reads.h"
 #include "server/totals/directory_sums.h"
 
 namespace fieldlock {
@@ -31,7 +33,8 @@ void ReadService::evaluate_inode(Workspace& workspace, InodeId inode, const Sele
   if (row->content.writer != WriterId{} && value.attributes.size)
     value.attributes.size->content.is_recalled =
         space_.writer_recalls.is_recalled(inode, row->content.writer);
-  if (selection.with_xattrs && value.attributes.xattr) value.xattrs = workspace.read_xattrs(inode, *row);
+  if (selection.with_xattrs && value.attributes.xattr)
+    read_selected_xattrs(workspace, selection, max_small_xattr_bytes_, value);
 }
 
 ReadService::Evaluation ReadService::evaluate(Workspace& workspace, const ShardRead& read,
@@ -70,12 +73,16 @@ ReadService::Evaluation ReadService::evaluate(Workspace& workspace, const ShardR
 
 Task<ReadService::Evaluation> ReadService::evaluate_decided(const ShardRead& read) {
   const LockTable::PrepareSequence arrival = space_.locks.get_prepare_sequence();
+  std::optional<ByteSemaphore::Permit> permit;
   while (true) {
     Workspace workspace{space_};
     Evaluation evaluation = evaluate(workspace, read, arrival);
-    if (!workspace.is_complete()) {
+    if (!workspace.is_complete() && read.selection.with_xattrs && !permit) {
+      co_await permit.emplace(read_memory_, max_xattr_total_bytes);
+    } else if (!workspace.is_complete()) {
       co_await workspace.load_missing_rows();
     } else if (evaluation.prepared_writer != nullptr) {
+      permit.reset();
       co_await evaluation.prepared_writer->wait_for_release();
     } else {
       co_return evaluation;
@@ -84,6 +91,11 @@ Task<ReadService::Evaluation> ReadService::evaluate_decided(const ShardRead& rea
 }
 
 Task<ShardReplyBody> ReadService::handle(Peer sender, ShardRead read) {
+  if (read.reservation_id != 0) {
+    co_await reservations_.reserve_name(
+        sender, read.reservation_id,
+        LockKey::for_name(read.inode, space_.shard, space_.hash_name(read.inode, read.name)));
+  }
   Evaluation evaluation = co_await evaluate_decided(read);
   if (const LogIndex index = read.sent_time ? register_grants(sender.server, evaluation) : 0;
       !space_.state.is_committed(index)) {

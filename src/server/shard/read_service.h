@@ -6,7 +6,10 @@
 #include "server/locking/grant_table.h"
 #include "server/namespace/workspace.h"
 #include "server/shard/absent_name_registry.h"
+#include "server/shard/authority_options.h"
+#include "server/shard/byte_semaphore.h"
 #include "server/shard/holder_registry.h"
+#include "server/shard/name_reservations.h"
 #include "server/totals/gatherer.h"
 
 namespace fieldlock {
@@ -18,13 +21,27 @@ namespace fieldlock {
 /// coordinators may have acknowledged them. A reply must be sent without suspension, to precede any recall.
 class ReadService {
  public:
-  ReadService(ShardNamespace& space, GrantTable& grants, HolderRegistry& holders,
-              AbsentNameRegistry& absent_names, Gatherer& gatherer)
-      : space_(space), grants_(grants), holders_(holders), absent_names_(absent_names), gatherer_(gatherer) {}
+  ReadService(ServerContext context, const AuthorityOptions& options, ShardNamespace& space,
+              GrantTable& grants, HolderRegistry& holders, AbsentNameRegistry& absent_names,
+              Gatherer& gatherer)
+      : space_(space),
+        grants_(grants),
+        holders_(holders),
+        absent_names_(absent_names),
+        gatherer_(gatherer),
+        max_small_xattr_bytes_(options.max_small_xattr_bytes),
+        read_memory_(context.scheduler, options.max_read_bytes),
+        reservations_(context, space.locks, options.name_reservation_duration) {}
 
   Task<ShardReplyBody> handle(Peer sender, ShardRead read);
   Task<ShardReplyBody> handle(ShardTotals read);
   Task<ShardReplyBody> handle(ShardLayout read);
+  /// Lists one page of a fragment.
+  Task<ShardReplyBody> handle(ShardList request);
+  Task<ShardReplyBody> handle(ShardAttributes request);
+  void handle(Peer sender, ReleaseNameRequest request) {
+    reservations_.release_name(sender, request.reservation_id);
+  }
 
  private:
   struct Evaluation {
@@ -53,10 +70,9 @@ class ReadService {
   HolderRegistry& holders_;
   AbsentNameRegistry& absent_names_;
   Gatherer& gatherer_;
+  std::size_t max_small_xattr_bytes_;
+  ByteSemaphore read_memory_;
+  NameReservations reservations_;
 };
-
-/// Lists one page of a fragment.
-Task<ShardReplyBody> list_fragment(ShardNamespace& space, ShardList request);
-Task<ShardReplyBody> read_attributes(ShardNamespace& space, ShardAttributes request);
 
 }  // namespace fieldlock

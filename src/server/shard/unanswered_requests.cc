@@ -28,7 +28,8 @@ bool UnansweredRequests::is_abandoned(const Requester& requester) const {
   const Mesh& mesh = context_.mesh;
   if (requester.peer == mesh.get_self()) return false;
   // A router keeps probing a leader that owes it a reply, so a live sender is never silent.
-  return mesh.get_last_receive_time(requester.peer.server) < context_.scheduler.get_time() - silence_timeout_;
+  return mesh.is_superseded(requester.peer) ||
+         mesh.get_last_receive_time(requester.peer.server) < context_.scheduler.get_time() - silence_timeout_;
 }
 
 void UnansweredRequests::schedule_sweep(Duration delay) {

@@ -62,6 +62,8 @@ class ScriptedServer {
                        acknowledged_sequence = acknowledgement.revoke_sequence;
                      },
                      [&](const Goodbye&) { ++goodbye_count; },
+                     [](const ReleaseName&) {},
+                     [](const Receipt&) {},
                  },
                  message);
     }

@@ -68,6 +68,19 @@ TEST_F(GrantRecoveryTest, WritesResumeOnceEveryServerHasReasserted) {
   EXPECT_TRUE(grants.needs_recall(key));
 }
 
+TEST_F(GrantRecoveryTest, OnlyAWriteThatPredatesTheRecoveryMayMeetAReassertedKey) {
+  receive(local_peer, Reassertion{scheduler.get_time(), {key}});
+  receive(remote_peer, Reassertion{});
+  EXPECT_DEATH(grants.record_write(key), "after its grants have ended");
+  grants.record_write(key, {}, true);
+  EXPECT_TRUE(grants.needs_recall(key));
+}
+
+TEST_F(GrantRecallTest, AWriteToAGrantedKeyAborts) {
+  EXPECT_DEATH(grants.record_write(key), "after its grants have ended");
+  EXPECT_DEATH(grants.record_write(key, {}, true), "after its grants have ended");
+}
+
 TEST_F(GrantRecallTest, AbsentNamesThatAreReadInTurnAreAllAdmitted) {
   std::vector<GrantKey> names;
   while (names.size() < 2000) names.push_back(GrantKey::for_name(InodeId{7}, names.size()));

@@ -85,10 +85,10 @@ TEST_F(TwoPhaseCommitTest, ReadsThatNeedADirectoryWaitForThePreparedRemovalOfAFi
   participant.restore(id, work);
   HolderRegistry holders{server.context, shard.state, grants.get_leases()};
   AbsentNameRegistry absent_names{server.context, shard.state, grants, {}};
-  ReadService reads{shard.space, grants, holders, absent_names, gatherer};
+  ReadService reads{server.context, {}, shard.space, grants, holders, absent_names, gatherer};
   const StartedTask layout{reads.handle(ShardLayout{file})};
   const StartedTask lookup{reads.handle({}, ShardRead{file, "name"})};
-  const StartedTask listing{list_fragment(shard.space, ShardList{file})};
+  const StartedTask listing{reads.handle(ShardList{file})};
   shard.commit();
   finish({id, Decision::commit});
   EXPECT_EQ(std::get<ShardLayoutResult>(layout.get_result()).status, Status::stale);
