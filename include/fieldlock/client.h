@@ -64,6 +64,10 @@ struct ServerReport {
   std::string build_version;                                    ///< Empty if the server did not answer.
   bool is_stalled = false;  ///< It accepted the TCP connection and did not answer, so its process exists.
   bool is_at_connection_limit = false;  ///< It refuses new sessions, because it lacks file descriptors.
+  bool is_disk_low = false;             ///< Further growth would leave it no room to compact its store.
+  bool is_disk_full = false;            ///< Its writes wait for disk space, or are about to.
+  bool is_out_of_space = false;  ///< It refuses growth with ENOSPC, because too few servers have disk space.
+  bool is_rebuilding = false;    ///< It has discarded damaged data, and has not yet copied all its shards.
 
   [[nodiscard]] bool is_member() const {
     return state != ServerState::drained && state != ServerState::removed;

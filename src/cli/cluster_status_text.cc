@@ -17,6 +17,10 @@ void write_server(JsonWriter& writer, const ServerReport& server, bool includes_
   writer.write("state", server.state);
   writer.write("is_stalled", server.is_stalled);
   writer.write("is_at_connection_limit", server.is_at_connection_limit);
+  writer.write("is_disk_low", server.is_disk_low);
+  writer.write("is_disk_full", server.is_disk_full);
+  writer.write("is_out_of_space", server.is_out_of_space);
+  writer.write("is_rebuilding", server.is_rebuilding);
   if (!server.build_version.empty()) writer.write("build_version", server.build_version);
   writer.write("led_shard_count", server.led_shard_count);
   writer.write("preferred_shard_count", server.preferred_shard_count);
@@ -37,6 +41,23 @@ std::string format_flagged_servers(const ClusterStatus& status, bool ServerRepor
     if (server.*flag) ids.push_back(server.id);
   }
   return ids.empty() ? "" : fmt::format("{}: {}\n", description, fmt::join(ids, " "));
+}
+
+std::string format_storage_warnings(const ClusterStatus& status) {
+  std::string text =
+      format_flagged_servers(status, &ServerReport::is_disk_low, "These servers are low on disk space") +
+      format_flagged_servers(status, &ServerReport::is_disk_full, "These servers have a full disk") +
+      format_flagged_servers(status, &ServerReport::is_out_of_space,
+                             "These servers refuse growth with ENOSPC (delete files or add disk space)") +
+      format_flagged_servers(status, &ServerReport::is_rebuilding,
+                             "These servers are rebuilding after damage to their data");
+  if (status.get_serving_shard_count() < status.shard_count &&
+      std::ranges::count_if(status.servers, &ServerReport::is_rebuilding) > status.failure_tolerance) {
+    text +=
+        "A shard does not recover while most of its copies are damaged. See \"Damaged data\" in "
+        "operations.md.\n";
+  }
+  return text;
 }
 
 /// Recommends `declare-lost` only if it can succeed, and no awaited server is known to run.
@@ -96,6 +117,7 @@ std::string format_status_table(const ClusterStatus& status, bool includes_count
     for (const auto& [name, value] : server.counters) text += fmt::format("{:8}{} {}\n", "", name, value);
   }
   const std::string warnings =
+      format_storage_warnings(status) +
       format_flagged_servers(status, &ServerReport::is_stalled,
                              "These servers are stalled (they accept connections, but do not answer)") +
       format_flagged_servers(status, &ServerReport::is_at_connection_limit,

@@ -22,7 +22,7 @@ struct SimulatedShardState {
 /// The complete segments of a snapshot that is not installed yet.
 struct SimulatedSegments {
   std::uint64_t snapshot_id = 0;
-  std::vector<std::string> segments;
+  std::vector<std::string> segments;  ///< An empty one counts as corrupt.
 };
 
 /// The durable state of a server. Assign `{}` to wipe it, or an earlier copy to roll it back, while no
@@ -32,7 +32,9 @@ struct SimulatedDisk {
   std::deque<JournalRecord> records;
   std::map<ShardId, SimulatedShardState> shards;
   std::map<ShardId, SimulatedSegments> received_segments;
-  Membership membership;  ///< Version 0 if the server has learned none.
+  Membership membership;       ///< Version 0 if the server has learned none.
+  DiskSpace space;             ///< What the store reports. It limits no write.
+  bool is_rebuilding = false;  ///< See Storage.
 
   [[nodiscard]] RecoveredJournal recover_journal() const;
   [[nodiscard]] RecoveredStore recover_store() const;

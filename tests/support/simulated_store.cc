@@ -62,6 +62,7 @@ class SimulatedStore::Reader final : public SnapshotReader {
   Reader(SimulatedDevice& device, SimulatedShardState state) : submitter_(device), state_(std::move(state)) {}
 
   [[nodiscard]] AppliedPosition get_position() const override { return state_.position; }
+  [[nodiscard]] std::size_t get_segment_count() const override { return segment_starts_.size() - 1; }
 
   void read_chunk(std::size_t byte_count, std::move_only_function<void(SharedBytes)> on_read) override {
     Chunk piece{.ends_segment = ++chunk_index_ % chunks_per_segment == 0};
@@ -104,6 +105,11 @@ class SimulatedStore::Writer final : public SnapshotWriter {
   void count_segments(std::move_only_function<void(std::size_t)> on_counted) override {
     submitter_.submit(
         [this, on_counted = std::move(on_counted)]() mutable { on_counted(received_.segments.size()); });
+  }
+
+  void verify_segments(std::move_only_function<void(std::size_t)> on_counted) override {
+    received_.segments.erase(std::ranges::find(received_.segments, ""), received_.segments.end());
+    count_segments(std::move(on_counted));
   }
 
   void write_chunk(SharedBytes chunk, Action on_written) override {

@@ -27,6 +27,7 @@ class SimulatedStore final : public Store {
                             std::move_only_function<void(std::unique_ptr<SnapshotReader>)> on_open) override;
   std::unique_ptr<SnapshotWriter> open_snapshot_writer(ShardId shard, std::uint64_t snapshot_id) override;
   void open_view(ShardId shard, std::move_only_function<void(std::unique_ptr<StoreView>)> on_open) override;
+  [[nodiscard]] DiskSpace get_disk_space() const override { return disk_.space; }
 
   [[nodiscard]] SimulatedDevice& get_device() { return device_; }
 

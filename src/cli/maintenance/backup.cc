@@ -1,5 +1,6 @@
 #include "cli/maintenance/backup.h"
 
+#include "cli/maintenance/backup_verifier.h"
 #include "cli/maintenance/cut.h"
 #include "server/storage/store_keys.h"
 
@@ -22,16 +23,21 @@ Task<OrError<>> write_header(Cut& cut, BackupWriter& writer) {
 
 Task<OrError<>> write_blocks(Cut& cut, BackupWriter& writer) {
   MaintenanceSession& session = cut.get_session();
-  const auto copy_rows = [&](std::size_t index) {
-    const auto shard = static_cast<ShardId>(index / backup_row_kinds.size());
-    const RowKind kind = backup_row_kinds.at(index % backup_row_kinds.size());
+  BackupVerifier verifier{cut};
+  // Each kind of each shard has two tasks: its copy and its reference.
+  const auto run_task = [&](std::size_t index) {
+    const auto shard = static_cast<ShardId>(index / 2 / backup_row_kinds.size());
+    const RowKind kind = backup_row_kinds.at(index / 2 % backup_row_kinds.size());
+    if (index % 2 == 1) return verifier.read_reference(shard, kind);
     return cut.read_pages(shard, RowsQuery{RowRange::for_kind(kind)}, [&, shard, kind](auto& page) {
       if (kind == RowKind::entry) session.add_progress(page.block.row_count);
-      return writer.write_block({shard, kind, std::move(page.block)});
+      const OrError<> added = verifier.add_copied_page(shard, kind, page);
+      return added ? writer.write_block({shard, kind, std::move(page.block)}) : added;
     });
   };
-  co_return co_await session.run_tasks(cut.get_shard_count() * backup_row_kinds.size(),
-                                       session.get_concurrency(), copy_rows);
+  const OrError<> copied = co_await session.run_tasks(2 * cut.get_shard_count() * backup_row_kinds.size(),
+                                                      session.get_concurrency(), run_task);
+  co_return copied ? verifier.check_completeness() : copied;
 }
 
 }  // namespace

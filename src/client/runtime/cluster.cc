@@ -31,6 +31,10 @@ void add_answer(const StatusResult& answer, ServerReport& report, ClusterStatus&
   status.shard_count = answer.shard_count;
   report.state = answer.is_up ? ServerState::up : ServerState::catching_up;
   report.build_version = answer.build_version;
+  report.is_disk_low = answer.storage.is_disk_low;
+  report.is_disk_full = answer.storage.is_disk_full;
+  report.is_out_of_space = answer.storage.is_out_of_space;
+  report.is_rebuilding = answer.storage.is_rebuilding;
   report.led_shard_count = answer.led_shard_count;
   report.preferred_shard_count = answer.preferred_shard_count;
   for (const CounterValue& counter : answer.counters)

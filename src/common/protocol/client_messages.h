@@ -72,6 +72,13 @@ struct CounterValue {
   std::string name;
   std::uint64_t value = 0;
 };
+/// ServerReport describes the fields.
+struct StorageStatus {
+  bool is_disk_low = false;
+  bool is_disk_full = false;
+  bool is_out_of_space = false;
+  bool is_rebuilding = false;
+};
 struct StatusResult {
   bool is_up = false;  ///< Confirmed in all its shards.
   std::uint32_t lease_ms = 0;
@@ -83,6 +90,7 @@ struct StatusResult {
   std::vector<CounterValue> counters;
   Membership membership;  ///< As in ClusterMap: version 0 may have no servers.
   std::string build_version;
+  StorageStatus storage;
 };
 
 /// Answered with StatusResult.

@@ -31,17 +31,23 @@ std::optional<std::string> scan_page(const PairSource& rows, const RowRange& ran
   return next_key;
 }
 
+std::uint64_t hash_row(std::string_view key, std::string_view value) {
+  return XXH3_64bits_withSeed(value.data(), value.size(), XXH3_64bits(key.data(), key.size()));
+}
+
 struct QueryEvaluation {
   const PairSource& rows;
   const ImageContext& context;
 
   RowsQuery::Result operator()(const RowsQuery& query) const {
     RowBlockBuilder builder;
+    std::uint64_t digest = 0;
     auto next_key = scan_page(rows, query.range, [&](std::string_view key, std::string_view value) {
       builder.add_row(key, value);
+      digest += hash_row(key, value);
       return !builder.is_full();
     });
-    return {std::move(next_key), builder.compress_rows()};
+    return {std::move(next_key), builder.compress_rows(), digest};
   }
 
   LookupQuery::Result operator()(const LookupQuery& query) const {
@@ -55,8 +61,7 @@ struct QueryEvaluation {
   DigestQuery::Result operator()(const DigestQuery& query) const {
     DigestQuery::Result page;
     page.next_key = scan_page(rows, query.range, [&](std::string_view key, std::string_view value) {
-      const std::uint64_t key_hash = XXH3_64bits(key.data(), key.size());
-      page.digest += XXH3_64bits_withSeed(value.data(), value.size(), key_hash);
+      page.digest += hash_row(key, value);
       page.last_key.assign(key);
       ++page.row_count;
       return true;

@@ -36,6 +36,7 @@ struct RowsQuery {
   struct Result {
     std::optional<std::string> next_key;
     RowBlock block;
+    std::uint64_t digest = 0;  ///< As in DigestQuery. The digests of pages add up.
   };
   RowRange range;
 };

@@ -83,6 +83,8 @@ Task<MaintenanceResult> ShardLoader::handle(LoadRowsRequest request) {
   if (load == nullptr) co_return make_retry(request.shard, "is not being restored on this server");
   if (!request.change_batch || !is_batch_of_puts(*request.change_batch))
     co_return MaintenanceResult{Status::invalid_argument, "change_batch must hold puts in key order"};
+  if (environment_.find_led_replica(request.shard)->is_out_of_space())
+    co_return MaintenanceResult{Status::no_space, "too few servers have disk space for the restore"};
   const bool is_committed = co_await commit_batch(request.shard, load->term, request.change_batch);
   co_return is_committed ? make_reply() : make_retry(request.shard, "has changed its leader");
 }

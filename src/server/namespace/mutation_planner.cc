@@ -8,10 +8,26 @@ namespace fieldlock {
 
 using Placement = NameQuery::Fact::Placement;
 
+namespace {
+
+/// Every other operation removes rows, or replaces them with rows of a bounded size.
+bool is_growth(const Operation& operation) {
+  return std::holds_alternative<CreateOperation>(operation) ||
+         std::holds_alternative<MkdirOperation>(operation) ||
+         std::holds_alternative<SymlinkOperation>(operation) ||
+         std::holds_alternative<LinkOperation>(operation) ||
+         std::holds_alternative<SetXattrOperation>(operation);
+}
+
+}  // namespace
+
 std::optional<MutationResult> MutationPlanner::plan() {
   Status status = std::visit([&](const auto& operation) { return plan_operation(*this, operation); },
                              mutation_.operation);
   if (is_lock_lost_) status = Status::lock_lost;
+  if (status == Status::ok && is_growth(mutation_.operation) &&
+      planner_.get_workspace().get_namespace().state.is_out_of_space())
+    status = Status::no_space;
   if (status == Status::ok) return result_;
   if (status == Status::access_denied) planner_.get_inputs().require_exact_ownership();
   planner_.discard_changes();

@@ -85,7 +85,7 @@ void Checkpointer::flush() {
   if (pending_step_count_ > 0 || now < next_attempt_time_) return;
   if (now >= deadline_ || environment_.uncheckpointed_bytes >= threshold_bytes_ ||
       environment_.led_bytes >= environment_.options.checkpoint_bytes / led_bytes_divisor ||
-      has_burst_ended(now))
+      has_burst_ended(now) || is_journal_filling_disk())
     start_checkpoint();
 }
 
@@ -97,6 +97,15 @@ bool Checkpointer::has_burst_ended(TimePoint now) {
     busy_time_ = now;
   }
   return bytes > checkpoint_bytes / burst_divisor && now >= busy_time_ + burst_end_duration;
+}
+
+bool Checkpointer::is_journal_filling_disk() const {
+  constexpr std::uint64_t padding_bytes_per_sync = 4096;
+  constexpr std::uint64_t min_journal_bytes = std::uint64_t{1} << 20U;
+  constexpr std::uint64_t available_space_divisor = 8;
+  const std::uint64_t sync_count = environment_.journal.get_next_sync_number() - start_sync_number_;
+  return environment_.uncheckpointed_bytes + (sync_count * padding_bytes_per_sync) >
+         std::max(min_journal_bytes, environment_.disk_space.available_bytes / available_space_divisor);
 }
 
 void Checkpointer::start_checkpoint() {
@@ -123,6 +132,7 @@ void Checkpointer::start_checkpoint() {
                                         environment_.options.checkpoint_bytes);
   environment_.led_bytes = 0;
   start_time_ = now;
+  start_sync_number_ = environment_.journal.get_next_sync_number();
   pending_step_count_ = 2;
   const JournalSequence sequence = rewrite_uncovered_records();
   environment_.journal.call_when_synced([this, sequence] { trim_when_complete(sequence); });

@@ -32,6 +32,8 @@ class Checkpointer {
 
   /// Returns whether the load has stopped, so that a checkpoint would now delay no request.
   bool has_burst_ended(TimePoint now);
+  /// Returns whether the journal has grown by a large part of the available space since the last checkpoint.
+  [[nodiscard]] bool is_journal_filling_disk() const;
   void start_checkpoint();
   /// Appends again all that the checkpoint will not cover, and returns the first of those records.
   JournalSequence rewrite_uncovered_records();
@@ -47,6 +49,7 @@ class Checkpointer {
   TimePoint next_attempt_time_;
   std::size_t busy_bytes_ = 0;  ///< The uncheckpointed bytes at busy_time_.
   TimePoint busy_time_;
+  std::uint64_t start_sync_number_ = 0;  ///< Of the journal, when the last checkpoint started.
   std::optional<TimePoint> start_time_;  ///< Of the checkpoint in flight.
   std::vector<Target> targets_;
   /// Of the store write and the sync of the rewritten records; the journal is trimmed after both.

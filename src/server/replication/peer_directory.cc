@@ -16,6 +16,7 @@ bool PeerDirectory::handle_status(ServerId server, const ServerStatus& status) {
   if (status.is_store_lagging) peer.store_lag_time = scheduler_.get_time();
   peer.status_time = scheduler_.get_time();
   peer.membership_version = status.membership_version;
+  peer.disk_state = status.disk_state;
   peer.hears_self = status.hears_receiver;
   for (const LedShard& led : peer.led_shards) {
     std::optional<KnownLeader>& leader = leaders_[std::to_underlying(led.shard)];
@@ -55,6 +56,10 @@ bool PeerDirectory::has_healthy_store(ServerId server) const {
   // Stores that are slow for a common reason finish their checkpoints some seconds apart.
   constexpr Duration min_healthy_duration = 5s;
   return is_heard(server) && get_peer(server).store_lag_time <= scheduler_.get_time() - min_healthy_duration;
+}
+
+DiskState PeerDirectory::get_disk_state(ServerId server) const {
+  return is_heard(server) ? get_peer(server).disk_state : DiskState::normal;
 }
 
 bool PeerDirectory::can_lead(ServerId server) const {

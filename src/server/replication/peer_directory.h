@@ -32,6 +32,8 @@ class PeerDirectory {
   [[nodiscard]] bool can_lead(ServerId server) const;
   /// Returns whether the store of `server` has kept up with its commits for a while.
   [[nodiscard]] bool has_healthy_store(ServerId server) const;
+  /// Returns DiskState::normal for a server that is not heard.
+  [[nodiscard]] DiskState get_disk_state(ServerId server) const;
 
  private:
   struct PeerState {
@@ -39,6 +41,7 @@ class PeerDirectory {
     TimePoint can_lead_since = TimePoint::max();
     TimePoint store_lag_time = TimePoint::min();  ///< Of the latest status with a lagging store.
     bool hears_self = false;
+    DiskState disk_state = DiskState::normal;
     std::vector<LedShard> led_shards;
     std::uint64_t membership_version = 0;
   };

@@ -7,6 +7,7 @@
 
 #include "common/protocol/membership.h"
 #include "server/replication/raft/raft_messages.h"
+#include "server/storage/disk_space.h"
 
 namespace fieldlock {
 
@@ -31,6 +32,7 @@ struct ServerStatus {
       false;  ///< From a receiver that would not send its own status to the sender otherwise.
   bool is_store_lagging = false;
   std::uint64_t proposal_load = 0;  ///< From FollowerRanking::get_load.
+  DiskState disk_state = DiskState::normal;
 };
 
 /// Answered with the receiver's Membership.
@@ -45,6 +47,7 @@ struct SnapshotChunk {
   std::uint64_t first_segment_index = 0;  ///< Where this transfer starts.
   std::uint64_t chunk_index = 0;          ///< Within this transfer.
   SharedBytes bytes;                      ///< Empty in the last chunk.
+  std::uint64_t segment_count = 0;        ///< Of the whole snapshot; valid in the last chunk.
 };
 
 struct SnapshotAcknowledgement {

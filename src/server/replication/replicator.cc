@@ -26,6 +26,7 @@ class Replicator::Components {
              const ReplicationOptions& options)
       : context_(context),
         self_(context.mesh.get_self().server),
+        store_(storage.store),
         environment_{context,
                      options,
                      RaftTiming::from_lease(context.cluster_map.lease_duration),
@@ -37,12 +38,13 @@ class Replicator::Components {
         status_peers_(context, peers_, environment_.timing),
         checkpointer_(environment_, replicas_, storage.store),
         stall_policy_(context, checkpointer_, peers_, status_peers_),
-        snapshot_sender_(environment_, replicas_, storage.store),
+        snapshot_sender_(environment_, replicas_, peers_, storage.store),
         snapshot_receiver_(environment_, checkpointer_, storage.store),
         learner_(environment_, storage.membership_store,
                  std::bind_front(&Components::adopt_membership, this)),
         coordinator_(context, storage.store, learner_, [this] { return are_groups_settled(); }) {
-    configure_replicas(recover_raft_states(std::move(storage.recovered_journal), storage.recovered_store));
+    configure_replicas(recover_raft_states(std::move(storage.recovered_journal), storage.recovered_store),
+                       storage.is_rebuilding);
     tick_timer_ = {context.scheduler, Duration{}, [this] { tick(); }};
   }
 
@@ -115,6 +117,14 @@ class Replicator::Components {
     });
   }
 
+  [[nodiscard]] bool is_out_of_space() const { return environment_.is_out_of_space; }
+
+  [[nodiscard]] bool is_rebuilding() const {
+    return std::ranges::any_of(replicas_, [](const auto& replica) {
+      return replica->is_member() && replica->get_state().is_rebuilding();
+    });
+  }
+
   [[nodiscard]] std::vector<ServerId> get_awaited_servers() const {
     std::set<ServerId> servers;
     for (const auto& replica : replicas_) {
@@ -143,13 +153,14 @@ class Replicator::Components {
 
  private:
   /// A group with a recovered state gets a replica even on a former member, which keeps its vote durable.
-  void configure_replicas(std::map<ShardId, RaftState> recovered_states) {
+  void configure_replicas(std::map<ShardId, RaftState> recovered_states, bool is_rebuilding = false) {
     for (std::size_t index = 0; index < replicas_by_shard_.size(); ++index) {
       const auto shard = static_cast<ShardId>(index);
       RaftConfiguration configuration = make_raft_configuration(context_.cluster_map, shard);
       if (ShardReplica* replica = replicas_by_shard_[index]) {
         replica->get_group().reconfigure(std::move(configuration));
       } else if (configuration.is_member(self_) || recovered_states.contains(shard)) {
+        recovered_states[shard].has_discarded_log = is_rebuilding;
         replicas_.push_back(
             std::make_unique<ShardReplica>(environment_, shard, std::move(recovered_states[shard])));
         replicas_by_shard_[index] = replicas_.back().get();
@@ -213,7 +224,8 @@ class Replicator::Components {
     ++tick_count_;
     environment_.ranking.tick(self_);
     stall_policy_.tick();
-    const bool must_give_up_leadership = is_journal_behind_followers();
+    update_disk_space();
+    const bool must_give_up_leadership = is_journal_behind_followers() || is_disk_full();
     for (const auto& replica : replicas_) {
       replica->get_group().tick();
       if (replica->is_authority())
@@ -226,6 +238,25 @@ class Replicator::Components {
     status_peers_.tick();
     broadcast_status();
     if (tick_count_ % progress_report_tick_count == 0) report_membership_progress();
+  }
+
+  [[nodiscard]] bool is_disk_full() const { return environment_.disk_space.state == DiskState::full; }
+
+  /// A minority of low disks stops nothing, like any other failure of a minority.
+  void update_disk_space() {
+    environment_.disk_space = store_.get_disk_space();
+    const auto is_low = [&](ServerId server) {
+      return (server == self_ ? environment_.disk_space.state : peers_.get_disk_state(server)) !=
+             DiskState::normal;
+    };
+    const auto has_space = [&](ServerId server) { return !is_silent(server) && !is_low(server); };
+    environment_.is_out_of_space = std::ranges::any_of(replicas_, [&](const auto& replica) {
+      const RaftConfiguration& configuration = replica->get_state().configuration;
+      return replica->is_member() &&
+             (std::ranges::any_of(configuration.voters, is_low) ||
+              std::ranges::any_of(configuration.outgoing_voters, is_low)) &&
+             !configuration.has_quorum(has_space);
+    });
   }
 
   /// A stall that also delays the followers, as on a shared device, is no reason to move leadership.
@@ -257,13 +288,14 @@ class Replicator::Components {
       return configuration.voters.front() != self_ || configuration.has_quorum(is_connected);
     };
     return is_confirmed() && !environment_.journal.is_slow() && !checkpointer_.is_stalled() &&
-           !stall_policy_.is_outlier() && std::ranges::all_of(replicas_, reaches_quorum);
+           !is_disk_full() && !stall_policy_.is_outlier() && std::ranges::all_of(replicas_, reaches_quorum);
   }
 
   [[nodiscard]] ServerStatus make_status() const {
     ServerStatus status{.can_lead = can_lead(),
                         .membership_version = context_.cluster_map.membership.version,
                         .is_store_lagging = checkpointer_.is_lagging()};
+    status.disk_state = environment_.disk_space.state;
     status.proposal_load = environment_.ranking.get_load(self_);
     for (const auto& replica : replicas_) {
       if (replica->is_authority())
@@ -294,6 +326,7 @@ class Replicator::Components {
 
   ServerContext context_;
   ServerId self_;
+  const Store& store_;
   ReplicaEnvironment environment_;
   ShardReplicas replicas_;
   std::vector<ShardReplica*> replicas_by_shard_;
@@ -328,6 +361,10 @@ ReplicationMetrics Replicator::get_metrics() const { return components_->get_met
 ShardReplica* Replicator::find_replica(ShardId shard) const { return components_->find_replica(shard); }
 
 bool Replicator::is_busy_leader(ServerId server) const { return components_->get_ranking().is_busy(server); }
+
+bool Replicator::is_out_of_space() const { return components_->is_out_of_space(); }
+
+bool Replicator::is_rebuilding() const { return components_->is_rebuilding(); }
 
 bool Replicator::is_confirmed() const { return components_->is_confirmed(); }
 

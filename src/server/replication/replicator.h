@@ -25,6 +25,8 @@ struct Storage {
   RecoveredStore recovered_store;
   /// If it is null, the membership is fixed and there is no membership group. It must be so on all servers.
   MembershipStore* membership_store = nullptr;
+  /// The server has discarded damaged data, and has not been confirmed in all its shards since.
+  bool is_rebuilding = false;
 };
 
 /// Runs all Raft groups of a server on its one journal: messages, syncs, checkpoints, trimming and snapshots.
@@ -53,6 +55,11 @@ class Replicator {
   [[nodiscard]] bool is_confirmed() const;
   /// Returns the silent servers that a recovery election of one of this server's shards is waiting for.
   [[nodiscard]] std::vector<ServerId> get_awaited_servers() const;
+  /// Returns whether a group of this server has a voter whose disk is low, and no quorum of other running
+  /// voters.
+  [[nodiscard]] bool is_out_of_space() const;
+  /// Returns whether a shard of this server still lacks data that the server discarded as damaged.
+  [[nodiscard]] bool is_rebuilding() const;
   /// See FollowerRanking::is_busy.
   [[nodiscard]] bool is_busy_leader(ServerId server) const;
   [[nodiscard]] ReplicationMetrics get_metrics() const;

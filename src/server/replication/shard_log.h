@@ -26,6 +26,8 @@ class ShardLog {  // NOLINT(cppcoreguidelines-special-member-functions)
   /// Returns whether an entry should be proposed now. While it is false, changes accumulate into a larger
   /// entry.
   [[nodiscard]] virtual bool is_ready_for_proposal() const = 0;
+  /// Returns whether too few disks have room for the shard to grow. Entries can still be proposed.
+  [[nodiscard]] virtual bool is_out_of_space() const { return false; }
   /// Appends an entry at the last index + 1.
   virtual void propose(SharedBytes payload) = 0;
 

@@ -27,6 +27,8 @@ struct ReplicaEnvironment {
   std::size_t uncheckpointed_bytes = 0;           ///< Of the committed entries of all shards.
   std::size_t led_bytes = 0;            ///< Committed as a leader since the last checkpoint started.
   bool has_leadership_changed = false;  ///< Since the last ServerStatus.
+  DiskSpace disk_space;                 ///< Of this server, at the last tick.
+  bool is_out_of_space = false;         ///< See Replicator::is_out_of_space.
 
   /// Returns the uncheckpointed_bytes above which the server proposes no entries.
   [[nodiscard]] std::size_t get_max_backlog_bytes() const {
@@ -72,6 +74,7 @@ class ShardReplica final : public ShardLog, private RaftHost {
   [[nodiscard]] LogIndex get_checkpoint_index() const override { return checkpoint_index_; }
   [[nodiscard]] std::vector<SharedBytes> get_payloads_after_checkpoint() const override;
   [[nodiscard]] bool is_ready_for_proposal() const override;
+  [[nodiscard]] bool is_out_of_space() const override { return environment_.is_out_of_space; }
   void propose(SharedBytes payload) override;
   [[nodiscard]] bool has_read_lease() const override;
   [[nodiscard]] TimePoint get_quorum_contact_time() const override;

@@ -36,9 +36,13 @@ void SnapshotReceiver::accept_or_redirect(Transfer& transfer, const SnapshotChun
     write_next_chunk(transfer);
     return;
   }
-  environment_.send(transfer.sender, SnapshotAcknowledgement{.shard = first_chunk.shard,
+  redirect_transfer(transfer, segment_count);
+}
+
+void SnapshotReceiver::redirect_transfer(Transfer& transfer, std::size_t segment_index) {
+  environment_.send(transfer.sender, SnapshotAcknowledgement{.shard = transfer.replica->get_shard(),
                                                              .transfer_id = transfer.id,
-                                                             .resume_segment_index = segment_count});
+                                                             .resume_segment_index = segment_index});
   remove_transfer(transfer);
 }
 
@@ -52,13 +56,14 @@ void SnapshotReceiver::handle_chunk(ServerId server, ShardReplica& replica, Snap
     acknowledge(*transfer, false);
     return;
   }
+  transfer->segment_count = chunk.segment_count;
   chunks.push_back(std::move(chunk.bytes));
   if (chunks.size() == 1 && transfer->is_accepted) write_next_chunk(*transfer);
 }
 
 void SnapshotReceiver::write_next_chunk(Transfer& transfer) {
   if (transfer.unwritten_chunks.front()->empty()) {
-    begin_installation(transfer);
+    verify_and_install(transfer);
     return;
   }
   transfer.writer->write_chunk(transfer.unwritten_chunks.front(), [this, &transfer] {
@@ -67,6 +72,17 @@ void SnapshotReceiver::write_next_chunk(Transfer& transfer) {
     environment_.context.counters.record("replication.snapshot_chunk_written");
     acknowledge(transfer, false);
     if (!transfer.unwritten_chunks.empty()) write_next_chunk(transfer);
+  });
+}
+
+void SnapshotReceiver::verify_and_install(Transfer& transfer) {
+  transfer.writer->verify_segments([this, &transfer](std::size_t intact_count) {
+    if (intact_count == transfer.segment_count) {
+      begin_installation(transfer);
+      return;
+    }
+    environment_.context.counters.record("replication.snapshot_incomplete");
+    redirect_transfer(transfer, intact_count);
   });
 }
 

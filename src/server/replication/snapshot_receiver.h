@@ -34,13 +34,17 @@ class SnapshotReceiver {
     std::uint64_t written_chunk_count = 0;
     std::deque<SharedBytes> unwritten_chunks;  ///< The first one is being written or installed.
     TimePoint last_chunk_time;
+    std::uint64_t segment_count = 0;  ///< From the last chunk.
   };
 
   /// Returns the transfer of `chunk`, which may be new; null if the sender must stop or wait.
   Transfer* find_or_start_transfer(ServerId server, ShardReplica& replica, const SnapshotChunk& chunk);
   void accept_or_redirect(Transfer& transfer, const SnapshotChunk& first_chunk, std::size_t segment_count);
+  /// Ends `transfer`, and asks its sender for another that starts at `segment_index`.
+  void redirect_transfer(Transfer& transfer, std::size_t segment_index);
   void remove_transfer(Transfer& transfer);
   void write_next_chunk(Transfer& transfer);
+  void verify_and_install(Transfer& transfer);
   void begin_installation(Transfer& transfer);
   void reset_journal_and_install(Transfer& transfer);
   void install(Transfer& transfer);

@@ -36,7 +36,10 @@ void SnapshotSender::cancel_unneeded_transfers() {
   for (auto& [key, transfer] : transfers_ | std::views::filter(is_active)) transfer.last_active_time = time;
   std::erase_if(transfers_, [&](const auto& item) {
     const auto& [key, transfer] = item;
-    return !is_needed(key.first, transfer) || time > transfer.last_active_time + max_suspension_duration;
+    // A follower with a full disk would occupy a transfer slot, and its reader pin deleted rows,
+    // indefinitely.
+    return !is_needed(key.first, transfer) || peers_.get_disk_state(key.first) == DiskState::full ||
+           time > transfer.last_active_time + max_suspension_duration;
   });
 }
 
@@ -63,6 +66,7 @@ void SnapshotSender::tick() {
 
 void SnapshotSender::start_transfer(const ShardReplica& replica, ServerId server) {
   const TransferKey key{server, replica.get_shard()};
+  if (peers_.get_disk_state(server) == DiskState::full) return;
   if (transfers_.contains(key) || std::ranges::count_if(transfers_, is_active) >= max_snapshot_transfer_count)
     return;
   environment_.context.counters.record("replication.snapshot_started");
@@ -119,7 +123,8 @@ void SnapshotSender::send_chunk(TransferKey key, Transfer& transfer, std::size_t
                                              {position.term, position.index},
                                              transfer.first_segment_index,
                                              transfer.acknowledged_chunk_count + window_index,
-                                             transfer.unacknowledged_chunks[window_index]});
+                                             transfer.unacknowledged_chunks[window_index],
+                                             transfer.reader->get_segment_count()});
   transfer.resend_time = environment_.context.scheduler.get_time() + environment_.timing.promise_duration / 2;
 }
 

@@ -4,6 +4,7 @@
 #include <map>
 #include <memory>
 
+#include "server/replication/peer_directory.h"
 #include "server/replication/shard_replica.h"
 #include "server/replication/snapshot_throttle.h"
 #include "server/storage/store.h"
@@ -13,8 +14,9 @@ namespace fieldlock {
 /// Streams snapshots to the followers that need one.
 class SnapshotSender {
  public:
-  SnapshotSender(ReplicaEnvironment& environment, const ShardReplicas& replicas, Store& store)
-      : environment_(environment), replicas_(replicas), store_(store) {}
+  SnapshotSender(ReplicaEnvironment& environment, const ShardReplicas& replicas, const PeerDirectory& peers,
+                 Store& store)
+      : environment_(environment), replicas_(replicas), peers_(peers), store_(store) {}
 
   /// Starts and cancels transfers, and resends chunks that may have been lost.
   void tick();
@@ -53,6 +55,7 @@ class SnapshotSender {
 
   ReplicaEnvironment& environment_;
   const ShardReplicas& replicas_;
+  const PeerDirectory& peers_;
   Store& store_;
   Transfers transfers_;
   SnapshotThrottle throttle_;

@@ -4,11 +4,14 @@
 #include <sys/file.h>
 #include <xxhash.h>
 
+#include <algorithm>
 #include <cstdio>
 #include <ctime>
+#include <vector>
 
 #include "common/config/files.h"
 #include "server/runtime/log.h"
+#include "server/storage/disk_reserve.h"
 
 namespace fieldlock {
 namespace {
@@ -16,6 +19,13 @@ namespace {
 constexpr const char* identity_name = "identity";
 constexpr const char* journal_name = "journal";
 constexpr const char* store_name = "store";
+constexpr const char* reserve_name = "reserve";
+constexpr const char* rebuilding_marker_name = "rebuilding";
+constexpr const char* replaced_marker_name = "replaced";
+constexpr std::string_view damaged_prefix = "damaged-";
+/// A server proposes no entries above a backlog of 4 checkpoints, and the journal also holds an unused
+/// segment.
+constexpr std::uint64_t margin_checkpoint_count = 5;
 
 std::string describe_identity(const ServerConfig& config) {
   return fmt::format("server {} of {}", std::to_underlying(config.server), describe_cluster(config));
@@ -41,6 +51,15 @@ bool is_absent_or_empty(const std::filesystem::path& directory) {
   return !is_present(directory) || std::filesystem::is_empty(directory, error);
 }
 
+std::vector<std::filesystem::path> list_damaged_directories(const std::filesystem::path& data_directory) {
+  std::vector<std::filesystem::path> directories;
+  std::error_code error;
+  for (const auto& entry : std::filesystem::directory_iterator{data_directory, error}) {
+    if (entry.path().filename().string().starts_with(damaged_prefix)) directories.push_back(entry.path());
+  }
+  return directories;
+}
+
 std::unexpected<OpenError> make_open_error(OpenError::Kind kind, std::string message) {
   return std::unexpected(OpenError{kind, std::move(message)});
 }
@@ -52,7 +71,10 @@ DataDirectory::DataDirectory(std::filesystem::path path, const ServerConfig& con
       identity_(describe_identity(config)),
       has_replicas_(config.cluster_map.failure_tolerance > 0),
       store_options_{.cache_byte_count = std::size_t{config.cache_mib} << 20U,
-                     .stagger_index = std::to_underlying(config.server)} {}
+                     .stagger_index = std::to_underlying(config.server),
+                     .margin_bytes = std::max(RocksStoreOptions{}.margin_bytes,
+                                              (margin_checkpoint_count * config.checkpoint_mib) << 20U),
+                     .reserve_path = path_ / reserve_name} {}
 
 OrError<DataDirectory> DataDirectory::lock_directory(const std::filesystem::path& path,
                                                      const ServerConfig& config) {
@@ -65,6 +87,7 @@ OrError<DataDirectory> DataDirectory::lock_directory(const std::filesystem::path
     return make_failure("data_directory {} is in use by another process", path.string());
   }
   if (auto checked = directory.check_identity(); !checked) return std::unexpected(checked.error());
+  release_disk_reserve_for_start(path / reserve_name);
   return directory;
 }
 
@@ -115,11 +138,13 @@ std::expected<OpenedStorage, OpenError> DataDirectory::open_existing_files(
         replace_file(path_ / identity_name, format_identity_file(identity_), public_file_mode);
     if (!written) return make_open_error(io, written.error());
   }
-  return OpenedStorage{std::move(*journal), std::move(*store)};
+  return OpenedStorage{std::move(*journal), std::move(*store), is_present(path_ / rebuilding_marker_name)};
 }
 
 OrError<std::filesystem::path> DataDirectory::move_damaged_files() const {
-  std::string destination = path_ / fmt::format("damaged-{}-XXXXXX", std::time(nullptr));
+  if (auto marked = replace_file(path_ / rebuilding_marker_name, "", public_file_mode); !marked)
+    return std::unexpected(marked.error());
+  std::string destination = path_ / fmt::format("{}{}-XXXXXX", damaged_prefix, std::time(nullptr));
   if (mkdtemp(destination.data()) == nullptr) return make_file_failure("create", destination);
   // A crash between the renames leaves files that count as damaged again.
   for (const char* name : {journal_name, store_name, identity_name}) {
@@ -130,6 +155,27 @@ OrError<std::filesystem::path> DataDirectory::move_damaged_files() const {
   }
   if (auto synced = sync_parent_directory(destination); !synced) return std::unexpected(synced.error());
   return destination;
+}
+
+OrError<> DataDirectory::finish_rebuild() const {
+  const std::filesystem::path marker_path = path_ / rebuilding_marker_name;
+  if (!is_present(marker_path)) return {};
+  for (const std::filesystem::path& directory : list_damaged_directories(path_)) {
+    if (auto marked = replace_file(directory / replaced_marker_name, "", public_file_mode); !marked)
+      return marked;
+  }
+  if (unlink(marker_path.c_str()) != 0) return make_file_failure("delete", marker_path);
+  return sync_parent_directory(marker_path);
+}
+
+void DataDirectory::delete_replaced_files() const {
+  for (const std::filesystem::path& directory : list_damaged_directories(path_)) {
+    if (!is_present(directory / replaced_marker_name)) continue;
+    std::error_code error;
+    std::filesystem::remove_all(directory, error);
+    log_warning(error ? fmt::format("cannot delete {}: {}", directory.string(), error.message())
+                      : fmt::format("deleted {}, because disk space is low", directory.string()));
+  }
 }
 
 }  // namespace fieldlock

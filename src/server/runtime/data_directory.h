@@ -13,6 +13,7 @@ namespace fieldlock {
 struct OpenedStorage {
   FileJournal::Opened journal;
   RocksStore::Opened store;
+  bool is_rebuilding = false;  ///< Damaged data was moved away, and finish_rebuild has not followed.
 };
 
 /// A server's `journal/` and `store/`, and the file `identity`, which is written once both exist.
@@ -29,6 +30,11 @@ class DataDirectory {
   /// Moves damaged data to a `damaged-*` subdirectory and opens empty storage, unless the cluster has no
   /// other copy.
   [[nodiscard]] OrError<OpenedStorage> open_storage(const CompletionPoster& poster) const;
+
+  /// Records that the server is up, so that its `damaged-*` subdirectories hold nothing that it still needs.
+  [[nodiscard]] OrError<> finish_rebuild() const;
+  /// Deletes the `damaged-*` subdirectories that finish_rebuild has marked.
+  void delete_replaced_files() const;
 
  private:
   DataDirectory(std::filesystem::path path, const ServerConfig& config);

@@ -43,7 +43,8 @@ NodeHost::NodeHost(EventLoop& loop, const ServerConfig& config, const StoredMap&
              .store = *storage_.store.store,
              .recovered_journal = std::move(storage_.journal.recovered),
              .recovered_store = std::move(storage_.store.recovered),
-             .membership_store = &membership_writer_}) {
+             .membership_store = &membership_writer_,
+             .is_rebuilding = storage_.is_rebuilding}) {
   loop_.set_flush_hook([this] {
     node_.record_iteration(loop_.get_last_busy_duration());
     node_.flush();

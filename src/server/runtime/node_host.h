@@ -30,6 +30,7 @@ class NodeHost final : public Transport {
            ListeningSockets sockets, OpenedStorage storage);
   ~NodeHost() override;
 
+  [[nodiscard]] StatusResult get_status() { return node_.get_status(); }
   [[nodiscard]] NodeMetrics get_metrics() { return node_.get_metrics(); }
 
   void send_to_server(ServerId server, std::string_view frame) override {

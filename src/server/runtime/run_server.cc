@@ -11,10 +11,12 @@
 #include "common/config/files.h"
 #include "common/config/membership_file.h"
 #include "common/config/server_lock.h"
+#include "server/runtime/disk_supervisor.h"
 #include "server/runtime/metrics/metrics_service.h"
 #include "server/runtime/node_host.h"
 #include "server/runtime/prefaulted_heap.h"
 #include "server/runtime/server_credentials.h"
+#include "server/runtime/storage_recovery.h"
 #include "server/runtime/thread_plan.h"
 
 namespace fieldlock {
@@ -77,7 +79,8 @@ OrError<ListeningSockets> wait_for_listening_sockets(const ServerConfig& config)
 }
 
 OrError<> run_node(const ServerConfig& config, const StoredMap& stored_map, const TlsContext& tls,
-                   ListeningSockets sockets, const DataDirectory& data_directory, Action on_reload) {
+                   ListeningSockets sockets, const DataDirectory& data_directory, StorageRecovery& recovery,
+                   Action on_reload) {
   set_up_thread_placement(config);
   EventLoop loop;
   const auto signal_watcher = std::make_shared<SignalWatcher>(loop);
@@ -89,13 +92,17 @@ OrError<> run_node(const ServerConfig& config, const StoredMap& stored_map, cons
   if (!storage) return std::unexpected(storage.error());
   // The node counts its wait after a restart from this time, and opening the storage may have taken long.
   loop.get_scheduler().set_time(BootClock::now(), read_wall_time_ns());
+  const bool is_rebuilding = storage->is_rebuilding;
   NodeHost host{loop, config, stored_map, tls, std::move(sockets), std::move(*storage)};
+  DiskSupervisor supervisor{loop.get_scheduler(), data_directory, is_rebuilding,
+                            [&host] { return host.get_status(); }};
   const auto metrics_timer =
       metrics ? metrics->start_publishing(loop.get_scheduler(), [&host] { return host.get_metrics(); })
               : nullptr;
   use_prefaulted_heap();
   place_thread(ThreadRole::event_loop);
   loop.run();
+  recovery.begin_shutdown();
   place_thread(ThreadRole::worker);
   log_info("stopping");
   return {};
@@ -130,7 +137,8 @@ OrError<> run_server(const std::filesystem::path& config_path) {
                        std::to_underlying(config->server), describe_cluster(*config), getpid(),
                        format_address(config->client_listen_address),
                        format_address(config->peer_listen_address)));
-  return run_node(*config, {*cluster_map, directory}, *tls, std::move(*sockets), *data_directory,
+  StorageRecovery recovery{config_path};
+  return run_node(*config, {*cluster_map, directory}, *tls, std::move(*sockets), *data_directory, recovery,
                   [&] { reload_credentials(config_path, *config, *tls); });
 }
 

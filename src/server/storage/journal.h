@@ -43,7 +43,7 @@ struct RecoveredJournal {
 };
 
 /// The write-ahead log that all shards of a server share. Methods and callbacks run on the event loop, and
-/// never block. A failed write or sync stops the process.
+/// never block. A sync waits while the disk is full; any other I/O error stops the process.
 class Journal {  // NOLINT(cppcoreguidelines-special-member-functions)
  public:
   virtual ~Journal() = default;

@@ -26,6 +26,7 @@ void JournalWriter::write_batch(const std::vector<JournalRecord>& records, Journ
                blocks_);
   segment_.file.write_at(offset_, blocks_.get_bytes());
   segment_.file.sync_data();
+  synced_mark_.write_sequence(first_sequence + records.size() - 1);
   if (offset_ == journal_block_size) used_segments_.push_back({.generation = segment_.identity.generation});
   used_segments_.back().end_sequence = first_sequence + records.size();
   offset_ += batch_size;

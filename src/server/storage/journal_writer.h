@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "server/storage/segment_directory.h"
+#include "server/storage/sequence_mark.h"
 #include "server/storage/worker_pool.h"
 
 namespace fieldlock {
@@ -27,6 +28,7 @@ class JournalWriter {
   void retire_segments(JournalSequence trim_sequence);
 
   SegmentDirectory directory_;
+  SequenceMark synced_mark_{directory_.get_path()};
   std::deque<UsedSegment> used_segments_;
   PreparedSegment segment_;
   std::uint64_t offset_ = journal_block_size;

@@ -4,29 +4,39 @@
 #include <rocksdb/file_system.h>
 #include <sys/uio.h>
 
+#include <cerrno>
+#include <filesystem>
 #include <string>
 #include <system_error>
 #include <utility>
 
+#include "server/storage/failure_handler.h"
 #include "server/storage/paced_writer.h"
 #include "server/storage/posix_file.h"
+#include "server/storage/table_metadata.h"
 
 namespace fieldlock {
 namespace {
 
 // RocksDB 7.8 passes no per-request context from a Get to the file, so the thread carries it.
 thread_local NonblockingReadScope* current_scope = nullptr;
+thread_local rocksdb::Status table_read_error;
 
-/// RocksDB is not exception-safe.
+/// RocksDB is not exception-safe. If `is_read`, EIO means unreadable data, which is damage.
 template <class Function>
-rocksdb::IOStatus catch_io_status(Function function) {
+rocksdb::IOStatus catch_io_status(Function function, bool is_read = false) {
   try {
     function();
     return rocksdb::IOStatus::OK();
   } catch (const std::system_error& error) {
-    return error.code() == std::errc::no_such_file_or_directory
-               ? rocksdb::IOStatus::PathNotFound(error.what())
-               : rocksdb::IOStatus::IOError(error.what());
+    const int error_number = error.code().value();
+    if (error_number == ENOENT) return rocksdb::IOStatus::PathNotFound(error.what());
+    if (error_number == ENOSPC || error_number == EDQUOT) return rocksdb::IOStatus::NoSpace(error.what());
+    // RocksDB then copies a file instead of linking it.
+    if (error_number == EXDEV || error_number == ENOTSUP)
+      return rocksdb::IOStatus::NotSupported(error.what());
+    if (error_number == EIO && is_read) return rocksdb::IOStatus::Corruption(error.what());
+    return rocksdb::IOStatus::IOError(error.what());
   }
 }
 
@@ -35,6 +45,8 @@ class NonblockingFile final : public rocksdb::FSRandomAccessFile {
   explicit NonblockingFile(const std::string& path) : file_(path, O_RDONLY) {
     // A lookup needs one block, and RocksDB reads ahead by itself in scans and compactions.
     ::posix_fadvise(file_.get_descriptor(), 0, 0, POSIX_FADV_RANDOM);
+    if (path.ends_with(".sst") && !has_intact_table_metadata(file_))
+      throw std::system_error{EIO, std::generic_category(), "corrupt table metadata in " + path};
   }
 
   rocksdb::IOStatus Read(std::uint64_t offset, std::size_t byte_count, const rocksdb::IOOptions& /*options*/,
@@ -42,7 +54,10 @@ class NonblockingFile final : public rocksdb::FSRandomAccessFile {
                          rocksdb::IODebugContext* /*context*/) const override {
     *result = {};
     if (current_scope == nullptr) {
-      return catch_io_status([&] { *result = {scratch, file_.read_at(offset, {scratch, byte_count})}; });
+      rocksdb::IOStatus status = catch_io_status(
+          [&] { *result = {scratch, file_.read_at(offset, {scratch, byte_count})}; }, /*is_read=*/true);
+      if (!status.ok()) table_read_error = status;
+      return status;
     }
     const iovec buffer{.iov_base = scratch, .iov_len = byte_count};
     const ssize_t read_count =
@@ -60,14 +75,22 @@ class NonblockingFile final : public rocksdb::FSRandomAccessFile {
   PosixFile file_;
 };
 
-class PacedTableFile final : public rocksdb::FSWritableFile {
+class PacedFile final : public rocksdb::FSWritableFile {
  public:
-  explicit PacedTableFile(const std::string& path) : file_(path, O_WRONLY | O_CREAT | O_TRUNC) {}
+  explicit PacedFile(const std::filesystem::path& path)
+      : directory_(path.parent_path()),
+        is_compaction_output_(path.extension() == ".sst" && directory_.filename() != staging_directory_name),
+        file_(path, O_WRONLY | O_CREAT | O_TRUNC,
+              is_compaction_output_ ? PosixFile::FullDiskPolicy::fail : PosixFile::FullDiskPolicy::retry) {}
 
   using FSWritableFile::Append;
   rocksdb::IOStatus Append(const rocksdb::Slice& bytes, const rocksdb::IOOptions& /*options*/,
                            rocksdb::IODebugContext* /*context*/) override {
-    return catch_io_status([&] { writer_.append_bytes(bytes.ToStringView()); });
+    return catch_io_status([&] {
+      if (is_compaction_output_ && read_disk_space(directory_).available < compaction_min_available_bytes)
+        throw std::system_error{ENOSPC, std::generic_category(), "cannot compact " + directory_.string()};
+      writer_.append_bytes(bytes.ToStringView());
+    });
   }
   rocksdb::IOStatus Sync(const rocksdb::IOOptions& /*options*/,
                          rocksdb::IODebugContext* /*context*/) override {
@@ -91,6 +114,8 @@ class PacedTableFile final : public rocksdb::FSWritableFile {
   /// 260 MB/s, which is more than a thread builds on average, so only the large blocks at a table's end wait.
   static constexpr std::chrono::microseconds slice_interval{500};
 
+  std::filesystem::path directory_;
+  bool is_compaction_output_;
   PosixFile file_;
   PacedWriter writer_{file_, slice_interval};
 };
@@ -104,18 +129,32 @@ class NonblockingFileSystem final : public rocksdb::FileSystemWrapper {
   rocksdb::IOStatus NewRandomAccessFile(const std::string& path, const rocksdb::FileOptions& /*options*/,
                                         std::unique_ptr<rocksdb::FSRandomAccessFile>* result,
                                         rocksdb::IODebugContext* /*context*/) override {
-    return catch_io_status([&] { *result = std::make_unique<NonblockingFile>(path); });
+    return catch_io_status([&] { *result = std::make_unique<NonblockingFile>(path); }, /*is_read=*/true);
   }
 
-  rocksdb::IOStatus NewWritableFile(const std::string& path, const rocksdb::FileOptions& options,
+  rocksdb::IOStatus NewWritableFile(const std::string& path, const rocksdb::FileOptions& /*options*/,
                                     std::unique_ptr<rocksdb::FSWritableFile>* result,
-                                    rocksdb::IODebugContext* context) override {
-    if (!path.ends_with(".sst")) return target()->NewWritableFile(path, options, result, context);
-    return catch_io_status([&] { *result = std::make_unique<PacedTableFile>(path); });
+                                    rocksdb::IODebugContext* /*context*/) override {
+    return catch_io_status([&] { *result = std::make_unique<PacedFile>(path); });
+  }
+
+  rocksdb::IOStatus LinkFile(const std::string& source, const std::string& destination,
+                             const rocksdb::IOOptions& /*options*/,
+                             rocksdb::IODebugContext* /*context*/) override {
+    return catch_io_status(
+        [&] { retry_while_disk_is_full([&] { std::filesystem::create_hard_link(source, destination); }); });
+  }
+
+  rocksdb::IOStatus RenameFile(const std::string& source, const std::string& destination,
+                               const rocksdb::IOOptions& /*options*/,
+                               rocksdb::IODebugContext* /*context*/) override {
+    return catch_io_status([&] { rename_file(source, destination); });
   }
 };
 
 }  // namespace
+
+rocksdb::Status take_table_read_error() { return std::exchange(table_read_error, {}); }
 
 NonblockingReadScope::NonblockingReadScope() { current_scope = this; }
 

@@ -1,12 +1,24 @@
 #pragma once
 
+#include <rocksdb/status.h>
+
+#include <cstdint>
 #include <memory>
+#include <string_view>
 
 namespace rocksdb {
 class FileSystem;
 }  // namespace rocksdb
 
 namespace fieldlock {
+
+/// Holds the tables that will be ingested. Any other new table is the output of a compaction.
+inline constexpr std::string_view staging_directory_name = "staging";
+/// A compaction fails if it would leave less space than this. Every other write waits for space.
+inline constexpr std::uint64_t compaction_min_available_bytes = std::uint64_t{8} << 20U;
+
+/// Returns and clears the latest error of this thread's blocking reads of table files.
+[[nodiscard]] rocksdb::Status take_table_read_error();
 
 /// While one exists, its thread's reads of table files fail unless the page cache has the data.
 class NonblockingReadScope {
@@ -26,7 +38,7 @@ class NonblockingReadScope {
 };
 
 /// Returns RocksDB's default file system, with random reads that obey NonblockingReadScope, and with paced
-/// writes of table files.
+/// writes.
 [[nodiscard]] std::shared_ptr<rocksdb::FileSystem> make_nonblocking_file_system();
 
 }  // namespace fieldlock

@@ -9,15 +9,21 @@
 #include <cerrno>
 #include <system_error>
 
+#include "server/storage/failure_handler.h"
+
 namespace fieldlock {
 
-PosixFile::PosixFile(std::filesystem::path path, int flags)
-    : path_(std::move(path)), descriptor_(::open(path_.c_str(), flags | O_CLOEXEC, S_IRUSR | S_IWUSR)) {
-  throw_if_failed(descriptor_, "open");
+PosixFile::PosixFile(std::filesystem::path path, int flags, FullDiskPolicy policy)
+    : path_(std::move(path)), policy_(policy) {
+  run_with_policy([&] {
+    descriptor_ = ::open(path_.c_str(), flags | O_CLOEXEC, S_IRUSR | S_IWUSR);
+    throw_if_failed(descriptor_, "open");
+  });
 }
 
 PosixFile& PosixFile::operator=(PosixFile&& other) noexcept {
   std::swap(path_, other.path_);
+  std::swap(policy_, other.policy_);
   std::swap(descriptor_, other.descriptor_);
   return *this;
 }
@@ -53,12 +59,22 @@ std::string PosixFile::read_all() const {
 }
 
 void PosixFile::write_at(std::uint64_t offset, std::string_view bytes) const {
-  while (!bytes.empty()) {
-    const ssize_t result = ::pwrite(descriptor_, bytes.data(), bytes.size(), static_cast<off_t>(offset));
-    if (result < 0 && errno == EINTR) continue;
-    throw_if_failed(result, "write");
-    bytes.remove_prefix(static_cast<std::size_t>(result));
-    offset += static_cast<std::uint64_t>(result);
+  run_with_policy([&] {
+    while (!bytes.empty()) {
+      const ssize_t result = ::pwrite(descriptor_, bytes.data(), bytes.size(), static_cast<off_t>(offset));
+      if (result < 0 && errno == EINTR) continue;
+      throw_if_failed(result, "write");
+      bytes.remove_prefix(static_cast<std::size_t>(result));
+      offset += static_cast<std::uint64_t>(result);
+    }
+  });
+}
+
+void PosixFile::run_with_policy(absl::FunctionRef<void()> operation) const {
+  if (policy_ == FullDiskPolicy::retry) {
+    retry_while_disk_is_full(operation);
+  } else {
+    operation();
   }
 }
 
@@ -78,6 +94,17 @@ void PosixFile::throw_if_failed(std::int64_t result, std::string_view operation)
   const int error_number = errno;
   throw std::system_error{error_number, std::generic_category(),
                           fmt::format("cannot {} {}", operation, path_.string())};
+}
+
+std::filesystem::space_info read_disk_space(const std::filesystem::path& path) {
+  constexpr std::uint64_t unlimited_bytes = std::uint64_t{1} << 60U;
+  const std::filesystem::space_info space = std::filesystem::space(path);
+  return space.capacity > 0 ? space
+                            : std::filesystem::space_info{unlimited_bytes, unlimited_bytes, unlimited_bytes};
+}
+
+void rename_file(const std::filesystem::path& source, const std::filesystem::path& destination) {
+  retry_while_disk_is_full([&] { std::filesystem::rename(source, destination); });
 }
 
 void create_durable_directory(const std::filesystem::path& directory) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <cstdint>
 #include <filesystem>
 #include <span>
@@ -12,10 +14,15 @@ namespace fieldlock {
 /// An open file or directory. Methods block, and throw std::system_error.
 class PosixFile {
  public:
+  /// Whether an open or a write uses retry_while_disk_is_full.
+  enum class FullDiskPolicy : std::uint8_t { retry, fail };
+
   /// `flags` are those of open(2).
-  PosixFile(std::filesystem::path path, int flags);
+  PosixFile(std::filesystem::path path, int flags, FullDiskPolicy policy = FullDiskPolicy::retry);
   PosixFile(PosixFile&& other) noexcept
-      : path_(std::move(other.path_)), descriptor_(std::exchange(other.descriptor_, -1)) {}
+      : path_(std::move(other.path_)),
+        policy_(other.policy_),
+        descriptor_(std::exchange(other.descriptor_, -1)) {}
   PosixFile& operator=(PosixFile&& other) noexcept;
   PosixFile(const PosixFile&) = delete;
   PosixFile& operator=(const PosixFile&) = delete;
@@ -38,10 +45,18 @@ class PosixFile {
 
  private:
   void throw_if_failed(std::int64_t result, std::string_view operation) const;
+  void run_with_policy(absl::FunctionRef<void()> operation) const;
 
   std::filesystem::path path_;
+  FullDiskPolicy policy_;
   int descriptor_ = -1;
 };
+
+/// Returns the space of the file system of `path`. One that reports no capacity counts as unlimited.
+[[nodiscard]] std::filesystem::space_info read_disk_space(const std::filesystem::path& path);
+
+/// Renames a file with retry_while_disk_is_full, because its directory may need another block.
+void rename_file(const std::filesystem::path& source, const std::filesystem::path& destination);
 
 /// Creates `directory` and its missing ancestors, so that they survive a power loss.
 void create_durable_directory(const std::filesystem::path& directory);

@@ -1,6 +1,7 @@
 #include "server/storage/received_segments.h"
 
 #include <fmt/core.h>
+#include <rocksdb/sst_file_reader.h>
 
 #include <system_error>
 #include <utility>
@@ -16,6 +17,7 @@ namespace fs = std::filesystem;
 
 constexpr std::string_view directory_name = "received";
 constexpr std::chrono::hours max_segment_age{24};
+constexpr std::size_t verification_readahead_bytes = std::size_t{1} << 20U;
 
 }  // namespace
 
@@ -55,15 +57,30 @@ void ReceivedSegments::write_chunk(std::string_view chunk) {
   if (!header.ends_segment) return;
   segment.file.sync_data();
   // A crash that undoes the rename only makes the sender repeat the segment.
-  fs::rename(segment.path, make_segment_path(header.segment_index));
+  rename_file(segment.path, make_segment_path(header.segment_index));
   partial_segments_.erase(header.segment_index);
+  update_segment_count();
+}
+
+void ReceivedSegments::delete_corrupt_segments() {
+  rocksdb::ReadOptions options;
+  options.fill_cache = false;
+  options.readahead_size = verification_readahead_bytes;
+  for (std::size_t index = 0; index < segment_count_; ++index) {
+    rocksdb::SstFileReader reader{database_->get_options()};
+    rocksdb::Status status = reader.Open(make_segment_path(index));
+    if (status.ok()) status = reader.VerifyChecksum(options);
+    if (status.IsIOError() && !status.IsPathNotFound()) database_->check_status(status);
+    if (!status.ok()) fs::remove(make_segment_path(index));
+  }
+  segment_count_ = 0;
   update_segment_count();
 }
 
 std::vector<std::string> ReceivedSegments::move_to_staging() {
   std::vector<std::string> paths;
   for (std::size_t index = 0; index < segment_count_; ++index)
-    fs::rename(make_segment_path(index), paths.emplace_back(database_->make_staging_path()));
+    rename_file(make_segment_path(index), paths.emplace_back(database_->make_staging_path()));
   segment_count_ = 0;
   return paths;
 }

@@ -29,6 +29,8 @@ class ReceivedSegments {
   /// Counts the complete segments before the first that is missing.
   [[nodiscard]] std::size_t get_segment_count() const { return segment_count_; }
   void write_chunk(std::string_view chunk);
+  /// Verifies the checksum of every block of the counted segments.
+  void delete_corrupt_segments();
   /// Moves the segments to the staging directory and returns their paths.
   [[nodiscard]] std::vector<std::string> move_to_staging();
 

@@ -11,8 +11,10 @@
 
 #include "common/base/check.h"
 #include "common/base/thread_placement.h"
+#include "server/storage/failure_handler.h"
 #include "server/storage/nonblocking_file_system.h"
 #include "server/storage/posix_file.h"
+#include "server/storage/range_scan.h"
 #include "server/storage/rocks_tuning.h"
 #include "server/storage/storage_exception.h"
 #include "server/storage/store_keys.h"
@@ -22,7 +24,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr std::string_view staging_directory_name = "staging";
 /// Opening reads few blocks, so without this file a server would restart into the same corrupt block forever.
 constexpr std::string_view damage_marker_name = "DAMAGED";
 
@@ -33,6 +34,7 @@ void throw_if_failed(const fs::path& directory, const rocksdb::Status& status) {
     throw StorageException{{.kind = OpenError::Kind::io, .message = message}};
   }
   PosixFile{directory / damage_marker_name, O_WRONLY | O_CREAT}.write_at(0, status.ToString());
+  report_storage_damage(message);
   throw StorageException{{.kind = OpenError::Kind::damaged, .message = message}};
 }
 
@@ -52,6 +54,32 @@ void check_directory(const fs::path& directory) {
   }
 }
 
+/// RocksDB takes a manifest record with a corrupt length for a torn write. Opening for writing would then
+/// delete the tables that the later records add.
+void check_manifest(const fs::path& directory, rocksdb::Options options, std::uint64_t min_sequence) {
+  if (min_sequence == 0) return;
+  // With a limit, opening reads only a few tables.
+  constexpr int max_open_file_count = 20;
+  options.max_open_files = max_open_file_count;
+  options.sst_file_manager = nullptr;
+  options.create_if_missing = false;
+  rocksdb::DB* opened_database = nullptr;
+  throw_if_failed(directory, rocksdb::DB::OpenForReadOnly(options, directory, &opened_database));
+  const std::uint64_t sequence = std::unique_ptr<rocksdb::DB> {
+    opened_database
+  } -> GetLatestSequenceNumber();
+  if (sequence >= min_sequence) return;
+  throw_if_failed(directory, rocksdb::Status::Corruption(
+                                 fmt::format("the manifest ends at sequence number {}, expected at least {}",
+                                             sequence, min_sequence)));
+}
+
+const fs::path& prepare_directory(const fs::path& directory) {
+  create_durable_directory(directory);
+  check_directory(directory);
+  return directory;
+}
+
 class BackgroundListener final : public rocksdb::EventListener {
  public:
   explicit BackgroundListener(fs::path directory) : directory_(std::move(directory)) {}
@@ -60,7 +88,12 @@ class BackgroundListener final : public rocksdb::EventListener {
     place_thread(ThreadRole::background);
   }
 
-  void OnBackgroundError(rocksdb::BackgroundErrorReason /*reason*/, rocksdb::Status* status) override {
+  void OnBackgroundError(rocksdb::BackgroundErrorReason reason, rocksdb::Status* status) override {
+    if (reason == rocksdb::BackgroundErrorReason::kCompaction && status->IsNoSpace()) {
+      // RocksDB deletes the compaction's output, and the database stays writable.
+      *status = rocksdb::Status::OK();
+      return;
+    }
     try {
       throw_if_failed(directory_, *status);
     } catch (const std::exception& error) {
@@ -75,9 +108,8 @@ class BackgroundListener final : public rocksdb::EventListener {
 }  // namespace
 
 RocksDatabase::RocksDatabase(const fs::path& directory, rocksdb::Options options)
-    : directory_(directory), options_(std::move(options)) {
-  create_durable_directory(directory);
-  check_directory(directory);
+    : directory_(prepare_directory(directory)), options_(std::move(options)), ingested_mark_(directory) {
+  check_manifest(directory, options_, ingested_mark_.read_sequence());
   options_.listeners.push_back(std::make_shared<BackgroundListener>(directory));
   rocksdb::DB* database = nullptr;
   check_status(rocksdb::DB::Open(options_, directory, &database));
@@ -107,14 +139,9 @@ std::optional<std::string> RocksDatabase::get(std::string_view key,
 void RocksDatabase::scan(std::string_view begin, std::string_view end, PairVisitor visit,
                          rocksdb::ReadOptions options) const {
   if (begin >= end) return;
-  const rocksdb::Slice upper_bound{end};
-  options.iterate_upper_bound = &upper_bound;
-  const std::unique_ptr<rocksdb::Iterator> iterator{database_->NewIterator(options)};
-  iterator->Seek(begin);
-  while (iterator->Valid() && visit(iterator->key().ToStringView(), iterator->value().ToStringView())) {
-    iterator->Next();
-  }
-  check_status(iterator->status());
+  const auto own_snapshot = options.snapshot == nullptr ? take_snapshot() : nullptr;
+  if (own_snapshot) options.snapshot = own_snapshot.get();
+  check_status(scan_range(*database_, std::move(options), begin, end, visit));
 }
 
 std::uint64_t RocksDatabase::estimate_stored_bytes(std::string_view begin, std::string_view end) const {
@@ -141,6 +168,41 @@ void RocksDatabase::ingest_files(const std::vector<std::string>& paths) {
   // reading every sorted run in search of a lower level.
   const auto snapshot = take_snapshot();
   check_status(database_->IngestExternalFile(paths, options));
+  ingested_mark_.write_sequence(get_sequence());
+}
+
+std::uint64_t RocksDatabase::get_live_bytes() const {
+  std::uint64_t byte_count = 0;
+  check(database_->GetIntProperty(rocksdb::DB::Properties::kLiveSstFilesSize, &byte_count),
+        "RocksDB has the property kLiveSstFilesSize");
+  return byte_count;
+}
+
+std::uint64_t RocksDatabase::count_tombstones() const {
+  rocksdb::TablePropertiesCollection tables;
+  check_status(database_->GetPropertiesOfAllTables(&tables));
+  std::uint64_t tombstone_count = 0;
+  for (const auto& [path, table] : tables) tombstone_count += table->num_deletions;
+  return tombstone_count;
+}
+
+bool RocksDatabase::compact_all_tables() {
+  rocksdb::CompactRangeOptions options;
+  options.exclusive_manual_compaction = false;
+  options.allow_write_stall = true;
+  const rocksdb::Status status = database_->CompactRange(options, nullptr, nullptr);
+  if (!status.IsNoSpace() && !status.IsManualCompactionPaused()) check_status(status);
+  return status.ok();
+}
+
+void RocksDatabase::set_automatic_compaction(bool is_enabled) {
+  if (has_automatic_compaction_.exchange(is_enabled) == is_enabled) return;
+  check_status(database_->SetOptions({{"disable_auto_compactions", is_enabled ? "false" : "true"}}));
+}
+
+void RocksDatabase::begin_shutdown() {
+  is_shutting_down_ = true;
+  database_->DisableManualCompaction();
 }
 
 void RocksDatabase::check_status(const rocksdb::Status& status) const { throw_if_failed(directory_, status); }
@@ -148,7 +210,8 @@ void RocksDatabase::check_status(const rocksdb::Status& status) const { throw_if
 void RocksDatabase::wait_for_compaction() const {
   // RocksDB's own write stalls do not apply to ingestion.
   constexpr std::chrono::milliseconds poll_interval{10};
-  while (has_backpressure_ && count_level0_checkpoints() >= max_level0_file_count)
+  while (has_automatic_compaction_ && !is_shutting_down_ &&
+         count_level0_checkpoints() >= max_level0_file_count)
     std::this_thread::sleep_for(poll_interval);
 }
 

@@ -11,6 +11,7 @@
 #include <string_view>
 #include <vector>
 
+#include "server/storage/sequence_mark.h"
 #include "server/storage/store.h"
 
 namespace fieldlock {
@@ -38,10 +39,22 @@ class RocksDatabase {
   [[nodiscard]] std::string make_staging_path();
   /// Moves the files into the database, atomically and durably.
   void ingest_files(const std::vector<std::string>& paths);
-  /// Returns when level 0 has room for another checkpoint.
+  /// Returns a number that every ingestion raises.
+  [[nodiscard]] std::uint64_t get_sequence() const { return database_->GetLatestSequenceNumber(); }
+  /// Returns the size of the current tables, which excludes obsolete ones and the output of running
+  /// compactions.
+  [[nodiscard]] std::uint64_t get_live_bytes() const;
+  [[nodiscard]] std::uint64_t count_tombstones() const;
+
+  /// Returns when level 0 has room for another checkpoint, or automatic compaction is disabled.
   void wait_for_compaction() const;
-  /// Ends waits for compaction, for a shutdown.
-  void disable_backpressure() { has_backpressure_ = false; }
+  /// Drops every overwritten or erased value. Returns false, and changes nothing, if the disk has no room for
+  /// the result.
+  [[nodiscard]] bool compact_all_tables();
+  void set_automatic_compaction(bool is_enabled);
+  /// Makes wait_for_compaction and compact_all_tables return.
+  void begin_shutdown();
+  [[nodiscard]] bool is_shutting_down() const { return is_shutting_down_; }
 
   [[nodiscard]] const std::filesystem::path& get_directory() const { return directory_; }
   [[nodiscard]] const rocksdb::Options& get_options() const { return options_; }
@@ -54,9 +67,11 @@ class RocksDatabase {
 
   std::filesystem::path directory_;
   rocksdb::Options options_;
+  SequenceMark ingested_mark_;
   std::unique_ptr<rocksdb::DB> database_;
   std::atomic<std::uint64_t> staging_file_count_ = 0;
-  std::atomic<bool> has_backpressure_ = true;
+  std::atomic<bool> has_automatic_compaction_ = true;
+  std::atomic<bool> is_shutting_down_ = false;
 };
 
 }  // namespace fieldlock

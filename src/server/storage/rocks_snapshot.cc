@@ -22,6 +22,7 @@ class RocksSnapshotReader final : public SnapshotReader {
         dispatcher_(std::make_unique<JobDispatcher>(*context.poster)) {}
 
   [[nodiscard]] AppliedPosition get_position() const override { return plan_->position; }
+  [[nodiscard]] std::size_t get_segment_count() const override { return plan_->get_segment_count(); }
 
   void read_chunk(std::size_t byte_count, std::move_only_function<void(SharedBytes)> on_read) override {
     chunk_byte_count_ = byte_count;
@@ -113,19 +114,29 @@ class RocksSnapshotWriter final : public SnapshotWriter {
         std::move(on_counted));
   }
 
+  void verify_segments(std::move_only_function<void(std::size_t)> on_counted) override {
+    context_.write_thread->submit([segments = segments_] { (*segments)->delete_corrupt_segments(); });
+    count_segments(std::move(on_counted));
+  }
+
   void write_chunk(SharedBytes chunk, Action on_written) override {
     dispatcher_.dispatch(
         *context_.write_thread,
-        [segments = segments_, chunk = std::move(chunk)] { (*segments)->write_chunk(*chunk); },
+        [space_manager = context_.space_manager, segments = segments_, chunk = std::move(chunk)] {
+          space_manager->wait_for_snapshot_space();
+          (*segments)->write_chunk(*chunk);
+        },
         std::move(on_written));
   }
 
   void install(AppliedPosition position, Action on_installed) override {
-    auto replace_state = [database = context_.database, segments = segments_, shard = shard_, position] {
+    auto replace_state = [database = context_.database, space_manager = context_.space_manager,
+                          segments = segments_, shard = shard_, position] {
       StagedTables tables{*database, (*segments)->move_to_staging()};
       stage_position(tables, shard, position);
-      erase_shard(*database, shard);
+      const bool is_replacement = erase_shard(*database, shard);
       tables.commit();
+      if (is_replacement) space_manager->record_replaced_shard();
     };
     dispatcher_.dispatch(*context_.write_thread, std::move(replace_state),
                          [this, on_installed = std::move(on_installed)]() mutable {

@@ -7,6 +7,7 @@
 #include "server/storage/job_dispatcher.h"
 #include "server/storage/range_filters.h"
 #include "server/storage/rocks_database.h"
+#include "server/storage/space_manager.h"
 #include "server/storage/store.h"
 
 namespace fieldlock {
@@ -18,6 +19,7 @@ struct SnapshotContext {
   WorkerPool* write_thread = nullptr;  ///< Has one thread, so jobs run in order.
   const CompletionPoster* poster = nullptr;
   RangeFilters* filters = nullptr;
+  SpaceManager* space_manager = nullptr;
   std::size_t max_segment_bytes = 0;
 };
 

@@ -12,6 +12,7 @@
 #include "server/storage/rocks_view.h"
 #include "server/storage/shard_state.h"
 #include "server/storage/snapshot_plan.h"
+#include "server/storage/space_manager.h"
 #include "server/storage/storage_exception.h"
 #include "server/storage/store_keys.h"
 
@@ -36,12 +37,16 @@ struct RocksStore::State {
         max_filter_bytes(options.cache_byte_count / filter_share_divisor),
         database(directory,
                  make_rocks_options(options.cache_byte_count - max_filter_bytes, options.stagger_index)),
+        space_manager(database, options.margin_bytes, options.reserve_path),
         read_threads("store-read", options.read_thread_count, ThreadRole::worker) {}
 
   CompletionPoster poster;
   std::size_t max_segment_bytes;
   std::size_t max_filter_bytes;
   RocksDatabase database;
+  /// Checks the format version, before anything else changes the database.
+  RecoveredStore recovered = recover_shards(database);
+  SpaceManager space_manager;
   std::string key_buffer;
   // The pools follow what their jobs use, so that they stop first.
   WorkerPool read_threads;
@@ -55,6 +60,7 @@ struct RocksStore::State {
                                    .write_thread = &snapshot_write_thread,
                                    .poster = &poster,
                                    .filters = &filters,
+                                   .space_manager = &space_manager,
                                    .max_segment_bytes = max_segment_bytes};
   // A pending callback may own a snapshot writer, whose destructor needs snapshot_write_thread.
   JobDispatcher dispatcher{poster};
@@ -65,7 +71,7 @@ std::expected<RocksStore::Opened, OpenError> RocksStore::open(const std::filesys
                                                               const RocksStoreOptions& options) {
   return catch_open_error([&] {
     auto state = std::make_unique<State>(directory, std::move(poster), options);
-    RecoveredStore recovered = recover_shards(state->database);
+    RecoveredStore recovered = std::move(state->recovered);
     delete_abandoned_segments(state->database);
     return Opened{.store = std::unique_ptr<RocksStore>{new RocksStore{std::move(state)}},
                   .recovered = std::move(recovered)};
@@ -74,7 +80,9 @@ std::expected<RocksStore::Opened, OpenError> RocksStore::open(const std::filesys
 
 RocksStore::RocksStore(std::unique_ptr<State> state) : state_(std::move(state)) {}
 
-RocksStore::~RocksStore() { state_->database.disable_backpressure(); }
+RocksStore::~RocksStore() { state_->database.begin_shutdown(); }
+
+DiskSpace RocksStore::get_disk_space() const { return state_->space_manager.get_disk_space(); }
 
 Store::Lookup RocksStore::try_get(ShardId shard, std::string_view key, std::string& value) {
   if (state_->filters.excludes_key(shard, key)) return Lookup::absent;

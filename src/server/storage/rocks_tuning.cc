@@ -7,6 +7,7 @@
 
 #include "server/storage/nonblocking_file_system.h"
 #include "server/storage/paced_writer.h"
+#include "server/storage/table_metadata.h"
 
 namespace fieldlock {
 namespace {
@@ -17,6 +18,7 @@ rocksdb::BlockBasedTableOptions make_table_options(std::size_t cache_byte_count)
   constexpr double filter_bits_per_key = 12;
   rocksdb::BlockBasedTableOptions table;
   table.checksum = rocksdb::kXXH3;
+  table.format_version = table_format_version;
   table.block_cache = rocksdb::NewLRUCache(cache_byte_count);
   table.filter_policy.reset(rocksdb::NewBloomFilterPolicy(filter_bits_per_key));
   // Indexes and filters grow with the key count, so they are paged through the cache in small partitions.
@@ -45,6 +47,9 @@ void configure_compaction(rocksdb::Options& options, unsigned stagger_index) {
   options.compaction_options_universal.size_ratio = 1;
   options.compaction_options_universal.min_merge_width = 6;
   options.compaction_options_universal.max_size_amplification_percent = 400;
+  // By default either becomes 30 days, and all replicas would then rewrite their whole stores at once.
+  options.ttl = 0;
+  options.periodic_compaction_seconds = 0;
   // Small compactions must continue beside one that takes minutes.
   options.max_background_jobs = 4;
   // Each input file in level 0 has such a buffer, and a catch-up leaves hundreds of them.

@@ -10,6 +10,7 @@
 
 #include "common/base/check.h"
 #include "server/storage/paced_writer.h"
+#include "server/storage/sequence_mark.h"
 #include "server/storage/storage_exception.h"
 
 namespace fieldlock {
@@ -21,6 +22,8 @@ constexpr std::string_view segment_extension = ".segment";
 constexpr std::string_view spare_extension = ".spare";
 /// A checkpoint trims several segments at once, and each deleted one must later be prewritten again.
 constexpr std::size_t max_spare_count = 8;
+/// A new segment, and all spares together, each take at most this fraction (1/N) of the available space.
+constexpr std::uint64_t available_space_divisor = 8;
 
 /// Names sort in the order of generations.
 fs::path get_file_name(std::uint64_t generation, std::string_view extension) {
@@ -48,11 +51,21 @@ std::vector<fs::path> list_files(const fs::path& directory, std::string_view ext
   throw StorageException{{.kind = kind, .message = fmt::format("journal {}: {}", path.string(), message)}};
 }
 
+/// An unreadable sector stays unreadable, so it is damage.
+std::string read_segment_bytes(const fs::path& path, const PosixFile& file) {
+  try {
+    return file.read_all();
+  } catch (const std::system_error& error) {
+    if (error.code() == std::errc::io_error) throw_journal_error(path, error.what());
+    throw;
+  }
+}
+
 ParsedSegment read_segment(const fs::path& path) {
   const PosixFile file{path, O_RDWR};
   // A killed process may have left its last batch unsynced, and recovered records count as durable.
   file.sync_data();
-  auto parsed = parse_segment(file.read_all());
+  auto parsed = parse_segment(read_segment_bytes(path, file));
   if (!parsed) throw_journal_error(path, parsed.error().message, parsed.error().kind);
   if (path.filename() != get_file_name(parsed->generation, segment_extension)) {
     throw_journal_error(path, fmt::format("the header has generation {:x}", parsed->generation));
@@ -113,11 +126,21 @@ RecoveredSegments SegmentDirectory::recover() {
     throw_journal_error(
         path_, fmt::format("records {} to {} are missing", trim_sequence, journal.first_sequence - 1));
   }
+  const JournalSequence end_sequence = journal.first_sequence + journal.records.size();
+  if (const JournalSequence synced_sequence = SequenceMark{path_}.read_sequence();
+      synced_sequence >= end_sequence) {
+    throw_journal_error(path_, fmt::format("the synced records {} to {} are corrupt or missing", end_sequence,
+                                           synced_sequence));
+  }
   for (const fs::path& path : unused_paths) fs::remove(path);
   return recovered;
 }
 
 PreparedSegment SegmentDirectory::prepare_segment(std::chrono::nanoseconds prewrite_duration) {
+  const std::uint64_t max_block_count =
+      read_disk_space(path_).available / available_space_divisor / journal_block_size;
+  next_byte_count_ = std::clamp<std::uint64_t>(max_block_count * journal_block_size,
+                                               options_.min_segment_byte_count, next_byte_count_);
   const fs::path spare_path = take_spare(prewrite_duration);
   const SegmentIdentity identity{.generation = next_generation_++, .salt = generate_salt()};
   {
@@ -129,7 +152,7 @@ PreparedSegment SegmentDirectory::prepare_segment(std::chrono::nanoseconds prewr
     spare.sync_data();
   }
   const fs::path segment_path = path_ / get_file_name(identity.generation, segment_extension);
-  fs::rename(spare_path, segment_path);
+  rename_file(spare_path, segment_path);
   directory_.sync_all();
   PreparedSegment segment{
       .file = {segment_path, O_WRONLY}, .identity = identity, .byte_count = next_byte_count_};
@@ -140,9 +163,13 @@ PreparedSegment SegmentDirectory::prepare_segment(std::chrono::nanoseconds prewr
 
 void SegmentDirectory::retire_segment(std::uint64_t generation) {
   const fs::path segment_path = path_ / get_file_name(generation, segment_extension);
-  if (spares_.size() < max_spare_count && fs::file_size(segment_path) >= options_.max_segment_byte_count) {
+  const std::size_t spare_limit =
+      std::min<std::size_t>(max_spare_count, read_disk_space(path_).available / available_space_divisor /
+                                                 options_.max_segment_byte_count);
+  for (; spares_.size() > spare_limit; spares_.pop_back()) fs::remove(spares_.back());
+  if (spares_.size() < spare_limit && fs::file_size(segment_path) >= options_.max_segment_byte_count) {
     spares_.push_back(path_ / get_file_name(generation, spare_extension));
-    fs::rename(segment_path, spares_.back());
+    rename_file(segment_path, spares_.back());
   } else {
     fs::remove(segment_path);
   }

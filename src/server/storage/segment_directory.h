@@ -46,6 +46,8 @@ class SegmentDirectory {
   /// Removes the oldest segment from the journal.
   void retire_segment(std::uint64_t generation);
 
+  [[nodiscard]] const std::filesystem::path& get_path() const { return path_; }
+
  private:
   /// Returns the path of a spare file of next_byte_count_ prewritten bytes.
   std::filesystem::path take_spare(std::chrono::nanoseconds prewrite_duration);

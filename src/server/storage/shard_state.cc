@@ -87,13 +87,14 @@ void apply_checkpoints(RocksDatabase& database, std::span<ShardCheckpoint> check
   tables.commit();
 }
 
-void erase_shard(RocksDatabase& database, ShardId shard) {
+bool erase_shard(RocksDatabase& database, ShardId shard) {
   // A shard without a position has no keys, and a range tombstone slows reads until it is compacted.
-  if (!database.get(make_position_key(shard))) return;
+  if (!database.get(make_position_key(shard))) return false;
   StagedTables tables{database};
   tables.erase_range(make_data_key(shard), make_shard_end_key(shard));
   tables.erase(make_position_key(shard));
   tables.commit();
+  return true;
 }
 
 }  // namespace fieldlock

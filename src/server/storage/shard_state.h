@@ -24,7 +24,7 @@ void stage_position(StagedTables& tables, ShardId shard, const AppliedPosition& 
 void apply_checkpoints(RocksDatabase& database, std::span<ShardCheckpoint> checkpoints,
                        absl::FunctionRef<void(ShardId shard, std::string_view key)> on_put);
 
-/// Atomically deletes a shard's keys and position.
-void erase_shard(RocksDatabase& database, ShardId shard);
+/// Atomically deletes a shard's keys and position. Returns whether it had any.
+bool erase_shard(RocksDatabase& database, ShardId shard);
 
 }  // namespace fieldlock

@@ -12,6 +12,7 @@
 #include "common/base/bytes.h"
 #include "common/base/ids.h"
 #include "common/base/scheduler.h"
+#include "server/storage/disk_space.h"
 #include "server/storage/store_view.h"
 
 namespace fieldlock {
@@ -46,6 +47,8 @@ class SnapshotReader {  // NOLINT(cppcoreguidelines-special-member-functions)
  public:
   virtual ~SnapshotReader() = default;
   [[nodiscard]] virtual AppliedPosition get_position() const = 0;
+  /// Is valid once the empty chunk has been read.
+  [[nodiscard]] virtual std::size_t get_segment_count() const = 0;
   /// Reads the next chunk of about `byte_count` bytes; an empty chunk is the end. One read at a time.
   virtual void read_chunk(std::size_t byte_count, std::move_only_function<void(SharedBytes)> on_read) = 0;
   /// Continues at the start of a segment, all of whose predecessors were read. No read may be in flight. A
@@ -60,6 +63,8 @@ class SnapshotWriter {  // NOLINT(cppcoreguidelines-special-member-functions)
   /// Returns how many leading segments earlier writers of this snapshot have completed, even before a
   /// restart. The reader must continue at the next segment.
   virtual void count_segments(std::move_only_function<void(std::size_t)> on_counted) = 0;
+  /// Reads the complete segments and deletes the corrupt ones. Then it counts as count_segments does.
+  virtual void verify_segments(std::move_only_function<void(std::size_t)> on_counted) = 0;
   /// Stages the next chunk of a SnapshotReader, which is not empty. One write at a time.
   virtual void write_chunk(SharedBytes chunk, Action on_written) = 0;
   /// Durably replaces the state. After a crash meanwhile, the shard has its old state, the new state, or no
@@ -68,8 +73,9 @@ class SnapshotWriter {  // NOLINT(cppcoreguidelines-special-member-functions)
 };
 
 /// The checkpointed key-value state of a server's shards, each with its own key space. Methods and callbacks
-/// run on the event loop, and never block; a callback never runs inside the call. An I/O error stops the
-/// process. Reads see at least every checkpoint whose callback has run, and possibly one in flight.
+/// run on the event loop, and never block; a callback never runs inside the call. Writes wait while the
+/// disk is full; after any other I/O error or damage, no callback runs and the process ends. Reads see at
+/// least every checkpoint whose callback has run, and possibly one in flight.
 class Store {  // NOLINT(cppcoreguidelines-special-member-functions)
  public:
   enum class Lookup : std::uint8_t { found, absent, needs_io };
@@ -98,6 +104,9 @@ class Store {  // NOLINT(cppcoreguidelines-special-member-functions)
   /// The view includes at least every checkpoint whose callback has run. The store must outlive it.
   virtual void open_view(ShardId shard,
                          std::move_only_function<void(std::unique_ptr<StoreView>)> on_open) = 0;
+
+  /// Returns a recent measurement. A store without a disk has unlimited space.
+  [[nodiscard]] virtual DiskSpace get_disk_space() const { return {}; }
 };
 
 }  // namespace fieldlock

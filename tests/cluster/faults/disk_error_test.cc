@@ -1,7 +1,8 @@
-// P1: a server whose disk is full or cannot sync stops, and never acknowledges.
+// P1: a server never acknowledges a failed write or sync. It waits for space, and stops after a failed sync.
 
 #include <gmock/gmock.h>
 
+#include <csignal>
 #include <deque>
 
 #include "cluster/support/scenario.h"
@@ -14,6 +15,7 @@ struct DiskError {
   std::string name;
   std::string trigger_variable;
   std::string message;
+  bool is_fatal = false;
 };
 
 void PrintTo(const DiskError& error, std::ostream* output) { *output << error.name; }
@@ -22,7 +24,6 @@ class DiskErrorTest : public ScenarioTest, public ::testing::WithParamInterface<
  protected:
   /// Restarts the first `count` servers with the injector, creates "/before", and then breaks their disks.
   void break_disks(std::uint32_t count) {
-    const std::filesystem::path trigger_path = cluster.get_temporary_directory() / "trigger";
     cluster.kill_servers(list_servers(0, count));
     for (std::uint32_t server = 0; server < count; ++server) {
       servers.emplace_back(
@@ -46,13 +47,22 @@ class DiskErrorTest : public ScenarioTest, public ::testing::WithParamInterface<
     EXPECT_THAT(result.standard_error, ::testing::HasSubstr(GetParam().message));
   }
 
+  const std::filesystem::path trigger_path = cluster.get_temporary_directory() / "trigger";
   std::deque<ChildProcess> servers;
 };
 
 TEST_P(DiskErrorTest, AMinorityStopsAndTheOthersServe) {
   break_disks(failure_tolerance);
   take_value(admin.call(Mkdir{"/after", 0755, 64}));
-  for (ChildProcess& server : servers) expect_exit_with_cause(server);
+  if (GetParam().is_fatal) {
+    for (ChildProcess& server : servers) expect_exit_with_cause(server);
+  } else {
+    for (ChildProcess& server : servers) {
+      EXPECT_TRUE(server.wait_for_error_output(GetParam().message + "; waiting for disk space"));
+      server.send_signal(SIGTERM);
+      EXPECT_EQ(server.wait_for_exit().exit_code, 0);
+    }
+  }
   cluster.start_all_servers();
   for (const char* path : {"/before", "/after"}) EXPECT_TRUE(cluster.open_session(0).stat(path)) << path;
 }
@@ -72,7 +82,7 @@ TEST_P(DiskErrorTest, NothingIsAcknowledgedWithoutAQuorumOfWorkingDisks) {
 INSTANTIATE_TEST_SUITE_P(
     Errors, DiskErrorTest,
     ::testing::Values(DiskError{"FullDisk", "FIELDLOCK_WRITE_ERROR_TRIGGER", "No space left on device"},
-                      DiskError{"FailedSync", "FIELDLOCK_SYNC_ERROR_TRIGGER", "Input/output error"}),
+                      DiskError{"FailedSync", "FIELDLOCK_SYNC_ERROR_TRIGGER", "Input/output error", true}),
     ::testing::PrintToStringParamName());
 
 }  // namespace

@@ -148,6 +148,26 @@ TEST_F(MaintenanceScenarioTest, EveryTruncationAndEveryChangedByteOfABackupIsRef
   }
 }
 
+TEST_F(MaintenanceScenarioTest, ABackupFailsIfItsReplicaLacksARow) {
+  source.world.run_for(3 * ReplicationOptions{}.checkpoint_interval);
+  const ShardId shard = get_home_shard(file);
+  source.servers.at(std::to_underlying(shard))
+      .get_disk()
+      .shards.at(shard)
+      .pairs.erase(make_key(RowKind::inode, file));
+  EXPECT_THAT(source.run_backup().error(), HasSubstr("rows of another replica"));
+}
+
+TEST_F(MaintenanceScenarioTest, ABackupOfASoleReplicaFailsIfItLacksAName) {
+  OperatedCluster single{3, OperatedCluster::make_configuration(1, 1)};
+  ASSERT_TRUE(single.execute(Create{"/f"}));
+  single.world.run_for(3 * ReplicationOptions{}.checkpoint_interval);
+  ASSERT_TRUE(single.run_backup());
+  auto& pairs = single.servers.front().get_disk().shards.at(ShardId{0}).pairs;
+  pairs.erase(pairs.lower_bound(make_entry_key(root_inode, 0, "")));
+  EXPECT_THAT(single.run_backup().error(), HasSubstr("returned 0 names, but its directories count 1"));
+}
+
 TEST_F(MaintenanceScenarioTest, ScrubFindsAnOrphanInode) {
   edit_rows(directory,
             [&](auto& pairs) { pairs.erase(pairs.lower_bound(make_entry_key(directory, 0, ""))); });

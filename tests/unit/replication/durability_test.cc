@@ -57,6 +57,21 @@ TEST(DurabilityTest, PowerLossWithOneEmptyDiskLosesNothing) {
   EXPECT_GE(cluster.get_disk(0).shards.at(ShardId{0}).pairs.size(), 100);
 }
 
+TEST(DurabilityTest, RecoveryNeedsAQuorumOfUndamagedDisks) {
+  for (std::size_t damaged_count = 1; damaged_count <= 3; ++damaged_count) {
+    ReplicatorCluster cluster{small_checkpoints};
+    commit_entries(cluster, 100);
+    for (std::size_t server = 0; server < 3; ++server) cluster.crash_server(server);
+    for (std::size_t server = 0; server < damaged_count; ++server)
+      cluster.get_disk(server) = {.is_rebuilding = true};
+    for (std::size_t server = 0; server < 3; ++server) cluster.start_server(server);
+    EXPECT_EQ(cluster.run_until([&] { return cluster.find_lease_holder(0).has_value(); }, 20s),
+              damaged_count == 1);
+    if (damaged_count == 1) cluster.expect_convergence();
+    EXPECT_EQ(cluster.get_process(0).get_replicator().is_rebuilding(), damaged_count > 1);
+  }
+}
+
 TEST(DurabilityTest, DeclarationAtOneServerUnblocksRecovery) {
   ReplicatorCluster cluster{{}};
   commit_entries(cluster, 10);
@@ -166,6 +181,27 @@ TEST(DurabilityTest, SnapshotResumesAfterItsReceiverRestarts) {
   cluster.expect_convergence();
   EXPECT_EQ(cluster.get_count("replication.snapshot_started"), 1);
   EXPECT_GT(cluster.get_count("replication.snapshot_resumed"), 0);
+}
+
+TEST(DurabilityTest, ASegmentThatIsCorruptedBeforeItsInstallationIsSentAgain) {
+  ReplicatorCluster cluster{small_chunks};
+  start_long_snapshot(cluster);
+  cluster.get_disk(2).received_segments.at(ShardId{0}).segments.front().clear();
+  cluster.expect_convergence();
+  EXPECT_EQ(cluster.get_count("replication.snapshot_incomplete"), 1);
+  EXPECT_EQ(cluster.get_count("replication.snapshot_started"), 1);
+}
+
+TEST(DurabilityTest, AFullDiskReceivesNoSnapshotUntilItHasSpace) {
+  ReplicatorCluster cluster{small_chunks};
+  start_long_snapshot(cluster);
+  cluster.crash_server(2);
+  cluster.get_disk(2).space.state = DiskState::full;
+  cluster.start_server(2);
+  cluster.run_for(10s);
+  EXPECT_EQ(cluster.get_count("replication.snapshot_installed"), 0);
+  cluster.get_disk(2).space = {};
+  cluster.expect_convergence();
 }
 
 TEST(DurabilityTest, SnapshotResumesAfterALongPartition) {

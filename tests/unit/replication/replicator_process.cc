@@ -38,7 +38,7 @@ ReplicatorProcess::ReplicatorProcess(ClusterEnvironment& environment, ServerId s
   replicator_ = std::make_unique<Replicator>(
       ServerContext{cluster_map_, scheduler_, *mesh_, environment.counters, random_},
       Storage{journal_, store_, disk.recover_journal(), disk.recover_store(),
-              environment.has_membership_group ? &membership_store_ : nullptr},
+              environment.has_membership_group ? &membership_store_ : nullptr, disk.is_rebuilding},
       listener, environment.replication);
 }
 

@@ -68,6 +68,19 @@ TEST_F(DataDirectoryTest, StartsEmptyIfAFileIsCorrupt) {
   }
 }
 
+TEST_F(DataDirectoryTest, KeepsDamagedFilesAndStaysRebuildingUntilTheRebuildIsFinished) {
+  EXPECT_FALSE(open_storage().value().is_rebuilding);
+  std::filesystem::remove_all(path / "store");
+  EXPECT_TRUE(open_storage().value().is_rebuilding);
+  DataDirectory::lock_directory(path, config).value().delete_replaced_files();
+  EXPECT_TRUE(open_storage().value().is_rebuilding);
+  ASSERT_TRUE(DataDirectory::lock_directory(path, config).value().finish_rebuild());
+  EXPECT_FALSE(open_storage().value().is_rebuilding);
+  EXPECT_EQ(count_damaged_directories(), 1);
+  DataDirectory::lock_directory(path, config).value().delete_replaced_files();
+  EXPECT_EQ(count_damaged_directories(), 0);
+}
+
 TEST_F(DataDirectoryTest, NeverDiscardsTheOnlyCopy) {
   config.cluster_map.failure_tolerance = 0;
   write_record();

@@ -6,6 +6,7 @@
 
 #include "common/base/codec.h"
 #include "server/storage/segment_directory.h"
+#include "server/storage/sequence_mark.h"
 #include "unit/storage/storage_fixture.h"
 
 namespace fieldlock {
@@ -153,9 +154,22 @@ TEST_F(FileJournalTest, RecycledSegmentHidesItsOldBatches) {
 TEST_F(FileJournalTest, DropsATornFinalBatchAndContinues) {
   write_three_segments();
   corrupt_batch(2, 1);
+  SequenceMark{get_directory()}.write_sequence(5);  // The sync of a torn batch never returned.
   expect_entries_up_to(reopen_journal(), 5);
   write_batches(6, 8);
   expect_entries_up_to(reopen_journal(), 8);
+}
+
+TEST_F(FileJournalTest, ReportsCorruptionOfASyncedFinalBatch) {
+  write_three_segments();
+  corrupt_batch(2, 1);
+  expect_open_error(OpenError::Kind::damaged);
+}
+
+TEST_F(FileJournalTest, ReportsAMissingLastSegment) {
+  write_three_segments();
+  std::filesystem::remove(list_files(".segment").at(2));
+  expect_open_error(OpenError::Kind::damaged);
 }
 
 TEST_F(FileJournalTest, ReportsCorruptionBeforeTheFinalBatch) {

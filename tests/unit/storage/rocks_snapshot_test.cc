@@ -127,6 +127,23 @@ TEST_F(RocksSnapshotTest, ReplacesAShardWithTheStateAtTheReadersPosition) {
   expect_state_after_restart(8, pairs);
 }
 
+TEST_F(RocksSnapshotTest, VerificationDeletesACorruptSegmentAndTheTransferResumesThere) {
+  const Pairs pairs = extend_shard(20'000);
+  auto reader = open_reader(shard);
+  {
+    const auto writer = get_store().open_snapshot_writer(shard, snapshot_id);
+    for (SharedBytes chunk = read_chunk(*reader); !chunk->empty(); chunk = read_chunk(*reader))
+      write_chunk(*writer, chunk);
+    const auto verify = [&](auto on_counted) { writer->verify_segments(on_counted); };
+    EXPECT_EQ(wait_for_result<std::size_t>(verify), reader->get_segment_count());
+    overwrite_file(get_directory() / "received" / "2-0000000000000007-3.sst", 100, "corrupt");
+    EXPECT_EQ(wait_for_result<std::size_t>(verify), 3);
+  }
+  copy_snapshot(*reader);
+  reader.reset();
+  expect_state_after_restart(8, pairs);
+}
+
 TEST_F(RocksSnapshotTest, ResumesAfterTheSegmentsThatSurviveARestart) {
   const Pairs pairs = extend_shard(20'000);
   copy_first_segment(*open_reader(shard));

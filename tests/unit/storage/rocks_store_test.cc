@@ -156,6 +156,19 @@ TEST_F(RocksStoreTest, ReadsFormatVersion1AndRaisesIt) {
   EXPECT_EQ((RocksDatabase{get_directory(), options}.get(format_version_key)), encode(std::uint64_t{2}));
 }
 
+TEST_F(RocksStoreTest, StartsNoCompactionByAge) {
+  int file_count = 0;
+  for (const auto& entry : std::filesystem::directory_iterator{get_directory()}) {
+    // This file has the options after RocksDB has replaced their defaults.
+    if (!entry.path().filename().string().starts_with("OPTIONS-")) continue;
+    const std::string options = PosixFile{entry.path(), O_RDONLY}.read_all();
+    EXPECT_TRUE(options.contains(" ttl=0\n"));
+    EXPECT_TRUE(options.contains(" periodic_compaction_seconds=0\n"));
+    ++file_count;
+  }
+  EXPECT_GT(file_count, 0);
+}
+
 TEST_F(RocksStoreTest, RefusesADirectoryInUse) { expect_open_error(OpenError::Kind::io); }
 
 TEST_F(RocksStoreTest, SkipsAPostedCallbackAfterDestruction) {

@@ -8,12 +8,14 @@
 namespace fieldlock {
 
 /// Counts the votes of one pre-vote or election. A confirmed candidate wins with a quorum of confirmed
-/// voters. Any candidate wins a recovery election with the vote of every voter that is not declared lost.
+/// voters. Any candidate wins a recovery election with the vote of every voter that is not declared lost,
+/// if a quorum of them is not rebuilding.
 class Election {
  public:
   struct Vote {
     Incarnation incarnation{};
     bool is_confirmed = false;
+    bool is_rebuilding = false;
   };
 
   Election(const RaftState& state, Term term, ElectionKind kind) : state_(state), term_(term), kind_(kind) {}

@@ -16,9 +16,9 @@ bool RaftGroup::is_bound_by_promise(const VoteRequest& request) const {
 }
 
 VoteResponse RaftGroup::make_vote_response(Term election_term, ElectionKind kind, bool is_granted) const {
-  return {state_.term,  election_term,       kind,
-          is_granted,   state_.is_confirmed, get_time() - leader_contact_time_,
-          lost_servers_};
+  return {state_.term,   election_term,         kind,
+          is_granted,    state_.is_confirmed,   get_time() - leader_contact_time_,
+          lost_servers_, state_.is_rebuilding()};
 }
 
 void RaftGroup::handle_vote_request(ServerId server, const VoteRequest& request) {

@@ -106,6 +106,10 @@ struct RaftState {
   LogIndex replicated_index = 0;  ///< Every voter is known to hold the log up to here.
   /// Whether this incarnation is known to hold everything that an earlier one may have acknowledged.
   bool is_confirmed = false;
+  /// Whether an earlier incarnation's log is known to be lost, because its files were damaged.
+  bool has_discarded_log = false;
+
+  [[nodiscard]] bool is_rebuilding() const { return has_discarded_log && !is_confirmed; }
 
   [[nodiscard]] std::size_t get_quorum_size() const { return (configuration.voters.size() / 2) + 1; }
 

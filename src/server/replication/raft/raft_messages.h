@@ -47,6 +47,7 @@ struct VoteResponse {
   /// The time since the voter last accepted a message from a leader, had a quorum as leader, or started.
   Duration leader_contact_age{};
   std::vector<ServerId> lost_servers;  ///< Those that an operator has declared lost at the voter.
+  bool is_rebuilding = false;          ///< See RaftState.
 };
 
 enum class AppendMode : std::uint8_t {

@@ -86,6 +86,17 @@ void write_replication(ExpositionWriter& writer, const NodeMetrics& metrics) {
     writer.write_sample(fmt::format(R"(follower="{}")", std::to_underlying(server)), lag);
 }
 
+void write_storage(ExpositionWriter& writer, const StorageStatus& storage) {
+  writer.write_gauge("fieldlock_disk_low", "1 if growth would leave no room to compact the store.",
+                     storage.is_disk_low ? 1 : 0);
+  writer.write_gauge("fieldlock_disk_full", "1 if writes wait for disk space, or are about to.",
+                     storage.is_disk_full ? 1 : 0);
+  writer.write_gauge("fieldlock_out_of_space", "1 if this server refuses growth with ENOSPC.",
+                     storage.is_out_of_space ? 1 : 0);
+  writer.write_gauge("fieldlock_rebuilding", "1 until damaged data has been replaced from other servers.",
+                     storage.is_rebuilding ? 1 : 0);
+}
+
 void write_counters(ExpositionWriter& writer, const std::vector<CounterValue>& counters) {
   for (const NamedCounter& named : named_counters) {
     const auto counter = std::ranges::find(counters, named.event, &CounterValue::name);
@@ -103,6 +114,7 @@ void write_node_metrics(ExpositionWriter& writer, const NodeMetrics& metrics) {
   write_sessions(writer, metrics.sessions);
   write_leadership(writer, metrics);
   write_replication(writer, metrics);
+  write_storage(writer, metrics.status.storage);
   write_counters(writer, metrics.status.counters);
 }
 

@@ -75,6 +75,11 @@ class Node::Components : public LeadershipListener, public Administration, publi
                         .awaited_servers = replicator.get_awaited_servers(),
                         .membership = cluster_map.membership,
                         .build_version = options.build_version};
+    const DiskState disk_state = store.get_disk_space().state;
+    status.storage = {.is_disk_low = disk_state != DiskState::normal,
+                      .is_disk_full = disk_state == DiskState::full,
+                      .is_out_of_space = replicator.is_out_of_space(),
+                      .is_rebuilding = replicator.is_rebuilding()};
     for (const auto& [shard, authority] : authorities) {
       // After a restart during a restore, `cluster start` must succeed so that the restore can continue.
       if (!authority.is_serving() && !authority.is_restoring()) continue;

@@ -1,0 +1,20 @@
+#pragma once
+
+#include <cstdint>
+#include <limits>
+
+namespace fieldlock {
+
+enum class DiskState : std::uint8_t {
+  normal,
+  low,   ///< Further growth would leave no room to compact the whole store.
+  full,  ///< Writes wait for space, or are about to.
+  last = full,
+};
+
+struct DiskSpace {
+  DiskState state = DiskState::normal;
+  std::uint64_t available_bytes = std::numeric_limits<std::uint64_t>::max();
+};
+
+}  // namespace fieldlock

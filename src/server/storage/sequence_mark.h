@@ -1,0 +1,26 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+
+#include "server/storage/posix_file.h"
+
+namespace fieldlock {
+
+/// The file SEQUENCE, with a sequence number up to which a log is known to be durable. A corrupt or missing
+/// tail of a log resembles a torn write, and only this number tells them apart. It is a lower bound, so the
+/// file needs no sync. Methods block and throw.
+class SequenceMark {
+ public:
+  explicit SequenceMark(const std::filesystem::path& directory);
+
+  /// Returns 0 if the file is new or corrupt.
+  [[nodiscard]] std::uint64_t read_sequence() const;
+  /// The log must be durable up to `sequence`.
+  void write_sequence(std::uint64_t sequence) const;
+
+ private:
+  PosixFile file_;
+};
+
+}  // namespace fieldlock

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <atomic>
+#include <chrono>
+#include <cstdint>
+#include <filesystem>
+#include <thread>
+
+#include "server/storage/disk_space.h"
+#include "server/storage/rocks_database.h"
+
+namespace fieldlock {
+
+/// Measures the space on a database's disk, and compacts the whole database to reclaim space when it is
+/// scarce. Each job has its own thread. journal/full-disk.md has the reasons for the rules.
+class SpaceManager {
+ public:
+  /// See RocksStoreOptions for `margin_bytes` and `reserve_path`. Call RocksDatabase::begin_shutdown before
+  /// the destructor, which otherwise waits for a running compaction.
+  SpaceManager(RocksDatabase& database, std::uint64_t margin_bytes, std::filesystem::path reserve_path);
+
+  [[nodiscard]] DiskSpace get_disk_space() const { return {state_, available_bytes_}; }
+
+  /// Notes that a snapshot has replaced a shard, whose old tables stay until a compaction.
+  void record_replaced_shard() { ++replaced_shard_count_; }
+  /// Blocks while the disk is low and holds replaced shards. More snapshots would leave no room to reclaim
+  /// them.
+  void wait_for_snapshot_space() const;
+
+ private:
+  using Clock = std::chrono::steady_clock;
+
+  struct FullCompaction {
+    std::uint64_t sequence = 0;         ///< Of its input, if it succeeded.
+    std::uint64_t tombstone_count = 0;  ///< Of its input, if it failed.
+    std::uint64_t live_bytes = 0;       ///< At its end.
+    Clock::time_point pause_end;        ///< Full compactions run for at most half of the time.
+  };
+
+  void measure_space();
+  void reclaim_space();
+  [[nodiscard]] bool is_compaction_useful() const;
+
+  RocksDatabase& database_;
+  std::uint64_t margin_bytes_;
+  std::filesystem::path reserve_path_;
+  std::atomic<DiskState> state_ = DiskState::normal;
+  std::atomic<std::uint64_t> available_bytes_ = 0;
+  std::atomic<bool> is_nearly_low_ = false;
+  std::atomic<bool> has_room_to_compact_ = true;
+  std::atomic<std::uint64_t> replaced_shard_count_ = 0;  ///< Of those that no full compaction has included.
+
+  FullCompaction last_compaction_;  ///< Only reclaim_thread_ uses it.
+  std::jthread measure_thread_;
+  std::jthread reclaim_thread_;
+};
+
+}  // namespace fieldlock
