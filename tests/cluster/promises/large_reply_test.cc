@@ -40,10 +40,13 @@ TEST_F(LargeReplyTest, ALargeXattrIsCachedUntilItChanges) {
   }
 }
 
-TEST_F(LargeReplyTest, RepliesBeyondTheSizeOfAConnectionBufferAllArrive) {
-  call_concurrently(admin, 1500,
-                    [](std::size_t index) { return GetXattr{"/f", fmt::format("user.{}", index % 15)}; });
-  EXPECT_EQ(read_counter("session.rejected"), 0U);
+TEST_F(LargeReplyTest, ListingsBeyondTheBudgetOfASessionWaitAndSucceed) {
+  take_value(admin.call(Mkdir{"/d"}));
+  call_concurrently(admin, 600, [](std::size_t index) { return Create{fmt::format("/d/{:0255}", index)}; });
+  call_concurrently(admin, 100, [](std::size_t /*index*/) {
+    return List{.location = "/d", .limit = max_list_entry_count};
+  });
+  EXPECT_GT(read_counter("session.queued_replies"), 0U);
 }
 
 }  // namespace

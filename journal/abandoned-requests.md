@@ -1,0 +1,52 @@
+# Dropping abandoned requests
+
+## Problem
+
+A session server forgot a call at its timeout or disconnect, but told nobody. The authority kept the request in its
+queues. Each of 19 killed lock waiters got the lock in turn and held it for a lease, so a chmod took 28.2 s. Queued renames
+kept replacing a file after their callers had given up. With the change the chmod takes 1.5 s, one lease for the holder.
+
+## How the authority learns of it
+
+| Signal | Covers | Why it is not enough |
+|---|---|---|
+| The remaining timeout in each copy | Timeouts, with no message | A killed caller's timeout can be minutes |
+| `CancelRequest`, resent for 2 s | Disconnects, and a coordinator's waits on other shards | The session server can die too |
+| The sender is silent for 1 s, or has restarted | Failed session servers | Too slow for the common case |
+
+A false alarm is harmless. A dropped copy is answered with the existing `refused`, which says nothing about other copies
+and records no result, so the router and the library resend it by their old rules.
+
+A relative timeout misses the time in the socket of a paused session server. Calls therefore carry the client's send time,
+and the server compares each with the fastest earlier message, which needs only the bound on clock rates. A client whose
+clock stood still would look late for hours, so a delay is forgotten after 2 s. Links between servers have no such measurement.
+
+## Interrupting a wait
+
+A timer and an index entry for each request would cost every create. Instead the authority sweeps its list of unanswered
+requests every 50 ms, and 2 ms after a cancellation; each attempt checks the deadline exactly. The list became intrusive, which
+saves one allocation for each request.
+
+The first design ran the waiting part as a separate task and awaited a future. It was dropped before it ran: the future
+resumes through the scheduler, so the next locker in the queue would wake before its predecessor had taken the lock, and
+would lose its position. `Cancellation::run_interruptibly` awaits the task directly, and destroys it on cancellation.
+
+An attempt that has sent its prepares is not interrupted. It ends within one commit, and aborting it would waste that work.
+
+## The trap: short timeouts and dead holders
+
+The first waiter breaks an explicit lock after one lease. An abandoned request used to do that for its successors. Once it
+is dropped, a caller that retries with a timeout of 600 ms would never get past a dead holder.
+
+| Option | Verdict |
+|---|---|
+| Break the lock although the waiter has left | A live holder loses its lock to nobody |
+| Remember the first deadline | A waiter that arrives an hour later breaks the lock at once |
+| Add up the time waited for the same holds | Chosen. The third try of 600 ms succeeds |
+
+A recall of grants needs nothing like it, because it continues without its writer.
+
+## Cost
+
+A session that moves to another server resends its calls, and its old copies are now dropped. A lock waiter then goes to the
+end of the queue, where it used to keep its position.
