@@ -6,15 +6,13 @@
 #include <cstdlib>
 #include <fstream>
 
-#include "cli/command_line.h"
+#include "cli/data_directory_commands.h"
 #include "cli/maintenance/backup.h"
 #include "cli/maintenance/restore.h"
 #include "cli/maintenance/scrub.h"
-#include "cli/progress_display.h"
+#include "cli/maintenance_job.h"
 #include "cli/terminal_text.h"
-#include "client/runtime/direct_connections.h"
 #include "common/config/files.h"
-#include "common/json/json_writer.h"
 
 namespace fieldlock::cli {
 namespace {
@@ -23,55 +21,13 @@ namespace fs = std::filesystem;
 
 constexpr auto section = "Maintenance";
 constexpr int incomplete_exit_code = 3;
-constexpr int problem_exit_code = 4;
 
-struct MaintenanceArguments {
+struct MaintenanceArguments : JobArguments {
   std::string path;
-  std::optional<Duration> max_pause;
-  bool is_quiet = false;
+  std::optional<std::string> data_directory;
   bool is_check_only = false;
   bool may_renumber_inodes = false;
 };
-
-/// Runs `start_job(session)` with a progress display, and returns its report.
-auto run_job(std::string_view name, const MaintenanceArguments& arguments, const Invocation& invocation,
-             auto start_job) {
-  ProgressDisplay progress{name, arguments.is_quiet};
-  std::uint64_t entry_count = 0;
-  MaintenanceOptions options{
-      .on_progress = [&](std::uint64_t count) { progress.update(entry_count = count); }};
-  if (invocation.timeout_ms) options.timeout = *invocation.timeout_ms * 1ms;
-  options.max_pause = arguments.max_pause.value_or(options.max_pause);
-  const Cluster cluster = invocation.open_cluster();
-  client::DirectConnections connections{cluster};
-  MaintenanceSession session{connections.get_caller(), cluster.get_server_count(), std::move(options)};
-  auto report = connections.run_task(start_job(session));
-  progress.clear_line();
-  if (report) progress.print_summary(entry_count);
-  return get_value_or_throw(std::move(report));
-}
-
-void print_json(const std::function<void(JsonWriter&)>& write_fields) {
-  std::string output;
-  JsonWriter writer{output};
-  writer.begin_object();
-  write_fields(writer);
-  writer.end_line();
-  fmt::print("{}", output);
-}
-
-void write_problem(JsonWriter& writer, const ScrubProblem& problem) {
-  writer.begin_object();
-  writer.write("kind", problem.kind);
-  writer.write("inode", problem.inode);
-  writer.write("path", problem.path);
-  if (problem.replica) {
-    writer.write("shard", std::to_underlying(problem.replica->shard));
-    writer.write("server", std::to_underlying(problem.replica->server));
-  }
-  writer.write("message", problem.message);
-  writer.end_object();
-}
 
 std::vector<std::uint16_t> get_skipped_servers(const ScrubReport& report) {
   std::set<std::uint16_t> servers;
@@ -90,18 +46,11 @@ void write_scrub_report(JsonWriter& writer, const ScrubReport& report) {
   writer.write("unreported_part_count", report.unreported_part_count);
   writer.write("longest_pause_us", report.longest_pause / 1us);
   writer.write("has_more_problems", report.has_more_problems);
-  writer.write_key("problems");
-  writer.begin_array();
-  for (const ScrubProblem& problem : report.problems) write_problem(writer, problem);
-  writer.end_array();
+  write_problems(writer, report.problems);
 }
 
 void print_scrub_report(const ScrubReport& report) {
-  for (const ScrubProblem& problem : report.problems) {
-    std::string subject = problem.path ? ' ' + escape_for_terminal(*problem.path) : "";
-    if (problem.inode) subject += fmt::format(" (inode {})", std::to_underlying(*problem.inode));
-    fmt::print("{}{}: {}\n", problem.kind, subject, problem.message);
-  }
+  print_problems(report.problems);
   fmt::print("Checked {} files, {} directories and {} bytes, and compared {} replicas: {}{} problems.\n",
              report.totals.file_count, report.totals.subdirectory_count, report.totals.byte_count,
              report.compared_replica_count, report.has_more_problems ? "more than " : "",
@@ -112,11 +61,24 @@ void print_scrub_report(const ScrubReport& report) {
 }
 
 int run_scrub(const MaintenanceArguments& arguments, const Invocation& invocation) {
-  const ScrubReport report = run_job("scrub", arguments, invocation, scrub_cluster);
+  // The contents come first, so that a wrong directory is refused at once.
+  const std::optional<ContentReport> contents =
+      arguments.data_directory.transform([&](const std::string& path) {
+        return check_data_directory(path, QuarantinePolicy::none, arguments, invocation);
+      });
+  ScrubReport report = run_job("scrub", arguments, invocation, scrub_cluster);
+  if (contents) {
+    std::ranges::copy(contents->problems, std::back_inserter(report.problems));
+    if (contents->problem_count > contents->problems.size()) report.has_more_problems = true;
+  }
   if (invocation.is_json) {
-    print_json([&](JsonWriter& writer) { write_scrub_report(writer, report); });
+    print_json([&](JsonWriter& writer) {
+      if (contents) writer.write("checked_content_count", contents->checked_file_count);
+      write_scrub_report(writer, report);
+    });
   } else {
     print_scrub_report(report);
+    if (contents) fmt::print("That includes the contents of {} files.\n", contents->checked_file_count);
   }
   if (!report.problems.empty() || report.has_more_problems) return problem_exit_code;
   return report.skipped_replicas.empty() ? EXIT_SUCCESS : incomplete_exit_code;
@@ -192,31 +154,15 @@ int run_restore(const MaintenanceArguments& arguments, const Invocation& invocat
   const RestoreReport report = run_job("restore", arguments, invocation, [&](MaintenanceSession& session) {
     return restore_cluster(session, *backup, arguments.may_renumber_inodes);
   });
-  const std::string details =
+  std::string details =
       fmt::format("Restored, with {} inode numbers.", report.has_same_inode_numbers ? "the same" : "changed");
+  if (report.may_have_data_directory)
+    details += "\nTo mount it in place of the backup's cluster, run: fieldlock data-directory bind DIR";
   print_backup_summary(backup->get_summary(), invocation, details, [&](JsonWriter& writer) {
     writer.write("has_same_inode_numbers", report.has_same_inode_numbers);
     writer.write("has_same_name_hash_seed", report.has_same_name_hash_seed);
   });
   return EXIT_SUCCESS;
-}
-
-void add_job_options(const Command& command, MaintenanceArguments& arguments, Invocation& invocation) {
-  command.add_flag("-q,--quiet", arguments.is_quiet, "Show no progress");
-  command.add_count("--timeout-ms", invocation.timeout_ms,
-                    fmt::format("Longest wait for a leader or an answer (default: {})",
-                                MaintenanceOptions{}.timeout / 1ms));
-  command.add_config_option(invocation);
-  command.add_json_flag(invocation);
-}
-
-void add_pause_option(const Command& command, MaintenanceArguments& arguments) {
-  command.add_parsed(
-      "--max-pause-ms", "N",
-      fmt::format("Longest pause of writes (default: {})", MaintenanceOptions{}.max_pause / 1ms),
-      [&](const std::string& text) {
-        arguments.max_pause = parse_integer("--max-pause-ms", text, 0, max_write_pause / 1ms) * 1ms;
-      });
 }
 
 }  // namespace
@@ -230,7 +176,11 @@ void add_maintenance_commands(CommandLine& command_line) {
         });
   };
   add_command({"scrub", section, "Recount totals and link counts, and compare the replicas", "scrub"},
-              run_scrub, add_pause_option);
+              run_scrub, [](const Command& command, MaintenanceArguments& arguments) {
+                add_pause_option(command, arguments);
+                add_data_directory_option(command, arguments.data_directory,
+                                          "Also check the file contents in this data directory");
+              });
   add_command({"backup", section, "Write a consistent copy of the tree to a file", "backup tree.backup"},
               run_backup, [](const Command& command, MaintenanceArguments& arguments) {
                 command.add_text("FILE", arguments.path, "It must not exist");
@@ -244,6 +194,7 @@ void add_maintenance_commands(CommandLine& command_line) {
                 command.add_flag("--renumber-inodes", arguments.may_renumber_inodes,
                                  "Allow a cluster with fewer shards; a mount then loses file contents");
               });
+  add_data_directory_commands(command_line);
 }
 
 }  // namespace fieldlock::cli

@@ -1,6 +1,6 @@
 #include <cstdlib>
 
-#include "cli/command_line.h"
+#include "cli/data_directory_commands.h"
 #include "common/base/thread_placement.h"
 #include "common/config/client_config.h"
 #include "mount/mount.h"
@@ -11,18 +11,16 @@ namespace {
 struct MountArguments {
   std::string data_directory;
   std::string mount_point;
-  std::uint32_t timeout_ms = 30'000;
 };
 
 int run_mount_command(const MountArguments& arguments, const Invocation& invocation) {
   const ClientConfig config = get_value_or_throw(read_client_config(invocation.get_config_path()));
   if (is_local_cluster(config)) avoid_server_cores();
-  // Each cluster has its own certificate authority, so that identifies it.
-  get_value_or_throw(mount::run_mount(invocation.open_cluster(),
-                                      {.mount_point = arguments.mount_point,
-                                       .data_directory = arguments.data_directory,
-                                       .cluster_identity = config.credentials.authority_certificate,
-                                       .call_timeout = std::chrono::milliseconds{arguments.timeout_ms}}));
+  get_value_or_throw(mount::check_mount_point(arguments.mount_point));
+  const Cluster cluster = invocation.open_cluster();
+  get_value_or_throw(mount::run_mount(
+      cluster, attach_data_directory(cluster, arguments.data_directory, invocation),
+      {.mount_point = arguments.mount_point, .call_timeout = invocation.get_call_options().timeout}));
   return EXIT_SUCCESS;
 }
 
@@ -42,7 +40,8 @@ void add_mount_command(CommandLine& command_line) {
             .add_text("--data-directory", arguments.data_directory,
                       "Directory of the file contents, which all mounts of the cluster share")
             ->required();
-        command.add_count("--timeout-ms", arguments.timeout_ms, "Timeout of each call (default: 30000)");
+        command.add_count("--timeout-ms", command_line.get_invocation().timeout_ms,
+                          "Timeout of each call (default: 30000)");
       });
 }
 

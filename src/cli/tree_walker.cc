@@ -54,11 +54,12 @@ Task<> TreeWalker::TaskGroup::wait_for_tasks() {
   co_await Suspension{.waiter = &waiter_};
 }
 
-TreeWalker::TreeWalker(const Invocation& invocation, std::string_view command_name, bool is_quiet)
+TreeWalker::TreeWalker(const Invocation& invocation, Client client, std::string_view command_name,
+                       bool is_quiet)
     : command_name_(command_name),
       is_json_(invocation.is_json),
       options_(invocation.get_call_options()),
-      client_(invocation.open_session()),
+      client_(std::move(client)),
       progress_(command_name, is_quiet) {}
 
 void TreeWalker::run_task(Task<> task) {

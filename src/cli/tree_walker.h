@@ -49,21 +49,31 @@ class TreeWalker {
     std::coroutine_handle<> waiter_;
   };
 
-  TreeWalker(const Invocation& invocation, std::string_view command_name, bool is_quiet);
+  TreeWalker(const Invocation& invocation, std::string_view command_name, bool is_quiet)
+      : TreeWalker(invocation, invocation.open_session(), command_name, is_quiet) {}
+  /// `client` must hold the only reference to its Cluster.
+  TreeWalker(const Invocation& invocation, Client client, std::string_view command_name, bool is_quiet);
 
   /// Runs `task` to its end, and shows progress meanwhile.
   void run_task(Task<> task);
 
   template <class Request>
   Task<Result<typename Request::Reply>> call(Request request) {
-    using Reply = typename Request::Reply;
-    std::optional<Result<Reply>> result;
+    return wait_for_callback<typename Request::Reply>(
+        [this, request = std::move(request)](auto callback) mutable {
+          client_.call_async(std::move(request), options_, std::move(callback));
+        });
+  }
+
+  /// Runs `start_operation(Callback<Value>)`, and returns the result that any thread passes to the callback.
+  template <class Value>
+  Task<Result<Value>> wait_for_callback(auto start_operation) {
+    std::optional<Result<Value>> result;
     std::coroutine_handle<> waiter;
-    client_.call_async(std::move(request), options_,
-                       completions_.make_callback<Reply>([&](Result<Reply> value) {
-                         result.emplace(std::move(value));
-                         waiter.resume();
-                       }));
+    start_operation(completions_.make_callback<Value>([&](Result<Value> value) {
+      result.emplace(std::move(value));
+      waiter.resume();
+    }));
     co_await Suspension{.waiter = &waiter};
     co_return std::move(*result);
   }

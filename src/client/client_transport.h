@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "common/base/ids.h"
+#include "common/protocol/content_rows.h"
 #include "fieldlock/monitoring.h"
 
 namespace fieldlock {
@@ -30,6 +31,8 @@ class ClientTransport {  // NOLINT(cppcoreguidelines-special-member-functions)
   virtual std::uint32_t learn_addresses(const std::vector<std::string>& /*addresses*/) { return 0; }
 
   [[nodiscard]] virtual ClientProcess get_process() const { return {}; }
+  /// See Hello::required_epoch.
+  [[nodiscard]] virtual NamespaceEpoch get_required_epoch() const { return {}; }
 
   /// SessionCore::flush has work. A host that flushes after every event can ignore this.
   virtual void request_flush() {}

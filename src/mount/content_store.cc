@@ -14,109 +14,96 @@
 namespace fieldlock::mount {
 namespace {
 
-// Permissions are checked in the mount, so other users must not reach the contents directly.
-constexpr mode_t private_directory_mode = 0700;
-
 std::string get_bucket_path(InodeId inode) {
   return std::to_string(std::to_underlying(inode) % ContentStore::bucket_count);
 }
 
-std::string get_file_path(InodeId inode) {
-  return fmt::format("{}/{}", get_bucket_path(inode), std::to_underlying(inode));
-}
-
-OrError<> claim_directory(const std::filesystem::path& directory, std::string_view cluster_identity) {
-  const std::filesystem::path path = directory / "cluster-identity";
-  const Descriptor guard{
-      ::open((directory / "identity-lock").c_str(), O_RDWR | O_CREAT | O_CLOEXEC, private_file_mode)};
-  if (!guard.is_open() || ::flock(guard.get(), LOCK_EX) != 0) return make_file_failure("lock", directory);
-  if (!is_present(path)) return replace_file(path, cluster_identity, public_file_mode);
-  const OrError<std::string> stored = read_file(path);
-  if (!stored) return std::unexpected(stored.error());
-  if (*stored == cluster_identity) return {};
-  return make_failure(
-      "the data directory {} belongs to another cluster. If this cluster is a restored copy of that one, "
-      "remove {}; the mount then deletes the contents of every inode that this cluster lacks",
-      directory.string(), path.string());
+/// Returns nothing unless `name` is one that get_content_path produces in `bucket`.
+std::optional<ContentId> parse_content_name(std::uint32_t bucket, std::string_view name) {
+  std::uint64_t inode = 0;
+  std::uint64_t generation = 0;
+  const char* inode_end = std::from_chars(name.begin(), name.end(), inode).ptr;
+  if (inode_end != name.end()) std::from_chars(std::next(inode_end), name.end(), generation);
+  const ContentId content{InodeId{inode}, generation};
+  if (get_content_path(content) != fmt::format("{}/{}", bucket, name)) return std::nullopt;
+  return content;
 }
 
 }  // namespace
 
-OrError<ContentStore> ContentStore::open_directory(const std::filesystem::path& directory,
-                                                   std::string_view cluster_identity) {
-  if (auto created = create_directory_tree(directory); !created) return std::unexpected(created.error());
-  Descriptor descriptor{::open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC)};
-  if (!descriptor.is_open()) return make_file_failure("open", directory);
-  if (auto claimed = claim_directory(directory, cluster_identity); !claimed)
-    return std::unexpected(claimed.error());
-  return ContentStore{std::move(descriptor)};
+std::string get_content_path(ContentId content) {
+  const std::string path =
+      fmt::format("{}/{}", get_bucket_path(content.inode), std::to_underlying(content.inode));
+  return content.generation == 0 ? path : fmt::format("{}.{}", path, content.generation);
 }
 
 Descriptor ContentStore::open_path(const std::string& path, int flags) const {
   Descriptor descriptor{
-      ::openat(directory_.get(), path.c_str(), flags | O_CLOEXEC | O_NOFOLLOW, private_file_mode)};
+      ::openat(directory_.get_descriptor(), path.c_str(), flags | O_CLOEXEC | O_NOFOLLOW, private_file_mode)};
   if (!descriptor.is_open() && errno != ENOENT) throw_errno(errno);
   return descriptor;
 }
 
 ContentFile ContentStore::open_file(InodeId inode) const {
-  return ContentFile{open_path(get_file_path(inode), O_RDWR)};
+  return ContentFile{open_path(get_content_path({inode}), O_RDWR)};
 }
 
 ContentFile ContentStore::open_or_create_file(InodeId inode) const {
-  const std::string path = get_file_path(inode);
+  const std::string path = get_content_path({inode});
   if (ContentFile file{open_path(path, O_RDWR | O_CREAT)}; file.is_open()) return file;
-  if (::mkdirat(directory_.get(), get_bucket_path(inode).c_str(), private_directory_mode) != 0 &&
-      errno != EEXIST) {
-    throw_errno(errno);
-  }
+  directory_.create_subdirectory(get_bucket_path(inode));
   ContentFile file{open_path(path, O_RDWR | O_CREAT)};
   if (!file.is_open()) throw_errno(EIO);
   return file;
 }
 
-bool ContentStore::has_file(InodeId inode) const {
-  return ::faccessat(directory_.get(), get_file_path(inode).c_str(), F_OK, 0) == 0;
+std::optional<std::uint64_t> ContentStore::find_length(ContentId content) const {
+  // Unlike a stat, an open revalidates the cached attributes of a network file system.
+  const Descriptor file = open_path(get_content_path(content), O_RDONLY);
+  if (!file.is_open()) return std::nullopt;
+  return check_call(::lseek(file.get(), 0, SEEK_END));
 }
 
-void ContentStore::remove_file_unless_open(InodeId inode) const {
-  const ContentFile file = open_file(inode);
-  if (!file.is_open() || file.is_locked_elsewhere(ContentLock::open)) return;
-  if (::unlinkat(directory_.get(), get_file_path(inode).c_str(), 0) != 0 && errno != ENOENT)
+void ContentStore::link_file(const std::filesystem::path& source, ContentId content) const {
+  directory_.create_subdirectory(get_bucket_path(content.inode));
+  if (::linkat(AT_FDCWD, source.c_str(), directory_.get_descriptor(), get_content_path(content).c_str(), 0) !=
+          0 &&
+      errno != EEXIST) {
+    throw_errno(errno);
+  }
+  sync_name(content.inode);
+}
+
+void ContentStore::remove_file(ContentId content) const {
+  if (::unlinkat(directory_.get_descriptor(), get_content_path(content).c_str(), 0) != 0 && errno != ENOENT)
     throw_errno(errno);
 }
 
 void ContentStore::sync_name(InodeId inode) const {
   check_call(::fsync(open_path(get_bucket_path(inode), O_RDONLY | O_DIRECTORY).get()));
-  check_call(::fsync(directory_.get()));
+  check_call(::fsync(directory_.get_descriptor()));
 }
 
-Descriptor ContentStore::try_lock_sweeping() const {
-  Descriptor lock = open_path("sweep-lock", O_RDWR | O_CREAT);
-  if (::flock(lock.get(), LOCK_EX | LOCK_NB) == 0) return lock;
-  if (errno != EWOULDBLOCK) throw_errno(errno);
-  return {};
-}
-
-std::vector<InodeId> ContentStore::list_bucket(std::uint32_t bucket) const {
+std::vector<ContentId> ContentStore::list_bucket(std::uint32_t bucket) const {
   const Descriptor descriptor = open_path(std::to_string(bucket), O_RDONLY | O_DIRECTORY);
   if (!descriptor.is_open()) return {};
   const std::unique_ptr<DIR, int (*)(DIR*)> stream{
       ::fdopendir(check_call(::fcntl(descriptor.get(), F_DUPFD_CLOEXEC, 0))), ::closedir};
   if (!stream) throw_errno(errno);
-  std::vector<InodeId> inodes;
-  while (const dirent* entry = ::readdir(stream.get())) {
-    const std::string_view name{entry->d_name};
-    std::uint64_t number = 0;
-    if (std::from_chars(name.begin(), name.end(), number).ptr == name.end() && number != 0)
-      inodes.push_back(InodeId{number});
+  std::vector<ContentId> contents;
+  while (true) {
+    errno = 0;
+    const dirent* entry = ::readdir(stream.get());
+    if (entry == nullptr) break;
+    if (const auto content = parse_content_name(bucket, entry->d_name)) contents.push_back(*content);
   }
-  return inodes;
+  if (errno != 0) throw_errno(errno);
+  return contents;
 }
 
 struct statvfs ContentStore::get_usage() const {
   struct statvfs usage{};
-  check_call(::fstatvfs(directory_.get(), &usage));
+  check_call(::fstatvfs(directory_.get_descriptor(), &usage));
   return usage;
 }
 

@@ -14,7 +14,6 @@
 #include "mount/errors.h"
 #include "mount/handle_table.h"
 #include "mount/open_file_table.h"
-#include "mount/reclaimer.h"
 #include "mount/request_loop.h"
 #include "mount/request_wait.h"
 
@@ -35,7 +34,6 @@ struct FileHandle {
 /// A session connects at its first call.
 struct Sessions {
   Client main;
-  Client reclaimer;
   std::vector<Client> creators;
 };
 
@@ -45,8 +43,7 @@ struct FileSystem {
       : client(std::move(sessions.main)),
         create_clients(std::move(sessions.creators)),
         store(std::move(content_store)),
-        call_timeout(timeout),
-        reclaimer(std::move(sessions.reclaimer), store) {}
+        call_timeout(timeout) {}
 
   /// A create needs no cache. So a busy mount spreads its creates over further session servers, where they
   /// do not delay its lookups.
@@ -58,8 +55,7 @@ struct FileSystem {
   std::atomic<std::size_t> create_count = 0;
   const ContentStore store;
   const std::chrono::milliseconds call_timeout;
-  Reclaimer reclaimer;
-  OpenFileTable open_files{client, store, reclaimer};
+  OpenFileTable open_files{client, store};
   HandleTable<FileHandle> file_handles;
   HandleTable<DirectoryStream> directory_handles;
 };

@@ -10,6 +10,7 @@
 
 #include "common/config/files.h"
 #include "mount/file_system.h"
+#include "mount/reclaimer.h"
 
 namespace fieldlock::mount {
 namespace {
@@ -40,21 +41,10 @@ ssize_t read_request(int descriptor, void* buffer, std::size_t max_bytes, void* 
   return ::read(descriptor, buffer, max_bytes);
 }
 
-OrError<> check_mount_point(const std::filesystem::path& path) {
-  struct stat status{};
-  if (::stat(path.c_str(), &status) == 0) {
-    if (S_ISDIR(status.st_mode)) return {};
-    errno = ENOTDIR;
-  }
-  if (errno == ENOTCONN)
-    return make_failure("the process that served {0} has ended: run fusermount3 -u {0}", path.string());
-  return make_file_failure("mount on", path);
-}
-
 Sessions open_sessions(const Cluster& cluster) {
   // The default options cannot be invalid.
   const auto open_session = [&] { return cluster.open_session().value(); };
-  Sessions sessions{.main = open_session(), .reclaimer = open_session()};
+  Sessions sessions{.main = open_session()};
   for (int index = 0; index < create_session_count; ++index) sessions.creators.push_back(open_session());
   return sessions;
 }
@@ -97,19 +87,22 @@ OrError<> serve_file_system(FileSystem& file_system, const std::filesystem::path
 
 }  // namespace
 
-OrError<> run_mount(const Cluster& cluster, const MountOptions& options) {
-  if (auto checked = check_mount_point(options.mount_point); !checked) return checked;
-  Sessions sessions = open_sessions(cluster);
-  if (const auto root = sessions.main.stat(root_inode, Groups::none, {.timeout = options.call_timeout});
-      !root) {
-    return make_failure("cannot read the root directory: {} {}", get_status_name(root.error().status),
-                        root.error().message);
+OrError<> check_mount_point(const std::filesystem::path& path) {
+  struct stat status{};
+  if (::stat(path.c_str(), &status) == 0) {
+    if (S_ISDIR(status.st_mode)) return {};
+    errno = ENOTDIR;
   }
-  OrError<ContentStore> store =
-      ContentStore::open_directory(options.data_directory, options.cluster_identity);
-  if (!store) return std::unexpected(store.error());
+  if (errno == ENOTCONN)
+    return make_failure("the process that served {0} has ended: run fusermount3 -u {0}", path.string());
+  return make_file_failure("mount on", path);
+}
+
+OrError<> run_mount(const Cluster& cluster, DataDirectory data_directory, const MountOptions& options) {
   raise_descriptor_limit();
-  FileSystem file_system{std::move(sessions), std::move(*store), options.call_timeout};
+  FileSystem file_system{open_sessions(cluster), ContentStore{std::move(data_directory)},
+                         options.call_timeout};
+  const Reclaimer reclaimer{cluster, file_system.store, file_system.open_files};
   return serve_file_system(file_system, options.mount_point);
 }
 

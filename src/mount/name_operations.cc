@@ -13,19 +13,6 @@ namespace {
 
 Location make_location(fuse_ino_t directory, const char* name) { return {InodeId{directory}, name}; }
 
-/// Runs `call`, which removes the name at `location` if it exists, and then reclaims that file's contents.
-template <class Call>
-void remove_name(const Request& request, const Location& location, Call call) {
-  FileSystem& file_system = request.file_system;
-  const CallOptions options = request.get_caller_options();
-  const Result<StatReply> victim =
-      request.try_call_cluster(Stat{location, Groups::none, /*follow=*/false}, options);
-  check_result(request.try_call_cluster(std::move(call), options));
-  if (victim && victim->attributes.type == FileType::file)
-    file_system.open_files.acquire_file(victim->attributes.inode)->mark_unlinked();
-  request.reply_ok();
-}
-
 /// The kernel takes a file's size from its entry, so that must include this mount's unpublished writes.
 Attributes include_open_file(const Request& request, const Attributes& attributes) {
   const auto file = request.file_system.open_files.find_file(attributes.inode);
@@ -121,8 +108,8 @@ void handle_link(const Request& request, fuse_ino_t inode, fuse_ino_t directory,
 }
 
 void handle_unlink(const Request& request, fuse_ino_t directory, const char* name) {
-  const Location location = make_location(directory, name);
-  remove_name(request, location, Unlink{location});
+  request.call_cluster(Unlink{make_location(directory, name)});
+  request.reply_ok();
 }
 
 void handle_rmdir(const Request& request, fuse_ino_t directory, const char* name) {
@@ -134,8 +121,8 @@ void handle_rename(const Request& request, fuse_ino_t directory, const char* nam
                    const char* new_name, unsigned flags) {
   if (flags != 0 && flags != RENAME_NOREPLACE) throw_errno(EINVAL);
   const Location new_location = make_location(new_directory, new_name);
-  remove_name(request, new_location,
-              Rename{make_location(directory, name), new_location, flags == RENAME_NOREPLACE});
+  request.call_cluster(Rename{make_location(directory, name), new_location, flags == RENAME_NOREPLACE});
+  request.reply_ok();
 }
 
 void handle_opendir(const Request& request, fuse_ino_t directory, fuse_file_info* info) {

@@ -1,7 +1,5 @@
 #include "mount/open_file_table.h"
 
-#include "mount/request_loop.h"
-
 namespace fieldlock::mount {
 
 auto OpenFileTable::acquire_file(InodeId inode) -> Reference {
@@ -19,20 +17,23 @@ auto OpenFileTable::find_file(InodeId inode) -> Reference {
 
 auto OpenFileTable::add_reference(InodeId inode, Entry& entry) -> Reference {
   ++entry.reference_count;
-  return {entry.file.get(), [this, inode](OpenFile* file) { release_file(inode, *file); }};
+  return {entry.file.get(), [this, inode](OpenFile* /*file*/) { release_file(inode); }};
 }
 
-void OpenFileTable::release_file(InodeId inode, OpenFile& file) {
+void OpenFileTable::release_file(InodeId inode) {
   std::unique_lock lock{mutex_};
   const auto position = entries_.find(inode);
   if (--position->second.reference_count != 0) return;
-  const bool is_unlinked = file.is_unlinked();
   auto node = entries_.extract(position);
   lock.unlock();
-  node = {};
-  if (!is_unlinked) return;
-  RequestLoop::prepare_to_block();
-  reclaimer_.reclaim_if_removed(inode);
+}
+
+std::vector<InodeId> OpenFileTable::list_inodes() {
+  const std::scoped_lock lock{mutex_};
+  std::vector<InodeId> inodes;
+  inodes.reserve(entries_.size());
+  for (const auto& [inode, entry] : entries_) inodes.push_back(inode);
+  return inodes;
 }
 
 }  // namespace fieldlock::mount

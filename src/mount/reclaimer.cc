@@ -2,66 +2,102 @@
 
 #include <algorithm>
 #include <condition_variable>
+#include <functional>
 #include <mutex>
 
-#include "common/base/clock.h"
+#include "common/json/terminal_escape.h"
+#include "common/net/random_seed.h"
+#include "mount/content_caller.h"
 #include "mount/errors.h"
 
 namespace fieldlock::mount {
 namespace {
 
-constexpr Duration min_sweep_interval = 10s;
-/// Limits the sweeps to 200 calls per second on average, whatever the size of the store.
-constexpr Duration sweep_interval_per_file = 5ms;
 /// Short, because an unmount waits for the call.
-constexpr std::chrono::milliseconds call_timeout = 2s;
+constexpr Duration call_timeout = 2s;
+constexpr int reports_per_retention = 5;
+
+/// Returns false if a stop is requested.
+bool sleep_unless_stopped(const std::stop_token& stop_token, Duration duration) {
+  std::mutex mutex;
+  std::unique_lock lock{mutex};
+  std::condition_variable_any{}.wait_for(lock, stop_token, duration, [] { return false; });
+  return !stop_token.stop_requested();
+}
 
 }  // namespace
 
-Reclaimer::Reclaimer(Client client, const ContentStore& store)
-    : client_(std::move(client)),
+Reclaimer::Reclaimer(Cluster cluster, const ContentStore& store, OpenFileTable& open_files)
+    : cluster_(std::move(cluster)),
       store_(store),
-      thread_([this](const std::stop_token& stop_token) { run_sweeps(stop_token); }) {}
+      open_files_(open_files),
+      report_thread_(std::bind_front(&Reclaimer::run_reports, this)),
+      pass_thread_(std::bind_front(&Reclaimer::run_passes, this)) {}
 
-void Reclaimer::reclaim_if_removed(InodeId inode) {
-  if (!store_.has_file(inode)) return;
-  const Result<StatReply> reply = client_.stat(inode, Groups::none, {.timeout = call_timeout});
-  if (!has_status(reply, Status::stale)) return;
-  try {
-    store_.remove_file_unless_open(inode);
-  } catch (const std::system_error& error) {
-    fmt::print(stderr, "fieldlock: cannot remove the contents of inode {}: {}\n", std::to_underlying(inode),
-               error.what());
+void Reclaimer::run_reports(const std::stop_token& stop_token) const {
+  ContentCaller caller{cluster_, call_timeout};
+  const Duration interval = store_.get_directory().get_namespace().content_retention / reports_per_retention;
+  while (sleep_unless_stopped(stop_token, interval)) {
+    std::vector<InodeId> inodes = open_files_.list_inodes();
+    // Each report then reaches few shards, so one without a leader delays few reports.
+    std::ranges::sort(inodes);
+    for (auto first = inodes.begin(); first != inodes.end() && !stop_token.stop_requested();) {
+      const auto last = std::ranges::next(first, max_content_item_count, inodes.end());
+      std::ignore = caller.call(OpenFileReport{{std::exchange(first, last), last}});
+    }
   }
 }
 
-void Reclaimer::run_sweeps(const std::stop_token& stop_token) {
-  std::mutex mutex;
-  std::condition_variable_any stop_condition;
-  while (!stop_token.stop_requested()) {
-    Duration interval = min_sweep_interval;
+// A mount visits the shards in turn until one refuses. So in each interval, a shard serves one pass and a
+// mount meets one refusal at most, however many mounts there are.
+void Reclaimer::run_passes(const std::stop_token& stop_token) const {
+  ContentCaller caller{cluster_, call_timeout};
+  const DataDirectory& directory = store_.get_directory();
+  const std::uint32_t shard_count = directory.get_namespace().shard_count;
+  const Duration interval = directory.get_namespace().content_retention / retention_pass_count;
+  std::uint32_t shard = read_random_seed() % shard_count;
+  while (sleep_unless_stopped(stop_token, interval)) {
+    if (!directory.verify_identity()) continue;
+    for (std::uint32_t pass_count = 0; pass_count < shard_count; ++pass_count) {
+      if (!run_pass(caller, static_cast<ShardId>(shard), stop_token)) break;
+      shard = (shard + 1) % shard_count;
+    }
+  }
+}
+
+bool Reclaimer::run_pass(ContentCaller& caller, ShardId shard, const std::stop_token& stop_token) const {
+  const DataDirectory& directory = store_.get_directory();
+  for (RemovalScan scan{shard}; !stop_token.stop_requested() && !directory.is_detached();) {
+    const Result<RemovalPage> page = caller.call(scan);
+    if (has_status(page, Status::stale)) directory.detach(page.error().message);
+    if (!page) break;
+    if (page->is_refused) return false;
+    if (!page->due_records.empty() && directory.verify_identity())
+      std::ignore = caller.call(RemovalErasure{free_contents(page->due_records, stop_token)});
+    scan.last_content = page->last_content;
+    if (!scan.last_content) break;
+  }
+  return true;
+}
+
+std::vector<RemovalRecord> Reclaimer::free_contents(const std::vector<RemovalRecord>& records,
+                                                    const std::stop_token& stop_token) const {
+  std::vector<RemovalRecord> completed_records;
+  bool has_failure = false;
+  for (const RemovalRecord& record : records) {
+    if (stop_token.stop_requested()) break;
     try {
-      if (!sweep_lock_.is_open()) sweep_lock_ = store_.try_lock_sweeping();
-      if (sweep_lock_.is_open())
-        interval = std::max(interval, sweep_store(stop_token) * sweep_interval_per_file);
+      if (record.row.cause != RemovalCause::truncated) store_.remove_file(record.content);
+      completed_records.push_back(record);
     } catch (const std::system_error& error) {
-      fmt::print(stderr, "fieldlock: cannot sweep the data directory: {}\n", error.what());
-    }
-    std::unique_lock lock{mutex};
-    stop_condition.wait_for(lock, stop_token, interval, [] { return false; });
-  }
-}
-
-std::int64_t Reclaimer::sweep_store(const std::stop_token& stop_token) {
-  std::int64_t file_count = 0;
-  for (std::uint32_t bucket = 0; bucket < ContentStore::bucket_count; ++bucket) {
-    for (const InodeId inode : store_.list_bucket(bucket)) {
-      if (stop_token.stop_requested()) return file_count;
-      reclaim_if_removed(inode);
-      ++file_count;
+      // The record stays for the next pass. An unreachable cluster is reported by the mount's own calls.
+      const int error_number = error.code().value();
+      if (error_number == EAGAIN || error_number == ETIMEDOUT || std::exchange(has_failure, true)) continue;
+      print_diagnostic("fieldlock", fmt::format("cannot free the contents of inode {}: {}",
+                                                std::to_underlying(record.content.inode), error.what()));
     }
   }
-  return file_count;
+  return completed_records;
 }
 
 }  // namespace fieldlock::mount

@@ -2,32 +2,37 @@
 
 #include <stop_token>
 #include <thread>
+#include <vector>
 
+#include "common/protocol/content_calls.h"
 #include "fieldlock/client.h"
 #include "mount/content_store.h"
+#include "mount/open_file_table.h"
 
 namespace fieldlock::mount {
 
-/// Removes the content files of inodes that no longer exist. Inode numbers are never reused, so ESTALE for a
-/// handle is final. A background thread sweeps the store for what other clients and crashed mounts left.
-/// One mount at a time sweeps, so the load on the cluster does not grow with the count of mounts.
+class ContentCaller;
+
+/// Frees the contents that the servers' removal records name, and reports this mount's open files so that no
+/// mount frees theirs. Each job has a thread and a connection, so a slow deletion delays no report.
 class Reclaimer {
  public:
-  /// `client` should be a session of its own, so that a sweep evicts nothing from the mount's cache.
-  Reclaimer(Client client, const ContentStore& store);
-
-  /// Leaves the file to a later sweep if the cluster or the store fails.
-  void reclaim_if_removed(InodeId inode);
+  Reclaimer(Cluster cluster, const ContentStore& store, OpenFileTable& open_files);
 
  private:
-  void run_sweeps(const std::stop_token& stop_token);
-  /// Returns the count of files that it examined.
-  std::int64_t sweep_store(const std::stop_token& stop_token);
+  void run_reports(const std::stop_token& stop_token) const;
+  void run_passes(const std::stop_token& stop_token) const;
+  /// Returns false if the shard refused the pass, because another mount serves it.
+  bool run_pass(ContentCaller& caller, ShardId shard, const std::stop_token& stop_token) const;
+  /// Returns those of `records` whose contents are freed.
+  [[nodiscard]] std::vector<RemovalRecord> free_contents(const std::vector<RemovalRecord>& records,
+                                                         const std::stop_token& stop_token) const;
 
-  Client client_;
+  Cluster cluster_;
   const ContentStore& store_;
-  Descriptor sweep_lock_;
-  std::jthread thread_;
+  OpenFileTable& open_files_;
+  std::jthread report_thread_;
+  std::jthread pass_thread_;
 };
 
 }  // namespace fieldlock::mount

@@ -10,6 +10,9 @@ namespace {
 
 /// Bounds the client's memory, and what it queues for one server.
 constexpr std::size_t max_blocks_in_flight = 24;
+/// The backup's cluster went on allocating. Skipping this many counter values keeps the handles and contents
+/// of its later inodes from matching new inodes.
+constexpr std::uint64_t skipped_counter_count = std::uint64_t{1} << 32U;
 
 using BlockLocation = BackupReader::BlockLocation;
 
@@ -41,9 +44,10 @@ class PartCursor {
 
 class Restorer {
  public:
-  Restorer(MaintenanceSession& session, BackupReader& backup)
+  Restorer(MaintenanceSession& session, BackupReader& backup, const NamespaceIdentity& identity)
       : session_(session),
         backup_(backup),
+        identity_(identity),
         target_(session, backup.get_summary().header.backup_id),
         translator_(session.get_cluster_map()) {}
 
@@ -72,7 +76,9 @@ class Restorer {
                         [](const BlockLocation& block) { return std::pair{block.shard, block.offset}; });
       result = co_await load_blocks(std::move(blocks));
     }
-    if (result) result = co_await target_.load_rows(make_allocators());
+    ShardRows rows = make_allocators();
+    rows.add_row(get_home_shard(root_inode), make_identity_key(), identity_);
+    if (result) result = co_await target_.load_rows(std::move(rows));
     co_return result;
   }
 
@@ -121,20 +127,38 @@ class Restorer {
 
   /// Every shard continues above all numbers, also those of shards that this cluster lacks.
   [[nodiscard]] ShardRows make_allocators() const {
+    const std::uint64_t used_end = backup_.get_summary().header.allocator_end;
+    const std::uint64_t free_count = (std::uint64_t{1} << inode_counter_bit_count) - used_end;
     ShardRows rows;
     for (std::uint32_t shard = 0; shard < session_.get_cluster_map().shard_count; ++shard) {
       rows.add_row(static_cast<ShardId>(shard), make_key(RowKind::allocator),
-                   backup_.get_summary().header.allocator_end);
+                   used_end + std::min(skipped_counter_count, free_count / 16));
     }
     return rows;
   }
 
   MaintenanceSession& session_;
   BackupReader& backup_;
+  NamespaceIdentity identity_;
   RestoreTarget target_;
   RowTranslator translator_;
   std::map<ShardId, PartCursor> part_cursors_;
 };
+
+/// Returns the backup's identity with a new epoch. A backup of version 0.1 has none.
+OrError<NamespaceIdentity> make_restored_identity(MaintenanceSession& session, BackupReader& backup) {
+  std::optional identity = NamespaceIdentity{
+      .namespace_id = NamespaceId{backup.get_summary().header.backup_id}, .is_upgraded = true};
+  for (const BlockLocation& block : backup.find_blocks({RowKind::identity})) {
+    const OrError<std::vector<KeyValue>> rows = backup.read_rows(block);
+    if (!rows) return std::unexpected(rows.error());
+    if (!rows->empty()) identity = decode<NamespaceIdentity>(rows->front().value);
+  }
+  if (!identity) return make_failure("the identity of the backup's namespace is malformed");
+  identity->epoch = NamespaceEpoch{session.draw_id()};
+  identity->is_restored = true;
+  return *identity;
+}
 
 }  // namespace
 
@@ -144,8 +168,11 @@ Task<OrError<RestoreReport>> restore_cluster(MaintenanceSession& session, Backup
     co_return std::unexpected(servers.error().message);
   const BackupHeader& header = backup.get_summary().header;
   const ClusterMap& cluster_map = session.get_cluster_map();
+  const OrError<NamespaceIdentity> identity = make_restored_identity(session, backup);
+  if (!identity) co_return std::unexpected(identity.error());
   const RestoreReport report{cluster_map.shard_count >= header.shard_count,
-                             cluster_map.name_hash_seed == header.name_hash_seed};
+                             cluster_map.name_hash_seed == header.name_hash_seed,
+                             identity->is_upgraded || identity->data_directory != DataDirectoryId{}};
   if (!report.has_same_inode_numbers && !may_renumber_inodes) {
     co_return make_failure(
         "the backup has {0} shards and the cluster {1}, so inode numbers would change; create the cluster "
@@ -153,7 +180,7 @@ Task<OrError<RestoreReport>> restore_cluster(MaintenanceSession& session, Backup
         "--shards {0}, or pass --renumber-inodes",
         header.shard_count, cluster_map.shard_count);
   }
-  Restorer restorer{session, backup};
+  Restorer restorer{session, backup, *identity};
   const OrError<> result = co_await restorer.run_restore();
   if (!result) co_return std::unexpected(result.error());
   co_return report;

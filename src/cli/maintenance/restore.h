@@ -9,6 +9,7 @@ struct RestoreReport {
   bool has_same_inode_numbers = false;
   /// Otherwise most names of a directory with several fragments are on another shard than their inodes.
   bool has_same_name_hash_seed = false;
+  bool may_have_data_directory = false;
 };
 
 /// Loads `backup` into an empty cluster, or continues an interrupted restore of the same backup. A cluster

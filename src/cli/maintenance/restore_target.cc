@@ -8,7 +8,8 @@ namespace fieldlock {
 namespace {
 
 constexpr ShardId root_shard = get_home_shard(root_inode);
-constexpr std::array root_row_kinds{RowKind::directory, RowKind::part, RowKind::inode, RowKind::layout};
+constexpr std::array root_row_kinds{RowKind::directory, RowKind::part, RowKind::inode, RowKind::identity,
+                                    RowKind::layout};
 
 /// The rows of the tree sort before the allocator.
 Task<OrError<>> check_empty(Cut& cut, ShardId shard) {
@@ -21,8 +22,16 @@ Task<OrError<>> check_empty(Cut& cut, ShardId shard) {
            });
   };
   const std::optional<std::vector<KeyValue>> rows = decompress_rows(page->block);
-  if (rows && std::ranges::all_of(*rows, is_root_row)) co_return {};
-  co_return make_failure("the cluster is not empty; restore into a new cluster");
+  if (!rows || !std::ranges::all_of(*rows, is_root_row))
+    co_return make_failure("the cluster is not empty; restore into a new cluster");
+  // The servers check the epoch of a mount only once.
+  const auto identity = std::ranges::find(*rows, make_identity_key(), &KeyValue::key);
+  if (identity != rows->end() &&
+      decode<NamespaceIdentity>(identity->value).value_or(NamespaceIdentity{}).data_directory !=
+          DataDirectoryId{}) {
+    co_return make_failure("the cluster has been mounted; restore into a new cluster");
+  }
+  co_return {};
 }
 
 SharedBytes make_change_batch(std::vector<KeyValue>& rows) {

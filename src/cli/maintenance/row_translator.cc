@@ -34,6 +34,10 @@ bool RowTranslator::translate_row(ShardId shard, const KeyValue& row, ShardRows&
       return consume_row<InodeRow>(row.value, [&](InodeRow inode_row) {
         inode_row.link.parent = map_inode(inode_row.link.parent);
         inode_row.has_explicit_locks = false;
+        // The backup's writers are gone, and the data directory may be newer than the backup.
+        ContentState& content = inode_row.content;
+        if (std::exchange(content.writer, {}) != WriterId{}) content.is_abandoned = true;
+        content.is_tail_valid = false;
         output.add_row(home, make_key(kind, inode), inode_row);
       });
     case RowKind::link:

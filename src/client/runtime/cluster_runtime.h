@@ -41,6 +41,9 @@ class Cluster::Runtime {
   /// Returns the servers in turn, from a random first one.
   [[nodiscard]] ServerId select_server();
   [[nodiscard]] const ClientProcess& get_process() const { return process_; }
+  /// Applies to all later connections. See Hello::required_epoch.
+  void require_epoch(NamespaceEpoch epoch) { required_epoch_ = epoch; }
+  [[nodiscard]] NamespaceEpoch get_required_epoch() const { return required_epoch_; }
 
   /// Runs on the thread of `loop`.
   [[nodiscard]] Connection connect(EventLoop& loop, ServerId server, ConnectionCallbacks callbacks) const;
@@ -52,6 +55,7 @@ class Cluster::Runtime {
   TlsContext tls_;
   ClientProcess process_ = client::read_client_process();
   Principal principal_ = tls_.get_principal();
+  std::atomic<NamespaceEpoch> required_epoch_;
   std::atomic<std::uint32_t> next_thread_ = 0;
   std::atomic<std::uint32_t> next_server_;
   std::vector<std::unique_ptr<client::IoThread>> threads_;

@@ -36,6 +36,7 @@ class DirectConnections final : private ClientTransport {
   void connect(ServerId server) override;
   void send(ServerId server, std::string_view frame) override { connections_.at(server).send(frame); }
   void close(ServerId server) override { connections_.erase(server); }
+  [[nodiscard]] NamespaceEpoch get_required_epoch() const override { return runtime_->get_required_epoch(); }
   std::uint32_t learn_addresses(const std::vector<std::string>& addresses) override {
     return runtime_->learn_addresses(addresses);
   }

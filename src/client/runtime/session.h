@@ -35,6 +35,7 @@ class Client::Session final : private ClientTransport {
     return runtime_->learn_addresses(addresses);
   }
   [[nodiscard]] ClientProcess get_process() const override { return runtime_->get_process(); }
+  [[nodiscard]] NamespaceEpoch get_required_epoch() const override { return runtime_->get_required_epoch(); }
   void request_flush() override { thread_.request_flush(*core_); }
   void receive_frame(ServerId server, std::string_view frame);
   void handle_close(ServerId server, const CloseReason& reason);

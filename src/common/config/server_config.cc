@@ -19,6 +19,8 @@ peer_listen_address = "{}"
 {}
 # An operation is logged when it has waited this long.
 slow_operation_ms = {}
+# The contents of a removed file are deleted when no mount has had it open for this long.
+content_retention_ms = {}
 # Memory for the store's blocks and filters, for the rows of the shards that the server leads, and for the log
 # entries of one checkpoint. Smaller values cost CPU time.
 cache_mib = {}
@@ -84,6 +86,8 @@ OrError<ServerConfig> read_server_config(const std::filesystem::path& path) {
   if (reader.has_key("metrics_listen_address"))
     config.metrics_listen_address = reader.read_address("metrics_listen_address");
   config.slow_operation_ms = reader.read_integer("slow_operation_ms", 1, 3'600'000, config.slow_operation_ms);
+  config.content_retention_ms =
+      reader.read_integer("content_retention_ms", 1000, 3'600'000, config.content_retention_ms);
   config.cache_mib = reader.read_integer("cache_mib", 8, max_cache_mib, config.cache_mib);
   config.row_cache_mib = reader.read_integer("row_cache_mib", 8, max_cache_mib, config.row_cache_mib);
   config.checkpoint_mib = reader.read_integer("checkpoint_mib", 4, 1024, config.checkpoint_mib);
@@ -104,10 +108,11 @@ OrError<> write_server_config(const std::filesystem::path& path, const ServerCon
       fmt::format(file_layout, std::to_underlying(config.server), format_toml_string(config.data_directory),
                   format_address(config.client_listen_address), format_address(config.peer_listen_address),
                   format_metrics_line(config.metrics_listen_address), config.slow_operation_ms,
-                  config.cache_mib, config.row_cache_mib, config.checkpoint_mib, config.uses_realtime_threads,
-                  format_toml_addresses(config.peer_addresses), format_toml_string(config.cluster_id),
-                  map.server_count, map.shard_count, map.failure_tolerance, map.lease_duration / 1ms,
-                  map.name_hash_seed, format_racks_line(map), format_toml_credentials(config.credentials));
+                  config.content_retention_ms, config.cache_mib, config.row_cache_mib, config.checkpoint_mib,
+                  config.uses_realtime_threads, format_toml_addresses(config.peer_addresses),
+                  format_toml_string(config.cluster_id), map.server_count, map.shard_count,
+                  map.failure_tolerance, map.lease_duration / 1ms, map.name_hash_seed, format_racks_line(map),
+                  format_toml_credentials(config.credentials));
   return replace_file(path, text, private_file_mode);
 }
 

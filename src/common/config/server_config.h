@@ -24,6 +24,7 @@ struct ServerConfig {
   Address peer_listen_address;
   std::optional<Address> metrics_listen_address;
   std::uint32_t slow_operation_ms = 500;
+  std::uint32_t content_retention_ms = 45'000;
   std::uint32_t cache_mib = 256;
   std::uint32_t row_cache_mib = 128;
   std::uint32_t checkpoint_mib = 48;

@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "common/base/clock.h"
+#include "common/protocol/content_calls.h"
 #include "common/protocol/grant_key.h"
 #include "common/protocol/inspection_calls.h"
 #include "common/protocol/membership.h"
@@ -24,6 +25,7 @@ struct Hello {
   std::uint32_t version = 0;
   ClientId client{};
   ClientProcess process;
+  NamespaceEpoch required_epoch{};  ///< Unless it is zero, no call runs in another epoch.
 };
 
 /// Reads an inode, or looks a name up (which needs search permission) and reads its inode.
@@ -112,10 +114,11 @@ struct MaintenanceResult {
   std::string body;  ///< With Status::ok, the request's encoded Result; else a message.
 };
 
-using CallBody = std::variant<ReadCall, Mutation, ListCall, TotalsCall, LocateCall, StatusCall,
-                              DeclareLostCall, ChangeMembershipCall, InspectCall, MaintenanceCall>;
+using CallBody =
+    std::variant<ReadCall, Mutation, ListCall, TotalsCall, LocateCall, StatusCall, DeclareLostCall,
+                 ChangeMembershipCall, InspectCall, MaintenanceCall, ContentCall>;
 using ResultBody = std::variant<ReadResult, MutationResult, ListPage, TotalsResult, LocateResult,
-                                StatusResult, InspectResult, MaintenanceResult>;
+                                StatusResult, InspectResult, MaintenanceResult, ContentResult>;
 
 /// The server answers once, unless `timeout` passes first; it then stops working on the call, silently.
 struct Call {

@@ -23,12 +23,14 @@ void truncate_contents(Workspace& workspace, LocalInode& inode, std::uint64_t si
   written_size = std::min(written_size, size);
   // An empty file starts a new generation, which has no bytes to cut off or to copy.
   content.is_tail_valid = size == 0;
-  if (size == 0) switch_generation(workspace, inode, ++content.last_generation);
+  if (size == 0) return switch_generation(workspace, inode, ++content.last_generation);
+  workspace.add_removal({inode.id, content.generation}, {RemovalCause::truncated, inode.row.size.ctime_ns});
 }
 
-void switch_generation(Workspace& /*workspace*/, LocalInode& inode, std::uint64_t generation) {
+void switch_generation(Workspace& workspace, LocalInode& inode, std::uint64_t generation) {
   ContentState& content = inode.row.content;
-  content.generation = generation;
+  for (; content.generation < generation; ++content.generation)
+    workspace.add_removal({inode.id, content.generation}, {RemovalCause::superseded});
   content.copy_checksum = 0;
   content.is_abandoned = false;
 }

@@ -49,6 +49,9 @@ void erase_inode(Workspace& workspace, InodeId inode, const InodeRow& row) {
   workspace.erase(make_key(RowKind::inode, inode));
   if (row.xattr.xattr_count != 0) workspace.erase(make_key(RowKind::xattrs, inode));
   if (row.has_explicit_locks) workspace.erase(make_key(RowKind::explicit_locks, inode));
+  if (!row.may_have_contents()) return;
+  for (auto generation = row.content.generation; generation <= row.content.last_generation; ++generation)
+    workspace.add_removal({inode, generation}, {RemovalCause::unlinked});
 }
 
 void add_bytes(Workspace& workspace, InodeId directory, std::int64_t byte_count) {

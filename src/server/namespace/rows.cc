@@ -97,6 +97,12 @@ std::string make_link_key(InodeId inode, std::uint64_t link_id) {
   return key;
 }
 
+std::string make_removal_key(ContentId content) {
+  std::string key = make_key(RowKind::removal, content.inode);
+  append_big_endian(key, content.generation);
+  return key;
+}
+
 std::string make_result_key(ClientId client, std::uint64_t slot) {
   std::string key = make_key(RowKind::result);
   append_big_endian(key, std::to_underlying(client));
@@ -120,6 +126,10 @@ InodeId parse_inode_key(std::string_view key) {
 }
 
 std::uint64_t parse_link_key(std::string_view key) { return parse_big_endian(key.substr(1 + number_bytes)); }
+
+ContentId parse_removal_key(std::string_view key) {
+  return {parse_inode_key(key), parse_big_endian(key.substr(1 + number_bytes))};
+}
 
 TransactionId parse_transaction_key(std::string_view key) { return decode_row<TransactionId>(key.substr(1)); }
 

@@ -8,6 +8,7 @@
 #include <string_view>
 #include <vector>
 
+#include "common/protocol/content_rows.h"
 #include "common/protocol/reads.h"
 #include "common/protocol/steps.h"
 #include "common/protocol/transaction_messages.h"
@@ -21,6 +22,8 @@ enum class RowKind : std::uint8_t {
   part = 'F',            ///< directory: PartRow
   inode = 'I',           ///< inode: InodeRow
   link = 'L',            ///< inode, link id: LinkRow
+  identity = 'N',        ///< root: NamespaceIdentity
+  removal = 'R',         ///< inode, generation: RemovalRow
   explicit_locks = 'X',  ///< inode: std::vector<ExplicitHold>
   layout = 'Y',          ///< directory: Layout
   // A new authority reads all rows of the following kinds, which are few. Nothing reads them later.
@@ -124,6 +127,8 @@ std::string make_key(RowKind kind, InodeId inode);
 std::string make_key(RowKind kind, const TransactionId& transaction);
 std::string make_holder_key(ServerId server);
 std::string make_link_key(InodeId inode, std::uint64_t link_id);
+inline std::string make_identity_key() { return make_key(RowKind::identity, root_inode); }
+std::string make_removal_key(ContentId content);
 std::string make_result_key(ClientId client, std::uint64_t slot);
 /// `name_hash` may be name_hash_end, for the end of a range.
 std::string make_entry_key(InodeId directory, std::uint64_t name_hash, std::string_view name);
@@ -132,6 +137,7 @@ InodeId parse_inode_key(std::string_view key);
 ServerId parse_holder_key(std::string_view key);
 /// Returns the link id.
 std::uint64_t parse_link_key(std::string_view key);
+ContentId parse_removal_key(std::string_view key);
 TransactionId parse_transaction_key(std::string_view key);
 std::pair<ClientId, std::uint64_t> parse_result_key(std::string_view key);
 ListPosition parse_entry_key(std::string_view key);

@@ -49,6 +49,8 @@ struct ShardNamespace {
   WriterRecalls writer_recalls;
   /// Counts the fragments that have left this shard.
   std::uint64_t layout_change_count = 0;
+  /// False only if the shard has no removal record.
+  bool may_have_removals = true;
   /// Runs in the middle of a change, so it must not write to the state.
   std::function<void(const PartChange&)> on_part_changed;
 

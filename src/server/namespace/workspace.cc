@@ -53,6 +53,7 @@ void Workspace::discard_changes() {
 
 void Workspace::commit() {
   apply();
+  if (has_removal_) space_->may_have_removals = true;
   for (const ResultHandover& handover : handovers_) space_->results.install(handover);
   for (const PartChange& change : part_changes_) space_->on_part_changed(change);
 }

@@ -53,6 +53,12 @@ class Workspace : public RowBatch {
   /// Drops the holds without groups, and stores the rest with `row`.
   void put_holds(InodeId inode, InodeRow row, std::vector<ExplicitHold> holds);
 
+  /// Journals that a mount must free `content`. It replaces an earlier record of `content`.
+  void add_removal(ContentId content, const RemovalRow& row) {
+    put(make_removal_key(content), row);
+    has_removal_ = true;
+  }
+
   void install_results(const ResultHandover& results) { handovers_.push_back(results); }
 
   void discard_changes();
@@ -63,6 +69,7 @@ class Workspace : public RowBatch {
   ShardNamespace* space_;
   absl::InlinedVector<PartChange, 2> part_changes_;
   std::vector<ResultHandover> handovers_;
+  bool has_removal_ = false;
 };
 
 /// Repeats `compute(Workspace&)` until it has all its rows, and returns its result. `workspace` is then the

@@ -29,7 +29,7 @@ void restrict_mutation(const Principal& principal, ClientId client, Mutation& mu
 
 bool is_call_permitted(const Principal& principal, const CallBody& body) {
   return principal.role == Role::admin ||
-         is_any_of<ReadCall, Mutation, ListCall, TotalsCall, LocateCall>(body);
+         is_any_of<ReadCall, Mutation, ListCall, TotalsCall, LocateCall, ContentCall>(body);
 }
 
 ClientId bind_client_id(CertificateSerial serial, ClientId claimed_client) {

@@ -147,8 +147,18 @@ void CallRunner::handle_admission(AdmissionTicket& ticket, bool is_admitted) {
 }
 
 void CallRunner::run_call(const Session& session, CallPosition position, CallBody&& body) {
+  if (session.required_epoch != NamespaceEpoch{} && !contents_.is_known_epoch(session.required_epoch))
+    return position->scope.spawn(run_after_epoch_check(position, std::move(body)));
   if (session.principal.role != Role::single_user) return dispatch_call(position, body);
   position->scope.spawn(run_after_ancestor_check(position, session.principal.user, std::move(body)));
+}
+
+Task<> CallRunner::run_after_epoch_check(CallPosition call, CallBody body) {
+  const NamespaceEpoch epoch = co_await contents_.read_epoch();
+  if (is_abandoned(*call)) co_return send_result(call, make_failure(body, Status::retry));
+  const Session& session = *sessions_.find(call->connection);
+  if (epoch != session.required_epoch) co_return send_result(call, make_denial(body, wrong_epoch_status));
+  run_call(session, call, std::move(body));
 }
 
 Task<> CallRunner::run_after_ancestor_check(CallPosition call, Credentials user, CallBody body) {
@@ -167,6 +177,7 @@ void CallRunner::dispatch_call(CallPosition position, CallBody& body) {
           [&](ListCall& list) { scope.spawn(run_list(position, std::move(list))); },
           [&](TotalsCall& totals) { scope.spawn(run_totals(position, totals.directory)); },
           [&](LocateCall& locate) { scope.spawn(run_locate(position, locate.inode)); },
+          [&](ContentCall& request) { scope.spawn(run_content_call(position, std::move(request))); },
           [](auto& /*call*/) { abort_with_message("administrative calls do not reach the call runner"); },
       },
       body);
@@ -225,6 +236,10 @@ Task<> CallRunner::run_locate(CallPosition call, InodeId inode) {
     result.fragment_servers.push_back(router_.get_leader(fragment.shard));
   }
   send_result(call, std::move(result));
+}
+
+Task<> CallRunner::run_content_call(CallPosition call, ContentCall request) {
+  send_result(call, co_await contents_.forward_call(std::move(request)));
 }
 
 InodeValue CallRunner::grant_value(Session& session, InodeRead read) {

@@ -8,6 +8,7 @@
 #include "server/session/admission.h"
 #include "server/session/call_monitor.h"
 #include "server/session/read_runner.h"
+#include "server/session/content_router.h"
 #include "server/session/result_batcher.h"
 
 namespace fieldlock {
@@ -56,6 +57,7 @@ class CallRunner {  // NOLINT(cppcoreguidelines-special-member-functions)
   void send_overload_notice(Session& session);
   void handle_admission(AdmissionTicket& ticket, bool is_admitted);
   void run_call(const Session& session, CallPosition position, CallBody&& body);
+  Task<> run_after_epoch_check(CallPosition call, CallBody body);
   Task<> run_after_ancestor_check(CallPosition call, Credentials user, CallBody body);
   void dispatch_call(CallPosition position, CallBody& body);
   void forward_mutation(CallPosition call, Mutation mutation);
@@ -63,6 +65,7 @@ class CallRunner {  // NOLINT(cppcoreguidelines-special-member-functions)
   Task<> run_list(CallPosition call, ListCall list);
   Task<> run_totals(CallPosition call, InodeId directory);
   Task<> run_locate(CallPosition call, InodeId inode);
+  Task<> run_content_call(CallPosition call, ContentCall request);
 
   /// Returns the value of `read`, with a grant on each group whose replica is still grantable.
   InodeValue grant_value(Session& session, InodeRead read);
@@ -84,6 +87,7 @@ class CallRunner {  // NOLINT(cppcoreguidelines-special-member-functions)
   ReplicaTable& replicas_;
   Reader& reader_;
   ReadRunner reads_;
+  ContentRouter contents_{router_};
   CallMonitor monitor_{context_};
   std::uint64_t& started_call_count_;
   std::uint64_t& refused_call_count_;

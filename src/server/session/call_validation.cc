@@ -6,6 +6,7 @@
 #include "common/base/overloaded.h"
 #include "common/protocol/validation.h"
 #include "fieldlock/limits.h"
+#include "server/session/content_router.h"
 
 namespace fieldlock {
 namespace {
@@ -53,6 +54,10 @@ struct CallValidator {
   Status operator()(const ChangeMembershipCall& /*call*/) const { return Status::ok; }
   Status operator()(const MaintenanceCall& /*call*/) const { return Status::ok; }
 
+  Status operator()(const ContentCall& call) const {
+    return is_valid_content_call(call, cluster_map) ? Status::ok : Status::invalid_argument;
+  }
+
   Status operator()(const DeclareLostCall& call) const {
     const auto exists = [&](ServerId server) {
       return std::to_underlying(server) < cluster_map.server_count;
@@ -78,6 +83,7 @@ ResultBody make_failure(const CallBody& body, Status status) {
                         [&](const ListCall& /*call*/) -> ResultBody { return ListPage{status}; },
                         [&](const TotalsCall& /*call*/) -> ResultBody { return TotalsResult{status}; },
                         [&](const LocateCall& /*call*/) -> ResultBody { return LocateResult{status}; },
+                        [&](const ContentCall& /*call*/) -> ResultBody { return ContentResult{status}; },
                         [](const auto& /*call*/) -> ResultBody {
                           abort_with_message("the result of an administrative call has no status");
                         },

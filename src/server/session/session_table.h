@@ -47,6 +47,7 @@ struct Session {
   ClientId claimed_client{};       ///< From Hello.
   std::optional<ClientId> client;  ///< From bind_client_id; absent before Hello.
   ClientProcess process;
+  NamespaceEpoch required_epoch{};
   TimePoint start_time;
   bool is_closed = false;
   std::size_t call_count = 0;

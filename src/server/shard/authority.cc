@@ -30,8 +30,8 @@ std::size_t get_max_cached_bytes(const AuthorityOptions& options, const ClusterM
 Authority::Authority(const AuthorityEnvironment& environment, ShardId shard, ShardLog& log)
     : context_(environment.context),
       state_(context_.scheduler, environment.store, shard, log,
-             {get_max_cached_bytes(environment.options, context_.cluster_map), make_key(RowKind::entry),
-              std::string{recovered_row_kinds}}),
+             {get_max_cached_bytes(environment.options, context_.cluster_map),
+              make_key(RowKind::entry) + make_key(RowKind::removal), std::string{recovered_row_kinds}}),
       locks_(context_.scheduler),
       space_{.cluster_map = context_.cluster_map,
              .shard = shard,
@@ -52,6 +52,7 @@ Authority::Authority(const AuthorityEnvironment& environment, ShardId shard, Sha
       rollup_coordinator_(context_, environment.router, state_, environment.options.totals),
       reads_(context_, environment.options, space_, grants_, holders_, absent_names_, gatherer_),
       mutations_(coordinator_, environment.options.max_mutation_count),
+      contents_(context_.scheduler, space_, environment.options),
       unanswered_(context_, environment.options.requester_silence_timeout) {
   tasks_.spawn(recover());
 }
@@ -103,7 +104,13 @@ void Authority::restore_row(const KeyValue& row) {
 Task<> Authority::create_root() {
   Workspace workspace{space_};
   co_await compute_with_rows(workspace, [&](Workspace& rows) {
-    if (rows.read_inode(root_inode)) return false;
+    const bool has_root = rows.read_inode(root_inode).has_value();
+    if (!rows.read<NamespaceIdentity>(make_identity_key())) {
+      rows.put(make_identity_key(), NamespaceIdentity{.namespace_id = NamespaceId{context_.random() | 1U},
+                                                      .epoch = NamespaceEpoch{context_.random() | 1U},
+                                                      .is_upgraded = has_root});
+    }
+    if (has_root) return false;
     const StepApplier apply{rows, context_.scheduler.get_wall_time_ns()};
     apply(CreateDirectoryStep{root_inode, {root_inode, {}}, {.mode = 0755}, {{{HashRange{}, space_.shard}}}});
     apply(ExtendPartStep{root_inode, {HashRange{}}});
@@ -161,6 +168,8 @@ Task<> Authority::serve(Requester requester, Request request) {
   } else if constexpr (OneOf<Request, CancelRequest>) {
     unanswered_.cancel({requester.peer, request.request_id});
     reply = Completion{};
+  } else if constexpr (OneOf<Request, ContentCall>) {
+    reply = co_await contents_.handle(std::move(request));
   } else if constexpr (OneOf<Request, DecisionRequest>) {
     reply = co_await coordinator_.handle(request);
   } else if constexpr (OneOf<Request, MergeRequest>) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "server/shard/content_service.h"
 #include "server/shard/fragment_balancer.h"
 #include "server/shard/mutation_service.h"
 #include "server/shard/read_service.h"
@@ -73,6 +74,7 @@ class Authority {
   RollupCoordinator rollup_coordinator_;  ///< Idle unless this is the rollup_shard.
   ReadService reads_;
   MutationService mutations_;
+  ContentService contents_;
   ShardInspector inspector_{context_, space_, grants_, barrier_, gatherer_};
   bool is_serving_ = false;
   bool is_restoring_ = false;

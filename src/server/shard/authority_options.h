@@ -37,6 +37,11 @@ struct AuthorityOptions {
   std::uint64_t merge_entry_count = 64;
   Duration merge_delay = 3s;
   TotalsOptions totals;
+  /// The contents of a removed inode are deleted when no mount has reported it open for this long.
+  Duration content_retention = 45s;
+  std::size_t max_removal_page_size = 1024;
+  /// Removal records whose retention is running. That of further ones starts when these are erased.
+  std::size_t max_timed_removal_count = 262'144;
 };
 
 }  // namespace fieldlock

@@ -78,6 +78,51 @@ TEST_F(ImportTest, CopiesXattrs) {
   EXPECT_EQ(take_value(client_.call(GetXattr{"/copy/sub", "user.empty"})).value, "");
 }
 
+TEST_F(ImportTest, DoesNotTurnAnAclMaskIntoGroupAccess) {
+  write_file("file", 1);
+  // Version 2, then (tag and permissions, id): user::rw-, user:5003:rw-, group::---, mask::rw-, other::---.
+  const std::array<std::uint32_t, 11> acl{2, 0x60001, ~0U, 0x60002, 5003, 0x4, ~0U, 0x60010, ~0U, 0x20, ~0U};
+  if (setxattr((source_ / "file").c_str(), "system.posix_acl_access", acl.data(), sizeof(acl), 0) != 0)
+    GTEST_SKIP() << "no ACLs in /tmp";
+  expect_failure({"import", source_, "/copy"}, "ACLs are not imported");
+  EXPECT_EQ(get_attributes("/copy/file").ownership->mode, 0600);
+  EXPECT_EQ(get_attributes("/copy/file").xattr->xattr_count, 0);
+}
+
+TEST_F(ImportTest, ResumesAfterEachStep) {
+  for (const std::string name : {"absent", "created", "sized", "sub/linked"}) {
+    write_file(name, 5);
+    fs::permissions(source_ / name, fs::perms{0444});
+  }
+  fs::create_hard_link(source_ / "sub/linked", source_ / "link");
+  fs::create_symlink("target", source_ / "symlink");
+  take_value(client_.call(Mkdir{"/copy", 0700}));
+  take_value(client_.call(Mkdir{"/copy/sub", 0700}));
+  for (const std::string name : {"created", "sized", "sub/linked"})
+    take_value(client_.call(Create{"/copy/" + name}));
+  take_value(client_.call(SetSize{.location = "/copy/sized", .size = 5, .is_written = true}));
+  take_value(client_.call(Symlink{"/copy/symlink", "target"}));
+  for (int round = 0; round < 2; ++round) {
+    expect_success({"import", "--resume", source_, "/copy"});
+    expect_equal_metadata(source_);
+    for (const fs::directory_entry& entry : fs::recursive_directory_iterator{source_})
+      expect_equal_metadata(entry.path());
+  }
+}
+
+TEST_F(ImportTest, ResumeKeepsWhatAUserChanged) {
+  write_file("truncated", 5);
+  write_file("private", 5);
+  expect_success({"import", source_, "/copy"});
+  take_value(client_.call(SetSize{"/copy/truncated", 0}));
+  take_value(client_.call(Chmod{"/copy/private", 0600}));
+  take_value(client_.call(Chmod{"/copy/sub", 0700}));
+  expect_failure({"import", "--resume", source_, "/copy"}, "differs from the source");
+  EXPECT_EQ(get_attributes("/copy/truncated").size->size, 0);
+  EXPECT_EQ(get_attributes("/copy/private").ownership->mode, 0600);
+  EXPECT_EQ(get_attributes("/copy/sub").ownership->mode, 0700);
+}
+
 TEST_F(ImportTest, ReportsFifoAndImportsOtherEntries) {
   ASSERT_EQ(mkfifo((source_ / "fifo").c_str(), 0600), 0);
   expect_failure({"import", source_, "/copy"}, "FIFOs");

@@ -139,5 +139,27 @@ TEST_F(ReleasedData, MountReadsAndExtendsTheContents) {
   }
 }
 
+TEST_F(ReleasedData, FirstMountAcceptsANewDirectoryOnlyWithoutContents) {
+  if (!can_mount_fuse()) GTEST_SKIP() << "needs /dev/fuse and the right to mount";
+  const TestCluster cluster = start_released_cluster();
+  const std::filesystem::path new_directory = fixture.get_path() / "new";
+  EXPECT_THAT(get_mount_refusal(cluster, new_directory), testing::HasSubstr("the cluster has contents"));
+  run_report(cluster, {"rm", "-r", "--uid", "0", "/files"});
+  EXPECT_EQ(get_mount_refusal(cluster, new_directory), "");
+}
+
+TEST_F(ReleasedData, RestoredBackupBindsToTheDataDirectory) {
+  if (!can_mount_fuse()) GTEST_SKIP() << "needs /dev/fuse and the right to mount";
+  const TestCluster cluster;
+  const std::filesystem::path directory = fixture.get_path() / "contents";
+  EXPECT_THAT(get_mount_refusal(cluster, directory), testing::HasSubstr("another cluster"));
+  run_report(cluster, {"restore", fixture.get_path() / "tree.backup"});
+  EXPECT_THAT(get_mount_refusal(cluster, directory), testing::HasSubstr("data-directory bind"));
+  run_report(cluster, {"data-directory", "bind", directory});
+  const TestMount mount{cluster, "mount", directory};
+  for (const auto& [name, text] : expected.at("contents").get<std::map<std::string, std::string>>())
+    EXPECT_TRUE(read_path(mount.get_path("files/" + name)) == text) << name;
+}
+
 }  // namespace
 }  // namespace fieldlock

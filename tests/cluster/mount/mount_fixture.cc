@@ -9,7 +9,10 @@
 #include <fstream>
 #include <system_error>
 
+#include "cli/cluster/cluster_files.h"
+#include "cluster/support/take_value.h"
 #include "common/net/or_error.h"
+#include "common/net/random_seed.h"
 
 namespace fieldlock {
 namespace {
@@ -31,12 +34,17 @@ bool can_mount_fuse() {
 }
 
 TestMount::TestMount(const TestCluster& cluster, const std::string& name)
+    : TestMount(cluster, name, get_data_directory(cluster)) {}
+
+TestMount::TestMount(const TestCluster& cluster, const std::string& name,
+                     const std::filesystem::path& data_directory)
     : root_(std::filesystem::canonical(cluster.get_temporary_directory()) / name) {
   std::filesystem::create_directory(root_);
   process_.emplace(std::vector<std::string>{get_executable_path("fieldlock"), "mount", "--config",
                                             cluster.get_client_config_path(), "--data-directory",
-                                            get_data_directory(cluster), root_});
-  if (!wait_until([&] { return is_mounted(); }))
+                                            data_directory, root_});
+  if (!wait_until([&] { return is_mounted() || process_->wait_for_error_output("\n", 5ms); }) ||
+      !is_mounted())
     throw std::runtime_error{"the mount did not start: " + stop_process(SIGKILL).standard_error};
 }
 
@@ -67,7 +75,7 @@ CommandResult TestMount::stop_process(int signal_number) {
 
 void Mount::SetUp() {
   if (!can_mount_fuse()) GTEST_SKIP() << "needs /dev/fuse and the right to mount: " << describe_errno();
-  cluster_.emplace();
+  cluster_.emplace(TestClusterOptions{}, configure_short_retention);
   first_.emplace(*cluster_, "first");
   second_.emplace(*cluster_, "second");
 }
@@ -83,6 +91,22 @@ int Mount::count_content_files() const {
 
 std::filesystem::path get_data_directory(const ClusterSandbox& cluster) {
   return cluster.get_temporary_directory() / "contents";
+}
+
+std::string get_mount_refusal(const TestCluster& cluster, const std::filesystem::path& data_directory) {
+  try {
+    const TestMount mount{cluster, fmt::format("mount-{:x}", read_random_seed()), data_directory};
+    return "";
+  } catch (const std::runtime_error& error) {
+    return error.what();
+  }
+}
+
+void configure_short_retention(const ClusterSandbox& sandbox) {
+  ClusterConfigs configs = take_value(create_cluster_configs(std::vector<std::string>(3, "127.0.0.1"),
+                                                             {.base_port = sandbox.get_base_port()}));
+  for (ServerConfig& server : configs.servers) server.content_retention_ms = short_retention / 1ms;
+  take_value(write_cluster_configs(sandbox.get_cluster_directory(), configs));
 }
 
 Descriptor open_path(const std::string& path, int flags, mode_t mode) {

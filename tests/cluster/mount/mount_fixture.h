@@ -15,6 +15,7 @@ namespace fieldlock {
 class TestMount {
  public:
   TestMount(const TestCluster& cluster, const std::string& name);
+  TestMount(const TestCluster& cluster, const std::string& name, const std::filesystem::path& data_directory);
   TestMount(const TestMount&) = delete;
   TestMount& operator=(const TestMount&) = delete;
   ~TestMount();
@@ -47,6 +48,13 @@ class Mount : public testing::Test {
 [[nodiscard]] bool can_mount_fuse();
 
 [[nodiscard]] std::filesystem::path get_data_directory(const ClusterSandbox& cluster);
+/// Returns the error of a mount of `data_directory`, or "" if it starts.
+[[nodiscard]] std::string get_mount_refusal(const TestCluster& cluster,
+                                            const std::filesystem::path& data_directory);
+
+inline constexpr Duration short_retention = 2s;
+/// Writes the files of a cluster of 3 servers whose content retention is short_retention.
+void configure_short_retention(const ClusterSandbox& sandbox);
 
 // These throw std::system_error on a failure.
 [[nodiscard]] Descriptor open_path(const std::string& path, int flags, mode_t mode = 0644);

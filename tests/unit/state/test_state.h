@@ -7,10 +7,10 @@
 
 namespace fieldlock {
 
-/// A ShardState on a simulated store and a fake log. Keys that start with 'E' can be scanned.
+/// A ShardState on a simulated store and a fake log. Keys that start with 'E' or 'R' can be scanned.
 struct TestState {
   explicit TestState(ManualScheduler& test_scheduler, std::size_t max_cached_bytes = 100'000)
-      : scheduler(test_scheduler), state(scheduler, store, ShardId{}, log, {max_cached_bytes, "E", "u"}) {}
+      : scheduler(test_scheduler), state(scheduler, store, ShardId{}, log, {max_cached_bytes, "ER", "u"}) {}
 
   /// Proposes the pending writes and commits the whole log.
   void commit() {

@@ -1,0 +1,193 @@
+#include "cli/contents/content_check.h"
+
+#include <algorithm>
+#include <atomic>
+#include <future>
+#include <map>
+
+#include "cli/maintenance/ancestry.h"
+#include "mount/content_caller.h"
+#include "mount/errors.h"
+
+namespace fieldlock::cli {
+namespace {
+
+constexpr std::size_t max_problem_count = 1000;
+/// On a network file system, each examined file costs a round trip.
+constexpr std::size_t thread_count = 16;
+/// The cut is not renewed while the files of a page are examined.
+constexpr std::uint32_t page_row_count = 4096;
+
+/// Runs `work` on several threads, and returns one of their errors.
+OrError<> run_on_threads(const std::function<OrError<>()>& work) {
+  std::vector<std::future<OrError<>>> futures(thread_count);
+  for (auto& future : futures) future = std::async(std::launch::async, std::cref(work));
+  try {
+    for (auto& future : futures) {
+      if (OrError<> result = future.get(); !result) return result;
+    }
+  } catch (const std::system_error& error) {
+    return make_failure("cannot examine the data directory: {}", error.what());
+  }
+  return {};
+}
+
+struct RequiredContent {
+  ContentId content;
+  std::uint64_t written_size = 0;
+};
+
+/// Scrub reports malformed rows.
+std::vector<RequiredContent> list_required_contents(const RowBlock& block) {
+  std::vector<RequiredContent> contents;
+  for (const auto& [key, value] : decompress_rows(block).value_or(std::vector<KeyValue>{})) {
+    if (const std::optional<InodeRow> row = decode<InodeRow>(value); row && row->size.written_size != 0)
+      contents.push_back({{parse_inode_key(key), row->content.generation}, row->size.written_size});
+  }
+  return contents;
+}
+
+OrError<> check_length(ContentCheck& check, Client& client, const RequiredContent& required) {
+  const auto& [content, written_size] = required;
+  const std::optional<std::uint64_t> length = check.store.find_length(content);
+  if (length >= written_size) return {};
+  // The file may have been removed, replaced or truncated since the cut.
+  const Result<StatReply> current = client.stat(
+      content.inode, Groups::size, {.timeout = std::chrono::ceil<std::chrono::milliseconds>(check.timeout)});
+  if (mount::has_status(current, Status::stale)) return {};
+  if (!current) {
+    return make_failure("cannot read inode {}: {}", std::to_underlying(content.inode),
+                        get_status_name(current.error().status));
+  }
+  const SizeGroup& size = *current->attributes.size;
+  if (size.content.generation != content.generation || size.written_size < written_size ||
+      check.store.find_length(content) != length) {
+    return {};
+  }
+  const std::string path = mount::get_content_path(content);
+  check.add_problem(
+      {.kind = length ? "short_contents" : "missing_contents",
+       .inode = content.inode,
+       .message = length ? fmt::format("{} has {} of {} bytes", path, *length, written_size)
+                         : fmt::format("the data directory lacks {}, with {} bytes", path, written_size)});
+  return {};
+}
+
+/// An inode does not record its names, so this reads all entries.
+Task<OrError<>> find_paths(Cut& cut, std::vector<ScrubProblem>& problems) {
+  std::map<InodeId, Target> names;
+  for (const ScrubProblem& problem : problems) names.try_emplace(problem.inode.value_or(InodeId{}));
+  std::vector<InodeId> directories;
+  OrError<> result = co_await cut.read_rows(RowKind::entry, [&](ShardId /*shard*/, const KeyValue& row) {
+    const auto name = names.find(decode<EntryRow>(row.value).value_or(EntryRow{}).inode);
+    if (name == names.end() || !name->second.name.empty()) return;
+    name->second = {directories.emplace_back(parse_inode_key(row.key)), parse_entry_key(row.key).name};
+  });
+  Ancestry ancestry{cut};
+  if (result) result = co_await ancestry.load_ancestors(std::move(directories));
+  for (ScrubProblem& problem : problems) {
+    const Target& name = names[problem.inode.value_or(InodeId{})];
+    problem.path = ancestry.find_path(name.inode, name.name);
+  }
+  co_return result;
+}
+
+void check_usage(ContentCheck& check, const ContentUsage& usage) {
+  const bool is_restored = check.policy == QuarantinePolicy::newer_than_backup;
+  if (usage.kind != ContentUsage::Kind::unknown && !is_restored) return;
+  // A mount may have deleted the file, and then its record, since the listing.
+  const std::optional<std::uint64_t> length = check.store.find_length(usage.content);
+  if (!length) return;
+  if (check.policy == QuarantinePolicy::none) {
+    check.add_problem(
+        {.kind = "unknown_contents",
+         .inode = usage.content.inode,
+         .message = fmt::format("no inode refers to {}", mount::get_content_path(usage.content))});
+  } else if (usage.written_size == 0) {
+    check.quarantine.move_file(usage.content);
+  } else if (*length > usage.written_size) {
+    check.quarantine.copy_file(usage.content, *length);
+  }
+}
+
+OrError<> check_bucket(ContentCheck& check, mount::ContentCaller& caller, std::uint32_t bucket) {
+  std::vector<ContentId> contents = check.store.list_bucket(bucket);
+  std::ranges::sort(contents);
+  const std::uint32_t shard_count = check.store.get_directory().get_namespace().shard_count;
+  for (; !contents.empty() && std::to_underlying(get_home_shard(contents.back().inode)) >= shard_count;
+       contents.pop_back()) {
+    check_usage(check, {contents.back()});
+  }
+  for (auto first = contents.begin(); first != contents.end();) {
+    const auto last = std::ranges::next(first, max_content_item_count, contents.end());
+    const auto usages = caller.call(ContentUsageRead{{std::exchange(first, last), last}});
+    if (!usages) return std::unexpected(usages.error().message);
+    for (const ContentUsage& usage : *usages) check_usage(check, usage);
+  }
+  return {};
+}
+
+}  // namespace
+
+void ContentCheck::add_problem(ScrubProblem problem) {
+  const std::scoped_lock lock{report_mutex};
+  if (++report.problem_count <= max_problem_count) report.problems.push_back(std::move(problem));
+}
+
+Task<OrError<>> check_inodes(MaintenanceSession& session, ContentCheck& check) {
+  Client client = check.cluster.open_session().value();
+  const auto check_page = [&](const RowsQuery::Result& page) -> OrError<> {
+    const std::vector<RequiredContent> contents = list_required_contents(page.block);
+    session.add_progress(page.block.row_count);
+    if (contents.empty()) return {};
+    check.report.checked_file_count += contents.size();
+    std::atomic<std::size_t> next_index = 0;
+    return run_on_threads([&] {
+      OrError<> result;
+      for (std::size_t index = 0; result && (index = next_index++) < contents.size();)
+        result = check_length(check, client, contents[index]);
+      return result;
+    });
+  };
+  RowRange range = RowRange::for_kind(RowKind::inode);
+  range.max_row_count = page_row_count;
+  Cut cut{session};
+  co_return co_await cut.run_with_cut([&]() -> Task<OrError<>> {
+    OrError<> result = co_await cut.resolve_transactions();
+    for (std::size_t shard = 0; result && shard < cut.get_shard_count(); ++shard)
+      result = co_await cut.read_pages(static_cast<ShardId>(shard), RowsQuery{range}, check_page);
+    if (result && !check.report.problems.empty()) result = co_await find_paths(cut, check.report.problems);
+    co_return result;
+  });
+}
+
+OrError<> check_buckets(ContentCheck& check) {
+  std::atomic<std::uint32_t> next_bucket = 0;
+  return run_on_threads([&] {
+    mount::ContentCaller caller{check.cluster, check.timeout};
+    OrError<> result;
+    for (std::uint32_t bucket = 0; result && (bucket = next_bucket++) < mount::ContentStore::bucket_count;)
+      result = check_bucket(check, caller, bucket);
+    return result;
+  });
+}
+
+Task<OrError<bool>> find_contents(MaintenanceSession& session) {
+  bool has_contents = false;
+  const auto check_page = [&](const RowsQuery::Result& page) -> OrError<> {
+    if (list_required_contents(page.block).empty()) return {};
+    has_contents = true;
+    return make_failure("the scan is cancelled");
+  };
+  Cut cut{session};
+  const OrError<> result = co_await cut.run_with_cut([&] {
+    return session.run_tasks(cut.get_shard_count(), session.get_concurrency(), [&](std::size_t shard) {
+      return cut.read_pages(static_cast<ShardId>(shard), RowsQuery{RowRange::for_kind(RowKind::inode)},
+                            check_page);
+    });
+  });
+  if (!result && !has_contents) co_return std::unexpected(result.error());
+  co_return has_contents;
+}
+
+}  // namespace fieldlock::cli

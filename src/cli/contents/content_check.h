@@ -1,0 +1,52 @@
+#pragma once
+
+#include <cstdint>
+#include <mutex>
+#include <string>
+#include <vector>
+
+#include "cli/contents/quarantine.h"
+#include "cli/maintenance/scrub.h"
+#include "mount/content_store.h"
+
+namespace fieldlock::cli {
+
+enum class QuarantinePolicy : std::uint8_t {
+  none,
+  /// Moves the files that no inode can use. It is safe beside running mounts.
+  unknown_contents,
+  /// Also keeps every byte that a writer of a restored inode would overwrite or truncate. No mount may run.
+  newer_than_backup,
+};
+
+struct ContentReport {
+  std::uint64_t checked_file_count = 0;
+  std::uint64_t quarantined_file_count = 0;
+  std::optional<std::string> quarantine_name;  ///< Relative to the data directory.
+  std::uint64_t problem_count = 0;
+  std::vector<ScrubProblem> problems;  ///< The first of them.
+};
+
+/// Compares a data directory with its namespace, in both directions.
+struct ContentCheck {
+  const Cluster& cluster;
+  const mount::ContentStore& store;
+  QuarantinePolicy policy = QuarantinePolicy::none;
+  Duration timeout{};
+  Quarantine quarantine{store};
+  std::mutex report_mutex;
+  ContentReport report;
+
+  /// Thread-safe.
+  void add_problem(ScrubProblem problem);
+};
+
+/// Finds the inodes whose contents are absent or too short.
+Task<OrError<>> check_inodes(MaintenanceSession& session, ContentCheck& check);
+/// Finds the files that have neither an inode nor a removal record.
+[[nodiscard]] OrError<> check_buckets(ContentCheck& check);
+
+/// Returns whether any inode must have contents.
+Task<OrError<bool>> find_contents(MaintenanceSession& session);
+
+}  // namespace fieldlock::cli

@@ -1,0 +1,160 @@
+// `fieldlock data-directory`, and the use of a data directory by other commands.
+
+#include "cli/data_directory_commands.h"
+
+#include <cstdlib>
+#include <thread>
+
+#include "common/config/client_config.h"
+#include "common/net/random_seed.h"
+#include "mount/content_caller.h"
+
+namespace fieldlock::cli {
+namespace {
+
+using mount::DataDirectory;
+using mount::DirectoryIdentity;
+
+struct DirectoryArguments : JobArguments {
+  std::string path;
+  bool is_forced = false;
+};
+
+Duration get_timeout(const Invocation& invocation) { return invocation.get_call_options().timeout; }
+
+ContentReport check_contents(const Cluster& cluster, DataDirectory directory, QuarantinePolicy policy,
+                             const JobArguments& arguments, const Invocation& invocation) {
+  const mount::ContentStore store{std::move(directory)};
+  Cluster::Runtime::get_shared(cluster)->require_epoch(store.get_directory().get_namespace().identity.epoch);
+  ContentCheck check{cluster, store, policy, get_timeout(invocation)};
+  run_job("contents", arguments, invocation,
+          [&](MaintenanceSession& session) { return check_inodes(session, check); });
+  get_value_or_throw(check_buckets(check));
+  check.report.quarantined_file_count = check.quarantine.get_file_count();
+  if (check.report.quarantined_file_count != 0) {
+    check.report.quarantine_name = check.quarantine.get_name();
+    if (::syncfs(store.get_directory().get_descriptor()) != 0)
+      throw CommandError{"cannot sync the data directory: " + describe_errno()};
+  }
+  return std::move(check.report);
+}
+
+int print_report(const ContentReport& report, const Invocation& invocation) {
+  if (invocation.is_json) {
+    print_json([&](JsonWriter& writer) {
+      writer.write("checked_content_count", report.checked_file_count);
+      writer.write("quarantined_file_count", report.quarantined_file_count);
+      writer.write("quarantine", report.quarantine_name);
+      writer.write("problem_count", report.problem_count);
+      write_problems(writer, report.problems);
+    });
+  } else {
+    print_problems(report.problems);
+    fmt::print("Checked the contents of {} files: {} problems.\n", report.checked_file_count,
+               report.problem_count);
+    if (report.quarantine_name)
+      fmt::print("Kept {} files in {}.\n", report.quarantined_file_count, *report.quarantine_name);
+  }
+  return report.problem_count == 0 ? EXIT_SUCCESS : problem_exit_code;
+}
+
+bool is_own_directory(const mount::DirectoryInspection& inspection, const NamespaceIdentity& expected) {
+  const bool is_recorded = expected.data_directory != DataDirectoryId{};
+  // A backup of version 0.1 says nothing about its data directory.
+  if (!inspection.identity) return inspection.version_1_certificate && expected.is_upgraded && !is_recorded;
+  return inspection.identity->namespace_id == expected.namespace_id &&
+         (!is_recorded || inspection.identity->data_directory == expected.data_directory);
+}
+
+int run_bind(const DirectoryArguments& arguments, const Invocation& invocation) {
+  const Cluster cluster = invocation.open_cluster();
+  mount::ContentCaller caller{cluster, get_timeout(invocation)};
+  NamespaceDescription description = get_value_or_throw(caller.call(IdentityRead{}));
+  if (OrError<DataDirectory> bound = DataDirectory::open(arguments.path, description)) {
+    return print_report(
+        check_contents(cluster, std::move(*bound), QuarantinePolicy::none, arguments, invocation),
+        invocation);
+  }
+  const auto inspection = get_value_or_throw(mount::inspect_directory(arguments.path));
+  if (!arguments.is_forced && !is_own_directory(inspection, description.identity)) {
+    throw CommandError{
+        fmt::format("{:?} is not the data directory of this namespace; to use it nevertheless, pass --force",
+                    arguments.path)};
+  }
+  const DataDirectoryId proposed_id =
+      inspection.identity ? inspection.identity->data_directory : DataDirectoryId{read_random_seed() | 1U};
+  description = get_value_or_throw(caller.call(DirectoryBinding{description.identity.epoch, proposed_id}));
+  // Without an epoch, the directory is refused by new mounts, and running ones leave it at their next pass.
+  DirectoryIdentity identity{description.identity.data_directory, description.identity.namespace_id};
+  get_value_or_throw(mount::replace_identity(arguments.path, identity));
+  if (inspection.identity)
+    std::this_thread::sleep_for(2 * description.content_retention / retention_pass_count);
+  const ContentReport report =
+      check_contents(cluster, get_value_or_throw(DataDirectory::open_unchecked(arguments.path, description)),
+                     QuarantinePolicy::newer_than_backup, arguments, invocation);
+  identity.epoch = description.identity.epoch;
+  get_value_or_throw(mount::replace_identity(arguments.path, identity));
+  return print_report(report, invocation);
+}
+
+int run_quarantine(const DirectoryArguments& arguments, const Invocation& invocation) {
+  return print_report(
+      check_data_directory(arguments.path, QuarantinePolicy::unknown_contents, arguments, invocation),
+      invocation);
+}
+
+}  // namespace
+
+DataDirectory attach_data_directory(const Cluster& cluster, const std::string& path,
+                                    const Invocation& invocation) {
+  const ClientConfig config = get_value_or_throw(read_client_config(invocation.get_config_path()));
+  const auto scan_inodes = [&] {
+    client::DirectConnections connections{cluster};
+    MaintenanceSession session{
+        connections.get_caller(), cluster.get_server_count(), {get_timeout(invocation)}};
+    return connections.run_task(find_contents(session));
+  };
+  return get_value_or_throw(DataDirectory::attach(
+      cluster, {path, config.credentials.authority_certificate, get_timeout(invocation), scan_inodes}));
+}
+
+ContentReport check_data_directory(const std::string& path, QuarantinePolicy policy,
+                                   const JobArguments& arguments, const Invocation& invocation) {
+  const Cluster cluster = invocation.open_cluster();
+  const NamespaceDescription description =
+      get_value_or_throw(mount::ContentCaller{cluster, get_timeout(invocation)}.call(IdentityRead{}));
+  return check_contents(cluster, get_value_or_throw(DataDirectory::open(path, description)), policy,
+                        arguments, invocation);
+}
+
+void add_data_directory_option(const Command& command, std::optional<std::string>& path,
+                               const std::string& description) {
+  command.add_parsed("--data-directory", "DIR", description, [&](const std::string& text) { path = text; });
+}
+
+void add_data_directory_commands(CommandLine& command_line) {
+  CLI::App* parent =
+      command_line.get_app().add_subcommand("data-directory", "Maintain the directory of the file contents");
+  parent->group("Maintenance")->footer("")->require_subcommand(1);
+  const auto define_arguments = [&](const Command& command, DirectoryArguments& arguments) {
+    command.add_text("DIR", arguments.path, "The mounts' data directory");
+    add_pause_option(command, arguments);
+    add_job_options(command, arguments, command_line.get_invocation());
+  };
+  command_line.add_command<DirectoryArguments>(
+      *parent,
+      {"bind", "Commands", "Give DIR to a restored cluster, and take it from any other",
+       "data-directory bind demo/contents"},
+      run_bind, [&](const Command& command, DirectoryArguments& arguments) {
+        define_arguments(command, arguments);
+        command.add_flag("--force", arguments.is_forced,
+                         "Accept a new directory, or one of another namespace");
+      });
+  command_line.add_command<DirectoryArguments>(
+      *parent,
+      {"quarantine", "Commands", "Move the files that no inode refers to into DIR/quarantine",
+       "data-directory quarantine demo/contents"},
+      run_quarantine, define_arguments);
+}
+
+}  // namespace fieldlock::cli

@@ -1,0 +1,20 @@
+#pragma once
+
+#include <filesystem>
+
+#include "cli/import/content_copier.h"
+#include "cli/tree_walker.h"
+
+namespace fieldlock::cli {
+
+struct ImportOptions {
+  std::filesystem::path source_directory;
+  Location destination;
+  ContentCopier* copier = nullptr;  ///< Null: the files get no contents.
+  bool is_resumed = false;          ///< Existing entries are completed instead of refused.
+};
+
+/// Copies a local tree, and reports each failure to `walker`.
+Task<> import_tree(TreeWalker& walker, ImportOptions options);
+
+}  // namespace fieldlock::cli

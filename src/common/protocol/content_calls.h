@@ -1,0 +1,105 @@
+#pragma once
+
+// The calls that keep the mounts' data directory consistent with the namespace. Each is idempotent.
+// docs/data-directory.md describes the protocol.
+
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+#include <variant>
+#include <vector>
+
+#include "common/base/clock.h"
+#include "common/base/ids.h"
+#include "common/protocol/content_rows.h"
+#include "fieldlock/status.h"
+
+namespace fieldlock {
+
+/// Bounds the `items` of one request.
+inline constexpr std::size_t max_content_item_count = 4096;
+/// The retention of a removed inode's contents lasts this many passes over its shard's removal records.
+inline constexpr int retention_pass_count = 10;
+
+/// Answers every call of a session that requires another epoch than the namespace has.
+inline constexpr Status wrong_epoch_status = Status::access_denied;
+
+struct NamespaceDescription {
+  NamespaceIdentity identity;
+  std::uint32_t shard_count = 0;
+  Duration content_retention{};
+};
+
+struct IdentityRead {
+  using Reply = NamespaceDescription;
+};
+
+/// Records `data_directory` if the namespace has `epoch` and no data directory.
+struct DirectoryBinding {
+  using Reply = NamespaceDescription;
+  NamespaceEpoch epoch{};
+  DataDirectoryId data_directory{};
+};
+
+/// Restarts the retention of those inodes among `items` that are removed.
+struct OpenFileReport {
+  using Reply = std::monostate;
+  std::vector<InodeId> items;
+};
+
+/// What the namespace says about one file of the data directory.
+struct ContentUsage {
+  enum class Kind : std::uint8_t {
+    current,  ///< It is its inode's generation, or is reserved for a copy.
+    removed,  ///< A removal record names it.
+    future,   ///< Its inode exists, and a writer may start to use this generation.
+    unknown,  ///< Nothing refers to it, and nothing will.
+    last = unknown,
+  };
+  ContentId content;
+  Kind kind = Kind::unknown;
+  std::uint64_t written_size = 0;  ///< The count of its bytes that reads use.
+};
+
+struct ContentUsageRead {
+  using Reply = std::vector<ContentUsage>;  ///< In any order.
+  std::vector<ContentId> items;
+};
+
+struct RemovalRecord {
+  ContentId content;
+  RemovalRow row;
+};
+
+struct RemovalPage {
+  bool is_refused = false;                 ///< The shard's previous pass is running, or too recent.
+  std::vector<RemovalRecord> due_records;  ///< The caller may act on these.
+  std::optional<ContentId> last_content;   ///< Absent at the end of the pass.
+};
+
+/// Reads a page of a shard's removal records.
+struct RemovalScan {
+  using Reply = RemovalPage;
+  ShardId shard{};
+  std::optional<ContentId> last_content;  ///< Of the previous page. Without it, a pass starts.
+};
+
+/// Erases the due records `items`, which the caller has acted on, unless they have been replaced.
+struct RemovalErasure {
+  using Reply = std::monostate;
+  std::vector<RemovalRecord> items;
+};
+
+struct ContentResult {
+  Status status = Status::ok;
+  std::variant<std::monostate, NamespaceDescription, std::vector<ContentUsage>, RemovalPage> reply;
+};
+
+/// The session server divides the `items` of a request among the home shards of their inodes.
+struct ContentCall {
+  using Result = ContentResult;
+  std::variant<IdentityRead, DirectoryBinding, OpenFileReport, ContentUsageRead, RemovalScan, RemovalErasure>
+      request;
+};
+
+}  // namespace fieldlock

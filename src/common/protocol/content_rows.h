@@ -1,0 +1,53 @@
+#pragma once
+
+// What the servers store about the mounts' data directory.
+
+#include <compare>
+#include <cstdint>
+
+#include "fieldlock/types.h"
+
+namespace fieldlock {
+
+// These are random. Zero means none.
+
+/// Chosen when the root is created. A backup preserves it.
+enum class NamespaceId : std::uint64_t {};
+/// Chosen when the root is created, and by each restore. An inode number is unique within one epoch.
+enum class NamespaceEpoch : std::uint64_t {};
+/// Chosen when the mounts' data directory is initialized.
+enum class DataDirectoryId : std::uint64_t {};
+
+/// The value of RowKind::identity.
+struct NamespaceIdentity {
+  NamespaceId namespace_id{};
+  NamespaceEpoch epoch{};
+  DataDirectoryId data_directory{};  ///< Set once.
+  /// The tree was created by version 0.1, so it may have a data directory that `data_directory` omits.
+  bool is_upgraded = false;
+  bool is_restored = false;
+  bool operator==(const NamespaceIdentity&) const = default;
+};
+
+/// One file of the data directory.
+struct ContentId {
+  InodeId inode{};
+  std::uint64_t generation = 0;
+  auto operator<=>(const ContentId&) const = default;
+};
+
+enum class RemovalCause : std::uint8_t {
+  unlinked,    ///< The inode is gone. The file is deleted after its retention.
+  superseded,  ///< The inode has a later generation. The file is deleted at once.
+  truncated,   ///< Only the file's bytes beyond the written size are freed.
+  last = truncated,
+};
+
+/// The value of RowKind::removal.
+struct RemovalRow {
+  RemovalCause cause = RemovalCause::unlinked;
+  std::int64_t ctime_ns = 0;  ///< Of the inode's size group. It distinguishes successive truncations.
+  bool operator==(const RemovalRow&) const = default;
+};
+
+}  // namespace fieldlock

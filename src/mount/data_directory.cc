@@ -1,0 +1,138 @@
+#include "mount/data_directory.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+
+#include "common/config/files.h"
+#include "common/json/terminal_escape.h"
+#include "common/net/random_seed.h"
+#include "mount/content_caller.h"
+#include "mount/errors.h"
+
+namespace fieldlock::mount {
+namespace {
+
+namespace fs = std::filesystem;
+
+DirectoryIdentity get_expected_identity(const NamespaceIdentity& identity) {
+  return {identity.data_directory, identity.namespace_id, identity.epoch};
+}
+
+/// Decides whether a directory without an identity may become that of a namespace that has recorded none.
+OrError<> check_first_directory(const AttachOptions& options, const DirectoryInspection& inspection,
+                                const NamespaceIdentity& identity) {
+  const std::string path = options.directory.string();
+  if (inspection.version_1_certificate || inspection.has_buckets) {
+    if (identity.is_upgraded && identity.is_restored) {
+      return make_failure(
+          "the cluster was restored. If {0} is the data directory of its backup, and no other cluster uses "
+          "it, run: fieldlock data-directory bind {0}",
+          path);
+    }
+    if (!identity.is_upgraded || inspection.version_1_certificate != options.authority_certificate)
+      return make_failure("the data directory {} belongs to another cluster or namespace", path);
+  }
+  if (!identity.is_upgraded || inspection.has_buckets) return {};
+  const OrError<bool> has_contents = options.find_contents();
+  if (!has_contents) {
+    return make_failure("cannot check whether the upgraded cluster has contents outside {}: {}", path,
+                        has_contents.error());
+  }
+  if (*has_contents)
+    return make_failure("the data directory {} is empty or absent, but the cluster has contents", path);
+  return {};
+}
+
+/// Returns the identity of the directory, which gets one if it may become that of `identity`.
+OrError<DirectoryIdentity> initialize_directory(const AttachOptions& options,
+                                                const NamespaceIdentity& identity) {
+  const OrError<DirectoryInspection> inspection = inspect_directory(options.directory);
+  if (!inspection) return std::unexpected(inspection.error());
+  if (inspection->identity) return *inspection->identity;
+  if (auto checked = check_first_directory(options, *inspection, identity); !checked)
+    return std::unexpected(checked.error());
+  return create_identity(options.directory,
+                         {DataDirectoryId{read_random_seed() | 1U}, identity.namespace_id, identity.epoch});
+}
+
+}  // namespace
+
+// The directory gets its identity first, and each side keeps the first that it receives. So of two first
+// mounts, both succeed if they share a directory, and one if they do not.
+OrError<DataDirectory> DataDirectory::attach(const Cluster& cluster, const AttachOptions& options) {
+  ContentCaller caller{cluster, options.timeout};
+  Result<NamespaceDescription> description = caller.call(IdentityRead{});
+  if (description && description->identity.data_directory == DataDirectoryId{}) {
+    const OrError<DirectoryIdentity> identity = initialize_directory(options, description->identity);
+    if (!identity) return std::unexpected(identity.error());
+    description = caller.call(DirectoryBinding{identity->epoch, identity->data_directory});
+  }
+  if (!description)
+    return make_failure("cannot read the identity of the namespace: {}", description.error().message);
+  OrError<DataDirectory> directory = open(options.directory, *description);
+  if (!directory) return directory;
+  if (const OrError<> result = exclude_version_1_mounts(options.directory); !result)
+    return std::unexpected(result.error());
+  Cluster::Runtime::get_shared(cluster)->require_epoch(description->identity.epoch);
+  return directory;
+}
+
+OrError<DataDirectory> DataDirectory::open(const fs::path& path, const NamespaceDescription& description) {
+  const OrError<DirectoryInspection> inspection = inspect_directory(path);
+  if (!inspection) return std::unexpected(inspection.error());
+  const DirectoryIdentity expected = get_expected_identity(description.identity);
+  if (!inspection->identity) {
+    return make_failure("{} is not the cluster's data directory: it {}", path.string(),
+                        is_present(path) ? "has no identity.toml" : "does not exist");
+  }
+  const DirectoryIdentity& actual = *inspection->identity;
+  if (actual.namespace_id == expected.namespace_id && actual.epoch != expected.epoch) {
+    return make_failure(
+        "the data directory {0} is bound to another epoch of the namespace. If this cluster was restored to "
+        "replace the one that uses it, run: fieldlock data-directory bind {0}",
+        path.string());
+  }
+  if (actual != expected) {
+    return make_failure(
+        "the data directory {} belongs to another cluster or namespace: it is {:016x} of namespace {:016x}, "
+        "and the servers expect {:016x} of {:016x}",
+        path.string(), std::to_underlying(actual.data_directory), std::to_underlying(actual.namespace_id),
+        std::to_underlying(expected.data_directory), std::to_underlying(expected.namespace_id));
+  }
+  return open_unchecked(path, description);
+}
+
+OrError<DataDirectory> DataDirectory::open_unchecked(const fs::path& path,
+                                                     const NamespaceDescription& description) {
+  Descriptor descriptor{::open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC)};
+  if (!descriptor.is_open()) return make_file_failure("open", path);
+  return DataDirectory{std::move(descriptor), description};
+}
+
+int DataDirectory::get_descriptor() const {
+  if (is_detached()) throw_errno(EIO);
+  return descriptor_.get();
+}
+
+fs::path DataDirectory::get_path() const { return fmt::format("/proc/self/fd/{}", descriptor_.get()); }
+
+fs::path DataDirectory::create_subdirectory(const std::string& name) const {
+  // Permissions are checked in the mount, so other users must not reach the contents directly.
+  if (::mkdirat(get_descriptor(), name.c_str(), S_IRWXU) != 0 && errno != EEXIST) throw_errno(errno);
+  return get_path() / name;
+}
+
+void DataDirectory::detach(std::string_view reason) const {
+  if (is_detached_->exchange(true)) return;
+  print_diagnostic("fieldlock",
+                   fmt::format("{}, so this mount no longer serves contents; unmount it", reason));
+}
+
+bool DataDirectory::verify_identity() const {
+  const OrError<DirectoryIdentity> identity = read_identity(get_path());
+  if (identity && *identity != get_expected_identity(namespace_.identity))
+    detach("the data directory was bound to a restored cluster");
+  return identity && !is_detached();
+}
+
+}  // namespace fieldlock::mount

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <atomic>
+#include <filesystem>
+#include <functional>
+#include <memory>
+#include <string>
+#include <string_view>
+
+#include "common/net/descriptor.h"
+#include "common/protocol/content_calls.h"
+#include "fieldlock/client.h"
+#include "mount/directory_identity.h"
+
+namespace fieldlock::mount {
+
+struct AttachOptions {
+  std::filesystem::path directory;
+  std::string authority_certificate;  ///< Identifies the cluster to a directory of format version 1.
+  Duration timeout = 30s;
+  /// Returns whether any file has contents. It runs only for an upgraded namespace and an empty `directory`.
+  std::function<OrError<bool>()> find_contents;
+};
+
+/// An open data directory that belongs to the current epoch of a namespace. Thread-safe.
+class DataDirectory {
+ public:
+  /// Initializes the directory of a namespace that has none, and refuses any other directory later. The
+  /// servers then refuse each new connection of `cluster` if they hold another epoch, so this must precede
+  /// the first call of its sessions.
+  [[nodiscard]] static OrError<DataDirectory> attach(const Cluster& cluster, const AttachOptions& options);
+  /// Changes nothing. Fails unless `path` is bound to the namespace and epoch of `description`.
+  [[nodiscard]] static OrError<DataDirectory> open(const std::filesystem::path& path,
+                                                   const NamespaceDescription& description);
+  [[nodiscard]] static OrError<DataDirectory> open_unchecked(const std::filesystem::path& path,
+                                                             const NamespaceDescription& description);
+
+  [[nodiscard]] const NamespaceDescription& get_namespace() const { return namespace_; }
+  /// Throws EIO if the directory is detached.
+  [[nodiscard]] int get_descriptor() const;
+  /// Returns a path that leads to the descriptor. The original path may since lead elsewhere, or through this
+  /// mount.
+  [[nodiscard]] std::filesystem::path get_path() const;
+  /// Creates the private directory `name` if it is absent, and returns its path. Throws std::system_error.
+  std::filesystem::path create_subdirectory(const std::string& name) const;
+
+  [[nodiscard]] bool is_detached() const { return *is_detached_; }
+  /// Makes every later use fail, and logs `reason` once.
+  void detach(std::string_view reason) const;
+  /// Reads the identity again, and detaches the directory if it has changed. Returns whether it is confirmed.
+  bool verify_identity() const;
+
+ private:
+  DataDirectory(Descriptor descriptor, const NamespaceDescription& description)
+      : descriptor_(std::move(descriptor)), namespace_(description) {}
+
+  Descriptor descriptor_;
+  NamespaceDescription namespace_;
+  std::unique_ptr<std::atomic<bool>> is_detached_ = std::make_unique<std::atomic<bool>>(false);
+};
+
+}  // namespace fieldlock::mount

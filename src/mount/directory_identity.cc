@@ -1,0 +1,98 @@
+#include "mount/directory_identity.h"
+
+#include <unistd.h>
+
+#include <cstdio>
+#include <utility>
+
+#include "common/config/config_reader.h"
+#include "common/config/files.h"
+#include "common/net/random_seed.h"
+
+namespace fieldlock::mount {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::uint32_t format_version = 2;
+constexpr auto identity_name = "identity.toml";
+constexpr auto version_1_identity_name = "cluster-identity";
+constexpr std::string_view version_1_exclusion = "This directory needs Fieldlock 0.2 or later.\n";
+
+std::string format_identity(const DirectoryIdentity& identity) {
+  return fmt::format(
+      "format_version = {}\ndata_directory = \"{:016x}\"\nnamespace = \"{:016x}\"\nepoch = \"{:016x}\"\n",
+      format_version, std::to_underlying(identity.data_directory), std::to_underlying(identity.namespace_id),
+      std::to_underlying(identity.epoch));
+}
+
+/// Writes `text` under a name that no other host uses, and gives it the name `path` with `set_name`, which is
+/// link or rename.
+OrError<> install_file(const fs::path& path, std::string_view text,
+                       int (*set_name)(const char*, const char*)) {
+  const std::string temporary_path = fmt::format("{}.{:016x}", path.string(), read_random_seed());
+  OrError<> result = create_directory_tree(path.parent_path());
+  if (result) result = replace_file(temporary_path, text, public_file_mode);
+  if (result && set_name(temporary_path.c_str(), path.c_str()) != 0 && errno != EEXIST)
+    result = make_file_failure("write", path);
+  ::unlink(temporary_path.c_str());
+  return result ? sync_parent_directory(path) : result;
+}
+
+}  // namespace
+
+OrError<DirectoryInspection> inspect_directory(const fs::path& directory) {
+  DirectoryInspection inspection;
+  std::error_code error;
+  for (fs::directory_iterator entry{directory, error};
+       !error && entry != end(entry) && !inspection.has_buckets; entry.increment(error)) {
+    inspection.has_buckets =
+        entry->path().filename().string().find_first_not_of("0123456789") == std::string::npos;
+  }
+  if (error && error != std::errc::no_such_file_or_directory)
+    return make_failure("cannot read {}: {}", directory.string(), error.message());
+  if (const OrError<std::string> text = read_file(directory / version_1_identity_name);
+      text && *text != version_1_exclusion) {
+    inspection.version_1_certificate = *text;
+  }
+  // A concurrent first mount writes the identity before anything else, so it is read last.
+  if (is_present(directory / identity_name)) {
+    const OrError<DirectoryIdentity> identity = read_identity(directory);
+    if (!identity) return std::unexpected(identity.error());
+    inspection.identity = *identity;
+    inspection.version_1_certificate.reset();
+  }
+  return inspection;
+}
+
+OrError<DirectoryIdentity> read_identity(const fs::path& directory) {
+  ConfigReader reader{directory / identity_name};
+  if (const std::uint32_t version = reader.read_integer("format_version", format_version, UINT32_MAX);
+      version > format_version) {
+    return make_failure("the data directory {} has format version {}, and this build reads up to {}",
+                        directory.string(), version, format_version);
+  }
+  const DirectoryIdentity identity{DataDirectoryId{reader.read_hexadecimal("data_directory")},
+                                   NamespaceId{reader.read_hexadecimal("namespace")},
+                                   NamespaceEpoch{reader.read_hexadecimal("epoch")}};
+  if (auto finished = reader.finish_reading(); !finished) return std::unexpected(finished.error());
+  return identity;
+}
+
+OrError<DirectoryIdentity> create_identity(const fs::path& directory, const DirectoryIdentity& identity) {
+  const OrError<> result = install_file(directory / identity_name, format_identity(identity), ::link);
+  return result ? read_identity(directory) : std::unexpected(result.error());
+}
+
+OrError<> replace_identity(const fs::path& directory, const DirectoryIdentity& identity) {
+  const OrError<> result = install_file(directory / identity_name, format_identity(identity), ::rename);
+  return result ? exclude_version_1_mounts(directory) : result;
+}
+
+OrError<> exclude_version_1_mounts(const fs::path& directory) {
+  const fs::path path = directory / version_1_identity_name;
+  if (read_file(path) == version_1_exclusion) return {};
+  return install_file(path, version_1_exclusion, ::rename);
+}
+
+}  // namespace fieldlock::mount

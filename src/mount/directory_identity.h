@@ -1,0 +1,44 @@
+#pragma once
+
+// The files in which a data directory records the namespace that it belongs to.
+
+#include <filesystem>
+#include <optional>
+#include <string>
+
+#include "common/net/or_error.h"
+#include "common/protocol/content_rows.h"
+
+namespace fieldlock::mount {
+
+struct DirectoryIdentity {
+  DataDirectoryId data_directory{};
+  NamespaceId namespace_id{};
+  NamespaceEpoch epoch{};  ///< Zero while the directory is being bound to a new epoch.
+  bool operator==(const DirectoryIdentity&) const = default;
+};
+
+struct DirectoryInspection {
+  std::optional<DirectoryIdentity> identity;
+  /// Without `identity`: the authority certificate by which format version 1 named its cluster.
+  std::optional<std::string> version_1_certificate;
+  bool has_buckets = false;
+};
+
+/// An absent `directory` counts as an empty one.
+[[nodiscard]] OrError<DirectoryInspection> inspect_directory(const std::filesystem::path& directory);
+[[nodiscard]] OrError<DirectoryIdentity> read_identity(const std::filesystem::path& directory);
+
+/// Creates `directory` if needed, and stores `identity` unless another process has stored one. Returns the
+/// stored identity.
+[[nodiscard]] OrError<DirectoryIdentity> create_identity(const std::filesystem::path& directory,
+                                                         const DirectoryIdentity& identity);
+/// Creates `directory` if needed.
+[[nodiscard]] OrError<> replace_identity(const std::filesystem::path& directory,
+                                         const DirectoryIdentity& identity);
+
+/// Makes the mounts of format version 1, which delete every file of an unknown inode, refuse `directory`.
+/// It must have an identity.
+[[nodiscard]] OrError<> exclude_version_1_mounts(const std::filesystem::path& directory);
+
+}  // namespace fieldlock::mount

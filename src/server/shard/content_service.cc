@@ -1,0 +1,120 @@
+#include "server/shard/content_service.h"
+
+#include <algorithm>
+#include <limits>
+
+#include "server/namespace/workspace.h"
+
+namespace fieldlock {
+
+Task<ContentResult> ContentService::handle(ContentCall call) {
+  return std::visit([this](auto& request) { return handle_request(std::move(request)); }, call.request);
+}
+
+Task<ContentResult> ContentService::handle_request(IdentityRead /*request*/) {
+  // No namespace has epoch 0.
+  return handle_request(DirectoryBinding{});
+}
+
+Task<ContentResult> ContentService::handle_request(DirectoryBinding request) {
+  Workspace workspace{space_};
+  const NamespaceIdentity identity = co_await compute_with_rows(workspace, [&](Workspace& rows) {
+    auto stored = rows.read_existing<NamespaceIdentity>(make_identity_key());
+    if (stored.epoch == request.epoch && stored.data_directory == DataDirectoryId{}) {
+      stored.data_directory = request.data_directory;
+      rows.put(make_identity_key(), stored);
+    }
+    return stored;
+  });
+  workspace.commit();
+  co_await space_.state.wait_until_readable(space_.state.get_latest_index());
+  co_return ContentResult{
+      .reply = NamespaceDescription{identity, space_.cluster_map.shard_count, options_.content_retention}};
+}
+
+Task<ContentResult> ContentService::handle_request(OpenFileReport request) {
+  // The retention of any other contents starts later.
+  for (const InodeId inode : request.items) {
+    for (auto start = retention_starts_.lower_bound({inode});
+         start != retention_starts_.end() && start->first.inode == inode; ++start) {
+      start->second = pass_number_;
+    }
+  }
+  co_return ContentResult{};
+}
+
+Task<ContentResult> ContentService::handle_request(ContentUsageRead request) {
+  std::vector<std::string> keys;
+  for (const ContentId& content : request.items) {
+    keys.push_back(make_key(RowKind::inode, content.inode));
+    keys.push_back(make_removal_key(content));
+  }
+  const BulkRead read = co_await space_.state.read_in_bulk(keys);
+  std::vector<ContentUsage> usages;
+  for (std::size_t index = 0; index < request.items.size(); ++index) {
+    using enum ContentUsage::Kind;
+    const ContentId& content = request.items[index];
+    const std::optional<InodeRow> row = read.values[2 * index].transform(decode_row<InodeRow>);
+    if (!row || content.generation < row->content.generation) {
+      usages.push_back({content, read.values[(2 * index) + 1] ? removed : unknown});
+    } else if (!row->may_have_contents() || content.generation > row->content.last_generation) {
+      usages.push_back({content, future});
+    } else {
+      usages.push_back(
+          {content, current, content.generation == row->content.generation ? row->size.written_size : 0});
+    }
+  }
+  co_await space_.state.wait_until_readable(read.required_index);
+  co_return ContentResult{.reply = std::move(usages)};
+}
+
+Task<ContentResult> ContentService::handle_request(RemovalScan request) {
+  if (!request.last_content && scheduler_.get_time() < next_pass_time_)
+    co_return ContentResult{.reply = RemovalPage{.is_refused = true}};
+  next_pass_time_ = scheduler_.get_time() + (options_.content_retention / retention_pass_count);
+  if (!request.last_content) {
+    ++pass_number_;
+    // A scan sorts the shard's recent entries too, which a shard without records should not pay for.
+    if (!std::exchange(space_.may_have_removals, false)) co_return ContentResult{.reply = RemovalPage{}};
+  }
+  const ScanPage scanned = co_await space_.state.scan(
+      make_removal_key(request.last_content.value_or(ContentId{})) + '\0',
+      make_removal_key({InodeId{std::numeric_limits<std::uint64_t>::max()}}), options_.max_removal_page_size);
+  if (!scanned.rows.empty() || scanned.resume_after) space_.may_have_removals = true;
+  co_await space_.state.wait_until_readable(scanned.required_index);
+
+  RemovalPage page{.last_content = scanned.resume_after.transform(parse_removal_key)};
+  for (const auto& [key, value] : scanned.rows) {
+    const RemovalRecord record{parse_removal_key(key), decode_row<RemovalRow>(value)};
+    if (is_due(record)) {
+      page.due_records.push_back(record);
+    } else if (retention_starts_.size() < options_.max_timed_removal_count) {
+      retention_starts_.try_emplace(record.content, pass_number_);
+    }
+  }
+  co_return ContentResult{.reply = std::move(page)};
+}
+
+Task<ContentResult> ContentService::handle_request(RemovalErasure request) {
+  std::vector<std::string> keys;
+  keys.reserve(request.items.size());
+  for (const RemovalRecord& record : request.items) keys.push_back(make_removal_key(record.content));
+  const BulkRead read = co_await space_.state.read_in_bulk(keys);
+  // The reply does not wait for the commit, because a lost erasure only repeats a deletion.
+  space_.state.begin_change();
+  for (std::size_t index = 0; index < keys.size(); ++index) {
+    const RemovalRecord& record = request.items[index];
+    if (read.values[index] != encode(record.row) || !is_due(record)) continue;
+    retention_starts_.erase(record.content);
+    space_.state.write(keys[index], std::nullopt);
+  }
+  co_return ContentResult{};
+}
+
+bool ContentService::is_due(const RemovalRecord& record) const {
+  if (record.row.cause != RemovalCause::unlinked) return true;
+  const auto start = retention_starts_.find(record.content);
+  return start != retention_starts_.end() && pass_number_ > start->second + retention_pass_count;
+}
+
+}  // namespace fieldlock
