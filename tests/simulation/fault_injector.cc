@@ -137,12 +137,7 @@ void FaultInjector::cut_power_after_stall() {
 }
 
 void FaultInjector::replace_disk() {
-  std::erase_if(bad_disks_, [&](ServerId id) {
-    ServerProcess& candidate = *targets_.servers.at(get_host(id));
-    return candidate.is_up() && std::ranges::all_of(targets_.servers, [&](ServerProcess* other) {
-             return other->get_disk().membership.version <= candidate.get_cluster_map().membership.version;
-           });
-  });
+  std::erase_if(bad_disks_, [&](ServerId id) { return targets_.servers.at(get_host(id))->is_up(); });
   ServerProcess& server = draw_server();
   if (!bad_disks_.contains(server.get_id()) && bad_disks_.size() >= targets_.failure_tolerance) return;
   bad_disks_.insert(server.get_id());

@@ -38,6 +38,15 @@ struct ServerStatus {
 /// Answered with the receiver's Membership.
 struct MembershipRequest {};
 
+/// Answered with a MembershipProof, but only by a server that has the read lease of a group.
+struct MembershipProofRequest {};
+
+/// No membership after `version` had changed a quorum when the request arrived.
+struct MembershipProof {
+  Incarnation incarnation{};  ///< Of the requester.
+  std::uint64_t version = 0;
+};
+
 struct SnapshotChunk {
   ShardId shard{};
   Term term{};
@@ -62,7 +71,8 @@ struct SnapshotAcknowledgement {
 /// A sender has at most this many chunks of one snapshot unacknowledged.
 inline constexpr std::size_t snapshot_window_chunk_count = 4;
 
-using ReplicationMessage = std::variant<GroupMessage, ServerStatus, SnapshotChunk, SnapshotAcknowledgement,
-                                        MembershipRequest, Membership>;
+using ReplicationMessage =
+    std::variant<GroupMessage, ServerStatus, SnapshotChunk, SnapshotAcknowledgement, MembershipRequest,
+                 Membership, MembershipProofRequest, MembershipProof>;
 
 }  // namespace fieldlock

@@ -68,6 +68,14 @@ class Replicator::Components {
                                    learner_.learn_membership(membership);
                                    return true;
                                  },
+                                 [&](MembershipProofRequest& /*request*/) {
+                                   send_membership_proof(sender);
+                                   return true;
+                                 },
+                                 [&](MembershipProof& proof) {
+                                   handle_membership_proof(sender.server, proof);
+                                   return true;
+                                 },
                                  [&](SnapshotChunk& chunk) {
                                    ShardReplica* replica = find_replica(chunk.shard);
                                    if (replica == nullptr) return is_group(chunk.shard);
@@ -112,6 +120,8 @@ class Replicator::Components {
   [[nodiscard]] const FollowerRanking& get_ranking() const { return environment_.ranking; }
 
   [[nodiscard]] bool is_confirmed() const {
+    // An old or empty disk can have a membership in which this server belongs to no group.
+    if (!is_membership_current_ && !has_confirmed_replica()) return false;
     return std::ranges::all_of(replicas_, [](const auto& replica) {
       return replica->get_state().is_confirmed || !replica->is_member();
     });
@@ -184,6 +194,37 @@ class Replicator::Components {
     broadcast_status();
   }
 
+  [[nodiscard]] bool has_confirmed_replica() const {
+    return std::ranges::any_of(replicas_,
+                               [](const auto& replica) { return replica->get_state().is_confirmed; });
+  }
+
+  /// A replica is confirmed only with its leader's membership, so only a server without one needs a proof.
+  void verify_membership() {
+    is_membership_current_ = has_confirmed_replica();
+    if (is_membership_current_ || std::ranges::any_of(replicas_, &ShardReplica::is_member)) return;
+    const std::vector<ServerId> members = context_.cluster_map.get_members();
+    environment_.send(members[context_.random() % members.size()], MembershipProofRequest{});
+  }
+
+  void send_membership_proof(Peer requester) {
+    const auto has_read_lease = [](const auto& replica) {
+      return replica->is_authority() && replica->has_read_lease();
+    };
+    if (std::ranges::none_of(replicas_, has_read_lease)) return;
+    environment_.send(requester.server,
+                      MembershipProof{requester.incarnation, context_.cluster_map.membership.version});
+  }
+
+  void handle_membership_proof(ServerId server, const MembershipProof& proof) {
+    learner_.handle_version(server, proof.version);
+    if (proof.incarnation != context_.mesh.get_self().incarnation ||
+        proof.version > context_.cluster_map.membership.version)
+      return;
+    is_membership_current_ = true;
+    context_.counters.record("membership.verified");
+  }
+
   bool handle_status(ServerId server, const ServerStatus& status) {
     for (const auto& replica : replicas_) replica->get_group().handle_server_heard(server);
     environment_.ranking.set_load(server, status.proposal_load);
@@ -236,6 +277,7 @@ class Replicator::Components {
     snapshot_sender_.tick();
     snapshot_receiver_.tick();
     status_peers_.tick();
+    if (!is_membership_current_) verify_membership();
     broadcast_status();
     if (tick_count_ % progress_report_tick_count == 0) report_membership_progress();
   }
@@ -340,6 +382,7 @@ class Replicator::Components {
   MembershipCoordinator coordinator_;
   Timer tick_timer_;
   std::uint64_t tick_count_ = 0;
+  bool is_membership_current_ = false;  ///< It was verified at some time since the start.
 };
 
 Replicator::Replicator(ServerContext context, Storage storage, LeadershipListener& listener,

@@ -41,7 +41,7 @@ class FaultInjector {
       : cluster_(cluster), backups_(cluster.get_server_count()) {}
 
   void inject_fault() {
-    std::erase_if(outdated_servers_, [&](std::size_t server) { return cluster_.is_confirmed(server); });
+    std::erase_if(outdated_servers_, [&](std::size_t server) { return cluster_.is_up(server); });
     const std::size_t server = draw_server();
     const std::size_t kind = draw(16);
     if (kind < 3) {

@@ -205,10 +205,13 @@ std::size_t ReplicatorCluster::get_committed_entry_count(std::size_t shard) cons
   return environment_.histories.at(shard).get_contents().size();
 }
 
+bool ReplicatorCluster::is_up(std::size_t server) {
+  return is_running(server) && get_process(server).get_replicator().is_confirmed();
+}
+
 bool ReplicatorCluster::is_confirmed(std::size_t server) {
-  return is_running(server) && get_process(server).get_replicator().is_confirmed() &&
-         get_process(server).get_cluster_map().membership.version ==
-             environment_.cluster_map.membership.version;
+  return is_up(server) && get_process(server).get_cluster_map().membership.version ==
+                              environment_.cluster_map.membership.version;
 }
 
 }  // namespace fieldlock

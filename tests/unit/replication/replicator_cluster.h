@@ -65,6 +65,8 @@ class ReplicatorCluster {
     return environment_.counters.get(counter);
   }
   [[nodiscard]] bool is_running(std::size_t server) const { return servers_.at(server).process != nullptr; }
+  /// Returns whether `server` reports that its disk is current.
+  [[nodiscard]] bool is_up(std::size_t server);
   /// Returns whether `server` has the latest membership, and is confirmed in all its groups.
   [[nodiscard]] bool is_confirmed(std::size_t server);
   [[nodiscard]] ReplicatorProcess& get_process(std::size_t server) { return *servers_.at(server).process; }
