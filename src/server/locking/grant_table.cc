@@ -18,6 +18,7 @@ constexpr Duration max_imminent_write_wait = 20ms;
 
 constexpr Duration sweep_period = 100ms;
 constexpr std::size_t sweep_key_count = 1024;
+constexpr std::size_t recall_slice_key_count = 512;
 
 /// A shard grants keys at their first read at this rate, in bursts of up to a second.
 constexpr Duration free_admission_cost = 2ms;
@@ -226,7 +227,10 @@ Task<> GrantTable::recall_keys(std::function<bool(const GrantKey&)> is_selected)
   co_await leases_.wait_for_recovery();
   std::vector<GrantKey> keys;
   std::ranges::copy_if(sweep_queue_, std::back_inserter(keys), is_selected);
-  for (const GrantKey& key : keys) start_recall(key, false);
+  for (std::size_t count = 0; const GrantKey& key : keys) {
+    start_recall(key, false);
+    if (++count % recall_slice_key_count == 0) co_await sleep_for(context_.scheduler, 1us);
+  }
   for (const GrantKey& key : keys) co_await wait_for_recall(key);
 }
 

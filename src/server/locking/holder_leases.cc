@@ -11,6 +11,8 @@ namespace {
 constexpr Duration announcement_period = 50ms;
 constexpr Duration check_period = 25ms;
 constexpr Duration recall_resend_period = 50ms;
+/// For each holder in one check.
+constexpr std::size_t max_resent_recall_count = 1024;
 
 }  // namespace
 
@@ -135,11 +137,12 @@ void HolderLeases::check_holders() {
   for (auto position = holders_.begin(); position != holders_.end();) {
     if (time <= position->second.expiry) {
       Holder& holder = position++->second;
-      for (auto& [id, outstanding] : holder.recalls) {
+      for (std::size_t resent_count = 0; auto& [id, outstanding] : holder.recalls) {
         if (time - outstanding.send_time < recall_resend_period + context_.mesh.get_reply_allowance())
           continue;
         outstanding.send_time = time;
         send(holder.peer, outstanding.recall);
+        if (++resent_count == max_resent_recall_count) break;
       }
       continue;
     }
