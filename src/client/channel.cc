@@ -53,6 +53,10 @@ void Channel::send(const Call& call) {
 
 void Channel::send(const ReleaseName& release) { queue_message(release); }
 
+void Channel::send_release(const ResultRelease& release) {
+  if (server_) queue_message(release);
+}
+
 void Channel::flush() {
   if (frame_.empty()) return;
   context_.get_transport().send(*server_, frame_);

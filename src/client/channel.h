@@ -44,6 +44,8 @@ class Channel {
   /// Needs a server.
   void send(const Call& call);
   void send(const ReleaseName& release);
+  /// Does nothing without a server.
+  void send_release(const ResultRelease& release);
   void flush();
   /// Drops all grants, says Goodbye and closes all connections.
   void close();

@@ -7,6 +7,10 @@
 namespace fieldlock::client {
 namespace {
 
+/// With fewer concurrent mutations, a release would cost more than the results that it erases.
+constexpr std::uint64_t min_burst_size = 16;
+constexpr Duration release_delay = 1s;
+
 using InodePair = std::pair<InodeId, InodeId>;
 
 InodePair get_addressed_inodes(const Mutation& mutation) {
@@ -63,8 +67,10 @@ Task<Result<AnyReply>> Mutator::run(const AnyRequest& request, MutationPlan& pla
     }
     const OrStatus<MutationResult> result = co_await submit(exchange, plan.follow, call);
     if (!result) {
-      if (mutation.is_resent) co_return make_unknown_error(request, std::move(mutation), std::move(pending));
-      co_return make_error(result.error());
+      if (!mutation.is_resent) co_return make_error(result.error());
+      Result<AnyReply> unknown = make_unknown_error(request, std::move(mutation), std::move(pending));
+      if (exchange.result) unknown.error().message = expired_result_message;
+      co_return unknown;
     }
     const bool is_unlock = std::holds_alternative<UnlockOperation>(mutation.operation);
     if (result->outcome == MutationOutcome::redirected) {
@@ -91,7 +97,10 @@ Task<OrStatus<MutationResult>> Mutator::submit(Exchange& exchange, bool follow, 
     co_await calls_.perform(exchange, call);
     if (lock != nullptr) locks_.release_reservation();
     const auto* result = exchange.result ? &std::get<MutationResult>(*exchange.result) : nullptr;
-    const bool is_expired = result != nullptr && result->outcome == MutationOutcome::expired;
+    const bool is_unknown = result != nullptr && result->outcome == MutationOutcome::unknown;
+    // The session server resends too.
+    if (is_unknown) mutation.is_resent = true;
+    const bool is_expired = is_unknown || (result != nullptr && result->outcome == MutationOutcome::expired);
     if (mutation.is_resent && (result == nullptr || is_expired)) co_return std::unexpected(Status::unknown);
 
     sequences_.release(mutation.sequence);
@@ -108,8 +117,30 @@ Task<OrStatus<MutationResult>> Mutator::submit(Exchange& exchange, bool follow, 
 
 void Mutator::assign_sequence(Mutation& mutation) {
   mutation.sequence = sequences_.allocate();
+  sequences_.advance_floor();
   mutation.sequence_floor = sequences_.get_floor();
+  mutation.retained_sequences = sequences_.get_retained_ranges();
+  if (mutation.sequence - mutation.sequence_floor >= min_burst_size &&
+      !std::exchange(has_recent_burst_, true) && !release_timer_.is_pending()) {
+    handle_release_timer();
+  }
   mutation.fences = locks_.get_fences();
+}
+
+void Mutator::handle_release_timer() {
+  sequences_.advance_floor();
+  if (std::exchange(has_recent_burst_, false)) {
+    release_timer_ = {context_.get_scheduler(), release_delay, [this] { handle_release_timer(); }};
+    return;
+  }
+  sequences_.shrink_retained_ranges();
+  calls_.get_channel().send_release({sequences_.get_floor(), sequences_.get_retained_ranges()});
+}
+
+void Mutator::release_all_results() {
+  release_timer_.cancel();
+  if (sequences_.get_last_sequence() == 0) return;
+  calls_.get_channel().send_release({sequences_.get_last_sequence() + 1, {}, !has_unknown_outcome_});
 }
 
 Result<AnyReply> Mutator::make_reply(const MutationPlan& plan, const Mutation& mutation,
@@ -141,6 +172,7 @@ Result<AnyReply> Mutator::make_reply(const MutationPlan& plan, const Mutation& m
 Result<AnyReply> Mutator::make_unknown_error(const AnyRequest& request, Mutation mutation,
                                              std::shared_ptr<PendingMutation> pending) {
   context_.record("client.unknown_outcome");
+  has_unknown_outcome_ = true;
   if (!pending) pending = std::make_shared<PendingMutation>(context_.get_client_id(), request);
   sequences_.release_with(mutation.sequence, pending);
   pending->mutation = std::move(mutation);

@@ -21,11 +21,15 @@ class Mutator {
                              std::shared_ptr<PendingMutation> pending = nullptr);
 
   [[nodiscard]] const ExplicitLocks& get_locks() const { return locks_; }
+  /// Tells the servers that the session sends no further mutation. None may be in flight.
+  void release_all_results();
 
  private:
   /// Returns a decided result, a redirection to a symlink that must be followed, or an error of the library.
   Task<OrStatus<MutationResult>> submit(Exchange& exchange, bool follow, CallContext& call);
   void assign_sequence(Mutation& mutation);
+  /// Releases the results of a burst of mutations once it has ended.
+  void handle_release_timer();
   [[nodiscard]] Result<AnyReply> make_reply(const MutationPlan& plan, const Mutation& mutation,
                                             const MutationResult& result);
   [[nodiscard]] Result<AnyReply> make_unknown_error(const AnyRequest& request, Mutation mutation,
@@ -36,6 +40,9 @@ class Mutator {
   ExplicitLocks locks_;
   MutationResolver resolver_;
   SequenceWindow sequences_;
+  bool has_unknown_outcome_ = false;
+  bool has_recent_burst_ = false;  ///< Since release_timer_ was set.
+  Timer release_timer_;
 };
 
 }  // namespace fieldlock::client

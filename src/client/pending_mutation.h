@@ -1,11 +1,16 @@
 #pragma once
 
 #include <optional>
+#include <string_view>
 
 #include "common/protocol/mutation.h"
 #include "fieldlock/client.h"
 
 namespace fieldlock {
+
+/// The message of an `unknown` error that no further resend can resolve.
+inline constexpr std::string_view expired_result_message =
+    "the servers no longer store the result of the mutation";
 
 /// Only the thread of its session uses the members, apart from the constant `client`.
 class PendingMutation {

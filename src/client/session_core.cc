@@ -57,6 +57,7 @@ struct SessionCore::State {
     Error& error = result.error();
     error.is_cached = call.is_cached;
     if (error.status != Status::retry && error.status != Status::unknown) return;
+    if (error.message == expired_result_message) return;
     if (!rejection.empty()) {
       if (error.status == Status::retry) error.status = Status::access_denied;
       error.message = rejection;
@@ -101,6 +102,7 @@ struct SessionCore::State {
 
   void finish_release() {
     if (--remaining_release_count != 0) return;
+    mutator.release_all_results();
     calls.get_channel().close();
     context.get_scheduler().post(std::move(on_closed));
   }

@@ -1,6 +1,7 @@
 #include "simulation/client_process.h"
 
 #include "common/base/check.h"
+#include "common/protocol/cluster_map.h"
 
 namespace fieldlock::simulation {
 
@@ -105,6 +106,7 @@ void ClientProcess::connect(ServerId server) {
 
 void ClientProcess::send(ServerId server, std::string_view frame) {
   check(connections_.contains(server), "a session sends only on an open connection");
+  check(frame.size() <= max_client_frame_bytes, "a client's frame has at most max_client_frame_bytes");
   network_.send_to_server(connections_.at(server), std::string{frame});
 }
 

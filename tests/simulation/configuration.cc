@@ -7,7 +7,8 @@ ClusterMap draw_cluster_map(Random& random) {
   constexpr std::array<std::uint32_t, 8> server_counts{1, 3, 4, 5, 7, 12, 16, 36};
   ClusterMap map;
   map.server_count = server_counts.at(random.pick_weighted({10, 100, 6, 72, 11, 8, 1, 1}));
-  map.shard_count = map.server_count * (map.server_count <= 3 ? random.pick({1U, 1U, 2U}) : 1U);
+  // By default a real cluster has at least 4 shards for each server.
+  map.shard_count = map.server_count * random.pick({1U, 1U, 2U, 4U});
   if (map.server_count == 1) map.shard_count = 4;
   map.failure_tolerance = (map.server_count - 1) / 2;
   if (map.failure_tolerance > 1 && random.draw_percent(20)) map.failure_tolerance = 1;
@@ -41,6 +42,15 @@ Configuration draw_configuration(Random& random) {
   shrink(random, node.authority.merge_delay, {100ms, 600ms});
   node.authority.merge_entry_count =
       std::min(node.authority.merge_entry_count, node.authority.split_entry_count - 1);
+  shrink(random, node.authority.slice_row_count, {1, 3});
+  result.may_expire_results = random.draw_percent(20);
+  if (result.may_expire_results) {
+    ResultOptions& results = node.authority.results;
+    results.min_idle_epoch_count = 1;
+    shrink(random, results.retention_epoch_count, {2, 4});
+    shrink(random, results.max_row_count, {6, 12});
+    shrink(random, results.max_client_row_count, {3, 6});
+  }
   if (random.draw_percent(10)) node.authority.max_mutation_count = 3;
   if (random.draw_percent(40)) node.session.balancer = {.min_delay = 1us, .min_session_age = 1ms};
   shrink(random, node.session.max_slice_revoke_count, {1, 4});

@@ -3,6 +3,12 @@
 #include "common/base/check.h"
 
 namespace fieldlock::simulation {
+namespace {
+
+constexpr Duration frame_byte_cost = 5ns;
+constexpr Duration background_row_cost = 2us;
+
+}  // namespace
 
 ServerProcess::ServerProcess(World& world, Network& network, std::uint64_t seed, NodeOptions options,
                              const SimulatedDiskOptions& disk_options)
@@ -25,6 +31,7 @@ void ServerProcess::start() {
   node_.emplace(
       options, scheduler, static_cast<Transport&>(*this),
       Storage{*journal_, *store_, disk_.recover_journal(), disk_.recover_store(), &*membership_store_});
+  background_row_count_ = &node_->get_counters().get("shard.background_rows");
   node_->get_counters().set_observer([this](std::string_view probe) {
     get_world().get_counters().record(probe);
     get_world().trace("server {} {}", std::to_underlying(get_id()), probe);
@@ -82,12 +89,27 @@ void ServerProcess::receive_from_client(ConnectionId connection, std::optional<s
 void ServerProcess::flush() {
   node_->record_iteration(last_busy_duration_);
   node_->flush();
+  const Duration work_duration = charge_work();
   last_busy_duration_ =
       cpu_cost_.per_iteration + (cpu_cost_.per_received_byte * std::exchange(received_byte_count_, 0));
-  pause(last_busy_duration_);
+  pause(last_busy_duration_ + work_duration);
   report_admission_counts();
   sent_traffic_.message_count = node_->get_sent_message_count();
   if (is_crash_requested_) crash(false);
+}
+
+Duration ServerProcess::charge_work() {
+  const auto row_count = static_cast<std::int64_t>(std::exchange(*background_row_count_, 0));
+  const Duration duration = (frame_byte_cost * (received_byte_count_ + std::exchange(sent_byte_count_, 0))) +
+                            (background_row_cost * row_count);
+  work_peaks_.step_duration = std::max(work_peaks_.step_duration, duration);
+  return duration;
+}
+
+void ServerProcess::account_sent_frame(std::string_view frame) {
+  check(frame.size() <= max_server_frame_bytes, "a server's frame has at most max_server_frame_bytes");
+  sent_byte_count_ += std::ssize(frame);
+  work_peaks_.frame_bytes = std::max(work_peaks_.frame_bytes, frame.size());
 }
 
 /// These counters are too frequent to be probes.
@@ -100,12 +122,14 @@ void ServerProcess::report_admission_counts() {
 }
 
 void ServerProcess::send_to_server(ServerId server, std::string_view frame) {
+  account_sent_frame(frame);
   ++sent_traffic_.frame_count;
   sent_traffic_.byte_count += frame.size();
   if (!is_output_dropped_) network_.send_between_servers(get_id(), server, frame);
 }
 
 void ServerProcess::send_to_client(ConnectionId connection, std::string_view frame) {
+  account_sent_frame(frame);
   if (!is_output_dropped_) network_.send_to_client(connection, std::string{frame});
 }
 

@@ -22,6 +22,12 @@ struct CpuCost {
   Duration per_received_byte{};
 };
 
+/// The largest units of work of a server, over all its incarnations.
+struct WorkPeaks {
+  Duration step_duration{};  ///< Without the CpuCost.
+  std::size_t frame_bytes = 0;
+};
+
 /// Hosts a Node on a simulated disk, as fieldlockd does on a real one.
 class ServerProcess final : public Process, public ServerEndpoint, private Transport {
  public:
@@ -42,6 +48,8 @@ class ServerProcess final : public Process, public ServerEndpoint, private Trans
   void set_probe_observer(ProbeObserver observer) { probe_observer_ = std::move(observer); }
   [[nodiscard]] ServerId get_id() const { return options_.server; }
   [[nodiscard]] SimulatedDisk& get_disk() { return disk_; }
+  /// Returns the peaks since the previous call.
+  WorkPeaks take_work_peaks() { return std::exchange(work_peaks_, {}); }
   [[nodiscard]] SentTraffic get_sent_traffic() const { return sent_traffic_; }
   /// Returns the initial map while it does not run.
   [[nodiscard]] const ClusterMap& get_cluster_map() const {
@@ -61,6 +69,9 @@ class ServerProcess final : public Process, public ServerEndpoint, private Trans
  private:
   void flush() override;
   void report_admission_counts();
+  /// Returns the time for the frames and the background rows of this iteration.
+  Duration charge_work();
+  void account_sent_frame(std::string_view frame);
   void send_to_server(ServerId server, std::string_view frame) override;
   void send_to_client(ConnectionId connection, std::string_view frame) override;
   void close_client(ConnectionId connection) override;
@@ -75,7 +86,10 @@ class ServerProcess final : public Process, public ServerEndpoint, private Trans
   std::set<ConnectionId> closed_connections_;
   SentTraffic sent_traffic_;
   CpuCost cpu_cost_;
-  std::int64_t received_byte_count_ = 0;  ///< In this iteration.
+  std::int64_t received_byte_count_ = 0;           ///< In this iteration.
+  std::int64_t sent_byte_count_ = 0;               ///< In this iteration.
+  std::uint64_t* background_row_count_ = nullptr;  ///< A counter of node_.
+  WorkPeaks work_peaks_;
   Duration last_busy_duration_{};
   SimulatedDisk disk_;
   std::optional<SimulatedJournal> journal_;

@@ -37,6 +37,7 @@ class Simulation {
     }
     for (std::uint32_t index = 0; index < configuration_.client_count; ++index) add_client();
     workload_.emplace(world_, random_.draw_seed(), get_pointers(clients_), map.server_count);
+    if (configuration_.may_expire_results) workload_->allow_expired_results();
     injector_.emplace(world_, random_.draw_seed(),
                       FaultTargets{network_, *workload_, get_pointers(servers_), get_pointers(clients_),
                                    map.failure_tolerance});

@@ -59,6 +59,9 @@ TEST(Simulation, PromisesHoldUnderFaults) {
   expect_counters(result, {"mesh.relaying_started", "mesh.relaying_stopped", "mesh.silent_link"});
   expect_counters(
       result, {"fault.permanent_link_cut", "mesh.link_failed", "mesh.detour_lost", "mesh.link_recovered"});
+  expect_counters(result, {"results.released", "results.expired", "results.evicted", "results.table_full",
+                           "results.remote_lookup", "results.found_remotely", "results.sources_expired",
+                           "client.expired_result", "membership.verified"});
   expect_counters(result, {"session.replica_narrowed", "txn.denied_by_lower_bound"});
   expect_counters(result, {"session.overloaded_server", "session.queued_calls", "session.refused_calls"});
 }

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "client/pending_mutation.h"
+
 namespace fieldlock::simulation {
 namespace {
 
@@ -173,7 +175,10 @@ Workload::Continuation Workload::track_result(Worker& worker, Continuation conti
           continuation = std::move(continuation)](const HistoryRecord& record) mutable {
     generator_.learn(record);
     const Status status = get_status(record);
-    if (needs_answer && !has_answer(record)) {
+    if (are_expired_results_allowed_ && status == Status::unknown &&
+        record.result.error().message == expired_result_message) {
+      world_.get_counters().record("client.expired_result");
+    } else if (needs_answer && !has_answer(record)) {
       std::string line;
       append_history_record(line, record);
       failures_.push_back(fmt::format("a call on the healed cluster got no answer: {}", trim_line(line)));

@@ -15,6 +15,8 @@ class Workload {
 
   /// Builds the initial tree, and then starts the workers.
   void start();
+  /// Accepts that the servers answer a resend without its result, also on the healed cluster.
+  void allow_expired_results() { are_expired_results_allowed_ = true; }
   [[nodiscard]] bool is_started() const { return is_started_; }
 
   /// Replaces the session of client `index`, which gets no chance to clean up.
@@ -61,6 +63,7 @@ class Workload {
   std::uint32_t abandon_percent_;
   std::deque<Worker> workers_;
   bool is_started_ = false;
+  bool are_expired_results_allowed_ = false;
   bool is_finishing_ = false;
   std::vector<std::string> failures_;
 };

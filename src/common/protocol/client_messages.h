@@ -150,8 +150,8 @@ struct ReleaseName {
 /// Answers a ReceiptRequest.
 struct Receipt {};
 
-using ClientMessage =
-    std::variant<Hello, Call, RenewLease, RevokeAcknowledgement, Goodbye, ReleaseName, Receipt>;
+using ClientMessage = std::variant<Hello, Call, RenewLease, RevokeAcknowledgement, Goodbye, ResultRelease,
+                                   ReleaseName, Receipt>;
 
 struct Welcome {
   std::uint64_t name_hash_seed = 0;

@@ -2,6 +2,7 @@
 
 // Mutations as the library sends them: paths are already resolved to inodes and (directory, name) pairs.
 
+#include <cstddef>
 #include <cstdint>
 #include <optional>
 #include <string>
@@ -103,17 +104,33 @@ struct Fence {
   FencingToken token{};
 };
 
+/// The sequence numbers with begin <= sequence < end.
+struct SequenceRange {
+  std::uint64_t begin = 0;
+  std::uint64_t end = 0;
+  bool operator==(const SequenceRange&) const = default;
+};
+inline constexpr std::size_t max_retained_range_count = 128;
+
+/// Tells the shards what the client's next Mutation would, when it sends none.
+struct ResultRelease {
+  std::uint64_t sequence_floor = 0;
+  std::vector<SequenceRange> retained_sequences;
+  bool is_final = false;  ///< The session ends, and each mutation that it sent was answered.
+};
+
 /// The shard that owns `target` decides the mutation.
 struct Mutation {
   ClientId client{};
   std::uint64_t sequence = 0;        ///< Starts at 1.
-  std::uint64_t sequence_floor = 0;  ///< The client needs no result below this sequence any more.
+  std::uint64_t sequence_floor = 0;  ///< Below it, the client needs only `retained_sequences`.
   std::uint32_t epoch = 0;           ///< The server's request epoch at the first send; resends keep it.
   bool is_resent = false;            ///< An earlier copy may have reached an authority.
   Credentials credentials;
   std::vector<Fence> fences;  ///< All of the session's explicit locks.
   Target target;
   Operation operation;
+  std::vector<SequenceRange> retained_sequences;  ///< Ascending and disjoint.
 };
 
 enum class MutationOutcome : std::uint8_t {
@@ -125,7 +142,9 @@ enum class MutationOutcome : std::uint8_t {
   refused,
   /// This copy did nothing. The shard no longer keeps results of this epoch or sequence.
   expired,
-  last = expired,
+  /// Like `expired`, for a resent copy: nobody can tell any more whether another copy applied.
+  unknown,
+  last = unknown,
 };
 
 struct MutationResult {

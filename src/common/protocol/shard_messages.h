@@ -7,6 +7,7 @@
 
 #include "common/protocol/content_calls.h"
 #include "common/protocol/mutation.h"
+#include "common/protocol/result_messages.h"
 #include "common/protocol/rollup_messages.h"
 #include "common/protocol/shard_reads.h"
 #include "common/protocol/totals.h"
@@ -39,7 +40,7 @@ using ShardRequestBody =
     std::variant<ShardRead, ShardMutation, ShardList, ShardTotals, ShardLayout, RecallRequest, AcquireRequest,
                  PrepareRequest, FinishRequest, DecisionRequest, MergeRequest, ContributionReport,
                  TotalsReport, ContributionRead, ShardAttributes, CancelRequest, RollupNotice, RollupRequest,
-                 ReleaseNameRequest, ContentCall>;
+                 ReleaseNameRequest, ResultLookupRequest, ResultReleaseRequest, ContentCall>;
 
 /// The server does not serve the shard in the request's term.
 struct NotLeader {
@@ -54,7 +55,7 @@ struct WrongShard {};
 using ShardReplyBody =
     std::variant<NotLeader, WrongShard, ShardReadResult, MutationResult, ListPage, TotalsResult,
                  ShardLayoutResult, Completion, Facts, PrepareResult, Decision, ReportOutcome, Contribution,
-                 ShardAttributesResult, RollupResult, ContentResult>;
+                 ShardAttributesResult, ResultLookupReply, RollupResult, ContentResult>;
 
 /// Only the authority of exactly `term` executes it, so a delayed copy cannot reach a later authority.
 struct ShardRequest {

@@ -30,11 +30,18 @@ struct NamedEntry {
 struct ResultRow {
   std::uint64_t sequence_floor = 0;
   std::uint32_t epoch = 0;
-  InodeId directory{};  ///< Of a target that is a name; else zero.
+  InodeId directory{};  ///< Unused. Version 0.1.0 stored the directory of a name.
   MutationResult result;
 };
 
-/// What a shard must know about past mutations before it decides those on names that were elsewhere.
+/// A shard that may store results of mutations on names which it no longer decides.
+struct ResultSource {
+  ShardId shard{};
+  std::uint32_t latest_epoch = 0;         ///< No such mutation has a later request epoch.
+  std::uint32_t latest_resent_epoch = 0;  ///< The same bound for those executed as a resent copy.
+};
+
+/// The results in an InstallResultsStep.
 struct ResultHandover {
   struct Record {
     ClientId client{};
@@ -103,7 +110,7 @@ struct HasPartQuery {
 struct PartRemovalQuery {
   struct Fact {
     bool has_entries = false;
-    ResultHandover results;  ///< Empty if there are entries, and on the directory's home shard.
+    std::vector<ResultSource> result_sources;  ///< Empty if there are entries, and on the home shard.
   };
   InodeId directory{};
 };
@@ -189,12 +196,18 @@ struct SetLayoutStep {
   InodeId directory{};
   Layout layout;
 };
+struct AddResultSourcesStep {
+  InodeId directory{};
+  std::vector<ResultSource> sources;
+};
+/// Occurs only in transactions that version 0.1.0 prepared.
 struct InstallResultsStep {
   ResultHandover results;
 };
 
-using Step = std::variant<PutEntryStep, EraseEntryStep, CreateDirectoryStep, MoveDirectoryStep,
-                          EraseDirectoryStep, AddLinkStep, MoveLinkStep, RemoveLinkStep, ExtendPartStep,
-                          ErasePartStep, AddContributorStep, SetLayoutStep, InstallResultsStep>;
+using Step =
+    std::variant<PutEntryStep, EraseEntryStep, CreateDirectoryStep, MoveDirectoryStep, EraseDirectoryStep,
+                 AddLinkStep, MoveLinkStep, RemoveLinkStep, ExtendPartStep, ErasePartStep, AddContributorStep,
+                 SetLayoutStep, InstallResultsStep, AddResultSourcesStep>;
 
 }  // namespace fieldlock

@@ -62,8 +62,19 @@ Status validate_operation(const Operation& operation) {
       operation);
 }
 
+bool is_valid_sequence_window(std::uint64_t sequence_floor,
+                              const std::vector<SequenceRange>& retained_sequences) {
+  std::uint64_t end = 0;
+  for (const SequenceRange& range : retained_sequences) {
+    if (range.begin < end || range.end <= range.begin) return false;
+    end = range.end;
+  }
+  return end <= sequence_floor && retained_sequences.size() <= max_retained_range_count;
+}
+
 Status validate_mutation(const Mutation& mutation) {
   if (mutation.sequence == 0 || mutation.sequence_floor > mutation.sequence ||
+      !is_valid_sequence_window(mutation.sequence_floor, mutation.retained_sequences) ||
       mutation.fences.size() > max_session_lock_count ||
       mutation.credentials.supplementary_gids.size() > max_supplementary_gid_count) {
     return Status::invalid_argument;

@@ -19,6 +19,10 @@ namespace fieldlock {
 /// Checks the arguments that Linux checks before it resolves a path.
 [[nodiscard]] Status validate_operation(const Operation& operation);
 
+/// Accepts up to max_retained_range_count ascending, disjoint and nonempty ranges below `sequence_floor`.
+[[nodiscard]] bool is_valid_sequence_window(std::uint64_t sequence_floor,
+                                            const std::vector<SequenceRange>& retained_sequences);
+
 [[nodiscard]] Status validate_mutation(const Mutation& mutation);
 
 /// Accepts 1 to max_list_range_count ascending ranges that do not overlap.

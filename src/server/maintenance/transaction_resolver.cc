@@ -70,7 +70,7 @@ void apply_work(ShardNamespace& space, const PreparedWork& work) {
   Workspace workspace{space};
   for (const Step& step : work.steps) {
     // Results of requests are neither checked nor backed up.
-    if (!std::holds_alternative<InstallResultsStep>(step))
+    if (!std::holds_alternative<AddResultSourcesStep>(step))
       std::visit(StepApplier{workspace, work.time_ns}, step);
   }
   workspace.commit();

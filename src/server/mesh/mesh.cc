@@ -7,7 +7,7 @@
 namespace fieldlock {
 namespace {
 
-constexpr Duration request_epoch_duration = 60s;
+constexpr Duration request_epoch_duration = 1s;
 /// An outbox of this size is sent without waiting for the flush, which keeps frames below their limit.
 constexpr std::size_t max_outbox_bytes = std::size_t{1} << 20U;
 constexpr std::size_t max_remembered_incarnation_count = 16;

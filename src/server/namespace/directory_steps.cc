@@ -72,8 +72,6 @@ void StepApplier::operator()(const SetLayoutStep& step) const {
   workspace_.put(make_key(RowKind::layout, step.directory), step.layout);
 }
 
-void StepApplier::operator()(const InstallResultsStep& step) const {
-  workspace_.install_results(step.results);
-}
+void StepApplier::operator()(const AddResultSourcesStep& step) const { workspace_.add_result_sources(step); }
 
 }  // namespace fieldlock

@@ -54,9 +54,8 @@ Status MutationPlanner::remove_directory(InodeId directory) {
     has_entries = has_entries || part.has_entries;
     planner_.add_step(shard, ErasePartStep{directory});
     // The home shard answers the resent requests of a removed directory.
-    if (!part.results.records.empty() || part.results.expired_epoch != 0) {
-      planner_.add_step(home, InstallResultsStep{std::move(part.results)});
-    }
+    if (!part.result_sources.empty())
+      planner_.add_step(home, AddResultSourcesStep{directory, std::move(part.result_sources)});
   }
   if (has_entries) return Status::not_empty;
   lock_for_removal(directory, FileType::directory);

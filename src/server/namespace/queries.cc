@@ -68,7 +68,7 @@ PartRemovalQuery::Fact QueryEvaluator::operator()(const PartRemovalQuery& query)
   }
   const ShardNamespace& space = workspace_.get_namespace();
   if (part.fragments.empty() || space.shard == get_home_shard(query.directory)) return {};
-  return {.results = space.results.collect(query.directory, false)};
+  return {.result_sources = space.result_sources.list_for_removal(query.directory)};
 }
 
 std::uint64_t QueryEvaluator::operator()(const MtimeVersionQuery& query) const {

@@ -1,134 +1,284 @@
 #include "server/namespace/result_table.h"
 
 #include <algorithm>
-#include <ranges>
+#include <iterator>
+#include <utility>
 
 #include "server/namespace/state/row_batch.h"
 
 namespace fieldlock {
 namespace {
 
-/// An epoch lasts about a minute.
-constexpr std::uint32_t retained_epoch_count = 15;
-
 struct SlotValue {
   std::uint64_t sequence = 0;
   ResultRow row;
 };
 
+/// A client's floor and epoch are the highest ones in this row and its results.
+struct ClientRow {
+  SequenceSet sequences;
+  std::uint32_t epoch = 0;
+};
+
 }  // namespace
 
-void ResultTable::restore_result(std::string_view key, std::string_view value) {
-  const auto [client, slot] = parse_result_key(key);
-  const auto [sequence, row] = decode_row<SlotValue>(value);
-  ClientResults& results = clients_[client];
-  results.rows[sequence] = {slot, row};
-  results.slot_count = std::max(results.slot_count, slot + 1);
-  results.sequence_floor = std::max(results.sequence_floor, row.sequence_floor);
-  results.epoch = std::max(results.epoch, row.epoch);
-}
-
-std::uint32_t ResultTable::get_latest_epoch() const {
-  std::uint32_t epoch = 0;
-  for (const auto& [client, results] : clients_) epoch = std::max(epoch, results.epoch);
-  return epoch;
-}
-
-std::optional<MutationResult> ResultTable::find(const Mutation& mutation) const {
-  constexpr MutationResult expired{.outcome = MutationOutcome::expired};
-  if (const auto client = clients_.find(mutation.client); client != clients_.end()) {
-    const ClientResults& results = client->second;
-    if (mutation.sequence < results.sequence_floor) return expired;
-    if (const auto row = results.rows.find(mutation.sequence); row != results.rows.end())
-      return row->second.row.result;
+ResultTable::ResultMap::iterator ResultTable::ClientResults::find_released_row() {
+  if (sequences.ranges.empty())
+    return !rows.empty() && rows.begin()->first < sequences.floor ? rows.begin() : rows.end();
+  for (auto row = rows.lower_bound(sequences.floor); row != rows.begin();) {
+    const SequenceRange* range = sequences.find_range((--row)->first);
+    if (range == nullptr) return row;
+    row = rows.lower_bound(range->begin);
   }
-  if (mutation.epoch <= expired_epoch_) return expired;
+  return rows.end();
+}
+
+ResultTable::ClientResults& ResultTable::find_or_add_client(ClientId client) {
+  const auto [position, is_new] = clients_.try_emplace(client);
+  if (is_new) sweep_queue_.push_back(client);
+  return position->second;
+}
+
+void ResultTable::raise_epoch(ClientResults& results, std::uint32_t epoch) {
+  results.epoch = std::max(results.epoch, epoch);
+  latest_epoch_ = std::max(latest_epoch_, epoch);
+}
+
+void ResultTable::restore_row(std::string_view key, std::string_view value) {
+  if (const auto kind = static_cast<RowKind>(key.front()); kind != RowKind::result) {
+    const auto epoch = decode_row<std::uint32_t>(value);
+    (kind == RowKind::expired_epoch ? expired_epoch_ : stored_latest_epoch_) = epoch;
+    latest_epoch_ = std::max(latest_epoch_, epoch);
+  } else {
+    const auto [client, slot] = parse_result_key(key);
+    ClientResults& results = find_or_add_client(client);
+    results.may_have_copies = true;
+    if (slot) {
+      const auto [sequence, row] = decode_row<SlotValue>(value);
+      if (results.rows.try_emplace(sequence, *slot, row.result).second) ++row_count_;
+      results.slot_count = std::max(results.slot_count, *slot + 1);
+      results.sequences.floor = std::max(results.sequences.floor, row.sequence_floor);
+      raise_epoch(results, row.epoch);
+    } else {
+      auto row = decode_row<ClientRow>(value);
+      results.sequences = {std::max(results.sequences.floor, row.sequences.floor),
+                           std::move(row.sequences.ranges)};
+      results.has_client_row = true;
+      ++row_count_;
+      raise_epoch(results, row.epoch);
+    }
+  }
+  // The rows do not say which mutations were resent.
+  latest_resent_epoch_ = latest_epoch_;
+}
+
+std::uint32_t ResultTable::get_min_request_epoch() const {
+  return std::max(expired_epoch_ + 1, latest_epoch_);
+}
+
+std::optional<MutationResult> ResultTable::find_result(const ResultLookupRequest& request, bool is_resent) {
+  constexpr MutationResult expired{.outcome = MutationOutcome::expired};
+  if (const auto client = clients_.find(request.client); client != clients_.end()) {
+    ClientResults& results = client->second;
+    if (is_resent) results.may_have_copies = true;
+    if (!results.sequences.contains(request.sequence)) return expired;
+    if (const auto row = results.rows.find(request.sequence); row != results.rows.end())
+      return row->second.result;
+  }
+  if (request.epoch <= expired_epoch_) return expired;
   return std::nullopt;
 }
 
-/// Frees the slots of the rows below the floor. `next_sequence` is about to be added.
-void ResultTable::ClientResults::release_confirmed_rows(std::uint64_t next_sequence) {
-  auto row = rows.nth(released_row_count);
-  for (; row != rows.end() && row->first < sequence_floor; ++row, ++released_row_count)
-    free_slots.push_back(row->second.slot);
-  // A sequence below the floor would be inserted among the released rows.
-  if (2 * released_row_count < rows.size() && next_sequence >= sequence_floor) return;
-  rows.erase(rows.begin(), row);
-  released_row_count = 0;
+std::size_t ResultTable::get_equal_share() const {
+  // Each client may have a client row too.
+  return std::max<std::size_t>(options_.max_row_count / clients_.size(), 2) - 1;
 }
 
-void ResultTable::add_row(ClientId client, std::uint64_t sequence, ResultRow row) {
-  ClientResults& results = clients_[client];
-  if (const auto rows = results.get_stored_rows();
-      rows.size() >= max_client_row_count && !results.rows.contains(sequence))
-    row.sequence_floor = std::max(row.sequence_floor, rows.front().first + 1);
-  row.sequence_floor = results.sequence_floor = std::max(results.sequence_floor, row.sequence_floor);
-  row.epoch = results.epoch = std::max(results.epoch, row.epoch);
-  const std::size_t erased_slot_count = results.free_slots.size();
-  results.release_confirmed_rows(sequence);
-  const bool replaces_confirmed = results.free_slots.size() > erased_slot_count;
-  const auto [stored, is_new] = results.rows.try_emplace(sequence);
-  if (is_new) {
-    if (results.free_slots.empty()) results.free_slots.push_back(results.slot_count++);
-    stored->second.slot = results.free_slots.back();
-    results.free_slots.pop_back();
+bool ResultTable::has_capacity(ClientId client) const {
+  if (row_count_ < 2 * options_.max_row_count) return true;
+  const auto position = clients_.find(client);
+  if (position == clients_.end()) return clients_.size() < options_.max_row_count;
+  return position->second.rows.size() <= get_equal_share();
+}
+
+void ResultTable::record_result(const Mutation& mutation, const MutationResult& result,
+                                std::uint32_t current_epoch) {
+  ClientResults& results = find_or_add_client(mutation.client);
+  if (mutation.is_resent) {
+    results.may_have_copies = true;
+    latest_resent_epoch_ = std::max(latest_resent_epoch_, mutation.epoch);
   }
-  for (const std::uint64_t slot : results.free_slots | std::views::drop(erased_slot_count))
-    state_.write(make_result_key(client, slot), std::nullopt);
-  stored->second.row = row;
-  state_.write(make_result_key(client, stored->second.slot), encode(SlotValue{sequence, row}),
-               is_new && !replaces_confirmed);
+  raise_epoch(results, std::max(mutation.epoch, current_epoch));
+  if (results.sequences.intersect_with(mutation.sequence_floor, mutation.retained_sequences))
+    write_client_row(mutation.client, results);
+  add_result(mutation.client, results, mutation.sequence, result);
 }
 
-void ResultTable::record(const Mutation& mutation, const MutationResult& result) {
-  const InodeId directory = mutation.target.name.empty() ? InodeId{} : mutation.target.inode;
-  add_row(mutation.client, mutation.sequence, {mutation.sequence_floor, mutation.epoch, directory, result});
-}
-
-void ResultTable::install(const ResultHandover& handover) {
-  raise_expired_epoch(handover.expired_epoch);
-  for (const ResultHandover::Record& record : handover.records)
-    add_row(record.client, record.sequence, record.row);
-}
-
-std::vector<ClientId> ResultTable::get_clients() const {
-  std::vector<ClientId> clients;
-  for (const auto& [client, results] : clients_) clients.push_back(client);
-  std::ranges::sort(clients);
-  return clients;
-}
-
-ResultHandover ResultTable::collect(InodeId directory, bool with_floors) const {
-  ResultHandover handover{.expired_epoch = expired_epoch_};
-  for (const ClientId client : get_clients()) {
-    const ClientResults& results = clients_.at(client);
-    // A floor that this table raised stands for results that the client may still ask for.
-    const bool may_have_raised_floor = results.get_stored_rows().size() >= max_client_row_count / 2;
-    if (with_floors || may_have_raised_floor)
-      handover.records.push_back({client, 0, {results.sequence_floor, results.epoch}});
-    for (const auto& [sequence, stored] : results.get_stored_rows()) {
-      if (stored.row.directory == directory) handover.records.push_back({client, sequence, stored.row});
-    }
+void ResultTable::install_record(const ResultHandover::Record& record) {
+  ClientResults& results = find_or_add_client(record.client);
+  results.may_have_copies = true;
+  results.sequences.intersect_with(record.row.sequence_floor, {});
+  raise_epoch(results, record.row.epoch);
+  latest_resent_epoch_ = std::max(latest_resent_epoch_, record.row.epoch);
+  if (record.sequence == 0 || results.rows.contains(record.sequence)) {
+    write_client_row(record.client, results);
+  } else {
+    add_result(record.client, results, record.sequence, record.row.result);
   }
-  return handover;
+}
+
+void ResultTable::add_result(ClientId client, ClientResults& results, std::uint64_t sequence,
+                             const MutationResult& result) {
+  auto replaced = results.find_released_row();
+  if (replaced == results.rows.end() && results.rows.size() >= options_.max_client_row_count) {
+    replaced = results.rows.begin();
+    if (results.sequences.intersect_with(replaced->first + 1, {})) write_client_row(client, results);
+  }
+  const bool is_new_slot = replaced == results.rows.end();
+  const std::uint64_t slot = is_new_slot ? results.slot_count++ : replaced->second.slot;
+  const std::uint64_t replaced_sequence = is_new_slot ? 0 : replaced->first;
+  // The insertion comes first, because an empty map frees its node.
+  check(results.rows.try_emplace(sequence, slot, result).second, "a mutation is executed at most once");
+  if (is_new_slot) {
+    ++row_count_;
+  } else {
+    results.rows.erase(replaced_sequence);
+  }
+  value_buffer_.clear();
+  append_encoded(value_buffer_, SlotValue{sequence, {results.sequences.floor, results.epoch, {}, result}});
+  state_.write(make_result_key(client, slot), value_buffer_, is_new_slot);
+}
+
+void ResultTable::write_client_row(ClientId client, ClientResults& results) {
+  const bool is_new = !std::exchange(results.has_client_row, true);
+  if (is_new) ++row_count_;
+  state_.write(make_result_key(client, std::nullopt), encode(ClientRow{results.sequences, results.epoch}),
+               is_new);
 }
 
 void ResultTable::raise_expired_epoch(std::uint32_t epoch) {
   if (epoch <= expired_epoch_) return;
   expired_epoch_ = epoch;
+  latest_epoch_ = std::max(latest_epoch_, epoch);
+  latest_resent_epoch_ = std::max(latest_resent_epoch_, epoch);
   state_.write(make_key(RowKind::expired_epoch), encode(epoch));
 }
 
-void ResultTable::expire(std::uint32_t current_epoch) {
-  for (const ClientId client : get_clients()) {
-    const ClientResults& results = clients_.at(client);
-    if (std::uint64_t{results.epoch} + retained_epoch_count >= current_epoch) continue;
-    state_.begin_change();
-    raise_expired_epoch(results.epoch);
-    for (const auto& [sequence, stored] : results.get_stored_rows())
-      state_.write(make_result_key(client, stored.slot), std::nullopt);
-    clients_.erase(client);
+void ResultTable::erase_row(ClientId client, ClientResults& results, ResultMap::iterator row) {
+  state_.write(make_result_key(client, row->second.slot), std::nullopt);
+  results.rows.erase(row);
+  if (results.rows.empty()) results.slot_count = 0;
+  --row_count_;
+}
+
+std::size_t ResultTable::erase_released_rows(ClientId client, ClientResults& results, std::size_t max_count) {
+  std::size_t count = 0;
+  for (; count < max_count; ++count) {
+    const auto row = results.find_released_row();
+    if (row == results.rows.end()) break;
+    erase_row(client, results, row);
   }
+  if (count != 0) write_client_row(client, results);
+  return count;
+}
+
+std::size_t ResultTable::evict_rows(ClientId client, ClientResults& results, std::size_t max_count) {
+  const std::size_t share = get_equal_share();
+  if (results.rows.size() <= share || max_count == 0) return 0;
+  const auto count = static_cast<std::ptrdiff_t>(std::min(results.rows.size() - share, max_count));
+  results.sequences.intersect_with(std::next(results.rows.begin(), count - 1)->first + 1, {});
+  return erase_released_rows(client, results, max_count);
+}
+
+std::size_t ResultTable::erase_client(ClientId client, ClientResults& results, std::size_t max_count) {
+  // After a restart of all servers, the request epoch resumes at the latest stored one.
+  if (results.epoch > std::max(stored_latest_epoch_, expired_epoch_)) {
+    stored_latest_epoch_ = latest_epoch_;
+    state_.write(make_key(RowKind::latest_epoch), encode(latest_epoch_));
+  }
+  const std::size_t count = std::min(results.rows.size(), max_count);
+  for (std::size_t index = 0; index < count; ++index)
+    erase_row(client, results, std::prev(results.rows.end()));
+  if (count == max_count) {
+    // The erased rows may have held the floor.
+    write_client_row(client, results);
+    return count;
+  }
+  if (results.has_client_row) {
+    state_.write(make_result_key(client, std::nullopt), std::nullopt);
+    --row_count_;
+  }
+  clients_.erase(client);
+  return count;
+}
+
+std::size_t ResultTable::release_results(ClientId client, const ResultRelease& release,
+                                         std::size_t max_count) {
+  const auto position = clients_.find(client);
+  if (position == clients_.end()) return 0;
+  ClientResults& results = position->second;
+  state_.begin_change();
+  if (results.sequences.intersect_with(release.sequence_floor, release.retained_sequences))
+    write_client_row(client, results);
+  // A mutation with several copies is answered only by a resent one. So if every mutation was answered, and
+  // no resent copy has asked for a result here, no copy of a mutation that this shard executed is left.
+  if (release.is_final && !results.may_have_copies) return erase_client(client, results, max_count);
+  return erase_released_rows(client, results, max_count);
+}
+
+std::size_t ResultTable::sweep_client(ClientId client, std::uint32_t current_epoch, std::size_t max_count,
+                                      SweepCounts& counts) {
+  const auto position = clients_.find(client);
+  if (position == clients_.end()) return 0;
+  ClientResults& results = position->second;
+  const std::uint32_t age = current_epoch - std::min(current_epoch, results.epoch);
+  const bool is_over_limit = row_count_ > options_.max_row_count;
+  const bool is_evictable = is_over_limit && age >= eviction_age_;
+  if (age > options_.retention_epoch_count ||
+      (is_evictable && 2 * clients_.size() > options_.max_row_count)) {
+    raise_expired_epoch(results.epoch);
+    ++counts.expired_client_count;
+    return erase_client(client, results, max_count);
+  }
+  // An active client reuses the slots of its released results.
+  if (age < options_.min_idle_epoch_count && !is_over_limit) return 0;
+  const std::size_t released_count = erase_released_rows(client, results, max_count);
+  if (!is_evictable || row_count_ <= options_.max_row_count) return released_count;
+  const std::size_t evicted_count = evict_rows(client, results, max_count - released_count);
+  counts.evicted_row_count += evicted_count;
+  return released_count + evicted_count;
+}
+
+ResultTable::SweepCounts ResultTable::sweep_clients(std::uint32_t current_epoch, std::size_t max_count) {
+  state_.begin_change();
+  SweepCounts counts;
+  const std::size_t cycle_length = sweep_queue_.size();
+  while (counts.visited_client_count < cycle_length &&
+         counts.visited_client_count + counts.erased_row_count < max_count) {
+    const ClientId client = sweep_queue_.front();
+    const std::size_t max_row_count = max_count - counts.erased_row_count;
+    const std::size_t row_count = sweep_client(client, current_epoch, max_row_count, counts);
+    counts.erased_row_count += row_count;
+    if (row_count == max_row_count) break;
+    ++counts.visited_client_count;
+    sweep_queue_.pop_front();
+    if (clients_.contains(client)) {
+      sweep_queue_.push_back(client);
+    } else {
+      ++counts.removed_client_count;
+    }
+  }
+  return counts;
+}
+
+bool ResultTable::lower_eviction_age() {
+  if (row_count_ <= options_.max_row_count || eviction_age_ <= options_.min_idle_epoch_count) return false;
+  eviction_age_ = std::max(eviction_age_ / 2, options_.min_idle_epoch_count);
+  return true;
+}
+
+void ResultTable::raise_eviction_age() {
+  eviction_age_ = std::min(2 * eviction_age_, options_.retention_epoch_count);
 }
 
 }  // namespace fieldlock

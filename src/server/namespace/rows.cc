@@ -103,10 +103,10 @@ std::string make_removal_key(ContentId content) {
   return key;
 }
 
-std::string make_result_key(ClientId client, std::uint64_t slot) {
+std::string make_result_key(ClientId client, std::optional<std::uint64_t> slot) {
   std::string key = make_key(RowKind::result);
   append_big_endian(key, std::to_underlying(client));
-  append_varint(key, slot);
+  if (slot) append_varint(key, *slot);
   return key;
 }
 
@@ -133,9 +133,10 @@ ContentId parse_removal_key(std::string_view key) {
 
 TransactionId parse_transaction_key(std::string_view key) { return decode_row<TransactionId>(key.substr(1)); }
 
-std::pair<ClientId, std::uint64_t> parse_result_key(std::string_view key) {
+std::pair<ClientId, std::optional<std::uint64_t>> parse_result_key(std::string_view key) {
+  const std::string_view slot = key.substr(1 + number_bytes);
   return {ClientId{parse_big_endian(key.substr(1, number_bytes))},
-          decode_row<std::uint64_t>(key.substr(1 + number_bytes))};
+          slot.empty() ? std::nullopt : std::optional{decode_row<std::uint64_t>(slot)}};
 }
 
 ListPosition parse_entry_key(std::string_view key) {

@@ -26,19 +26,21 @@ enum class RowKind : std::uint8_t {
   removal = 'R',         ///< inode, generation: RemovalRow
   explicit_locks = 'X',  ///< inode: std::vector<ExplicitHold>
   layout = 'Y',          ///< directory: Layout
-  // A new authority reads all rows of the following kinds, which are few. Nothing reads them later.
+  // A new authority reads all rows of the following kinds. Nothing reads them later.
   allocator = 'a',      ///< The first counter value that is not reserved.
   decision = 'd',       ///< transaction: the participants of a commit that are not known to have applied it
   expired_epoch = 'e',  ///< The latest request epoch whose results were dropped.
   holder = 'h',         ///< server: nothing; present while the server may hold replicas of the shard
+  latest_epoch = 'l',   ///< The latest request epoch of a closed client's results.
   restore = 'm',        ///< RestoreMarker; present while a restore loads the shard
   absent_names = 'n',   ///< directory: nothing; present while absent names of it may be granted
   prepared = 'p',       ///< transaction: PreparedWork
-  result = 'r',         ///< client, slot: sequence, ResultRow
+  result = 'r',         ///< client, slot: sequence, ResultRow; client: SequenceSet, epoch
   sampled_directory = 's',  ///< directory, possibly removed: nothing; see AncestorCache
+  result_sources = 't',     ///< directory: std::vector<ResultSource>
   unreported = 'u',         ///< directory: nothing; present while PartRow::is_unreported
 };
-inline constexpr std::string_view recovered_row_kinds = "adehmnprsu";
+inline constexpr std::string_view recovered_row_kinds = "adehlmnprstu";
 
 struct InodeRow {
   /// A SizeGroup without its ContentState.
@@ -129,7 +131,7 @@ std::string make_holder_key(ServerId server);
 std::string make_link_key(InodeId inode, std::uint64_t link_id);
 inline std::string make_identity_key() { return make_key(RowKind::identity, root_inode); }
 std::string make_removal_key(ContentId content);
-std::string make_result_key(ClientId client, std::uint64_t slot);
+std::string make_result_key(ClientId client, std::optional<std::uint64_t> slot);
 /// `name_hash` may be name_hash_end, for the end of a range.
 std::string make_entry_key(InodeId directory, std::uint64_t name_hash, std::string_view name);
 
@@ -139,7 +141,7 @@ ServerId parse_holder_key(std::string_view key);
 std::uint64_t parse_link_key(std::string_view key);
 ContentId parse_removal_key(std::string_view key);
 TransactionId parse_transaction_key(std::string_view key);
-std::pair<ClientId, std::uint64_t> parse_result_key(std::string_view key);
+std::pair<ClientId, std::optional<std::uint64_t>> parse_result_key(std::string_view key);
 ListPosition parse_entry_key(std::string_view key);
 
 }  // namespace fieldlock

@@ -6,7 +6,7 @@
 #include "common/protocol/cluster_map.h"
 #include "server/locking/lock_table.h"
 #include "server/locking/writer_recalls.h"
-#include "server/namespace/result_table.h"
+#include "server/namespace/result_sources.h"
 #include "server/namespace/state/shard_state.h"
 
 namespace fieldlock {
@@ -44,7 +44,9 @@ struct ShardNamespace {
   ShardId shard;
   ShardState& state;
   LockTable& locks;
-  ResultTable results{state};
+  ResultOptions result_options;
+  ResultTable results{state, result_options};
+  ResultSources result_sources{shard, state, results, result_options};
   NumberAllocator numbers{state};
   WriterRecalls writer_recalls;
   /// Counts the fragments that have left this shard.

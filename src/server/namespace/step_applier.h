@@ -28,7 +28,9 @@ class StepApplier {
   void operator()(const ErasePartStep& step) const;
   void operator()(const AddContributorStep& step) const;
   void operator()(const SetLayoutStep& step) const;
-  void operator()(const InstallResultsStep& step) const;
+  void operator()(const AddResultSourcesStep& step) const;
+  /// The participant installs the results in slices, before it applies the steps.
+  void operator()(const InstallResultsStep& /*step*/) const {}
 
  private:
   /// Replaces the binding of `name` with `entry`, or erases it if `entry` is null.

@@ -48,13 +48,13 @@ void Workspace::put_holds(InodeId inode, InodeRow row, std::vector<ExplicitHold>
 void Workspace::discard_changes() {
   discard_writes();
   part_changes_.clear();
-  handovers_.clear();
+  result_sources_.clear();
 }
 
 void Workspace::commit() {
   apply();
   if (has_removal_) space_->may_have_removals = true;
-  for (const ResultHandover& handover : handovers_) space_->results.install(handover);
+  for (const AddResultSourcesStep& step : result_sources_) space_->result_sources.add_sources(step);
   for (const PartChange& change : part_changes_) space_->on_part_changed(change);
 }
 

@@ -59,7 +59,7 @@ class Workspace : public RowBatch {
     has_removal_ = true;
   }
 
-  void install_results(const ResultHandover& results) { handovers_.push_back(results); }
+  void add_result_sources(const AddResultSourcesStep& step) { result_sources_.push_back(step); }
 
   void discard_changes();
   /// Starts a change of the state with everything that was buffered.
@@ -68,7 +68,7 @@ class Workspace : public RowBatch {
  private:
   ShardNamespace* space_;
   absl::InlinedVector<PartChange, 2> part_changes_;
-  std::vector<ResultHandover> handovers_;
+  std::vector<AddResultSourcesStep> result_sources_;
   bool has_removal_ = false;
 };
 

@@ -16,7 +16,7 @@ constexpr Duration disconnect_sweep_delay = 10ms;
 constexpr std::size_t max_user_weight_per_free_weight = 4;
 /// A shard keeps a result until its epoch is old. A resent mutation can be ahead of a cluster that has
 /// restarted, which resumes at the epoch of its newest result.
-constexpr std::uint32_t max_epoch_lead = 8;
+constexpr std::uint32_t max_epoch_lead = 480;
 /// While a leader is unreachable, a call of this age is assumed to wait for it.
 constexpr Duration min_stuck_call_age = 200ms;
 constexpr Duration overload_notice_interval = 50ms;
@@ -187,7 +187,8 @@ void CallRunner::forward_mutation(CallPosition call, Mutation mutation) {
   const Router::Address address = get_address(mutation.target);
   call->request_id = router_.send(
       address, ShardMutation{std::move(mutation)},
-      [this, call](ShardId /*shard*/, const ShardReplyBody& body) {
+      [this, call](ShardId shard, const ShardReplyBody& body) {
+        if (Session* session = sessions_.find(call->connection)) session->add_result_shard(shard);
         const auto& result = std::get<MutationResult>(body);
         if (result.outcome == MutationOutcome::decided && result.status == Status::ok)
           admission_.record_commit(call->start_time);

@@ -2,9 +2,11 @@
 
 #include <fmt/format.h>
 
+#include "common/protocol/validation.h"
 #include "server/session/authorization.h"
 #include "server/session/call_runner.h"
 #include "server/session/call_validation.h"
+#include "server/session/result_releaser.h"
 #include "server/session/session_inspector.h"
 
 namespace fieldlock {
@@ -16,6 +18,7 @@ class SessionServer::Components {
       : context_(context),
         administration_(administration),
         sessions_(transport),
+        result_releaser_(context.scheduler, router),
         balancer_(context, sessions_, options.balancer,
                   std::bind_front(&Administration::is_busy_leader, &administration)),
         leases_(context, sessions_, [this] { return replicas_.get_client_lease_limit(); }),
@@ -165,6 +168,17 @@ class SessionServer::Components {
            reject(session, "no Receipt was requested");
   }
 
+  bool handle_message(Session& session, const ResultRelease& release) {
+    if (!is_valid_sequence_window(release.sequence_floor, release.retained_sequences)) {
+      return reject(
+          session,
+          fmt::format("retained_sequences must be at most {} ascending ranges below sequence_floor {}",
+                      max_retained_range_count, release.sequence_floor));
+    }
+    result_releaser_.queue_release(session, release);
+    return true;
+  }
+
   bool handle_message(Session& session, const Goodbye& /*goodbye*/) {
     calls_.handle_disconnect(session);
     sessions_.close_connection(session);
@@ -183,6 +197,7 @@ class SessionServer::Components {
   ServerContext context_;
   Administration& administration_;
   SessionTable sessions_;
+  ResultReleaser result_releaser_;
   SessionBalancer balancer_;
   ClientLeases leases_;
   ReplicaTable replicas_;

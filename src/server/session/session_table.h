@@ -58,12 +58,19 @@ struct Session {
   TimePoint next_redirect_time;
   std::size_t announced_server_count = 0;  ///< Of the latest ServerAddresses.
   ClientLease lease;
+  std::vector<bool> has_results_by_shard;  ///< Whether the shard has answered a mutation of this session.
 
   std::string outbox;
   bool is_flush_queued = false;
   bool has_delayed_results = false;  ///< It waits in the ResultBatcher.
   std::uint64_t sent_revoke_sequence = 0;
   std::vector<GrantKey> unsent_revoked_keys;  ///< The keys of the next Revoke.
+
+  void add_result_shard(ShardId shard) {
+    const std::size_t index = std::to_underlying(shard);
+    if (index >= has_results_by_shard.size()) has_results_by_shard.resize(index + 1);
+    has_results_by_shard[index] = true;
+  }
 };
 
 /// The sessions and their outgoing frames. A closed session stays until its grants are released.

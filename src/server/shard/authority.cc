@@ -5,8 +5,6 @@
 namespace fieldlock {
 namespace {
 
-constexpr Duration result_expiry_period = 60s;
-
 template <class Type, class... Candidates>
 concept OneOf = (std::same_as<Type, Candidates> || ...);
 
@@ -37,6 +35,7 @@ Authority::Authority(const AuthorityEnvironment& environment, ShardId shard, Sha
              .shard = shard,
              .state = state_,
              .locks = locks_,
+             .result_options = environment.options.results,
              .on_part_changed = [this](const PartChange& change) { handle_part_change(change); }},
       grants_(context_, shard, log, environment.options.max_granted_key_count),
       holders_(context_, state_, grants_.get_leases()),
@@ -51,28 +50,49 @@ Authority::Authority(const AuthorityEnvironment& environment, ShardId shard, Sha
                 std::bind_front(&FragmentBalancer::consider_merge, &balancer_)),
       rollup_coordinator_(context_, environment.router, state_, environment.options.totals),
       reads_(context_, environment.options, space_, grants_, holders_, absent_names_, gatherer_),
-      mutations_(coordinator_, environment.options.max_mutation_count),
+      results_(context_, environment.router, space_, environment.options),
+      mutations_(coordinator_, results_, environment.options.max_mutation_count),
       contents_(context_.scheduler, space_, environment.options),
       unanswered_(context_, environment.options.requester_silence_timeout) {
-  tasks_.spawn(recover());
+  tasks_.spawn(recover(environment.options.slice_row_count));
 }
 
-Task<> Authority::recover() {
-  if (!restore_rows(co_await state_.replay_log(make_key(RowKind::allocator)))) co_return;
-  context_.mesh.raise_request_epoch(
-      std::max(space_.results.get_expired_epoch() + 1, space_.results.get_latest_epoch()));
+Task<> Authority::recover(std::size_t slice_row_count) {
+  WorkSlicer slicer{context_, state_, slice_row_count};
+  std::deque<KeyValue> rows;
+  co_await state_.replay_log(make_key(RowKind::allocator),
+                             [&](KeyValue row) { return visit_recovered_row(slicer, rows, std::move(row)); });
+  if (is_restoring_) co_return;
+  context_.mesh.raise_request_epoch(space_.results.get_min_request_epoch());
+  // No transaction may finish, and no report start, until all prepared transactions hold their locks.
+  participant_.set_inquiries_enabled(false);
+  co_await restore_rows(slicer, rows, make_key(RowKind::unreported));
+  participant_.set_inquiries_enabled(true);
   if (space_.shard == get_home_shard(root_inode)) co_await create_root();
   is_serving_ = true;
   context_.counters.record("shard.authority_started");
   grants_.get_leases().start_recovery(holders_.get_servers());
-  co_await expire_results();
+  co_await restore_rows(slicer, rows, "\xff");
+  co_await results_.run_expiry();
 }
 
-bool Authority::restore_rows(const std::vector<KeyValue>& rows) {
-  is_restoring_ = std::ranges::count(rows, make_key(RowKind::restore), &KeyValue::key) != 0;
-  if (is_restoring_) return false;
-  for (const KeyValue& row : rows) restore_row(row);
-  return true;
+Task<> Authority::visit_recovered_row(WorkSlicer& slicer, std::deque<KeyValue>& deferred_rows, KeyValue row) {
+  const auto kind = static_cast<RowKind>(row.key.front());
+  if (kind == RowKind::restore) {
+    is_restoring_ = true;
+  } else if (kind == RowKind::result) {
+    restore_row(row);
+  } else {
+    deferred_rows.push_back(std::move(row));
+  }
+  return slicer.charge_rows(1);
+}
+
+Task<> Authority::restore_rows(WorkSlicer& slicer, std::deque<KeyValue>& rows, std::string end_key) {
+  for (; !rows.empty() && rows.front().key < end_key; rows.pop_front()) {
+    restore_row(rows.front());
+    co_await slicer.charge_rows(1);
+  }
 }
 
 void Authority::restore_row(const KeyValue& row) {
@@ -82,8 +102,6 @@ void Authority::restore_row(const KeyValue& row) {
     case RowKind::decision:
       return coordinator_.restore(parse_transaction_key(row.key),
                                   decode_row<std::vector<ShardId>>(row.value));
-    case RowKind::expired_epoch:
-      return space_.results.restore_expired_epoch(decode_row<std::uint32_t>(row.value));
     case RowKind::holder:
       return holders_.restore(row.key);
     case RowKind::absent_names:
@@ -91,7 +109,12 @@ void Authority::restore_row(const KeyValue& row) {
     case RowKind::prepared:
       return participant_.restore(parse_transaction_key(row.key), decode_row<PreparedWork>(row.value));
     case RowKind::result:
-      return space_.results.restore_result(row.key, row.value);
+    case RowKind::expired_epoch:
+    case RowKind::latest_epoch:
+      return space_.results.restore_row(row.key, row.value);
+    case RowKind::result_sources:
+      return space_.result_sources.restore_sources(parse_inode_key(row.key),
+                                                   decode_row<std::vector<ResultSource>>(row.value));
     case RowKind::sampled_directory:
       return rollup_coordinator_.restore_sample_row(parse_inode_key(row.key));
     case RowKind::unreported:
@@ -118,13 +141,6 @@ Task<> Authority::create_root() {
   });
   workspace.commit();
   co_await state_.wait_for_commit(state_.get_latest_index());
-}
-
-Task<> Authority::expire_results() {
-  while (true) {
-    co_await sleep_for(context_.scheduler, result_expiry_period);
-    space_.results.expire(context_.mesh.get_request_epoch());
-  }
 }
 
 void Authority::handle_part_change(const PartChange& change) {
@@ -172,6 +188,8 @@ Task<> Authority::serve(Requester requester, Request request) {
     reply = co_await contents_.handle(std::move(request));
   } else if constexpr (OneOf<Request, DecisionRequest>) {
     reply = co_await coordinator_.handle(request);
+  } else if constexpr (OneOf<Request, ResultLookupRequest, ResultReleaseRequest>) {
+    reply = co_await results_.handle(std::move(request));
   } else if constexpr (OneOf<Request, MergeRequest>) {
     reply = co_await balancer_.handle(request);
   } else if constexpr (OneOf<Request, ContributionRead>) {

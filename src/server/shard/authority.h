@@ -1,5 +1,7 @@
 #pragma once
 
+#include <deque>
+
 #include "server/shard/content_service.h"
 #include "server/shard/fragment_balancer.h"
 #include "server/shard/mutation_service.h"
@@ -45,9 +47,11 @@ class Authority {
   void refuse_unanswered_requests();
 
  private:
-  Task<> recover();
-  /// Returns false if the shard must not serve.
-  bool restore_rows(const std::vector<KeyValue>& rows);
+  Task<> recover(std::size_t slice_row_count);
+  /// Restores `row` if that starts no work, and else appends it to `deferred_rows`.
+  Task<> visit_recovered_row(WorkSlicer& slicer, std::deque<KeyValue>& deferred_rows, KeyValue row);
+  /// Restores and removes the leading `rows` whose keys are below `end_key`.
+  Task<> restore_rows(WorkSlicer& slicer, std::deque<KeyValue>& rows, std::string end_key);
   void restore_row(const KeyValue& row);
   Task<> create_root();
   Task<> expire_results();
@@ -73,6 +77,7 @@ class Authority {
   RollupParticipant rollup_participant_{context_.scheduler, space_, reporter_};
   RollupCoordinator rollup_coordinator_;  ///< Idle unless this is the rollup_shard.
   ReadService reads_;
+  ResultService results_;
   MutationService mutations_;
   ContentService contents_;
   ShardInspector inspector_{context_, space_, grants_, barrier_, gatherer_};

@@ -4,6 +4,7 @@
 #include <cstdint>
 
 #include "common/base/clock.h"
+#include "server/namespace/result_options.h"
 #include "server/totals/totals_options.h"
 
 namespace fieldlock {
@@ -36,6 +37,9 @@ struct AuthorityOptions {
   /// Fragments merge when their directory has had fewer entries than this, and no change, for merge_delay.
   std::uint64_t merge_entry_count = 64;
   Duration merge_delay = 3s;
+  /// Recovery and expiry yield to other work after this many rows.
+  std::size_t slice_row_count = 1024;
+  ResultOptions results;
   TotalsOptions totals;
   /// The contents of a removed inode are deleted when no mount has reported it open for this long.
   Duration content_retention = 45s;

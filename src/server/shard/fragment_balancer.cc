@@ -46,9 +46,16 @@ bool FragmentBalancer::count_change(InodeId directory) {
 void FragmentBalancer::consider_split(InodeId directory, const PartRow::OwnedFragment& fragment) {
   if (fragment.range.depth >= get_max_split_depth()) return;
   const bool is_busy = count_change(directory);
-  if ((is_busy || fragment.entry_count >= options_.split_entry_count) && moving_.insert(directory).second) {
-    tasks_.spawn(move_fragment(FragmentMove::Kind::split, directory, fragment.range));
-  }
+  if (!is_busy && fragment.entry_count < options_.split_entry_count) return;
+  // All concurrent splits together do no more work than the largest one. A later change starts this one.
+  if (splitting_entry_count_ + fragment.entry_count > FragmentMove::max_fragment_entry_count) return;
+  if (moving_.insert(directory).second) tasks_.spawn(split_fragment(directory, fragment));
+}
+
+Task<> FragmentBalancer::split_fragment(InodeId directory, PartRow::OwnedFragment fragment) {
+  splitting_entry_count_ += fragment.entry_count;
+  co_await move_fragment(FragmentMove::Kind::split, directory, fragment.range);
+  splitting_entry_count_ -= fragment.entry_count;
 }
 
 Task<> FragmentBalancer::move_fragment(FragmentMove::Kind kind, InodeId directory, HashRange fragment) {

@@ -28,7 +28,8 @@ class FragmentBalancer {
   [[nodiscard]] int get_max_split_depth() const;
   [[nodiscard]] bool count_change(InodeId directory);
   [[nodiscard]] bool is_nearly_empty(const DirectoryRow& row) const;
-  /// The caller has added `directory` to moving_.
+  /// The caller of these two has added `directory` to moving_.
+  Task<> split_fragment(InodeId directory, PartRow::OwnedFragment fragment);
   Task<> move_fragment(FragmentMove::Kind kind, InodeId directory, HashRange fragment);
   Task<> merge_when_idle(InodeId directory);
 
@@ -36,6 +37,7 @@ class FragmentBalancer {
   GrantTable& grants_;
   AuthorityOptions options_;
   std::set<InodeId> moving_;
+  std::uint64_t splitting_entry_count_ = 0;
   absl::flat_hash_map<InodeId, std::uint64_t> change_counts_;  ///< Since change_window_start_.
   TimePoint change_window_start_;
   std::map<InodeId, TimePoint> merge_times_;

@@ -5,9 +5,6 @@
 namespace fieldlock {
 namespace {
 
-/// The moved entries are one log entry and one message. A fragment that has outgrown this stays whole.
-constexpr std::uint64_t max_fragment_entry_count = 100'000;
-
 HashRange get_half(HashRange range, std::uint32_t half) {
   return {(range.prefix << 1U) | half, static_cast<std::uint8_t>(range.depth + 1)};
 }
@@ -90,7 +87,7 @@ void FragmentMove::plan(Planner& planner) {
       .directory = directory_, .ranges = {moved_}, .merges_with_sibling = kind_ == Kind::merge};
   plan_departure(planner.get_workspace(), arrival);
   planner.add_step(*destination, std::move(arrival));
-  planner.add_step(*destination, InstallResultsStep{results_});
+  planner.add_step(*destination, AddResultSourcesStep{directory_, result_sources_});
   planner.add_step(home, AddContributorStep{directory_, *destination});
   planner.add_step(home, SetLayoutStep{directory_, std::move(layout)});
   is_planned_ = true;
@@ -100,7 +97,7 @@ Task<bool> FragmentMove::read_under_locks() {
   if (!is_planned_ || entries_) co_return false;
   entries_ = co_await space_.state.scan_all(make_entry_key(directory_, moved_.get_begin(), {}),
                                             make_entry_key(directory_, moved_.get_end(), {}));
-  results_ = space_.results.collect(directory_, true);
+  result_sources_ = space_.result_sources.list_for_move(directory_);
   co_return true;
 }
 

@@ -17,6 +17,9 @@ class FragmentMove : public Plannable {
     merge,  ///< The fragment joins its sibling.
   };
 
+  /// The moved entries are one log entry and one message. A fragment that has outgrown this stays whole.
+  static constexpr std::uint64_t max_fragment_entry_count = 100'000;
+
   FragmentMove(ShardNamespace& space, Kind kind, InodeId directory, HashRange fragment);
 
   [[nodiscard]] HashRange get_moved_range() const { return moved_; }
@@ -39,7 +42,7 @@ class FragmentMove : public Plannable {
   HashRange fragment_;
   HashRange moved_;
   std::optional<std::vector<KeyValue>> entries_;
-  ResultHandover results_;
+  std::vector<ResultSource> result_sources_;
   bool is_planned_ = false;
 };
 

@@ -11,14 +11,15 @@ class PlannableMutation : public Plannable {
   explicit PlannableMutation(const Mutation& mutation) : mutation_(mutation) {}
 
   void plan(Planner& planner) override {
-    // Checked in every run: while this copy waited, a merge may have brought the result of another copy.
-    result = planner.get_workspace().get_namespace().results.find(mutation_);
+    // Checked in every run: while this copy waited, another one may have been executed on another shard.
+    result = result_search.find_result(planner.get_workspace().get_namespace(), mutation_);
     is_repeated = result.has_value();
-    if (!is_repeated) result = MutationPlanner{planner, mutation_}.plan();
+    if (!is_repeated && result_search.is_complete()) result = MutationPlanner{planner, mutation_}.plan();
   }
 
   std::optional<MutationResult> result;  ///< Absent on the wrong shard.
   bool is_repeated = false;
+  ResultSearch result_search;
 
  private:
   const Mutation& mutation_;
@@ -32,8 +33,14 @@ Task<MutationService::Execution> MutationService::execute(const Mutation& mutati
   if (const auto* link = std::get_if<LinkOperation>(&mutation.operation))
     co_await cancellation.run_interruptibly(coordinator_.space.locks.wait_for_older_links(link->inode));
   PlannableMutation operation{mutation};
-  const std::optional<LogIndex> required_index =
-      co_await Transaction{coordinator_, operation, mutation.client, cancellation}.run();
+  std::optional<LogIndex> required_index;
+  while (true) {
+    required_index = co_await Transaction{coordinator_, operation, mutation.client, cancellation}.run();
+    if (!required_index || operation.result_search.is_complete()) break;
+    required_index.reset();
+    if (!co_await cancellation.run_interruptibly(results_.complete_search(operation.result_search, mutation)))
+      break;
+  }
   if (!required_index) {
     coordinator_.context.counters.record("mutation.dropped");
     co_return {MutationResult{.outcome = MutationOutcome::refused}};
@@ -42,14 +49,16 @@ Task<MutationService::Execution> MutationService::execute(const Mutation& mutati
 
   const MutationResult result = *operation.result;
   if (operation.is_repeated) {
-    coordinator_.context.counters.record("mutation.repeated");
-    co_return {result, state.get_latest_index()};
+    coordinator_.context.counters.record(result.outcome == MutationOutcome::refused ? "results.table_full"
+                                                                                    : "mutation.repeated");
+    const bool is_unknown = result.outcome == MutationOutcome::expired && mutation.is_resent;
+    co_return {is_unknown ? MutationResult{MutationOutcome::unknown} : result, state.get_latest_index()};
   }
   const bool is_success = result.outcome == MutationOutcome::decided && result.status == Status::ok;
   // The error of a resent mutation is journaled too, so that a delayed first copy cannot apply later.
   if (!is_success && !mutation.is_resent) co_return {result, *required_index};
   ++executed_count_;
-  coordinator_.space.results.record(mutation, result);
+  coordinator_.space.results.record_result(mutation, result, coordinator_.context.mesh.get_request_epoch());
   co_return {result, state.get_latest_index(), true};
 }
 

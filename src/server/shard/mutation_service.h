@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "common/protocol/shard_messages.h"
+#include "server/shard/result_service.h"
 #include "server/transaction/cancellation.h"
 #include "server/transaction/coordinator.h"
 
@@ -14,8 +15,9 @@ namespace fieldlock {
 /// Runs client mutations, each at most once.
 class MutationService {
  public:
-  MutationService(Coordinator& coordinator, std::size_t max_mutation_count)
+  MutationService(Coordinator& coordinator, ResultService& results, std::size_t max_mutation_count)
       : coordinator_(coordinator),
+        results_(results),
         max_mutation_count_(max_mutation_count),
         executed_count_(coordinator.context.counters.get("mutation.executed")) {}
 
@@ -38,6 +40,7 @@ class MutationService {
   Task<> wait_for_earlier_copies(MutationId id);
 
   Coordinator& coordinator_;
+  ResultService& results_;
   std::size_t max_mutation_count_;
   std::uint64_t& executed_count_;
   absl::flat_hash_map<MutationId, WaitQueue> running_;  ///< With the later copies that wait for each.

@@ -4,12 +4,15 @@
 
 #include "server/namespace/queries.h"
 #include "server/namespace/step_applier.h"
+#include "server/transaction/work_slicer.h"
 
 namespace fieldlock {
 namespace {
 
 constexpr Duration inquiry_delay = 200ms;
 constexpr Duration inquiry_check_period = 50ms;
+constexpr std::size_t max_inquiry_count_per_check = 4096;
+constexpr std::size_t install_slice_row_count = 1024;
 
 /// Returns whether a gather must wait for `step`.
 bool may_change_counts(const Step& step) {
@@ -17,6 +20,7 @@ bool may_change_counts(const Step& step) {
   if (const auto* put = std::get_if<PutEntryStep>(&step)) return put->is_counted || put->is_replacement;
   // A split or merge leaves the counters on their shards, and a gather includes prepared contributors.
   return !std::holds_alternative<ExtendPartStep>(step) && !std::holds_alternative<InstallResultsStep>(step) &&
+         !std::holds_alternative<AddResultSourcesStep>(step) &&
          !std::holds_alternative<AddContributorStep>(step) && !std::holds_alternative<SetLayoutStep>(step);
 }
 
@@ -145,6 +149,16 @@ Task<Completion> Participant::handle(FinishRequest request) {
   co_return Completion{};
 }
 
+Task<> Participant::install_results(const ResultHandover& handover) {
+  WorkSlicer slicer{context_, space_.state, install_slice_row_count};
+  space_.results.raise_expired_epoch(handover.expired_epoch);
+  for (const ResultHandover::Record& record : handover.records) {
+    space_.state.begin_change();
+    space_.results.install_record(record);
+    co_await slicer.charge_rows(1);
+  }
+}
+
 Task<> Participant::finish(TransactionId id, Decision decision) {
   const auto known = branches_.find(id);
   if (known == branches_.end()) co_return;
@@ -156,6 +170,10 @@ Task<> Participant::finish(TransactionId id, Decision decision) {
   if (const std::optional<PreparedWork>& work = branch->prepared) {
     Workspace workspace{space_};
     if (decision == Decision::commit) {
+      for (const Step& step : work->steps) {
+        if (const auto* install = std::get_if<InstallResultsStep>(&step))
+          co_await install_results(install->results);
+      }
       const bool is_finished = co_await compute_with_rows(workspace, [&](Workspace& rows) {
         if (branch->is_finished) return true;
         for (const Step& step : work->steps) std::visit(StepApplier{rows, work->time_ns}, step);
@@ -177,8 +195,12 @@ Task<> Participant::finish(TransactionId id, Decision decision) {
 }
 
 void Participant::start_inquiries() {
+  std::size_t inquiry_count = 0;
   for (const auto& [id, branch] : branches_) {
-    if (branch->inquiry_time <= context_.scheduler.get_time()) tasks_.spawn(inquire(id, branch));
+    if (!are_inquiries_enabled_ || inquiry_count == max_inquiry_count_per_check) break;
+    if (branch->inquiry_time > context_.scheduler.get_time()) continue;
+    ++inquiry_count;
+    tasks_.spawn(inquire(id, branch));
   }
   if (!branches_.empty())
     inquiry_timer_ = {context_.scheduler, inquiry_check_period, [this] { start_inquiries(); }};

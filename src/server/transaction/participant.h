@@ -17,6 +17,8 @@ class Participant {
 
   /// Takes over a transaction that an earlier authority prepared.
   void restore(const TransactionId& id, PreparedWork work);
+  /// Without inquiries, a restored transaction finishes only at a request.
+  void set_inquiries_enabled(bool is_enabled) { are_inquiries_enabled_ = is_enabled; }
   [[nodiscard]] bool is_idle() const { return branches_.empty(); }
   /// Returns the shards that prepared transactions add to the contributors of `directory`.
   [[nodiscard]] std::vector<ShardId> list_prepared_contributors(InodeId directory) const;
@@ -43,6 +45,8 @@ class Participant {
   PrepareResult vote(Workspace& workspace, const Branch& branch, const PrepareRequest& request) const;
   void hold_prepared(Branch& branch, PreparedWork work) const;
   Task<> finish(TransactionId id, Decision decision);
+  /// It is idempotent, so the next authority can start again.
+  Task<> install_results(const ResultHandover& handover);
   /// Asks about the transactions that have lasted long, whose coordinator may have failed.
   void start_inquiries();
   Task<> inquire(TransactionId id, std::shared_ptr<Branch> branch);
@@ -55,6 +59,7 @@ class Participant {
   /// The latest term of each coordinator whose commits a successor has delivered. A delayed PrepareRequest of
   /// that term could otherwise prepare an applied transaction again.
   std::map<ShardId, Term> ended_terms_;
+  bool are_inquiries_enabled_ = true;
   Timer inquiry_timer_;
   TaskScope tasks_;
 };

@@ -103,13 +103,15 @@ TEST_F(MutationTest, ExpiredFirstCopyTakesNewSequenceAndEpoch) {
   EXPECT_EQ(server.get_mutations().back().epoch, 9U);
 }
 
-TEST_F(MutationTest, PendingMutationHoldsFloorWhileItExists) {
+TEST_F(MutationTest, PendingMutationRetainsItsSequenceWhileItExists) {
   auto pending = run_until_unknown(Create{"/first"});
   ASSERT_EQ(run_for_status(Create{"/second"}), Status::ok);
-  EXPECT_EQ(server.get_mutations().back().sequence_floor, 1U);
+  EXPECT_EQ(server.get_mutations().back().sequence_floor, 2U);
+  EXPECT_EQ(server.get_mutations().back().retained_sequences, (std::vector<SequenceRange>{{1, 2}}));
   pending.reset();
   ASSERT_EQ(run_for_status(Create{"/third"}), Status::ok);
   EXPECT_EQ(server.get_mutations().back().sequence_floor, 3U);
+  EXPECT_TRUE(server.get_mutations().back().retained_sequences.empty());
 }
 
 TEST_F(MutationTest, ResendAppliesOnceEvenAfterRedirection) {

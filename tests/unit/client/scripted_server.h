@@ -61,6 +61,7 @@ class ScriptedServer {
                      [&](const RevokeAcknowledgement& acknowledgement) {
                        acknowledged_sequence = acknowledgement.revoke_sequence;
                      },
+                     [&](const ResultRelease& release) { releases.push_back(release); },
                      [&](const Goodbye&) { ++goodbye_count; },
                      [](const ReleaseName&) {},
                      [](const Receipt&) {},
@@ -103,6 +104,7 @@ class ScriptedServer {
 
   std::vector<Call> calls;
   std::size_t renewal_count = 0;
+  std::vector<ResultRelease> releases;
   std::size_t goodbye_count = 0;
   std::uint64_t acknowledged_sequence = 0;
 

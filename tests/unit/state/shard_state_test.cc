@@ -188,6 +188,33 @@ TEST_F(ShardStateTest, AStoreReadInFlightKeepsNewerRowsCached) {
   EXPECT_EQ(state.find("a")->get_value(), "new");
 }
 
+Task<> collect_row(Rows* rows, KeyValue row) {
+  EXPECT_TRUE(rows->empty() || rows->rbegin()->first < row.key);
+  rows->emplace(std::move(row.key), std::move(row.value));
+  co_return;
+}
+
+TEST_F(ShardStateTest, ANewLeaderVisitsRowsOfSeveralPagesOnce) {
+  Rows expected;
+  const auto make_test_key = [](int index) { return "u" + std::to_string(index); };
+  for (int index = 0; index < 20'000; index += 2)
+    state.write(make_test_key(index), expected[make_test_key(index)] = "stored");
+  shard.write_checkpoint();
+  for (int index = 0; index < 20'000; index += 3)
+    state.write(make_test_key(index), expected[make_test_key(index)] = "logged");
+  for (int index = 0; index < 20'000; index += 5) {
+    state.write(make_test_key(index), std::nullopt);
+    expected.erase(make_test_key(index));
+  }
+  shard.commit();
+
+  ShardState successor{scheduler, shard.store, ShardId{}, shard.log, {.unread_prefixes = "u"}};
+  Rows rows;
+  const StartedTask replay{successor.replay_log("u", std::bind_front(collect_row, &rows))};
+  while (!replay.is_finished()) scheduler.advance(1ms);
+  EXPECT_EQ(rows, expected);
+}
+
 TEST_F(ShardStateTest, ANewLeaderReplaysTheLogOverTheStore) {
   state.write("erased", "1");
   state.write("kept", "2");
@@ -197,10 +224,9 @@ TEST_F(ShardStateTest, ANewLeaderReplaysTheLogOverTheStore) {
   shard.commit();
 
   ShardState successor{scheduler, shard.store, ShardId{}, shard.log, {}};
-  const StartedTask replay{successor.replay_log("e")};
-  scheduler.advance(10ms);
   Rows rows;
-  for (const auto& [key, value] : replay.get_result()) rows.emplace(key, value);
+  const StartedTask replay{successor.replay_log("e", std::bind_front(collect_row, &rows))};
+  scheduler.advance(10ms);
   EXPECT_EQ(rows, (Rows{{"kept", "2"}, {"logged", "3"}}));
   EXPECT_EQ(successor.find("erased")->get_value(), std::nullopt);
   EXPECT_EQ(successor.find("logged")->get_value(), "3");
@@ -215,7 +241,8 @@ TEST_F(ShardStateTest, ANewLeadersScanIncludesTheReplayedLog) {
   shard.commit();
 
   ShardState successor{scheduler, shard.store, ShardId{}, shard.log, {.scanned_prefixes = "E"}};
-  const StartedTask replay{successor.replay_log("e")};
+  Rows recovered_rows;
+  const StartedTask replay{successor.replay_log("e", std::bind_front(collect_row, &recovered_rows))};
   scheduler.advance(10ms);
   ASSERT_TRUE(replay.is_finished());
   const StartedTask scan{successor.scan_all("E", "F")};

@@ -1,6 +1,6 @@
 #include "server/namespace/state/shard_state.h"
 
-#include <absl/container/flat_hash_map.h>
+#include <absl/container/btree_map.h>
 
 #include <algorithm>
 #include <utility>
@@ -41,10 +41,10 @@ ShardState::ShardState(Scheduler& scheduler, Store& store, ShardId shard, ShardL
       options_(std::move(options)),
       rows_(options_.max_cached_bytes) {}
 
-Task<std::vector<KeyValue>> ShardState::replay_log(std::string recovered_begin) {
+Task<> ShardState::replay_log(std::string recovered_begin, std::function<Task<>(KeyValue)> visit) {
   const EvictionGuard guard{*this};
   // The changes to recovered rows bypass the cache, where later writes of unread rows would not replace them.
-  absl::flat_hash_map<std::string, std::optional<std::string>> recovered;
+  absl::btree_map<std::string, std::optional<std::string>> recovered;
   LogIndex index = log_.get_checkpoint_index();
   std::size_t change_count = 0;
   for (const SharedBytes& payload : log_.get_payloads_after_checkpoint()) {
@@ -62,14 +62,17 @@ Task<std::vector<KeyValue>> ShardState::replay_log(std::string recovered_begin) 
     change_count = 0;
     co_await sleep_for(scheduler_, 1us);
   }
-  for (KeyValue& row : co_await scan_all(recovered_begin, "\xff"))
-    recovered.try_emplace(std::move(row.key), std::move(row.value));
-  std::vector<KeyValue> rows;
-  for (auto& [key, value] : recovered) {
-    if (value) rows.push_back({key, std::move(*value)});
+  const std::string end = "\xff";
+  while (recovered_begin != end) {
+    ScanPage page = co_await scan(recovered_begin, end, scan_all_page_size);
+    recovered_begin = page.resume_after ? *page.resume_after + '\0' : end;
+    for (KeyValue& row : page.rows) recovered.try_emplace(std::move(row.key), std::move(row.value));
+    while (!recovered.empty() && recovered.begin()->first < recovered_begin) {
+      auto row = recovered.extract(recovered.begin());
+      if (std::optional<std::string>& value = row.mapped())
+        co_await visit({std::move(row.key()), std::move(*value)});
+    }
   }
-  std::ranges::sort(rows, {}, &KeyValue::key);
-  co_return rows;
 }
 
 const CachedRow* ShardState::find(std::string_view key) {

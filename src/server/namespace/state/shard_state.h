@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 #include <optional>
 #include <set>
 #include <string>
@@ -39,8 +40,9 @@ class ShardState {
 
   ShardState(Scheduler& scheduler, Store& store, ShardId shard, ShardLog& log, Options options);
 
-  /// Overlays the log after the checkpoint. Returns all rows from the key `recovered_begin` on.
-  Task<std::vector<KeyValue>> replay_log(std::string recovered_begin);
+  /// Overlays the log after the checkpoint. Then it awaits `visit` for each row from the key
+  /// `recovered_begin` on, in ascending order. Until it ends, nothing may write those rows.
+  Task<> replay_log(std::string recovered_begin, std::function<Task<>(KeyValue)> visit);
 
   /// Returns nullptr if the row must be loaded first. The pointer is valid until the next flush.
   [[nodiscard]] const CachedRow* find(std::string_view key);
