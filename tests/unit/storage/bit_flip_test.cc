@@ -208,6 +208,24 @@ TEST_P(StoreBitFlipTest, EachReadIsRightOrReportsDamage) {
       6, [&](const fs::path& copy) { expect_true_or_damage("recovery", [&] { return check_store(copy); }); });
 }
 
+// Random flips rarely hit the length of a record, which RocksDB then takes for a torn write.
+TEST_P(StoreBitFlipTest, AFlipInAnyByteOfTheLastManifestRecordsIsDamageAndDeletesNoTable) {
+  write_original();
+  const std::vector<fs::path> tables = list_files(".sst");
+  const std::string current = PosixFile{original / "CURRENT", O_RDONLY}.read_all();
+  const fs::path manifest = original / current.substr(0, current.size() - 1);
+  const std::string bytes = PosixFile{manifest, O_RDONLY}.read_all();
+  for (std::size_t offset = bytes.size() - 200; offset < bytes.size(); ++offset) {
+    overwrite_file(manifest, offset, {static_cast<char>(static_cast<unsigned char>(bytes[offset]) ^ 4U)});
+    const auto result = catch_open_error([&] { return check_store(original); });
+    ASSERT_TRUE(!result && result.error().kind == OpenError::Kind::damaged) << offset;
+    ASSERT_EQ(list_files(".sst"), tables) << offset;
+    overwrite_file(manifest, 0, bytes);
+    fs::remove(original / "DAMAGED");
+  }
+  EXPECT_TRUE(check_store(original));
+}
+
 TEST_P(StoreBitFlipTest, ACorruptRestartCountOfTheTablePropertiesIsDamage) {
   write_original();
   const fs::path table = list_files(".sst").back();

@@ -1,0 +1,74 @@
+# Damage in the store and the journal
+
+## Problem
+
+After one flipped bit in a table, a listing had 787,824 of 800,000 names, a backup succeeded without 24,000 entries, and a
+replica that was rebuilt from that server diverged. RocksDB 7.8.3's merging iterator drops the error of the first block
+of a sorted run's next file. Upstream fixed that in pull request 11782, and a second loss of errors around range
+tombstones in 11786. Debian 12 has neither fix.
+
+## Scans
+
+| Option | Outcome |
+|---|---|
+| A newer RocksDB | Not packaged for Debian 12 |
+| `ignore_range_deletions` alone | Reports the errors, but returns the old rows of a shard that a snapshot has replaced |
+| The same, after compacting the tombstones away | A full compaction at the upgrade and after each installed shard |
+| The same, with a `Get` for each key | Right, but a scan over a replaced directory pays a lookup for each old name. Not built |
+| Wrapping RocksDB's checksum function at link time | Depends on an internal symbol, and misses short reads |
+| **Two iterators** | Chosen |
+
+The iterator that ignores range tombstones drives every scan. Its `table_filter` callback sees each table that it opens.
+Only after one with a range tombstone does a second, ordinary iterator follow, to select the live keys. The first reads
+every block that the second relies on. An `EIO` that only the second meets is recorded by our file system wrapper.
+
+Upstream's release note also names data loss in compactions. A test corrupts the first block of a table inside a sorted run,
+and the compaction of 7.8.3 fails as it should. The test stays, for other versions.
+
+## What else one bit did
+
+| Where | Before | Now |
+|---|---|---|
+| The length of a manifest record | Taken for a torn write, so the store opened in an older state | Compared with `SEQUENCE` in a read-only open, which deletes no table |
+| The journal's last batch | Taken for a torn write. Without replicas, an acknowledged change was lost silently | Compared with `SEQUENCE` |
+| The restart count of a table's properties block | An assertion aborted every start: RocksDB parses that block before it verifies it, and Debian builds with assertions | The footer, the metaindex and the properties are verified first |
+
+The third was a surprise. The default run of 252 flips passed, and so did the next 3,900; it appeared in the run after that.
+A signal handler around the open was rejected, because it would take any crash for damage.
+
+`SEQUENCE` costs one buffered `pwrite` of 16 bytes after each sync: 1.5 µs in a Python loop. A closing batch at shutdown would be
+free, but would not cover a killed server.
+
+With `FIELDLOCK_FLIPS_PER_FILE=900 storage_test --gtest_filter='*EachReadIs*'`, 25,176 of 37,800 flips were reported as damage,
+and every answer was right. With the plain iterator and without the journal's `SEQUENCE`, 35 of the default 372 flips fail.
+
+## Rebuilding
+
+A server used to abort, and to start empty when something restarted it. It now executes itself again. That made an old hazard
+likely: the snapshots for the first server scan its peers, and find their latent damage. With every replica empty, a recovery
+election would serve an empty namespace. A rebuilding voter therefore does not count toward that election's quorum.
+
+The price: two damaged servers of three now need an operator, even if the third has everything. Nothing proves that it
+has. Keeping the last log positions from an intact journal could prove it; that was not built.
+
+## Completeness
+
+- A **snapshot**'s receiver verifies every block and the number of segments before it erases anything. It cannot tell that the
+  sender's scan skipped rows. A stored row count could, but a `put` does not say whether its key existed, so each checkpoint
+  would need a lookup for each changed row.
+- A **backup** compares a digest of each shard with that of another replica. Comparing names with their directories' counts
+  needs no second scan, but covers only names, and one wrong counter on all replicas would forbid every backup. It is used
+  only where a single replica is left.
+
+## RocksDB's defaults
+
+Read in the headers of 7.8.3:
+
+| Option | Finding |
+|---|---|
+| `ttl`, `periodic_compaction_seconds` | RocksDB picks the default, and 30 days also applies to universal compaction. Both are now 0, so only a scrub reads cold blocks |
+| `verify_checksums_before_ingest` | Off. Received segments are now verified by us, where a failure can still be repaired |
+| `paranoid_checks`, `force_consistency_checks`, `verify_sst_unique_id_in_manifest` | On, as assumed |
+| `paranoid_file_checks` | Off, and stays off: it would read each new table back from the page cache |
+| `fail_if_options_file_error` | Off. Harmless, since we never read that file |
+| `format_version` of tables | Follows the library. Now fixed at 5, because tables travel between servers |
