@@ -37,13 +37,15 @@ Reclaimer::Reclaimer(Cluster cluster, const ContentStore& store, OpenFileTable& 
 void Reclaimer::run_reports(const std::stop_token& stop_token) const {
   ContentCaller caller{cluster_, call_timeout};
   const Duration interval = store_.get_directory().get_namespace().content_retention / reports_per_retention;
-  while (sleep_unless_stopped(stop_token, interval)) {
+  for (Duration delay = interval; sleep_unless_stopped(stop_token, std::exchange(delay, interval));) {
     std::vector<InodeId> inodes = open_files_.list_inodes();
     // Each report then reaches few shards, so one without a leader delays few reports.
     std::ranges::sort(inodes);
     for (auto first = inodes.begin(); first != inodes.end() && !stop_token.stop_requested();) {
       const auto last = std::ranges::next(first, max_content_item_count, inodes.end());
-      std::ignore = caller.call(OpenFileReport{{std::exchange(first, last), last}});
+      const auto result = caller.call(OpenFileReport{{std::exchange(first, last), last}});
+      // The next server is tried at once, because several in a row may be down.
+      if (has_status(result, Status::unknown) || has_status(result, Status::retry)) delay = {};
     }
   }
 }
