@@ -12,6 +12,11 @@ groups:
         for: 10m
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} is not ready. Its /readyz says why."}
+      - alert: FieldlockLinkFailed
+        expr: fieldlock_failed_links > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} reaches server {{ $labels.peer }} only through other servers."}
       - alert: FieldlockNoFailureMargin
         expr: count(up{job="fieldlock"} == 0) >= max(fieldlock_failure_tolerance)
         for: 1m

@@ -90,6 +90,8 @@ struct ClusterStatus {
     for (const ServerReport& server : servers) serving_shard_count += server.led_shard_count;
     return serving_shard_count;
   }
+  /// Pairs of servers that reach each other only through other servers, with the lower id first.
+  std::vector<std::pair<std::uint32_t, std::uint32_t>> failed_links;
 };
 
 /// One session: a connection, a lease and a grant cache. It connects on first use, and resends and fails over

@@ -98,6 +98,10 @@ std::string format_status_json(const ClusterStatus& status, bool includes_counte
   writer.write("is_membership_changing", status.is_membership_changing);
   writer.write("awaited_servers", status.awaited_servers);
   write_setting("shard_count_without_quorum", status.shard_count_without_quorum);
+  writer.write_key("failed_links");
+  writer.begin_array();
+  for (const auto& [first, second] : status.failed_links) writer.write_value(std::vector{first, second});
+  writer.end_array();
   writer.write_key("servers");
   writer.begin_array();
   for (const ServerReport& server : status.servers) write_server(writer, server, includes_counters);
@@ -126,6 +130,10 @@ std::string format_status_table(const ClusterStatus& status, bool includes_count
   text += fmt::format("\n{} of {} shards serve. Failure tolerance: {}. Lease: {} ms.\n",
                       status.get_serving_shard_count(), status.shard_count, status.failure_tolerance,
                       status.lease_ms);
+  for (const auto& [first, second] : status.failed_links) {
+    text += fmt::format("The link between servers {} and {} has failed. Other servers relay its traffic.\n",
+                        first, second);
+  }
   if (status.is_membership_changing)
     text += "A change of membership is in progress. It needs each new server to be up.\n";
   return text + warnings + format_recovery_advice(status);

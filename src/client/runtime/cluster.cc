@@ -150,6 +150,7 @@ Result<ClusterStatus> Cluster::get_status(std::chrono::milliseconds timeout) con
 
   ClusterStatus status;
   std::set<std::uint32_t> awaited_servers;
+  std::set<std::pair<std::uint32_t, std::uint32_t>> failed_links;
   std::string rejection;
   bool has_answer = false;
   for (std::uint32_t id = 0; id < answers->size(); ++id) {
@@ -164,12 +165,15 @@ Result<ClusterStatus> Cluster::get_status(std::chrono::milliseconds timeout) con
     add_answer(*answer.status, status.servers.back(), status);
     for (const ServerId server : answer.status->awaited_servers)
       awaited_servers.insert(std::to_underlying(server));
+    for (const ServerId server : answer.status->detoured_servers)
+      failed_links.insert(std::minmax<std::uint32_t>({id, std::to_underlying(server)}));
   }
   // Servers that reject this client are running, so reporting all of them as down would mislead.
   if (!has_answer && !rejection.empty()) return make_error(Status::access_denied, rejection);
   const ClusterMap map = find_newest_map(*answers);
   add_membership(map, status);
   status.shard_count_without_quorum = count_shards_without_quorum(map, *answers);
+  status.failed_links.assign(failed_links.begin(), failed_links.end());
   status.awaited_servers.assign(awaited_servers.begin(), awaited_servers.end());
   return status;
 }

@@ -93,6 +93,7 @@ struct StatusResult {
   Membership membership;  ///< As in ClusterMap: version 0 may have no servers.
   std::string build_version;
   StorageStatus storage;
+  std::vector<ServerId> detoured_servers;  ///< Those that this server reaches only through others.
 };
 
 /// Answered with StatusResult.

@@ -66,6 +66,11 @@ void write_leadership(ExpositionWriter& writer, const NodeMetrics& metrics) {
                      metrics.replication.leaderless_shard_count);
   writer.write_gauge("fieldlock_awaited_servers", "Silent servers that a recovery election waits for.",
                      status.awaited_servers.size());
+  writer.begin_family("fieldlock_failed_links", "gauge",
+                      "1 for each peer that is reached only through other servers.");
+  if (status.detoured_servers.empty()) writer.write_sample({}, 0);
+  for (const ServerId server : status.detoured_servers)
+    writer.write_sample(fmt::format(R"(peer="{}")", std::to_underlying(server)), 1);
 }
 
 void write_replication(ExpositionWriter& writer, const NodeMetrics& metrics) {

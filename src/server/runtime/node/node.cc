@@ -86,6 +86,7 @@ class Node::Components : public LeadershipListener, public Administration, publi
       ++status.led_shard_count;
       if (cluster_map.get_preferred_leader(shard) == options.server) ++status.preferred_shard_count;
     }
+    status.detoured_servers = detours.list_detoured_servers();
     for (const auto& [name, value] : counters.get_all()) status.counters.push_back({name, value});
     return status;
   }
