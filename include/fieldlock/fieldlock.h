@@ -68,7 +68,11 @@ enum {
 typedef enum fieldlock_file_type {
   FIELDLOCK_FILE,
   FIELDLOCK_DIRECTORY,
-  FIELDLOCK_SYMLINK
+  FIELDLOCK_SYMLINK,
+  FIELDLOCK_FIFO,
+  FIELDLOCK_SOCKET,
+  FIELDLOCK_CHARACTER_DEVICE,
+  FIELDLOCK_BLOCK_DEVICE
 } fieldlock_file_type;
 
 typedef struct fieldlock_cluster fieldlock_cluster;

@@ -36,6 +36,7 @@ struct InodeReply {
 struct StatReply {
   Attributes attributes;
   bool is_cached = false;
+  std::uint64_t device_number = 0;  ///< Of a device, as st_rdev.
 };
 struct AccessReply {
   bool is_cached = false;
@@ -67,12 +68,14 @@ struct LocateReply {
   std::vector<std::uint32_t> fragment_servers;  ///< For a directory, one id per fragment.
 };
 
-/// Creates an empty regular file, exclusively.
+/// Creates an empty regular file, a FIFO, a socket or a device node, exclusively.
 struct Create {
   using Reply = InodeReply;
   Location location;
   std::uint32_t mode = 0644;
   WriterId writer{};  ///< For mounts: the first holder of the write lock.
+  FileType type = FileType::file;
+  std::uint64_t device_number = 0;  ///< Of a device, which only root may create.
 };
 struct Mkdir {
   using Reply = InodeReply;
@@ -168,6 +171,7 @@ struct Rename {
   Location location;
   Location new_location;
   bool no_replace = false;
+  RecallPolicy recall_policy = RecallPolicy::wait;
 };
 /// Adds the name `new_location` to the inode at `location`. A symlink at `location` is not followed.
 struct Link {

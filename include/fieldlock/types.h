@@ -12,7 +12,29 @@ namespace fieldlock {
 enum class InodeId : std::uint64_t {};
 inline constexpr InodeId root_inode{1};
 
-enum class FileType : std::uint8_t { file, directory, symlink, last = symlink };
+enum class FileType : std::uint8_t {
+  file,
+  directory,
+  symlink,
+  fifo,
+  socket,
+  character_device,
+  block_device,
+  last = block_device
+};
+
+constexpr bool is_device(FileType type) {
+  return type == FileType::character_device || type == FileType::block_device;
+}
+
+/// How a rename waits for other clients' grants and explicit locks. The last two let a caller wait without
+/// holding locks of its own.
+enum class RecallPolicy : std::uint8_t {
+  wait,
+  fail_if_slow,  ///< May fail with Status::busy after 100 ms, having changed nothing.
+  recall_only,   ///< Waits as the rename would, and then fails with Status::busy.
+  last = recall_only,
+};
 
 /// A set of field groups. Each group has its own lock.
 enum class Groups : std::uint8_t {

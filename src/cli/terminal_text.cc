@@ -116,7 +116,7 @@ void print_call_error(std::string_view operation_name, std::string_view path, co
 
 std::string format_permissions(FileType type, std::uint32_t mode) {
   std::string text = "-rwxrwxrwx";
-  if (type != FileType::file) text[0] = type == FileType::directory ? 'd' : 'l';
+  text[0] = std::string_view{"-dlpscb"}.at(std::to_underlying(type));
   for (unsigned index = 1; index < text.size(); ++index) {
     if ((mode & (01000U >> index)) == 0) text[index] = '-';
   }

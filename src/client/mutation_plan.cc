@@ -13,7 +13,8 @@ std::optional<std::uint32_t> normalize_id(std::optional<std::uint32_t> id) {
 }
 
 MutationPlan make_plan(const Create& create) {
-  return {&create.location, CreateOperation{mask_mode(create.mode), create.writer}};
+  return {&create.location,
+          CreateOperation{mask_mode(create.mode), create.writer, create.type, create.device_number}};
 }
 MutationPlan make_plan(const Mkdir& mkdir) {
   return {&mkdir.location, MkdirOperation{mask_mode(mkdir.mode), mkdir.fragment_count, mkdir.server_count}};
@@ -25,7 +26,9 @@ MutationPlan make_plan(const Link& link) { return {&link.new_location, LinkOpera
 MutationPlan make_plan(const Unlink& unlink) { return {&unlink.location, UnlinkOperation{}}; }
 MutationPlan make_plan(const Rmdir& rmdir) { return {&rmdir.location, RmdirOperation{}}; }
 MutationPlan make_plan(const Rename& rename) {
-  return {&rename.location, RenameOperation{.no_replace = rename.no_replace}, &rename.new_location};
+  return {&rename.location,
+          RenameOperation{.no_replace = rename.no_replace, .recall_policy = rename.recall_policy},
+          &rename.new_location};
 }
 MutationPlan make_plan(const Chmod& chmod) {
   return {&chmod.location, ChmodOperation{mask_mode(chmod.mode)}};

@@ -63,7 +63,9 @@ Task<Status> MutationResolver::resolve_name(const Location& location, Mutation& 
   const Operation& operation = mutation.operation;
   const std::string& name = mutation.target.name;
   if (is_directory_reference(name)) co_return get_directory_reference_error(operation, name);
-  if (last->has_trailing_slash && is_one_of<CreateOperation>(operation)) co_return Status::is_directory;
+  const auto* create = std::get_if<CreateOperation>(&operation);
+  if (last->has_trailing_slash && create != nullptr && create->type == FileType::file)
+    co_return Status::is_directory;
   if (name.size() > max_name_bytes) co_return Status::name_too_long;
   if (!last->has_trailing_slash || is_one_of<MkdirOperation, RmdirOperation>(operation)) co_return Status::ok;
 

@@ -10,7 +10,7 @@ using namespace fieldlock::c_api;
 namespace {
 
 static_assert(FIELDLOCK_GROUPS_ALL == std::to_underlying(Groups::all));
-static_assert(FIELDLOCK_SYMLINK == std::to_underlying(FileType::last));
+static_assert(FIELDLOCK_BLOCK_DEVICE == std::to_underlying(FileType::last));
 
 /// Records an error if `bits` has a bit that is not in `valid_bits`.
 bool check_bits(const std::string& parameter_name, std::uint32_t bits, std::uint32_t valid_bits) {

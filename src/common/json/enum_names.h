@@ -18,8 +18,14 @@ template <class Enum>
 inline constexpr auto enum_names = nullptr;
 
 template <>
-inline constexpr auto enum_names<FileType> = std::to_array<EnumName<FileType>>(
-    {{FileType::file, "file"}, {FileType::directory, "directory"}, {FileType::symlink, "symlink"}});
+inline constexpr auto enum_names<FileType> =
+    std::to_array<EnumName<FileType>>({{FileType::file, "file"},
+                                       {FileType::directory, "directory"},
+                                       {FileType::symlink, "symlink"},
+                                       {FileType::fifo, "fifo"},
+                                       {FileType::socket, "socket"},
+                                       {FileType::character_device, "character_device"},
+                                       {FileType::block_device, "block_device"}});
 
 template <>
 inline constexpr auto enum_names<Groups> = std::to_array<EnumName<Groups>>({{Groups::link, "link"},

@@ -56,6 +56,7 @@ void describe_reply(Members& members, ReplyType& reply) {
     members.map("inode", reply.inode);
   } else if constexpr (std::same_as<Reply, StatReply>) {
     describe_attributes(members, reply.attributes);
+    if (is_device(reply.attributes.type)) members.map("device_number", reply.device_number);
   } else if constexpr (std::same_as<Reply, TotalsReply>) {
     members.map("recursive_file_count", reply.totals.file_count);
     members.map("recursive_subdirectory_count", reply.totals.subdirectory_count);

@@ -28,6 +28,8 @@ struct Target {
 struct CreateOperation {
   std::uint16_t mode = 0;
   WriterId writer{};
+  FileType type = FileType::file;
+  std::uint64_t device_number = 0;
 };
 struct MkdirOperation {
   std::uint16_t mode = 0;
@@ -48,6 +50,7 @@ struct RenameOperation {
   Target destination;
   bool no_replace = false;
   bool must_be_directory = false;  ///< One of the paths ended with a slash.
+  RecallPolicy recall_policy = RecallPolicy::wait;
 };
 
 // The target of these operations is an inode or a name. A name saves the lookup when it is bound to a

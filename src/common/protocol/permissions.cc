@@ -34,7 +34,7 @@ Status check_xattr_access(const Credentials& credentials, FileType type, const O
     if (is_write && !is_root(credentials)) return Status::not_permitted;
   } else {
     const bool is_user_name = name.starts_with("user.");
-    if (is_user_name && type == FileType::symlink) return hidden;
+    if (is_user_name && type != FileType::file && type != FileType::directory) return hidden;
     const bool is_sticky_directory = type == FileType::directory && (ownership.mode & sticky_bit) != 0;
     if (is_user_name && is_write && is_sticky_directory && !is_owner_or_root(credentials, ownership))
       return hidden;

@@ -47,6 +47,12 @@ Status validate_xattr_name(std::string_view name) {
 Status validate_operation(const Operation& operation) {
   return std::visit(
       Overloaded{
+          [](const CreateOperation& create) {
+            // Linux has 32-bit device numbers.
+            return require(create.type != FileType::directory && create.type != FileType::symlink &&
+                           (create.type == FileType::file || create.writer == WriterId{}) &&
+                           std::in_range<std::uint32_t>(create.device_number));
+          },
           [](const MkdirOperation& mkdir) { return validate_layout(mkdir); },
           [](const SymlinkOperation& symlink) { return validate_link_target(symlink.link_target); },
           [](const SetXattrOperation& set) {

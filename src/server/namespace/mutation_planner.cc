@@ -211,10 +211,4 @@ void MutationPlanner::lock_for_removal(InodeId inode, FileType type) {
   }
 }
 
-std::uint16_t clear_privilege_bits(const Credentials& credentials, const OwnershipGroup& ownership) {
-  const bool keeps_setgid = (ownership.mode & group_execute_bit) == 0 &&
-                            (is_root(credentials) || is_group_member(credentials, ownership.gid));
-  return ownership.mode & static_cast<std::uint16_t>(~(keeps_setgid ? setuid_bit : setuid_bit | setgid_bit));
-}
-
 }  // namespace fieldlock

@@ -3,6 +3,7 @@
 #include <expected>
 #include <optional>
 
+#include "common/protocol/attribute_rules.h"
 #include "common/protocol/mutation.h"
 #include "server/namespace/planner.h"
 
@@ -99,8 +100,5 @@ Status plan_operation(MutationPlanner& planner, const SetXattrOperation& operati
 Status plan_operation(MutationPlanner& planner, const RemoveXattrOperation& operation);
 Status plan_operation(MutationPlanner& planner, const LockOperation& operation);
 Status plan_operation(MutationPlanner& planner, const UnlockOperation& operation);
-
-/// Returns `ownership.mode` without the setuid and setgid bits that a change of owner or contents clears.
-std::uint16_t clear_privilege_bits(const Credentials& credentials, const OwnershipGroup& ownership);
 
 }  // namespace fieldlock

@@ -2,6 +2,7 @@
 
 #include "common/base/check.h"
 #include "common/protocol/permissions.h"
+#include "common/protocol/type_bits.h"
 
 namespace fieldlock {
 namespace {
@@ -14,7 +15,7 @@ void merge_value(InodeValue& destination, const InodeValue& source, Groups group
   destination.attributes.inode = source.attributes.inode;
   destination.attributes.type = source.attributes.type;
   destination.attributes.copy_groups(source.attributes, groups);
-  if (source.attributes.type == FileType::symlink) destination.link_target = source.link_target;
+  if (has_link_target(source.attributes.type)) destination.link_target = source.link_target;
 }
 
 /// Returns `selection` for `groups` only.
@@ -111,7 +112,7 @@ Task<NameRead> Reader::try_read_name(const Target& target, const Selection& sele
   }
   if (!is_known) {
     read.inode.value.attributes = {binding->inode, binding->type};
-    is_known = read_replicas(binding->inode, selection, read.inode) || binding->type != FileType::symlink;
+    is_known = read_replicas(binding->inode, selection, read.inode) || !has_link_target(binding->type);
   }
   co_await complete_read(binding->inode, selection, is_known, read.inode);
   if (read.inode.status == Status::stale) read.inode.status = Status::retry;

@@ -6,6 +6,13 @@
 namespace fieldlock {
 namespace {
 
+constexpr Duration slow_recall_timeout = 100ms;
+
+RecallPolicy get_recall_policy(const Mutation& mutation) {
+  const auto* rename = std::get_if<RenameOperation>(&mutation.operation);
+  return rename != nullptr ? rename->recall_policy : RecallPolicy::wait;
+}
+
 class PlannableMutation : public Plannable {
  public:
   explicit PlannableMutation(const Mutation& mutation) : mutation_(mutation) {}
@@ -33,6 +40,23 @@ Task<MutationService::Execution> MutationService::execute(const Mutation& mutati
   if (const auto* link = std::get_if<LinkOperation>(&mutation.operation))
     co_await cancellation.run_interruptibly(coordinator_.space.locks.wait_for_older_links(link->inode));
   PlannableMutation operation{mutation};
+  const RecallPolicy recall_policy = get_recall_policy(mutation);
+  if (recall_policy == RecallPolicy::recall_only) {
+    Transaction transaction{coordinator_, operation, mutation.client, cancellation};
+    if (co_await cancellation.run_interruptibly(transaction.clear_barriers()))
+      co_return {MutationResult{.status = Status::busy}};
+    co_return {MutationResult{.outcome = MutationOutcome::refused}};
+  }
+  bool is_slow = false;
+  Timer slow_timer;
+  // Another copy of a resent mutation may apply, so this one cannot report that nothing happened.
+  if (recall_policy == RecallPolicy::fail_if_slow && !mutation.is_resent) {
+    Scheduler& scheduler = coordinator_.context.scheduler;
+    slow_timer = {scheduler, scheduler.get_time() + slow_recall_timeout, [&] {
+                    is_slow = true;
+                    cancellation.cancel();
+                  }};
+  }
   std::optional<LogIndex> required_index;
   while (true) {
     required_index = co_await Transaction{coordinator_, operation, mutation.client, cancellation}.run();
@@ -41,6 +65,7 @@ Task<MutationService::Execution> MutationService::execute(const Mutation& mutati
     if (!co_await cancellation.run_interruptibly(results_.complete_search(operation.result_search, mutation)))
       break;
   }
+  if (!required_index && is_slow) co_return {MutationResult{.status = Status::busy}};
   if (!required_index) {
     coordinator_.context.counters.record("mutation.dropped");
     co_return {MutationResult{.outcome = MutationOutcome::refused}};

@@ -45,6 +45,8 @@ class Transaction {
   /// Returns nothing, having changed nothing, if the cancellation is due before an attempt has its locks. An
   /// attempt that has begun to prepare runs to its end.
   Task<std::optional<LogIndex>> run();
+  /// Takes away the grants and explicit locks that conflict with the plan, without applying it.
+  Task<> clear_barriers();
 
  private:
   /// Runs the operation once. Returns whether it had all inputs.
@@ -69,7 +71,6 @@ class Transaction {
   void decide();
   /// Releases all locks, and aborts unless the transaction was decided.
   void end_attempt();
-  Task<> clear_barriers();
 
   /// Returns what `shard` prepares, as bytes that can be compared.
   [[nodiscard]] std::string encode_work(ShardId shard, const RemoteWork& work) const;

@@ -106,6 +106,13 @@ TimeUpdate CallGenerator::draw_time_update() {
 // Braced initializers evaluate from left to right, so a seed gives the same calls with every compiler.
 
 AnyRequest CallGenerator::draw_creation() {
+  if (draw_percent(8)) {
+    using enum FileType;
+    return Create{.location = draw_child_path(),
+                  .mode = draw_mode(false),
+                  .type = draw_from({fifo, socket, character_device, block_device}),
+                  .device_number = 1 + draw_below(1'000'000'000)};
+  }
   if (draw_percent(30)) return Create{draw_child_path(), draw_mode(false)};
   if (draw_percent(30)) return Link{draw_existing_path(FileType::file), draw_child_path()};
   if (draw_percent(35)) {

@@ -15,6 +15,7 @@
 #include <system_error>
 
 #include "common/net/descriptor.h"
+#include "common/protocol/type_bits.h"
 
 namespace fieldlock::differential {
 namespace {
@@ -63,6 +64,11 @@ timespec convert_time_update(const TimeUpdate& update) {
 }
 
 Result<AnyReply> run_call(const Create& request) {
+  if (request.type != FileType::file) {
+    return convert_creation(
+        ::mknod(get_path(request), get_type_bits(request.type) | request.mode, request.device_number),
+        get_path(request));
+  }
   const Descriptor file{::open(get_path(request), O_CREAT | O_EXCL | O_RDONLY | O_CLOEXEC, request.mode)};
   return convert_creation(file.get(), get_path(request));
 }
@@ -75,7 +81,7 @@ Result<AnyReply> run_call(const Symlink& request) {
 Result<AnyReply> run_call(const Stat& request) {
   struct stat status{};
   if (::fstatat(AT_FDCWD, get_path(request), &status, get_follow_flags(request)) < 0) return convert_errno();
-  return StatReply{convert_stat(status)};
+  return StatReply{.attributes = convert_stat(status), .device_number = status.st_rdev};
 }
 Result<AnyReply> run_call(const Access& request) {
   return convert_result(::faccessat(AT_FDCWD, get_path(request), static_cast<int>(request.mask), AT_EACCESS),
@@ -131,7 +137,7 @@ Result<AnyReply> run_call(const Rename& request) {
                                     request.no_replace ? RENAME_NOREPLACE : 0));
 }
 
-/// CAP_FOWNER lifts the check of fs.protected_hardlinks, which Fieldlock lacks, and no other check of link.
+/// CAP_FOWNER lifts the check of fs.protected_hardlinks, which the library lacks, and no other check of link.
 Result<AnyReply> run_call(const Link& request) {
   __user_cap_header_struct header{.version = _LINUX_CAPABILITY_VERSION_3};
   std::array<__user_cap_data_struct, _LINUX_CAPABILITY_U32S_3> capabilities{};
@@ -196,9 +202,7 @@ Result<AnyReply> call_kernel(const std::filesystem::path& root, const Credential
 
 Attributes convert_stat(const struct stat& status) {
   const auto convert_time = [](timespec time) { return time.tv_sec * second_ns + time.tv_nsec; };
-  Attributes attributes{.inode = InodeId{status.st_ino}};
-  if (S_ISDIR(status.st_mode)) attributes.type = FileType::directory;
-  if (S_ISLNK(status.st_mode)) attributes.type = FileType::symlink;
+  Attributes attributes{.inode = InodeId{status.st_ino}, .type = get_file_type(status.st_mode)};
   attributes.ownership =
       OwnershipGroup{status.st_uid, status.st_gid, static_cast<std::uint16_t>(status.st_mode & 07777U)};
   attributes.link = LinkGroup{S_ISDIR(status.st_mode) ? 1 : static_cast<std::uint32_t>(status.st_nlink)};

@@ -1,4 +1,4 @@
-#include "common/protocol/permissions.h"
+#include "common/protocol/attribute_rules.h"
 #include "server/namespace/content_planning.h"
 
 namespace fieldlock {
@@ -40,11 +40,9 @@ Status plan_operation(MutationPlanner& planner, const SetTimesOperation& operati
   if (!inode) return inode.error();
   if (operation.atime.kind == Kind::keep && operation.mtime.kind == Kind::keep) return Status::ok;
   InodeRow& row = inode->row;
-  if (!is_owner_or_root(planner.get_credentials(), row.ownership)) {
-    if (operation.atime.kind != Kind::now || operation.mtime.kind != Kind::now) return Status::not_permitted;
-    if (!has_access(planner.get_credentials(), row.type, row.ownership, write_access))
-      return Status::access_denied;
-  }
+  const Status status = check_times_access(planner.get_credentials(), row.type, row.ownership,
+                                           operation.atime, operation.mtime);
+  if (status != Status::ok) return status;
   if (row.type == FileType::directory) {
     plan_directory_times(planner, inode->id, operation);
     return Status::ok;

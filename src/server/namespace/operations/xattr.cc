@@ -1,19 +1,11 @@
 // set_xattr and remove_xattr.
 
-#include <algorithm>
-
+#include "common/protocol/attribute_rules.h"
 #include "common/protocol/permissions.h"
-#include "fieldlock/limits.h"
 #include "server/namespace/mutation_planner.h"
 
 namespace fieldlock {
 namespace {
-
-bool is_within_limits(const std::vector<Xattr>& xattrs) {
-  std::size_t byte_count = 0;
-  for (const Xattr& xattr : xattrs) byte_count += xattr.name.size() + xattr.value.size();
-  return xattrs.size() <= max_xattr_count && byte_count <= max_xattr_total_bytes;
-}
 
 /// Removes the xattr if `value` is null.
 Status plan_xattr_change(MutationPlanner& planner, const std::string& name, const std::string* value,
@@ -28,13 +20,8 @@ Status plan_xattr_change(MutationPlanner& planner, const std::string& name, cons
   planner.lock_for_write(inode->id, row.type, Groups::xattr);
   Workspace& workspace = planner.get_planner().get_workspace();
   std::vector<Xattr> xattrs = workspace.read_xattrs(inode->id, row);
-  auto position = std::ranges::lower_bound(xattrs, name, {}, &Xattr::name);
-  const bool is_present = position != xattrs.end() && position->name == name;
-  if (is_present && condition == XattrCondition::create) return Status::exists;
-  if (!is_present && condition == XattrCondition::replace) return Status::no_data;
-  if (is_present) position = xattrs.erase(position);
-  if (value != nullptr) xattrs.insert(position, {name, *value});
-  if (!is_within_limits(xattrs)) return Status::no_space;
+  if (const Status change_status = change_xattr(xattrs, name, value, condition); change_status != Status::ok)
+    return change_status;
 
   row.xattr = {static_cast<std::uint32_t>(xattrs.size()),
                advance_ctime(row.xattr.ctime_ns, planner.get_planner().get_time_ns())};
