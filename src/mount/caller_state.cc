@@ -26,6 +26,8 @@ constexpr std::uint64_t make_signal_mask(auto... signal_numbers) {
 
 }  // namespace
 
+bool is_own_thread(pid_t thread_id) { return ::tgkill(::getpid(), thread_id, 0) == 0; }
+
 bool has_fatal_signal(pid_t thread_id) {
   std::uint64_t pending_mask = 0;
   std::uint64_t nonfatal_mask =

@@ -6,6 +6,8 @@
 
 namespace fieldlock::mount {
 
+[[nodiscard]] bool is_own_thread(pid_t thread_id);
+
 /// Returns whether a pending signal will terminate the thread when its system call returns.
 [[nodiscard]] bool has_fatal_signal(pid_t thread_id);
 

@@ -39,7 +39,7 @@ void reply_open_file(const Request& request, OpenFileTable::Reference file, fuse
 }
 
 void handle_open(const Request& request, fuse_ino_t inode, fuse_file_info* info) {
-  auto file = request.file_system.open_files.acquire_file(InodeId{inode});
+  auto file = request.file_system.acquire_file(InodeId{inode});
   file->open_existing(request.get_caller_options(), get_access_mask(info->flags));
   reply_open_file(request, std::move(file), *info, nullptr);
 }
@@ -58,25 +58,27 @@ void open_raced_name(const Request& request, const Creation& creation) {
   FileSystem& file_system = request.file_system;
   const auto& [call, options, info] = creation;
   const Result<StatReply> found =
-      file_system.client.call(Stat{call.location, Groups::none, /*follow=*/false}, options);
+      request.try_call_cluster(Stat{call.location, Groups::simple, /*follow=*/false}, options);
   if (has_status(found, Status::not_found) || check_result(found).attributes.type != FileType::file)
     throw_errno(ESTALE);
   const InodeId inode = found->attributes.inode;
   auto file = file_system.open_files.acquire_file(inode);
+  file->seed_attributes(found->attributes);
   file->open_existing(options, get_access_mask(info.flags));
   if ((info.flags & O_TRUNC) != 0) file->change_attributes(SetSize{inode, 0}, options);
-  const fuse_entry_param entry = make_entry(file->read_attributes(options));
+  const fuse_entry_param entry = request.make_entry({file->read_attributes(options)});
   reply_open_file(request, std::move(file), info, &entry);
 }
 
 void open_created_file(const Request& request, const Creation& creation, const Result<InodeReply>& created) {
   if (has_status(created, Status::exists) && (creation.info.flags & O_EXCL) == 0)
     return open_raced_name(request, creation);
-  const Attributes attributes =
-      request.make_new_attributes(check_result(created).inode, FileType::file, creation.call.mode);
+  if (has_status(created, Status::stale)) throw_errno(ENOENT);
+  const Attributes attributes = request.make_new_attributes(check_result(created).inode, FileType::file,
+                                                            creation.call.mode, creation.call.location.base);
   auto file = request.file_system.open_files.acquire_file(attributes.inode);
   file->open_created(creation.options, attributes);
-  const fuse_entry_param entry = make_entry(attributes);
+  const fuse_entry_param entry = request.make_entry({attributes});
   reply_open_file(request, std::move(file), creation.info, &entry);
 }
 

@@ -1,5 +1,7 @@
 #include "mount/file_system.h"
 
+#include <unistd.h>
+
 #include <algorithm>
 #include <array>
 
@@ -25,8 +27,9 @@ timespec convert_time(std::int64_t time_ns) {
   return {.tv_sec = seconds.count(), .tv_nsec = (remainder < 0s ? remainder + 1s : remainder).count()};
 }
 
-struct stat convert_attributes(const Attributes& attributes) {
+struct stat convert_attributes(const Attributes& attributes, std::uint64_t device_number) {
   struct stat status{};
+  status.st_rdev = device_number;
   status.st_ino = std::to_underlying(attributes.inode);
   status.st_mode = get_type_bits(attributes.type) | attributes.ownership->mode;
   status.st_uid = attributes.ownership->uid;
@@ -58,6 +61,18 @@ FileHandle::~FileHandle() {
   }
 }
 
+OpenFileTable::Reference FileSystem::acquire_file(InodeId inode) {
+  auto file = open_files.acquire_file(inode);
+  if (const auto attributes = nodes.find_attributes(inode)) file->seed_attributes(*attributes);
+  return file;
+}
+
+// A user's certificate replaces every uid, so the kernel would check another user than the cluster.
+bool FileSystem::serves_several_users() const {
+  return ::geteuid() == 0 &&
+         client.get_effective_credentials({.uid = 1}).uid != client.get_effective_credentials({.uid = 2}).uid;
+}
+
 Client& FileSystem::select_create_client() {
   if (loop.get_suspended_request_count() < min_busy_request_count) return client;
   return create_clients[create_count++ % create_clients.size()];
@@ -80,29 +95,46 @@ CallOptions Request::get_caller_options() const {
   return options;
 }
 
-Attributes Request::make_new_attributes(InodeId inode, FileType type, std::uint32_t mode) const {
+Attributes Request::make_new_attributes(InodeId inode, FileType type, std::uint32_t mode,
+                                        InodeId parent) const {
   const Credentials caller = get_unchecked_options().credentials;
   const std::int64_t time_ns = read_wall_time_ns();
-  return {.inode = inode,
-          .type = type,
-          .ownership = OwnershipGroup{caller.uid, caller.gid,
-                                      static_cast<std::uint16_t>(mode & permission_bits), time_ns},
-          .link = LinkGroup{.link_count = 1},
-          .size = SizeGroup{.mtime_ns = time_ns, .atime_ns = time_ns}};
+  const auto directory =
+      file_system.nodes.access_node(parent, [](Node& node) { return node.attributes.ownership; });
+  const std::uint32_t gid = directory && (directory->mode & setgid_bit) != 0 ? directory->gid : caller.gid;
+  Attributes attributes{
+      .inode = inode,
+      .type = type,
+      .ownership =
+          OwnershipGroup{caller.uid, gid, static_cast<std::uint16_t>(mode & permission_bits), time_ns},
+      .link = LinkGroup{.link_count = 1, .parent = parent},
+      .xattr = XattrGroup{}};
+  if (type != FileType::directory) attributes.size = {.mtime_ns = time_ns, .atime_ns = time_ns};
+  return attributes;
 }
 
-void Request::reply_entry(const Attributes& attributes) const {
-  const fuse_entry_param entry = make_entry(attributes);
+Attributes Request::include_open_file(const Attributes& attributes) const {
+  const auto file = file_system.open_files.find_file(attributes.inode);
+  if (!file) return attributes;
+  file->seed_attributes(attributes);
+  return file->read_attributes(get_unchecked_options());
+}
+
+fuse_entry_param Request::make_entry(Node node) const {
+  const fuse_entry_param entry{.ino = std::to_underlying(node.attributes.inode),
+                               .attr = convert_attributes(node.attributes, node.device_number)};
+  file_system.nodes.add_reference(std::move(node));
+  return entry;
+}
+
+void Request::reply_entry(Node node) const {
+  const fuse_entry_param entry = make_entry(std::move(node));
   fuse_reply_entry(handle, &entry);
 }
 
 void Request::reply_attributes(const Attributes& attributes) const {
-  const struct stat status = convert_attributes(attributes);
+  const struct stat status = convert_attributes(attributes, file_system.nodes.record_attributes(attributes));
   fuse_reply_attr(handle, &status, /*attr_timeout=*/0);
-}
-
-fuse_entry_param make_entry(const Attributes& attributes) {
-  return {.ino = std::to_underlying(attributes.inode), .attr = convert_attributes(attributes)};
 }
 
 }  // namespace fieldlock::mount

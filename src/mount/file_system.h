@@ -10,12 +10,15 @@
 
 #include "fieldlock/client.h"
 #include "mount/content_store.h"
+#include "mount/dentry_updater.h"
 #include "mount/directory_stream.h"
 #include "mount/errors.h"
 #include "mount/handle_table.h"
+#include "mount/node_table.h"
 #include "mount/open_file_table.h"
 #include "mount/request_loop.h"
 #include "mount/request_wait.h"
+#include "mount/retry_table.h"
 
 namespace fieldlock::mount {
 
@@ -37,13 +40,27 @@ struct Sessions {
   std::vector<Client> creators;
 };
 
-/// The state of a mount. A FUSE node id is an inode number, so lookups need no table and no forget.
+/// A rename that has changed nothing, because it must wait for another client.
+struct DeferredRename {
+  Rename call;
+  RequestDeadline deadline;
+};
+
+/// The state of a mount. A FUSE node id is an inode number.
 struct FileSystem {
-  FileSystem(Sessions sessions, ContentStore content_store, std::chrono::milliseconds timeout)
+  FileSystem(Sessions sessions, ContentStore content_store, std::chrono::milliseconds timeout,
+             std::filesystem::path mount_point)
       : client(std::move(sessions.main)),
         create_clients(std::move(sessions.creators)),
         store(std::move(content_store)),
-        call_timeout(timeout) {}
+        call_timeout(timeout),
+        dentry_updater(client, directories, std::move(mount_point)) {
+    nodes.add_reference({.attributes = {.inode = root_inode, .type = FileType::directory}});
+  }
+
+  /// The file continues as an orphan if the cluster has removed it since the kernel's lookup.
+  [[nodiscard]] OpenFileTable::Reference acquire_file(InodeId inode);
+  [[nodiscard]] bool serves_several_users() const;
 
   /// A create needs no cache. So a busy mount spreads its creates over further session servers, where they
   /// do not delay its lookups.
@@ -58,6 +75,19 @@ struct FileSystem {
   OpenFileTable open_files{client, store};
   HandleTable<FileHandle> file_handles;
   HandleTable<DirectoryStream> directory_handles;
+
+  /// The kernel checks permissions (default_permissions). The cluster still checks every change.
+  const bool has_kernel_checks = serves_several_users();
+  NodeTable nodes;
+  /// Until a lookup finds an inode with xattrs, a removal has none to keep for the orphan.
+  std::atomic<bool> has_seen_xattrs = false;
+  /// Lookups read xattrs until this time, because a call has just lost a race with a removal.
+  std::atomic<TimePoint> xattr_prefetch_end_time{};
+  DirectoryTable directories;
+  DentryUpdater dentry_updater;
+  RetryTable<InodeId> moved_directories;
+  RetryTable<DeferredRename> deferred_renames;
+  RetryTable<DeferredRename> repeated_renames;  ///< Their wait is over.
 };
 
 /// One request of the kernel. A handler either replies or throws std::system_error.
@@ -117,17 +147,26 @@ struct Request {
     }
   }
 
-  /// Returns the attributes of an inode that this request has created, without a further call. The kernel
-  /// reports none of them, so the gid and the times need not be exact.
-  [[nodiscard]] Attributes make_new_attributes(InodeId inode, FileType type, std::uint32_t mode) const;
+  /// Returns the attributes of an inode that this request has created in `parent`, without a further call.
+  /// The kernel reports none of them, so the times need not be exact.
+  [[nodiscard]] Attributes make_new_attributes(InodeId inode, FileType type, std::uint32_t mode,
+                                               InodeId parent) const;
+  /// The kernel takes a file's size from its entry, so that must include this mount's unpublished writes.
+  [[nodiscard]] Attributes include_open_file(const Attributes& attributes) const;
+  /// Counts a reference of the kernel, so the result must be sent. Its timeouts are zero: the kernel caches
+  /// neither the name nor the attributes.
+  [[nodiscard]] fuse_entry_param make_entry(Node node) const;
 
   void reply_ok() const { fuse_reply_err(handle, 0); }
-  void reply_entry(const Attributes& attributes) const;
+  void reply_entry(Node node) const;
   void reply_attributes(const Attributes& attributes) const;
 };
 
-/// The timeouts are zero, so the kernel caches neither the name nor the attributes.
-[[nodiscard]] fuse_entry_param make_entry(const Attributes& attributes);
+/// Returns the xattrs that the certificate permits to read, sorted by name.
+[[nodiscard]] Result<std::vector<Xattr>> read_all_xattrs(const Request& request,
+                                                         const Attributes& attributes);
+/// If the caller is repeating a deferred rename, waits for the clients that delayed it.
+void wait_for_deferred_rename(const Request& request);
 
 /// Adapts `handler(const Request&, arguments...)` to a member of fuse_lowlevel_ops. The handler must call
 /// RequestLoop::prepare_to_block before it blocks.
@@ -143,6 +182,8 @@ void dispatch_blocking(fuse_req_t handle, Arguments... arguments) {
   dispatch_nonblocking<Handler>(handle, arguments...);
 }
 
+void add_lookup_operations(fuse_lowlevel_ops& operations);
+void add_xattr_operations(fuse_lowlevel_ops& operations);
 void add_name_operations(fuse_lowlevel_ops& operations);
 void add_attribute_operations(fuse_lowlevel_ops& operations);
 void add_file_operations(fuse_lowlevel_ops& operations);

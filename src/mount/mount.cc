@@ -7,6 +7,7 @@
 #include <array>
 #include <csignal>
 #include <memory>
+#include <thread>
 
 #include "common/config/files.h"
 #include "mount/file_system.h"
@@ -49,27 +50,32 @@ Sessions open_sessions(const Cluster& cluster) {
   return sessions;
 }
 
-OrError<> serve_session(fuse_session* session, RequestLoop& loop, const std::filesystem::path& mount_point) {
+OrError<> serve_session(fuse_session* session, FileSystem& file_system,
+                        const std::filesystem::path& mount_point) {
   if (fuse_session_mount(session, mount_point.c_str()) != 0)
     return make_failure("cannot mount on {}", mount_point.string());
   const std::unique_ptr<fuse_session, void (*)(fuse_session*)> mounted{session, fuse_session_unmount};
   const fuse_custom_io io{.writev = write_reply, .read = read_request};
   if (fuse_session_custom_io(session, &io, fuse_session_fd(session)) != 0)
     return make_failure("cannot set the I/O functions of the FUSE session");
-  return loop.serve_session(session);
+  const std::jthread watcher{[&](const std::stop_token& stop_token) {
+    file_system.dentry_updater.watch_working_directories(stop_token);
+  }};
+  return file_system.loop.serve_session(session);
 }
 
 OrError<> serve_file_system(FileSystem& file_system, const std::filesystem::path& mount_point) {
   fuse_lowlevel_ops operations{.init = negotiate_features};
+  add_lookup_operations(operations);
+  add_xattr_operations(operations);
   add_name_operations(operations);
   add_attribute_operations(operations);
   add_file_operations(operations);
 
-  // Without default_permissions the kernel leaves the checks to the handlers. With it, each path component
-  // would cost a getattr, which for a directory is a gather.
   std::string program_name = "fieldlock";
   std::string mount_options = "-ofsname=fieldlock,subtype=fieldlock,nosuid,nodev,noatime";
   if (::geteuid() == 0) mount_options += ",allow_other";
+  if (file_system.has_kernel_checks) mount_options += ",default_permissions";
   std::array argument_values{program_name.data(), mount_options.data()};
   fuse_args arguments{.argc = argument_values.size(), .argv = argument_values.data()};
   const std::unique_ptr<fuse_session, void (*)(fuse_session*)> session{
@@ -80,7 +86,7 @@ OrError<> serve_file_system(FileSystem& file_system, const std::filesystem::path
   // A shell starts a background job with SIGINT ignored, and libfuse replaces only a default action.
   std::signal(SIGINT, SIG_DFL);
   if (fuse_set_signal_handlers(session.get()) != 0) return make_failure("cannot handle signals");
-  OrError<> result = serve_session(session.get(), file_system.loop, mount_point);
+  OrError<> result = serve_session(session.get(), file_system, mount_point);
   fuse_remove_signal_handlers(session.get());
   return result;
 }
@@ -101,7 +107,7 @@ OrError<> check_mount_point(const std::filesystem::path& path) {
 OrError<> run_mount(const Cluster& cluster, DataDirectory data_directory, const MountOptions& options) {
   raise_descriptor_limit();
   FileSystem file_system{open_sessions(cluster), ContentStore{std::move(data_directory)},
-                         options.call_timeout};
+                         options.call_timeout, std::filesystem::absolute(options.mount_point)};
   const Reclaimer reclaimer{cluster, file_system.store, file_system.open_files};
   return serve_file_system(file_system, options.mount_point);
 }

@@ -2,6 +2,7 @@
 
 #include <cstdio>
 #include <cstring>
+#include <fstream>
 #include <vector>
 
 #include "common/protocol/permissions.h"
@@ -13,122 +14,128 @@ namespace {
 
 Location make_location(fuse_ino_t directory, const char* name) { return {InodeId{directory}, name}; }
 
-/// The kernel takes a file's size from its entry, so that must include this mount's unpublished writes.
-Attributes include_open_file(const Request& request, const Attributes& attributes) {
-  const auto file = request.file_system.open_files.find_file(attributes.inode);
-  return file ? file->read_attributes(request.get_unchecked_options()) : attributes;
+/// Calls the cluster as the caller. As on a local file system, an orphan as an operand gives ENOENT.
+template <class Call>
+Call::Reply change_names(const Request& request, Call call) {
+  auto result = request.try_call_cluster(std::move(call), request.get_caller_options());
+  if (has_status(result, Status::stale)) throw_errno(ENOENT);
+  return check_result(std::move(result));
 }
 
-void reply_to_lookup(const Request& request, Result<StatReply> reply) {
-  // An absent name precedes every create, which is too frequent for an exception.
-  if (has_status(reply, Status::not_found) || has_status(reply, Status::stale)) {
-    fuse_reply_err(request.handle, ENOENT);
-    return;
-  }
-  request.reply_entry(include_open_file(request, check_result(std::move(reply)).attributes));
-}
-
-bool is_searchable_with_any_gids(Credentials credentials, const Attributes& directory) {
-  const auto is_searchable = [&] {
-    return has_access(credentials, directory.type, *directory.ownership, execute_access);
-  };
-  if (!is_searchable()) return false;
-  credentials.supplementary_gids = {directory.ownership->gid};
-  return is_searchable();
-}
-
-void look_up_with_gids(const Request& request, Stat call) {
-  request.call_cluster_async(std::move(call), request.get_caller_options(), reply_to_lookup);
-}
-
-/// The answer counts only if the directory still has `ownership`, for which the gids did not matter.
-void look_up_without_gids(const Request& request, const Stat& call, InodeId directory,
-                          const OwnershipGroup& ownership) {
-  const CallOptions options = request.get_unchecked_options();
-  request.call_cluster_async(call, options, [=](const Request& answered, Result<StatReply> reply) {
-    answered.call_cluster_async(Stat{directory, Groups::ownership}, options,
-                                [call, ownership, reply = std::move(reply)](const Request& completed,
-                                                                            const Result<StatReply>& check) {
-                                  if (check && check->attributes.ownership == ownership)
-                                    return reply_to_lookup(completed, reply);
-                                  look_up_with_gids(completed, call);
-                                });
-  });
-}
-
-// Reading the supplementary gids costs more than the rest of a cached lookup, and they rarely decide it.
-void handle_lookup(const Request& request, fuse_ino_t directory, const char* name) {
-  // It omits a directory's statistics, which need a gather: the kernel asks again before it reports them.
-  const Stat call{make_location(directory, name), Groups::simple, /*follow=*/false};
-  const CallOptions options = request.get_unchecked_options();
-  if (is_root(options.credentials)) return request.call_cluster_async(call, options, reply_to_lookup);
-  request.call_cluster_async(Stat{InodeId{directory}, Groups::ownership}, options,
-                             [call, options, directory](const Request& completed, Result<StatReply> reply) {
-                               if (!reply) return reply_to_lookup(completed, std::move(reply));
-                               if (is_searchable_with_any_gids(options.credentials, reply->attributes))
-                                 return look_up_without_gids(completed, call, InodeId{directory},
-                                                             *reply->attributes.ownership);
-                               look_up_with_gids(completed, call);
-                             });
+/// Copies the xattrs of the inode at `location`, if it may be in use, before it becomes an orphan.
+void retain_xattrs(const Request& request, const Location& location) {
+  FileSystem& file_system = request.file_system;
+  if (!file_system.has_seen_xattrs) return;
+  const Result<StatReply> reply = request.try_call_cluster(
+      Stat{location, Groups::ownership | Groups::xattr, /*follow=*/false}, request.get_caller_options());
+  if (!reply || reply->attributes.xattr->xattr_count == 0) return;
+  const Attributes& attributes = reply->attributes;
+  if (attributes.type == FileType::file && !file_system.open_files.find_file(attributes.inode)) return;
+  auto xattrs = read_all_xattrs(request, attributes);
+  if (!xattrs) return;
+  file_system.nodes.add_reference({.attributes = attributes, .xattrs = std::move(*xattrs)});
+  file_system.nodes.remove_references(attributes.inode, 1);
 }
 
 void handle_mknod(const Request& request, fuse_ino_t directory, const char* name, mode_t mode,
-                  dev_t /*device*/) {
-  if (!S_ISREG(mode)) throw_errno(EPERM);
-  const InodeId inode = request.call_cluster(Create{make_location(directory, name), mode}).inode;
-  request.reply_entry(request.make_new_attributes(inode, FileType::file, mode));
+                  dev_t device_number) {
+  const FileType type = get_file_type(mode);
+  const Create call{
+      .location = make_location(directory, name), .mode = mode, .type = type, .device_number = device_number};
+  const InodeId inode = change_names(request, call).inode;
+  request.reply_entry({request.make_new_attributes(inode, type, mode, InodeId{directory}), device_number});
 }
 
 void handle_mkdir(const Request& request, fuse_ino_t directory, const char* name, mode_t mode) {
-  const InodeId inode = request.call_cluster(Mkdir{make_location(directory, name), mode}).inode;
-  request.reply_entry(request.make_new_attributes(inode, FileType::directory, mode));
+  const InodeId inode = change_names(request, Mkdir{make_location(directory, name), mode}).inode;
+  request.file_system.directories.add_reference(inode, {InodeId{directory}, name});
+  request.reply_entry({request.make_new_attributes(inode, FileType::directory, mode, InodeId{directory})});
 }
 
 void handle_symlink(const Request& request, const char* target, fuse_ino_t directory, const char* name) {
-  const InodeId inode = request.call_cluster(Symlink{make_location(directory, name), target}).inode;
-  Attributes attributes = request.make_new_attributes(inode, FileType::symlink, ACCESSPERMS);
+  const InodeId inode = change_names(request, Symlink{make_location(directory, name), target}).inode;
+  Attributes attributes =
+      request.make_new_attributes(inode, FileType::symlink, ACCESSPERMS, InodeId{directory});
   attributes.size->size = std::strlen(target);
-  request.reply_entry(attributes);
+  request.reply_entry({.attributes = attributes, .link_target = target});
 }
 
 void handle_readlink(const Request& request, fuse_ino_t inode) {
-  const ReadlinkReply reply =
-      check_result(request.try_call_cluster(Readlink{InodeId{inode}}, request.get_unchecked_options()));
-  fuse_reply_readlink(request.handle, reply.target.c_str());
+  const std::string target =
+      request.file_system.nodes.access_node(InodeId{inode}, [](Node& node) { return node.link_target; });
+  fuse_reply_readlink(request.handle, target.c_str());
+}
+
+/// Repeats the kernel's check of fs.protected_hardlinks for the user that the certificate makes of the
+/// caller.
+bool may_link(const Credentials& credentials, const Attributes& attributes) {
+  const OwnershipGroup& ownership = *attributes.ownership;
+  constexpr std::uint16_t executable_setgid_bits = setgid_bit | group_execute_bit;
+  const bool is_privileged = (ownership.mode & setuid_bit) != 0 ||
+                             (ownership.mode & executable_setgid_bits) == executable_setgid_bits;
+  return is_owner_or_root(credentials, ownership) ||
+         (attributes.type == FileType::file && !is_privileged &&
+          has_access(credentials, attributes.type, ownership, read_access | write_access)) ||
+         std::ifstream{"/proc/sys/fs/protected_hardlinks"}.get() == '0';
 }
 
 void handle_link(const Request& request, fuse_ino_t inode, fuse_ino_t directory, const char* name) {
   // Reading first keeps a failed read from reporting an applied link as failed.
-  const Result<StatReply> reply =
-      request.try_call_cluster(Stat{InodeId{inode}, Groups::simple}, request.get_unchecked_options());
-  Attributes attributes = include_open_file(request, check_result(reply).attributes);
-  request.call_cluster(Link{InodeId{inode}, make_location(directory, name)});
+  const CallOptions options = request.get_caller_options();
+  const Result<StatReply> reply = request.try_call_cluster(Stat{InodeId{inode}, Groups::simple}, options);
+  if (has_status(reply, Status::stale)) throw_errno(ENOENT);
+  Attributes attributes = request.include_open_file(check_result(reply).attributes);
+  const bool is_checked =
+      request.file_system.has_kernel_checks && options.credentials.uid == fuse_req_ctx(request.handle)->uid;
+  if (!is_checked && !may_link(options.credentials, attributes)) throw_errno(EPERM);
+  change_names(request, Link{InodeId{inode}, make_location(directory, name)});
   ++attributes.link->link_count;
-  request.reply_entry(attributes);
+  request.reply_entry({attributes, reply->device_number});
 }
 
-void handle_unlink(const Request& request, fuse_ino_t directory, const char* name) {
-  request.call_cluster(Unlink{make_location(directory, name)});
+template <class Call>
+void handle_removal(const Request& request, fuse_ino_t directory, const char* name) {
+  retain_xattrs(request, make_location(directory, name));
+  change_names(request, Call{make_location(directory, name)});
+  request.file_system.directories.record_removal({InodeId{directory}, name});
   request.reply_ok();
 }
 
-void handle_rmdir(const Request& request, fuse_ino_t directory, const char* name) {
-  request.call_cluster(Rmdir{make_location(directory, name)});
-  request.reply_ok();
-}
-
+// The kernel holds the locks of both directories, and between two directories a lock of the whole mount. So a
+// rename that must wait fails with ESTALE, having changed nothing, and waits while the kernel repeats the
+// call.
 void handle_rename(const Request& request, fuse_ino_t directory, const char* name, fuse_ino_t new_directory,
                    const char* new_name, unsigned flags) {
   if (flags != 0 && flags != RENAME_NOREPLACE) throw_errno(EINVAL);
-  const Location new_location = make_location(new_directory, new_name);
-  request.call_cluster(Rename{make_location(directory, name), new_location, flags == RENAME_NOREPLACE});
+  FileSystem& file_system = request.file_system;
+  const pid_t thread_id = request.deadline.caller_thread_id;
+  Rename call{make_location(directory, name), make_location(new_directory, new_name),
+              flags == RENAME_NOREPLACE};
+  const auto first_attempt = file_system.repeated_renames.take_value(thread_id);
+  if (!first_attempt && thread_id != 0 && file_system.has_kernel_checks)
+    call.recall_policy = RecallPolicy::fail_if_slow;
+  const bool is_same_call = first_attempt && first_attempt->call.location.path == name &&
+                            first_attempt->call.new_location.path == new_name;
+  const DeadlineScope scope{is_same_call ? first_attempt->deadline : request.deadline};
+
+  retain_xattrs(request, call.new_location);
+  const Result<EmptyReply> result = request.try_call_cluster(call, request.get_caller_options());
+  if (has_status(result, Status::busy) && call.recall_policy == RecallPolicy::fail_if_slow) {
+    file_system.deferred_renames.put_value(thread_id, {call, request.deadline});
+    throw_errno(ESTALE);
+  }
+  if (has_status(result, Status::stale)) throw_errno(ENOENT);
+  check_result(result);
+  file_system.directories.record_rename({InodeId{directory}, name}, {InodeId{new_directory}, new_name});
   request.reply_ok();
 }
 
 void handle_opendir(const Request& request, fuse_ino_t directory, fuse_file_info* info) {
   FileSystem& file_system = request.file_system;
   const CallOptions options = request.get_caller_options();
-  check_result(request.try_call_cluster(Access{InodeId{directory}, read_access}, options));
+  const Result<AccessReply> access =
+      request.try_call_cluster(Access{InodeId{directory}, read_access}, options);
+  if (!has_status(access, Status::stale)) check_result(access);
   info->fh = file_system.directory_handles.add_handle(
       std::make_unique<DirectoryStream>(file_system.client, InodeId{directory}, options));
   if (fuse_reply_open(request.handle, info) != 0) file_system.directory_handles.take_handle(info->fh);
@@ -160,16 +167,25 @@ void handle_releasedir(const Request& request, fuse_ino_t /*directory*/, fuse_fi
 
 }  // namespace
 
+void wait_for_deferred_rename(const Request& request) {
+  auto rename = request.file_system.deferred_renames.take_value(request.deadline.caller_thread_id);
+  if (!rename) return;
+  const DeadlineScope scope{rename->deadline};
+  rename->call.recall_policy = RecallPolicy::recall_only;
+  const Result<EmptyReply> result = request.try_call_cluster(rename->call, request.get_caller_options());
+  if (has_status(result, Status::retry) || has_status(result, Status::unknown)) throw_errno(EAGAIN);
+  request.file_system.repeated_renames.put_value(request.deadline.caller_thread_id, *rename);
+}
+
 // There is no fsyncdir, which the kernel treats as success: every acknowledged change is durable.
 void add_name_operations(fuse_lowlevel_ops& operations) {
-  operations.lookup = dispatch_nonblocking<handle_lookup>;
   operations.mknod = dispatch_blocking<handle_mknod>;
   operations.mkdir = dispatch_blocking<handle_mkdir>;
   operations.symlink = dispatch_blocking<handle_symlink>;
-  operations.readlink = dispatch_blocking<handle_readlink>;
+  operations.readlink = dispatch_nonblocking<handle_readlink>;
   operations.link = dispatch_blocking<handle_link>;
-  operations.unlink = dispatch_blocking<handle_unlink>;
-  operations.rmdir = dispatch_blocking<handle_rmdir>;
+  operations.unlink = dispatch_blocking<handle_removal<Unlink>>;
+  operations.rmdir = dispatch_blocking<handle_removal<Rmdir>>;
   operations.rename = dispatch_blocking<handle_rename>;
   operations.opendir = dispatch_blocking<handle_opendir>;
   operations.readdir = dispatch_blocking<handle_readdir>;

@@ -9,6 +9,7 @@
 #include "common/protocol/permissions.h"
 #include "mount/errors.h"
 #include "mount/request_loop.h"
+#include "mount/request_wait.h"
 
 namespace fieldlock::mount {
 namespace {
@@ -18,16 +19,16 @@ Status get_status(const Result<Value>& result) {
   return result ? Status::ok : result.error().status;
 }
 
-void apply_time_update(std::int64_t& time_ns, const TimeUpdate& update) {
-  if (update.kind == TimeUpdate::Kind::now) time_ns = read_wall_time_ns();
-  if (update.kind == TimeUpdate::Kind::value) time_ns = update.time_ns;
-}
-
 }  // namespace
 
 OpenFile::~OpenFile() {
   // On a network file system, closing the contents waits for its server.
   if (contents_.is_open()) RequestLoop::prepare_to_block();
+}
+
+void OpenFile::seed_attributes(const Attributes& attributes) {
+  const auto lock = lock_for_blocking();
+  if (!attributes_) attributes_ = attributes;
 }
 
 void OpenFile::open_existing(const CallOptions& options, std::uint32_t access_mask) {
@@ -108,30 +109,32 @@ void OpenFile::change_attributes(const AttributeChange& change, const CallOption
   publish_writes();
   const auto* set_size = std::get_if<SetSize>(&change);
   if (set_size != nullptr) open_contents(/*should_create=*/false);
-  Status status =
-      std::visit([&](const auto& request) { return get_status(client_.call(request, options)); }, change);
+  Status status = std::visit(
+      [&](const auto& request) { return get_status(call_until_deadline(client_, request, options)); },
+      change);
   // Before a write, the kernel clears setuid with a chmod by the writer, who need not be the owner. A
   // truncation to the same size has that effect and needs only write permission.
   if (status == Status::not_permitted && is_privilege_removal(change)) {
     refresh_attributes(options);
     const bool is_writer = writer_options_->credentials.uid == options.credentials.uid;
-    status = get_status(client_.call(SetSize{inode_, attributes_->size->size, is_writer}, options));
+    status = get_status(
+        call_until_deadline(client_, SetSize{inode_, attributes_->size->size, is_writer}, options));
     if (status == Status::access_denied) status = Status::not_permitted;
   }
-  if (!accept_status(status)) change_orphan(change, options.credentials);
+  if (!accept_status(status)) apply_orphan_change(*attributes_, change, options.credentials);
   // A mount that is writing will publish the length of the contents, so that must be the new size.
   if (set_size != nullptr && contents_.is_open() && !try_repair_contents(options))
     contents_.set_length(set_size->size);
 }
 
-std::unique_lock<std::mutex> OpenFile::lock_for_blocking() {
+std::unique_lock<std::timed_mutex> OpenFile::lock_for_blocking() {
   RequestLoop::prepare_to_block();
-  return std::unique_lock{mutex_};
+  return lock_until_deadline(mutex_);
 }
 
 void OpenFile::refresh_attributes(const CallOptions& options) {
   publish_writes();
-  const Result<StatReply> reply = client_.stat(inode_, Groups::simple, options);
+  const Result<StatReply> reply = call_until_deadline(client_, Stat{inode_, Groups::simple}, options);
   if (!accept_status(get_status(reply))) return;
   if (reply->attributes.size->written_size != 0) {
     open_contents(/*should_create=*/false);
@@ -191,44 +194,11 @@ void OpenFile::publish_writes() {
     published.size = published.written_size = contents_.get_length();
     published.mtime_ns = read_wall_time_ns();
     const SetSize request{inode_, published.size, /*is_open_for_writing=*/true, /*is_written=*/true};
-    if (!accept_status(get_status(client_.call(request, *writer_options_)))) break;
+    if (!accept_status(get_status(call_until_deadline(client_, request, *writer_options_)))) break;
     if (contents_.is_locked_elsewhere(ContentLock::dirty) || contents_.get_length() == published.size) break;
   }
   is_dirty_ = false;
   contents_.unlock(ContentLock::writing);
-}
-
-void OpenFile::change_orphan(const AttributeChange& change, const Credentials& credentials) {
-  OwnershipGroup& ownership = *attributes_->ownership;
-  SizeGroup& size = *attributes_->size;
-  const auto require = [](bool is_permitted) {
-    if (!is_permitted) throw_errno(EPERM);
-  };
-  const bool is_owner = is_owner_or_root(credentials, ownership);
-  std::visit(Overloaded{[&](const SetSize& request) {
-                          require(request.is_open_for_writing ||
-                                  has_access(credentials, FileType::file, ownership, write_access));
-                          size.size = request.size;
-                          size.written_size = std::min(size.written_size, request.size);
-                          size.mtime_ns = read_wall_time_ns();
-                        },
-                        [&](const Chown& request) {
-                          require(is_root(credentials) ||
-                                  (is_owner && request.uid.value_or(ownership.uid) == ownership.uid &&
-                                   is_group_member(credentials, request.gid.value_or(credentials.gid))));
-                          ownership.uid = request.uid.value_or(ownership.uid);
-                          ownership.gid = request.gid.value_or(ownership.gid);
-                        },
-                        [&](const Chmod& request) {
-                          require(is_owner);
-                          ownership.mode = request.mode & permission_bits;
-                        },
-                        [&](const SetTimes& request) {
-                          require(is_owner);
-                          apply_time_update(size.atime_ns, request.atime);
-                          apply_time_update(size.mtime_ns, request.mtime);
-                        }},
-             change);
 }
 
 bool OpenFile::is_privilege_removal(const AttributeChange& change) const {

@@ -8,11 +8,9 @@
 
 #include "fieldlock/client.h"
 #include "mount/content_store.h"
+#include "mount/orphan.h"
 
 namespace fieldlock::mount {
-
-/// What one setattr request changes: the size, the owner, the mode or the times.
-using AttributeChange = std::variant<SetSize, Chown, Chmod, SetTimes>;
 
 /// The state that all descriptors of one regular file share on this mount.
 ///
@@ -29,6 +27,8 @@ class OpenFile {
   OpenFile& operator=(const OpenFile&) = delete;
   ~OpenFile();
 
+  /// The file continues with `attributes` if the inode is gone before it has read any.
+  void seed_attributes(const Attributes& attributes);
   /// Checks `access_mask` against the current permissions, and opens the contents.
   void open_existing(const CallOptions& options, std::uint32_t access_mask);
   /// The creator may write whatever the mode is.
@@ -49,7 +49,7 @@ class OpenFile {
   [[nodiscard]] bool is_unlinked() const { return is_unlinked_; }
 
  private:
-  [[nodiscard]] std::unique_lock<std::mutex> lock_for_blocking();
+  [[nodiscard]] std::unique_lock<std::timed_mutex> lock_for_blocking();
 
   // These need `mutex_`.
   void refresh_attributes(const CallOptions& options);
@@ -59,7 +59,6 @@ class OpenFile {
   bool try_repair_contents(const CallOptions& options);
   void begin_writing(const CallOptions& options);
   void publish_writes();
-  void change_orphan(const AttributeChange& change, const Credentials& credentials);
   [[nodiscard]] bool is_privilege_removal(const AttributeChange& change) const;
   /// Returns false if the inode is gone and its attributes continue here. Throws any other error.
   [[nodiscard]] bool accept_status(Status status);
@@ -69,7 +68,7 @@ class OpenFile {
   const ContentStore& store_;
   std::atomic<bool> is_unlinked_ = false;
 
-  std::mutex mutex_;
+  std::timed_mutex mutex_;
   std::optional<Attributes> attributes_;       ///< The latest that this mount has seen.
   std::optional<CallOptions> writer_options_;  ///< Of the latest caller that opened the file for writing.
   ContentFile contents_;                       ///< Never replaced once it is open.

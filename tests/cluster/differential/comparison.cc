@@ -108,14 +108,9 @@ class Comparison {
   Result<AnyReply> compare_call(const AnyRequest& request, const Credentials& credentials,
                                 std::optional<InodeId> handle = std::nullopt) {
     Result<AnyReply> expected = kernel_->execute(request, credentials);
-    if (!expected && !subject_->can_reproduce_error(request, credentials, expected.error().status))
-      return expected;
     AnyRequest addressed = request;
     if (handle) std::visit([&](auto& typed) { typed.location = *handle; }, addressed);
     const Result<AnyReply> actual = subject_->execute(addressed, credentials);
-    if (!expected && !actual &&
-        subject_->can_take_precedence(request, actual.error().status, expected.error().status))
-      return expected;
     if (expected && actual && std::holds_alternative<InodeReply>(*expected)) {
       const InodeId inode = std::get<InodeReply>(*actual).inode;
       EXPECT_TRUE(created_inodes_.insert(inode).second) << "an inode number was reused";

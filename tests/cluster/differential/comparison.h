@@ -20,16 +20,6 @@ class Subject {
 
   /// Returns whether a request can name an inode by its number.
   [[nodiscard]] virtual bool has_handles() const { return true; }
-  /// Returns false to skip a call that the kernel failed with `expected`.
-  [[nodiscard]] virtual bool can_reproduce_error(const AnyRequest& /*request*/,
-                                                 const Credentials& /*credentials*/, Status /*expected*/) {
-    return true;
-  }
-  /// Returns whether a call may fail with `actual` where the kernel reports `expected`.
-  [[nodiscard]] virtual bool can_take_precedence(const AnyRequest& /*request*/, Status /*actual*/,
-                                                 Status /*expected*/) {
-    return false;
-  }
 };
 
 /// Applies seeded random calls to `subject` and to the new local directory `root`, and fails the test for

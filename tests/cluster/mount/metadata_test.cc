@@ -1,9 +1,7 @@
 #include <dirent.h>
 #include <fcntl.h>
 #include <sys/file.h>
-#include <sys/fsuid.h>
 #include <sys/statvfs.h>
-#include <sys/syscall.h>
 #include <sys/xattr.h>
 
 #include <array>
@@ -12,20 +10,10 @@
 #include <map>
 
 #include "cluster/mount/mount_fixture.h"
+#include "cluster/mount/run_as_user.h"
 
 namespace fieldlock {
 namespace {
-
-/// Runs `action` on a thread whose file accesses are those of `uid`.
-void run_as_user(uid_t uid, auto action, std::vector<gid_t> supplementary_gids = {}) {
-  std::async(std::launch::async, [&] {
-    // The C library's function would change all threads.
-    ASSERT_EQ(::syscall(SYS_setgroups, supplementary_gids.size(), supplementary_gids.data()), 0);
-    ::setfsgid(uid);
-    ::setfsuid(uid);
-    action();
-  }).get();
-}
 
 TEST_F(Mount, TheNextStatSeesAChmodAlsoAfterAPause) {
   const std::string path = second_->get_path("file");

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <filesystem>
+#include <map>
+#include <stop_token>
+#include <string>
+#include <vector>
+
+#include "fieldlock/client.h"
+#include "mount/directory_table.h"
+
+namespace fieldlock::mount {
+
+/// Moves the kernel's dentry of a directory that another client has renamed. FUSE has no notification for
+/// that, but a lookup of the new name does it. Thread-safe.
+class DentryUpdater {
+ public:
+  /// `mount_point` is absolute.
+  DentryUpdater(Client& client, DirectoryTable& directories, std::filesystem::path mount_point)
+      : client_(client), directories_(directories), mount_point_(std::move(mount_point)) {}
+
+  /// Returns whether the dentry is now correct. It uses the credentials of `options` only if the certificate
+  /// does not permit root's. Blocks.
+  bool update_dentry(InodeId directory, CallOptions options);
+
+  /// getcwd sends no request. So this loop updates the dentries of the processes' working directories and of
+  /// their ancestors.
+  void watch_working_directories(const std::stop_token& stop_token);
+
+ private:
+  [[nodiscard]] CallOptions prefer_root_credentials(CallOptions options) const;
+  /// Returns each directory with its owner.
+  [[nodiscard]] std::map<InodeId, Credentials> list_working_directories() const;
+  /// Returns `directory` and its ancestors in the kernel's cache, without the root.
+  [[nodiscard]] std::vector<std::pair<InodeId, EntryName>> list_cached_ancestors(InodeId directory);
+  bool drop_dentry(InodeId directory, const Credentials& credentials);
+
+  // These throw std::system_error.
+  [[nodiscard]] bool is_bound(const EntryName& name, InodeId directory, const CallOptions& options);
+  [[nodiscard]] EntryName find_name(InodeId directory, const CallOptions& options);
+  [[nodiscard]] std::vector<std::string> find_path(InodeId directory, const CallOptions& options);
+
+  Client& client_;
+  DirectoryTable& directories_;
+  const std::filesystem::path mount_point_;
+};
+
+}  // namespace fieldlock::mount

@@ -1,0 +1,82 @@
+#include "mount/directory_table.h"
+
+namespace fieldlock::mount {
+
+bool DirectoryTable::add_reference(InodeId directory, const EntryName& name) {
+  const std::scoped_lock lock{mutex_};
+  Entry& entry = entries_[directory];
+  ++entry.reference_count;
+  const bool has_moved = entry.names && entry.names->confirmed.parent != name.parent;
+  if (!entry.names || entry.names->latest != name)
+    set_names(directory, Names{has_moved ? entry.names->confirmed : name, name});
+  // Another directory may have had the name in between.
+  directories_by_latest_name_[name] = directory;
+  return has_moved;
+}
+
+void DirectoryTable::remove_references(InodeId directory, std::uint64_t reference_count) {
+  const std::scoped_lock lock{mutex_};
+  const auto position = entries_.find(directory);
+  if (position == entries_.end()) return;
+  position->second.reference_count -= reference_count;
+  if (position->second.reference_count != 0) return;
+  set_names(directory, std::nullopt);
+  entries_.erase(position);
+}
+
+void DirectoryTable::record_rename(const EntryName& name, const EntryName& new_name) {
+  record_removal(new_name);
+  const std::scoped_lock lock{mutex_};
+  const auto position = directories_by_latest_name_.find(name);
+  if (position != directories_by_latest_name_.end()) set_names(position->second, Names{new_name, new_name});
+}
+
+void DirectoryTable::record_removal(const EntryName& name) {
+  const std::scoped_lock lock{mutex_};
+  const auto position = directories_by_latest_name_.find(name);
+  if (position != directories_by_latest_name_.end()) set_names(position->second, std::nullopt);
+}
+
+void DirectoryTable::clear_names(InodeId directory) {
+  const std::scoped_lock lock{mutex_};
+  if (entries_.contains(directory)) set_names(directory, std::nullopt);
+}
+
+bool DirectoryTable::confirm_parent(InodeId directory, InodeId parent) {
+  const std::scoped_lock lock{mutex_};
+  const auto position = entries_.find(directory);
+  if (position == entries_.end() || !position->second.names) return true;
+  Names& names = *position->second.names;
+  if (names.latest.parent != parent) return false;
+  names.confirmed = names.latest;
+  return true;
+}
+
+auto DirectoryTable::find_names(InodeId directory) -> std::optional<Names> {
+  const std::scoped_lock lock{mutex_};
+  const auto position = entries_.find(directory);
+  return position != entries_.end() ? position->second.names : std::nullopt;
+}
+
+bool DirectoryTable::has_name(const EntryName& name) {
+  const std::scoped_lock lock{mutex_};
+  return directories_by_latest_name_.contains(name);
+}
+
+bool DirectoryTable::is_empty() {
+  const std::scoped_lock lock{mutex_};
+  return entries_.empty();
+}
+
+void DirectoryTable::set_names(InodeId directory, std::optional<Names> names) {
+  Entry& entry = entries_.at(directory);
+  if (entry.names) {
+    const auto position = directories_by_latest_name_.find(entry.names->latest);
+    if (position != directories_by_latest_name_.end() && position->second == directory)
+      directories_by_latest_name_.erase(position);
+  }
+  if (names) directories_by_latest_name_[names->latest] = directory;
+  entry.names = std::move(names);
+}
+
+}  // namespace fieldlock::mount

@@ -1,0 +1,61 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <mutex>
+#include <optional>
+#include <string>
+#include <unordered_map>
+
+#include "fieldlock/types.h"
+
+namespace fieldlock::mount {
+
+struct EntryName {
+  InodeId parent{};
+  std::string name;
+  auto operator<=>(const EntryName&) const = default;
+};
+
+/// The names of the directories in the kernel's dentry cache, from which it answers ".." and getcwd.
+/// Thread-safe.
+class DirectoryTable {
+ public:
+  /// The two differ after a lookup under another parent, because the kernel may fail to move the dentry.
+  struct Names {
+    EntryName confirmed;
+    EntryName latest;
+  };
+
+  /// Counts one reference of the kernel. Returns whether the directory's dentry has another parent.
+  bool add_reference(InodeId directory, const EntryName& name);
+  void remove_references(InodeId directory, std::uint64_t reference_count);
+
+  /// These two follow a change through this mount, which the kernel applies to its cache.
+  void record_rename(const EntryName& name, const EntryName& new_name);
+  void record_removal(const EntryName& name);
+
+  void clear_names(InodeId directory);
+  /// Confirms the latest name if its parent is `parent`, and returns whether it is.
+  bool confirm_parent(InodeId directory, InodeId parent);
+
+  /// Returns nothing for the root and for a removed directory.
+  [[nodiscard]] std::optional<Names> find_names(InodeId directory);
+  [[nodiscard]] bool has_name(const EntryName& name);
+  [[nodiscard]] bool is_empty();
+
+ private:
+  struct Entry {
+    std::optional<Names> names;
+    std::uint64_t reference_count = 0;
+  };
+
+  /// Needs `mutex_`.
+  void set_names(InodeId directory, std::optional<Names> names);
+
+  std::mutex mutex_;
+  std::unordered_map<InodeId, Entry> entries_;
+  std::map<EntryName, InodeId> directories_by_latest_name_;
+};
+
+}  // namespace fieldlock::mount

@@ -1,0 +1,75 @@
+#include "mount/kernel_walk.h"
+
+#include <fcntl.h>
+#include <sched.h>
+#include <sys/fsuid.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <cerrno>
+#include <future>
+#include <thread>
+
+#include "mount/request_wait.h"
+
+namespace fieldlock::mount {
+namespace {
+
+/// The caller that waits for the walk may itself hold a lock that the walk needs.
+constexpr Duration walk_timeout = 2s;
+constexpr Duration retry_interval = 1ms;
+
+/// Returns 0 or an errno. It takes one name at a time, because the path may exceed PATH_MAX.
+int walk_names(const std::vector<std::string>& names, TimePoint deadline) {
+  for (const std::string& name : names) {
+    struct statx status{};
+    // ESTALE: a rename holds a lock that the move of a dentry needs.
+    while (::statx(AT_FDCWD, name.c_str(), AT_STATX_DONT_SYNC | AT_SYMLINK_NOFOLLOW, 0, &status) != 0) {
+      if (errno != ESTALE) return errno;
+      if (BootClock::now() >= deadline) return ESTALE;
+      std::this_thread::sleep_for(retry_interval);
+    }
+    if (&name == &names.back()) break;
+    if (!S_ISDIR(status.stx_mode)) return ENOTDIR;
+    if (::chdir(name.c_str()) != 0) return errno;
+  }
+  return 0;
+}
+
+/// Gives this thread its own working directory, descriptors and credentials. If it shared the descriptor of
+/// /dev/fuse, then after a SIGKILL it would wait forever for its own process's reply.
+bool isolate_thread(const std::filesystem::path& mount_point, const Credentials& credentials) {
+  if (::close_range(STDERR_FILENO + 1, ~0U, CLOSE_RANGE_UNSHARE) != 0 || ::unshare(CLONE_FS) != 0 ||
+      ::chdir(mount_point.c_str()) != 0) {
+    return false;
+  }
+  if (::geteuid() != 0 || credentials.uid == 0) return true;
+  ::setfsgid(credentials.gid);
+  ::setfsuid(credentials.uid);
+  // The C library's function would change all threads.
+  return ::syscall(SYS_setgroups, credentials.supplementary_gids.size(),
+                   credentials.supplementary_gids.data()) == 0;
+}
+
+}  // namespace
+
+bool walk_in_kernel(const std::filesystem::path& mount_point, std::vector<std::string> names,
+                    const Credentials& credentials) {
+  const TimePoint deadline = BootClock::now() + walk_timeout;
+  std::packaged_task<bool()> walk{[=, names = std::move(names)] {
+    if (!isolate_thread(mount_point, credentials)) return false;
+    const int error_number = walk_names(names, deadline);
+    return ::chdir("/") == 0 && error_number != ESTALE && error_number != ELOOP;
+  }};
+  std::future<bool> result = walk.get_future();
+  std::thread{std::move(walk)}.detach();
+  const auto is_ready = [&](Duration timeout) {
+    return result.wait_for(timeout) == std::future_status::ready;
+  };
+  return poll_until_deadline(
+             [&](Duration timeout) { return is_ready(timeout) || BootClock::now() >= deadline; }) &&
+         is_ready(0s) && result.get();
+}
+
+}  // namespace fieldlock::mount

@@ -1,0 +1,203 @@
+// The requests with which the kernel resolves paths and checks permissions: lookup, getattr and forget.
+
+#include <algorithm>
+#include <array>
+#include <span>
+
+#include "common/protocol/permissions.h"
+#include "mount/caller_state.h"
+#include "mount/file_system.h"
+#include "mount/orphan.h"
+
+namespace fieldlock::mount {
+namespace {
+
+/// Runs what an earlier request of the caller could not, because the kernel held locks for it.
+void run_deferred_work(const Request& request) {
+  FileSystem& file_system = request.file_system;
+  const pid_t thread_id = request.deadline.caller_thread_id;
+  if (const auto directory = file_system.moved_directories.take_value(thread_id)) {
+    file_system.dentry_updater.update_dentry(*directory, request.get_caller_options());
+    // The kernel may have used its one retry.
+    file_system.repeated_renames.put_value(thread_id, {});
+  }
+  wait_for_deferred_rename(request);
+}
+
+/// It omits a directory's statistics, which need a gather: the kernel asks again before it reports them.
+Stat make_lookup_call(const EntryName& name) {
+  return {{name.parent, name.name}, Groups::simple, /*follow=*/false};
+}
+
+int get_lookup_errno(const Request& request, const EntryName& name, Status status) {
+  if (status == Status::stale) return ENOENT;
+  // After any other error, Linux 6.1 drops the dentry and unmounts everything beneath it.
+  const bool is_unanswered = status == Status::retry || status == Status::unknown;
+  return is_unanswered && request.file_system.directories.has_name(name) ? EINTR : get_errno(status);
+}
+
+void start_lookup(const Request& request, const EntryName& name);
+
+void reply_to_lookup(const Request& request, const EntryName& name, const Result<StatReply>& reply) {
+  // An absent name precedes every create, which is too frequent for an exception.
+  if (!reply) {
+    fuse_reply_err(request.handle, get_lookup_errno(request, name, reply.error().status));
+    return;
+  }
+  FileSystem& file_system = request.file_system;
+  const InodeId inode = reply->attributes.inode;
+  Node node{request.include_open_file(reply->attributes), reply->device_number};
+  // The inode may be removed before the kernel's next request, which the node must then answer.
+  if (node.attributes.type == FileType::symlink) {
+    auto link = request.try_call_cluster(Readlink{inode}, request.get_unchecked_options());
+    if (has_status(link, Status::stale)) return start_lookup(request, name);
+    node.link_target = check_result(std::move(link)).target;
+  }
+  if (reply->attributes.xattr->xattr_count != 0) {
+    file_system.has_seen_xattrs = true;
+    if (BootClock::now() < file_system.xattr_prefetch_end_time.load()) {
+      auto xattrs = read_all_xattrs(request, node.attributes);
+      if (has_status(xattrs, Status::stale)) return start_lookup(request, name);
+      if (xattrs) node.xattrs = std::move(*xattrs);
+    }
+  }
+  // During a rename the kernel cannot move the dentry, and repeats the call.
+  if (node.attributes.type == FileType::directory && file_system.directories.add_reference(inode, name) &&
+      !is_own_thread(request.deadline.caller_thread_id)) {
+    file_system.moved_directories.put_value(request.deadline.caller_thread_id, inode);
+  }
+  request.reply_entry(std::move(node));
+}
+
+void look_up_name(const Request& request, const EntryName& name, const CallOptions& options) {
+  request.call_cluster_async(make_lookup_call(name), options,
+                             [name](const Request& completed, const Result<StatReply>& reply) {
+                               reply_to_lookup(completed, name, reply);
+                             });
+}
+
+bool is_searchable_with_any_gids(Credentials credentials, const Attributes& directory) {
+  const auto is_searchable = [&] {
+    return has_access(credentials, directory.type, *directory.ownership, execute_access);
+  };
+  if (!is_searchable()) return false;
+  credentials.supplementary_gids = {directory.ownership->gid};
+  return is_searchable();
+}
+
+/// The answer counts only if the directory still has `ownership`, for which the gids did not matter.
+void look_up_without_gids(const Request& request, const EntryName& name, const OwnershipGroup& ownership) {
+  const CallOptions options = request.get_unchecked_options();
+  request.call_cluster_async(
+      make_lookup_call(name), options, [=](const Request& answered, Result<StatReply> reply) {
+        answered.call_cluster_async(Stat{name.parent, Groups::ownership}, options,
+                                    [name, ownership, reply = std::move(reply)](
+                                        const Request& completed, const Result<StatReply>& check) {
+                                      if (check && check->attributes.ownership == ownership)
+                                        return reply_to_lookup(completed, name, reply);
+                                      look_up_name(completed, name, completed.get_caller_options());
+                                    });
+      });
+}
+
+// Reading the supplementary gids costs more than the rest of a cached lookup, and they rarely decide it.
+void start_lookup(const Request& request, const EntryName& name) {
+  const FileSystem& file_system = request.file_system;
+  if (file_system.has_kernel_checks && is_root(file_system.client.get_effective_credentials({})))
+    return look_up_name(request, name, {});
+  const CallOptions options = request.get_unchecked_options();
+  request.call_cluster_async(Stat{name.parent, Groups::ownership}, options,
+                             [name, options](const Request& completed, const Result<StatReply>& reply) {
+                               if (!reply) return reply_to_lookup(completed, name, reply);
+                               if (is_searchable_with_any_gids(options.credentials, reply->attributes))
+                                 return look_up_without_gids(completed, name, *reply->attributes.ownership);
+                               look_up_name(completed, name, completed.get_caller_options());
+                             });
+}
+
+void handle_lookup(const Request& request, fuse_ino_t directory, const char* name) {
+  run_deferred_work(request);
+  start_lookup(request, {InodeId{directory}, name});
+}
+
+/// The kernel permits root everything. A denial in the lookup that follows would drop the dentry.
+bool is_closed_to_squashed_root(const Request& request, const Attributes& attributes) {
+  if (fuse_req_ctx(request.handle)->uid != 0) return false;
+  const auto has_any_access = [&](const CallOptions& options) {
+    return std::ranges::any_of(
+        std::array{read_access, write_access, execute_access}, [&](std::uint32_t mask) {
+          return has_access(options.credentials, attributes.type, *attributes.ownership, mask);
+        });
+  };
+  return !has_any_access(request.get_unchecked_options()) && !has_any_access(request.get_caller_options());
+}
+
+/// The kernel checks a directory's permissions just before it follows the dentry's "..".
+bool ensure_current_parent(const Request& request, const Attributes& directory) {
+  const auto names = request.file_system.directories.find_names(directory.inode);
+  return !names || names->confirmed.parent == directory.link->parent ||
+         request.file_system.dentry_updater.update_dentry(directory.inode, request.get_caller_options());
+}
+
+void reply_to_getattr(const Request& request, InodeId inode, const Result<StatReply>& reply) {
+  if (!has_status(reply, Status::stale)) return request.reply_attributes(check_result(reply).attributes);
+  request.reply_attributes(request.file_system.nodes.access_node(inode, [](Node& node) {
+    mark_as_orphan(node.attributes);
+    return node.attributes;
+  }));
+}
+
+void get_directory_attributes(const Request& request, InodeId directory) {
+  const bool is_permission_check =
+      request.file_system.has_kernel_checks && is_in_permission_check(request.deadline.caller_thread_id);
+  request.call_cluster_async(
+      Stat{directory, is_permission_check ? Groups::ownership | Groups::link : Groups::all},
+      request.get_unchecked_options(), [=](const Request& completed, const Result<StatReply>& reply) {
+        if (reply && is_permission_check && is_closed_to_squashed_root(completed, reply->attributes))
+          throw_errno(EACCES);
+        if (reply && !ensure_current_parent(completed, reply->attributes) && is_permission_check)
+          throw_errno(ESTALE);
+        reply_to_getattr(completed, directory, reply);
+      });
+}
+
+void handle_getattr(const Request& request, fuse_ino_t number, fuse_file_info* /*info*/) {
+  run_deferred_work(request);
+  const InodeId inode{number};
+  FileSystem& file_system = request.file_system;
+  if (file_system.nodes.access_node(inode, [](Node& node) { return node.attributes.type; }) ==
+      FileType::directory)
+    return get_directory_attributes(request, inode);
+  const CallOptions options = request.get_unchecked_options();
+  if (file_system.open_files.find_file(inode))
+    return request.reply_attributes(file_system.acquire_file(inode)->read_attributes(options));
+  request.call_cluster_async(Stat{inode, Groups::all}, options,
+                             [inode](const Request& completed, const Result<StatReply>& reply) {
+                               reply_to_getattr(completed, inode, reply);
+                             });
+}
+
+void handle_batch_forget(const Request& request, std::size_t item_count, fuse_forget_data* items) {
+  for (const fuse_forget_data& item : std::span{items, item_count}) {
+    if (InodeId{item.ino} == root_inode) continue;
+    request.file_system.nodes.remove_references(InodeId{item.ino}, item.nlookup);
+    request.file_system.directories.remove_references(InodeId{item.ino}, item.nlookup);
+  }
+  fuse_reply_none(request.handle);
+}
+
+void handle_forget(const Request& request, fuse_ino_t inode, std::uint64_t reference_count) {
+  fuse_forget_data item{inode, reference_count};
+  handle_batch_forget(request, 1, &item);
+}
+
+}  // namespace
+
+void add_lookup_operations(fuse_lowlevel_ops& operations) {
+  operations.lookup = dispatch_nonblocking<handle_lookup>;
+  operations.getattr = dispatch_nonblocking<handle_getattr>;
+  operations.forget = dispatch_nonblocking<handle_forget>;
+  operations.forget_multi = dispatch_nonblocking<handle_batch_forget>;
+}
+
+}  // namespace fieldlock::mount

@@ -1,0 +1,55 @@
+#include "mount/node_table.h"
+
+namespace fieldlock::mount {
+namespace {
+
+void update_attributes(Node& node, const Attributes& attributes) {
+  const bool is_orphan = attributes.link && attributes.link->link_count == 0;
+  if (!is_orphan && attributes.xattr && attributes.xattr != node.attributes.xattr) {
+    node.attributes.xattr = attributes.xattr;
+    node.xattrs.reset();
+    if (attributes.xattr->xattr_count == 0) node.xattrs.emplace();
+  }
+  node.attributes.inode = attributes.inode;
+  node.attributes.type = attributes.type;
+  node.attributes.copy_groups(attributes, Groups::all - Groups::xattr);
+}
+
+}  // namespace
+
+void NodeTable::add_reference(Node node) {
+  Stripe& stripe = get_stripe(node.attributes.inode);
+  const std::scoped_lock lock{stripe.mutex};
+  Entry& entry = stripe.entries[node.attributes.inode];
+  update_attributes(entry.node, node.attributes);
+  if (node.xattrs) entry.node.xattrs = std::move(node.xattrs);
+  if (entry.reference_count++ != 0) return;
+  entry.node.device_number = node.device_number;
+  entry.node.link_target = std::move(node.link_target);
+}
+
+void NodeTable::remove_references(InodeId inode, std::uint64_t reference_count) {
+  Stripe& stripe = get_stripe(inode);
+  const std::scoped_lock lock{stripe.mutex};
+  const auto position = stripe.entries.find(inode);
+  if (position == stripe.entries.end()) return;
+  position->second.reference_count -= reference_count;
+  if (position->second.reference_count == 0) stripe.entries.erase(position);
+}
+
+std::uint64_t NodeTable::record_attributes(const Attributes& attributes) {
+  return access_node(attributes.inode, [&](Node& node) {
+    update_attributes(node, attributes);
+    return node.device_number;
+  });
+}
+
+std::optional<Attributes> NodeTable::find_attributes(InodeId inode) {
+  Stripe& stripe = get_stripe(inode);
+  const std::scoped_lock lock{stripe.mutex};
+  const auto position = stripe.entries.find(inode);
+  if (position == stripe.entries.end()) return std::nullopt;
+  return position->second.node.attributes;
+}
+
+}  // namespace fieldlock::mount

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <mutex>
+#include <optional>
+#include <string>
+#include <unordered_map>
+#include <vector>
+
+#include "fieldlock/types.h"
+#include "mount/errors.h"
+
+namespace fieldlock::mount {
+
+/// The last state of an inode that this mount reported to the kernel. It answers requests only after the
+/// cluster has removed the inode, which is then an orphan.
+struct Node {
+  Attributes attributes;
+  std::uint64_t device_number = 0;
+  std::string link_target;
+  std::optional<std::vector<Xattr>> xattrs;  ///< Sorted by name. Absent if unknown.
+};
+
+/// The inodes that the kernel refers to. Thread-safe.
+class NodeTable {
+ public:
+  /// Counts one reference of the kernel.
+  void add_reference(Node node);
+  void remove_references(InodeId inode, std::uint64_t reference_count);
+  /// Returns the device number.
+  std::uint64_t record_attributes(const Attributes& attributes);
+  [[nodiscard]] std::optional<Attributes> find_attributes(InodeId inode);
+
+  /// Returns `action(Node&)`, which runs under a lock. Throws ESTALE for an unknown inode.
+  template <class Action>
+  auto access_node(InodeId inode, Action action) {
+    Stripe& stripe = get_stripe(inode);
+    const std::scoped_lock lock{stripe.mutex};
+    const auto position = stripe.entries.find(inode);
+    if (position == stripe.entries.end()) throw_errno(ESTALE);
+    return action(position->second.node);
+  }
+
+ private:
+  struct Entry {
+    Node node;
+    std::uint64_t reference_count = 0;
+  };
+  struct Stripe {
+    std::mutex mutex;
+    std::unordered_map<InodeId, Entry> entries;
+  };
+
+  Stripe& get_stripe(InodeId inode) { return stripes_.at(std::to_underlying(inode) % stripes_.size()); }
+
+  std::array<Stripe, 61> stripes_;
+};
+
+}  // namespace fieldlock::mount

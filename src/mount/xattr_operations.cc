@@ -1,0 +1,171 @@
+// The requests that read or change xattrs.
+
+#include <sys/xattr.h>
+
+#include <algorithm>
+#include <array>
+
+#include "common/protocol/attribute_rules.h"
+#include "common/protocol/permissions.h"
+#include "mount/file_system.h"
+
+namespace fieldlock::mount {
+namespace {
+
+constexpr Duration xattr_prefetch_duration = 10s;
+
+/// The kernel asks for this xattr before every write. The mount is nosuid, so it would have no effect, and
+/// refusing it saves a call per write.
+constexpr std::string_view capability_xattr_name = "security.capability";
+
+struct TotalXattr {
+  std::string_view name;
+  std::uint64_t RecursiveTotals::* member;
+};
+constexpr std::array<TotalXattr, 3> total_xattrs{{
+    {"fieldlock.recursive_file_count", &RecursiveTotals::file_count},
+    {"fieldlock.recursive_subdirectory_count", &RecursiveTotals::subdirectory_count},
+    {"fieldlock.recursive_byte_count", &RecursiveTotals::byte_count},
+}};
+
+void check_status(Status status) {
+  if (status != Status::ok) throw_errno(get_errno(status));
+}
+
+void check_access(const Node& node, const Credentials& credentials, std::string_view name,
+                  std::uint32_t access_mask) {
+  check_status(
+      check_xattr_access(credentials, node.attributes.type, *node.attributes.ownership, name, access_mask));
+}
+
+GetXattrReply call_orphan(const Node& node, const Credentials& credentials, const GetXattr& call) {
+  check_access(node, credentials, call.name, read_access);
+  const auto xattr = std::ranges::find(*node.xattrs, call.name, &Xattr::name);
+  if (xattr == node.xattrs->end()) throw_errno(ENODATA);
+  return {xattr->value};
+}
+
+ListXattrReply call_orphan(const Node& node, const Credentials& credentials, const ListXattr& /*call*/) {
+  ListXattrReply reply;
+  for (const Xattr& xattr : *node.xattrs) {
+    if (is_xattr_listed(credentials, xattr.name)) reply.names.push_back(xattr.name);
+  }
+  return reply;
+}
+
+EmptyReply call_orphan(Node& node, const Credentials& credentials, const SetXattr& call) {
+  check_access(node, credentials, call.name, write_access);
+  check_status(change_xattr(*node.xattrs, call.name, &call.value, call.condition));
+  return {};
+}
+
+EmptyReply call_orphan(Node& node, const Credentials& credentials, const RemoveXattr& call) {
+  check_access(node, credentials, call.name, write_access);
+  check_status(change_xattr(*node.xattrs, call.name, nullptr, XattrCondition::replace));
+  return {};
+}
+
+template <class Call>
+Call::Reply call_cluster_or_orphan(const Request& request, const Call& call) {
+  FileSystem& file_system = request.file_system;
+  const CallOptions options = request.get_caller_options();
+  auto result = request.try_call_cluster(call, options);
+  if (has_status(result, Status::stale)) {
+    return file_system.nodes.access_node(call.location.base, [&](Node& node) {
+      if (node.xattrs) return call_orphan(node, options.credentials, call);
+      file_system.xattr_prefetch_end_time = BootClock::now() + xattr_prefetch_duration;
+      throw_errno(ESTALE);
+    });
+  }
+  if constexpr (std::same_as<typename Call::Reply, EmptyReply>) {
+    file_system.nodes.access_node(call.location.base, [](Node& node) {
+      node.xattrs.reset();
+      node.attributes.xattr.reset();
+    });
+  }
+  return check_result(std::move(result));
+}
+
+/// A `max_bytes` of 0 asks for the size.
+void reply_xattr_bytes(const Request& request, std::string_view bytes, std::size_t max_bytes) {
+  if (max_bytes == 0) {
+    fuse_reply_xattr(request.handle, bytes.size());
+  } else if (bytes.size() > max_bytes) {
+    throw_errno(ERANGE);
+  } else {
+    fuse_reply_buf(request.handle, bytes.data(), bytes.size());
+  }
+}
+
+void handle_getxattr(const Request& request, fuse_ino_t inode, const char* name, std::size_t max_bytes) {
+  if (name == capability_xattr_name) {
+    fuse_reply_err(request.handle, ENODATA);
+    return;
+  }
+  RequestLoop::prepare_to_block();
+  const auto* total = std::ranges::find(total_xattrs, name, &TotalXattr::name);
+  if (total == total_xattrs.end())
+    return reply_xattr_bytes(request, call_cluster_or_orphan(request, GetXattr{InodeId{inode}, name}).value,
+                             max_bytes);
+  const Result<TotalsReply> reply =
+      request.try_call_cluster(Totals{InodeId{inode}}, request.get_unchecked_options());
+  if (has_status(reply, Status::not_directory)) throw_errno(ENODATA);
+  reply_xattr_bytes(request, std::to_string(check_result(reply).totals.*total->member), max_bytes);
+}
+
+// The totals are not listed, so that tar and rsync do not try to copy them.
+void handle_listxattr(const Request& request, fuse_ino_t inode, std::size_t max_bytes) {
+  std::string bytes;
+  for (const std::string& name : call_cluster_or_orphan(request, ListXattr{InodeId{inode}}).names) {
+    if (name != capability_xattr_name) bytes.append(name).push_back('\0');
+  }
+  reply_xattr_bytes(request, bytes, max_bytes);
+}
+
+// The cluster refuses "system." names, which include the POSIX ACLs.
+void handle_setxattr(const Request& request, fuse_ino_t inode, const char* name, const char* value,
+                     std::size_t value_bytes, int flags) {
+  if (name == capability_xattr_name) throw_errno(EOPNOTSUPP);
+  XattrCondition condition = XattrCondition::any;
+  if (flags == XATTR_CREATE) {
+    condition = XattrCondition::create;
+  } else if (flags == XATTR_REPLACE) {
+    condition = XattrCondition::replace;
+  } else if (flags != 0) {
+    throw_errno(EINVAL);
+  }
+  call_cluster_or_orphan(request, SetXattr{InodeId{inode}, name, {value, value_bytes}, condition});
+  request.reply_ok();
+}
+
+void handle_removexattr(const Request& request, fuse_ino_t inode, const char* name) {
+  call_cluster_or_orphan(request, RemoveXattr{InodeId{inode}, name});
+  request.reply_ok();
+}
+
+}  // namespace
+
+Result<std::vector<Xattr>> read_all_xattrs(const Request& request, const Attributes& attributes) {
+  const CallOptions options = is_root(request.file_system.client.get_effective_credentials({}))
+                                  ? CallOptions{}
+                                  : request.get_caller_options();
+  const Result<ListXattrReply> list = request.try_call_cluster(ListXattr{attributes.inode}, options);
+  if (!list) return std::unexpected(list.error());
+  std::vector<Xattr> xattrs;
+  for (const std::string& name : list->names) {
+    Result<GetXattrReply> reply = request.try_call_cluster(GetXattr{attributes.inode, name}, options);
+    if (has_status(reply, Status::no_data)) continue;
+    if (!reply) return std::unexpected(reply.error());
+    xattrs.push_back({name, std::move(reply->value)});
+  }
+  return xattrs;
+}
+
+void add_xattr_operations(fuse_lowlevel_ops& operations) {
+  operations.getxattr = dispatch_nonblocking<handle_getxattr>;
+  operations.listxattr = dispatch_blocking<handle_listxattr>;
+  operations.setxattr = dispatch_blocking<handle_setxattr>;
+  operations.removexattr = dispatch_blocking<handle_removexattr>;
+}
+
+}  // namespace fieldlock::mount
