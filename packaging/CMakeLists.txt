@@ -18,6 +18,23 @@ install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs/ ${PROJECT_SOURCE_DIR}/examples DES
 install(FILES fieldlockd.service DESTINATION lib/systemd/system)
 install(FILES sysusers.conf DESTINATION lib/sysusers.d RENAME fieldlock.conf)
 
+# The copyright file covers every static archive that the build found, except those of the tests.
+get_cmake_property(archive_variables CACHE_VARIABLES)
+list(FILTER archive_variables INCLUDE REGEX "^ARCHIVE_")
+list(FILTER archive_variables EXCLUDE REGEX "^ARCHIVE_(gtest|gmock)")
+set(third_party_paths boost/version.hpp CLI/CLI.hpp fmt/format.h nlohmann/json.hpp spdlog/spdlog.h toml++/toml.h xxhash.h)
+if(TARGET fieldlock_python)
+  list(APPEND third_party_paths pybind11/pybind11.h)
+endif()
+list(TRANSFORM third_party_paths PREPEND /usr/include/)
+foreach(variable IN LISTS archive_variables)
+  list(APPEND third_party_paths ${${variable}})
+endforeach()
+install(CODE "execute_process(COMMAND \"${CMAKE_CURRENT_SOURCE_DIR}/write-copyright\" ${third_party_paths}
+                              OUTPUT_FILE \"${CMAKE_CURRENT_BINARY_DIR}/copyright\" COMMAND_ERROR_IS_FATAL ANY)"
+        COMPONENT copyright)
+install(FILES ${CMAKE_CURRENT_BINARY_DIR}/copyright DESTINATION share/doc/fieldlock COMPONENT copyright)
+
 install(EXPORT fieldlock NAMESPACE fieldlock:: FILE fieldlockConfig.cmake DESTINATION lib/cmake/fieldlock)
 write_basic_package_version_file(fieldlockConfigVersion.cmake COMPATIBILITY SameMajorVersion)
 install(FILES ${CMAKE_CURRENT_BINARY_DIR}/fieldlockConfigVersion.cmake DESTINATION lib/cmake/fieldlock)
