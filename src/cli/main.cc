@@ -5,10 +5,12 @@
 #include "cli/command_line.h"
 #include "common/json/terminal_escape.h"
 #include "common/net/descriptor.h"
+#include "mount/fuse_log.h"
 
 int main(int argument_count, char** arguments) {
   using namespace fieldlock::cli;
   fieldlock::raise_descriptor_limit();  // Each session, and each server that is surveyed, needs a descriptor.
+  fieldlock::mount::install_fuse_log_handler();
   try {
     CommandLine command_line;
     add_cluster_commands(command_line);

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "client/argument_errors.h"
 #include "client/mutator.h"
 #include "common/base/check.h"
 
@@ -73,6 +74,7 @@ struct SessionCore::State {
     Result<AnyReply> result = co_await task;
     calls.release_names(call);
     describe_error(result, call);
+    if (!result) client::explain_argument_error(request, result.error());
     callback(std::move(result));
   }
 

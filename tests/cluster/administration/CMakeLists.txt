@@ -1,0 +1,2 @@
+add_test_suite(administration_test fieldlock_cluster_test_support)
+add_dependencies(administration_test fieldlock-bench fieldlock-time)

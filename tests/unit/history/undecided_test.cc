@@ -1,0 +1,76 @@
+// Histories that exceed the limits of the search must still be checked to their end.
+
+#include <fmt/format.h>
+
+#include "unit/history/history_builder.h"
+
+namespace fieldlock::history {
+namespace {
+
+ListReply make_listing(std::uint16_t mode, InodeId inode = file_inode) {
+  return {{{"f", {.inode = inode, .ownership = OwnershipGroup{.mode = mode}}}}};
+}
+
+Report check_with_audit(const HistoryBuilder& history, std::uint16_t mode, const CheckOptions& options = {}) {
+  return history.with(1000, 1001, List{directory_inode}, make_listing(mode)).check(options);
+}
+
+/// Adds a mutation that may have applied in any of 20 directories that had the name /x.
+HistoryBuilder make_ambiguous_history() {
+  HistoryBuilder history;
+  history.add(1, 2, Chmod{"/x", 0700}, make_error(Status::unknown));
+  for (std::int64_t time = 10; time < 210; time += 10) {
+    history.add(time, time + 1, Mkdir{"/x", 0777}, InodeReply{static_cast<InodeId>(100 + time)});
+    history.add(time + 2, time + 3, Rename{"/x", fmt::format("/x{}", time)});
+  }
+  return history;
+}
+
+TEST(TruncatedSearch, ChecksTheFinalAudit) {
+  const HistoryBuilder history = make_ambiguous_history().with(500, 501, Chmod{"/d/f", 0600});
+  EXPECT_EQ(check_with_audit(history, 0600, {.max_execution_count = 8}).get_verdict(), Verdict::undecided);
+  EXPECT_EQ(check_with_audit(history, 0666, {.max_execution_count = 8}).get_verdict(), Verdict::violated);
+}
+
+TEST(TruncatedSearch, StillAllowsALateEffect) {
+  const StatReply reply{
+      {.inode = InodeId{300}, .type = FileType::directory, .ownership = OwnershipGroup{.mode = 0700}}};
+  const Report report =
+      make_ambiguous_history().with(500, 501, Stat{"/x200"}, reply).check({.max_execution_count = 8});
+  EXPECT_EQ(report.get_verdict(), Verdict::undecided) << format_report(report);
+}
+
+TEST(TruncatedSearch, ContinuesAfterAnUnknownHandle) {
+  const HistoryBuilder history = HistoryBuilder{}.with(10, 20, Chmod{InodeId{99}, 0});
+  EXPECT_EQ(check_with_audit(history, 0666).get_verdict(), Verdict::undecided);
+  EXPECT_EQ(check_with_audit(history, 0111).get_verdict(), Verdict::violated);
+}
+
+TEST(FinalAudit, FailsIfTheStepLimitLeavesItUnchecked) {
+  EXPECT_EQ(check_with_audit({}, 0666).get_verdict(), Verdict::passed);
+  EXPECT_EQ(check_with_audit({}, 0666, {.max_step_count = 3}).get_counts(Check::audit).violation_count, 1U);
+}
+
+TEST(FinalAudit, AnUntrackedFileHasOnlyModesThatSomeCallSet) {
+  const HistoryBuilder history = HistoryBuilder{}
+                                     .with(10, 20, SetSize{"/d/f", std::uint64_t{1} << 50U})
+                                     .with(30, 40, Chmod{"/d/f", 0600});
+  EXPECT_EQ(check_with_audit(history, 0600).get_verdict(), Verdict::undecided);
+  EXPECT_EQ(check_with_audit(history, 0111).get_verdict(), Verdict::violated);
+}
+
+TEST(FinalAudit, ChecksAFileWhoseCreationHadNoReply) {
+  const HistoryBuilder history = HistoryBuilder{}
+                                     .with(10, 20, Unlink{"/d/f"})
+                                     .with(30, 40, Create{"/d/f", 0640}, make_error(Status::unknown));
+  const auto list_with_mode = [](const HistoryBuilder& earlier, std::int64_t start, std::uint16_t mode) {
+    return earlier.with(start, start + 1, List{"/d"}, make_listing(mode, other_inode));
+  };
+  EXPECT_EQ(list_with_mode(history, 50, 0111).check().get_verdict(), Verdict::violated);
+  const HistoryBuilder changed = list_with_mode(history, 50, 0640).with(60, 70, Chmod{other_inode, 0600});
+  EXPECT_EQ(list_with_mode(changed, 80, 0600).check().get_verdict(), Verdict::passed);
+  EXPECT_EQ(list_with_mode(changed, 80, 0640).check().get_verdict(), Verdict::violated);
+}
+
+}  // namespace
+}  // namespace fieldlock::history
