@@ -91,6 +91,7 @@ void CallTable::send_if_ready(Exchange& exchange) {
       now >= exchange.deadline || !channel_.get_server() || is_aborting_ || exchange.is_paced) {
     return;
   }
+  if (std::holds_alternative<Mutation>(exchange.call.body) && !channel_.ensure_recent_epoch()) return;
   exchange.is_paced = !pacer_.request(exchange.uid, exchange.call.call_id, exchange.stale_time);
   exchange.is_paced ? request_wake(pacer_.get_wake_time()) : send(exchange);
 }

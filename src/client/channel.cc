@@ -9,6 +9,8 @@ namespace fieldlock::client {
 namespace {
 
 constexpr Duration lease_retention = 31s;
+/// The age of a mutation's epoch shortens the time in which it can be resent.
+constexpr Duration max_request_epoch_age = 2min;
 /// Well below max_client_frame_bytes, even with the largest call on top.
 constexpr std::size_t frame_flush_bytes = std::size_t{256} * 1024;
 /// These bounds keep failover fast with a long lease, and rare with a short one.
@@ -36,6 +38,13 @@ void Channel::request_server() {
 void Channel::start_selection() {
   selector_.start();
   set_timer(last_call_time_ + lease_retention);
+}
+
+bool Channel::ensure_recent_epoch() {
+  if (context_.get_time() - request_epoch_time_ <= max_request_epoch_age) return true;
+  is_awaiting_epoch_ = true;
+  if (!unanswered_renewal_time_) renew_lease();
+  return false;
 }
 
 void Channel::send(const Call& call) {
@@ -125,7 +134,10 @@ void Channel::dispatch(ServerMessage& message) {
           [&](CallResult& result) {
             if (!observer_.handle_result(result)) fail_over("result does not match its call");
           },
-          [&](LeaseUpdate& update) { update_lease(update); },
+          [&](LeaseUpdate& update) {
+            update_lease(update);
+            if (std::exchange(is_awaiting_epoch_, false)) observer_.handle_open();
+          },
           [&](Revoke& revoke) {
             cache_.revoke(revoke.keys);
             queue_message(RevokeAcknowledgement{revoke.revoke_sequence});
@@ -148,6 +160,7 @@ void Channel::dispatch(ServerMessage& message) {
 void Channel::update_lease(const LeaseUpdate& update) {
   const TimePoint now = context_.get_time();
   request_epoch_ = update.request_epoch;
+  request_epoch_time_ = now;
   if (is_suspended_) return;
   cache_.update_lease(update, now);
   if (update.is_connected) {

@@ -41,6 +41,9 @@ class Channel {
 
   /// Records a call, and starts to select a server if there is none.
   void request_server();
+  /// Returns whether the request epoch is recent. If not, it asks the server, which must be selected, and
+  /// calls handle_open after the answer.
+  [[nodiscard]] bool ensure_recent_epoch();
   /// Needs a server.
   void send(const Call& call);
   void send(const ReleaseName& release);
@@ -80,6 +83,8 @@ class Channel {
   std::string frame_;
   std::uint64_t frame_number_ = 0;
   std::uint32_t request_epoch_ = 0;
+  TimePoint request_epoch_time_;
+  bool is_awaiting_epoch_ = false;
   unsigned silent_server_count_ = 0;  ///< Failovers for silence since a renewal was last answered.
   Duration lease_duration_{};
   TimePoint last_call_time_;

@@ -103,6 +103,31 @@ TEST_F(MutationTest, ExpiredFirstCopyTakesNewSequenceAndEpoch) {
   EXPECT_EQ(server.get_mutations().back().epoch, 9U);
 }
 
+TEST_F(MutationTest, FirstMutationAfterLongIdlenessCarriesTheCurrentEpoch) {
+  run_stat(file);
+  advance_time(20min);
+  server.request_epoch = 1200;
+  EXPECT_EQ(run_for_status(Chmod{file}), Status::ok);
+  ASSERT_EQ(server.get_mutations().size(), 1U);
+  EXPECT_EQ(server.get_mutations().front().epoch, 1200U);
+}
+
+TEST_F(MutationTest, ExpiryOfACopyThatTheServerResentIsUnknown) {
+  server.mutation_results = {{MutationOutcome::unknown}};
+  EXPECT_EQ(run_for_status(Create{"/new"}), Status::unknown);
+  EXPECT_EQ(server.get_mutations().size(), 1U);
+}
+
+TEST_F(MutationTest, CloseAfterAnUnknownOutcomeSendsNoFinalRelease) {
+  run_until_unknown(Create{"/new"});
+  ASSERT_EQ(run_for_status(Create{"/second"}), Status::ok);
+  core->close([] {});
+  deliver_frames();
+  ASSERT_EQ(server.releases.size(), 1U);
+  EXPECT_EQ(server.releases.front().sequence_floor, 3U);
+  EXPECT_FALSE(server.releases.front().is_final);
+}
+
 TEST_F(MutationTest, PendingMutationRetainsItsSequenceWhileItExists) {
   auto pending = run_until_unknown(Create{"/first"});
   ASSERT_EQ(run_for_status(Create{"/second"}), Status::ok);
