@@ -16,7 +16,7 @@ Report check_calls(const std::vector<Call>& calls, const CheckOptions& options, 
   sweep.run();
   check_fencing(calls, sweep.get_subjects(), report);
   audit_final_state(calls, sweep, options, report);
-  if (!limits.stops_at_truncation) require_checked_audit(calls, sweep, options, report);
+  if (limits.allows_incremental_search) require_checked_audit(calls, sweep, options, report);
   return report;
 }
 
@@ -32,7 +32,7 @@ SearchLimits make_wide_limits(std::size_t call_count, const CheckOptions& option
           .max_crowded_link_version_count = 256,
           .max_tracked_execution_count = std::min<std::size_t>(50'000, options.max_execution_count),
           .max_execution_count = options.max_execution_count,
-          .stops_at_truncation = true,
+          .allows_incremental_search = false,
           .remaining_step_count = 60'000'000 + (1000 * call_count)};
 }
 

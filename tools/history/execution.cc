@@ -34,11 +34,14 @@ const Observation& Execution::choose_observation() {
   return trace_.observations.emplace_back(observation);
 }
 
-bool Execution::is_state_visited(std::initializer_list<std::uint64_t> state) {
+bool Execution::is_state_visited(std::initializer_list<std::uint64_t> state,
+                                 std::span<const std::uint64_t> continuation) {
   // Before its last choice, an execution repeats the previous one.
   if (!input_.merges_walks || choices_.empty() || choice_position_ < choices_.size()) return false;
   std::vector<std::uint64_t> key = walk_results_;
   key.insert(key.end(), state);
+  key.insert(key.end(), continuation.begin(), continuation.end());
+  key.insert(key.end(), {state.size(), continuation.size()});
   return !visited_states_.insert(std::move(key)).second;
 }
 

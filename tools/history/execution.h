@@ -67,6 +67,7 @@ struct ExecutionInput {
   /// Whether path walks that reach one state continue only once. The executions then have all possible
   /// results and writes, but not all possible reads.
   bool merges_walks = !is_final;
+  Time update_start = call.start;  ///< The earliest time of the reads that are atomic with the writes.
 };
 
 /// Enumerates the executions of one call. Each read may see any version that was current during the call, so
@@ -94,7 +95,8 @@ class Execution {
 
   /// Returns true, and the execution must end, if an earlier one has continued from `state` of a path walk.
   /// Always false without ExecutionInput::merges_walks.
-  bool is_state_visited(std::initializer_list<std::uint64_t> state);
+  bool is_state_visited(std::initializer_list<std::uint64_t> state,
+                        std::span<const std::uint64_t> continuation = {});
   /// Makes `result` of a finished walk a part of all later states.
   void record_walk_result(InodeId result);
 
@@ -159,15 +161,16 @@ class Execution {
     const auto get_index = [&](const Version& version, std::size_t new_index) {
       return indexes.try_emplace(project(std::get<Stored>(version.value)), new_index).first->second;
     };
-    Register& source = visit_versions(key, get_start(), [&](Version& version) {
-      // Most registers have one version, and need no table.
-      if (!alternatives.empty() && indexes.empty()) get_index(*alternatives.front().versions.front(), 0);
-      const std::size_t index = alternatives.empty() ? 0 : get_index(version, alternatives.size());
-      if (index == alternatives.size())
-        alternatives.push_back({version.owner, {}, get_start(), check, is_update, true});
-      alternatives[index].versions.push_back(&version);
-      alternatives[index].is_consumed &= version.is_consumed;
-    });
+    Register& source =
+        visit_versions(key, is_update ? input_.update_start : get_start(), [&](Version& version) {
+          // Most registers have one version, and need no table.
+          if (!alternatives.empty() && indexes.empty()) get_index(*alternatives.front().versions.front(), 0);
+          const std::size_t index = alternatives.empty() ? 0 : get_index(version, alternatives.size());
+          if (index == alternatives.size())
+            alternatives.push_back({version.owner, {}, get_start(), check, is_update, true});
+          alternatives[index].versions.push_back(&version);
+          alternatives[index].is_consumed &= version.is_consumed;
+        });
     if (alternatives.empty()) alternatives.push_back({&source, {}, get_start(), check});
     return alternatives;
   }

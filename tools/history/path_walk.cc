@@ -1,5 +1,7 @@
 #include "history/path_walk.h"
 
+#include <bit>
+
 #include "common/protocol/permissions.h"
 #include "fieldlock/limits.h"
 
@@ -39,12 +41,12 @@ class PathWalk {
       path = skip_slashes(path.substr(name.size()));
       if (!require_search(directory)) return std::nullopt;
       if (path.empty()) return Entry{directory, name, has_trailing_slash};
+      continuation_.push_back(get_address(path));
       const std::optional<InodeId> child = step({directory, name, true}, true, Check::path);
-      if (!child) return std::nullopt;
-      directory = *child;
-      if (symlink_depth_ == 0 &&
-          execution_.is_state_visited({std::to_underlying(directory), path.size(), follow_count_}))
+      if (!child || execution_.is_state_visited({std::to_underlying(*child), follow_count_}, continuation_))
         return std::nullopt;
+      continuation_.pop_back();
+      directory = *child;
     }
     return Entry{directory};
   }
@@ -58,6 +60,10 @@ class PathWalk {
  private:
   static std::string_view skip_slashes(std::string_view path) {
     return path.substr(std::min(path.find_first_not_of('/'), path.size()));
+  }
+
+  static std::uint64_t get_address(std::string_view text) {
+    return std::bit_cast<std::uintptr_t>(text.data());
   }
 
   bool require_directory(InodeId inode) {
@@ -112,17 +118,24 @@ class PathWalk {
           ++follow_count_ <= max_symlink_follow_count && std::ranges::count(chain, link) == 0;
       if (!execution_.require_strictly(may_follow, Status::symlink_loop)) return std::nullopt;
       chain.push_back(link);
-      ++symlink_depth_;
+      if (entry.has_trailing_slash) continuation_.push_back(0);
+      if (execution_.is_state_visited(
+              {std::to_underlying(entry.directory), get_address(model.link_target), follow_count_},
+              continuation_))
+        return std::nullopt;
       inode = walk(entry.directory, model.link_target, true, check, std::move(chain));
-      --symlink_depth_;
+      if (!inode) return std::nullopt;
+      if (entry.has_trailing_slash) continuation_.pop_back();
     }
-    if (inode && entry.has_trailing_slash && !require_directory(*inode)) return std::nullopt;
+    if (entry.has_trailing_slash && !require_directory(*inode)) return std::nullopt;
     return inode;
   }
 
   Execution& execution_;
   std::size_t follow_count_ = 0;
-  std::size_t symlink_depth_ = 0;  ///< Symlinks whose targets are being walked.
+  /// What follows the current step: the address of each path's remainder, or 0 for the test of a trailing
+  /// slash.
+  absl::InlinedVector<std::uint64_t, 4> continuation_;
 };
 
 /// Returns false if an earlier execution has continued from the same result.

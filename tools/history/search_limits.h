@@ -15,10 +15,11 @@ struct SearchLimits {
   std::size_t max_crowded_link_version_count = 16;
   /// With more executions of one call, the files that it moves become untracked.
   std::size_t max_tracked_execution_count = 2000;
-  /// With more executions of one call its path walks are merged, and with still more the search is truncated.
+  /// With more executions of one call its path walks are merged, and with still more its search is
+  /// incremental.
   std::size_t max_execution_count = 200'000;
-  /// Whether the sweep stops at a mutation whose search is truncated.
-  bool stops_at_truncation = false;
+  /// If false, the sweep stops where it would need an incremental search.
+  bool allows_incremental_search = true;
   /// Steps of Execution::take_step_count that all calls together may still take. The sweep stops at zero.
   std::uint64_t remaining_step_count = std::numeric_limits<std::uint64_t>::max();
 };

@@ -153,13 +153,15 @@ void Sweep::learn_from_stat(const Call& call, InodeId subject) {
 }
 
 void Sweep::attribute_refused_writes(CallIndex index) {
-  for (const Trace& trace : evaluate(model_, make_input(index, true), limits_).explanations) {
+  ExecutionInput input = make_input(index, true);
+  input.merges_walks = true;
+  for (const Trace& trace : evaluate(model_, input, limits_).explanations) {
     for (const Write& write : trace.writes) write.destination->attribution = {Check::retry};
   }
 }
 
 void Sweep::announce(CallIndex index, OpenMutation& mutation, const Evaluation& evaluation) {
-  if (!evaluation.is_complete) handle_truncation(index, mutation);
+  if (!evaluation.is_complete) switch_to_incremental_search(index, mutation);
   for (Register* source : evaluation.sources) subscribe(index, mutation, *source);
   for (const Version* added : mutation.effects.announce(evaluation.explanations, now_)) {
     Register* changed = added->owner;
@@ -176,20 +178,27 @@ void Sweep::announce(CallIndex index, OpenMutation& mutation, const Evaluation& 
   }
 }
 
-void Sweep::handle_truncation(CallIndex index, OpenMutation& mutation) {
-  if (limits_.stops_at_truncation || limits_.remaining_step_count == 0) is_stopped_ = true;
-  if (is_stopped_ || std::exchange(mutation.is_truncated, true)) return;
-  if (!first_truncated_call_) first_truncated_call_ = index;
+void Sweep::switch_to_incremental_search(CallIndex index, OpenMutation& mutation) {
+  if (!limits_.allows_incremental_search || limits_.remaining_step_count == 0) is_stopped_ = true;
+  if (is_stopped_ || std::exchange(mutation.is_incremental, true)) return;
   ++report_.get_counts(Check::path).undecided_count;
   announce_current_effects(index, mutation);
 }
 
 void Sweep::announce_current_effects(CallIndex index, OpenMutation& mutation) {
+  ExecutionInput input = make_input(index, false);
+  input.update_start = now_;
+  const Evaluation evaluation = evaluate(model_, input, limits_);
+  announce(index, mutation, evaluation);
+  if (evaluation.is_complete || is_stopped_) return;
+  if (!first_truncated_call_) first_truncated_call_ = index;
+  // The most likely of the missing executions also resolve their paths at this moment.
   Call instant_call = calls_[index];
   instant_call.start = now_;
-  const ExecutionInput input{instant_call, index,   Status::ok, get_created_inode(instant_call, index),
-                             false,        nullptr, options_};
-  announce(index, mutation, evaluate(model_, input, limits_));
+  announce(
+      index, mutation,
+      evaluate(model_, {instant_call, index, input.status, input.created_inode, false, nullptr, options_},
+               limits_));
 }
 
 void Sweep::notify_subscribers(const Version& added) {
@@ -198,7 +207,7 @@ void Sweep::notify_subscribers(const Version& added) {
     if (position == open_mutations_.end() || position->second.is_committed) return true;
     bool& is_queued = position->second.is_queued;
     if (is_queued || subscriber == added.writer) return false;
-    if (!position->second.is_truncated && has_equivalent_version(added, subscriber)) return false;
+    if (!position->second.is_incremental && has_equivalent_version(added, subscriber)) return false;
     is_queued = true;
     announce_queue_.push_back(subscriber);
     return false;
@@ -277,7 +286,7 @@ void Sweep::run_queues() {
     announce_queue_.pop_front();
     OpenMutation& mutation = open_mutations_.at(index);
     mutation.is_queued = false;
-    if (mutation.is_truncated) {
+    if (mutation.is_incremental) {
       announce_current_effects(index, mutation);
     } else {
       announce(index, mutation, evaluate(model_, make_input(index, false), limits_));

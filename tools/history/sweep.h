@@ -42,7 +42,7 @@ class Sweep {
     std::vector<Register*> subscriptions;
     bool is_committed = false;
     bool is_queued = false;
-    bool is_truncated = false;
+    bool is_incremental = false;  ///< It has too many executions; see announce_current_effects.
   };
 
   void add_created_inodes();
@@ -54,8 +54,9 @@ class Sweep {
   void attribute_refused_writes(CallIndex index);
 
   void announce(CallIndex index, OpenMutation& mutation, const Evaluation& evaluation);
-  void handle_truncation(CallIndex index, OpenMutation& mutation);
-  /// Announces what a mutation with too many executions would do if it applied entirely at this moment.
+  void switch_to_incremental_search(CallIndex index, OpenMutation& mutation);
+  /// Announces what the mutation does if it applies at this moment. Repeating that for each new version of
+  /// its sources covers every moment. If even that has too many executions, the search is truncated.
   void announce_current_effects(CallIndex index, OpenMutation& mutation);
   void notify_subscribers(const Version& added);
   /// Returns whether `reader` could already read the value of `added`, which then gives it no new execution.

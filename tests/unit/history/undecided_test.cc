@@ -46,6 +46,21 @@ TEST(TruncatedSearch, ContinuesAfterAnUnknownHandle) {
   EXPECT_EQ(check_with_audit(history, 0111).get_verdict(), Verdict::violated);
 }
 
+TEST(MergedWalks, DecideChainsOfReplacedSymlinks) {
+  constexpr int name_count = 12;
+  HistoryBuilder history;
+  history.add(1, 2, Chmod{"/0", 0600}, make_error(Status::unknown));
+  std::int64_t time = 10;
+  for (int index = 0; index < name_count * name_count; ++index, time += 4) {
+    const std::string path = fmt::format("/{}", name_count - 1 - (index / name_count));
+    const std::string target = index == 0 ? "/d/f" : fmt::format("/{}", index % name_count);
+    history.add(time, time + 1, Symlink{path, target}, InodeReply{static_cast<InodeId>(100 + index)});
+    history.add(time + 2, time + 3, Unlink{path});
+  }
+  EXPECT_EQ(check_with_audit(history, 0600).get_verdict(), Verdict::passed);
+  EXPECT_EQ(check_with_audit(history, 0111).get_verdict(), Verdict::violated);
+}
+
 TEST(FinalAudit, FailsIfTheStepLimitLeavesItUnchecked) {
   EXPECT_EQ(check_with_audit({}, 0666).get_verdict(), Verdict::passed);
   EXPECT_EQ(check_with_audit({}, 0666, {.max_step_count = 3}).get_counts(Check::audit).violation_count, 1U);
