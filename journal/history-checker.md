@@ -90,3 +90,24 @@ the same for two files on one shard. And a user can see a `byte_count` that the 
 A review of the semantics found five: a stat without a requested group, any `xattr_count`, `EINVAL` from `readlink` on a
 symlink, a `trusted.` name in a listing for an ordinary user, and a resent `lock` with another token. Each is now a
 violation. Seeds 1001 to 2500 still have none, and the same two are undecided.
+
+## Sweeps that stopped early
+
+The sweep stopped at a mutation with over 200,000 executions, and left the rest undecided: 1,868 calls of seed 2963 and
+1,373 of seed 3903, the audit included. With every audited mode wrong, the verdict was still `undecided`. These were 2
+of the 12 undecided seeds among 1 to 6,000. To get more such cases, 400 histories were also checked with limits of 20 and 200.
+
+| Step, cumulative | Result |
+|---|---|
+| A final evaluation that is too large is repeated with merged walks, and then teaches the model nothing | Sound. Seed 3903 is checked to its end, and 3807 passes |
+| The sweep continues with the effects that it found | Seed 2963 is checked to its end. Unsound: at a limit of 20, 2 of the 15 histories that reach it get a false violation |
+| Incremental search: the reads that are atomic with the writes use only the current versions, again after each new one | Sound where it completes. Wrong guess: it removed neither false violation, and seed 2963 then exceeded 300 million steps |
+| Walks also merge inside chains of symlinks | None of the 12 seeds reaches the limit. Seed 2963 takes 6 s of CPU with its simulation |
+
+Printing the large evaluations showed the cause, and should have come first: one `unknown` call had over 200,000
+executions and 51 explanations, because each name of a symlink chain had held many targets. The incremental and the
+truncated search remain for what merging does not cover. At the default limit a false violation is preferable to an
+unchecked audit, which is a failure too.
+
+Two smaller holes had the same effect. The attributes of an untracked file were not checked at all, and neither were
+those of a listed file whose creation had no reply.
