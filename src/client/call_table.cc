@@ -116,6 +116,7 @@ void CallTable::send(Exchange& exchange) {
     }
   }
   exchange.call.timeout_ms = std::chrono::ceil<std::chrono::milliseconds>(exchange.deadline - now).count();
+  exchange.call.sent_time = now;
   exchange.call.is_flooding = pacer_.is_flooding(exchange.uid);
   exchange.frame_number = channel_.get_frame_number();
   channel_.send(exchange.call);

@@ -97,6 +97,17 @@ TEST(AbandonedRequestScenario, WritesWithShortTimeoutsBreakALockAfterOneLeaseInA
   });
 }
 
+TEST(AbandonedRequestScenario, AWriteThatExpiresInTheSocketOfAPausedServerIsDropped) {
+  run_scenario(3, [](Scenario& scenario) {
+    ClientProcess& client = scenario.add_client(1);
+    ASSERT_TRUE(scenario.execute(client, Create{"/first"}).result);
+    scenario.get_server(1).pause(1s);
+    EXPECT_FALSE(scenario.execute(client, Create{"/late"}, 100ms).result);
+    scenario.run_for(3s);
+    EXPECT_FALSE(scenario.execute(client, Stat{"/late"}).result);
+  });
+}
+
 TEST(AbandonedRequestScenario, ADroppedWriteReleasesNoGrant) {
   run_scenario(3, [](Scenario& scenario) {
     scenario.block_link(scenario.add_holder(2).get_host(), 2);

@@ -128,6 +128,7 @@ struct Call {
   CallBody body;
   bool is_flooding =
       false;  ///< During an overload, the user starts calls much faster than they are answered.
+  std::optional<TimePoint> sent_time;  ///< On the client's clock. `timeout_ms` counts from it.
 };
 
 /// Requests a LeaseUpdate. The library adds it to other traffic, and also uses it to detect a silent server.

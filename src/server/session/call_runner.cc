@@ -50,6 +50,10 @@ CallRunner::~CallRunner() {
 void CallRunner::start_call(Session& session, Call call) {
   if (const Credentials* credentials = find_credentials(call.body)) session.last_uid = credentials->uid;
   User& user = users_[session.last_uid];
+  if (!subtract_transit_delay(session, call)) {
+    context_.counters.record("session.call_expired_in_transit");
+    return sessions_.send(session, CallResult{call.call_id, make_failure(call.body, Status::retry)});
+  }
   if (has_future_epoch(call.body)) {
     context_.counters.record("session.future_epoch");
     return sessions_.send(session, CallResult{call.call_id, make_failure(call.body, Status::retry)});
@@ -73,6 +77,15 @@ void CallRunner::flush() {
   admission_.dispatch_queued_calls();
   finished_calls_.clear();
   reads_.get_budget().admit_reservations();
+}
+
+bool CallRunner::subtract_transit_delay(Session& session, Call& call) const {
+  if (!call.sent_time) return true;
+  const auto delay_ms =
+      session.transit_delay.record_message(*call.sent_time, context_.scheduler.get_time()) / 1ms;
+  if (delay_ms >= call.timeout_ms) return false;
+  call.timeout_ms -= static_cast<std::uint32_t>(delay_ms);
+  return true;
 }
 
 bool CallRunner::has_future_epoch(const CallBody& body) const {

@@ -7,8 +7,8 @@
 
 #include "server/session/admission.h"
 #include "server/session/call_monitor.h"
-#include "server/session/read_runner.h"
 #include "server/session/content_router.h"
+#include "server/session/read_runner.h"
 #include "server/session/result_batcher.h"
 
 namespace fieldlock {
@@ -48,6 +48,8 @@ class CallRunner {  // NOLINT(cppcoreguidelines-special-member-functions)
     TaskScope scope;
   };
 
+  /// Returns false if the timeout of `call` passed before it arrived.
+  [[nodiscard]] bool subtract_transit_delay(Session& session, Call& call) const;
   [[nodiscard]] bool has_future_epoch(const CallBody& body) const;
   [[nodiscard]] bool has_capacity(const Session& session, std::size_t user_weight) const;
   [[nodiscard]] ActiveCall& add_call(Session& session, const Call& call, User& user);

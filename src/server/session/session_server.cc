@@ -146,6 +146,7 @@ class SessionServer::Components {
   }
 
   bool handle_message(Session& session, const RenewLease& renewal) {
+    session.transit_delay.record_message(renewal.sent_time, context_.scheduler.get_time());
     leases_.renew(session, renewal.sent_time);
     return true;
   }

@@ -12,6 +12,7 @@
 #include "common/base/scheduler.h"
 #include "common/protocol/client_messages.h"
 #include "server/mesh/mesh.h"
+#include "server/session/transit_delay.h"
 
 namespace fieldlock {
 
@@ -58,6 +59,7 @@ struct Session {
   TimePoint next_redirect_time;
   std::size_t announced_server_count = 0;  ///< Of the latest ServerAddresses.
   ClientLease lease;
+  TransitDelay transit_delay;
   std::vector<bool> has_results_by_shard;  ///< Whether the shard has answered a mutation of this session.
 
   std::string outbox;
