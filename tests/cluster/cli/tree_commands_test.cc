@@ -1,13 +1,25 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <fstream>
+#include <string>
 
 #include "cluster/cli/command_fixture.h"
+#include "cluster/support/take_value.h"
 
 namespace fieldlock {
 namespace {
 
 using testing::HasSubstr;
+
+std::uint64_t read_peak_resident_kib(pid_t pid) {
+  std::ifstream status{fmt::format("/proc/{}/status", pid)};
+  std::string word;
+  while (status >> word && word != "VmHWM:") {
+  }
+  status >> word;
+  return std::stoull(word);
+}
 
 class TreeCommands : public CommandFixture {
  protected:
@@ -40,6 +52,37 @@ TEST_F(TreeCommands, HandleMoreEntriesThanOnePageAndTheTaskLimit) {
   EXPECT_EQ(removal.exit_code, 0);
   EXPECT_THAT(removal.standard_error, HasSubstr("rm: 2401 entries"));
   EXPECT_EQ(expect_success({"ls", "/"}), "");
+}
+
+TEST_F(TreeCommands, WalkADeepTreeWithoutHoldingItsPaths) {
+  // The paths of these 2,400 levels have 690 MB together.
+  constexpr std::uint64_t segment_count = 150;
+  constexpr std::uint64_t segment_depth = 16;
+  constexpr std::uint64_t max_resident_kib = 600'000;
+  std::string suffix;
+  for (std::uint64_t level = 1; level < segment_depth; ++level) suffix += "/" + std::string(255, 'd');
+  std::vector<std::string> arguments{"mkdir", "-p"};
+  for (std::uint64_t index = 0; index < segment_count; ++index)
+    arguments.push_back(fmt::format("/{}{}", index, suffix));
+  ASSERT_EQ(cluster_.run_cli(arguments).exit_code, 0);
+  Client client = cluster_.open_session();
+  for (std::uint64_t index = segment_count - 1; index > 0; --index)
+    take_value(client.call(Rename{fmt::format("/{}", index), fmt::format("/{}{}/d", index - 1, suffix)}));
+  EXPECT_TRUE(wait_until([&] {
+    return take_value(client.call(Totals{"/"})).totals.subdirectory_count == segment_count * segment_depth;
+  }));
+
+  // The first line of a sorted listing follows the whole walk.
+  ChildProcess listing{{get_executable_path("fieldlock"), "ls", "-R", "/"},
+                       {"FIELDLOCK_CONFIG=" + cluster_.get_client_config_path().string()}};
+  EXPECT_EQ(listing.read_line(), "/0");
+  EXPECT_LT(read_peak_resident_kib(listing.get_pid()), max_resident_kib);
+}
+
+TEST_F(TreeCommands, LsSortsByTheBytesOfWholePaths) {
+  expect_success({"mkdir", "-p", "/a/b/c", "/a.x/y", "/a0", "/a/b-"});
+  EXPECT_EQ(expect_success({"ls", "-R", "/"}), "/a\n/a.x\n/a.x/y\n/a/b\n/a/b-\n/a/b/c\n/a0\n");
+  EXPECT_EQ(expect_success({"ls", "/a.x/", "/a"}), "/a.x/y\n/a/b\n/a/b-\n");
 }
 
 TEST_F(TreeCommands, FollowNoSymlink) {

@@ -15,7 +15,8 @@ using testing::Not;
 /// The lease is long, so that a blocked write can be inspected on a slow machine.
 class MonitoringTest : public ScenarioTest {
  protected:
-  MonitoringTest() : ScenarioTest({.lease_ms = long_lease_ms}) {}
+  explicit MonitoringTest(const TestClusterOptions& options = {.lease_ms = long_lease_ms})
+      : ScenarioTest(options) {}
 
   [[nodiscard]] std::string run_text(const std::vector<std::string>& arguments) const {
     const CommandResult result = cluster.run_cli(arguments);

@@ -1,0 +1,64 @@
+# Deep trees
+
+## Problem
+
+Each level of a tree reported to the next after one commit. Totals took 7 s at depth 1,000 on one machine. At depth 2,048,
+with simulated round trips of 5 ms and syncs of 3 ms, they took 24 to 31 s. P4 allows 5 s.
+
+## Options for totals
+
+Only the last was built; the figures of the others are arithmetic.
+
+| Option | Verdict |
+|---|---|
+| Forward reports before they commit | Still serial: 2,048 hops of 2.5 ms are 5.1 s. A crash can also reuse a version (`REPORT_UNCOMMITTED` in the model) |
+| Place a deep directory on its parent's shard | No help for existing trees, or for those that renames build |
+| Send each difference to all ancestors at once | Not idempotent. It also races with reports, so each level sees a transient difference that it would broadcast in turn |
+| Make versions additive, so that an ancestor's next (version, totals) can be computed from below | Moving a subtree out can leave the true version below a predicted one for good |
+| Reads add the pending differences | Needs a consistent snapshot of many shards at each read |
+| **Rollups**: one coordinator predicts all levels, and regular reports confirm | Chosen |
+
+A prediction takes a version that its directory has committed and will never use, and leaves the directory unreported.
+Safety is therefore that of the old protocol, whatever the coordinator computes; `models/totals.pml` checks it with a
+wrong count. Reports are suspended during a rollup only for speed: one between two predictions would send a negative difference
+upward, followed by a positive one. A single coordinator keeps two rollups from adding the same difference.
+
+Cost: a rollup journals two reports for each directory, however many changes it covers. Trees with fewer than 16 levels are
+unaffected. Since a change now passes about 16 reports before a rollup takes over, whatever the depth, the pauses in
+`TotalsOptions` can later grow to coalesce more. That was not tried.
+
+### Finding the ancestors
+
+A path is a linked list across shards, so the first walk is serial. A chain made by `mkdir` fills the cache as it grows, but one built
+from the bottom by renames does not, and a new leader has none. A journaled sample gives the walk many start points.
+Skip pointers in each directory were rejected: they change a stored row, and a move outdates those of a whole subtree.
+
+`simulation_test --gtest_filter='DeepTree.*'`, depth 2,048, the latencies above, one seed, simulated time until the root is exact:
+
+| | Reports only | Rollups | Rollups and the sample |
+|---|---|---|---|
+| First change in a chain built by renames | 25.9 s | 8.9 s | 1.2 s |
+| Second change | 23.6 s | 0.24 s | 0.26 s |
+| First change after a power loss | 31.2 s | 12.1 s | 1.5 s |
+
+Under load the root trailed by at most 0.5 s. With the coordinator crashed inside a rollup, it was exact after 2.8 s.
+The middle column still applies once to a tree that no server has sampled: after a restore or the upgrade.
+
+Three real servers on one machine with a load average of 60 to 70, one run: a create at depth 2,048 reached the root in
+0.06 to 0.16 s (ef3157b: 2.0 to 2.4 s), and at depth 20,480 in 0.6 to 1.3 s.
+
+## Tree commands and moves
+
+Every level of a walk held several copies of its path, and `ls` and `du` held every line. Entries now point to their
+parents, and sorting keeps a tree of names. With 5,120 levels of 255-byte names, `rm -r`, `chmod -R`, `chown -R`, `ls -R` and `du` peak at
+22 to 31 MiB. The output of the last two is still quadratic.
+
+A directory move ran its plan again for each ancestor that it fetched. It now fetches the chain first. The first move to depth 2,048 took 1.98 s
+and takes 0.19 s; to depth 20,480 it takes 2.2 s.
+
+| Same machine | Depth 2,048 | Depth 20,480 |
+|---|---|---|
+| `scrub` | 1.3 s | 6.4 s |
+| `backup` | 0.12 s | 0.41 s |
+| `chmod -R` | 4.7 s, 19 MiB | 68 s, 50 MiB |
+| `rm -r` | 20 s (ef3157b: 45 s) | Not finished when the script reached its limit of 400 s |
