@@ -56,6 +56,7 @@ TEST(Simulation, PromisesHoldUnderFaults) {
                   {"raft.recovery_election_won", "replication.checkpoint_finished", "replication.snapshot",
                    "merge.committed", "split.committed", "txn.ordered", "txn.prepared_aborted"});
   expect_counters(result, {"session.redirected", "client.moved", "session.recalls_deferred"});
+  expect_counters(result, {"rollup.predicted", "rollup.suspension_expired", "crash_at.rollup."});
   expect_counters(result, {"mesh.relaying_started", "mesh.relaying_stopped", "mesh.silent_link"});
   expect_counters(
       result, {"fault.permanent_link_cut", "mesh.link_failed", "mesh.detour_lost", "mesh.link_recovered"});
