@@ -81,6 +81,19 @@ groups:
         for: 5m
         labels: {severity: critical}
         annotations: {summary: "{{ $labels.instance }} has {{ $value | humanizePercentage }} of its disk left."}
+      - alert: FieldlockDiskLow
+        expr: fieldlock_disk_low == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} has little room to compact its store. Delete files or add disk space."}
+      - alert: FieldlockOutOfSpace
+        expr: fieldlock_out_of_space == 1
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.instance }} refuses new files with ENOSPC."}
+      - alert: FieldlockRebuilding
+        expr: fieldlock_rebuilding == 1
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} found damaged data. Check its disk."}
       - alert: FieldlockDescriptorsAlmostExhausted
         expr: process_open_fds{job="fieldlock"} / process_max_fds > 0.8
         for: 5m

@@ -74,7 +74,7 @@ void check_manifest(const fs::path& directory, rocksdb::Options options, std::ui
                                              sequence, min_sequence)));
 }
 
-const fs::path& prepare_directory(const fs::path& directory) {
+fs::path prepare_directory(const fs::path& directory) {
   create_durable_directory(directory);
   check_directory(directory);
   return directory;

@@ -1,6 +1,8 @@
 #include <gmock/gmock.h>
 
+#include <fstream>
 #include <map>
+#include <sstream>
 
 #include "cluster/support/test_cluster.h"
 #include "common/config/files.h"
@@ -23,7 +25,10 @@ class StartupTest : public ::testing::Test {
   std::map<std::string, std::string> read_files() const {
     std::map<std::string, std::string> files;
     for (const auto& entry : std::filesystem::recursive_directory_iterator{directory}) {
-      files[entry.path()] = entry.is_regular_file() ? read_file(entry.path()).value() : "";
+      // The disk reserve exceeds the size limit of read_file.
+      std::ostringstream contents;
+      if (entry.is_regular_file()) contents << std::ifstream{entry.path()}.rdbuf();
+      files[entry.path()] = std::move(contents).str();
     }
     return files;
   }
