@@ -74,6 +74,12 @@ Callback<AnyReply> ClientProcess::begin_call(HistoryRecord record, Continuation 
 
 void ClientProcess::add_record(HistoryRecord record) {
   if (!record.result) record.result.error().pending.reset();
+  // For the checker, a rename that its recall policy ended is one of which nothing happened.
+  const auto* rename = std::get_if<Rename>(&record.request);
+  if (rename != nullptr && rename->recall_policy != RecallPolicy::wait && !record.result &&
+      record.result.error().status == Status::busy) {
+    record.result.error().status = Status::retry;
+  }
   if (get_world().is_tracing()) {
     std::string line;
     append_history_record(line, record);

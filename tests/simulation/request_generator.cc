@@ -55,6 +55,10 @@ void RequestGenerator::add_name_factories() {
               [this] { return Rename{draw_existing_file(), draw_file_path(), random_.draw_percent(20)}; });
   add_factory(
       3, [this] { return Rename{draw_directory(), draw_subdirectory_path(), random_.draw_percent(20)}; });
+  add_factory(3, [this] {
+    return Rename{draw_existing_file(), draw_file_path(), false,
+                  random_.draw_percent(70) ? RecallPolicy::fail_if_slow : RecallPolicy::recall_only};
+  });
 }
 
 void RequestGenerator::add_inode_factories() {
