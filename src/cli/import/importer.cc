@@ -220,11 +220,11 @@ class Importer {
   Task<Result<InodeReply>> create_inode(const SourceEntry& entry) {
     const mode_t mode = entry.status.st_mode;
     if (S_ISDIR(mode)) co_return co_await walker_.call(Mkdir{entry.destination, initial_directory_mode});
-    if (S_ISREG(mode))
-      co_return co_await walker_.call(Create{entry.destination, get_initial_file_mode(entry.status)});
     if (!S_ISLNK(mode)) {
-      co_return std::unexpected(
-          Error{.status = Status::not_supported, .message = "devices, FIFOs and sockets are not imported"});
+      co_return co_await walker_.call(Create{.location = entry.destination,
+                                             .mode = get_initial_file_mode(entry.status),
+                                             .type = get_file_type(mode),
+                                             .device_number = entry.status.st_rdev});
     }
     std::error_code error;
     const fs::path target = fs::read_symlink(entry.path, error);
@@ -258,7 +258,7 @@ class Importer {
     if (has_timeout) co_return false;
     // The mode follows the owner, because chown clears set-id bits. They must not apply to the caller's ids.
     const std::uint32_t mode = status.st_mode & (has_owner ? 07777U : 01777U);
-    if (S_ISDIR(status.st_mode) || (S_ISREG(status.st_mode) && mode != get_initial_file_mode(status)))
+    if (S_ISDIR(status.st_mode) || (!S_ISLNK(status.st_mode) && mode != get_initial_file_mode(status)))
       check_reply(co_await walker_.call(Chmod{inode, mode}));
     co_return !has_timeout;
   }

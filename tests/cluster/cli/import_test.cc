@@ -123,9 +123,11 @@ TEST_F(ImportTest, ResumeKeepsWhatAUserChanged) {
   EXPECT_EQ(get_attributes("/copy/sub").ownership->mode, 0700);
 }
 
-TEST_F(ImportTest, ReportsFifoAndImportsOtherEntries) {
-  ASSERT_EQ(mkfifo((source_ / "fifo").c_str(), 0600), 0);
-  expect_failure({"import", source_, "/copy"}, "FIFOs");
+TEST_F(ImportTest, CopiesAFifo) {
+  ASSERT_EQ(mkfifo((source_ / "fifo").c_str(), 0440), 0);
+  expect_success({"import", source_, "/copy"});
+  EXPECT_EQ(get_attributes("/copy/fifo").type, FileType::fifo);
+  expect_equal_metadata(source_ / "fifo");
   expect_equal_metadata(source_ / "sub" / "empty");
 }
 
