@@ -14,8 +14,8 @@ namespace {
 
 constexpr std::size_t burst_size = 1000;
 constexpr std::size_t burst_count = 12;
-/// Half the time that the simulator charges for the results of all bursts.
-constexpr Duration max_step_duration = 12ms;
+/// A quarter of the time that the simulator charges for the results of all bursts.
+constexpr Duration max_step_duration = 6ms;
 
 class StoredResultsTest : public testing::Test, public DirectedCluster {
  protected:
@@ -166,6 +166,29 @@ TEST_F(StoredResultsTest, AFirstCopyThatArrivesAfterItsResendASplitAndTheCloseDo
   world.run_for(2s);
   for (const HistoryRecord& record : execute_concurrently(observer, make_requests<Stat>("once", 16)))
     EXPECT_EQ(get_status(record), Status::not_found);
+}
+
+TEST_F(StoredResultsTest, AFirstCopyThatArrivesAfterItsResendAndAMergeDoesNotApply) {
+  options.cluster_map.shard_count = 2;
+  ASSERT_TRUE(start_servers());
+  ClientProcess& observer = add_client();
+  make_directory(observer);
+  expect_successes(observer, make_requests<Create>("filler", 64));
+  ClientProcess& client = add_client(ServerId{2});
+  ASSERT_TRUE(execute(client, Chmod{"/d", 0777}).result);
+  servers[2].pause(1h);
+  expect_successes(client, make_requests<Create>("once", 16));
+  client.crash();
+  expect_successes(observer, make_requests<Unlink>("once", 16));
+  expect_successes(observer, make_requests<Unlink>("filler", 64));
+  world.run_for(10s);
+  ASSERT_GT(get_probe_count("merge.committed"), 0);
+  // Server 2 has no layout, so it sends its copies to the home shard, which executed only some resends.
+  servers[2].resume();
+  world.run_for(2s);
+  for (const HistoryRecord& record : execute_concurrently(observer, make_requests<Stat>("once", 16)))
+    EXPECT_EQ(get_status(record), Status::not_found);
+  EXPECT_GT(get_probe_count("results.found_remotely"), 0);
 }
 
 TEST_F(StoredResultsTest, RetainedUnknownErrorsRetainOnlyTheirOwnResults) {
