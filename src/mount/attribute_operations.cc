@@ -44,10 +44,7 @@ Attributes apply_change(const Request& request, InodeId inode, const AttributeCh
   const auto file = std::holds_alternative<SetSize>(change) ? file_system.acquire_file(inode)
                                                             : file_system.open_files.find_file(inode);
   const CallOptions options = request.get_caller_options();
-  if (file) {
-    file->change_attributes(change, options);
-    return file->read_attributes(options);
-  }
+  if (file) return file->change_attributes(change, options);
   const Result<EmptyReply> result =
       std::visit([&](const auto& call) { return request.try_call_cluster(call, options); }, change);
   if (!has_status(result, Status::stale)) {
@@ -67,7 +64,7 @@ void handle_setattr(const Request& request, fuse_ino_t number, struct stat* valu
   FileSystem& file_system = request.file_system;
   const InodeId inode{number};
   const bool is_open_for_writing = info != nullptr && (fields & FUSE_SET_ATTR_SIZE) != 0 &&
-                                   file_system.file_handles.get_handle(info->fh).is_writable;
+                                   file_system.file_handles.get_handle(info->fh).mode.is_writable;
   const AttributeChange change = make_change(inode, *values, fields, is_open_for_writing);
   try {
     request.reply_attributes(apply_change(request, inode, change));

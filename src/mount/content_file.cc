@@ -2,53 +2,65 @@
 
 #include <fcntl.h>
 #include <sys/stat.h>
+#include <xxhash.h>
+
+#include <algorithm>
+#include <ratio>
+#include <vector>
 
 #include "mount/errors.h"
 
 namespace fieldlock::mount {
 namespace {
 
-struct flock make_lock_range(ContentLock lock, short type) {
-  return {.l_type = type, .l_whence = SEEK_SET, .l_start = std::to_underlying(lock), .l_len = 1};
-}
+constexpr off_t checksum_block_bytes = 1 << 20;
 
 }  // namespace
 
-std::uint64_t ContentFile::get_length() const {
-  struct stat status{};
-  check_call(::fstat(get_descriptor(), &status));
-  return status.st_size;
+auto ContentFile::read_metadata() const -> Metadata {
+  struct statx status{};
+  check_call(
+      ::statx(get_descriptor(), "", AT_EMPTY_PATH | AT_STATX_FORCE_SYNC, STATX_SIZE | STATX_MTIME, &status));
+  return {status.stx_size, (status.stx_mtime.tv_sec * std::nano::den) + status.stx_mtime.tv_nsec};
 }
 
 void ContentFile::set_length(std::uint64_t length) const {
   check_call(::ftruncate(get_descriptor(), static_cast<off_t>(length)));
 }
 
+std::size_t ContentFile::read_bytes(std::span<char> buffer, std::uint64_t offset) const {
+  std::size_t byte_count = 0;
+  while (byte_count < buffer.size()) {
+    const ssize_t part_bytes = ::pread(get_descriptor(), &buffer[byte_count], buffer.size() - byte_count,
+                                       static_cast<off_t>(offset + byte_count));
+    if (part_bytes == 0 || (part_bytes < 0 && errno == ESTALE)) break;
+    byte_count += check_call(part_bytes);
+  }
+  return byte_count;
+}
+
+std::size_t ContentFile::write_bytes(std::span<const char> bytes, std::uint64_t offset) const {
+  return check_call(::pwrite(get_descriptor(), bytes.data(), bytes.size(), static_cast<off_t>(offset)));
+}
+
 void ContentFile::flush_writes() const {
   check_call(::close(check_call(::fcntl(get_descriptor(), F_DUPFD_CLOEXEC, 0))));
 }
 
-void ContentFile::lock_shared(ContentLock lock) const {
-  struct flock range = make_lock_range(lock, F_RDLCK);
-  check_call(::fcntl(get_descriptor(), F_OFD_SETLKW, &range));
-}
+void ContentFile::sync_writes() const { check_call(::fdatasync(get_descriptor())); }
 
-bool ContentFile::try_lock_exclusive(ContentLock lock) const {
-  struct flock range = make_lock_range(lock, F_WRLCK);
-  if (::fcntl(get_descriptor(), F_OFD_SETLK, &range) == 0) return true;
-  if (errno != EAGAIN && errno != EACCES) throw_errno(errno);
-  return false;
-}
-
-bool ContentFile::is_locked_elsewhere(ContentLock lock) const {
-  struct flock range = make_lock_range(lock, F_WRLCK);
-  check_call(::fcntl(get_descriptor(), F_OFD_GETLK, &range));
-  return range.l_type != F_UNLCK;
-}
-
-void ContentFile::unlock(ContentLock lock) const {
-  struct flock range = make_lock_range(lock, F_UNLCK);
-  check_call(::fcntl(get_descriptor(), F_OFD_SETLK, &range));
+std::uint64_t ContentFile::compute_checksum(std::uint64_t seed) const {
+  const std::uint64_t length = read_metadata().length;
+  std::uint64_t checksum = XXH3_64bits_withSeed(&length, sizeof length, seed);
+  std::vector<char> buffer(checksum_block_bytes);
+  for (off_t offset = 0;; offset += checksum_block_bytes) {
+    offset = ::lseek(get_descriptor(), offset, SEEK_DATA);
+    if (offset < 0 && errno == ENXIO) return checksum;
+    offset -= check_call(offset) % checksum_block_bytes;
+    const std::span block{buffer.data(), read_bytes(buffer, offset)};
+    if (std::ranges::any_of(block, [](char byte) { return byte != 0; }))
+      checksum = XXH3_64bits_withSeed(block.data(), block.size(), checksum + offset);
+  }
 }
 
 }  // namespace fieldlock::mount

@@ -1,37 +1,43 @@
 #pragma once
 
+#include <cstddef>
 #include <cstdint>
+#include <span>
 #include <utility>
 
 #include "common/net/descriptor.h"
 
 namespace fieldlock::mount {
 
-/// The byte of a content file that a mount locks, shared, while it is in that state.
-enum class ContentLock : std::uint8_t {
-  open,     ///< The mount has the file open, so it must not be removed.
-  writing,  ///< The mount has changes that the cluster does not know yet, so it must not be trimmed.
-  dirty,    ///< The mount will publish the file's length.
-};
-
-/// The bytes of one inode. Its locks end with the descriptor, also if the process crashes. Methods throw
-/// std::system_error.
+/// One generation of an inode's bytes. Methods are thread-safe and throw std::system_error.
 class ContentFile {
  public:
+  struct Metadata {
+    std::uint64_t length = 0;
+    std::int64_t mtime_ns = 0;
+  };
+
   ContentFile() = default;
   explicit ContentFile(Descriptor descriptor) : descriptor_(std::move(descriptor)) {}
 
   [[nodiscard]] bool is_open() const { return descriptor_.is_open(); }
   [[nodiscard]] int get_descriptor() const { return descriptor_.get(); }
-  [[nodiscard]] std::uint64_t get_length() const;
+  /// Bypasses the attribute cache of a network file system.
+  [[nodiscard]] Metadata read_metadata() const;
   void set_length(std::uint64_t length) const;
+
+  /// Returns the count of bytes read, which is short only at the end of the file, or if another host has
+  /// deleted the file.
+  [[nodiscard]] std::size_t read_bytes(std::span<char> buffer, std::uint64_t offset) const;
+  /// Returns the count of bytes written, which is short if an error followed the first byte.
+  [[nodiscard]] std::size_t write_bytes(std::span<const char> bytes, std::uint64_t offset) const;
   /// Makes the written bytes visible to other hosts that share the directory.
   void flush_writes() const;
+  /// Makes the written bytes durable.
+  void sync_writes() const;
 
-  void lock_shared(ContentLock lock) const;
-  [[nodiscard]] bool try_lock_exclusive(ContentLock lock) const;
-  [[nodiscard]] bool is_locked_elsewhere(ContentLock lock) const;
-  void unlock(ContentLock lock) const;
+  /// Returns a hash of `seed`, the length and the bytes. It is the same whether zeros are stored or holes.
+  [[nodiscard]] std::uint64_t compute_checksum(std::uint64_t seed) const;
 
  private:
   Descriptor descriptor_;

@@ -9,6 +9,7 @@
 #include <memory>
 
 #include "common/config/files.h"
+#include "common/net/random_seed.h"
 #include "mount/errors.h"
 
 namespace fieldlock::mount {
@@ -44,16 +45,36 @@ Descriptor ContentStore::open_path(const std::string& path, int flags) const {
   return descriptor;
 }
 
-ContentFile ContentStore::open_file(InodeId inode) const {
-  return ContentFile{open_path(get_content_path({inode}), O_RDWR)};
-}
-
-ContentFile ContentStore::open_or_create_file(InodeId inode) const {
-  const std::string path = get_content_path({inode});
+ContentFile ContentStore::create_path(InodeId inode, const std::string& path) const {
   if (ContentFile file{open_path(path, O_RDWR | O_CREAT)}; file.is_open()) return file;
   directory_.create_subdirectory(get_bucket_path(inode));
+  revalidate_bucket(inode);
   ContentFile file{open_path(path, O_RDWR | O_CREAT)};
   if (!file.is_open()) throw_errno(EIO);
+  return file;
+}
+
+void ContentStore::revalidate_bucket(InodeId inode) const {
+  for (const std::string& path : {std::string{"."}, get_bucket_path(inode)}) {
+    struct statx status{};
+    ::statx(directory_.get_descriptor(), path.c_str(), AT_STATX_FORCE_SYNC, STATX_MTIME, &status);
+  }
+}
+
+ContentFile ContentStore::open_file(ContentId content, ContentAccess access) const {
+  const std::string path = get_content_path(content);
+  if (access == ContentAccess::create) return create_path(content.inode, path);
+  const int flags = access == ContentAccess::read ? O_RDONLY : O_RDWR;
+  if (ContentFile file{open_path(path, flags)}; file.is_open()) return file;
+  revalidate_bucket(content.inode);
+  return ContentFile{open_path(path, flags)};
+}
+
+ContentFile ContentStore::create_anonymous_file(InodeId inode) const {
+  // NFS has no O_TMPFILE.
+  const std::string path = fmt::format("{}.tmp-{}", get_content_path({inode}), read_random_seed());
+  ContentFile file = create_path(inode, path);
+  check_call(::unlinkat(directory_.get_descriptor(), path.c_str(), 0));
   return file;
 }
 

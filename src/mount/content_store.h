@@ -18,7 +18,9 @@ namespace fieldlock::mount {
 /// Returns the path of a content file relative to the data directory.
 [[nodiscard]] std::string get_content_path(ContentId content);
 
-/// The data directory that all mounts share: one file BUCKET/INODE for each inode that was ever written.
+enum class ContentAccess : std::uint8_t { read, write, create };
+
+/// The data directory that all mounts share: one file for each generation of an inode's contents.
 /// Methods are thread-safe and throw std::system_error.
 class ContentStore {
  public:
@@ -29,9 +31,10 @@ class ContentStore {
 
   [[nodiscard]] const DataDirectory& get_directory() const { return directory_; }
 
-  /// The result is not open if the inode has no content file.
-  [[nodiscard]] ContentFile open_file(InodeId inode) const;
-  [[nodiscard]] ContentFile open_or_create_file(InodeId inode) const;
+  /// The result is not open if the file is absent.
+  [[nodiscard]] ContentFile open_file(ContentId content, ContentAccess access) const;
+  /// Returns a new file without a name.
+  [[nodiscard]] ContentFile create_anonymous_file(InodeId inode) const;
   /// Makes the name of the inode's content file durable.
   void sync_name(InodeId inode) const;
 
@@ -47,6 +50,10 @@ class ContentStore {
  private:
   /// The result is not open if `path` does not exist.
   [[nodiscard]] Descriptor open_path(const std::string& path, int flags) const;
+  /// Opens or creates `path` in the bucket of `inode`.
+  [[nodiscard]] ContentFile create_path(InodeId inode, const std::string& path) const;
+  /// Makes the client of a network file system forget the absent names that another host has since created.
+  void revalidate_bucket(InodeId inode) const;
 
   DataDirectory directory_;
 };

@@ -13,6 +13,8 @@ namespace fieldlock::mount {
   throw std::system_error{error_number, std::generic_category()};
 }
 
+inline bool is_timeout(int error_number) { return error_number == EAGAIN || error_number == ETIMEDOUT; }
+
 /// Returns the result of a system call, or throws its errno.
 inline auto check_call(auto return_value) {
   if (return_value < 0) throw_errno(errno);

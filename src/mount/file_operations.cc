@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/file.h>
+#include <unistd.h>
 
 #include <memory>
 
@@ -13,6 +14,8 @@ namespace {
 
 /// The kernel's __FMODE_EXEC: execve opens the file.
 constexpr int execute_open_flag = 0x20;
+/// The size of the largest write request, as libfuse negotiates it.
+constexpr std::size_t max_request_page_count = 256;
 
 std::uint32_t get_access_mask(int flags) {
   if ((flags & execute_open_flag) != 0) return execute_access;
@@ -20,19 +23,41 @@ std::uint32_t get_access_mask(int flags) {
   return (access_mode != O_WRONLY ? read_access : 0) | (access_mode != O_RDONLY ? write_access : 0);
 }
 
-OpenFile& get_file(const Request& request, const fuse_file_info& info) {
-  return *request.file_system.file_handles.get_handle(info.fh).file;
+const FileHandle& get_handle(const Request& request, const fuse_file_info& info) {
+  return request.file_system.file_handles.get_handle(info.fh);
+}
+
+/// Writable handles use direct I/O, because the page cache splits an append and keeps it at the offset that
+/// the kernel has guessed. The exception is a handle that would then refuse shared mappings.
+HandleMode select_handle_mode(const FileSystem& file_system, int flags) {
+  const std::uint32_t access_mask = get_access_mask(flags);
+  const bool is_writable = (access_mask & write_access) != 0;
+  const bool is_mappable = access_mask == (read_access | write_access);
+  return {.is_writable = is_writable,
+          .is_mappable_for_writing = is_mappable,
+          .uses_page_cache = !is_writable || (is_mappable && !file_system.can_map_direct_files)};
+}
+
+/// The kernel names a lock owner in the reads and writes of direct I/O only.
+bool is_cached_io(const fuse_file_info& info) { return info.lock_owner == 0; }
+
+/// Returns whether the kernel may have ended a write request before the end of its system call: at the
+/// largest size, or after the first page if the page cache lacks the rest of that page.
+bool may_write_continue(const WriteRequest& write) {
+  const std::size_t page_bytes = ::getpagesize();
+  const std::size_t offset_in_page = write.offset % page_bytes;
+  return write.bytes.size() > (max_request_page_count - 1) * page_bytes ||
+         (write.is_cached && offset_in_page != 0 && offset_in_page + write.bytes.size() == page_bytes);
 }
 
 /// `entry` is null for an open request. Without keep_cache, the kernel drops the file's pages at each open.
 void reply_open_file(const Request& request, OpenFileTable::Reference file, fuse_file_info info,
                      const fuse_entry_param* entry) {
   HandleTable<FileHandle>& handles = request.file_system.file_handles;
-  const bool is_writable = (get_access_mask(info.flags) & write_access) != 0;
-  info.fh = handles.add_handle(std::make_unique<FileHandle>(std::move(file), is_writable));
-  info.noflush = is_writable ? 0 : 1;
-  // The page cache would split an append at page boundaries, and another mount's could land in between.
-  info.direct_io = (info.flags & (O_ACCMODE | O_APPEND)) == (O_WRONLY | O_APPEND) ? 1 : 0;
+  const HandleMode mode = select_handle_mode(request.file_system, info.flags);
+  info.fh = handles.add_handle(std::make_unique<FileHandle>(std::move(file), mode));
+  info.noflush = mode.is_writable ? 0 : 1;
+  info.direct_io = mode.uses_page_cache ? 0 : 1;
   const int result = entry != nullptr ? fuse_reply_create(request.handle, entry, &info)
                                       : fuse_reply_open(request.handle, &info);
   if (result != 0) handles.take_handle(info.fh);
@@ -49,6 +74,7 @@ struct Creation {
   Create call;
   CallOptions options;
   fuse_file_info info;
+  TimePoint request_time = BootClock::now();
 };
 
 /// Opens a name that another client created after the kernel's lookup. ESTALE makes the kernel resolve the
@@ -56,7 +82,7 @@ struct Creation {
 void open_raced_name(const Request& request, const Creation& creation) {
   RequestLoop::prepare_to_block();
   FileSystem& file_system = request.file_system;
-  const auto& [call, options, info] = creation;
+  const auto& [call, options, info, request_time] = creation;
   const Result<StatReply> found =
       request.try_call_cluster(Stat{call.location, Groups::simple, /*follow=*/false}, options);
   if (has_status(found, Status::not_found) || check_result(found).attributes.type != FileType::file)
@@ -77,14 +103,17 @@ void open_created_file(const Request& request, const Creation& creation, const R
   const Attributes attributes = request.make_new_attributes(check_result(created).inode, FileType::file,
                                                             creation.call.mode, creation.call.location.base);
   auto file = request.file_system.open_files.acquire_file(attributes.inode);
-  file->open_created(creation.options, attributes);
+  file->open_created(creation.options, attributes, creation.call.writer, creation.request_time);
   const fuse_entry_param entry = request.make_entry({attributes});
   reply_open_file(request, std::move(file), creation.info, &entry);
 }
 
 void handle_create(const Request& request, fuse_ino_t directory, const char* name, mode_t mode,
                    fuse_file_info* info) {
-  const Creation creation{{{InodeId{directory}, name}, mode}, request.get_caller_options(), *info};
+  const WriterId writer = (get_access_mask(info->flags) & write_access) != 0 ? make_writer_id() : WriterId{};
+  const Creation creation{{.location = {InodeId{directory}, name}, .mode = mode, .writer = writer},
+                          request.get_caller_options(),
+                          *info};
   request.call_cluster_async(creation.call, creation.options,
                              [creation](const Request& completed, const Result<InodeReply>& created) {
                                open_created_file(completed, creation, created);
@@ -94,25 +123,46 @@ void handle_create(const Request& request, fuse_ino_t directory, const char* nam
 void handle_read(const Request& request, fuse_ino_t /*inode*/, std::size_t max_bytes, off_t offset,
                  fuse_file_info* info) {
   const auto buffer = std::make_unique_for_overwrite<char[]>(max_bytes);
-  const std::size_t byte_count = get_file(request, *info).read_bytes({buffer.get(), max_bytes}, offset);
+  const std::size_t byte_count = get_handle(request, *info)
+                                     .file->read_bytes({buffer.get(), max_bytes}, offset, is_cached_io(*info),
+                                                       request.get_unchecked_options());
   fuse_reply_buf(request.handle, buffer.get(), byte_count);
 }
 
-void handle_write(const Request& request, fuse_ino_t /*inode*/, const char* bytes, std::size_t byte_count,
+void handle_write(const Request& request, fuse_ino_t inode, const char* bytes, std::size_t byte_count,
                   off_t offset, fuse_file_info* info) {
-  // The kernel's offset for an append misses what other mounts have appended.
-  const bool is_append = (info->flags & O_APPEND) != 0 && info->writepage == 0;
-  const auto position = is_append ? std::nullopt : std::optional<std::uint64_t>{offset};
-  fuse_reply_write(request.handle, get_file(request, *info).write_bytes({bytes, byte_count}, position));
+  OpenFile& file = *get_handle(request, *info).file;
+  if (info->writepage != 0) {
+    file.write_back_pages({bytes, byte_count}, offset);
+    fuse_reply_write(request.handle, byte_count);
+    return;
+  }
+  if (file.has_privileges_to_clear(request.get_unchecked_options()))
+    file.clear_privileges(request.get_caller_options());
+  WriteRequest write{.bytes = {bytes, byte_count},
+                     .offset = static_cast<std::uint64_t>(offset),
+                     .is_append = (info->flags & O_APPEND) != 0,
+                     .is_cached = is_cached_io(*info)};
+  write.may_continue = may_write_continue(write);
+  const WriteResult result = file.write_bytes(write);
+  // The kernel keeps a page of a cached write locked until the reply, and an invalidation waits for that
+  // lock.
+  if (write.is_cached) fuse_reply_write(request.handle, result.byte_count);
+  if (result.has_stale_pages)
+    fuse_lowlevel_notify_inval_inode(request.file_system.loop.get_session(), inode, offset,
+                                     static_cast<off_t>(byte_count));
+  if (!write.is_cached) fuse_reply_write(request.handle, result.byte_count);
 }
 
 void handle_flush(const Request& request, fuse_ino_t /*inode*/, fuse_file_info* info) {
-  get_file(request, *info).flush_writes();
+  const FileHandle& handle = get_handle(request, *info);
+  handle.file->flush_writes(handle.initial_error_count);
   request.reply_ok();
 }
 
 void handle_fsync(const Request& request, fuse_ino_t /*inode*/, int /*is_data_only*/, fuse_file_info* info) {
-  get_file(request, *info).sync_writes();
+  const FileHandle& handle = get_handle(request, *info);
+  handle.file->sync_writes(handle.initial_error_count);
   request.reply_ok();
 }
 

@@ -53,14 +53,6 @@ struct stat convert_attributes(const Attributes& attributes, std::uint64_t devic
 
 }  // namespace
 
-FileHandle::~FileHandle() {
-  try {
-    if (is_writable) file->flush_writes();
-  } catch (const std::system_error& error) {
-    fmt::print(stderr, "fieldlock: cannot publish the size of a closed file: {}\n", error.what());
-  }
-}
-
 OpenFileTable::Reference FileSystem::acquire_file(InodeId inode) {
   auto file = open_files.acquire_file(inode);
   if (const auto attributes = nodes.find_attributes(inode)) file->seed_attributes(*attributes);
@@ -117,7 +109,7 @@ Attributes Request::include_open_file(const Attributes& attributes) const {
   const auto file = file_system.open_files.find_file(attributes.inode);
   if (!file) return attributes;
   file->seed_attributes(attributes);
-  return file->read_attributes(get_unchecked_options());
+  return file->read_entry_attributes(get_unchecked_options());
 }
 
 fuse_entry_param Request::make_entry(Node node) const {

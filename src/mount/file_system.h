@@ -22,16 +22,17 @@
 
 namespace fieldlock::mount {
 
-/// One open file description. Its destructor publishes what no flush has, such as writes through a mapping.
+/// One open file description.
 struct FileHandle {
-  FileHandle(OpenFileTable::Reference open_file, bool can_write)
-      : file(std::move(open_file)), is_writable(can_write) {}
+  FileHandle(OpenFileTable::Reference open_file, HandleMode handle_mode)
+      : file(std::move(open_file)), mode(handle_mode), initial_error_count(file->add_handle(mode)) {}
   FileHandle(const FileHandle&) = delete;
   FileHandle& operator=(const FileHandle&) = delete;
-  ~FileHandle();
+  ~FileHandle() { file->remove_handle(mode); }
 
   OpenFileTable::Reference file;
-  bool is_writable;
+  HandleMode mode;
+  std::uint64_t initial_error_count;
 };
 
 /// A session connects at its first call.
@@ -75,6 +76,8 @@ struct FileSystem {
   OpenFileTable open_files{client, store};
   HandleTable<FileHandle> file_handles;
   HandleTable<DirectoryStream> directory_handles;
+  /// The kernel permits shared mappings of files with direct I/O, as Linux does from version 6.6.
+  std::atomic<bool> can_map_direct_files = false;
 
   /// The kernel checks permissions (default_permissions). The cluster still checks every change.
   const bool has_kernel_checks = serves_several_users();

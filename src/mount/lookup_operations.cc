@@ -8,6 +8,7 @@
 #include "mount/caller_state.h"
 #include "mount/file_system.h"
 #include "mount/orphan.h"
+#include "mount/writer_recovery.h"
 
 namespace fieldlock::mount {
 namespace {
@@ -140,6 +141,10 @@ bool ensure_current_parent(const Request& request, const Attributes& directory) 
 }
 
 void reply_to_getattr(const Request& request, InodeId inode, const Result<StatReply>& reply) {
+  if (reply && reply->attributes.size && may_have_unpublished_tail(*reply->attributes.size)) {
+    return request.reply_attributes(
+        request.file_system.acquire_file(inode)->read_attributes(request.get_unchecked_options()));
+  }
   if (!has_status(reply, Status::stale)) return request.reply_attributes(check_result(reply).attributes);
   request.reply_attributes(request.file_system.nodes.access_node(inode, [](Node& node) {
     mark_as_orphan(node.attributes);

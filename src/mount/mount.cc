@@ -17,24 +17,34 @@ namespace fieldlock::mount {
 namespace {
 
 constexpr int create_session_count = 3;
+/// FUSE_DIRECT_IO_ALLOW_MMAP, and the minor version of the protocol that introduced it.
+constexpr std::uint64_t direct_io_mapping_flag = std::uint64_t{1} << 36U;
+constexpr unsigned direct_io_mapping_version = 39;
 
 /// libfuse sends the reply to INIT from the thread that ran negotiate_features.
-thread_local bool should_add_parallel_lookups = false;
+thread_local std::uint64_t added_init_flags = 0;
 
-void negotiate_features(void* /*file_system*/, fuse_conn_info* connection) {
+void negotiate_features(void* file_system, fuse_conn_info* connection) {
   // With the first two off, O_TRUNC and the clearing of setuid arrive as setattr requests. The third would
   // add a getattr to each read, which close-to-open consistency does not need.
   connection->want &= ~(FUSE_CAP_ATOMIC_O_TRUNC | FUSE_CAP_HANDLE_KILLPRIV | FUSE_CAP_AUTO_INVAL_DATA);
   // Custom I/O has no splice functions here.
   connection->want &= ~FUSE_CAP_SPLICE_READ;
-  should_add_parallel_lookups = (connection->want & FUSE_CAP_PARALLEL_DIROPS) != 0;
+  if ((connection->want & FUSE_CAP_PARALLEL_DIROPS) != 0) added_init_flags |= FUSE_PARALLEL_DIROPS;
+  if (connection->proto_minor >= direct_io_mapping_version) {
+    added_init_flags |= FUSE_INIT_EXT | direct_io_mapping_flag;
+    static_cast<FileSystem*>(file_system)->can_map_direct_files = true;
+  }
 }
 
 // libfuse 3.14 omits FUSE_CAP_PARALLEL_DIROPS from its reply to INIT. Without it, the kernel looks up one new
-// name at a time in each directory.
+// name at a time in each directory. That version does not know FUSE_DIRECT_IO_ALLOW_MMAP at all.
 ssize_t write_reply(int descriptor, iovec* parts, int part_count, void* /*file_system*/) {
-  if (std::exchange(should_add_parallel_lookups, false) && part_count == 2)
-    static_cast<fuse_init_out*>(parts[1].iov_base)->flags |= FUSE_PARALLEL_DIROPS;
+  if (const std::uint64_t flags = std::exchange(added_init_flags, 0); flags != 0 && part_count == 2) {
+    auto& reply = *static_cast<fuse_init_out*>(parts[1].iov_base);
+    reply.flags |= static_cast<std::uint32_t>(flags);
+    reply.flags2 |= static_cast<std::uint32_t>(flags >> 32U);
+  }
   return ::writev(descriptor, parts, part_count);
 }
 

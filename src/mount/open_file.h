@@ -2,78 +2,138 @@
 
 #include <atomic>
 #include <cstdint>
+#include <functional>
+#include <memory>
 #include <mutex>
 #include <optional>
 #include <span>
 
 #include "fieldlock/client.h"
-#include "mount/content_store.h"
 #include "mount/orphan.h"
+#include "mount/orphan_contents.h"
+#include "mount/page_images.h"
+#include "mount/write_lock.h"
 
 namespace fieldlock::mount {
 
-/// The state that all descriptors of one regular file share on this mount.
-///
-/// The cluster's size is the file's size, and bytes beyond its written size are zeros. Writes go to the
-/// content file; publishing makes its length both sizes and sets the mtime. Every read or change of
-/// attributes publishes first, so a late publication cannot undo a utimes or a chmod. Once the inode is gone,
-/// its attributes continue here. Methods are thread-safe, throw std::system_error, and call
-/// RequestLoop::prepare_to_block where they need it.
+/// What all open files of a mount share.
+struct FileEnvironment {
+  Client& client;
+  const ContentStore& store;
+  /// Arranges calls of OpenFile::service_write_lock for a file that is in use.
+  std::function<void(InodeId)> request_service;
+  WriteLockOptions tuning;
+  std::atomic<std::int64_t> available_page_image_bytes =
+      static_cast<std::int64_t>(tuning.max_page_image_bytes);
+};
+
+/// How one open file description uses its file.
+struct HandleMode {
+  bool is_writable = false;
+  bool is_mappable_for_writing = false;
+  bool uses_page_cache = false;  ///< In read calls. A mapping uses it in any case.
+};
+
+/// One write request of the kernel, other than a writeback.
+struct WriteRequest {
+  std::span<const char> bytes;
+  std::uint64_t offset = 0;  ///< For an append, this is the size that the kernel last saw.
+  bool is_append = false;
+  bool is_cached = false;     ///< The kernel has also put the bytes into its page cache.
+  bool may_continue = false;  ///< The next request may be a further part of the same system call.
+};
+
+struct WriteResult {
+  std::size_t byte_count = 0;
+  bool has_stale_pages = false;  ///< The page cache may differ from the file from the request's offset on.
+};
+
+/// The state that all descriptors of one regular file share on this mount. Methods are thread-safe, throw
+/// std::system_error, and call RequestLoop::prepare_to_block where they need it.
 class OpenFile {
  public:
-  OpenFile(InodeId inode, Client& client, const ContentStore& store)
-      : inode_(inode), client_(client), store_(store) {}
+  OpenFile(InodeId inode, FileEnvironment& environment);
   OpenFile(const OpenFile&) = delete;
   OpenFile& operator=(const OpenFile&) = delete;
   ~OpenFile();
 
-  /// The file continues with `attributes` if the inode is gone before it has read any.
+  /// Supplies the attributes with which the file continues if its inode is already removed.
   void seed_attributes(const Attributes& attributes);
+
   /// Checks `access_mask` against the current permissions, and opens the contents.
   void open_existing(const CallOptions& options, std::uint32_t access_mask);
-  /// The creator may write whatever the mode is.
-  void open_created(const CallOptions& options, const Attributes& attributes);
+  /// The creator may write whatever the mode is. The create was sent at `request_time` with `writer`.
+  void open_created(const CallOptions& options, const Attributes& attributes, WriterId writer,
+                    TimePoint request_time);
+  /// Returns the handle's argument for flush_writes and sync_writes.
+  [[nodiscard]] std::uint64_t add_handle(HandleMode mode);
+  void remove_handle(HandleMode mode);
 
-  /// Returns the count of bytes read, which is short only at the end of the file.
-  [[nodiscard]] std::size_t read_bytes(std::span<char> buffer, std::uint64_t offset);
-  /// Appends if there is no `offset`.
-  [[nodiscard]] std::size_t write_bytes(std::span<const char> bytes, std::optional<std::uint64_t> offset);
-  void flush_writes();
-  void sync_writes();
+  /// Returns the count of bytes read, which is short only at the end of the file. A read that `is_cached`
+  /// fills the page cache, for which the kernel has asked for the size already.
+  [[nodiscard]] std::size_t read_bytes(std::span<char> buffer, std::uint64_t offset, bool is_cached,
+                                       const CallOptions& options);
+  /// Returns whether a write by this caller must be preceded by clear_privileges.
+  [[nodiscard]] bool has_privileges_to_clear(const CallOptions& options);
+  void clear_privileges(const CallOptions& options);
+  [[nodiscard]] WriteResult write_bytes(const WriteRequest& request);
+  /// Writes the bytes that shared mappings have stored in whole pages. It never extends the file.
+  void write_back_pages(std::span<const char> bytes, std::uint64_t offset);
+  // These two publish. They fail if any write was lost since add_handle returned `initial_error_count`.
+  void flush_writes(std::uint64_t initial_error_count);
+  void sync_writes(std::uint64_t initial_error_count);
 
+  /// Includes this mount's unpublished writes, and waits for the publication of another mount's.
   [[nodiscard]] Attributes read_attributes(const CallOptions& options);
-  void change_attributes(const AttributeChange& change, const CallOptions& options);
+  /// The same without that wait.
+  [[nodiscard]] Attributes read_entry_attributes(const CallOptions& options);
+  /// Returns the attributes after `change`.
+  Attributes change_attributes(const AttributeChange& change, const CallOptions& options);
+  /// Frees the bytes that a truncation has left in the content file, if this mount may write it. Throws only
+  /// after a timeout.
+  void trim_contents();
 
-  /// Notes that a name of the inode was removed, so that its contents are examined at the last close.
-  void mark_unlinked() { is_unlinked_ = true; }
-  [[nodiscard]] bool is_unlinked() const { return is_unlinked_; }
+  /// Returns the delay until the next call, or nothing if none is needed. Throws nothing.
+  [[nodiscard]] std::optional<Duration> service_write_lock();
 
  private:
+  /// The file as one read sees it.
+  struct ContentView {
+    std::shared_ptr<const ContentFile> contents;
+    SizeGroup group;
+
+    /// Returns nothing if the content file lacks bytes that it should have.
+    [[nodiscard]] std::optional<std::size_t> read_bytes(std::span<char> buffer, std::uint64_t offset) const;
+  };
+
   [[nodiscard]] std::unique_lock<std::timed_mutex> lock_for_blocking();
 
   // These need `mutex_`.
-  void refresh_attributes(const CallOptions& options);
-  void open_contents(bool should_create);
-  [[nodiscard]] bool needs_repair(const CallOptions& options);
-  /// Makes the content file equal to the published file. Returns false if another mount is writing.
-  bool try_repair_contents(const CallOptions& options);
-  void begin_writing(const CallOptions& options);
-  void publish_writes();
-  [[nodiscard]] bool is_privilege_removal(const AttributeChange& change) const;
-  /// Returns false if the inode is gone and its attributes continue here. Throws any other error.
-  [[nodiscard]] bool accept_status(Status status);
+  [[nodiscard]] Attributes get_attributes();
+  [[nodiscard]] ContentView get_content_view();
+  void read_page(std::span<char> page, std::uint64_t offset);
+  /// Needs WriteLock::prepare_to_write.
+  [[nodiscard]] std::size_t write_contents(std::span<const char> bytes, std::uint64_t offset);
+  void refresh_with_foreign_writes(const CallOptions& options);
+  // These two return false if the file is an orphan.
+  [[nodiscard]] bool truncate_file(const SetSize& request, const CallOptions& options);
+  [[nodiscard]] bool send_change(const AttributeChange& change, const CallOptions& options);
+  [[nodiscard]] bool is_privilege_removal(const AttributeChange& change);
+  void check_error_count(std::uint64_t initial_error_count) const;
 
-  const InodeId inode_;
-  Client& client_;
-  const ContentStore& store_;
-  std::atomic<bool> is_unlinked_ = false;
-
+  FileEnvironment& environment_;
   std::timed_mutex mutex_;
-  std::optional<Attributes> attributes_;       ///< The latest that this mount has seen.
-  std::optional<CallOptions> writer_options_;  ///< Of the latest caller that opened the file for writing.
-  ContentFile contents_;                       ///< Never replaced once it is open.
-  std::atomic<bool> is_dirty_ = false;         ///< Changes only under `mutex_`.
-  bool is_name_synced_ = false;
+  PublishedFile file_;
+  WriteLock write_lock_;
+  OrphanContents orphan_contents_{file_};
+  PageImages page_images_;  ///< Kept while a handle is mappable for writing.
+
+  std::optional<std::uint32_t> writer_uid_;  ///< Of the latest caller that opened the file for writing.
+  int writable_handle_count_ = 0;
+  int mappable_handle_count_ = 0;
+  int cached_handle_count_ = 0;
+  std::optional<std::uint64_t> synced_generation_;  ///< The name of its content file is durable.
+  bool is_service_requested_ = false;
 };
 
 }  // namespace fieldlock::mount

@@ -5,7 +5,7 @@ namespace fieldlock::mount {
 auto OpenFileTable::acquire_file(InodeId inode) -> Reference {
   const std::scoped_lock lock{mutex_};
   Entry& entry = entries_[inode];
-  if (!entry.file) entry.file = std::make_unique<OpenFile>(inode, client_, store_);
+  if (!entry.file) entry.file = std::make_unique<OpenFile>(inode, environment_);
   return add_reference(inode, entry);
 }
 

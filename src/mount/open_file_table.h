@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "mount/open_file.h"
+#include "mount/write_lock_monitor.h"
 
 namespace fieldlock::mount {
 
@@ -16,7 +17,11 @@ class OpenFileTable {
   /// Keeps a file in the table. The last reference closes it.
   using Reference = std::shared_ptr<OpenFile>;
 
-  OpenFileTable(Client& client, const ContentStore& store) : client_(client), store_(store) {}
+  OpenFileTable(Client& client, const ContentStore& store)
+      : environment_{client,
+                     store,
+                     [this](InodeId inode) { monitor_.add_file(acquire_file(inode)); },
+                     {.lease_duration = store.get_directory().get_namespace().lease_duration}} {}
   OpenFileTable(const OpenFileTable&) = delete;
   OpenFileTable& operator=(const OpenFileTable&) = delete;
 
@@ -35,10 +40,10 @@ class OpenFileTable {
   Reference add_reference(InodeId inode, Entry& entry);
   void release_file(InodeId inode);
 
-  Client& client_;
-  const ContentStore& store_;
+  FileEnvironment environment_;
   std::mutex mutex_;
   std::unordered_map<InodeId, Entry> entries_;
+  WriteLockMonitor monitor_{environment_.tuning};
 };
 
 }  // namespace fieldlock::mount

@@ -89,7 +89,11 @@ std::vector<RemovalRecord> Reclaimer::free_contents(const std::vector<RemovalRec
   for (const RemovalRecord& record : records) {
     if (stop_token.stop_requested()) break;
     try {
-      if (record.row.cause != RemovalCause::truncated) store_.remove_file(record.content);
+      if (record.row.cause != RemovalCause::truncated) {
+        store_.remove_file(record.content);
+      } else if (store_.find_length(record.content)) {
+        open_files_.acquire_file(record.content.inode)->trim_contents();
+      }
       completed_records.push_back(record);
     } catch (const std::system_error& error) {
       // The record stays for the next pass. An unreachable cluster is reported by the mount's own calls.

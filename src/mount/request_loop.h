@@ -46,6 +46,8 @@ class RequestLoop {
   /// Returns once `session` has exited and every request has its reply.
   [[nodiscard]] OrError<> serve_session(fuse_session* session);
 
+  [[nodiscard]] fuse_session* get_session() const { return session_; }
+
   /// Must precede any wait for the cluster, the data directory or a file's mutex. It has no effect on a
   /// thread that is not a reader.
   static void prepare_to_block();

@@ -11,7 +11,7 @@
 namespace fieldlock::mount {
 namespace {
 
-thread_local const RequestDeadline* current_deadline = nullptr;
+thread_local RequestDeadline* current_deadline = nullptr;
 
 }  // namespace
 
@@ -20,16 +20,23 @@ std::chrono::milliseconds RequestDeadline::get_remaining_time() const {
 }
 
 DeadlineScope::DeadlineScope(const RequestDeadline& deadline)
-    : previous_deadline_(std::exchange(current_deadline, &deadline)) {}
+    : deadline_(deadline), previous_deadline_(std::exchange(current_deadline, &deadline_)) {}
 
 DeadlineScope::~DeadlineScope() { current_deadline = previous_deadline_; }
+
+void extend_deadline(Duration duration) {
+  if (current_deadline != nullptr) current_deadline->time += duration;
+}
+
+bool is_request_ending() {
+  return current_deadline != nullptr &&
+         (BootClock::now() >= current_deadline->time || has_fatal_signal(current_deadline->caller_thread_id));
+}
 
 bool poll_until_deadline(const std::function<bool(Duration)>& try_wait) {
   RequestLoop::prepare_to_block();
   while (!try_wait(signal_poll_interval)) {
-    if (current_deadline == nullptr) continue;
-    if (BootClock::now() >= current_deadline->time || has_fatal_signal(current_deadline->caller_thread_id))
-      return false;
+    if (is_request_ending()) return false;
   }
   return true;
 }

@@ -34,8 +34,14 @@ class DeadlineScope {
   ~DeadlineScope();
 
  private:
-  const RequestDeadline* previous_deadline_;
+  RequestDeadline deadline_;
+  RequestDeadline* previous_deadline_;
 };
+
+/// Postpones the deadline of the current scope, to exclude work whose duration depends on a file's size.
+void extend_deadline(Duration duration);
+/// Returns whether the deadline has passed or the caller was killed.
+[[nodiscard]] bool is_request_ending();
 
 /// Repeats `try_wait(max_duration)` until it returns true. Returns false if the request must end first.
 [[nodiscard]] bool poll_until_deadline(const std::function<bool(Duration)>& try_wait);

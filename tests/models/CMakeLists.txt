@@ -55,3 +55,9 @@ add_model_test(restart verified)
 add_broken_variants(restart one_leader_per_term VOTE_BEFORE_CONFIRMATION MAJORITY_RECOVERY CONFIRM_WITHOUT_QUORUM)
 add_broken_variants(restart committed_entries_survive
   CONFIRM_BEFORE_CATCH_UP COUNT_UNCONFIRMED_ACKNOWLEDGEMENTS NO_START_WAIT)
+
+add_model_test(write_lock verified)
+add_broken_variants(write_lock closed_bytes_stay PUBLISH_WITHOUT_LOCK SHARE_COPY_TARGET TRUST_ANY_COPY)
+add_broken_variants(write_lock discarded_bytes_never_return TRUST_OLD_TAIL SKIP_TRIM KEEP_TAIL_VALID)
+add_broken_variants(write_lock contents_exist
+  REUSE_ABANDONED_GENERATION TRUNCATE_WITHOUT_RECALL SWITCH_TO_SHORT_COPY RECOVER_OUTDATED_LENGTH)

@@ -28,6 +28,7 @@ struct NamespaceDescription {
   NamespaceIdentity identity;
   std::uint32_t shard_count = 0;
   Duration content_retention{};
+  Duration lease_duration{};
 };
 
 struct IdentityRead {

@@ -8,8 +8,9 @@ void lock_size_without_writer(MutationPlanner& planner, LocalInode& inode) {
   planner.lock_for_write(inode.id, inode.row.type, Groups::size);
   ContentState& content = inode.row.content;
   if (content.writer == WriterId{}) return;
-  planner.get_planner().lock(LockKey::for_group(inode.id, Groups::size), LockMode::exclusive,
-                             LockIntent::recall_writer);
+  Planner& plan = planner.get_planner();
+  if (!plan.get_workspace().get_namespace().writer_recalls.is_expired(inode.id, content.writer))
+    plan.lock(LockKey::for_group(inode.id, Groups::size), LockMode::exclusive, LockIntent::recall_writer);
   content.writer = {};
   content.is_publication_requested = false;
   content.is_abandoned = true;

@@ -28,8 +28,9 @@ Task<ContentResult> ContentService::handle_request(DirectoryBinding request) {
   });
   workspace.commit();
   co_await space_.state.wait_until_readable(space_.state.get_latest_index());
-  co_return ContentResult{
-      .reply = NamespaceDescription{identity, space_.cluster_map.shard_count, options_.content_retention}};
+  co_return ContentResult{.reply = NamespaceDescription{identity, space_.cluster_map.shard_count,
+                                                        options_.content_retention,
+                                                        space_.cluster_map.lease_duration}};
 }
 
 Task<ContentResult> ContentService::handle_request(OpenFileReport request) {

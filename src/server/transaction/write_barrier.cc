@@ -115,13 +115,10 @@ bool WriteBarrier::is_blocked(Workspace& workspace, ClientId client,
                                request.kept_permissions))
         return true;
     }
+    if (request.intent == LockIntent::recall_writer) return true;
     if (!concerns_explicit_locks(request)) return false;
     const std::optional<InodeRow> row = workspace.read_inode(request.key.inode);
     if (!row) return false;
-    if (request.intent == LockIntent::recall_writer &&
-        !space_.writer_recalls.is_expired(request.key.inode, row->content.writer)) {
-      return true;
-    }
     std::vector<ExplicitHold> holds = workspace.read_holds(request.key.inode, *row);
     return drop_conflicting_holds(holds, client, {&request, 1});
   });
@@ -259,6 +256,7 @@ void WriteBarrier::record_writes(ClientId client, std::span<const LockRequest> l
     for (const ClientId owner : {ClientId{}, client})
       release_reservation({request.key.inode, owner}, request.key.get_group());
     notify_waiters(request.key.inode);
+    if (request.key.get_group() == Groups::size) space_.writer_recalls.notify_waiters(request.key.inode);
   }
 }
 

@@ -1,8 +1,8 @@
 #include <fcntl.h>
 
+#include <algorithm>
 #include <atomic>
 #include <csignal>
-#include <fstream>
 #include <future>
 #include <latch>
 
@@ -14,41 +14,32 @@ namespace {
 /// Exceeds the count of threads that read /dev/fuse.
 constexpr int thread_count = 24;
 
-/// Returns the count of lock requests that wait for one of `inodes`.
-int count_lock_waiters(const std::vector<ino_t>& inodes) {
-  std::ifstream locks{"/proc/locks"};
-  int waiter_count = 0;
-  for (std::string line; std::getline(locks, line);) {
-    for (const ino_t inode : inodes) {
-      if (line.contains("->") && line.contains(fmt::format(":{} ", inode))) ++waiter_count;
-    }
-  }
-  return waiter_count;
-}
-
 TEST_F(Mount, BlockedRequestsDoNotStopOthers) {
   const auto get_path = [&](int index) { return first_->get_path(std::to_string(index)); };
   for (int index = 0; index < thread_count; ++index) write_path(get_path(index), "text");
-  // It is destroyed after the locks, which its elements wait for.
+  // It is destroyed after the leases, which its elements wait for.
   std::vector<std::future<std::string>> reads;
-  std::vector<Descriptor> locked_files;
-  std::vector<ino_t> locked_inodes;
+  std::vector<Descriptor> leased_files;
   for (std::filesystem::recursive_directory_iterator position{get_data_directory(*cluster_)}, end;
        position != end; ++position) {
     if (position.depth() == 0) continue;
-    locked_inodes.push_back(stat_path(position->path()).st_ino);
-    locked_files.push_back(open_path(position->path(), O_RDWR));
-    struct flock range{.l_type = F_WRLCK};
-    ASSERT_EQ(::fcntl(locked_files.back().get(), F_OFD_SETLKW, &range), 0);
+    const int descriptor = leased_files.emplace_back(open_path(position->path(), O_RDWR)).get();
+    // Unlike SIGIO, this signal is ignored by default.
+    ASSERT_EQ(::fcntl(descriptor, F_SETSIG, SIGURG), 0);
+    ASSERT_TRUE(wait_until([&] { return ::fcntl(descriptor, F_SETLEASE, F_WRLCK) == 0; }));
   }
   reads.reserve(thread_count);
   for (int index = 0; index < thread_count; ++index)
     reads.push_back(std::async(std::launch::async, read_path, get_path(index)));
-  ASSERT_TRUE(wait_until([&] { return count_lock_waiters(locked_inodes) == thread_count; }));
+  const auto is_blocking_an_open = [](const Descriptor& file) {
+    return ::fcntl(file.get(), F_GETLEASE) != F_WRLCK;
+  };
+  ASSERT_EQ(leased_files.size(), thread_count);
+  ASSERT_TRUE(wait_until([&] { return std::ranges::all_of(leased_files, is_blocking_an_open); }));
 
   write_path(first_->get_path("other"), "other text");
   EXPECT_EQ(read_path(first_->get_path("other")), "other text");
-  locked_files.clear();
+  leased_files.clear();
   for (auto& read : reads) EXPECT_EQ(read.get(), "text");
 }
 

@@ -108,7 +108,7 @@ std::map<std::string, int> run_privilege_probes(const std::filesystem::path& roo
     const std::string path = root / probe_name;
     write_path(path, "text");
     for (const uid_t uid : {0U, owner_id, other_id}) {
-      for (const mode_t mode : {06777, 04666}) {
+      for (const mode_t mode : {06777, 02666}) {
         EXPECT_EQ(::chown(path.c_str(), owner_id, group_id), 0);
         EXPECT_EQ(::chmod(path.c_str(), mode), 0);
         const std::string key = fmt::format("{} of {:o} by {}", probe_name, mode, uid);

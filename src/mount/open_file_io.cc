@@ -1,0 +1,129 @@
+// The reads and writes of an OpenFile.
+
+#include <algorithm>
+#include <functional>
+#include <system_error>
+#include <tuple>
+#include <vector>
+
+#include "mount/errors.h"
+#include "mount/open_file.h"
+#include "mount/request_wait.h"
+
+namespace fieldlock::mount {
+
+std::optional<std::size_t> OpenFile::ContentView::read_bytes(std::span<char> buffer,
+                                                             std::uint64_t offset) const {
+  const auto count_bytes_before = [&](std::uint64_t end) {
+    return std::min<std::uint64_t>(buffer.size(), end - std::min(end, offset));
+  };
+  buffer = buffer.first(count_bytes_before(group.size));
+  const std::size_t stored_bytes = count_bytes_before(group.written_size);
+  if (stored_bytes != 0 &&
+      (!contents || contents->read_bytes(buffer.first(stored_bytes), offset) < stored_bytes))
+    return std::nullopt;
+  std::ranges::fill(buffer.subspan(stored_bytes), '\0');
+  return buffer.size();
+}
+
+std::size_t OpenFile::read_bytes(std::span<char> buffer, std::uint64_t offset, bool is_cached,
+                                 const CallOptions& options) {
+  auto lock = lock_for_blocking();
+  if (!is_cached) write_lock_.confirm_attributes(options);
+  while (true) {
+    const ContentView view = get_content_view();
+    const bool needs_page_images = is_cached && mappable_handle_count_ != 0;
+    lock.unlock();
+    const std::optional<std::size_t> byte_count = view.read_bytes(buffer, offset);
+    if (byte_count && !needs_page_images) return *byte_count;
+    lock = lock_for_blocking();
+    if (byte_count) {
+      if (mappable_handle_count_ != 0) page_images_.record_read(buffer.first(*byte_count), offset);
+      return *byte_count;
+    }
+    // The bytes are missing, unless a truncation or a copy has removed them since the last refresh.
+    write_lock_.refresh_attributes(options);
+    const SizeGroup group = write_lock_.get_size_group();
+    if (group.ctime_ns != view.group.ctime_ns || group.content.generation != view.group.content.generation ||
+        group.written_size != view.group.written_size) {
+      continue;
+    }
+    if (!file_.is_orphan() || !view.contents) throw_errno(EIO);
+    // Only the content file still shows a truncation that preceded the inode's removal.
+    const std::uint64_t length = view.contents->read_metadata().length;
+    if (length < group.written_size) {
+      file_.get_size_group().size = file_.get_size_group().written_size = length;
+    } else if (!view.read_bytes(buffer, offset)) {
+      throw_errno(EIO);
+    }
+  }
+}
+
+WriteResult OpenFile::write_bytes(const WriteRequest& request) {
+  const auto lock = lock_for_blocking();
+  write_lock_.prepare_to_write();
+  if (request.is_cached)
+    page_images_.record_write(request.bytes, request.offset, std::bind_front(&OpenFile::read_page, this));
+  const std::uint64_t offset = request.is_append ? write_lock_.get_size_group().size : request.offset;
+  const std::size_t byte_count = write_contents(request.bytes, offset);
+  write_lock_.set_append_incomplete(request.is_append && request.may_continue);
+  return {byte_count, request.is_cached ? offset != request.offset : cached_handle_count_ != 0};
+}
+
+void OpenFile::write_back_pages(std::span<const char> bytes, std::uint64_t offset) {
+  const auto lock = lock_for_blocking();
+  write_lock_.prepare_to_write();
+  std::vector<char> merged{bytes.begin(), bytes.end()};
+  page_images_.merge_writeback(merged, offset, std::bind_front(&OpenFile::read_page, this));
+  const std::uint64_t size = write_lock_.get_size_group().size;
+  merged.resize(std::min(merged.size(), size - std::min(size, offset)));
+  if (!merged.empty() && write_contents(merged, offset) < merged.size()) throw_errno(ENOSPC);
+}
+
+void OpenFile::flush_writes(std::uint64_t initial_error_count) {
+  const auto lock = lock_until_deadline(mutex_);
+  write_lock_.publish_writes(writable_handle_count_ == 1 || !write_lock_.is_append_in_progress());
+  check_error_count(initial_error_count);
+}
+
+void OpenFile::sync_writes(std::uint64_t initial_error_count) {
+  auto lock = lock_for_blocking();
+  write_lock_.flush_writes();
+  const bool is_first_sync = !synced_generation_;
+  if (const ContentView view = get_content_view(); view.contents && !file_.is_orphan()) {
+    const bool is_name_durable = synced_generation_ == view.group.content.generation;
+    // A recall must not wait for the disk.
+    lock.unlock();
+    view.contents->sync_writes();
+    if (!is_name_durable) file_.get_store().sync_name(file_.get_inode());
+    lock = lock_for_blocking();
+    synced_generation_ = view.group.content.generation;
+  }
+  // A close usually follows the first fsync, and then needs no commit.
+  write_lock_.publish_writes(is_first_sync && !write_lock_.is_append_in_progress());
+  check_error_count(initial_error_count);
+}
+
+auto OpenFile::get_content_view() -> ContentView {
+  ContentView view{orphan_contents_.get_contents(), write_lock_.get_size_group()};
+  if (!view.contents && view.group.written_size != 0) view.contents = file_.open_contents();
+  return view;
+}
+
+void OpenFile::read_page(std::span<char> page, std::uint64_t offset) {
+  const std::optional<std::size_t> byte_count = get_content_view().read_bytes(page, offset);
+  if (!byte_count) throw_errno(EIO);
+  std::ranges::fill(page.subspan(*byte_count), '\0');
+}
+
+std::size_t OpenFile::write_contents(std::span<const char> bytes, std::uint64_t offset) {
+  std::ignore = file_.get_store().get_directory().get_descriptor();  // Throws if the directory is detached.
+  return file_.is_orphan() ? orphan_contents_.write_bytes(bytes, offset)
+                           : write_lock_.write_bytes(bytes, offset);
+}
+
+void OpenFile::check_error_count(std::uint64_t initial_error_count) const {
+  if (write_lock_.get_error_count() != initial_error_count) throw_errno(write_lock_.get_last_error_number());
+}
+
+}  // namespace fieldlock::mount

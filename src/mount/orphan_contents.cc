@@ -1,0 +1,50 @@
+#include "mount/orphan_contents.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "common/base/clock.h"
+#include "mount/errors.h"
+#include "mount/sparse_copy.h"
+
+namespace fieldlock::mount {
+
+std::size_t OrphanContents::write_bytes(std::span<const char> bytes, std::uint64_t offset) {
+  SizeGroup& group = file_.get_size_group();
+  if (!contents_) {
+    ContentFile shared =
+        file_.get_store().open_file({file_.get_inode(), group.content.generation}, ContentAccess::write);
+    if (shared.is_open()) contents_ = std::make_shared<const ContentFile>(std::move(shared));
+  }
+  if (!is_private_ && (!contents_ || contents_->read_metadata().length != group.written_size))
+    make_private_copy(group.written_size);
+  const std::size_t byte_count = contents_->write_bytes(bytes, offset);
+  group.written_size = std::max(group.written_size, offset + byte_count);
+  group.size = std::max(group.size, group.written_size);
+  group.mtime_ns = group.ctime_ns = read_wall_time_ns();
+  return byte_count;
+}
+
+void OrphanContents::truncate_contents(std::uint64_t size) {
+  std::uint64_t& written_size = file_.get_size_group().written_size;
+  if (size >= written_size) return;
+  if (is_private_) {
+    contents_->set_length(size);
+  } else {
+    make_private_copy(size);
+  }
+  written_size = size;
+}
+
+void OrphanContents::make_private_copy(std::uint64_t length) {
+  ContentFile copy = file_.get_store().create_anonymous_file(file_.get_inode());
+  if (length != 0) {
+    const auto source = contents_ ? contents_ : file_.open_contents();
+    if (!source) throw_errno(EIO);
+    copy_sparse_file(source->get_descriptor(), copy.get_descriptor(), length);
+  }
+  contents_ = std::make_shared<const ContentFile>(std::move(copy));
+  is_private_ = true;
+}
+
+}  // namespace fieldlock::mount

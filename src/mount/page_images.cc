@@ -1,0 +1,98 @@
+#include "mount/page_images.h"
+
+#include <xxhash.h>
+
+#include <algorithm>
+#include <vector>
+
+#include "mount/errors.h"
+
+namespace fieldlock::mount {
+namespace {
+
+std::uint64_t hash_page(std::span<const char> page) {
+  if (std::ranges::all_of(page, [](char byte) { return byte == 0; })) return 0;
+  return XXH3_64bits(page.data(), page.size()) | 1U;
+}
+
+}  // namespace
+
+void PageImages::record_read(std::span<const char> bytes, std::uint64_t offset) {
+  for (; bytes.size() >= page_bytes_; bytes = bytes.subspan(page_bytes_), offset += page_bytes_)
+    store_image(offset, bytes.first(page_bytes_));
+  if (bytes.empty()) return;
+  std::vector<char> page(page_bytes_);
+  std::ranges::copy(bytes, page.begin());
+  store_image(offset, page);
+}
+
+void PageImages::record_write(std::span<const char> bytes, std::uint64_t offset,
+                              const PageReader& read_page) {
+  while (!bytes.empty()) {
+    const std::size_t offset_in_page = offset % page_bytes_;
+    const std::uint64_t page_offset = offset - offset_in_page;
+    const std::span part = bytes.first(std::min(bytes.size(), page_bytes_ - offset_in_page));
+    // The kernel reads a partly written page that it did not have before it maps it.
+    if (part.size() == page_bytes_) {
+      store_image(page_offset, part);
+    } else if (const auto position = images_.find(page_offset); position != images_.end()) {
+      std::vector<char> page(page_bytes_);
+      if (!position->second.bytes) read_page(page, page_offset);
+      if (load_image(position->second, page)) {
+        std::ranges::copy(part, &page[offset_in_page]);
+        store_image(page_offset, page);
+      }
+    }
+    bytes = bytes.subspan(part.size());
+    offset += part.size();
+  }
+}
+
+void PageImages::merge_writeback(std::span<char> bytes, std::uint64_t offset, const PageReader& read_page) {
+  std::vector<char> current(page_bytes_);
+  for (; !bytes.empty(); offset += page_bytes_) {
+    const std::span part = bytes.first(std::min(bytes.size(), page_bytes_));
+    bytes = bytes.subspan(part.size());
+    const auto position = images_.find(offset);
+    if (position == images_.end()) continue;
+    read_page(current, offset);
+    std::vector<char> image = current;
+    if (!load_image(position->second, image)) throw_errno(EIO);
+    for (std::size_t index = 0; index < part.size(); ++index) {
+      if (part[index] == image[index]) {
+        part[index] = current[index];
+      } else {
+        image[index] = part[index];
+      }
+    }
+    store_image(offset, image);
+  }
+}
+
+void PageImages::clear_images() {
+  const auto stored_count =
+      std::ranges::count_if(images_, [](const auto& entry) { return entry.second.bytes != nullptr; });
+  available_bytes_ += stored_count * static_cast<std::int64_t>(page_bytes_);
+  images_.clear();
+}
+
+void PageImages::store_image(std::uint64_t offset, std::span<const char> page) {
+  Image& image = images_[offset];
+  image.hash = hash_page(page);
+  if (!image.bytes && image.hash != 0 && available_bytes_ > 0) {
+    available_bytes_ -= std::ssize(page);
+    image.bytes = std::make_unique_for_overwrite<char[]>(page.size());  // NOLINT(*-avoid-c-arrays)
+  }
+  if (image.bytes) std::ranges::copy(page, image.bytes.get());
+}
+
+bool PageImages::load_image(const Image& image, std::span<char> page) {
+  if (image.bytes) {
+    std::copy_n(image.bytes.get(), page.size(), page.begin());
+  } else if (image.hash == 0) {
+    std::ranges::fill(page, '\0');
+  }
+  return image.bytes || image.hash == hash_page(page);
+}
+
+}  // namespace fieldlock::mount

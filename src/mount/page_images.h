@@ -1,0 +1,55 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <atomic>
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <span>
+
+namespace fieldlock::mount {
+
+/// What the kernel's page cache held for one file before any store through a shared mapping.
+///
+/// The kernel writes back whole pages. Comparing a page with its image shows which bytes were stored, so that
+/// the others cannot overwrite the writes of another mount. Not thread-safe.
+class PageImages {
+ public:
+  /// Fills a page with the file's current bytes from an offset on, and with zeros beyond its end.
+  using PageReader = std::function<void(std::span<char>, std::uint64_t)>;
+
+  /// `available_bytes` is shared by all files. Without memory, an image is only a hash, which detects a
+  /// conflict but cannot merge it.
+  PageImages(std::size_t page_bytes, std::atomic<std::int64_t>& available_bytes)
+      : page_bytes_(page_bytes), available_bytes_(available_bytes) {}
+  PageImages(const PageImages&) = delete;
+  PageImages& operator=(const PageImages&) = delete;
+  ~PageImages() { clear_images(); }
+
+  /// The kernel has filled pages with `bytes`, followed by zeros. `offset` starts a page.
+  void record_read(std::span<const char> bytes, std::uint64_t offset);
+  /// The kernel has copied `bytes` of a write call into its pages. Precedes the write to the file.
+  void record_write(std::span<const char> bytes, std::uint64_t offset, const PageReader& read_page);
+  /// Replaces the `bytes` of a writeback that no mapping has stored with the file's current ones. `offset`
+  /// starts a page. Throws EIO if the file has changed in a page of which only the hash is known.
+  void merge_writeback(std::span<char> bytes, std::uint64_t offset, const PageReader& read_page);
+  void clear_images();
+
+ private:
+  struct Image {
+    std::uint64_t hash = 0;         ///< 0 for a page of zeros, which needs no `bytes`.
+    std::unique_ptr<char[]> bytes;  // NOLINT(*-avoid-c-arrays)
+  };
+
+  void store_image(std::uint64_t offset, std::span<const char> page);
+  /// Turns `page` from the file's current bytes into `image`. Returns false if that is not possible.
+  [[nodiscard]] static bool load_image(const Image& image, std::span<char> page);
+
+  const std::size_t page_bytes_;
+  std::atomic<std::int64_t>& available_bytes_;
+  absl::flat_hash_map<std::uint64_t, Image> images_;  ///< By offset.
+};
+
+}  // namespace fieldlock::mount

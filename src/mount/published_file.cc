@@ -1,0 +1,70 @@
+#include "mount/published_file.h"
+
+#include <tuple>
+#include <utility>
+
+#include "mount/errors.h"
+#include "mount/request_wait.h"
+
+namespace fieldlock::mount {
+
+void PublishedFile::seed_attributes(const Attributes& attributes, Groups groups) {
+  if (!attributes_) attributes_ = attributes;
+  const auto get_version = [](const SizeGroup& group) {
+    return std::pair{group.content.generation, group.ctime_ns};
+  };
+  if (get_version(*attributes.size) > get_version(get_size_group()))
+    attributes_->copy_groups(attributes, groups & Groups::size);
+  if (attributes.ownership->ctime_ns > attributes_->ownership->ctime_ns)
+    attributes_->copy_groups(attributes, groups & Groups::ownership);
+}
+
+bool PublishedFile::refresh_attributes(const CallOptions& options) {
+  bool is_cached = true;
+  if (!is_orphan_) {
+    const Result<StatReply> reply = call_until_deadline(client_, Stat{inode_, Groups::simple}, options);
+    if (accept_status(get_status(reply))) {
+      attributes_ = reply->attributes;
+      is_cached = reply->is_cached;
+    }
+  }
+  // The descriptor keeps the contents readable after the inode's removal.
+  if (get_size_group().written_size != 0) std::ignore = open_contents();
+  return is_cached;
+}
+
+void PublishedFile::refresh_ownership(const CallOptions& options) {
+  if (is_orphan_) return;
+  const Result<StatReply> reply = call_until_deadline(client_, Stat{inode_, Groups::ownership}, options);
+  if (accept_status(get_status(reply))) attributes_->ownership = reply->attributes.ownership;
+}
+
+std::shared_ptr<const ContentFile> PublishedFile::open_contents() {
+  const SizeGroup& group = get_size_group();
+  if (std::exchange(opened_generation_, group.content.generation) != group.content.generation)
+    contents_.reset();
+  if (contents_ && opened_ctime_ns_ == group.ctime_ns) return contents_;
+  if (ContentFile file = store_.open_file({inode_, opened_generation_}, ContentAccess::read);
+      file.is_open()) {
+    std::ignore = file.read_metadata();  // Revalidates the cached pages also under NFS's option nocto.
+    contents_ = std::make_shared<const ContentFile>(std::move(file));
+  }
+  opened_ctime_ns_ = group.ctime_ns;
+  return contents_;
+}
+
+Status PublishedFile::send_step(const write_lock::Step& step, std::uint64_t size,
+                                const CallOptions& options) {
+  const SetSize request{.location = inode_, .size = size, .is_open_for_writing = true, .step = step};
+  return get_status(call_until_deadline(client_, request, options));
+}
+
+bool PublishedFile::accept_status(Status status) {
+  if (status == Status::ok || status == Status::lock_lost) return status == Status::ok;
+  if (status != Status::stale || !attributes_) throw_errno(get_errno(status));
+  attributes_->link->link_count = 0;
+  is_orphan_ = true;
+  return false;
+}
+
+}  // namespace fieldlock::mount

@@ -1,0 +1,66 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+
+#include "fieldlock/client.h"
+#include "mount/content_store.h"
+
+namespace fieldlock::mount {
+
+/// This mount's latest view of one regular file in the cluster, with a read-only descriptor of its contents.
+/// Once the inode is removed, the file is an orphan, whose attributes continue here. Not thread-safe. Methods
+/// throw std::system_error.
+class PublishedFile {
+ public:
+  PublishedFile(InodeId inode, Client& client, const ContentStore& store)
+      : inode_(inode), client_(client), store_(store) {}
+
+  [[nodiscard]] InodeId get_inode() const { return inode_; }
+  [[nodiscard]] Client& get_client() const { return client_; }
+  [[nodiscard]] const ContentStore& get_store() const { return store_; }
+  [[nodiscard]] bool is_orphan() const { return is_orphan_; }
+
+  /// If attributes are known already, takes only those of `groups` that are newer.
+  void seed_attributes(const Attributes& attributes, Groups groups);
+  [[nodiscard]] bool has_attributes() const { return attributes_.has_value(); }
+  // These need seed_attributes or refresh_attributes first.
+  [[nodiscard]] Attributes& get_attributes() { return *attributes_; }
+  [[nodiscard]] SizeGroup& get_size_group() { return *attributes_->size; }
+
+  /// Returns whether the client's cache had the attributes.
+  bool refresh_attributes(const CallOptions& options);
+  void refresh_ownership(const CallOptions& options);
+
+  /// Returns the current generation, or null if the store has no such file. It opens the file again after
+  /// each change, which revalidates the cache of a network file system.
+  [[nodiscard]] std::shared_ptr<const ContentFile> open_contents();
+  [[nodiscard]] bool has_open_contents() const { return contents_ != nullptr; }
+
+  /// Sends `step` as a caller that has the file open for writing.
+  [[nodiscard]] Status send_step(const write_lock::Step& step, std::uint64_t size,
+                                 const CallOptions& options);
+  /// Returns whether `status` is ok. The inode's removal and Status::lock_lost return false; other errors
+  /// throw.
+  bool accept_status(Status status);
+
+ private:
+  const InodeId inode_;
+  Client& client_;
+  const ContentStore& store_;
+  std::optional<Attributes> attributes_;
+  bool is_orphan_ = false;
+
+  /// Linux's NFS client keeps its cached pages of a file that is open for writing, so this one is not.
+  std::shared_ptr<const ContentFile> contents_;
+  std::uint64_t opened_generation_ = 0;
+  std::int64_t opened_ctime_ns_ = 0;
+};
+
+template <class Value>
+[[nodiscard]] Status get_status(const Result<Value>& result) {
+  return result ? Status::ok : result.error().status;
+}
+
+}  // namespace fieldlock::mount

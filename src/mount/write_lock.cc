@@ -1,0 +1,298 @@
+#include "mount/write_lock.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <atomic>
+#include <system_error>
+
+#include "common/json/terminal_escape.h"
+#include "common/net/random_seed.h"
+#include "mount/errors.h"
+#include "mount/request_loop.h"
+#include "mount/request_wait.h"
+#include "mount/writer_recovery.h"
+
+namespace fieldlock::mount {
+
+WriterId make_writer_id() {
+  static std::atomic<std::uint64_t> next_number = read_random_seed() | 1U;
+  return WriterId{next_number += 2};
+}
+
+void WriteLock::adopt_initial_lock(WriterId writer, TimePoint request_time) {
+  if (is_held()) return;
+  record_acquisition(writer);
+  ContentState& content = file_.get_size_group().content;
+  if (content != ContentState{}) return;
+  content = {.writer = writer, .is_tail_valid = true};
+  confirmation_time_ = request_time;
+}
+
+void WriteLock::record_acquisition(WriterId writer) {
+  state_ = State::locked;
+  writer_ = writer;
+  acquisition_time_ = last_use_time_ = BootClock::now();
+  request_service_();
+}
+
+SizeGroup WriteLock::get_size_group() const {
+  SizeGroup group = file_.get_size_group();
+  if (!unpublished_) return group;
+  group.size = std::max(group.size, unpublished_->end_offset);
+  group.written_size = std::max(group.written_size, unpublished_->end_offset);
+  group.mtime_ns = unpublished_->mtime_ns;
+  group.ctime_ns = std::max(group.ctime_ns + 1, unpublished_->mtime_ns);
+  return group;
+}
+
+void WriteLock::refresh_attributes(const CallOptions& options) {
+  const TimePoint start_time = BootClock::now();
+  is_confirmation_cached_ = file_.refresh_attributes(options);
+  const ContentState& content = file_.get_size_group().content;
+  if (cancelled_acquisition_ && cancelled_acquisition_->writer == content.writer) {
+    send_release_async(content.writer, content.is_tail_valid);
+    cancelled_acquisition_.reset();
+  }
+  if (!is_held()) return;
+  if (file_.is_orphan() || content.writer != writer_) return handle_lock_loss();
+  confirmation_time_ = start_time;
+}
+
+void WriteLock::confirm_attributes(const CallOptions& options) {
+  if (state_ != State::locked || confirmation_time_ < BootClock::now() - tuning_.max_confirmation_age)
+    refresh_attributes(options);
+}
+
+void WriteLock::prepare_to_write() {
+  if (state_ == State::locked) confirm_attributes(options_);
+  if (state_ == State::releasing || (is_recall_due() && !should_wait_for_append()))
+    send_publication(/*should_release=*/true);
+  while (!file_.is_orphan() && !(contents_ && file_.get_size_group().content.is_tail_valid)) {
+    if (contents_) {
+      // From now on, other mounts may take the file's length for its size.
+      send_publication(/*should_release=*/false);
+    } else if (is_held()) {
+      open_contents();
+    } else if (file_.get_size_group().content.is_abandoned) {
+      replace_abandoned_generation(file_, options_);
+    } else if (send_acquisition({file_.get_inode(), 0, /*is_open_for_writing=*/true},
+                                /*should_truncate=*/false, options_)) {
+      refresh_attributes(options_);
+    }
+  }
+  if (file_.is_orphan() && is_held()) handle_lock_loss();
+}
+
+bool WriteLock::send_acquisition(SetSize request, bool should_truncate, const CallOptions& options) {
+  const WriterId writer = make_writer_id();
+  request.step = write_lock::Acquire{writer, should_truncate};
+  const Status status = get_status(call_until_deadline(file_.get_client(), std::move(request), options));
+  if (status == Status::unknown) {
+    cancelled_acquisition_ = CancelledAcquisition{writer, BootClock::now() + tuning_.idle_timeout};
+    request_service_();
+  }
+  if (!file_.accept_status(status)) return false;
+  // Only a refresh shows whether the lock was granted, and the size that its previous holder left.
+  record_acquisition(writer);
+  return true;
+}
+
+void WriteLock::open_contents() {
+  const SizeGroup group = file_.get_size_group();
+  generation_ = group.content.generation;
+  ContentFile contents =
+      file_.get_store().open_file({file_.get_inode(), generation_},
+                                  group.written_size == 0 ? ContentAccess::create : ContentAccess::write);
+  const std::uint64_t length = contents.is_open() ? contents.read_metadata().length : 0;
+  if (length < group.written_size) {
+    // If this process was paused, its generation may have been replaced.
+    refresh_attributes(options_);
+    if (is_held()) throw_errno(EIO);
+    return;
+  }
+  if (length > group.written_size) contents.set_length(group.written_size);
+  contents_ = std::move(contents);
+}
+
+std::size_t WriteLock::write_bytes(std::span<const char> bytes, std::uint64_t offset) {
+  if (offset + bytes.size() > max_file_size_bytes) throw_errno(EFBIG);
+  const std::size_t byte_count = contents_->write_bytes(bytes, offset);
+  last_use_time_ = BootClock::now();
+  if (!unpublished_) unpublished_ = UnpublishedWrites{last_use_time_};
+  unpublished_->end_offset = std::max(unpublished_->end_offset, offset + byte_count);
+  unpublished_->mtime_ns = read_wall_time_ns();
+  unflushed_bytes_ += byte_count;
+  if (unflushed_bytes_ >= tuning_.max_unflushed_bytes) flush_writes();
+  if (has_discarded_writes_) throw_errno(last_error_number_);
+  return byte_count;
+}
+
+bool WriteLock::truncate_file(SetSize request, bool should_acquire, const CallOptions& options) {
+  if (unpublished_ || state_ == State::releasing) send_publication(/*should_release=*/false);
+  if (is_held()) {
+    request.step = write_lock::Truncate{writer_};
+    const Status status = get_status(call_until_deadline(file_.get_client(), request, options));
+    contents_.reset();
+    confirmation_time_.reset();
+    if (status == Status::unknown) state_ = State::releasing;
+    if (file_.accept_status(status)) return true;
+    forget_lock();
+  }
+  if (file_.is_orphan()) return false;
+  if (should_acquire) return send_acquisition(std::move(request), /*should_truncate=*/true, options);
+  request.step = write_lock::Truncate{};
+  return file_.accept_status(
+      get_status(call_until_deadline(file_.get_client(), std::move(request), options)));
+}
+
+void WriteLock::flush_writes() {
+  if (std::exchange(unflushed_bytes_, 0) == 0) return;
+  try {
+    contents_->flush_writes();
+  } catch (const std::system_error& error) {
+    discard_writes(error.code().value());
+  }
+}
+
+void WriteLock::discard_writes(int error_number) {
+  print_diagnostic("fieldlock", fmt::format("unpublished writes to inode {} may be lost: {}",
+                                            std::to_underlying(file_.get_inode()),
+                                            std::generic_category().message(error_number)));
+  ++error_count_;
+  last_error_number_ = error_number;
+  unpublished_.reset();
+  if (!is_held()) return;
+  has_discarded_writes_ = true;
+  state_ = State::releasing;
+}
+
+void WriteLock::publish_writes(bool should_release) {
+  if (unpublished_) send_publication(should_release);
+}
+
+void WriteLock::release_lock() {
+  start_release();
+  if (is_held()) send_publication(/*should_release=*/true);
+}
+
+void WriteLock::start_release() {
+  if (state_ != State::locked || unpublished_) return;
+  if (contents_) RequestLoop::prepare_to_block();
+  send_release_async(writer_, confirmation_time_ && file_.get_size_group().content.is_tail_valid);
+  forget_lock();
+}
+
+void WriteLock::send_release_async(WriterId writer, bool is_tail_valid) {
+  const write_lock::Publish step{writer, std::nullopt, is_tail_valid, /*should_release=*/true};
+  // If the call fails, the lock ends like that of a dead mount.
+  file_.get_client().call_async(
+      SetSize{.location = file_.get_inode(), .is_open_for_writing = true, .step = step},
+      {.credentials = options_.credentials}, [](const Result<EmptyReply>& /*result*/) {});
+}
+
+void WriteLock::send_publication(bool should_release) {
+  RequestLoop::prepare_to_block();
+  flush_writes();
+  SizeGroup group = get_size_group();
+  // A truncation whose outcome is unknown may have invalidated the tail since the last refresh.
+  const bool is_state_known = state_ == State::locked && confirmation_time_;
+  const write_lock::Publish step{
+      .writer = writer_,
+      .mtime_ns = unpublished_ ? std::optional{group.mtime_ns} : std::nullopt,
+      .is_tail_valid =
+          !has_discarded_writes_ && (contents_ || (is_state_known && group.content.is_tail_valid)),
+      .should_release = should_release || state_ == State::releasing};
+  state_ = State::releasing;
+  const Status status = file_.send_step(step, unpublished_ ? unpublished_->end_offset : 0, options_);
+  if (status == Status::ok) {
+    group.content.is_tail_valid = step.is_tail_valid;
+    group.content.is_publication_requested = false;
+    file_.get_size_group() = group;
+    unpublished_.reset();
+    append_wait_start_time_.reset();
+    state_ = State::locked;
+    if (step.should_release) forget_lock();
+  } else if (status == Status::lock_lost || status == Status::stale) {
+    refresh_attributes(options_);
+  } else {
+    if (!is_timeout(get_errno(status))) {
+      if (unpublished_) discard_writes(get_errno(status));
+      forget_lock();
+    }
+    throw_errno(get_errno(status));
+  }
+}
+
+void WriteLock::handle_lock_loss() {
+  state_ = State::releasing;
+  flush_writes();
+  try {
+    if (unpublished_ && !have_writes_survived()) discard_writes(EIO);
+  } catch (const std::system_error& error) {
+    if (is_timeout(error.code().value())) throw;
+    discard_writes(error.code().value());
+  }
+  if (file_.is_orphan() && file_.get_size_group().content.generation == generation_)
+    file_.get_size_group() = get_size_group();
+  forget_lock();
+}
+
+bool WriteLock::have_writes_survived() {
+  const auto get_content = [&]() -> const ContentState& { return file_.get_size_group().content; };
+  if (get_content().generation == generation_) {
+    // The lock was not taken away, so a release whose outcome was unknown has applied.
+    if (!get_content().is_abandoned) return true;
+    if (get_content().is_tail_valid) replace_abandoned_generation(file_, options_);
+  }
+  return file_.is_orphan() || (get_content().copy_checksum != 0 &&
+                               get_content().copy_checksum == contents_->compute_checksum(generation_));
+}
+
+void WriteLock::forget_lock() {
+  state_ = State::unlocked;
+  confirmation_time_.reset();
+  contents_.reset();
+  unpublished_.reset();
+  unflushed_bytes_ = 0;
+  has_discarded_writes_ = is_append_incomplete_ = false;
+  append_wait_start_time_.reset();
+}
+
+bool WriteLock::is_recall_due() const {
+  return is_held() && file_.get_size_group().content.is_recalled &&
+         BootClock::now() - acquisition_time_ >= tuning_.min_hold_duration;
+}
+
+bool WriteLock::is_append_in_progress() const {
+  return is_append_incomplete_ && BootClock::now() - last_use_time_ < tuning_.max_append_wait;
+}
+
+bool WriteLock::should_wait_for_append() {
+  if (!is_append_in_progress()) return false;
+  if (!append_wait_start_time_) append_wait_start_time_ = BootClock::now();
+  return BootClock::now() - *append_wait_start_time_ < tuning_.max_append_wait;
+}
+
+std::optional<Duration> WriteLock::service_lock(bool is_open_for_writing) {
+  if (cancelled_acquisition_ && BootClock::now() > cancelled_acquisition_->expiry_time)
+    cancelled_acquisition_.reset();
+  if (is_held() && (state_ == State::releasing || !is_open_for_writing))
+    send_publication(/*should_release=*/true);
+  if (is_held() || cancelled_acquisition_) refresh_attributes(options_);
+
+  const TimePoint time = BootClock::now();
+  if (is_held()) {
+    const bool should_release = is_recall_due() || time - last_use_time_ >= tuning_.idle_timeout;
+    if (should_release || file_.get_size_group().content.is_publication_requested ||
+        (unpublished_ && time - unpublished_->start_time >= tuning_.publication_delay)) {
+      if (should_wait_for_append()) return tuning_.min_poll_interval;
+      send_publication(should_release);
+    }
+  }
+  if (!is_held() && !cancelled_acquisition_) return std::nullopt;
+  return std::clamp((time - acquisition_time_) / 8, tuning_.min_poll_interval,
+                    is_confirmation_cached_ ? tuning_.max_cached_poll_interval : tuning_.max_poll_interval);
+}
+
+}  // namespace fieldlock::mount

@@ -1,0 +1,123 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <optional>
+#include <span>
+#include <utility>
+
+#include "mount/published_file.h"
+#include "mount/write_lock_options.h"
+
+namespace fieldlock::mount {
+
+[[nodiscard]] WriterId make_writer_id();
+
+/// This mount's side of one file's write lock, and the writes that it has not published. docs/write-lock.md
+/// describes the protocol. Not thread-safe. Methods throw std::system_error.
+class WriteLock {
+ public:
+  /// `request_service` is called when service_lock must be called from then on.
+  WriteLock(PublishedFile& file, const WriteLockOptions& tuning, std::function<void()> request_service)
+      : file_(file), tuning_(tuning), request_service_(std::move(request_service)) {}
+
+  /// Steps of the lock use the credentials of the latest caller that opened the file for writing.
+  void set_credentials(const Credentials& credentials) { options_.credentials = credentials; }
+  /// Takes over the lock that the file's creation gave to `writer`.
+  void adopt_initial_lock(WriterId writer, TimePoint request_time);
+
+  [[nodiscard]] bool is_held() const { return state_ != State::unlocked; }
+  /// Counts the times that writes were lost after they had returned.
+  [[nodiscard]] std::uint64_t get_error_count() const { return error_count_; }
+  [[nodiscard]] int get_last_error_number() const { return last_error_number_; }
+  /// Returns the published size group with the unpublished writes applied.
+  [[nodiscard]] SizeGroup get_size_group() const;
+
+  /// Refreshes the file, and notices the loss of the lock.
+  void refresh_attributes(const CallOptions& options);
+  /// The same, unless the lock was confirmed recently.
+  void confirm_attributes(const CallOptions& options);
+
+  /// Takes the lock and opens the contents, unless the file is an orphan.
+  void prepare_to_write();
+  /// Needs prepare_to_write. Returns the count of bytes written.
+  [[nodiscard]] std::size_t write_bytes(std::span<const char> bytes, std::uint64_t offset);
+  /// Notes whether the kernel may still send a further part of the latest append.
+  void set_append_incomplete(bool is_incomplete) { is_append_incomplete_ = is_incomplete; }
+  [[nodiscard]] bool is_append_in_progress() const;
+  /// Sends `request`, and with `should_acquire` takes the lock in the same commit. Returns false if the file
+  /// is an orphan.
+  [[nodiscard]] bool truncate_file(SetSize request, bool should_acquire, const CallOptions& options);
+
+  /// Passes the written bytes to the data directory's server.
+  void flush_writes();
+  /// Gives up the unpublished writes, which the data directory may have lost.
+  void discard_writes(int error_number);
+  /// Has no effect without unpublished writes.
+  void publish_writes(bool should_release);
+  /// Waits for the commit only if there are unpublished writes.
+  void release_lock();
+  /// Never waits for the cluster. Unpublished writes are left to service_lock.
+  void start_release();
+
+  /// Answers a recall, and publishes or releases when that is due. Returns the delay until the next call, or
+  /// nothing if none is needed.
+  [[nodiscard]] std::optional<Duration> service_lock(bool is_open_for_writing);
+
+ private:
+  enum class State : std::uint8_t {
+    unlocked,
+    locked,
+    /// A step may still apply at any time, even one that releases the lock. Only a release bars it.
+    releasing,
+  };
+  struct UnpublishedWrites {
+    TimePoint start_time;
+    std::uint64_t end_offset = 0;
+    std::int64_t mtime_ns = 0;
+  };
+  /// An acquisition that timed out, and may still apply.
+  struct CancelledAcquisition {
+    WriterId writer{};
+    TimePoint expiry_time;
+  };
+
+  bool send_acquisition(SetSize request, bool should_truncate, const CallOptions& options);
+  void record_acquisition(WriterId writer);
+  void open_contents();
+  void send_publication(bool should_release);
+  void send_release_async(WriterId writer, bool is_tail_valid);
+  /// Follows a refresh that shows another holder, or none.
+  void handle_lock_loss();
+  [[nodiscard]] bool have_writes_survived();
+  void forget_lock();
+  [[nodiscard]] bool is_recall_due() const;
+  [[nodiscard]] bool should_wait_for_append();
+
+  PublishedFile& file_;
+  const WriteLockOptions& tuning_;
+  std::function<void()> request_service_;
+  CallOptions options_{.timeout = tuning_.background_timeout};
+
+  State state_ = State::unlocked;
+  WriterId writer_{};
+  TimePoint acquisition_time_;
+  TimePoint last_use_time_;
+  /// The start of the latest call that showed the lock as held and the size group as it is now.
+  std::optional<TimePoint> confirmation_time_;
+  bool is_confirmation_cached_ = false;
+  std::optional<CancelledAcquisition> cancelled_acquisition_;
+
+  std::optional<ContentFile> contents_;  ///< It has no truncated bytes beyond the written size.
+  std::uint64_t generation_ = 0;         ///< Of `contents_`.
+  std::optional<UnpublishedWrites> unpublished_;
+  std::size_t unflushed_bytes_ = 0;
+  bool has_discarded_writes_ = false;
+  bool is_append_incomplete_ = false;
+  std::optional<TimePoint> append_wait_start_time_;
+
+  std::uint64_t error_count_ = 0;
+  int last_error_number_ = 0;
+};
+
+}  // namespace fieldlock::mount

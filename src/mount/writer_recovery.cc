@@ -1,0 +1,101 @@
+#include "mount/writer_recovery.h"
+
+#include <algorithm>
+#include <limits>
+#include <system_error>
+#include <thread>
+
+#include "mount/errors.h"
+#include "mount/request_wait.h"
+#include "mount/sparse_copy.h"
+
+namespace fieldlock::mount {
+namespace {
+
+/// Copies the generation of `group` to the durable generation `target`. Returns the request that switches to
+/// it.
+SetSize copy_generation(const PublishedFile& file, const SizeGroup& group, std::uint64_t target) {
+  const ContentStore& store = file.get_store();
+  const std::uint64_t generation = group.content.generation;
+  const ContentFile source = store.open_file({file.get_inode(), generation}, ContentAccess::read);
+  const ContentFile::Metadata metadata = source.is_open() ? source.read_metadata() : ContentFile::Metadata{};
+  if (metadata.length < group.written_size) throw_errno(EIO);
+  const std::uint64_t length = group.content.is_tail_valid ? metadata.length : group.written_size;
+
+  const ContentFile copy = store.open_file({file.get_inode(), target}, ContentAccess::create);
+  copy.set_length(0);  // After a restore, the name may exist.
+  if (length != 0) copy_sparse_file(source.get_descriptor(), copy.get_descriptor(), length);
+  copy.sync_writes();
+  store.sync_name(file.get_inode());
+  return {.size = length,
+          .step = write_lock::SwitchGeneration{generation, target, copy.compute_checksum(generation),
+                                               metadata.mtime_ns}};
+}
+
+/// Returns false if `target` did not become the current generation, and never will.
+bool try_switch_generation(PublishedFile& file, std::uint64_t target, const CallOptions& options) {
+  const SizeGroup group = file.get_size_group();
+  const TimePoint start_time = BootClock::now();
+  SetSize request;
+  try {
+    request = copy_generation(file, group, target);
+  } catch (const std::system_error&) {
+    extend_deadline(BootClock::now() - start_time);
+    file.get_store().remove_file({file.get_inode(), target});
+    // The source is deleted once another mount has switched, or has truncated the file.
+    file.refresh_attributes(options);
+    if (file.get_size_group().content.generation == group.content.generation) throw;
+    return false;
+  }
+  extend_deadline(BootClock::now() - start_time);
+  return file.accept_status(file.send_step(request.step, request.size, options));
+}
+
+}  // namespace
+
+bool may_have_unpublished_tail(const SizeGroup& group) {
+  return group.content.is_tail_valid && (group.content.writer != WriterId{} || group.content.is_abandoned);
+}
+
+void publish_foreign_writes(PublishedFile& file, Duration recovery_delay, const CallOptions& options) {
+  const TimePoint start_time = BootClock::now();
+  std::uint64_t awaited_length = std::numeric_limits<std::uint64_t>::max();
+  for (; !file.is_orphan() && may_have_unpublished_tail(file.get_size_group());
+       file.refresh_attributes(options)) {
+    const SizeGroup& group = file.get_size_group();
+    const ContentState& content = group.content;
+    const auto contents = file.open_contents();
+    const ContentFile::Metadata metadata = contents ? contents->read_metadata() : ContentFile::Metadata{};
+    awaited_length = std::min(awaited_length, metadata.length);
+    if (awaited_length <= group.written_size) return;
+
+    const Duration wait_duration = BootClock::now() - start_time;
+    Status status = Status::ok;
+    if (content.is_abandoned || wait_duration >= recovery_delay) {
+      const write_lock::RecoverSize step{content.writer, content.generation, group.ctime_ns,
+                                         metadata.mtime_ns};
+      status = file.send_step(step, metadata.length, options);
+    } else if (!content.is_publication_requested) {
+      status = file.send_step(write_lock::RequestPublication{content.writer}, 0, options);
+    } else {
+      std::this_thread::sleep_for(1ms + (wait_duration / 16));
+    }
+    // The tail is not acknowledged, so the published size is a correct answer too.
+    if ((status != Status::ok && status != Status::lock_lost) || is_request_ending()) return;
+  }
+}
+
+void replace_abandoned_generation(PublishedFile& file, const CallOptions& options) {
+  while (true) {
+    file.refresh_attributes(options);
+    const ContentState& content = file.get_size_group().content;
+    if (file.is_orphan() || !content.is_abandoned) return;
+    const std::uint64_t target = content.last_generation + 1;
+    if (file.accept_status(file.send_step(write_lock::ReserveGeneration{target}, 0, options)) &&
+        !try_switch_generation(file, target, options)) {
+      file.get_store().remove_file({file.get_inode(), target});
+    }
+  }
+}
+
+}  // namespace fieldlock::mount

@@ -1,0 +1,288 @@
+// Writers of one file on several mounts and in the library, some of them paused or killed.
+
+#include <fcntl.h>
+#include <sys/mman.h>
+
+#include <algorithm>
+#include <csignal>
+#include <functional>
+#include <future>
+#include <span>
+#include <thread>
+
+#include "cluster/mount/mount_fixture.h"
+
+namespace fieldlock {
+namespace {
+
+using namespace std::string_literals;
+
+constexpr int append_flags = O_WRONLY | O_CREAT | O_APPEND;
+
+/// Returns the error of the flush that every close performs.
+int flush_file(const Descriptor& file) {
+  return get_error_number(::close(::fcntl(file.get(), F_DUPFD_CLOEXEC, 0)));
+}
+
+std::int64_t convert_time_ns(timespec time) { return (time.tv_sec * std::nano::den) + time.tv_nsec; }
+
+class SharedMapping {  // NOLINT(cppcoreguidelines-special-member-functions)
+ public:
+  SharedMapping(const std::string& path, std::size_t size)
+      : size_(size),
+        address_(::mmap(nullptr, size, PROT_WRITE, MAP_SHARED, open_path(path, O_RDWR).get(), 0)) {
+    EXPECT_NE(address_, MAP_FAILED);
+  }
+  ~SharedMapping() { ::munmap(address_, size_); }
+
+  void store_text(std::size_t offset, std::string_view text) const {
+    std::ranges::copy(text, &std::span{static_cast<char*>(address_), size_}[offset]);
+  }
+  [[nodiscard]] int sync_pages() const { return get_error_number(::msync(address_, size_, MS_SYNC)); }
+
+ private:
+  std::size_t size_;
+  void* address_;
+};
+
+class MountWrites : public Mount {
+ protected:
+  [[nodiscard]] SizeGroup read_size_group(const std::string& path) const {
+    return cluster_->open_session().stat(path).value().attributes.size.value();
+  }
+
+  [[nodiscard]] std::filesystem::path find_content_file() const {
+    for (std::filesystem::recursive_directory_iterator position{get_data_directory(*cluster_)}, end;
+         position != end; ++position) {
+      if (position.depth() == 1) return position->path();
+    }
+    return {};
+  }
+
+  [[nodiscard]] std::uint64_t count_commits() const {
+    std::uint64_t commit_count = 0;
+    const ClusterStatus status = cluster_->open_cluster().get_status(30s).value();
+    for (const ServerReport& report : status.servers) {
+      for (const auto& [name, value] : report.counters)
+        commit_count += name == "mutation.executed" ? value : 0;
+    }
+    return commit_count;
+  }
+
+  /// Returns the lowest count of three runs, because a stall of the machine adds a periodic publication.
+  [[nodiscard]] double count_commits_per_file(
+      const std::function<void(const std::string&)>& write_file) const {
+    constexpr int file_count = 5;
+    std::vector<std::uint64_t> commit_counts;
+    for (int run_index = 0; run_index < 3; ++run_index) {
+      const std::uint64_t initial_count = count_commits();
+      for (int index = 0; index < file_count; ++index) {
+        const std::string name = fmt::format("{}-{}", run_index, index);
+        write_file(first_->get_path(name));
+        EXPECT_TRUE(wait_until([&] { return read_size_group('/' + name).content.writer == WriterId{}; }));
+      }
+      commit_counts.push_back(count_commits() - initial_count);
+    }
+    return static_cast<double>(std::ranges::min(commit_counts)) / file_count;
+  }
+};
+
+TEST_F(MountWrites, PublishingOrRewritingAFileTakesTwoCommits) {
+  const auto write_file = [](const std::string& path) { write_path(path, "text"); };
+  EXPECT_EQ(count_commits_per_file(write_file), 2) << "new files";
+  EXPECT_EQ(count_commits_per_file(write_file), 2) << "existing files";
+}
+
+TEST_F(MountWrites, FstatAndFsyncBeforeTheCloseAddNoCommit) {
+  const auto write_file = [](const std::string& path) {
+    const Descriptor file = open_path(path, O_WRONLY | O_CREAT);
+    write_text(file, "one");
+    EXPECT_EQ(stat_path(path).st_size, 3);
+    write_text(file, "two");
+    EXPECT_EQ(::fsync(file.get()), 0);
+  };
+  EXPECT_EQ(count_commits_per_file(write_file), 2);
+}
+
+TEST_F(MountWrites, AnOpenLogIsVisibleToMountsAtOnceAndToTheLibrarySoon) {
+  const Descriptor log = open_path(first_->get_path("log"), append_flags);
+  write_text(log, "one\n");
+  EXPECT_EQ(read_path(second_->get_path("log")), "one\n");
+  write_text(log, "two\n");
+  EXPECT_TRUE(wait_until([&] { return read_size_group("/log").size == 8; }));
+}
+
+TEST_F(MountWrites, UnpublishedWritesSurviveTheirMount) {
+  const Descriptor log = open_path(first_->get_path("log"), append_flags);
+  write_text(log, "one\n");
+  first_->stop_process(SIGKILL);
+  EXPECT_EQ(stat_path(second_->get_path("log")).st_size, 4);
+  write_text(open_path(second_->get_path("log"), append_flags), "two\n");
+  EXPECT_EQ(read_path(second_->get_path("log")), "one\ntwo\n");
+  EXPECT_TRUE(wait_until([&] { return count_content_files() == 1; }));
+}
+
+TEST_F(MountWrites, AReaderLeavesAPausedWriterItsLock) {
+  const Descriptor log = open_path(first_->get_path("log"), append_flags);
+  write_text(log, "one\n");
+  first_->send_signal(SIGSTOP);
+  EXPECT_EQ(read_path(second_->get_path("log")), "one\n");
+  first_->send_signal(SIGCONT);
+  write_text(log, "two\n");
+  EXPECT_EQ(flush_file(log), 0);
+  EXPECT_EQ(read_path(second_->get_path("log")), "one\ntwo\n");
+  EXPECT_EQ(read_size_group("/log").content.generation, 0);
+}
+
+TEST_F(MountWrites, ALateWriteOfAPausedMountReachesNoReader) {
+  const Descriptor log = open_path(first_->get_path("log"), append_flags);
+  write_text(log, "one\n");
+  const Descriptor old_contents = open_path(find_content_file(), O_WRONLY);
+  first_->send_signal(SIGSTOP);
+  write_text(open_path(second_->get_path("log"), append_flags), "two\n");
+  first_->send_signal(SIGCONT);
+  write_text(log, "three\n");
+  EXPECT_EQ(flush_file(log), 0);
+  // A signal cannot stop the mount exactly before its pwrite, so the test makes that call.
+  ASSERT_EQ(::pwrite(old_contents.get(), "late", 4, 4), 4);
+  EXPECT_EQ(read_path(second_->get_path("log")), "one\ntwo\nthree\n");
+}
+
+TEST_F(MountWrites, EveryCloseReportsWritesThatAPausedMountLost) {
+  Client client = cluster_->open_session();
+  {
+    const Descriptor log = open_path(first_->get_path("log"), append_flags);
+    // Repeats if the periodic publication came before the pause.
+    for (std::uint64_t size = 1;; ++size) {
+      write_text(log, "x");
+      first_->send_signal(SIGSTOP);
+      std::this_thread::sleep_for(200ms);
+      if (read_size_group("/log").size < size) break;
+      first_->send_signal(SIGCONT);
+    }
+    EXPECT_TRUE(client.call(SetSize{"/log", 100}));
+    first_->send_signal(SIGCONT);
+    EXPECT_EQ(flush_file(log), EIO);
+    EXPECT_EQ(get_error_number(::fsync(log.get())), EIO);
+    EXPECT_EQ(flush_file(open_path(first_->get_path("log"), append_flags)), 0);
+  }
+  EXPECT_EQ(read_size_group("/log").size, 100);
+  EXPECT_TRUE(first_->stop_process(SIGTERM).standard_error.contains("may be lost"));
+}
+
+TEST_F(MountWrites, TheLibrarysChangesFollowTheWritesOfAnOpenFile) {
+  Client client = cluster_->open_session();
+  const Descriptor log = open_path(first_->get_path("log"), append_flags);
+  write_text(log, "abcdef");
+  ASSERT_TRUE(client.call(SetSize{"/log", 3}));
+  write_text(log, "g");
+  ASSERT_TRUE(client.call(SetSize{"/log", 6}));
+  write_text(log, "h");
+  ASSERT_TRUE(client.call(SetTimes{"/log", {}, {TimeUpdate::Kind::value, 7}}));
+  EXPECT_EQ(flush_file(log), 0);
+  EXPECT_EQ(read_path(second_->get_path("log")), "abcg\0\0h"s);
+  EXPECT_EQ(read_size_group("/log").mtime_ns, 7);
+}
+
+TEST_F(MountWrites, APartialTruncationFreesItsBytes) {
+  write_path(first_->get_path("file"), std::string(100'000, 'x'));
+  ASSERT_TRUE(cluster_->open_session().call(SetSize{"/file", 3}));
+  const std::int64_t ctime_ns = read_size_group("/file").ctime_ns;
+  EXPECT_TRUE(wait_until([&] { return std::filesystem::file_size(find_content_file()) == 3; }));
+  EXPECT_EQ(read_path(second_->get_path("file")), "xxx");
+  EXPECT_EQ(read_size_group("/file").ctime_ns, ctime_ns);
+}
+
+TEST_F(MountWrites, ATruncationNeedsNoSpaceInTheDataDirectory) {
+  constexpr off_t size = off_t{1} << 50U;
+  write_path(first_->get_path("file"), "text");
+  EXPECT_EQ(::truncate(first_->get_path("file").c_str(), size), 0);
+  EXPECT_EQ(stat_path(second_->get_path("file")).st_size, size);
+}
+
+TEST_F(MountWrites, TheMtimeIsThatOfTheLastWrite) {
+  const Descriptor file = open_path(first_->get_path("file"), O_WRONLY | O_CREAT);
+  const std::int64_t start_time_ns = read_wall_time_ns();
+  write_text(file, "text");
+  const std::int64_t end_time_ns = read_wall_time_ns();
+  ASSERT_EQ(flush_file(file), 0);
+  const std::int64_t mtime_ns = convert_time_ns(stat_path(second_->get_path("file")).st_mtim);
+  EXPECT_GE(mtime_ns, start_time_ns);
+  EXPECT_LE(mtime_ns, end_time_ns);
+}
+
+TEST_F(MountWrites, AppendsStayWholeInEveryOpenMode) {
+  struct Case {
+    int flags;
+    std::size_t record_bytes;
+    std::size_t record_count;
+  };
+  for (const Case test_case : {Case{O_RDWR | O_APPEND, 1000, 500}, Case{O_RDWR, 1000, 500},
+                               Case{O_WRONLY, 1000, 500}, Case{O_WRONLY | O_APPEND, 2'500'000, 8}}) {
+    write_path(first_->get_path("log"), "");
+    const auto append_records = [&](const std::string& path, char letter) {
+      const Descriptor log = open_path(path, test_case.flags);
+      ASSERT_EQ(::fcntl(log.get(), F_SETFL, O_APPEND), 0);
+      const std::string record(test_case.record_bytes, letter);
+      for (std::size_t index = 0; index < test_case.record_count; ++index) write_text(log, record);
+    };
+    auto other = std::async(std::launch::async, append_records, second_->get_path("log"), 'b');
+    append_records(first_->get_path("log"), 'a');
+    other.get();
+    const std::string text = read_path(first_->get_path("log"));
+    ASSERT_EQ(text.size(), 2 * test_case.record_count * test_case.record_bytes);
+    for (std::size_t offset = 0; offset != std::string::npos;
+         offset = text.find_first_not_of(text[offset], offset))
+      ASSERT_EQ(offset % test_case.record_bytes, 0) << "flags " << test_case.flags;
+  }
+}
+
+TEST_F(MountWrites, MappingsOfOnePageOnTwoMountsKeepEachOthersBytes) {
+  write_path(first_->get_path("file"), "........");
+  const SharedMapping first_mapping{first_->get_path("file"), 8};
+  const SharedMapping second_mapping{second_->get_path("file"), 8};
+  first_mapping.store_text(0, "AAAA");
+  second_mapping.store_text(4, "BBBB");
+  EXPECT_EQ(first_mapping.sync_pages(), 0);
+  EXPECT_EQ(second_mapping.sync_pages(), 0);
+  EXPECT_EQ(read_path(first_->get_path("file")), "AAAABBBB");
+}
+
+TEST_F(MountWrites, AMappingRestoresNoTruncatedBytes) {
+  write_path(first_->get_path("file"), "abcdefgh");
+  const SharedMapping mapping{first_->get_path("file"), 8};
+  mapping.store_text(0, "A");
+  ASSERT_EQ(::truncate(second_->get_path("file").c_str(), 2), 0);
+  ASSERT_EQ(::truncate(second_->get_path("file").c_str(), 4), 0);
+  EXPECT_EQ(mapping.sync_pages(), 0);
+  EXPECT_EQ(read_path(second_->get_path("file")), "Ab\0\0"s);
+}
+
+TEST_F(MountWrites, AnOpenReaderSeesTheWritesOfItsOwnMount) {
+  write_path(first_->get_path("file"), "old");
+  const Descriptor writer = open_path(first_->get_path("file"), O_WRONLY);
+  const Descriptor reader = open_path(first_->get_path("file"), O_RDONLY);
+  std::string text(3, '\0');
+  ASSERT_EQ(::pread(reader.get(), text.data(), 3, 0), 3);
+  write_text(writer, "new");
+  ASSERT_EQ(::pread(reader.get(), text.data(), 3, 0), 3);
+  EXPECT_EQ(text, "new");
+}
+
+TEST_F(MountWrites, AbsentOrShortContentsGiveEioUntilTheFileIsRewritten) {
+  for (const bool is_absent : {true, false}) {
+    write_path(first_->get_path("file"), "text");
+    ASSERT_TRUE(wait_until([&] { return count_content_files() == 1; }));
+    std::filesystem::resize_file(find_content_file(), 2);
+    if (is_absent) std::filesystem::remove(find_content_file());
+    std::string text(4, '\0');
+    const Descriptor file = open_path(second_->get_path("file"), O_RDWR);
+    EXPECT_EQ(get_error_number(::pread(file.get(), text.data(), 4, 0)), EIO);
+    EXPECT_EQ(get_error_number(::pwrite(file.get(), "x", 1, 4)), EIO);
+    write_path(second_->get_path("file"), "new");
+    EXPECT_EQ(read_path(first_->get_path("file")), "new");
+  }
+}
+
+}  // namespace
+}  // namespace fieldlock

@@ -1,0 +1,1 @@
+add_test_suite(page_images_test fieldlock_mount)

@@ -1,0 +1,72 @@
+#include "mount/page_images.h"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <string>
+#include <system_error>
+
+namespace fieldlock::mount {
+namespace {
+
+using namespace std::string_literals;
+
+constexpr std::int64_t memory_bytes = 100;
+
+class PageImagesTest : public testing::Test {
+ protected:
+  void write_back(std::string pages) {
+    images_.merge_writeback(pages, 0, read_page_);
+    file_.replace(0, pages.size(), pages);
+  }
+
+  std::string file_ = "abcdef";
+  std::atomic<std::int64_t> available_bytes_ = memory_bytes;
+  PageImages images_{/*page_bytes=*/4, available_bytes_};
+  const PageImages::PageReader read_page_ = [this](std::span<char> page, std::uint64_t offset) {
+    std::ranges::fill(page, '\0');
+    file_.copy(page.data(), page.size(), offset);
+  };
+};
+
+TEST_F(PageImagesTest, AWritebackChangesOnlyTheStoredBytes) {
+  images_.record_read(file_, 0);
+  file_ = "aBcdeF";
+  write_back("Abcd5f");
+  EXPECT_EQ(file_, "ABcd5F");
+  file_ = "1Bcd5F";
+  write_back("AbCd5f");
+  EXPECT_EQ(file_, "1BCd5F");
+  images_.clear_images();
+  EXPECT_EQ(available_bytes_, memory_bytes);
+}
+
+TEST_F(PageImagesTest, AWritebackDoesNotRepeatACachedWrite) {
+  images_.record_read(file_, 0);
+  images_.record_write("XY"s, 3, read_page_);
+  file_ = "abc45f";
+  write_back("AbcXYf");
+  EXPECT_EQ(file_, "Abc45f");
+}
+
+TEST_F(PageImagesTest, WithoutMemoryOnlyAConflictFails) {
+  available_bytes_ = 0;
+  images_.record_read(file_, 0);
+  images_.record_write("X"s, 1, read_page_);
+  file_ = "aXcdef";
+  write_back("AXcdef");
+  EXPECT_EQ(file_, "AXcdef");
+  file_ = "AXCdef";
+  EXPECT_THROW(write_back("1Xcdef"), std::system_error);
+}
+
+TEST_F(PageImagesTest, PagesOfZerosNeedNoMemory) {
+  available_bytes_ = 0;
+  images_.record_read("\0\0\0\0"s, 0);
+  file_ = "\0B\0\0"s;
+  write_back("A\0\0\0"s);
+  EXPECT_EQ(file_, "AB\0\0"s);
+}
+
+}  // namespace
+}  // namespace fieldlock::mount
