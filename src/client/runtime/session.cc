@@ -68,10 +68,11 @@ void Client::Session::reject_late_call(Callback<AnyReply> callback) {
   if (++late_call_count_ > max_late_call_count) return;
   late_callbacks_.push_back(std::move(callback));
   if (late_callbacks_.size() > 1) return;
-  for (std::size_t index = 0; index < late_callbacks_.size();
-       ++index)  // NOLINT(modernize-loop-convert): it grows.
-    std::exchange(late_callbacks_[index],
-                  nullptr)(client::make_local_error(Status::retry, "the session is closed"));
+  // NOLINTNEXTLINE(modernize-loop-convert): the callbacks append to late_callbacks_.
+  for (std::size_t index = 0; index < late_callbacks_.size(); ++index) {
+    Callback<AnyReply> next_callback = std::move(late_callbacks_[index]);
+    next_callback(client::make_local_error(Status::retry, "the session is closed"));
+  }
   late_callbacks_.clear();
 }
 
