@@ -80,9 +80,9 @@ ContentFile ContentStore::create_anonymous_file(InodeId inode) const {
 
 std::optional<std::uint64_t> ContentStore::find_length(ContentId content) const {
   // Unlike a stat, an open revalidates the cached attributes of a network file system.
-  const Descriptor file = open_path(get_content_path(content), O_RDONLY);
+  const ContentFile file = open_file(content, ContentAccess::read);
   if (!file.is_open()) return std::nullopt;
-  return check_call(::lseek(file.get(), 0, SEEK_END));
+  return check_call(::lseek(file.get_descriptor(), 0, SEEK_END));
 }
 
 void ContentStore::link_file(const std::filesystem::path& source, ContentId content) const {
@@ -96,8 +96,10 @@ void ContentStore::link_file(const std::filesystem::path& source, ContentId cont
 }
 
 void ContentStore::remove_file(ContentId content) const {
-  if (::unlinkat(directory_.get_descriptor(), get_content_path(content).c_str(), 0) != 0 && errno != ENOENT)
-    throw_errno(errno);
+  const std::string path = get_content_path(content);
+  if (::unlinkat(directory_.get_descriptor(), path.c_str(), 0) == 0) return;
+  revalidate_bucket(content.inode);
+  if (::unlinkat(directory_.get_descriptor(), path.c_str(), 0) != 0 && errno != ENOENT) throw_errno(errno);
 }
 
 void ContentStore::sync_name(InodeId inode) const {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <condition_variable>
 #include <functional>
+#include <future>
 #include <mutex>
 
 #include "common/json/terminal_escape.h"
@@ -16,6 +17,8 @@ namespace {
 /// Short, because an unmount waits for the call.
 constexpr Duration call_timeout = 2s;
 constexpr int reports_per_retention = 5;
+/// Each unlink waits for the disk or the NFS server, so batches of this size run in parallel.
+constexpr std::size_t batch_record_count = 64;
 
 /// Returns false if a stop is requested.
 bool sleep_unless_stopped(const std::stop_token& stop_token, Duration duration) {
@@ -84,6 +87,19 @@ bool Reclaimer::run_pass(ContentCaller& caller, ShardId shard, const std::stop_t
 
 std::vector<RemovalRecord> Reclaimer::free_contents(const std::vector<RemovalRecord>& records,
                                                     const std::stop_token& stop_token) const {
+  std::vector<std::future<std::vector<RemovalRecord>>> batches;
+  for (auto first = records.begin(); first != records.end();) {
+    const auto last = std::ranges::next(first, batch_record_count, records.end());
+    batches.push_back(
+        std::async(&Reclaimer::free_batch, this, std::span{std::exchange(first, last), last}, stop_token));
+  }
+  std::vector<RemovalRecord> completed_records;
+  for (auto& batch : batches) std::ranges::copy(batch.get(), std::back_inserter(completed_records));
+  return completed_records;
+}
+
+std::vector<RemovalRecord> Reclaimer::free_batch(std::span<const RemovalRecord> records,
+                                                 const std::stop_token& stop_token) const {
   std::vector<RemovalRecord> completed_records;
   bool has_failure = false;
   for (const RemovalRecord& record : records) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <span>
 #include <stop_token>
 #include <thread>
 #include <vector>
@@ -27,6 +28,8 @@ class Reclaimer {
   /// Returns those of `records` whose contents are freed.
   [[nodiscard]] std::vector<RemovalRecord> free_contents(const std::vector<RemovalRecord>& records,
                                                          const std::stop_token& stop_token) const;
+  [[nodiscard]] std::vector<RemovalRecord> free_batch(std::span<const RemovalRecord> records,
+                                                      const std::stop_token& stop_token) const;
 
   Cluster cluster_;
   const ContentStore& store_;

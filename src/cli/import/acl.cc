@@ -5,7 +5,6 @@
 #include <sys/stat.h>
 
 #include <bit>
-#include <cstring>
 #include <optional>
 
 namespace fieldlock::cli {
@@ -18,7 +17,7 @@ template <class Value>
 std::optional<Value> take_value(std::string_view& bytes) {
   if (bytes.size() < sizeof(Value)) return std::nullopt;
   Value value{};
-  std::memcpy(&value, bytes.data(), sizeof(Value));
+  bytes.copy(reinterpret_cast<char*>(&value), sizeof(Value));
   bytes.remove_prefix(sizeof(Value));
   return value;
 }
