@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <array>
@@ -10,6 +11,7 @@
 #include <fstream>
 #include <string>
 #include <string_view>
+#include <thread>
 
 #include "common/base/clock.h"
 #include "common/net/descriptor.h"
@@ -19,6 +21,8 @@ namespace {
 
 /// A thread has no readable stack until it sleeps, a few microseconds after it has queued its request.
 constexpr Duration max_stack_wait = 200us;
+/// The same for the arguments of its system call. It allows for a thread that is preempted.
+constexpr Duration max_sleep_wait = 500ms;
 
 constexpr std::uint64_t make_signal_mask(auto... signal_numbers) {
   return ((std::uint64_t{1} << static_cast<unsigned>(signal_numbers - 1)) | ...);
@@ -55,6 +59,19 @@ bool is_in_permission_check(pid_t thread_id) {
     if (stack.contains(" fuse_getattr") || stack.contains(" vfs_getattr")) return false;
     if (stack.contains(" fuse_permission")) return true;
     if (is_last_attempt) return false;
+  }
+}
+
+std::size_t find_write_size(pid_t thread_id) {
+  const TimePoint deadline = BootClock::now() + max_sleep_wait;
+  while (true) {
+    std::ifstream file{fmt::format("/proc/{}/syscall", thread_id)};
+    std::string number;
+    std::array<std::size_t, 3> arguments{};
+    file >> number >> std::hex >> arguments[0] >> arguments[1] >> arguments[2];
+    if (number == std::to_string(SYS_write) || number == std::to_string(SYS_pwrite64)) return arguments[2];
+    if (number != "running" || BootClock::now() >= deadline) return 0;
+    std::this_thread::sleep_for(max_stack_wait);
   }
 }
 

@@ -4,6 +4,8 @@
 
 #include <sys/types.h>
 
+#include <cstddef>
+
 namespace fieldlock::mount {
 
 [[nodiscard]] bool is_own_thread(pid_t thread_id);
@@ -14,5 +16,8 @@ namespace fieldlock::mount {
 /// Returns whether the thread's getattr request comes from a permission check, which uses only the mode and
 /// the owner. The request itself equals that of a stat, so this reads the thread's kernel stack.
 [[nodiscard]] bool is_in_permission_check(pid_t thread_id);
+
+/// Returns the size argument of the thread's write or pwrite call, or 0 if it cannot tell.
+[[nodiscard]] std::size_t find_write_size(pid_t thread_id);
 
 }  // namespace fieldlock::mount

@@ -15,17 +15,32 @@ namespace {
 
 constexpr off_t checksum_block_bytes = 1 << 20;
 
+/// NFS reports ESTALE for a content file that another host has deleted. To the kernel, that error would mean
+/// that this mount's inode is gone.
+auto check_io(auto return_value) {
+  if (return_value < 0 && errno == ESTALE) throw_errno(EIO);
+  return check_call(return_value);
+}
+
 }  // namespace
 
-auto ContentFile::read_metadata() const -> Metadata {
+auto ContentFile::find_metadata() const -> std::optional<Metadata> {
   struct statx status{};
-  check_call(
-      ::statx(get_descriptor(), "", AT_EMPTY_PATH | AT_STATX_FORCE_SYNC, STATX_SIZE | STATX_MTIME, &status));
-  return {status.stx_size, (status.stx_mtime.tv_sec * std::nano::den) + status.stx_mtime.tv_nsec};
+  const int result =
+      ::statx(get_descriptor(), "", AT_EMPTY_PATH | AT_STATX_FORCE_SYNC, STATX_SIZE | STATX_MTIME, &status);
+  if (result < 0 && errno == ESTALE) return std::nullopt;
+  check_call(result);
+  return Metadata{status.stx_size, (status.stx_mtime.tv_sec * std::nano::den) + status.stx_mtime.tv_nsec};
+}
+
+auto ContentFile::read_metadata() const -> Metadata {
+  const std::optional<Metadata> metadata = find_metadata();
+  if (!metadata) throw_errno(EIO);
+  return *metadata;
 }
 
 void ContentFile::set_length(std::uint64_t length) const {
-  check_call(::ftruncate(get_descriptor(), static_cast<off_t>(length)));
+  check_io(::ftruncate(get_descriptor(), static_cast<off_t>(length)));
 }
 
 std::size_t ContentFile::read_bytes(std::span<char> buffer, std::uint64_t offset) const {
@@ -34,20 +49,20 @@ std::size_t ContentFile::read_bytes(std::span<char> buffer, std::uint64_t offset
     const ssize_t part_bytes = ::pread(get_descriptor(), &buffer[byte_count], buffer.size() - byte_count,
                                        static_cast<off_t>(offset + byte_count));
     if (part_bytes == 0 || (part_bytes < 0 && errno == ESTALE)) break;
-    byte_count += check_call(part_bytes);
+    byte_count += check_io(part_bytes);
   }
   return byte_count;
 }
 
 std::size_t ContentFile::write_bytes(std::span<const char> bytes, std::uint64_t offset) const {
-  return check_call(::pwrite(get_descriptor(), bytes.data(), bytes.size(), static_cast<off_t>(offset)));
+  return check_io(::pwrite(get_descriptor(), bytes.data(), bytes.size(), static_cast<off_t>(offset)));
 }
 
 void ContentFile::flush_writes() const {
-  check_call(::close(check_call(::fcntl(get_descriptor(), F_DUPFD_CLOEXEC, 0))));
+  check_io(::close(check_io(::fcntl(get_descriptor(), F_DUPFD_CLOEXEC, 0))));
 }
 
-void ContentFile::sync_writes() const { check_call(::fdatasync(get_descriptor())); }
+void ContentFile::sync_writes() const { check_io(::fdatasync(get_descriptor())); }
 
 std::uint64_t ContentFile::compute_checksum(std::uint64_t seed) const {
   const std::uint64_t length = read_metadata().length;
@@ -56,7 +71,7 @@ std::uint64_t ContentFile::compute_checksum(std::uint64_t seed) const {
   for (off_t offset = 0;; offset += checksum_block_bytes) {
     offset = ::lseek(get_descriptor(), offset, SEEK_DATA);
     if (offset < 0 && errno == ENXIO) return checksum;
-    offset -= check_call(offset) % checksum_block_bytes;
+    offset -= check_io(offset) % checksum_block_bytes;
     const std::span block{buffer.data(), read_bytes(buffer, offset)};
     if (std::ranges::any_of(block, [](char byte) { return byte != 0; }))
       checksum = XXH3_64bits_withSeed(block.data(), block.size(), checksum + offset);

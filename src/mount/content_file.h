@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <utility>
 
@@ -22,7 +23,9 @@ class ContentFile {
 
   [[nodiscard]] bool is_open() const { return descriptor_.is_open(); }
   [[nodiscard]] int get_descriptor() const { return descriptor_.get(); }
-  /// Bypasses the attribute cache of a network file system.
+  /// Bypasses the attribute cache of a network file system. Returns nothing if another host has deleted the
+  /// file.
+  [[nodiscard]] std::optional<Metadata> find_metadata() const;
   [[nodiscard]] Metadata read_metadata() const;
   void set_length(std::uint64_t length) const;
 

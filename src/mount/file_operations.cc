@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 #include <sys/file.h>
-#include <unistd.h>
 
 #include <memory>
 
@@ -14,8 +13,6 @@ namespace {
 
 /// The kernel's __FMODE_EXEC: execve opens the file.
 constexpr int execute_open_flag = 0x20;
-/// The size of the largest write request, as libfuse negotiates it.
-constexpr std::size_t max_request_page_count = 256;
 
 std::uint32_t get_access_mask(int flags) {
   if ((flags & execute_open_flag) != 0) return execute_access;
@@ -23,7 +20,7 @@ std::uint32_t get_access_mask(int flags) {
   return (access_mode != O_WRONLY ? read_access : 0) | (access_mode != O_RDONLY ? write_access : 0);
 }
 
-const FileHandle& get_handle(const Request& request, const fuse_file_info& info) {
+FileHandle& get_handle(const Request& request, const fuse_file_info& info) {
   return request.file_system.file_handles.get_handle(info.fh);
 }
 
@@ -40,15 +37,6 @@ HandleMode select_handle_mode(const FileSystem& file_system, int flags) {
 
 /// The kernel names a lock owner in the reads and writes of direct I/O only.
 bool is_cached_io(const fuse_file_info& info) { return info.lock_owner == 0; }
-
-/// Returns whether the kernel may have ended a write request before the end of its system call: at the
-/// largest size, or after the first page if the page cache lacks the rest of that page.
-bool may_write_continue(const WriteRequest& write) {
-  const std::size_t page_bytes = ::getpagesize();
-  const std::size_t offset_in_page = write.offset % page_bytes;
-  return write.bytes.size() > (max_request_page_count - 1) * page_bytes ||
-         (write.is_cached && offset_in_page != 0 && offset_in_page + write.bytes.size() == page_bytes);
-}
 
 /// `entry` is null for an open request. Without keep_cache, the kernel drops the file's pages at each open.
 void reply_open_file(const Request& request, OpenFileTable::Reference file, fuse_file_info info,
@@ -143,8 +131,16 @@ void handle_write(const Request& request, fuse_ino_t inode, const char* bytes, s
                      .offset = static_cast<std::uint64_t>(offset),
                      .is_append = (info->flags & O_APPEND) != 0,
                      .is_cached = is_cached_io(*info)};
-  write.may_continue = may_write_continue(write);
-  const WriteResult result = file.write_bytes(write);
+  AppendTracker& appends = get_handle(request, *info).appends;
+  write.may_continue = write.is_append && appends.track_request(write, request.deadline.caller_thread_id);
+  WriteResult result;
+  try {
+    result = file.write_bytes(write);
+  } catch (const std::system_error&) {
+    appends.end_system_call();
+    throw;
+  }
+  if (result.byte_count < byte_count) appends.end_system_call();
   // The kernel keeps a page of a cached write locked until the reply, and an invalidation waits for that
   // lock.
   if (write.is_cached) fuse_reply_write(request.handle, result.byte_count);

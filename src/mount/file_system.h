@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "fieldlock/client.h"
+#include "mount/append_tracker.h"
 #include "mount/content_store.h"
 #include "mount/dentry_updater.h"
 #include "mount/directory_stream.h"
@@ -33,6 +34,7 @@ struct FileHandle {
   OpenFileTable::Reference file;
   HandleMode mode;
   std::uint64_t initial_error_count;
+  AppendTracker appends;
 };
 
 /// A session connects at its first call.

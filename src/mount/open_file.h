@@ -40,7 +40,7 @@ struct WriteRequest {
   std::uint64_t offset = 0;  ///< For an append, this is the size that the kernel last saw.
   bool is_append = false;
   bool is_cached = false;     ///< The kernel has also put the bytes into its page cache.
-  bool may_continue = false;  ///< The next request may be a further part of the same system call.
+  bool may_continue = false;  ///< The next request may be a further part of the same append.
 };
 
 struct WriteResult {

@@ -66,7 +66,7 @@ WriteResult OpenFile::write_bytes(const WriteRequest& request) {
     page_images_.record_write(request.bytes, request.offset, std::bind_front(&OpenFile::read_page, this));
   const std::uint64_t offset = request.is_append ? write_lock_.get_size_group().size : request.offset;
   const std::size_t byte_count = write_contents(request.bytes, offset);
-  write_lock_.set_append_incomplete(request.is_append && request.may_continue);
+  write_lock_.set_append_incomplete(request.may_continue);
   return {byte_count, request.is_cached ? offset != request.offset : cached_handle_count_ != 0};
 }
 

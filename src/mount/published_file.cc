@@ -46,7 +46,7 @@ std::shared_ptr<const ContentFile> PublishedFile::open_contents() {
   if (contents_ && opened_ctime_ns_ == group.ctime_ns) return contents_;
   if (ContentFile file = store_.open_file({inode_, opened_generation_}, ContentAccess::read);
       file.is_open()) {
-    std::ignore = file.read_metadata();  // Revalidates the cached pages also under NFS's option nocto.
+    std::ignore = file.find_metadata();  // Revalidates the cached pages also under NFS's option nocto.
     contents_ = std::make_shared<const ContentFile>(std::move(file));
   }
   opened_ctime_ns_ = group.ctime_ns;

@@ -65,7 +65,8 @@ void publish_foreign_writes(PublishedFile& file, Duration recovery_delay, const 
     const SizeGroup& group = file.get_size_group();
     const ContentState& content = group.content;
     const auto contents = file.open_contents();
-    const ContentFile::Metadata metadata = contents ? contents->read_metadata() : ContentFile::Metadata{};
+    const ContentFile::Metadata metadata =
+        (contents ? contents->find_metadata() : std::nullopt).value_or(ContentFile::Metadata{});
     awaited_length = std::min(awaited_length, metadata.length);
     if (awaited_length <= group.written_size) return;
 
