@@ -68,3 +68,20 @@ sync. The mtime is the last metadata step and marks an entry as complete, so res
 
 Using the `group::` entry instead of the mask fixes only the reported case. An entry such as `user:ann:---` denies, and dropping
 it widens access through the other bits. So each class keeps the intersection of all entries that a member of it could match.
+
+## Measurements
+
+Three servers and one mount ran on 32 cores at a load average of 68 to 117, so these figures are rough. The files had 4 KiB.
+
+| Step | Disk | tmpfs |
+|---|---|---|
+| `import --data-directory`, 20,000 files | 9.2, 12.0, 12.2 and 16.2 s | 2.9 and 3.0 s |
+| `scrub --data-directory`, 40,000 files | 1.8 to 2.5 s | 1.7 and 2.5 s |
+| From `rm -r` of 40,000 files until all were deleted, on one thread (polled every 4.5 s) | 80 s; once not within 120 s | 56 and 56 s |
+| The same, with batches of 64 in parallel | 66 s | |
+
+The run that missed 120 s did not record its progress. It did not recur, and a busy disk is the likely cause.
+Imports that were killed three times and then resumed passed the scrub, and `diff -r` through the mount.
+
+Without the epoch in `Hello`, `AMountOfEmptiedServersTouchesNoContents` fails. Without the reports,
+`RemovedContentsKeepTheirNameWhileAnotherMountHasThemOpen` fails.
