@@ -10,6 +10,7 @@
 
 #include "fieldlock/client.h"
 #include "mount/append_tracker.h"
+#include "mount/blocked_threads.h"
 #include "mount/content_store.h"
 #include "mount/dentry_updater.h"
 #include "mount/directory_stream.h"
@@ -83,6 +84,7 @@ struct FileSystem {
 
   /// The kernel checks permissions (default_permissions). The cluster still checks every change.
   const bool has_kernel_checks = serves_several_users();
+  BlockedThreads blocked_threads;
   NodeTable nodes;
   /// Until a lookup finds an inode with xattrs, a removal has none to keep for the orphan.
   std::atomic<bool> has_seen_xattrs = false;
@@ -99,7 +101,9 @@ struct FileSystem {
 struct Request {
   fuse_req_t handle;
   FileSystem& file_system;
-  RequestDeadline deadline{BootClock::now() + file_system.call_timeout, fuse_req_ctx(handle)->pid};
+  RequestDeadline deadline{
+      file_system.blocked_threads.take_start_time(fuse_req_ctx(handle)->pid) + file_system.call_timeout,
+      fuse_req_ctx(handle)->pid};
 
   /// Has the caller's uid, gid and supplementary gids.
   [[nodiscard]] CallOptions get_caller_options() const;
@@ -148,7 +152,7 @@ struct Request {
     try {
       std::forward<Handler>(handler)(*this, std::forward<Arguments>(arguments)...);
     } catch (const std::system_error& error) {
-      fuse_reply_err(handle, error.code().value());
+      reply_error(error.code().value());
     }
   }
 
@@ -162,6 +166,10 @@ struct Request {
   /// neither the name nor the attributes.
   [[nodiscard]] fuse_entry_param make_entry(Node node) const;
 
+  void reply_error(int error_number) const {
+    if (BootClock::now() >= deadline.time) file_system.blocked_threads.record_threads();
+    fuse_reply_err(handle, error_number);
+  }
   void reply_ok() const { fuse_reply_err(handle, 0); }
   void reply_entry(Node node) const;
   void reply_attributes(const Attributes& attributes) const;

@@ -41,10 +41,7 @@ void start_lookup(const Request& request, const EntryName& name);
 
 void reply_to_lookup(const Request& request, const EntryName& name, const Result<StatReply>& reply) {
   // An absent name precedes every create, which is too frequent for an exception.
-  if (!reply) {
-    fuse_reply_err(request.handle, get_lookup_errno(request, name, reply.error().status));
-    return;
-  }
+  if (!reply) return request.reply_error(get_lookup_errno(request, name, reply.error().status));
   FileSystem& file_system = request.file_system;
   const InodeId inode = reply->attributes.inode;
   Node node{request.include_open_file(reply->attributes), reply->device_number};

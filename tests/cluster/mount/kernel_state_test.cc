@@ -209,6 +209,20 @@ TEST_F(Mount, OnlyAStatGathersADirectorysStatistics) {
   EXPECT_LT(sum_counters(*cluster_, "gather.started") - gather_count, gather_count);
 }
 
+TEST_F(Mount, TimeoutsDoNotAddUpBehindALockInTheKernel) {
+  constexpr int thread_count = 24;
+  const TestMount mount{*cluster_, "short", get_data_directory(*cluster_), /*timeout_ms=*/2000};
+  const Descriptor directory = open_path(mount.get_root(), O_RDONLY);
+  cluster_->kill_servers({0, 1, 2});
+  const auto start_time = std::chrono::steady_clock::now();
+  std::array<std::future<int>, thread_count> results;
+  for (auto& result : results)
+    result =
+        std::async(std::launch::async, [&] { return get_error_number(::fchmod(directory.get(), 0755)); });
+  for (auto& result : results) EXPECT_EQ(result.get(), ETIMEDOUT);
+  EXPECT_LT(std::chrono::steady_clock::now() - start_time, thread_count * 2s / 3);
+}
+
 TEST_F(Mount, AFatalSignalEndsACallThatWaitsForTheCluster) {
   write_path(first_->get_path("file"), "text");
   cluster_->kill_servers({0, 1, 2});

@@ -37,12 +37,12 @@ TestMount::TestMount(const TestCluster& cluster, const std::string& name)
     : TestMount(cluster, name, get_data_directory(cluster)) {}
 
 TestMount::TestMount(const TestCluster& cluster, const std::string& name,
-                     const std::filesystem::path& data_directory)
+                     const std::filesystem::path& data_directory, int timeout_ms)
     : root_(std::filesystem::canonical(cluster.get_temporary_directory()) / name) {
   std::filesystem::create_directory(root_);
-  process_.emplace(std::vector<std::string>{get_executable_path("fieldlock"), "mount", "--config",
-                                            cluster.get_client_config_path(), "--data-directory",
-                                            data_directory, root_});
+  process_.emplace(std::vector<std::string>{
+      get_executable_path("fieldlock"), "mount", "--config", cluster.get_client_config_path(),
+      "--data-directory", data_directory, "--timeout-ms", std::to_string(timeout_ms), root_});
   if (!wait_until([&] { return is_mounted() || process_->wait_for_error_output("\n", 5ms); }) ||
       !is_mounted())
     throw std::runtime_error{"the mount did not start: " + stop_process(SIGKILL).standard_error};

@@ -15,7 +15,8 @@ namespace fieldlock {
 class TestMount {
  public:
   TestMount(const TestCluster& cluster, const std::string& name);
-  TestMount(const TestCluster& cluster, const std::string& name, const std::filesystem::path& data_directory);
+  TestMount(const TestCluster& cluster, const std::string& name, const std::filesystem::path& data_directory,
+            int timeout_ms = 30'000);
   TestMount(const TestMount&) = delete;
   TestMount& operator=(const TestMount&) = delete;
   ~TestMount();
