@@ -93,6 +93,7 @@ Attributes OpenFile::change_attributes(const AttributeChange& change, const Call
   if (file_.is_orphan() ||
       !(set_size != nullptr ? truncate_file(*set_size, options) : send_change(change, options))) {
     write_lock_.refresh_attributes(options);
+    orphan_contents_.detect_truncation();
     Attributes attributes = file_.get_attributes();
     apply_orphan_change(attributes, change, options.credentials);
     if (set_size != nullptr) orphan_contents_.truncate_contents(set_size->size);

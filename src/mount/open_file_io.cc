@@ -48,20 +48,14 @@ std::size_t OpenFile::read_bytes(std::span<char> buffer, std::uint64_t offset, b
         group.written_size != view.group.written_size) {
       continue;
     }
-    if (!file_.is_orphan() || !view.contents) throw_errno(EIO);
-    // Only the content file still shows a truncation that preceded the inode's removal.
-    const std::uint64_t length = view.contents->read_metadata().length;
-    if (length < group.written_size) {
-      file_.get_size_group().size = file_.get_size_group().written_size = length;
-    } else if (!view.read_bytes(buffer, offset)) {
-      throw_errno(EIO);
-    }
+    if (!file_.is_orphan() || !orphan_contents_.detect_truncation()) throw_errno(EIO);
   }
 }
 
 WriteResult OpenFile::write_bytes(const WriteRequest& request) {
   const auto lock = lock_for_blocking();
   write_lock_.prepare_to_write();
+  if (file_.is_orphan()) orphan_contents_.detect_truncation();
   if (request.is_cached)
     page_images_.record_write(request.bytes, request.offset, std::bind_front(&OpenFile::read_page, this));
   const std::uint64_t offset = request.is_append ? write_lock_.get_size_group().size : request.offset;
@@ -73,6 +67,7 @@ WriteResult OpenFile::write_bytes(const WriteRequest& request) {
 void OpenFile::write_back_pages(std::span<const char> bytes, std::uint64_t offset) {
   const auto lock = lock_for_blocking();
   write_lock_.prepare_to_write();
+  if (file_.is_orphan()) orphan_contents_.detect_truncation();
   std::vector<char> merged{bytes.begin(), bytes.end()};
   page_images_.merge_writeback(merged, offset, std::bind_front(&OpenFile::read_page, this));
   const std::uint64_t size = write_lock_.get_size_group().size;

@@ -9,6 +9,17 @@
 
 namespace fieldlock::mount {
 
+bool OrphanContents::detect_truncation() {
+  SizeGroup& group = file_.get_size_group();
+  if (is_private_ || group.written_size == 0) return false;
+  const auto contents = contents_ ? contents_ : file_.open_contents();
+  if (!contents) return false;
+  const std::uint64_t length = contents->read_metadata().length;
+  if (length >= group.written_size) return false;
+  group.size = group.written_size = length;
+  return true;
+}
+
 std::size_t OrphanContents::write_bytes(std::span<const char> bytes, std::uint64_t offset) {
   SizeGroup& group = file_.get_size_group();
   if (!contents_) {

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <atomic>
 #include <system_error>
+#include <tuple>
 
 #include "common/json/terminal_escape.h"
 #include "common/net/random_seed.h"
@@ -287,6 +288,9 @@ std::optional<Duration> WriteLock::service_lock(bool is_open_for_writing) {
     if (should_release || file_.get_size_group().content.is_publication_requested ||
         (unpublished_ && time - unpublished_->start_time >= tuning_.publication_delay)) {
       if (should_wait_for_append()) return tuning_.min_poll_interval;
+      // The descriptor keeps these bytes readable if the next writer replaces the generation and removes the
+      // file.
+      if (unpublished_) std::ignore = file_.open_contents();
       send_publication(should_release);
     }
   }

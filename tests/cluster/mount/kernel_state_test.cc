@@ -35,16 +35,6 @@ std::string get_descriptor_path(const Descriptor& file) {
   return fmt::format("/proc/self/fd/{}", file.get());
 }
 
-std::uint64_t sum_counters(const TestCluster& cluster, std::string_view name) {
-  std::uint64_t sum = 0;
-  const ClusterStatus status =
-      Cluster::open(cluster.get_client_config_path()).value().get_status(60s).value();
-  for (const ServerReport& server : status.servers) {
-    for (const auto& [counter_name, value] : server.counters) sum += counter_name == name ? value : 0;
-  }
-  return sum;
-}
-
 TEST_F(Mount, DotDotFollowsARenameElsewhereAtOnce) {
   for (const std::string name : {"old", "new", "new/deep"}) {
     std::filesystem::create_directory(first_->get_path(name));

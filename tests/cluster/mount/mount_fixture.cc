@@ -89,6 +89,16 @@ int Mount::count_content_files() const {
   return file_count;
 }
 
+std::uint64_t sum_counters(const TestCluster& cluster, std::string_view name) {
+  std::uint64_t sum = 0;
+  const ClusterStatus status =
+      Cluster::open(cluster.get_client_config_path()).value().get_status(60s).value();
+  for (const ServerReport& server : status.servers) {
+    for (const auto& [counter_name, value] : server.counters) sum += counter_name == name ? value : 0;
+  }
+  return sum;
+}
+
 std::filesystem::path get_data_directory(const ClusterSandbox& cluster) {
   return cluster.get_temporary_directory() / "contents";
 }

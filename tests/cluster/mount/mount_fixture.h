@@ -48,6 +48,9 @@ class Mount : public testing::Test {
 /// Mounts without the product, so that a defect in it cannot skip its tests.
 [[nodiscard]] bool can_mount_fuse();
 
+/// Returns the sum of the counter `name` over the running servers.
+[[nodiscard]] std::uint64_t sum_counters(const TestCluster& cluster, std::string_view name);
+
 [[nodiscard]] std::filesystem::path get_data_directory(const ClusterSandbox& cluster);
 /// Returns the error of a mount of `data_directory`, or "" if it starts.
 [[nodiscard]] std::string get_mount_refusal(const TestCluster& cluster,

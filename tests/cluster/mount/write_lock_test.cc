@@ -4,6 +4,7 @@
 #include <sys/mman.h>
 
 #include <algorithm>
+#include <bit>
 #include <csignal>
 #include <functional>
 #include <future>
@@ -59,15 +60,7 @@ class MountWrites : public Mount {
     return {};
   }
 
-  [[nodiscard]] std::uint64_t count_commits() const {
-    std::uint64_t commit_count = 0;
-    const ClusterStatus status = cluster_->open_cluster().get_status(30s).value();
-    for (const ServerReport& report : status.servers) {
-      for (const auto& [name, value] : report.counters)
-        commit_count += name == "mutation.executed" ? value : 0;
-    }
-    return commit_count;
-  }
+  [[nodiscard]] std::uint64_t count_commits() const { return sum_counters(*cluster_, "mutation.executed"); }
 
   /// Returns the lowest count of three runs, because a stall of the machine adds a periodic publication.
   [[nodiscard]] double count_commits_per_file(
@@ -120,6 +113,21 @@ TEST_F(MountWrites, UnpublishedWritesSurviveTheirMount) {
   write_text(open_path(second_->get_path("log"), append_flags), "two\n");
   EXPECT_EQ(read_path(second_->get_path("log")), "one\ntwo\n");
   EXPECT_TRUE(wait_until([&] { return count_content_files() == 1; }));
+}
+
+TEST_F(MountWrites, AfterAnOutageAFailedCloseIsPublishedAndAFailedTruncationIsNot) {
+  const TestMount mount{*cluster_, "third", get_data_directory(*cluster_), /*timeout_ms=*/3000};
+  write_path(first_->get_path("file"), "text");
+  const Descriptor file = open_path(mount.get_path("file"), O_WRONLY);
+  Descriptor log = open_path(mount.get_path("log"), append_flags);
+  write_text(log, "one\n");
+  cluster_->kill_servers({0, 1, 2});
+  auto truncation = std::async(std::launch::async, ::ftruncate, file.get(), 2);
+  log = {};
+  EXPECT_EQ(truncation.get(), -1);
+  cluster_->start_all_servers();
+  EXPECT_TRUE(wait_until([&] { return read_size_group("/log").size == 4; }));
+  EXPECT_EQ(read_path(second_->get_path("file")), "text");
 }
 
 TEST_F(MountWrites, AReaderLeavesAPausedWriterItsLock) {
@@ -212,18 +220,30 @@ TEST_F(MountWrites, TheMtimeIsThatOfTheLastWrite) {
 }
 
 TEST_F(MountWrites, AppendsStayWholeInEveryOpenMode) {
+  // A recall waits for the rest of an append for a quarter of a lease, which a stalled machine must not
+  // exceed.
+  first_.reset();
+  second_.reset();
+  cluster_.emplace(TestClusterOptions{.lease_ms = 10'000});
+  first_.emplace(*cluster_, "first");
+  second_.emplace(*cluster_, "second");
   struct Case {
     int flags;
     std::size_t record_bytes;
     std::size_t record_count;
   };
-  for (const Case test_case : {Case{O_RDWR | O_APPEND, 1000, 500}, Case{O_RDWR, 1000, 500},
-                               Case{O_WRONLY, 1000, 500}, Case{O_WRONLY | O_APPEND, 2'500'000, 8}}) {
+  for (const Case test_case :
+       {Case{O_RDWR | O_APPEND, 1000, 500}, Case{O_RDWR, 1000, 500}, Case{O_WRONLY, 1000, 500},
+        Case{O_WRONLY | O_APPEND, 2'500'000, 8}, Case{O_WRONLY | O_APPEND, 3U << 20U, 8}}) {
     write_path(first_->get_path("log"), "");
     const auto append_records = [&](const std::string& path, char letter) {
       const Descriptor log = open_path(path, test_case.flags);
       ASSERT_EQ(::fcntl(log.get(), F_SETFL, O_APPEND), 0);
-      const std::string record(test_case.record_bytes, letter);
+      // From an aligned buffer, the last request of a multiple of 1 MiB is as large as the others.
+      constexpr std::size_t alignment = 65536;
+      const std::string buffer(test_case.record_bytes + alignment, letter);
+      const std::string_view record = std::string_view{buffer}.substr(
+          -std::bit_cast<std::uintptr_t>(buffer.data()) % alignment, test_case.record_bytes);
       for (std::size_t index = 0; index < test_case.record_count; ++index) write_text(log, record);
     };
     auto other = std::async(std::launch::async, append_records, second_->get_path("log"), 'b');
@@ -267,6 +287,16 @@ TEST_F(MountWrites, AnOpenReaderSeesTheWritesOfItsOwnMount) {
   write_text(writer, "new");
   ASSERT_EQ(::pread(reader.get(), text.data(), 3, 0), 3);
   EXPECT_EQ(text, "new");
+}
+
+TEST_F(MountWrites, AFileThatAnotherMountTruncatedAndRemovedStaysUsable) {
+  write_path(first_->get_path("file"), "abcdef");
+  const Descriptor file = open_path(first_->get_path("file"), O_RDWR | O_APPEND);
+  ASSERT_EQ(::truncate(second_->get_path("file").c_str(), 2), 0);
+  write_text(open_path(second_->get_path("file"), append_flags), "x");
+  ASSERT_EQ(::unlink(second_->get_path("file").c_str()), 0);
+  write_text(file, "y");
+  EXPECT_EQ(read_text(file), "abxy");
 }
 
 TEST_F(MountWrites, AbsentOrShortContentsGiveEioUntilTheFileIsRewritten) {
