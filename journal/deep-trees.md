@@ -27,6 +27,14 @@ Cost: a rollup journals two reports for each directory, however many changes it 
 unaffected. Since a change now passes about 16 reports before a rollup takes over, whatever the depth, the pauses in
 `TotalsOptions` can later grow to coalesce more. That was not tried.
 
+### Wrong guesses: trees larger than one rollup
+
+- The first request filled a rollup, and each later request on that path needed another. At depth 20,480, building the chain and 400
+  `rmdir` calls did not end in 85 s, and `rm -r` was still running after 5 minutes.
+- Advancing all requests in turn kept many changes moving at one speed, so they never merged: `TreeDeeperThanARollup` was inexact after 5 s.
+- Now one pass covers the ancestors of all requests, bottom up: 0.95 s in that test. At depth 20,480 an `rmdir` takes 10 ms
+  (3.8 ms at 2,048), and totals are exact 0.58 s after the last.
+
 ### Finding the ancestors
 
 A path is a linked list across shards, so the first walk is serial. A chain made by `mkdir` fills the cache as it grows, but one built
@@ -61,4 +69,4 @@ and takes 0.19 s; to depth 20,480 it takes 2.2 s.
 | `scrub` | 1.3 s | 6.4 s |
 | `backup` | 0.12 s | 0.41 s |
 | `chmod -R` | 4.7 s, 19 MiB | 68 s, 50 MiB |
-| `rm -r` | 20 s (ef3157b: 45 s) | Not finished when the script reached its limit of 400 s |
+| `rm -r` | 20 s (ef3157b: 45 s) | Not measured as a whole after the fix above |

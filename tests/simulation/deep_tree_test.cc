@@ -11,7 +11,7 @@ class DeepTree : public testing::Test {
 
   /// Builds the chain from the bottom up, so that no change has passed through it and no ancestor is cached.
   /// One level in 8 has fragments on several servers.
-  DeepTree() {
+  explicit DeepTree(const TotalsOptions& options = {}) : cluster(1, options) {
     cluster.start_servers();
     for (std::uint64_t level = 0; level < depth; ++level) {
       const std::string path = fmt::format("/{}", level);
@@ -32,7 +32,7 @@ class DeepTree : public testing::Test {
     fmt::print("exact after {} ms\n", (cluster.world.get_time() - start_time) / 1ms);
   }
 
-  SlowCluster cluster{1};
+  SlowCluster cluster;
   std::vector<InodeId> directories;  ///< The deepest first.
 };
 
@@ -107,6 +107,20 @@ TEST_F(DeepTree, TotalsBecomeExactAfterMovesOutdateTheCachedAncestors) {
   cluster.execute_call(Rename{fmt::format("/{}", depth - 1), {directories.front(), "d"}});
   create_file(1, depth / 2);
   expect_exact_totals(2, 2s);
+}
+
+class TreeDeeperThanARollup : public DeepTree {
+ public:
+  TreeDeeperThanARollup() : DeepTree({.max_rollup_directory_count = depth / 4}) {}
+};
+
+TEST_F(TreeDeeperThanARollup, RequestsOnOnePathShareRollups) {
+  constexpr std::uint64_t file_count = 200;
+  for (std::uint64_t index = 0; index < file_count; ++index) create_file(index, file_count - index);
+  expect_exact_totals(file_count, 5s);
+  // Each level has requested a rollup, and no backlog of them remains.
+  EXPECT_TRUE(cluster.world.run_until(
+      [&] { return std::ranges::all_of(cluster.servers, &ServerProcess::is_quiescent); }, 2s));
 }
 
 }  // namespace

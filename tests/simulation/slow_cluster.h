@@ -17,8 +17,10 @@ class SlowCluster {  // NOLINT(cppcoreguidelines-special-member-functions)
  public:
   static constexpr std::uint32_t server_count = 5;
 
-  explicit SlowCluster(std::uint64_t seed) : random(seed), network(world, random.draw_seed(), 4ms) {
+  explicit SlowCluster(std::uint64_t seed, const TotalsOptions& totals_options = {})
+      : random(seed), network(world, random.draw_seed(), 4ms) {
     NodeOptions options;
+    options.authority.totals = totals_options;
     options.cluster_map = {server_count, 2 * server_count, (server_count - 1) / 2};
     for (std::uint32_t index = 0; index < server_count; ++index) {
       options.server = static_cast<ServerId>(index);

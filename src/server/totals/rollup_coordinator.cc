@@ -68,32 +68,34 @@ Task<> RollupCoordinator::enqueue_with_ancestors(InodeId directory) {
 }
 
 Task<> RollupCoordinator::run_rollups() {
+  const auto max_count = static_cast<std::ptrdiff_t>(options_.max_rollup_directory_count);
   while (!queue_.empty()) {
-    const std::set<InodeId> members = take_directories();
-    co_await run_rollup(members);
-    if (members.size() < options_.max_rollup_directory_count)
-      co_await sleep_for(context_.scheduler, options_.rollup_pause);
+    const Pass pass = take_requests();
+    for (auto first = pass.directories.rbegin(); first != pass.directories.rend();) {
+      const auto last = std::ranges::next(first, max_count, pass.directories.rend());
+      co_await run_rollup(pass, Directories(std::exchange(first, last), last));
+    }
+    co_await sleep_for(context_.scheduler, options_.rollup_pause);
   }
   is_running_ = false;
 }
 
-std::set<InodeId> RollupCoordinator::take_directories() {
-  std::set<InodeId> members;
-  const auto has_capacity = [&] { return members.size() < options_.max_rollup_directory_count; };
-  while (!queue_.empty() && has_capacity()) {
-    InodeId directory = queue_.front();
-    queue_.pop_front();
+RollupCoordinator::Pass RollupCoordinator::take_requests() {
+  Pass pass;
+  for (InodeId directory : std::exchange(queue_, {})) {
     requested_.erase(directory);
-    while (directory != root_inode && has_capacity() && members.insert(directory).second)
+    const std::ptrdiff_t previous_count = std::ssize(pass.directories);
+    while (directory != root_inode && pass.members.insert(directory).second) {
+      pass.directories.push_back({directory});
       directory = ancestors_.find_parent(directory).value_or(root_inode);
+    }
+    std::reverse(pass.directories.begin() + previous_count, pass.directories.end());
   }
-  return members;
+  return pass;
 }
 
-Task<> RollupCoordinator::run_rollup(const std::set<InodeId>& members) {
+Task<> RollupCoordinator::run_rollup(const Pass& pass, Directories directories) {
   rollup_id_ = context_.random();
-  Directories directories;
-  for (const InodeId directory : members) directories.push_back({directory});
   context_.counters.record("rollup.started");
   const Directories reported = co_await run_step(RollupStep::suspend, directories);
   const Directories current = co_await run_step(RollupStep::read, directories);
@@ -103,7 +105,7 @@ Task<> RollupCoordinator::run_rollup(const std::set<InodeId>& members) {
   co_await run_step(RollupStep::resume, directories);
   for (const DirectoryTotals& totals : reported) {
     ancestors_.store_parent(totals.directory, totals.parent);
-    if (!members.contains(totals.parent)) request_rollup(totals.parent);
+    if (!pass.members.contains(totals.parent)) request_rollup(totals.parent);
   }
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
-#include <deque>
+#include <absl/container/flat_hash_set.h>
+
 #include <set>
 #include <vector>
 
@@ -23,12 +24,18 @@ class RollupCoordinator {
  private:
   using Directories = std::vector<DirectoryTotals>;
 
+  /// The requested directories and their cached ancestors below the root. Rollups cover them from the bottom
+  /// up, so each directory takes part once, however many requests lie below it.
+  struct Pass {
+    Directories directories;  ///< Each follows its parent.
+    absl::flat_hash_set<InodeId> members;
+  };
+
   void request_rollup(InodeId directory);
   Task<> enqueue_with_ancestors(InodeId directory);
   Task<> run_rollups();
-  /// Removes directories from the queue, and returns them with their cached ancestors below the root.
-  std::set<InodeId> take_directories();
-  Task<> run_rollup(const std::set<InodeId>& members);
+  Pass take_requests();
+  Task<> run_rollup(const Pass& pass, Directories directories);
   Task<Directories> run_step(RollupStep step, const Directories& directories);
   Task<> send_batches(RollupStep step, Directories directories, Future<Directories> results);
 
@@ -37,7 +44,7 @@ class RollupCoordinator {
   TotalsOptions options_;
   AncestorCache ancestors_;
   std::set<InodeId> requested_;  ///< In queue_, or waiting for their ancestors.
-  std::deque<InodeId> queue_;
+  std::vector<InodeId> queue_;
   bool is_running_ = false;
   std::uint64_t rollup_id_ = 0;
   TaskScope tasks_;
