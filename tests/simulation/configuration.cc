@@ -33,7 +33,7 @@ Configuration draw_configuration(Random& random) {
   shrink(random, node.replication.checkpoint_bytes, {512, 4096, 16'384});
   shrink(random, node.replication.retained_log_bytes, {0, 2048});
   shrink(random, node.replication.snapshot_chunk_bytes, {128, 1024});
-  shrink(random, node.session.max_replica_count, {8, 32});
+  shrink(random, node.session.holder.max_replica_count, {8, 32});
   shrink(random, node.authority.max_granted_key_count, {4, 16});
   shrink(random, node.authority.max_cached_bytes, {128, 1024, 16384});
   shrink(random, node.authority.max_absent_grant_changes_per_second, {0, 2});
@@ -53,7 +53,7 @@ Configuration draw_configuration(Random& random) {
   }
   if (random.draw_percent(10)) node.authority.max_mutation_count = 3;
   if (random.draw_percent(40)) node.session.balancer = {.min_delay = 1us, .min_session_age = 1ms};
-  shrink(random, node.session.max_slice_revoke_count, {1, 4});
+  shrink(random, node.session.holder.max_slice_revoke_count, {1, 4});
   if (random.draw_percent(10)) node.session.max_calls_per_session = 64;
   if (random.draw_percent(70)) {
     node.session.admission = {.max_window = random.pick({1U, 2U}),
@@ -110,9 +110,9 @@ std::string describe_configuration(const Configuration& configuration) {
       "merge_delay_ms={} relay_servers={} relay_rate={}",
       node.cluster_map.server_count, configuration.spare_server_count, node.cluster_map.shard_count,
       node.cluster_map.failure_tolerance, node.cluster_map.lease_duration / 1ms, configuration.client_count,
-      node.replication.checkpoint_bytes, node.replication.retained_log_bytes, node.session.max_replica_count,
-      node.authority.max_granted_key_count, node.authority.max_cached_bytes,
-      node.authority.max_mutation_count, node.authority.split_entry_count,
+      node.replication.checkpoint_bytes, node.replication.retained_log_bytes,
+      node.session.holder.max_replica_count, node.authority.max_granted_key_count,
+      node.authority.max_cached_bytes, node.authority.max_mutation_count, node.authority.split_entry_count,
       node.authority.split_changes_per_second, node.authority.merge_delay / 1ms, node.relay.min_server_count,
       node.relay.min_messages_per_second);
 }

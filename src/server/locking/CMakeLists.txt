@@ -1,1 +1,1 @@
-add_component(locking fieldlock_mesh fieldlock_replication)
+add_component(locking fieldlock_protocol)

@@ -1,1 +1,1 @@
-add_component(session fieldlock_routing external::openssl)
+add_component(session fieldlock_holder external::openssl)

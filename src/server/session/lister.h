@@ -2,6 +2,7 @@
 
 #include <span>
 
+#include "common/protocol/client_messages.h"
 #include "server/session/reader.h"
 
 namespace fieldlock {

@@ -3,9 +3,9 @@
 #include <memory>
 #include <set>
 
+#include "server/locking/holder/replica_holder.h"
+#include "server/locking/holder/reserved_name.h"
 #include "server/mesh/routing/ownership_replicas.h"
-#include "server/session/replica_holder.h"
-#include "server/session/reserved_name.h"
 #include "server/session/shared_reads.h"
 
 namespace fieldlock {

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "server/session/session_channel.h"
+
 namespace fieldlock {
 namespace {
 
@@ -142,14 +144,14 @@ std::vector<LockHolder> SessionInspector::list_grant_holders(const GrantKey& key
   for (const Session* session : select_sessions(sessions_, has_revoke)) add_holder(*session, true);
   if (const ReplicaReference replica = replicas_.find(key)) {
     for (const ClientGrant& grant : replica->client_grants) {
-      if (const Session* session = leases_.find_holder(grant)) add_holder(*session, false);
+      if (leases_.find_holder(grant) != nullptr) add_holder(*sessions_.find(grant.connection), false);
     }
   }
   return holders;
 }
 
 SessionMetrics SessionInspector::get_metrics() const {
-  return {.is_connected = leases_.is_connected(),
+  return {.is_connected = is_connected_to_quorum(context_),
           .session_count = sessions_.get_all().size(),
           .replica_count = replicas_.get_replica_count(),
           .client_grant_count = replicas_.get_client_grant_count(),

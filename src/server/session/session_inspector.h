@@ -4,8 +4,9 @@
 #include <map>
 
 #include "common/protocol/inspection_messages.h"
+#include "server/locking/holder/replica_table.h"
 #include "server/session/call_monitor.h"
-#include "server/session/replica_table.h"
+#include "server/session/session_table.h"
 
 namespace fieldlock {
 

@@ -7,6 +7,7 @@
 #include "server/session/call_runner.h"
 #include "server/session/call_validation.h"
 #include "server/session/result_releaser.h"
+#include "server/session/session_channel.h"
 #include "server/session/session_inspector.h"
 
 namespace fieldlock {
@@ -21,9 +22,7 @@ class SessionServer::Components {
         result_releaser_(context.scheduler, router),
         balancer_(context, sessions_, options.balancer,
                   std::bind_front(&Administration::is_busy_leader, &administration)),
-        leases_(context, sessions_, [this] { return replicas_.get_client_lease_limit(); }),
-        replicas_(context, leases_, options),
-        holder_(context, router, replicas_, leases_, options),
+        holder_(context, router, options.holder, &channel_),
         reader_(context, router, replicas_, holder_),
         calls_(context, options, router, sessions_, leases_, replicas_, reader_) {}
 
@@ -200,9 +199,10 @@ class SessionServer::Components {
   SessionTable sessions_;
   ResultReleaser result_releaser_;
   SessionBalancer balancer_;
-  ClientLeases leases_;
-  ReplicaTable replicas_;
+  SessionChannel channel_{context_, sessions_};
   ReplicaHolder holder_;
+  ClientLeases& leases_ = holder_.get_client_leases();
+  ReplicaTable& replicas_ = holder_.get_cache();
   Reader reader_;
   CallRunner calls_;
   SessionInspector inspector_{context_, sessions_, leases_, replicas_, calls_.get_monitor()};

@@ -7,6 +7,7 @@
 #include "common/base/principal.h"
 #include "common/protocol/client_messages.h"
 #include "common/protocol/grant_messages.h"
+#include "server/locking/holder/holder_options.h"
 #include "server/mesh/routing/ownership_replicas.h"
 #include "server/mesh/routing/router.h"
 #include "server/mesh/server_context.h"
@@ -38,11 +39,7 @@ struct AdmissionOptions {
 };
 
 struct SessionServerOptions {
-  std::size_t max_replica_count = 262'144;
-  /// Pairs of a key and a client. At this count, the least recently used replicas are evicted.
-  std::size_t max_client_grant_count = 4'194'304;
-  /// After this many revokes, further recalls wait for the next iteration of the event loop.
-  std::size_t max_slice_revoke_count = 512;
+  HolderOptions holder;
   std::size_t max_calls_per_session = 16'384;
   /// Calls in progress in all sessions. More are refused.
   std::size_t max_call_count = 262'144;

@@ -3,7 +3,6 @@
 #include <absl/container/node_hash_map.h>
 
 #include <cstdint>
-#include <deque>
 #include <optional>
 #include <string>
 #include <vector>
@@ -11,46 +10,19 @@
 #include "common/base/principal.h"
 #include "common/base/scheduler.h"
 #include "common/protocol/client_messages.h"
+#include "server/locking/holder/client_channel.h"
 #include "server/mesh/mesh.h"
 #include "server/session/transit_delay.h"
 
 namespace fieldlock {
 
-/// A key as granted by one shard. A split can move a name's key to another shard.
-struct ShardKey {
-  ShardId shard{};
-  GrantKey key;
-  auto operator<=>(const ShardKey&) const = default;
-};
-
-struct UnacknowledgedRevoke {
-  std::uint64_t sequence = 0;
-  ShardKey key;
-  TimePoint lease_limit;   ///< Not later than that of any later revoke.
-  TimePoint release_time;  ///< When the key counts as released without an acknowledgement.
-};
-
-/// The issuer's record of one client's lease. Times are on the server's clock unless stated otherwise.
-struct ClientLease {
-  std::uint64_t epoch = 1;
-  TimePoint client_sent_time;                 ///< Of the latest RenewLease, on the client's clock.
-  TimePoint renewal_time = TimePoint::min();  ///< When that RenewLease arrived.
-  TimePoint end_time = TimePoint::min();      ///< According to the latest LeaseUpdate.
-  bool is_limited_by_revoke = false;
-  bool has_grants = false;  ///< A grant was issued in this epoch.
-  std::deque<UnacknowledgedRevoke> revokes;
-  Timer release_timer;
-};
-
-struct Session {
-  ConnectionId connection{};
+struct Session : LeasedClient {
   Principal principal;
   ClientId claimed_client{};       ///< From Hello.
   std::optional<ClientId> client;  ///< From bind_client_id; absent before Hello.
   ClientProcess process;
   NamespaceEpoch required_epoch{};
   TimePoint start_time;
-  bool is_closed = false;
   std::size_t call_count = 0;
   std::uint32_t last_uid = 0;  ///< Also charged for the calls that have no credentials.
   /// Until then, lease updates tell the client to try another server.
@@ -58,7 +30,6 @@ struct Session {
   TimePoint next_overload_notice_time;
   TimePoint next_redirect_time;
   std::size_t announced_server_count = 0;  ///< Of the latest ServerAddresses.
-  ClientLease lease;
   TransitDelay transit_delay;
   std::vector<bool> has_results_by_shard;  ///< Whether the shard has answered a mutation of this session.
 

@@ -68,6 +68,7 @@ class Authority {
   GrantTable grants_;
   HolderRegistry holders_;
   AbsentNameRegistry absent_names_;
+  GrantIssuer issuer_{context_, locks_, grants_, holders_, absent_names_};
   WriteBarrier barrier_;
   Participant participant_;
   Coordinator coordinator_;

@@ -97,7 +97,8 @@ Task<ShardReplyBody> ReadService::handle(Peer sender, ShardRead read) {
         LockKey::for_name(read.inode, space_.shard, space_.hash_name(read.inode, read.name)));
   }
   Evaluation evaluation = co_await evaluate_decided(read);
-  if (const LogIndex index = read.sent_time ? register_grants(sender.server, evaluation) : 0;
+  if (const LogIndex index =
+          read.sent_time ? issuer_.register_grants(sender.server, evaluation.name_key, evaluation.result) : 0;
       !space_.state.is_committed(index)) {
     co_await space_.state.wait_for_commit(index);
     evaluation = co_await evaluate_decided(read);
@@ -133,56 +134,10 @@ Task<ShardReplyBody> ReadService::handle(Peer sender, ShardRead read) {
           (!evaluation.result.value || has_same_groups(latest.result.value, evaluation.result.value));
     }
   }
-  if (is_current && read.sent_time) add_grants(sender, *read.sent_time, evaluation);
+  if (is_current && read.sent_time)
+    issuer_.add_grants(sender, *read.sent_time, evaluation.name_key, evaluation.result);
   if (evaluation.result.value) evaluation.result.value->attributes.dirstat = statistics;
   co_return std::move(evaluation.result);
-}
-
-LogIndex ReadService::register_grants(ServerId server, const Evaluation& evaluation) {
-  const LogIndex index = holders_.register_server(server);
-  if (!evaluation.name_key || evaluation.result.binding) return index;
-  // The single lookup that precedes a create is not granted, so it need not wait for a commit.
-  const std::optional<GrantKey> name = evaluation.name_key->get_grant_key();
-  if (!name || !grants_.is_popular(*name)) return index;
-  return std::max(index, absent_names_.register_directory(name->inode));
-}
-
-void ReadService::add_grants(Peer sender, TimePoint sent_time, Evaluation& evaluation) {
-  ShardReadResult& result = evaluation.result;
-  if ((!evaluation.name_key && !result.value) || !holders_.may_grant_to(sender.server)) return;
-  const bool is_absent_name = evaluation.name_key && !result.binding;
-  const auto is_directory = [](const auto& inode) { return inode.type == FileType::directory; };
-  const bool is_on_path =
-      result.binding ? is_directory(*result.binding) : result.value && is_directory(result.value->attributes);
-  const std::optional<GrantKey> name =
-      evaluation.name_key ? evaluation.name_key->get_grant_key() : std::nullopt;
-  if (!is_on_path) {
-    const Groups groups = result.value ? result.value->attributes.get_groups() : Groups::none;
-    const GrantKey key = name ? *name : GrantKey::for_group(result.value->attributes.inode, groups);
-    if (!grants_.admit(key, is_absent_name)) return;
-  }
-  if (is_absent_name && !absent_names_.may_grant_in(evaluation.name_key->inode)) return;
-  result.lease = grants_.get_leases().renew(sender, sent_time);
-  if (!result.lease) return;
-  const auto holder = static_cast<HolderId>(result.lease->epoch);
-
-  if (name) {
-    // Under a name that is about to change, a grant on the inode would only have to be recalled too.
-    if (space_.locks.has_writer(*evaluation.name_key)) return;
-    result.is_name_granted =
-        grants_.grant(*name, holder, GrantScope::clients, is_absent_name) != GrantScope::none;
-  }
-  if (!result.value) return;
-  const Attributes& attributes = result.value->attributes;
-  for (const Groups group : simple_groups) {
-    if (!has_any(attributes.get_groups(), group)) continue;
-    if (space_.locks.has_writer(LockKey::for_group(attributes.inode, group))) continue;
-    const bool is_useful_to_server = is_directory(attributes) && group == Groups::ownership;
-    const GrantScope scope = grants_.grant(GrantKey::for_group(attributes.inode, group), holder,
-                                           is_useful_to_server ? GrantScope::server : GrantScope::clients);
-    if (scope != GrantScope::none) result.value->granted = result.value->granted | group;
-    if (scope == GrantScope::server) result.retained_only = result.retained_only | group;
-  }
 }
 
 template <class Result, class Computation>

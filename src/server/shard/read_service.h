@@ -3,13 +3,11 @@
 #include <optional>
 
 #include "common/protocol/shard_messages.h"
-#include "server/locking/grant_table.h"
+#include "server/locking/issuer/grant_issuer.h"
+#include "server/locking/issuer/name_reservations.h"
 #include "server/namespace/workspace.h"
-#include "server/shard/absent_name_registry.h"
 #include "server/shard/authority_options.h"
 #include "server/shard/byte_semaphore.h"
-#include "server/shard/holder_registry.h"
-#include "server/shard/name_reservations.h"
 #include "server/totals/gatherer.h"
 
 namespace fieldlock {
@@ -22,12 +20,10 @@ namespace fieldlock {
 class ReadService {
  public:
   ReadService(ServerContext context, const AuthorityOptions& options, ShardNamespace& space,
-              GrantTable& grants, HolderRegistry& holders, AbsentNameRegistry& absent_names,
-              Gatherer& gatherer)
+              GrantTable& grants, GrantIssuer& issuer, Gatherer& gatherer)
       : space_(space),
         grants_(grants),
-        holders_(holders),
-        absent_names_(absent_names),
+        issuer_(issuer),
         gatherer_(gatherer),
         max_small_xattr_bytes_(options.max_small_xattr_bytes),
         read_memory_(context.scheduler, options.max_read_bytes),
@@ -58,17 +54,13 @@ class ReadService {
                       LockTable::PrepareSequence arrival, Evaluation& evaluation) const;
   /// Evaluates `read` once no earlier transaction is undecided on its keys.
   Task<Evaluation> evaluate_decided(const ShardRead& read);
-  /// Returns the index whose commit permits grants of `evaluation` to `server`.
-  LogIndex register_grants(ServerId server, const Evaluation& evaluation);
-  void add_grants(Peer sender, TimePoint sent_time, Evaluation& evaluation);
   /// Yields what `compute` does, or the error that says why `directory` is none.
   template <class Result, class Computation>
   Task<ShardReplyBody> read_directory(InodeId directory, Computation compute);
 
   ShardNamespace& space_;
   GrantTable& grants_;
-  HolderRegistry& holders_;
-  AbsentNameRegistry& absent_names_;
+  GrantIssuer& issuer_;
   Gatherer& gatherer_;
   std::size_t max_small_xattr_bytes_;
   ByteSemaphore read_memory_;

@@ -1,1 +1,1 @@
-add_component(totals fieldlock_namespace fieldlock_routing)
+add_component(totals fieldlock_issuer)

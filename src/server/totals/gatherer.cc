@@ -6,29 +6,6 @@
 
 namespace fieldlock {
 
-bool Gatherer::transition(ScatterLock& lock, ScatterLockEvent event) {
-  const ScatterLockTransition step = get_transition(lock.state, event);
-  lock.state = step.next;
-  return step.starts_gather;
-}
-
-Future<std::optional<DirstatGroup>> Gatherer::read_statistics(InodeId directory) {
-  ScatterLock& lock = locks_[directory];
-  Future<std::optional<DirstatGroup>> statistics = lock.next_readers.emplace_back(context_.scheduler);
-  if (transition(lock, ScatterLockEvent::reader_arrived)) tasks_.spawn(run_gathers(directory));
-  return statistics;
-}
-
-Task<> Gatherer::run_gathers(InodeId directory) {
-  ScatterLock& lock = locks_.at(directory);
-  for (bool is_due = true; is_due; is_due = transition(lock, ScatterLockEvent::gather_finished)) {
-    const auto readers = std::exchange(lock.next_readers, {});
-    const std::optional<DirstatGroup> statistics = co_await gather(directory);
-    for (const auto& reader : readers) reader.set(statistics);
-  }
-  locks_.erase(directory);
-}
-
 std::optional<DirectoryRow> Gatherer::read_all_contributors(Workspace& workspace, InodeId directory) const {
   std::optional<DirectoryRow> row = read_contributions(workspace, directory);
   if (!row) return row;

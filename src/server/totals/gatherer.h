@@ -1,10 +1,10 @@
 #pragma once
 
-#include <map>
+#include <functional>
 #include <optional>
 #include <vector>
 
-#include "server/locking/scatter_lock.h"
+#include "server/locking/issuer/scatter_lock_table.h"
 #include "server/mesh/routing/router.h"
 #include "server/namespace/workspace.h"
 
@@ -24,20 +24,14 @@ class Gatherer {
         list_prepared_contributors_(std::move(list_prepared_contributors)) {}
 
   /// Waits for a gather that starts after this call. Yields nothing if the directory does not exist.
-  [[nodiscard]] Future<std::optional<DirstatGroup>> read_statistics(InodeId directory);
+  [[nodiscard]] Future<std::optional<DirstatGroup>> read_statistics(InodeId directory) {
+    return locks_.read_statistics(directory);
+  }
 
   Task<Contribution> handle(ContributionRead request);
-  [[nodiscard]] bool is_gathering(InodeId directory) const { return locks_.contains(directory); }
+  [[nodiscard]] bool is_gathering(InodeId directory) const { return locks_.is_gathering(directory); }
 
  private:
-  struct ScatterLock {
-    ScatterLockState state = ScatterLockState::scattered;
-    std::vector<Future<std::optional<DirstatGroup>>> next_readers;
-  };
-
-  /// Applies `event`, and returns whether a gather must start.
-  static bool transition(ScatterLock& lock, ScatterLockEvent event);
-  Task<> run_gathers(InodeId directory);
   Task<std::optional<DirstatGroup>> gather(InodeId directory);
   /// Includes the contributors of prepared transactions, whose shards may already have acknowledged changes.
   std::optional<DirectoryRow> read_all_contributors(Workspace& workspace, InodeId directory) const;
@@ -46,8 +40,7 @@ class Gatherer {
   Router& router_;
   ShardNamespace& space_;
   ContributorLister list_prepared_contributors_;
-  std::map<InodeId, ScatterLock> locks_;  ///< Those that are not scattered.
-  TaskScope tasks_;
+  ScatterLockTable locks_{context_.scheduler, std::bind_front(&Gatherer::gather, this)};
 };
 
 }  // namespace fieldlock

@@ -1,1 +1,1 @@
-add_component(transaction fieldlock_namespace fieldlock_routing)
+add_component(transaction fieldlock_issuer)

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "common/base/intrusive_list.h"
-#include "server/locking/grant_table.h"
+#include "server/locking/issuer/grant_table.h"
 #include "server/namespace/workspace.h"
 
 namespace fieldlock {

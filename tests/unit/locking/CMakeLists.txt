@@ -1,1 +1,1 @@
-add_test_suite(locking_test fieldlock_locking)
+add_test_suite(locking_test fieldlock_holder fieldlock_issuer)

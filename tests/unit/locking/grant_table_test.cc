@@ -1,7 +1,8 @@
-#include "server/locking/grant_table.h"
+#include "server/locking/issuer/grant_table.h"
 
 #include <gtest/gtest.h>
 
+#include "server/locking/issuer/grant_admission.h"
 #include "unit/locking/test_server.h"
 #include "unit/state/fake_shard_log.h"
 
@@ -47,6 +48,7 @@ class GrantRecoveryTest : public testing::Test {
   ManualScheduler& scheduler = server.scheduler;
   FakeShardLog log{scheduler};
   GrantTable grants{server.context, ShardId{}, log, max_key_count};
+  GrantAdmission admission{server.context, grants.get_locks()};
   HolderLeases& leases = grants.get_leases();
 };
 
@@ -84,7 +86,7 @@ TEST_F(GrantRecallTest, AWriteToAGrantedKeyAborts) {
 TEST_F(GrantRecallTest, AbsentNamesThatAreReadInTurnAreAllAdmitted) {
   std::vector<GrantKey> names;
   while (names.size() < 2000) names.push_back(GrantKey::for_name(InodeId{7}, names.size()));
-  const auto admit = [&](const GrantKey& name) { return grants.admit(name, true); };
+  const auto admit = [&](const GrantKey& name) { return admission.admit(name, true); };
   EXPECT_EQ(std::erase_if(names, admit), 0);
   for (int round = 0; round < 12; ++round) std::erase_if(names, admit);
   EXPECT_EQ(names.size(), 0);
@@ -264,8 +266,8 @@ TEST_F(GrantRecallTest, KeysThatAreBeingEvictedCauseNoFurtherEvictions) {
   EXPECT_EQ(recall_ids.size(), 1);
 
   const GrantKey new_key = GrantKey::for_name(key.inode, 0);
-  EXPECT_FALSE(grants.admit(new_key, false));
-  EXPECT_TRUE(grants.admit(new_key, false));
+  EXPECT_FALSE(admission.admit(new_key, false));
+  EXPECT_TRUE(admission.admit(new_key, false));
 }
 
 TEST_F(GrantRecallTest, AFullTableRefusesNewKeysAndEvictsByRecalling) {

@@ -1,7 +1,7 @@
 #include <gtest/gtest.h>
 
-#include "server/locking/scatter_lock.h"
-#include "server/locking/simple_lock.h"
+#include "server/locking/issuer/scatter_lock.h"
+#include "server/locking/issuer/simple_lock.h"
 
 namespace fieldlock {
 namespace {

@@ -228,7 +228,7 @@ TEST_F(LeaseTest, GrantsARetainedReplicaAgainIfNoFinalRecallComes) {
 }
 
 TEST_F(LeaseTest, EvictsTheLeastRecentlyUsedReplicaByRevoking) {
-  restart_server({.max_replica_count = 2});
+  restart_server({.holder = {.max_replica_count = 2}});
   connect(client);
   for (const std::uint64_t index : {0, 1, 0, 2}) read_ownership(client, make_file(index));
   EXPECT_THAT(clients[client].get_last<Revoke>().keys, ElementsAre(get_key(make_file(1))));
@@ -236,7 +236,7 @@ TEST_F(LeaseTest, EvictsTheLeastRecentlyUsedReplicaByRevoking) {
 }
 
 TEST_F(LeaseTest, EvictsAtTheLimitOfClientGrants) {
-  restart_server({.max_client_grant_count = 2});
+  restart_server({.holder = {.max_client_grant_count = 2}});
   connect(client);
   for (const std::uint64_t index : {0, 1}) read_ownership(client, make_file(index));
   EXPECT_EQ(read_ownership(client, make_file(2)), Groups::none);

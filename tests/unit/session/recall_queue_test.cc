@@ -1,4 +1,4 @@
-#include "server/session/recall_queue.h"
+#include "server/locking/holder/recall_queue.h"
 
 #include "unit/session/session_fixture.h"
 

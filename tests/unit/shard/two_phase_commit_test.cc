@@ -84,8 +84,10 @@ TEST_F(TwoPhaseCommitTest, ReadsThatNeedADirectoryWaitForThePreparedRemovalOfAFi
       0, {{LockKey::for_group(file, Groups::ownership), LockMode::exclusive}}, {RemoveLinkStep{file}}};
   participant.restore(id, work);
   HolderRegistry holders{server.context, shard.state, grants.get_leases()};
-  AbsentNameRegistry absent_names{server.context, shard.state, grants, {}};
-  ReadService reads{server.context, {}, shard.space, grants, holders, absent_names, gatherer};
+  AbsentNameRegistry absent_names{server.context, shard.state, grants,
+                                  AuthorityOptions{}.max_absent_grant_changes_per_second};
+  GrantIssuer issuer{server.context, shard.space.locks, grants, holders, absent_names};
+  ReadService reads{server.context, {}, shard.space, grants, issuer, gatherer};
   const StartedTask layout{reads.handle(ShardLayout{file})};
   const StartedTask lookup{reads.handle({}, ShardRead{file, "name"})};
   const StartedTask listing{reads.handle(ShardList{file})};

@@ -1,4 +1,4 @@
-#include "server/locking/holder_leases.h"
+#include "server/locking/issuer/holder_leases.h"
 
 #include <algorithm>
 #include <utility>

@@ -8,9 +8,10 @@
 #include <vector>
 
 #include "common/base/intrusive_list.h"
-#include "server/session/client_leases.h"
-#include "server/session/replica_index.h"
-#include "server/session/session_server.h"
+#include "common/protocol/shard_reads.h"
+#include "server/locking/holder/client_leases.h"
+#include "server/locking/holder/holder_options.h"
+#include "server/locking/holder/replica_index.h"
 
 namespace fieldlock {
 
@@ -51,7 +52,7 @@ struct ReplicaSet {
 /// This server's replicas, and the client grants that were issued from them. Erasing a replica revokes them.
 class ReplicaTable {
  public:
-  ReplicaTable(ServerContext context, ClientLeases& leases, const SessionServerOptions& options);
+  ReplicaTable(ServerContext context, ClientLeases& leases, const HolderOptions& options);
 
   /// Returns the replica of `key` if its lease is valid.
   [[nodiscard]] ReplicaReference find(const GrantKey& key);
@@ -63,7 +64,7 @@ class ReplicaTable {
   void recall(ShardId shard, const Recall& recall);
 
   /// Grants `replica` to the client if possible. The value must be the next message to that client.
-  [[nodiscard]] bool grant_to_client(Session& session, const ReplicaReference& replica);
+  [[nodiscard]] bool grant_to_client(LeasedClient& client, const ReplicaReference& replica);
   /// Returns the earliest end of a replica lease that has client grants.
   [[nodiscard]] TimePoint get_client_lease_limit() const;
 
@@ -95,7 +96,7 @@ class ReplicaTable {
 
   ServerContext context_;
   ClientLeases& leases_;
-  SessionServerOptions options_;
+  HolderOptions options_;
   ReplicaIndex replicas_;
   std::vector<std::unique_ptr<ReplicaSet>> sets_;  ///< By shard.
   std::deque<std::unique_ptr<ReplicaSet>> discarded_sets_;

@@ -1,4 +1,4 @@
-#include "server/session/client_leases.h"
+#include "server/locking/holder/client_leases.h"
 
 #include <algorithm>
 
@@ -16,76 +16,76 @@ constexpr Duration batch_interval = 50us;
 
 }  // namespace
 
-ClientLeases::ClientLeases(ServerContext context, SessionTable& sessions,
+ClientLeases::ClientLeases(ServerContext context, ClientChannel* channel,
                            std::function<TimePoint()> get_replica_limit)
-    : context_(context), sessions_(sessions), get_replica_limit_(std::move(get_replica_limit)) {}
+    : context_(context), channel_(channel), get_replica_limit_(std::move(get_replica_limit)) {}
 
-void ClientLeases::renew(Session& session, TimePoint client_sent_time) {
-  ClientLease& lease = session.lease;
+void ClientLeases::renew(LeasedClient& client, TimePoint client_sent_time) {
+  ClientLease& lease = client.lease;
   const TimePoint now = context_.scheduler.get_time();
   if (get_release_time(lease) <= now) release_all_grants(lease);
   lease.client_sent_time = client_sent_time;
   lease.renewal_time = now;
-  send_lease_update(session, compute_lease_end(lease));
+  send_lease_update(client, compute_lease_end(lease));
 }
 
-void ClientLeases::acknowledge_revokes(Session& session, std::uint64_t revoke_sequence) {
-  ClientLease& lease = session.lease;
+void ClientLeases::acknowledge_revokes(LeasedClient& client, std::uint64_t revoke_sequence) {
+  ClientLease& lease = client.lease;
   while (!lease.revokes.empty() && lease.revokes.front().sequence <= revoke_sequence)
     release_oldest_revoke(lease);
   if (!lease.is_limited_by_revoke) return;
   // Without this update, a client that has a revoke outstanding at every renewal would lose its lease.
   const TimePoint end_time = compute_lease_end(lease);
-  if (end_time > lease.end_time) send_lease_update(session, end_time);
+  if (end_time > lease.end_time) send_lease_update(client, end_time);
 }
 
-void ClientLeases::close_session(Session& session) {
-  session.is_closed = true;
-  if (session.lease.has_grants) {
-    schedule_release(session);
+void ClientLeases::close_session(LeasedClient& client) {
+  client.is_closed = true;
+  if (client.lease.has_grants) {
+    schedule_release(client);
   } else {
-    end_session(session);
+    end_session(client);
   }
 }
 
-void ClientLeases::end_session(Session& session) {
-  release_all_grants(session.lease);
-  sessions_.erase(session.connection);
+void ClientLeases::end_session(LeasedClient& client) {
+  release_all_grants(client.lease);
+  channel_->erase_client(client.connection);
 }
 
-bool ClientLeases::prepare_grant(Session& session, TimePoint replica_expiry) {
-  ClientLease& lease = session.lease;
+bool ClientLeases::prepare_grant(LeasedClient& client, TimePoint replica_expiry) {
+  ClientLease& lease = client.lease;
   const TimePoint now = context_.scheduler.get_time();
   if (lease.end_time <= now || lease.end_time > replica_expiry) {
     const TimePoint end_time = std::min(compute_lease_end(lease), replica_expiry);
     if (end_time <= now) return false;
-    send_lease_update(session, end_time);
+    send_lease_update(client, end_time);
   }
   lease.has_grants = true;
   return true;
 }
 
-Session* ClientLeases::find_holder(const ClientGrant& grant) {
-  Session* session = sessions_.find(grant.connection);
-  const bool is_held = session != nullptr && session->lease.epoch == grant.lease_epoch &&
-                       context_.scheduler.get_time() < get_release_time(session->lease);
-  return is_held ? session : nullptr;
+LeasedClient* ClientLeases::find_holder(const ClientGrant& grant) {
+  LeasedClient* client = channel_->find_client(grant.connection);
+  const bool is_held = client != nullptr && client->lease.epoch == grant.lease_epoch &&
+                       context_.scheduler.get_time() < get_release_time(client->lease);
+  return is_held ? client : nullptr;
 }
 
 void ClientLeases::revoke(const ShardKey& key, std::span<const ClientGrant> grants,
                           TimePoint replica_expiry) {
   std::vector<ConnectionId> holders;
   for (const ClientGrant& grant : grants) {
-    Session* session = find_holder(grant);
-    if (session == nullptr) continue;
-    add_revoke(*session, key, replica_expiry);
+    LeasedClient* client = find_holder(grant);
+    if (client == nullptr) continue;
+    add_revoke(*client, key, replica_expiry);
     holders.push_back(grant.connection);
   }
   revoke_count_ += holders.size();
   if (holders.empty()) return;
   revocations_[key].holder_count += holders.size();
   if (holders.size() > max_immediate_holder_count) return unnotified_holders_.push_back(std::move(holders));
-  for (const ConnectionId connection : holders) sessions_.queue_flush(*sessions_.find(connection));
+  for (const ConnectionId connection : holders) channel_->queue_flush(*channel_->find_client(connection));
 }
 
 void ClientLeases::acknowledge_recall(const ShardKey& key, const RecallOrigin& origin) {
@@ -117,10 +117,10 @@ void ClientLeases::queue_revoke_batch() {
     std::vector<ConnectionId> holders = std::move(unnotified_holders_.front());
     unnotified_holders_.pop_front();
     for (std::size_t count = 0; count < max_holder_count_per_turn && !holders.empty(); ++count) {
-      Session* session = sessions_.find(holders.back());
+      LeasedClient* client = channel_->find_client(holders.back());
       holders.pop_back();
-      if (session == nullptr || session->is_flush_queued || session->unsent_revoked_keys.empty()) continue;
-      sessions_.queue_flush(*session);
+      if (client == nullptr || !channel_->needs_flush(*client)) continue;
+      channel_->queue_flush(*client);
       ++frame_count;
     }
     if (!holders.empty()) unnotified_holders_.push_back(std::move(holders));
@@ -141,43 +141,24 @@ TimePoint ClientLeases::compute_lease_end(ClientLease& lease) const {
   return lease.is_limited_by_revoke ? lease.revokes.front().lease_limit : end_time;
 }
 
-bool ClientLeases::is_connected() const {
-  if (!context_.cluster_map.is_active(context_.mesh.get_self().server)) return false;
-  // Only the voters of a shard exchange heartbeats, so the quorum of a shard is what can be expected.
-  const TimePoint oldest_time = context_.scheduler.get_time() - context_.cluster_map.lease_duration;
-  std::uint32_t heard_count = 0;
-  for (std::uint32_t index = 0; index < context_.cluster_map.server_count; ++index) {
-    if (context_.mesh.get_last_receive_time(static_cast<ServerId>(index)) > oldest_time) ++heard_count;
-  }
-  return heard_count > context_.cluster_map.failure_tolerance;
-}
-
-void ClientLeases::send_lease_update(Session& session, TimePoint end_time) {
-  const Membership& membership = context_.cluster_map.membership;
-  if (membership.version > 0 && session.announced_server_count < membership.servers.size()) {
-    session.announced_server_count = membership.servers.size();
-    sessions_.send(session, ServerAddresses{membership.get_client_addresses()});
-  }
-  ClientLease& lease = session.lease;
+void ClientLeases::send_lease_update(LeasedClient& client, TimePoint end_time) {
+  ClientLease& lease = client.lease;
   lease.end_time = end_time;
   // The client counts from when it sent the renewal, which precedes renewal_time.
-  const Duration duration = std::max(end_time, lease.renewal_time) - lease.renewal_time;
-  sessions_.send(session,
-                 LeaseUpdate{lease.client_sent_time, duration, lease.epoch, context_.mesh.get_request_epoch(),
-                             is_connected() && context_.scheduler.get_time() >= session.failover_advice_end});
+  channel_->send_lease_update(client, std::max(end_time, lease.renewal_time) - lease.renewal_time);
 }
 
-void ClientLeases::add_revoke(Session& session, const ShardKey& key, TimePoint replica_expiry) {
-  ClientLease& lease = session.lease;
+void ClientLeases::add_revoke(LeasedClient& client, const ShardKey& key, TimePoint replica_expiry) {
+  ClientLease& lease = client.lease;
   const Duration duration = context_.cluster_map.lease_duration;
   const TimePoint lease_limit = std::min(lease.renewal_time + duration, replica_expiry);
   for (auto earlier = lease.revokes.rbegin();
        earlier != lease.revokes.rend() && earlier->lease_limit > lease_limit; ++earlier) {
     earlier->lease_limit = lease_limit;
   }
-  lease.revokes.push_back({sessions_.add_revoked_key(session, key.key), key, lease_limit,
+  lease.revokes.push_back({channel_->add_revoked_key(client, key.key), key, lease_limit,
                            lease.renewal_time + add_drift(duration)});
-  if (lease.revokes.size() == 1) schedule_release(session);
+  if (lease.revokes.size() == 1) schedule_release(client);
 }
 
 void ClientLeases::release_oldest_revoke(ClientLease& lease) {
@@ -196,20 +177,20 @@ void ClientLeases::release_all_grants(ClientLease& lease) {
   while (!lease.revokes.empty()) release_oldest_revoke(lease);
 }
 
-void ClientLeases::schedule_release(Session& session) {
+void ClientLeases::schedule_release(LeasedClient& client) {
   // Release times never decrease, so an acknowledgement leaves the timer alone, and it fires early.
-  if (session.lease.release_timer.is_pending()) return;
-  const auto release_if_due = [this, &session] {
-    if (session.lease.revokes.empty() && !session.is_closed) return;
-    if (context_.scheduler.get_time() < get_release_time(session.lease)) {
-      schedule_release(session);
+  if (client.lease.release_timer.is_pending()) return;
+  const auto release_if_due = [this, &client] {
+    if (client.lease.revokes.empty() && !client.is_closed) return;
+    if (context_.scheduler.get_time() < get_release_time(client.lease)) {
+      schedule_release(client);
       return;
     }
-    if (!session.lease.revokes.empty()) context_.counters.record("session.lease_expired_during_revoke");
-    release_all_grants(session.lease);
-    if (session.is_closed) sessions_.erase(session.connection);
+    if (!client.lease.revokes.empty()) context_.counters.record("session.lease_expired_during_revoke");
+    release_all_grants(client.lease);
+    if (client.is_closed) channel_->erase_client(client.connection);
   };
-  session.lease.release_timer = {context_.scheduler, get_release_time(session.lease), release_if_due};
+  client.lease.release_timer = {context_.scheduler, get_release_time(client.lease), release_if_due};
 }
 
 void ClientLeases::send_acknowledgement(ShardId shard, const RecallOrigin& origin, bool is_complete) {

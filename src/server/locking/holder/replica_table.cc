@@ -1,4 +1,4 @@
-#include "server/session/replica_table.h"
+#include "server/locking/holder/replica_table.h"
 
 #include <algorithm>
 
@@ -15,7 +15,7 @@ constexpr int max_unused_lease_count = 2;
 
 }  // namespace
 
-ReplicaTable::ReplicaTable(ServerContext context, ClientLeases& leases, const SessionServerOptions& options)
+ReplicaTable::ReplicaTable(ServerContext context, ClientLeases& leases, const HolderOptions& options)
     : context_(context), leases_(leases), options_(options) {
   for (std::uint32_t index = 0; index < context.cluster_map.shard_count; ++index) {
     sets_.push_back(std::make_unique<ReplicaSet>(ReplicaSet{static_cast<ShardId>(index)}));
@@ -70,7 +70,7 @@ void ReplicaTable::recall(ShardId shard, const Recall& recall) {
   }
 }
 
-bool ReplicaTable::grant_to_client(Session& session, const ReplicaReference& replica) {
+bool ReplicaTable::grant_to_client(LeasedClient& client, const ReplicaReference& replica) {
   if (!replica || !is_valid(*replica) || replica->retained_since || is_lease_ending(*replica->set))
     return false;
   if (client_grant_count_ >= options_.max_client_grant_count) {
@@ -78,8 +78,8 @@ bool ReplicaTable::grant_to_client(Session& session, const ReplicaReference& rep
     schedule_sweep();
     return false;
   }
-  if (!leases_.prepare_grant(session, replica->set->expiry)) return false;
-  add_client_grant(*replica, {session.connection, session.lease.epoch});
+  if (!leases_.prepare_grant(client, replica->set->expiry)) return false;
+  add_client_grant(*replica, {client.connection, client.lease.epoch});
   return true;
 }
 

@@ -2,9 +2,8 @@
 
 #include <absl/container/btree_map.h>
 
-#include "server/locking/grant_table.h"
+#include "server/locking/issuer/grant_table.h"
 #include "server/namespace/state/shard_state.h"
-#include "server/shard/authority_options.h"
 
 namespace fieldlock {
 
@@ -14,11 +13,11 @@ namespace fieldlock {
 class AbsentNameRegistry {
  public:
   AbsentNameRegistry(ServerContext context, ShardState& state, GrantTable& grants,
-                     const AuthorityOptions& options)
+                     std::uint32_t max_name_changes_per_second)
       : context_(context),
         state_(state),
         grants_(grants),
-        max_name_change_count_(options.max_absent_grant_changes_per_second) {}
+        max_name_change_count_(max_name_changes_per_second) {}
 
   /// Adopts the row of an earlier authority.
   void restore(InodeId directory);

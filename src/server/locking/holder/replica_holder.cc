@@ -1,4 +1,4 @@
-#include "server/session/replica_holder.h"
+#include "server/locking/holder/replica_holder.h"
 
 #include <algorithm>
 
@@ -22,12 +22,12 @@ bool are_xattrs_replicated(const std::vector<Xattr>& xattrs) {
 
 }  // namespace
 
-ReplicaHolder::ReplicaHolder(ServerContext context, Router& router, ReplicaTable& replicas,
-                             ClientLeases& leases, const SessionServerOptions& options)
+ReplicaHolder::ReplicaHolder(ServerContext context, Router& router, const HolderOptions& options,
+                             ClientChannel* clients)
     : context_(context),
       router_(router),
-      replicas_(replicas),
-      leases_(leases),
+      leases_(context, clients, [this] { return replicas_.get_client_lease_limit(); }),
+      replicas_(context, leases_, options),
       start_time_(context.scheduler.get_time()),
       shards_(context.cluster_map.shard_count),
       max_immediate_revoke_count_(options.max_slice_revoke_count / 128),

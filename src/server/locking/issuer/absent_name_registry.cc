@@ -1,4 +1,4 @@
-#include "server/shard/absent_name_registry.h"
+#include "server/locking/issuer/absent_name_registry.h"
 
 #include "server/namespace/rows.h"
 

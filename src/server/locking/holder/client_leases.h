@@ -9,12 +9,12 @@
 #include <vector>
 
 #include "common/protocol/grant_messages.h"
+#include "server/locking/holder/client_channel.h"
 #include "server/mesh/server_context.h"
-#include "server/session/session_table.h"
 
 namespace fieldlock {
 
-/// A client that was granted a key. The record is void once that session's lease epoch has changed.
+/// A client that was granted a key. The record is void once that client's lease epoch has changed.
 struct ClientGrant {
   ConnectionId connection{};
   std::uint64_t lease_epoch = 0;
@@ -29,23 +29,24 @@ struct RecallOrigin {
 };
 
 /// Issues leases to clients, revokes keys from them, and tells authorities when no client can use a key.
-/// docs/leases.md states the invariants.
+/// docs/lock-manager.md states the invariants.
 class ClientLeases {
  public:
   /// `get_replica_limit` returns the earliest end of a replica lease that has client grants.
-  ClientLeases(ServerContext context, SessionTable& sessions, std::function<TimePoint()> get_replica_limit);
+  /// `channel` is null for a holder without clients.
+  ClientLeases(ServerContext context, ClientChannel* channel, std::function<TimePoint()> get_replica_limit);
 
-  void renew(Session& session, TimePoint client_sent_time);
-  void acknowledge_revokes(Session& session, std::uint64_t revoke_sequence);
-  /// Marks `session` closed, and erases it once its lease has expired, which may be at once.
-  void close_session(Session& session);
-  /// Releases the grants of `session` at once, and erases it.
-  void end_session(Session& session);
+  void renew(LeasedClient& client, TimePoint client_sent_time);
+  void acknowledge_revokes(LeasedClient& client, std::uint64_t revoke_sequence);
+  /// Marks `client` closed, and erases it once its lease has expired, which may be at once.
+  void close_session(LeasedClient& client);
+  /// Releases the grants of `client` at once, and erases it.
+  void end_session(LeasedClient& client);
 
   /// Gives the client a valid lease that ends by `replica_expiry`. Returns false if that is impossible.
-  [[nodiscard]] bool prepare_grant(Session& session, TimePoint replica_expiry);
-  /// Returns the session of `grant`, unless the grant has been released.
-  [[nodiscard]] Session* find_holder(const ClientGrant& grant);
+  [[nodiscard]] bool prepare_grant(LeasedClient& client, TimePoint replica_expiry);
+  /// Returns the client of `grant`, unless the grant has been released.
+  [[nodiscard]] LeasedClient* find_holder(const ClientGrant& grant);
 
   /// Starts to revoke `key`. Until a client acknowledges, its lease ends by `replica_expiry`.
   void revoke(const ShardKey& key, std::span<const ClientGrant> grants, TimePoint replica_expiry);
@@ -58,7 +59,6 @@ class ClientLeases {
   void queue_revoke_batch();
 
   [[nodiscard]] TimePoint get_release_time(const ClientLease& lease) const;
-  [[nodiscard]] bool is_connected() const;
   [[nodiscard]] std::size_t get_revoking_key_count() const { return revocations_.size(); }
 
   [[nodiscard]] std::uint64_t get_revoke_count() const { return revoke_count_; }
@@ -70,15 +70,15 @@ class ClientLeases {
   };
 
   [[nodiscard]] TimePoint compute_lease_end(ClientLease& lease) const;
-  void send_lease_update(Session& session, TimePoint end_time);
-  void add_revoke(Session& session, const ShardKey& key, TimePoint replica_expiry);
+  void send_lease_update(LeasedClient& client, TimePoint end_time);
+  void add_revoke(LeasedClient& client, const ShardKey& key, TimePoint replica_expiry);
   void release_oldest_revoke(ClientLease& lease);
   void release_all_grants(ClientLease& lease);
-  void schedule_release(Session& session);
+  void schedule_release(LeasedClient& client);
   void send_acknowledgement(ShardId shard, const RecallOrigin& origin, bool is_complete);
 
   ServerContext context_;
-  SessionTable& sessions_;
+  ClientChannel* channel_;
   std::function<TimePoint()> get_replica_limit_;
   absl::btree_map<ShardKey, Revocation> revocations_;
   std::deque<std::vector<ConnectionId>> unnotified_holders_;  ///< One element per revoked key.

@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "server/locking/holder_leases.h"
+#include "server/locking/issuer/holder_leases.h"
 #include "server/namespace/state/shard_state.h"
 
 namespace fieldlock {

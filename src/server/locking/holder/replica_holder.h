@@ -3,9 +3,9 @@
 #include <vector>
 
 #include "common/protocol/grant_messages.h"
+#include "server/locking/holder/recall_queue.h"
+#include "server/locking/holder/replica_table.h"
 #include "server/mesh/routing/router.h"
-#include "server/session/recall_queue.h"
-#include "server/session/replica_table.h"
 
 namespace fieldlock {
 
@@ -19,14 +19,18 @@ struct FetchResult {
 /// The holder's side of protocol/grant_messages.h: it obtains replicas, and renews and reasserts them.
 class ReplicaHolder {
  public:
-  ReplicaHolder(ServerContext context, Router& router, ReplicaTable& replicas, ClientLeases& leases,
-                const SessionServerOptions& options);
+  /// Without `clients`, it caches only for its own server, and completes each recall at once.
+  ReplicaHolder(ServerContext context, Router& router, const HolderOptions& options,
+                ClientChannel* clients = nullptr);
 
   /// Reads from the authority with a request for grants, and records those as the reply arrives.
   Router::Pending<FetchResult> fetch(const Target& target, Selection selection,
                                      std::uint64_t reservation_id = 0);
 
   void receive(Peer sender, const HolderMessage& message);
+
+  [[nodiscard]] ReplicaTable& get_cache() { return replicas_; }
+  [[nodiscard]] ClientLeases& get_client_leases() { return leases_; }
 
  private:
   struct ShardState {
@@ -50,8 +54,8 @@ class ReplicaHolder {
 
   ServerContext context_;
   Router& router_;
-  ReplicaTable& replicas_;
-  ClientLeases& leases_;
+  ClientLeases leases_;
+  ReplicaTable replicas_;
   TimePoint start_time_;
   std::vector<ShardState> shards_;
   std::size_t max_immediate_revoke_count_;

@@ -1,17 +1,14 @@
 #pragma once
 
-#include <absl/container/inlined_vector.h>
-#include <absl/container/node_hash_map.h>
-
-#include <cstdint>
-#include <deque>
+#include <functional>
+#include <optional>
 #include <set>
 #include <vector>
 
 #include "common/protocol/layout.h"
 #include "common/protocol/lock_key.h"
-#include "server/locking/holder_leases.h"
-#include "server/locking/simple_lock.h"
+#include "server/locking/issuer/holder_leases.h"
+#include "server/locking/issuer/simple_lock_table.h"
 
 namespace fieldlock {
 
@@ -24,12 +21,8 @@ class GrantTable : private HolderLeases::Listener {
   GrantTable(ServerContext context, ShardId shard, ShardLog& log, std::size_t max_key_count);
 
   [[nodiscard]] HolderLeases& get_leases() { return leases_; }
+  [[nodiscard]] const SimpleLockTable& get_locks() const { return locks_; }
 
-  /// Returns whether a key that was just read is worth granting: the shard is idle, or the key is popular.
-  /// An absent name must be popular, because its first lookup usually precedes its create.
-  [[nodiscard]] bool admit(const GrantKey& key, bool is_absent_name);
-  /// Returns whether `key` was admitted, or passed to admit recently.
-  [[nodiscard]] bool is_popular(const GrantKey& key) const;
   /// Grants `key` to `holder` if its state permits a scope of at least `min_scope`.
   [[nodiscard]] GrantScope grant(const GrantKey& key, HolderId holder, GrantScope min_scope,
                                  bool is_absent_name = false);
@@ -60,71 +53,30 @@ class GrantTable : private HolderLeases::Listener {
 
   /// Calls visit(server, is_recalled) for each holder of `key`. Returns its state, if the table has it.
   std::optional<SimpleLockState> visit_replicas(const GrantKey& key, auto visit) {
-    const auto position = locks_.find(key);
-    if (position == locks_.end()) return std::nullopt;
-    refresh(position->second);
-    for (const Holding& holding : position->second.holdings) {
+    SimpleLock* lock = locks_.find(key);
+    if (lock == nullptr) return std::nullopt;
+    locks_.refresh(*lock);
+    for (const Holding& holding : lock->holdings) {
       if (leases_.is_live(holding.holder)) visit(leases_.get_server(holding.holder), holding.is_recalled);
     }
-    return position->second.state;
+    return lock->state;
   }
 
  private:
-  struct Holding {
-    HolderId holder{};
-    GrantScope scope = GrantScope::none;
-    bool is_recalled = false;
-    std::uint16_t lower_bound_permissions =
-        0;                            ///< With GrantScope::none: the most that its lower bound permits.
-    bool is_only_reasserted = false;  ///< This authority has not granted it.
-
-    /// Returns whether it is a lower bound that stays true after a write.
-    [[nodiscard]] bool survives(KeptPermissions kept_permissions) const {
-      return scope == GrantScope::none && kept_permissions &&
-             (lower_bound_permissions & ~*kept_permissions) == 0;
-    }
-  };
-  struct SimpleLock {
-    SimpleLockState state = SimpleLockState::shared;
-    bool retains_replicas = false;
-    KeptPermissions kept_permissions;  ///< By all writers that share the recall.
-    bool has_writer = false;           ///< False while the key is only being evicted.
-    bool may_be_absent_name = false;
-    bool is_evicted = false;
-    std::size_t expired_holder_count =
-        0;  ///< HolderLeases::get_expired_count when `holdings` was last checked.
-    absl::InlinedVector<Holding, 2> holdings;
-    TimePoint state_end;  ///< In the states that time out.
-    TimePoint last_write_time = TimePoint::min();
-    WaitQueue state_waiters;
-  };
-
   void on_reasserted(HolderId holder, const GrantKey& key) override;
   void on_recall_ended(HolderId holder, const Recall& recall) override;
 
   Task<> recall_keys(std::function<bool(const GrantKey&)> is_selected);
-  static void transition(SimpleLock& lock, SimpleLockEvent event);
-  /// Drops expired holders, and applies a timeout that is due.
-  void refresh(SimpleLock& lock) const;
   /// Sends the recalls that the state calls for, and moves on when none is outstanding.
   void advance_recall(const GrantKey& key, SimpleLock& lock);
-  [[nodiscard]] bool is_recent_read(std::size_t index, std::uint32_t tag) const;
-  SimpleLock& get_lock(const GrantKey& key);
-  /// Visits the next keys, erases the unused ones, and evicts while the table is over its limit.
-  void sweep();
+  void start_eviction(const GrantKey& key, SimpleLock& lock);
 
   ServerContext context_;
-  std::size_t max_key_count_;
   Duration writer_timeout_;
   HolderLeases leases_;
-  absl::node_hash_map<GrantKey, SimpleLock> locks_;
+  SimpleLockTable locks_;
   std::multiset<InodeId> blocked_directories_;
   std::set<InodeId> inherited_absent_name_directories_;
-  std::deque<GrantKey> sweep_queue_;  ///< Every key of locks_.
-  std::size_t evicted_count_ = 0;     ///< Keys that stay in locks_ only until the sweep visits them again.
-  Timer sweep_timer_;
-  std::vector<std::uint32_t> recent_read_tags_;
-  TimePoint free_admission_time_;
 };
 
 class GrantTable::NameGrantBlock {  // NOLINT(cppcoreguidelines-special-member-functions)

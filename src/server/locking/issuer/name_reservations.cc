@@ -1,4 +1,4 @@
-#include "server/shard/name_reservations.h"
+#include "server/locking/issuer/name_reservations.h"
 
 namespace fieldlock {
 

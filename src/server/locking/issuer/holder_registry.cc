@@ -1,4 +1,4 @@
-#include "server/shard/holder_registry.h"
+#include "server/locking/issuer/holder_registry.h"
 
 #include "server/namespace/rows.h"
 

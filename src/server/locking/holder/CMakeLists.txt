@@ -1,0 +1,1 @@
+add_component(holder fieldlock_routing)

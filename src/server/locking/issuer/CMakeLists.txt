@@ -1,0 +1,1 @@
+add_component(issuer fieldlock_namespace fieldlock_routing)

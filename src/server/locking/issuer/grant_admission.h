@@ -1,0 +1,30 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "server/locking/issuer/simple_lock_table.h"
+
+namespace fieldlock {
+
+/// The admission policy of a shard's grants. Each grant makes the next write of its key wait for a recall.
+class GrantAdmission {
+ public:
+  GrantAdmission(ServerContext context, const SimpleLockTable& locks) : context_(context), locks_(locks) {}
+
+  /// Returns whether a key that was just read is worth granting: the shard is idle, or the key is popular.
+  /// An absent name must be popular, because its first lookup usually precedes its create.
+  [[nodiscard]] bool admit(const GrantKey& key, bool is_absent_name);
+  /// Returns whether `key` was admitted, or passed to admit recently.
+  [[nodiscard]] bool is_popular(const GrantKey& key) const;
+
+ private:
+  [[nodiscard]] bool is_recent_read(std::size_t index, std::uint32_t tag) const;
+
+  ServerContext context_;
+  const SimpleLockTable& locks_;
+  std::vector<std::uint32_t> recent_read_tags_;
+  TimePoint free_admission_time_;
+};
+
+}  // namespace fieldlock

@@ -1,0 +1,73 @@
+#include "server/locking/issuer/simple_lock_table.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace fieldlock {
+namespace {
+
+constexpr Duration sweep_period = 100ms;
+constexpr std::size_t sweep_key_count = 1024;
+/// A key with more holders is popular, and evicted only when the table is far over its limit.
+constexpr std::size_t max_unpopular_holder_count = 2;
+
+}  // namespace
+
+void SimpleLock::apply_event(SimpleLockEvent event) {
+  const SimpleLockState next_state = get_next_state(state, event);
+  if (std::exchange(state, next_state) != next_state) state_waiters.notify_all();
+}
+
+SimpleLock& SimpleLockTable::find_or_add(const GrantKey& key) {
+  if (locks_.empty()) sweep_timer_ = {context_.scheduler, sweep_period, [this] { sweep(); }};
+  const auto [position, is_new] = locks_.try_emplace(key);
+  if (is_new) sweep_queue_.push_back(key);
+  SimpleLock& lock = position->second;
+  refresh(lock);
+  return lock;
+}
+
+void SimpleLockTable::refresh(SimpleLock& lock) const {
+  // A key such as the root's ownership has a holding for every server.
+  if (std::exchange(lock.expired_holder_count, leases_.get_expired_count()) != leases_.get_expired_count()) {
+    const auto expired = std::ranges::remove_if(lock.holdings, [&](const Holding& holding) {
+      return !holding.is_recalled && !leases_.is_live(holding.holder);
+    });
+    lock.holdings.erase(expired.begin(), expired.end());
+  }
+  const bool can_time_out =
+      lock.state == SimpleLockState::exclusive || lock.state == SimpleLockState::cooling;
+  if (can_time_out && context_.scheduler.get_time() >= lock.state_end)
+    lock.apply_event(SimpleLockEvent::timed_out);
+}
+
+void SimpleLockTable::sweep() {
+  const TimePoint time = context_.scheduler.get_time();
+  for (std::size_t count = std::min(sweep_key_count, sweep_queue_.size()); count > 0; --count) {
+    const auto position = locks_.find(sweep_queue_.front());
+    sweep_queue_.pop_front();
+    SimpleLock& lock = position->second;
+    refresh(lock);
+    if (lock.is_evicted && !lock.is_recall_in_progress()) {
+      lock.is_evicted = false;
+      --evicted_count_;
+    }
+    const bool is_idle = lock.state == SimpleLockState::shared;
+    if (is_idle && lock.holdings.empty() && lock.last_write_time < time - frequent_write_interval) {
+      locks_.erase(position);
+      continue;
+    }
+    const std::size_t max_kept_count =
+        max_key_count_ + (lock.holdings.size() > max_unpopular_holder_count ? max_key_count_ / 8 : 0);
+    if (is_idle && locks_.size() - evicted_count_ > max_kept_count && !leases_.is_recovering()) {
+      lock.is_evicted = true;
+      ++evicted_count_;
+      context_.counters.record("recall.eviction");
+      on_eviction_(position->first, lock);
+    }
+    sweep_queue_.push_back(position->first);
+  }
+  if (!locks_.empty()) sweep_timer_ = {context_.scheduler, sweep_period, [this] { sweep(); }};
+}
+
+}  // namespace fieldlock

@@ -1,0 +1,30 @@
+#pragma once
+
+#include "server/mesh/server_context.h"
+#include "server/session/session_table.h"
+
+namespace fieldlock {
+
+/// Returns whether this server is active, and has heard from a quorum within one lease.
+[[nodiscard]] bool is_connected_to_quorum(const ServerContext& context);
+
+/// Delivers a holder's lease updates and revokes to sessions. Each `client` must be a Session.
+class SessionChannel final : public ClientChannel {
+ public:
+  SessionChannel(ServerContext context, SessionTable& sessions) : context_(context), sessions_(sessions) {}
+
+  [[nodiscard]] LeasedClient* find_client(ConnectionId connection) override {
+    return sessions_.find(connection);
+  }
+  void erase_client(ConnectionId connection) override { sessions_.erase(connection); }
+  void send_lease_update(LeasedClient& client, Duration duration) override;
+  std::uint64_t add_revoked_key(LeasedClient& client, const GrantKey& key) override;
+  [[nodiscard]] bool needs_flush(LeasedClient& client) override;
+  void queue_flush(LeasedClient& client) override;
+
+ private:
+  ServerContext context_;
+  SessionTable& sessions_;
+};
+
+}  // namespace fieldlock
