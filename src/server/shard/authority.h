@@ -72,6 +72,7 @@ class Authority {
   WriteBarrier barrier_;
   Participant participant_;
   Coordinator coordinator_;
+  TransactionEnvironment transactions_;
   Gatherer gatherer_;
   FragmentBalancer balancer_;
   Reporter reporter_;

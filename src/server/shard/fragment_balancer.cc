@@ -24,18 +24,18 @@ std::optional<Fragment> find_mergeable_fragment(const Layout& layout) {
 
 }  // namespace
 
-FragmentBalancer::FragmentBalancer(Coordinator& coordinator, GrantTable& grants,
+FragmentBalancer::FragmentBalancer(TransactionEnvironment& environment, GrantTable& grants,
                                    const AuthorityOptions& options)
-    : coordinator_(coordinator), grants_(grants), options_(options) {}
+    : environment_(environment), grants_(grants), options_(options) {}
 
 // Follows the membership, so that directories spread over the servers that a cluster gains.
 int FragmentBalancer::get_max_split_depth() const {
-  const std::uint32_t server_count = coordinator_.context.cluster_map.get_active_server_count();
+  const std::uint32_t server_count = environment_.context.cluster_map.get_active_server_count();
   return std::bit_width(std::min(server_count, max_automatic_fragment_count) - 1);
 }
 
 bool FragmentBalancer::count_change(InodeId directory) {
-  const TimePoint time = coordinator_.context.scheduler.get_time();
+  const TimePoint time = environment_.context.scheduler.get_time();
   if (time - change_window_start_ > change_window) {
     change_window_start_ = time;
     change_counts_.clear();
@@ -59,21 +59,21 @@ Task<> FragmentBalancer::split_fragment(InodeId directory, PartRow::OwnedFragmen
 }
 
 Task<> FragmentBalancer::move_fragment(FragmentMove::Kind kind, InodeId directory, HashRange fragment) {
-  const ServerContext& context = coordinator_.context;
+  const ServerContext& context = environment_.context;
   const bool is_split = kind == FragmentMove::Kind::split;
   co_await sleep_for(context.scheduler, Duration{});
-  FragmentMove move{coordinator_.space, kind, directory, fragment};
+  FragmentMove move{environment_.space, kind, directory, fragment};
   {
     const GrantTable::NameGrantBlock block{grants_, directory};
     context.counters.record(is_split ? "split.started" : "merge.started");
     co_await grants_.recall_names(directory, move.get_moved_range());
-    co_await Transaction{coordinator_, move, ClientId{}, Transaction::Acquisition::ordered}.run();
+    co_await Transaction{environment_, move, ClientId{}, Transaction::Acquisition::ordered}.run();
   }
   if (move.is_planned()) {
-    ++coordinator_.space.layout_change_count;
+    ++environment_.space.layout_change_count;
     context.counters.record(is_split ? "split.proposed" : "merge.proposed");
     change_counts_.erase(directory);
-    co_await coordinator_.space.state.wait_for_commit(coordinator_.space.state.get_latest_index());
+    co_await environment_.space.state.wait_for_commit(environment_.space.state.get_latest_index());
     context.counters.record(is_split ? "split.committed" : "merge.committed");
   } else {
     co_await sleep_for(context.scheduler, declined_move_pause);
@@ -97,18 +97,18 @@ void FragmentBalancer::consider_merge(InodeId directory, const DirectoryRow& row
   // A restore into fewer shards can put all fragments on the home shard.
   const bool may_be_split = row.contributors.size() > 1 || home_part.fragments.size() > 1;
   if (!may_be_split || (!is_nearly_empty(row) && !merge_times_.contains(directory))) return;
-  const TimePoint merge_time = coordinator_.context.scheduler.get_time() + options_.merge_delay;
+  const TimePoint merge_time = environment_.context.scheduler.get_time() + options_.merge_delay;
   if (merge_times_.insert_or_assign(directory, merge_time).second) tasks_.spawn(merge_when_idle(directory));
 }
 
 Task<> FragmentBalancer::merge_when_idle(InodeId directory) {
-  Scheduler& scheduler = coordinator_.context.scheduler;
+  Scheduler& scheduler = environment_.context.scheduler;
   std::optional<Fragment> previous;
   while (true) {
     while (scheduler.get_time() < merge_times_.at(directory))
       co_await sleep_until(scheduler, merge_times_.at(directory));
-    co_await coordinator_.space.locks.wait_for_prepared_holders(LockKey::for_layout(directory));
-    Workspace workspace{coordinator_.space};
+    co_await environment_.space.locks.wait_for_prepared_holders(LockKey::for_layout(directory));
+    Workspace workspace{environment_.space};
     const auto fragment =
         co_await compute_with_rows(workspace, [&](Workspace& rows) -> std::optional<Fragment> {
           const std::optional<DirectoryRow> row = read_contributions(rows, directory);
@@ -118,7 +118,7 @@ Task<> FragmentBalancer::merge_when_idle(InodeId directory) {
     if (!fragment) break;
     // A declined merge is retried after another delay.
     if (std::exchange(previous, fragment) == fragment) co_await sleep_for(scheduler, options_.merge_delay);
-    co_await coordinator_.router.call(fragment->shard, MergeRequest{directory, fragment->range});
+    co_await environment_.router.call(fragment->shard, MergeRequest{directory, fragment->range});
   }
   merge_times_.erase(directory);
 }

@@ -14,7 +14,7 @@ namespace fieldlock {
 /// moves, and only until it is spread over the servers: the size of a fragment costs nothing by itself.
 class FragmentBalancer {
  public:
-  FragmentBalancer(Coordinator& coordinator, GrantTable& grants, const AuthorityOptions& options);
+  FragmentBalancer(TransactionEnvironment& environment, GrantTable& grants, const AuthorityOptions& options);
 
   /// Follows each change of a name in `fragment`. A split starts after the current change.
   void consider_split(InodeId directory, const PartRow::OwnedFragment& fragment);
@@ -33,7 +33,7 @@ class FragmentBalancer {
   Task<> move_fragment(FragmentMove::Kind kind, InodeId directory, HashRange fragment);
   Task<> merge_when_idle(InodeId directory);
 
-  Coordinator& coordinator_;
+  TransactionEnvironment& environment_;
   GrantTable& grants_;
   AuthorityOptions options_;
   std::set<InodeId> moving_;

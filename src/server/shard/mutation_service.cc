@@ -36,13 +36,13 @@ class PlannableMutation : public Plannable {
 
 Task<MutationService::Execution> MutationService::execute(const Mutation& mutation,
                                                           Cancellation& cancellation) {
-  ShardState& state = coordinator_.space.state;
+  ShardState& state = environment_.space.state;
   if (const auto* link = std::get_if<LinkOperation>(&mutation.operation))
-    co_await cancellation.run_interruptibly(coordinator_.space.locks.wait_for_older_links(link->inode));
+    co_await cancellation.run_interruptibly(environment_.space.locks.wait_for_older_links(link->inode));
   PlannableMutation operation{mutation};
   const RecallPolicy recall_policy = get_recall_policy(mutation);
   if (recall_policy == RecallPolicy::recall_only) {
-    Transaction transaction{coordinator_, operation, mutation.client, cancellation};
+    Transaction transaction{environment_, operation, mutation.client, cancellation};
     if (co_await cancellation.run_interruptibly(transaction.clear_barriers()))
       co_return {MutationResult{.status = Status::busy}};
     co_return {MutationResult{.outcome = MutationOutcome::refused}};
@@ -51,7 +51,7 @@ Task<MutationService::Execution> MutationService::execute(const Mutation& mutati
   Timer slow_timer;
   // Another copy of a resent mutation may apply, so this one cannot report that nothing happened.
   if (recall_policy == RecallPolicy::fail_if_slow && !mutation.is_resent) {
-    Scheduler& scheduler = coordinator_.context.scheduler;
+    Scheduler& scheduler = environment_.context.scheduler;
     slow_timer = {scheduler, scheduler.get_time() + slow_recall_timeout, [&] {
                     is_slow = true;
                     cancellation.cancel();
@@ -59,7 +59,7 @@ Task<MutationService::Execution> MutationService::execute(const Mutation& mutati
   }
   std::optional<LogIndex> required_index;
   while (true) {
-    required_index = co_await Transaction{coordinator_, operation, mutation.client, cancellation}.run();
+    required_index = co_await Transaction{environment_, operation, mutation.client, cancellation}.run();
     if (!required_index || operation.result_search.is_complete()) break;
     required_index.reset();
     if (!co_await cancellation.run_interruptibly(results_.complete_search(operation.result_search, mutation)))
@@ -67,14 +67,14 @@ Task<MutationService::Execution> MutationService::execute(const Mutation& mutati
   }
   if (!required_index && is_slow) co_return {MutationResult{.status = Status::busy}};
   if (!required_index) {
-    coordinator_.context.counters.record("mutation.dropped");
+    environment_.context.counters.record("mutation.dropped");
     co_return {MutationResult{.outcome = MutationOutcome::refused}};
   }
   if (!operation.result) co_return {};
 
   const MutationResult result = *operation.result;
   if (operation.is_repeated) {
-    coordinator_.context.counters.record(result.outcome == MutationOutcome::refused ? "results.table_full"
+    environment_.context.counters.record(result.outcome == MutationOutcome::refused ? "results.table_full"
                                                                                     : "mutation.repeated");
     const bool is_unknown = result.outcome == MutationOutcome::expired && mutation.is_resent;
     co_return {is_unknown ? MutationResult{MutationOutcome::unknown} : result, state.get_latest_index()};
@@ -83,12 +83,12 @@ Task<MutationService::Execution> MutationService::execute(const Mutation& mutati
   // The error of a resent mutation is journaled too, so that a delayed first copy cannot apply later.
   if (!is_success && !mutation.is_resent) co_return {result, *required_index};
   ++executed_count_;
-  coordinator_.space.results.record_result(mutation, result, coordinator_.context.mesh.get_request_epoch());
+  environment_.space.results.record_result(mutation, result, environment_.context.mesh.get_request_epoch());
   co_return {result, state.get_latest_index(), true};
 }
 
 Task<> MutationService::wait_for_earlier_copies(MutationId id) {
-  while (running_.contains(id)) co_await running_.at(id).wait(coordinator_.context.scheduler);
+  while (running_.contains(id)) co_await running_.at(id).wait(environment_.context.scheduler);
 }
 
 Task<ShardReplyBody> MutationService::handle(const ShardMutation& request, Cancellation& cancellation) {
@@ -103,9 +103,9 @@ Task<ShardReplyBody> MutationService::handle(const ShardMutation& request, Cance
   running_.extract(id).mapped().notify_all();
   if (!execution.result) co_return WrongShard{};
   if (execution.is_journaled) {
-    co_await coordinator_.space.state.wait_for_commit(execution.required_index);
+    co_await environment_.space.state.wait_for_commit(execution.required_index);
   } else {
-    co_await coordinator_.space.state.wait_until_readable(execution.required_index);
+    co_await environment_.space.state.wait_until_readable(execution.required_index);
   }
   co_return *execution.result;
 }

@@ -8,18 +8,18 @@
 #include "common/protocol/shard_messages.h"
 #include "server/shard/result_service.h"
 #include "server/transaction/cancellation.h"
-#include "server/transaction/coordinator.h"
+#include "server/transaction/transaction_environment.h"
 
 namespace fieldlock {
 
 /// Runs client mutations, each at most once.
 class MutationService {
  public:
-  MutationService(Coordinator& coordinator, ResultService& results, std::size_t max_mutation_count)
-      : coordinator_(coordinator),
+  MutationService(TransactionEnvironment& environment, ResultService& results, std::size_t max_mutation_count)
+      : environment_(environment),
         results_(results),
         max_mutation_count_(max_mutation_count),
-        executed_count_(coordinator.context.counters.get("mutation.executed")) {}
+        executed_count_(environment.context.counters.get("mutation.executed")) {}
 
   /// `request` must outlive the task. Its session server has checked it with validate_call; servers trust
   /// each other. A copy that `cancellation` drops is refused, and leaves no result.
@@ -39,7 +39,7 @@ class MutationService {
   Task<Execution> execute(const Mutation& mutation, Cancellation& cancellation);
   Task<> wait_for_earlier_copies(MutationId id);
 
-  Coordinator& coordinator_;
+  TransactionEnvironment& environment_;
   ResultService& results_;
   std::size_t max_mutation_count_;
   std::uint64_t& executed_count_;

@@ -2,6 +2,8 @@
 
 #include <map>
 
+#include "server/transaction/write_barrier.h"
+
 namespace fieldlock {
 
 bool OrderedReservations::is_reservable(const LockRequest& lock) {
@@ -9,22 +11,22 @@ bool OrderedReservations::is_reservable(const LockRequest& lock) {
 }
 
 Task<> OrderedReservations::reserve_inodes(std::span<const LockRequest> locks) {
-  coordinator_.context.counters.record("txn.reserved_in_order");
+  context_.counters.record("txn.reserved_in_order");
   std::map<InodeId, std::vector<LockRequest>> locks_by_inode;
   for (const LockRequest& lock : locks) {
     if (is_reservable(lock)) locks_by_inode[lock.key.inode].push_back(lock);
   }
   for (const auto& [inode, inode_locks] : locks_by_inode) {
     const ShardId shard = inode_locks.front().key.shard;
-    co_await coordinator_.router.call(shard, RecallRequest{client_, inode_locks, BarrierMode::reserve});
+    co_await router_.call(shard, RecallRequest{client_, inode_locks, BarrierMode::reserve});
     renewals_.spawn(renew_reservation(shard, inode_locks));
   }
 }
 
 Task<> OrderedReservations::renew_reservation(ShardId shard, std::vector<LockRequest> locks) {
   while (true) {
-    co_await sleep_for(coordinator_.context.scheduler, reservation_duration / 4);
-    co_await coordinator_.router.call(shard, RecallRequest{client_, locks, BarrierMode::renew});
+    co_await sleep_for(context_.scheduler, reservation_duration / 4);
+    co_await router_.call(shard, RecallRequest{client_, locks, BarrierMode::renew});
   }
 }
 

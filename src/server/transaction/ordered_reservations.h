@@ -1,8 +1,9 @@
 #pragma once
 
 #include <span>
+#include <vector>
 
-#include "server/transaction/coordinator.h"
+#include "server/mesh/routing/router.h"
 
 namespace fieldlock {
 
@@ -13,8 +14,8 @@ namespace fieldlock {
 /// reservations form no cycle. A reservation needs renewals, so a failed coordinator delays lockers briefly.
 class OrderedReservations {
  public:
-  OrderedReservations(Coordinator& coordinator, ClientId client)
-      : coordinator_(coordinator), client_(client) {}
+  OrderedReservations(ServerContext context, Router& router, ClientId client)
+      : context_(context), router_(router), client_(client) {}
 
   /// Returns whether `lock` writes a group that can be locked explicitly.
   [[nodiscard]] static bool is_reservable(const LockRequest& lock);
@@ -25,7 +26,8 @@ class OrderedReservations {
  private:
   Task<> renew_reservation(ShardId shard, std::vector<LockRequest> locks);
 
-  Coordinator& coordinator_;
+  ServerContext context_;
+  Router& router_;
   ClientId client_;
   TaskScope renewals_;
 };

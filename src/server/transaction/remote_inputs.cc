@@ -22,20 +22,20 @@ const std::string* RemoteInputs::find_fact(ShardId shard, const Query& query, bo
 void RemoteInputs::learn(ShardId shard, const std::vector<Query>& queries, Facts facts) {
   for (std::size_t index = 0; index < facts.values.size(); ++index) {
     if (const auto* query = std::get_if<ParentQuery>(&queries.at(index))) {
-      if (coordinator_.parent_guesses.size() >= max_parent_guess_count) coordinator_.parent_guesses.clear();
-      coordinator_.parent_guesses[query->directory] = decode_row<InodeId>(facts.values[index]);
+      if (environment_.parent_guesses.size() >= max_parent_guess_count) environment_.parent_guesses.clear();
+      environment_.parent_guesses[query->directory] = decode_row<InodeId>(facts.values[index]);
     }
     facts_[{shard, encode(queries.at(index))}] = std::move(facts.values[index]);
   }
 }
 
 std::optional<InodeId> RemoteInputs::find_parent_guess(InodeId directory) const {
-  const auto guess = coordinator_.parent_guesses.find(directory);
-  return guess != coordinator_.parent_guesses.end() ? std::optional{guess->second} : std::nullopt;
+  const auto guess = environment_.parent_guesses.find(directory);
+  return guess != environment_.parent_guesses.end() ? std::optional{guess->second} : std::nullopt;
 }
 
 std::optional<ShardId> RemoteInputs::find_name_shard(InodeId directory, std::uint64_t name_hash) {
-  if (!name_shard_) name_shard_ = coordinator_.router.find_shard({directory, name_hash});
+  if (!name_shard_) name_shard_ = environment_.router.find_shard({directory, name_hash});
   if (!name_shard_) missing_layout_ = directory;
   return name_shard_;
 }
@@ -44,9 +44,9 @@ void RemoteInputs::invalidate_layout(InodeId directory) { missing_layout_ = dire
 
 PlanInputs::ReplicaLookup RemoteInputs::find_ownership_replica(InodeId directory) {
   if (std::ranges::count(unavailable_replicas_, directory) != 0) return {.is_unavailable = true};
-  std::optional<OwnershipGroup> ownership = coordinator_.replicas.find_ownership(directory);
+  std::optional<OwnershipGroup> ownership = environment_.replicas.find_ownership(directory);
   if (!ownership && !needs_exact_ownership_) {
-    ownership = coordinator_.replicas.find_ownership_lower_bound(directory);
+    ownership = environment_.replicas.find_ownership_lower_bound(directory);
     if (ownership) bounded_directory_ = directory;
   }
   if (!ownership) missing_replica_ = directory;
@@ -55,13 +55,13 @@ PlanInputs::ReplicaLookup RemoteInputs::find_ownership_replica(InodeId directory
 
 void RemoteInputs::require_exact_ownership() {
   if (!bounded_directory_) return;
-  coordinator_.context.counters.record("txn.denied_by_lower_bound");
+  environment_.context.counters.record("txn.denied_by_lower_bound");
   needs_exact_ownership_ = true;
   missing_replica_ = bounded_directory_;
 }
 
 std::uint64_t RemoteInputs::get_allocated_number() {
-  if (!allocated_number_) allocated_number_ = coordinator_.space.numbers.allocate();
+  if (!allocated_number_) allocated_number_ = environment_.space.numbers.allocate();
   return *allocated_number_;
 }
 
@@ -73,8 +73,8 @@ void RemoteInputs::begin_run() {
 }
 
 Task<> RemoteInputs::fetch_layout(InodeId directory) {
-  if (layout_fetch_count_++ != 0) co_await sleep_for(coordinator_.context.scheduler, layout_retry_delay);
-  const ShardLayoutResult result = co_await coordinator_.router.refresh_layout(directory);
+  if (layout_fetch_count_++ != 0) co_await sleep_for(environment_.context.scheduler, layout_retry_delay);
+  const ShardLayoutResult result = co_await environment_.router.refresh_layout(directory);
   facts_.clear();
   // Without a layout, the home shard explains why.
   name_shard_ = result.status == Status::ok ? std::nullopt : std::optional{get_home_shard(directory)};
@@ -92,7 +92,7 @@ Task<> RemoteInputs::fetch_ancestors(InodeId directory, TransactionId transactio
     }
     const AcquireRequest request{.transaction = transaction, .queries = {ParentQuery{directory}}};
     const ShardId shard = get_home_shard(directory);
-    learn(shard, request.queries, co_await coordinator_.router.call(shard, request));
+    learn(shard, request.queries, co_await environment_.router.call(shard, request));
   }
 }
 
@@ -104,12 +104,12 @@ Task<> RemoteInputs::fetch_missing(TransactionId transaction) {
   std::vector<Router::Pending<Facts>> calls;
   for (const auto& [shard, queries] : missing_facts_) {
     calls.push_back(
-        coordinator_.router.call(shard, AcquireRequest{.transaction = transaction, .queries = queries}));
+        environment_.router.call(shard, AcquireRequest{.transaction = transaction, .queries = queries}));
   }
   if (const std::optional<InodeId> directory = missing_replica_) {
-    co_await coordinator_.replicas.fetch_ownership(*directory);
-    if (!coordinator_.replicas.find_ownership(*directory)) {
-      coordinator_.context.counters.record("txn.replica_unavailable");
+    co_await environment_.replicas.fetch_ownership(*directory);
+    if (!environment_.replicas.find_ownership(*directory)) {
+      environment_.context.counters.record("txn.replica_unavailable");
       unavailable_replicas_.push_back(*directory);
     }
   }

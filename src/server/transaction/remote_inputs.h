@@ -7,14 +7,14 @@
 #include <vector>
 
 #include "server/namespace/planner.h"
-#include "server/transaction/coordinator.h"
+#include "server/transaction/transaction_environment.h"
 
 namespace fieldlock {
 
 /// Remembers what one operation has learned from other shards, and fetches what its plan lacks.
 class RemoteInputs : public PlanInputs {
  public:
-  explicit RemoteInputs(Coordinator& coordinator) : coordinator_(coordinator) {}
+  explicit RemoteInputs(TransactionEnvironment& environment) : environment_(environment) {}
 
   const std::string* find_fact(ShardId shard, const Query& query, bool has_guess) override;
   [[nodiscard]] std::optional<InodeId> find_parent_guess(InodeId directory) const override;
@@ -45,7 +45,7 @@ class RemoteInputs : public PlanInputs {
   /// otherwise run again for each of them, in quadratic time.
   Task<> fetch_ancestors(InodeId directory, TransactionId transaction);
 
-  Coordinator& coordinator_;
+  TransactionEnvironment& environment_;
   absl::btree_map<std::pair<ShardId, std::string>, std::string> facts_;  ///< By encoded query.
   std::optional<ShardId> name_shard_;  ///< An operation has at most one name besides its target.
   std::size_t layout_fetch_count_ = 0;

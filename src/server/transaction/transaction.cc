@@ -17,21 +17,21 @@ std::vector<LockRequest> to_vector(const Range& locks) {
 
 }  // namespace
 
-Transaction::Transaction(Coordinator& coordinator, Plannable& operation, ClientId client,
+Transaction::Transaction(TransactionEnvironment& environment, Plannable& operation, ClientId client,
                          Acquisition acquisition)
-    : coordinator_(coordinator),
+    : environment_(environment),
       operation_(operation),
       client_(client),
       acquisition_(acquisition),
-      start_time_(coordinator.context.scheduler.get_time()),
-      inputs_(coordinator),
-      local_locks_(coordinator.space.locks),
-      plan_(coordinator.space, inputs_, local_locks_, 0) {
+      start_time_(environment.context.scheduler.get_time()),
+      inputs_(environment),
+      local_locks_(environment.space.locks),
+      plan_(environment.space, inputs_, local_locks_, 0) {
   local_locks_.client = client;
 }
 
 bool Transaction::is_cancelled() const {
-  return cancellation_->is_due(coordinator_.context.scheduler.get_time());
+  return cancellation_->is_due(environment_.context.scheduler.get_time());
 }
 
 Task<std::optional<LogIndex>> Transaction::run() {
@@ -44,10 +44,10 @@ Task<std::optional<LogIndex>> Transaction::run() {
     if (vote == Vote::needs_recall) {
       if (!co_await cancellation_->run_interruptibly(clear_barriers())) co_return std::nullopt;
     } else if (acquisition_ == Acquisition::ordered) {
-      coordinator_.context.counters.record("txn.restarted");
+      environment_.context.counters.record("txn.restarted");
       inputs_.count_restart();
     } else if (vote == Vote::conflict || attempt_count >= max_try_count) {
-      coordinator_.context.counters.record("txn.ordered");
+      environment_.context.counters.record("txn.ordered");
       acquisition_ = Acquisition::ordered;
     }
   }
@@ -55,9 +55,9 @@ Task<std::optional<LogIndex>> Transaction::run() {
 
 bool Transaction::run_plan() {
   // The participants journal the time with their steps.
-  if (prepared_work_.empty()) time_ns_ = coordinator_.context.scheduler.get_wall_time_ns();
+  if (prepared_work_.empty()) time_ns_ = environment_.context.scheduler.get_wall_time_ns();
   inputs_.begin_run();
-  plan_ = Planner{coordinator_.space, inputs_, local_locks_, time_ns_};
+  plan_ = Planner{environment_.space, inputs_, local_locks_, time_ns_};
   operation_.plan(plan_);
   return plan_.get_workspace().is_complete() && inputs_.is_complete();
 }
@@ -79,7 +79,7 @@ Task<bool> Transaction::complete_plan() {
 Task<Vote> Transaction::run_attempt() {
   while (!is_cancelled() && !run_plan()) co_await cancellation_->run_interruptibly(fetch_missing());
   if (is_cancelled()) co_return Vote::conflict;
-  if (!std::exchange(has_queued_, true) && coordinator_.barrier.has_earlier_waiters(plan_.get_locks())) {
+  if (!std::exchange(has_queued_, true) && environment_.barrier.has_earlier_waiters(plan_.get_locks())) {
     co_return Vote::needs_recall;
   }
   if (acquisition_ == Acquisition::ordered) {
@@ -108,7 +108,7 @@ std::optional<Vote> Transaction::check_local_locks() {
   const bool is_local = plan_.get_remote_work().empty();
   const Planner::Locks subset = is_local ? Planner::Locks{} : plan_.get_locks(plan_.get_shard());
   const Planner::Locks& locks = is_local ? plan_.get_locks() : subset;
-  const bool is_blocked = coordinator_.barrier.is_blocked(plan_.get_workspace(), client_, locks);
+  const bool is_blocked = environment_.barrier.is_blocked(plan_.get_workspace(), client_, locks);
   if (!plan_.get_workspace().is_complete()) return std::nullopt;
   if (is_blocked) return Vote::needs_recall;
   if (!local_locks_.can_acquire(locks)) return Vote::conflict;
@@ -145,12 +145,12 @@ Task<> Transaction::release_from(LockKey first_key) {
     shards.insert(held->first.shard);
   }
   if (local_locks_.release_from(first_key) || !shards.empty()) {
-    coordinator_.context.counters.record("txn.lock_set_changed");
+    environment_.context.counters.record("txn.lock_set_changed");
     inputs_.count_restart();
   }
   std::vector<Router::Pending<Facts>> calls;
   for (const ShardId shard : shards)
-    calls.push_back(coordinator_.router.call(shard, AcquireRequest{get_id(), first_key}));
+    calls.push_back(environment_.router.call(shard, AcquireRequest{get_id(), first_key}));
   for (const auto& call : calls) co_await call;
 }
 
@@ -167,12 +167,12 @@ Task<> Transaction::acquire_run(const LockRequest* first) {
   }
   const std::vector<Query>& queries = plan_.get_remote_work().at(key.shard).queries;
   contacted_shards_.insert(key.shard);
-  Facts facts = co_await coordinator_.router.call(
+  Facts facts = co_await environment_.router.call(
       key.shard, AcquireRequest{get_id(),
                                 {},
                                 {first, end},
                                 queries,
-                                coordinator_.context.scheduler.get_time() - start_time_,
+                                environment_.context.scheduler.get_time() - start_time_,
                                 client_});
   inputs_.learn(key.shard, queries, std::move(facts));
   for (const LockRequest& request : std::span{first, end}) remote_locks_.emplace(request.key, request.mode);
@@ -191,14 +191,14 @@ Task<Vote> Transaction::prepare_participants() {
   for (const auto& [shard, work] : plan_.get_remote_work()) {
     prepared_work_.emplace(shard, encode_work(shard, work));
     contacted_shards_.insert(shard);
-    calls.push_back(coordinator_.router.call(
+    calls.push_back(environment_.router.call(
         shard, PrepareRequest{get_id(),
                               client_,
                               work.queries,
                               work.expected,
                               {time_ns_, to_vector(plan_.get_locks(shard)), work.steps}}));
   }
-  coordinator_.context.counters.record("txn.prepare_sent");
+  environment_.context.counters.record("txn.prepare_sent");
   Vote vote = Vote::prepared;
   auto call = calls.begin();
   for (const auto& [shard, work] : plan_.get_remote_work()) {
@@ -226,19 +226,21 @@ void Transaction::decide() {
     participants.push_back(shard);
     contacted_shards_.erase(shard);
   }
-  coordinator_.barrier.record_writes(client_, plan_.get_locks());
+  environment_.barrier.record_writes(client_, plan_.get_locks());
   if (participants.empty()) return;
   const TransactionId id = get_id();
-  coordinator_.commit(id, std::move(participants));
-  for (const ShardId shard : std::exchange(contacted_shards_, {})) coordinator_.release(id, shard);
+  environment_.coordinator.commit(id, std::move(participants));
+  for (const ShardId shard : std::exchange(contacted_shards_, {}))
+    environment_.coordinator.release(id, shard);
   id_.reset();
 }
 
 void Transaction::end_attempt() {
   local_locks_.release_all();
   if (!id_) return;
-  coordinator_.abort(*id_);
-  for (const ShardId shard : std::exchange(contacted_shards_, {})) coordinator_.release(*id_, shard);
+  environment_.coordinator.abort(*id_);
+  for (const ShardId shard : std::exchange(contacted_shards_, {}))
+    environment_.coordinator.release(*id_, shard);
   id_.reset();
   remote_locks_.clear();
   prepared_work_.clear();
@@ -249,22 +251,22 @@ Task<> Transaction::clear_barriers() {
   // A participant may have corrected a fact, and the keys of the corrected plan are the ones to recall.
   while (!run_plan()) co_await fetch_missing();
   const bool is_starving = std::exchange(has_cleared_barriers_, true) &&
-                           coordinator_.context.scheduler.get_time() - start_time_ > reservation_duration &&
+                           environment_.context.scheduler.get_time() - start_time_ > reservation_duration &&
                            std::ranges::any_of(plan_.get_locks(), OrderedReservations::is_reservable);
-  OrderedReservations reservations{coordinator_, client_};
+  OrderedReservations reservations{environment_.context, environment_.router, client_};
   if (is_starving) co_await reservations.reserve_inodes(plan_.get_locks());
   const BarrierMode mode = is_starving ? BarrierMode::recall : BarrierMode::clear;
   std::vector<Router::Pending<Completion>> calls;
   for (const auto& [shard, work] : plan_.get_remote_work()) {
     calls.push_back(
-        coordinator_.router.call(shard, RecallRequest{client_, to_vector(plan_.get_locks(shard)), mode}));
+        environment_.router.call(shard, RecallRequest{client_, to_vector(plan_.get_locks(shard)), mode}));
   }
-  co_await coordinator_.barrier.clear(client_, to_vector(plan_.get_locks(plan_.get_shard())), mode);
+  co_await environment_.barrier.clear(client_, to_vector(plan_.get_locks(plan_.get_shard())), mode);
   for (const auto& call : calls) co_await call;
 }
 
 const TransactionId& Transaction::get_id() {
-  if (!id_) id_ = coordinator_.begin();
+  if (!id_) id_ = environment_.coordinator.begin();
   return *id_;
 }
 

@@ -32,11 +32,12 @@ class Transaction {
  public:
   enum class Acquisition : std::uint8_t { try_first, ordered };
 
-  Transaction(Coordinator& coordinator, Plannable& operation, ClientId client, Cancellation& cancellation)
-      : Transaction(coordinator, operation, client) {
+  Transaction(TransactionEnvironment& environment, Plannable& operation, ClientId client,
+              Cancellation& cancellation)
+      : Transaction(environment, operation, client) {
     cancellation_ = &cancellation;
   }
-  Transaction(Coordinator& coordinator, Plannable& operation, ClientId client,
+  Transaction(TransactionEnvironment& environment, Plannable& operation, ClientId client,
               Acquisition acquisition = Acquisition::try_first);
 
   /// Ends, without suspension, after the plan's local writes have started a change of the state. Returns the
@@ -76,7 +77,7 @@ class Transaction {
   [[nodiscard]] std::string encode_work(ShardId shard, const RemoteWork& work) const;
   const TransactionId& get_id();
 
-  Coordinator& coordinator_;
+  TransactionEnvironment& environment_;
   Plannable& operation_;
   ClientId client_;
   Acquisition acquisition_;

@@ -11,14 +11,6 @@
 namespace fieldlock {
 namespace {
 
-struct NoReplicas : OwnershipReplicas {
-  std::optional<OwnershipGroup> find_ownership(InodeId /*directory*/) override { return std::nullopt; }
-  std::optional<OwnershipGroup> find_ownership_lower_bound(InodeId /*directory*/) override {
-    return std::nullopt;
-  }
-  Task<> fetch_ownership(InodeId /*directory*/) override { co_return; }
-};
-
 class TwoPhaseCommitTest : public testing::Test {
  protected:
   /// Asks to add a fragment to `directory`, which is not idempotent.
@@ -66,11 +58,10 @@ class TwoPhaseCommitTest : public testing::Test {
   TestServer server{{}};
   TestShard shard{server.scheduler, server.cluster_map, ShardId{0}};
   Router router{server.context};
-  NoReplicas replicas;
   GrantTable grants{server.context, ShardId{0}, shard.log, 100};
   WriteBarrier barrier{server.context, shard.space, grants};
   Participant participant{server.context, router, shard.space, barrier};
-  Coordinator coordinator{server.context, router, replicas, shard.space, barrier};
+  Coordinator coordinator{server.context, router, shard.space};
   Gatherer gatherer{server.context, router, shard.space,
                     std::bind_front(&Participant::list_prepared_contributors, &participant)};
 };

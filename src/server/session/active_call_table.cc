@@ -1,0 +1,89 @@
+#include "server/session/active_call_table.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "server/session/call_weight.h"
+
+namespace fieldlock {
+namespace {
+
+/// One user can fill 4/5 of max_call_count, and each further user 4/5 of the rest.
+constexpr std::size_t max_user_weight_per_free_weight = 4;
+/// One marked call makes all calls of its user a flood for this long. Otherwise the sessions without a mark
+/// would take the capacity of the others, and so be served too well to get one.
+constexpr Duration flood_hold_duration = 300ms;
+
+}  // namespace
+
+ActiveCallTable::~ActiveCallTable() {
+  for (const ActiveCall& call : calls_) router_.cancel(call.request_id);
+}
+
+bool ActiveCallTable::has_capacity(const Session& session, const UserLoad& user) const {
+  return session.call_count < options_.max_calls_per_session &&
+         total_weight_ + (user.weight / max_user_weight_per_free_weight) < options_.max_call_count;
+}
+
+ActiveCall& ActiveCallTable::add_call(Session& session, const Call& call, UserLoad& user) {
+  const Duration timeout = std::chrono::milliseconds{call.timeout_ms};
+  ActiveCall& active = calls_.emplace_back();
+  active.position = std::prev(calls_.end());
+  active.uid = session.last_uid;
+  active.connection = session.connection;
+  active.sequence = ++started_call_count_;
+  active.weight = get_call_weight(call.body);
+  active.call_id = call.call_id;
+  active.start_time = context_.scheduler.get_time();
+  active.refusal_time = active.start_time + std::min(timeout / 2, options_.admission.max_queue_duration);
+  active.deadline = active.start_time + timeout;
+  if (call.is_flooding) user.flood_end_time = active.start_time + flood_hold_duration;
+  active.is_flooding = active.start_time < user.flood_end_time;
+  active.user = &user;
+  user.weight += active.weight;
+  total_weight_ += active.weight;
+  ++session.call_count;
+  monitor_.begin_call(active.trace, session.client.value_or(ClientId{}), call.body);
+  return active;
+}
+
+Session* ActiveCallTable::end_call(CallPosition call) {
+  finished_calls_.splice(finished_calls_.end(), calls_, call);
+  total_weight_ -= call->weight;
+  call->user->weight -= call->weight;
+  Admission::release(*call);
+  Session* session = sessions_.find(call->connection);
+  if (session == nullptr || session->is_closed) return nullptr;
+  --session->call_count;
+  return session;
+}
+
+void ActiveCallTable::deliver_result(Session& session, const ActiveCall& call, ResultBody&& result) {
+  const ServerMessage message{CallResult{call.call_id, std::move(result)}};
+  call.is_flooding ? flood_results_.send(session, message) : sessions_.send(session, message);
+}
+
+void ActiveCallTable::send_result(CallPosition call, ResultBody result) {
+  monitor_.end_call(call->trace, result);
+  if (Session* session = end_call(call)) deliver_result(*session, *call, std::move(result));
+}
+
+bool ActiveCallTable::is_abandoned(const ActiveCall& call) const {
+  const Session* session = sessions_.find(call.connection);
+  return session == nullptr || session->is_closed || context_.scheduler.get_time() >= call.deadline;
+}
+
+void ActiveCallTable::cancel_abandoned_calls() {
+  for (auto next = calls_.begin(); next != calls_.end();) {
+    const auto call = next++;
+    if (!is_abandoned(*call)) continue;
+    context_.counters.record("session.call_abandoned");
+    monitor_.end_call(call->trace, Status::unknown);
+    router_.cancel(call->request_id);
+    end_call(call);
+  }
+  finished_calls_.clear();
+  absl::erase_if(users_, [](const auto& element) { return element.second.weight == 0; });
+}
+
+}  // namespace fieldlock

@@ -1,0 +1,139 @@
+#include "server/session/call_executor.h"
+
+#include <utility>
+#include <variant>
+
+#include "common/base/check.h"
+#include "common/base/overloaded.h"
+#include "server/session/call_validation.h"
+#include "server/session/restricted_reads.h"
+
+namespace fieldlock {
+
+Router::Address CallExecutor::get_address(const Target& target) const {
+  if (target.name.empty()) return get_home_shard(target.inode);
+  return NameAddress{target.inode, hash_name(context_.cluster_map.name_hash_seed, target.inode, target.name)};
+}
+
+ServerId CallExecutor::find_destination(const CallBody& body) {
+  const Router::Address address = std::visit(
+      Overloaded{
+          [&](const Mutation& mutation) { return get_address(mutation.target); },
+          [&](const ReadCall& read) { return get_address(read.target); },
+          [](const ListCall& list) -> Router::Address {
+            return NameAddress{list.directory, list.cursor.front().name_hash};
+          },
+          [](const TotalsCall& totals) -> Router::Address { return get_home_shard(totals.directory); },
+          [](const auto& /*call*/) -> Router::Address { return ShardId{}; },
+      },
+      body);
+  return router_.get_leader(router_.resolve_address(address));
+}
+
+void CallExecutor::run_call(const Session& session, CallPosition position, CallBody&& body) {
+  if (session.required_epoch != NamespaceEpoch{} && !contents_.is_known_epoch(session.required_epoch))
+    return position->scope.spawn(run_after_epoch_check(position, std::move(body)));
+  if (session.principal.role != Role::single_user) return dispatch_call(position, body);
+  position->scope.spawn(run_after_ancestor_check(position, session.principal.user, std::move(body)));
+}
+
+Task<> CallExecutor::run_after_epoch_check(CallPosition call, CallBody body) {
+  const NamespaceEpoch epoch = co_await contents_.read_epoch();
+  if (calls_.is_abandoned(*call)) co_return calls_.send_result(call, make_failure(body, Status::retry));
+  const Session& session = *sessions_.find(call->connection);
+  if (epoch != session.required_epoch)
+    co_return calls_.send_result(call, make_denial(body, wrong_epoch_status));
+  run_call(session, call, std::move(body));
+}
+
+Task<> CallExecutor::run_after_ancestor_check(CallPosition call, Credentials user, CallBody body) {
+  const Status status = co_await check_ancestors(reader_, std::move(user), body);
+  if (status != Status::ok) co_return calls_.send_result(call, make_denial(body, status));
+  if (calls_.is_abandoned(*call)) co_return calls_.send_result(call, make_failure(body, Status::retry));
+  dispatch_call(call, body);
+}
+
+void CallExecutor::dispatch_call(CallPosition position, CallBody& body) {
+  TaskScope& scope = position->scope;
+  std::visit(
+      Overloaded{
+          [&](Mutation& mutation) { forward_mutation(position, std::move(mutation)); },
+          [&](ReadCall& read) { scope.spawn(run_read(position, std::move(read))); },
+          [&](ListCall& list) { scope.spawn(run_list(position, std::move(list))); },
+          [&](TotalsCall& totals) { scope.spawn(run_totals(position, totals.directory)); },
+          [&](LocateCall& locate) { scope.spawn(run_locate(position, locate.inode)); },
+          [&](ContentCall& request) { scope.spawn(run_content_call(position, std::move(request))); },
+          [](auto& /*call*/) { abort_with_message("administrative calls do not reach the call executor"); },
+      },
+      body);
+}
+
+void CallExecutor::forward_mutation(CallPosition call, Mutation mutation) {
+  const Router::Address address = get_address(mutation.target);
+  call->request_id = router_.send(
+      address, ShardMutation{std::move(mutation)},
+      [this, call](ShardId shard, const ShardReplyBody& body) {
+        if (Session* session = sessions_.find(call->connection)) session->add_result_shard(shard);
+        const auto& result = std::get<MutationResult>(body);
+        if (result.outcome == MutationOutcome::decided && result.status == Status::ok)
+          admission_.record_commit(call->start_time);
+        calls_.send_result(call, result);
+      },
+      call->deadline);
+}
+
+Task<> CallExecutor::run_read(CallPosition call, ReadCall read) {
+  ReadRunner::Values values;
+  co_await reads_.read_values(*call, call->call_id, read, values);
+  auto& [directory, found] = values;
+  monitor_.end_call(call->trace, found.inode.status);
+  // Nothing may suspend between the grants and the result that carries them.
+  Session* session = calls_.end_call(call);
+  if (session == nullptr) co_return;
+  if (!session->principal.is_unrestricted()) hide_xattrs(session->principal, found.inode);
+  const std::size_t byte_count = reads_.count_reply_bytes(found.inode.value);
+  ReadResult result{found.inode.status};
+  if (read.with_directory_ownership && directory.value.attributes.ownership) {
+    result.directory = grant_value(*session, std::move(directory));
+  }
+  result.is_name_granted = replicas_.grant_to_client(*session, found.replica);
+  if (result.status == Status::ok) result.value = grant_value(*session, std::move(found.inode));
+  calls_.deliver_result(*session, *call, std::move(result));
+  if (byte_count != 0) reads_.get_budget().record_reply(*session, byte_count);
+}
+
+Task<> CallExecutor::run_list(CallPosition call, ListCall list) {
+  ListPage page = co_await reads_.list_directory(*call, list);
+  const std::size_t byte_count = ReadRunner::count_reply_bytes(page);
+  calls_.send_result(call, std::move(page));
+  if (Session* session = sessions_.find(call->connection))
+    reads_.get_budget().record_reply(*session, byte_count);
+}
+
+Task<> CallExecutor::run_totals(CallPosition call, InodeId directory) {
+  calls_.send_result(call, co_await reader_.read_totals(directory));
+}
+
+Task<> CallExecutor::run_locate(CallPosition call, InodeId inode) {
+  const ShardLayoutResult found = co_await router_.refresh_layout(inode);
+  LocateResult result{found.status == Status::not_directory ? Status::ok : found.status,
+                      router_.get_leader(get_home_shard(inode))};
+  for (const Fragment& fragment : found.layout.fragments) {
+    result.fragment_servers.push_back(router_.get_leader(fragment.shard));
+  }
+  calls_.send_result(call, std::move(result));
+}
+
+Task<> CallExecutor::run_content_call(CallPosition call, ContentCall request) {
+  calls_.send_result(call, co_await contents_.forward_call(std::move(request)));
+}
+
+InodeValue CallExecutor::grant_value(Session& session, InodeRead read) {
+  for (const ReplicaReference& replica : read.replicas) {
+    if (replicas_.grant_to_client(session, replica))
+      read.value.granted = read.value.granted | replica->key.group;
+  }
+  return std::move(read.value);
+}
+
+}  // namespace fieldlock

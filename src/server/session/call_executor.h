@@ -1,0 +1,57 @@
+#pragma once
+
+#include "server/session/active_call_table.h"
+#include "server/session/content_router.h"
+#include "server/session/read_runner.h"
+
+namespace fieldlock {
+
+/// Executes admitted calls: it answers each from the cache or forwards it, and ends it with its result.
+class CallExecutor {
+ public:
+  /// It only stores `calls`, which may be constructed later.
+  CallExecutor(ServerContext context, Router& router, SessionTable& sessions, ReplicaTable& replicas,
+               Reader& reader, ReadRunner& reads, CallMonitor& monitor, Admission& admission,
+               ActiveCallTable& calls)
+      : context_(context),
+        router_(router),
+        sessions_(sessions),
+        replicas_(replicas),
+        reader_(reader),
+        reads_(reads),
+        monitor_(monitor),
+        admission_(admission),
+        calls_(calls) {}
+
+  /// Returns the server whose authority gets the first request of the call.
+  [[nodiscard]] ServerId find_destination(const CallBody& body);
+  void run_call(const Session& session, CallPosition position, CallBody&& body);
+
+ private:
+  [[nodiscard]] Router::Address get_address(const Target& target) const;
+  Task<> run_after_epoch_check(CallPosition call, CallBody body);
+  Task<> run_after_ancestor_check(CallPosition call, Credentials user, CallBody body);
+  void dispatch_call(CallPosition position, CallBody& body);
+  void forward_mutation(CallPosition call, Mutation mutation);
+  Task<> run_read(CallPosition call, ReadCall read);
+  Task<> run_list(CallPosition call, ListCall list);
+  Task<> run_totals(CallPosition call, InodeId directory);
+  Task<> run_locate(CallPosition call, InodeId inode);
+  Task<> run_content_call(CallPosition call, ContentCall request);
+
+  /// Returns the value of `read`, with a grant on each group whose replica is still grantable.
+  InodeValue grant_value(Session& session, InodeRead read);
+
+  ServerContext context_;
+  Router& router_;
+  SessionTable& sessions_;
+  ReplicaTable& replicas_;
+  Reader& reader_;
+  ReadRunner& reads_;
+  CallMonitor& monitor_;
+  Admission& admission_;
+  ActiveCallTable& calls_;
+  ContentRouter contents_{router_};
+};
+
+}  // namespace fieldlock

@@ -1,0 +1,23 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "server/mesh/routing/ownership_replicas.h"
+#include "server/transaction/coordinator.h"
+#include "server/transaction/write_barrier.h"
+
+namespace fieldlock {
+
+/// What the transactions of one shard use of its authority.
+struct TransactionEnvironment {
+  ServerContext context;
+  Router& router;
+  OwnershipReplicas& replicas;
+  ShardNamespace& space;
+  WriteBarrier& barrier;
+  Coordinator& coordinator;
+  /// The last known parents of directories. Without them, a move needs a round trip for each ancestor.
+  absl::flat_hash_map<InodeId, InodeId> parent_guesses;
+};
+
+}  // namespace fieldlock
