@@ -1,6 +1,6 @@
 /* One key, granted by an authority to a session server and from there to a client, and written once.
- * Follows src/server/locking/{grant_table,holder_leases}.cc, src/server/shard/{holder,absent_name}_registry.cc and
- * src/server/session/{replica_holder,client_leases}.cc. With ABSENT_NAME, the key is an absent name.
+ * Follows src/server/locking/issuer/{grant_table,holder_leases,holder_registry,absent_name_registry}.cc and
+ * src/server/locking/holder/{grant_holder,client_leases}.cc. With ABSENT_NAME, the key is an absent name.
  * Every expiry is a count of remaining ticks, also inside a message, so time is unbounded. */
 #include "common.pml"
 
@@ -8,21 +8,21 @@
 #define MAX_EPOCH 2
 #define COUNT_DOWN(ticks) ticks = MAX(ticks, 1) - 1
 
-hidden byte no_stale_replica, no_stale_client_cache, lost_recall_ends_within_a_lease;
+hidden byte no_stale_cached_value, no_stale_client_cache, lost_recall_ends_within_a_lease;
 
 /* GrantScope */
 #define NONE 0
 #define SERVER 1
 #define CLIENTS 2
 
-mtype = { shared, recalling, fencing, written,
+mtype = { shared, recalling, invalidating, written,
           announcement, lease, recall, reassertion, receipt, completion, update, grant, revoke };
 
 typedef Message {
   mtype kind;  /* 0 in an empty slot. */
   byte term, epoch, ticks;
   byte detail;  /* The scope of a lease's grant, the id of a recall, or whether a reassertion has the key. */
-  bool flag     /* keeps_reasserted in a lease; retains_replica in a recall. */
+  bool flag     /* keeps_reasserted in a lease; retains_value in a recall. */
 };
 Message to_server[2], from_old_leader, to_authority, to_client[2], received;
 
@@ -51,7 +51,7 @@ hidden byte tail;
 /* The authority. A recall's id is the lock state that sent it. */
 byte authority_term = 1;
 mtype state = shared;
-bool retains_replica, is_recovering, is_server_silent;
+bool retains_value, is_recovering, is_server_silent;
 byte inherited_ticks, earlier_incarnation_ticks;
 bool is_holder_live, keeps_reasserted, is_recalled, is_receipt_missing;
 byte holder_epoch, holder_ticks, holder_scope, missing_receipt_age;
@@ -60,7 +60,7 @@ bool has_holder_row;     /* The committed rows of the two registries. */
 bool has_absent_names_row = true;
 
 /* The session server. */
-byte server_term = 1, lease_term, lease_epoch, replica_ticks, replica_scope, restart_ticks;
+byte server_term = 1, lease_term, lease_epoch, cached_value_ticks, cached_value_scope, restart_ticks;
 bool has_restarted, has_client_grant, is_revoking, is_revoke_unsent;
 byte renewal_ticks, revoke_limit_ticks, revoke_release_ticks, pending_recall, pending_recall_term;
 
@@ -69,7 +69,7 @@ bool is_connected = true, is_cached, is_acknowledging;
 byte client_ticks;
 
 inline end_recall() {
-  holder_scope = (state == recalling && retains_replica && is_holder_live -> SERVER : NONE);
+  holder_scope = (state == recalling && retains_value && is_holder_live -> SERVER : NONE);
   is_recalled = false; is_receipt_missing = false; missing_receipt_age = 0
 }
 
@@ -79,7 +79,7 @@ inline end_recall() {
 #define RENEWED_TICKS (is_receipt_missing -> holder_ticks : LEASE)
 #endif
 #define CAN_RENEW (CAN_SEND_TO_SERVER && !is_server_silent && (is_holder_live || holder_epoch < MAX_EPOCH))
-#define GRANTABLE_SCOPE (state == shared -> CLIENTS : (state == recalling && retains_replica -> SERVER : NONE))
+#define GRANTABLE_SCOPE (state == shared -> CLIENTS : (state == recalling && retains_value -> SERVER : NONE))
 inline send_lease(scope) {
   WHEN(!is_holder_live, is_holder_live = true; holder_epoch++);
   holder_ticks = RENEWED_TICKS;
@@ -96,7 +96,7 @@ inline send_lease(scope) {
 #else
 #define CAN_UNREGISTER (!is_recovering && !is_holder_live && dead_holder_ticks == 0)
 #endif
-#define NEEDS_RECALL (state == recalling && holder_scope == CLIENTS || state == fencing && holder_scope != NONE)
+#define NEEDS_RECALL (state == recalling && holder_scope == CLIENTS || state == invalidating && holder_scope != NONE)
 
 inline drop_holder() {
   is_holder_live = false; keeps_reasserted = false; holder_ticks = 0;
@@ -120,7 +120,7 @@ inline receive_at_authority() {
 }
 
 inline fail_over() {
-  authority_term = 2; state = (state == written -> written : shared); retains_replica = false;
+  authority_term = 2; state = (state == written -> written : shared); retains_value = false;
   is_recovering = true; is_server_silent = has_holder_row; inherited_ticks = LEASE;
   drop_holder(); holder_epoch = (has_restarted -> MAX_EPOCH : 0); dead_holder_ticks = 0;
   clear_message(to_authority);
@@ -136,7 +136,7 @@ inline start_revoke() {
 #ifndef SKIP_REVOKE
   WHEN(has_client_grant && renewal_ticks > 0,
        is_revoking = true; is_revoke_unsent = true;
-       revoke_limit_ticks = MIN(renewal_ticks, replica_ticks); revoke_release_ticks = renewal_ticks);
+       revoke_limit_ticks = MIN(renewal_ticks, cached_value_ticks); revoke_release_ticks = renewal_ticks);
 #endif
   has_client_grant = false; renewal_ticks = 0
 }
@@ -145,26 +145,26 @@ inline end_revoke() {
   WHEN(pending_recall != 0, send_to_authority(completion, pending_recall_term, 0, pending_recall));
   pending_recall = 0; pending_recall_term = 0
 }
-inline discard_replica() { start_revoke(); replica_scope = NONE }
+inline discard_cached_value() { start_revoke(); cached_value_scope = NONE }
 
 inline adopt_lease() {
   if
   :: received.term == lease_term && received.epoch == lease_epoch ->
-    replica_ticks = MAX(replica_ticks, received.ticks)
+    cached_value_ticks = MAX(cached_value_ticks, received.ticks)
   :: else ->
-    WHEN(received.term == lease_term || !received.flag, discard_replica());
-    lease_term = received.term; lease_epoch = received.epoch; replica_ticks = received.ticks
+    WHEN(received.term == lease_term || !received.flag, discard_cached_value());
+    lease_term = received.term; lease_epoch = received.epoch; cached_value_ticks = received.ticks
   fi;
   if
-  :: replica_ticks == 0 -> discard_replica()
-  :: else -> WHEN(received.detail != NONE, replica_scope = received.detail)
+  :: cached_value_ticks == 0 -> discard_cached_value()
+  :: else -> WHEN(received.detail != NONE, cached_value_scope = received.detail)
   fi
 }
 
 #ifdef OMIT_REVOKED_KEYS
-#define HAS_KEY (replica_scope != NONE)
+#define HAS_KEY (cached_value_scope != NONE)
 #else
-#define HAS_KEY (replica_scope != NONE || is_revoking)
+#define HAS_KEY (cached_value_scope != NONE || is_revoking)
 #endif
 #ifdef ACCEPT_OLD_TERM
 #define IS_CURRENT_TERM true
@@ -181,7 +181,7 @@ inline receive_at_server() {
     :: received.kind == lease -> adopt_lease()
     :: received.kind == recall ->
       start_revoke();
-      replica_scope = (received.flag -> MIN(replica_scope, SERVER) : NONE);
+      cached_value_scope = (received.flag -> MIN(cached_value_scope, SERVER) : NONE);
       WHEN(is_revoking, pending_recall = received.detail; pending_recall_term = server_term);
       received.kind = (is_revoking -> receipt : completion);
       send_to_authority(received.kind, server_term, 0, received.detail)
@@ -197,7 +197,7 @@ inline send_to_client(kind_sent) {
   renewal_ticks = (has_client_grant -> LEASE : 0);
   received.ticks = LEASE;
 #ifndef UNNESTED_CLIENT_LEASE
-  WHEN(has_client_grant, received.ticks = MIN(received.ticks, replica_ticks));
+  WHEN(has_client_grant, received.ticks = MIN(received.ticks, cached_value_ticks));
 #endif
 #ifndef RENEW_PAST_REVOKE
   WHEN(is_revoking, received.ticks = MIN(received.ticks, revoke_limit_ticks));
@@ -225,7 +225,7 @@ inline restart_server() {
   restart_ticks = LEASE;
 #endif
   pending_recall = 0; end_revoke();
-  server_term = 1; lease_term = 0; lease_epoch = 0; replica_ticks = 0; replica_scope = NONE;
+  server_term = 1; lease_term = 0; lease_epoch = 0; cached_value_ticks = 0; cached_value_scope = NONE;
   has_client_grant = false; renewal_ticks = 0;
   clear_message(to_server[0]); clear_message(to_server[1]); clear_message(from_old_leader);
   clear_message(to_authority); clear_message(to_client[0]); clear_message(to_client[1]);
@@ -235,7 +235,7 @@ inline restart_server() {
 
 inline advance_time() {
   COUNT_DOWN(inherited_ticks); COUNT_DOWN(earlier_incarnation_ticks); COUNT_DOWN(holder_ticks);
-  COUNT_DOWN(dead_holder_ticks); COUNT_DOWN(replica_ticks); COUNT_DOWN(restart_ticks);
+  COUNT_DOWN(dead_holder_ticks); COUNT_DOWN(cached_value_ticks); COUNT_DOWN(restart_ticks);
   COUNT_DOWN(renewal_ticks); COUNT_DOWN(revoke_limit_ticks); COUNT_DOWN(revoke_release_ticks);
   COUNT_DOWN(client_ticks); COUNT_DOWN(from_old_leader.ticks);
   COUNT_DOWN(to_client[0].ticks); COUNT_DOWN(to_client[1].ticks);
@@ -246,7 +246,7 @@ inline advance_time() {
   WHEN(holder_ticks == 0, drop_holder());
   WHEN(is_receipt_missing, missing_receipt_age++);
   REQUIRE(lost_recall_ends_within_a_lease, missing_receipt_age < LEASE);
-  WHEN(replica_ticks == 0, discard_replica());
+  WHEN(cached_value_ticks == 0, discard_cached_value());
   WHEN(client_ticks == 0, is_cached = false);
   WHEN(is_revoking && revoke_release_ticks == 0 || has_client_grant && renewal_ticks == 0,
        has_client_grant = false; end_revoke())
@@ -260,10 +260,10 @@ inline advance_time() {
 #ifdef UNREGISTER_BEFORE_RECALL
 #define ARE_ABSENT_NAMES_RECALLED (state == shared)
 #else
-#define ARE_ABSENT_NAMES_RECALLED (state == fencing && !NEEDS_RECALL && dead_holder_ticks == 0)
+#define ARE_ABSENT_NAMES_RECALLED (state == invalidating && !NEEDS_RECALL && dead_holder_ticks == 0)
 #endif
 /* Revoke sequence numbers make an acknowledgement unambiguous; the model grants again only after it. */
-#define CAN_GRANT_TO_CLIENT (replica_scope == CLIENTS && is_connected && !is_revoking && \
+#define CAN_GRANT_TO_CLIENT (cached_value_scope == CLIENTS && is_connected && !is_revoking && \
                              !is_acknowledging && to_client[0].kind != revoke)
 
 active proctype system() {
@@ -279,12 +279,12 @@ active proctype system() {
   :: d_step { state == shared && is_recovering && !has_absent_names_row && holder_scope == NONE -> state = written }
 #endif
   :: d_step { state == shared && !is_recovering -> state = recalling }
-  :: d_step { state == shared && !is_recovering -> state = recalling; retains_replica = true }
+  :: d_step { state == shared && !is_recovering -> state = recalling; retains_value = true }
   :: d_step { NEEDS_RECALL && CAN_SEND_TO_SERVER ->
        WHEN(!is_recalled, is_recalled = true; is_receipt_missing = true);
-       PUSH(to_server, recall, authority_term, 0, 0, state, (state == recalling && retains_replica)) }
-  :: d_step { (state == recalling || state == fencing) && !NEEDS_RECALL && dead_holder_ticks == 0 ->
-       state = (state == recalling -> fencing : written); retains_replica = false }
+       PUSH(to_server, recall, authority_term, 0, 0, state, (state == recalling && retains_value)) }
+  :: d_step { (state == recalling || state == invalidating) && !NEEDS_RECALL && dead_holder_ticks == 0 ->
+       state = (state == recalling -> invalidating : written); retains_value = false }
   :: d_step { to_authority.kind != 0 -> receive_at_authority() }
   :: d_step { authority_term == 1 && (holder_epoch < MAX_EPOCH || has_restarted) -> fail_over() }
   :: d_step { is_server_silent && CAN_SEND_TO_SERVER -> PUSH(to_server, announcement, 2, 0, 0, 0, 0) }
@@ -294,7 +294,7 @@ active proctype system() {
   :: d_step { to_server[0].kind != 0 -> POP(to_server); receive_at_server() }
   :: d_step { to_server[0].kind != 0 -> POP(to_server); clear_message(received) }
   :: d_step { from_old_leader.kind != 0 -> move_message(received, from_old_leader); receive_at_server() }
-  :: d_step { replica_scope != NONE -> discard_replica() }
+  :: d_step { cached_value_scope != NONE -> discard_cached_value() }
   :: d_step { !has_restarted -> restart_server() }
 
   :: d_step { CAN_SEND_TO_CLIENT && is_connected && (has_client_grant || is_revoking || is_cached) ->
@@ -306,6 +306,6 @@ active proctype system() {
   :: d_step { is_acknowledging -> is_acknowledging = false; end_revoke() }
 
   :: d_step { state == written ->
-       REQUIRE(no_stale_replica, replica_scope == NONE); REQUIRE(no_stale_client_cache, !is_cached) }
+       REQUIRE(no_stale_cached_value, cached_value_scope == NONE); REQUIRE(no_stale_client_cache, !is_cached) }
   od
 }

@@ -1,9 +1,9 @@
 /* A directory's ownership, replicated on one server and changed by any number of concurrent chmods and chowns.
- * Follows src/server/locking/grant_table.cc, src/server/session/{replica_table,recall_queue}.cc and MutationPlanner::change_ownership.
+ * Follows src/server/locking/issuer/grant_table.cc, src/server/locking/holder/{server_cache,recall_queue}.cc and MutationPlanner::change_ownership.
  * A lease ends on both sides in one step; leases.pml checks the timing that permits this. */
 #include "common.pml"
 
-hidden byte lower_bound_holds, replica_is_current, fence_admits_its_writer;
+hidden byte lower_bound_holds, cached_value_is_current, invalidation_admits_its_writer;
 
 /* An ownership has two access bits. OWNER stands for the uid, the gid and the special bits. */
 #define ACCESS_BITS 3
@@ -17,8 +17,8 @@ hidden byte lower_bound_holds, replica_is_current, fence_admits_its_writer;
 #define SERVER 2
 #define CLIENTS 3
 
-mtype = { shared, recalling, fencing, exclusive, grant, retaining_recall, recall, announcement,
-          no_replica, exact_replica, lower_bound };
+mtype = { shared, recalling, invalidating, exclusive, grant, retaining_recall, recall, announcement,
+          no_cached_value, exact_cached_value, lower_bound };
 
 typedef Message {
   mtype kind;   /* 0 in an empty slot. */
@@ -40,8 +40,8 @@ bit recall_id;
 bool is_second_term, is_recovering;
 
 /* The session server, and its message to the authority. */
-mtype replica_kind = no_replica;
-byte replica_ownership;
+mtype cached_value_kind = no_cached_value;
+byte cached_value_ownership;
 bool has_acknowledgement, has_reassertion, is_key_reasserted;
 bit acknowledged_id;
 
@@ -72,7 +72,7 @@ inline pop_message() {
 #define SURVIVES(kept) (holding_scope == NONE && (kept) != NOTHING_KEPT && IS_SUBSET(holding_permissions, kept))
 #endif
 #define NEEDS_RECALL(kept) (holding_scope != NO_HOLDING && !SURVIVES(kept))
-#define IS_RECALL_IN_PROGRESS (state == recalling || state == fencing)
+#define IS_RECALL_IN_PROGRESS (state == recalling || state == invalidating)
 
 /* The recall is sent, and resent, by a step of its own. */
 inline issue_recall(issued_kind, issued_kept) {
@@ -82,13 +82,13 @@ inline issue_recall(issued_kind, issued_kept) {
 
 inline advance_recall() {
   WHEN(state == recalling && recall_kind == 0 && holding_scope == CLIENTS, issue_recall(retaining_recall, 0));
-  WHEN(state == recalling && recall_kind == 0, state = fencing);
-  WHEN(state == fencing && recall_kind == 0 && NEEDS_RECALL(lock_kept), issue_recall(recall, lock_kept));
-  WHEN(state == fencing && recall_kind == 0, state = exclusive; lock_kept = 0)
+  WHEN(state == recalling && recall_kind == 0, state = invalidating);
+  WHEN(state == invalidating && recall_kind == 0 && NEEDS_RECALL(lock_kept), issue_recall(recall, lock_kept));
+  WHEN(state == invalidating && recall_kind == 0, state = exclusive; lock_kept = 0)
 }
 
 inline start_recall() {
-#ifndef NO_SECOND_FENCE
+#ifndef NO_SECOND_INVALIDATION
   WHEN(state == exclusive && holding_scope != NO_HOLDING, state = shared);
 #endif
   if
@@ -98,7 +98,7 @@ inline start_recall() {
   :: else -> skip
   fi;
   advance_recall();
-  REQUIRE(fence_admits_its_writer, IS_RECALL_IN_PROGRESS || !NEEDS_RECALL(WRITER_KEPT))
+  REQUIRE(invalidation_admits_its_writer, IS_RECALL_IN_PROGRESS || !NEEDS_RECALL(WRITER_KEPT))
 }
 
 inline end_recall() {
@@ -114,7 +114,7 @@ inline end_recall() {
   advance_recall()
 }
 
-#ifdef WRITE_AFTER_ANY_FENCE
+#ifdef WRITE_AFTER_ANY_INVALIDATION
 #define CAN_WRITE (state == exclusive || !NEEDS_RECALL(WRITER_KEPT))
 #else
 #define CAN_WRITE (!NEEDS_RECALL(WRITER_KEPT))
@@ -125,7 +125,7 @@ inline write_ownership() {
 }
 
 inline forget_holding() { holding_scope = NO_HOLDING; holding_permissions = 0; recall_kind = 0; recall_kept = 0 }
-inline erase_replica() { replica_kind = no_replica; replica_ownership = 0 }
+inline erase_cached_value() { cached_value_kind = no_cached_value; cached_value_ownership = 0 }
 
 /* The messages of the old leader stay in flight. */
 inline fail_over() {
@@ -135,26 +135,26 @@ inline fail_over() {
 }
 
 inline expire_lease() {
-  erase_replica(); forget_holding(); pop_message(); pop_message(); clear_queue();
+  erase_cached_value(); forget_holding(); pop_message(); pop_message(); clear_queue();
   has_acknowledgement = false; acknowledged_id = 0;
   has_reassertion = false; is_key_reasserted = false; is_recovering = false;
   advance_recall()
 }
 
 #ifdef OMIT_BOUND_FROM_REASSERTION
-#define HAS_KEY (replica_kind == exact_replica)
+#define HAS_KEY (cached_value_kind == exact_cached_value)
 #else
-#define HAS_KEY (replica_kind != no_replica)
+#define HAS_KEY (cached_value_kind != no_cached_value)
 #endif
 inline handle_recall(index) {
   if
   :: to_server[index].kind == retaining_recall -> skip
-  :: to_server[index].kind == recall && to_server[index].detail != NOTHING_KEPT && replica_kind != no_replica ->
+  :: to_server[index].kind == recall && to_server[index].detail != NOTHING_KEPT && cached_value_kind != no_cached_value ->
 #ifndef READ_BOUND_AS_VALUE
-    replica_kind = lower_bound;
+    cached_value_kind = lower_bound;
 #endif
-    replica_ownership = replica_ownership & (to_server[index].detail | OWNER)
-  :: else -> erase_replica()
+    cached_value_ownership = cached_value_ownership & (to_server[index].detail | OWNER)
+  :: else -> erase_cached_value()
   fi;
   WHEN(to_server[index].is_of_second_term == is_second_term && (index != QUEUED || !is_queued_id_outdated),
        has_acknowledgement = true; acknowledged_id = to_server[index].recall_id)
@@ -169,7 +169,7 @@ inline drain_queue() {
 inline receive_at_server() {
   if
   :: to_server[0].kind == grant ->
-    WHEN(replica_kind != exact_replica, replica_kind = exact_replica; replica_ownership = to_server[0].detail)
+    WHEN(cached_value_kind != exact_cached_value, cached_value_kind = exact_cached_value; cached_value_ownership = to_server[0].detail)
   :: to_server[0].kind == announcement ->
     drain_queue();
     WHEN(is_recovering, has_reassertion = true; is_key_reasserted = HAS_KEY)
@@ -178,7 +178,7 @@ inline receive_at_server() {
   pop_message()
 }
 
-#define IS_BOUND_OF(value) (((replica_ownership ^ (value)) & OWNER) == 0 && IS_SUBSET(replica_ownership, value))
+#define IS_BOUND_OF(value) (((cached_value_ownership ^ (value)) & OWNER) == 0 && IS_SUBSET(cached_value_ownership, value))
 #define CAN_GRANT (CAN_SEND && !is_recovering && ownership == committed_ownership)
 
 active proctype system() {
@@ -217,11 +217,11 @@ active proctype system() {
   :: d_step { to_server[QUEUED].kind != 0 -> drain_queue() }
   :: d_step { to_server[0].kind != 0 -> pop_message() }
   :: d_step { has_acknowledgement = false; acknowledged_id = 0; has_reassertion = false; is_key_reasserted = false }
-  :: d_step { erase_replica() }
+  :: d_step { erase_cached_value() }
 
-  :: d_step { replica_kind == lower_bound ->
+  :: d_step { cached_value_kind == lower_bound ->
        REQUIRE(lower_bound_holds, IS_BOUND_OF(ownership) && IS_BOUND_OF(committed_ownership)) }
-  :: d_step { replica_kind == exact_replica ->
-       REQUIRE(replica_is_current, replica_ownership == ownership && ownership == committed_ownership) }
+  :: d_step { cached_value_kind == exact_cached_value ->
+       REQUIRE(cached_value_is_current, cached_value_ownership == ownership && ownership == committed_ownership) }
   od
 }

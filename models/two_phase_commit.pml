@@ -41,7 +41,7 @@ inline handle_request(index, is_restored) {
     participants[index].has_voted = true
 #endif
   :: term == participants[index].term && kind == commit ->
-#ifndef NO_TERM_FENCE
+#ifndef ACCEPT_ENDED_TERM
     WHEN(is_restored, participants[index].is_term_ended = true);
 #endif
     WHEN(participants[index].is_prepared, participants[index].apply_count++);

@@ -15,8 +15,8 @@
 #include "process_usage.h"
 #include "server/storage/change_coalescer.h"
 #include "server/storage/rocks_tuning.h"
-#include "server/storage/shard_state.h"
 #include "server/storage/store_keys.h"
+#include "server/storage/stored_shards.h"
 
 namespace fieldlock {
 namespace {

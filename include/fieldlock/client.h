@@ -171,16 +171,17 @@ class Cluster {
 
   // The monitoring calls need an admin certificate, and no quorum. docs/monitoring.md describes them.
 
-  [[nodiscard]] Result<Surveyed<std::vector<SessionReport>>> list_sessions() const;
+  [[nodiscard]] Result<ClusterReport<std::vector<SessionReport>>> list_sessions() const;
   /// Closes and returns the sessions of `client`. The servers that answer reject it for `duration`. Its
   /// grants still last until its lease expires.
-  [[nodiscard]] Result<Surveyed<std::vector<SessionReport>>> evict_client(
+  [[nodiscard]] Result<ClusterReport<std::vector<SessionReport>>> evict_client(
       std::uint64_t client, std::chrono::seconds duration) const;
   /// Blocks for `interval`, which is at most a minute.
-  [[nodiscard]] Result<Surveyed<Activity>> sample_activity(std::chrono::milliseconds interval) const;
-  [[nodiscard]] Result<Surveyed<std::vector<LockReport>>> inspect_locks(const LockSelection& selection) const;
+  [[nodiscard]] Result<ClusterReport<Activity>> sample_activity(std::chrono::milliseconds interval) const;
+  [[nodiscard]] Result<ClusterReport<std::vector<LockReport>>> inspect_locks(
+      const LockSelection& selection) const;
   /// Returns the latest entries of each server's log of slow operations, oldest first.
-  [[nodiscard]] Result<Surveyed<std::vector<SlowOperation>>> list_slow_operations() const;
+  [[nodiscard]] Result<ClusterReport<std::vector<SlowOperation>>> list_slow_operations() const;
 
  private:
   explicit Cluster(std::shared_ptr<Runtime> runtime);

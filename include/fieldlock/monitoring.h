@@ -35,12 +35,19 @@ struct SessionReport {
   std::uint64_t unacknowledged_revoke_count = 0;
 };
 
-enum class HolderKind : std::uint8_t { explicit_lock, transaction, grant, replica, last = replica };
+enum class HolderKind : std::uint8_t {
+  explicit_lock,
+  transaction,
+  grant,
+  cached_value,
+  replica = cached_value,  ///< The name in version 0.1, and in reports.
+  last = cached_value,
+};
 
 struct LockHolder {
   HolderKind kind = HolderKind::grant;
   ClientDescription client;
-  std::uint32_t server = 0;  ///< Of a grant or a replica, the session server; otherwise the authority.
+  std::uint32_t server = 0;  ///< Of a grant or a cached value, the session server; otherwise the authority.
   bool is_exclusive = false;
   bool is_recalled = false;
   std::uint64_t lease_remaining_ms = 0;  ///< Of a grant.
@@ -65,13 +72,14 @@ struct LockWaiter {
   std::vector<LockHolder> blockers;  ///< At most 16.
 };
 
-/// docs/architecture.md describes the states.
+/// docs/lock-manager.md describes the states.
 enum class LockState : std::uint8_t {
   unknown,  ///< The authority did not answer.
   recovering,
   shared,
   recalling,
-  fencing,
+  invalidating,
+  fencing = invalidating,  ///< The name in version 0.1, and in reports.
   exclusive,
   cooling,
   scattered,
@@ -134,9 +142,13 @@ struct Activity {
 
 /// A report, and the servers whose share is missing from it.
 template <class Value>
-struct Surveyed {
+struct ClusterReport {
   Value value{};
   std::vector<std::uint32_t> silent_servers;
 };
+
+/// The name in version 0.1.
+template <class Value>
+using Surveyed = ClusterReport<Value>;
 
 }  // namespace fieldlock

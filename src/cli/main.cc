@@ -9,7 +9,7 @@
 
 int main(int argument_count, char** arguments) {
   using namespace fieldlock::cli;
-  fieldlock::raise_descriptor_limit();  // Each session, and each server that is surveyed, needs a descriptor.
+  fieldlock::raise_descriptor_limit();  // Each session, and each server that is queried, needs a descriptor.
   fieldlock::mount::install_fuse_log_handler();
   try {
     CommandLine command_line;

@@ -7,7 +7,7 @@
 namespace fieldlock::cli {
 namespace {
 
-using Sessions = Surveyed<std::vector<SessionReport>>;
+using Sessions = ClusterReport<std::vector<SessionReport>>;
 
 struct SessionsArguments {
   std::optional<std::uint64_t> evicted_client;

@@ -18,7 +18,7 @@ class ReaderWriterLock {
  private:
   std::atomic<bool> has_writer_ = false;
   /// A bit for each list of reader slots from which this lock was ever held. A writer scans only those lists,
-  /// because the slot of a busy reader of another lock costs it a cache miss.
+  /// because the slot of an active reader of another lock costs it a cache miss.
   mutable std::atomic<std::uint64_t> reader_list_mask_ = 0;
 };
 

@@ -10,7 +10,7 @@
 namespace fieldlock::client {
 namespace {
 
-/// Long, so that a busy first server still gets the sessions that were assigned to it.
+/// Long, so that a loaded first server still gets the sessions that were assigned to it.
 constexpr Duration first_server_delay = 1s;
 constexpr Duration parallel_attempt_delay = 200ms;
 /// For each pending attempt, while the cluster restarts.
@@ -18,7 +18,7 @@ constexpr Duration restart_attempt_delay = 1s;
 constexpr Duration attempt_timeout = 4s;
 constexpr Duration initial_backoff = 25ms;
 constexpr Duration max_backoff = 400ms;
-/// A move drops the session's grants, and a session that is busy enough to slow any server would never
+/// A move drops the session's grants, and a session that is active enough to slow any server would never
 /// settle.
 constexpr Duration min_move_interval = 3s;
 

@@ -15,7 +15,7 @@ namespace {
 static_assert(std::to_underlying(root_inode) == FUSE_ROOT_ID);
 
 /// With fewer calls in flight, a mount keeps to one connection.
-constexpr std::size_t min_busy_request_count = 8;
+constexpr std::size_t min_spread_request_count = 8;
 constexpr std::uint64_t sector_bytes = 512;
 /// Programs size their buffers by st_blksize, and each write is a request.
 constexpr blksize_t preferred_io_bytes = 128 * 1024;
@@ -66,7 +66,7 @@ bool FileSystem::serves_several_users() const {
 }
 
 Client& FileSystem::select_create_client() {
-  if (loop.get_suspended_request_count() < min_busy_request_count) return client;
+  if (loop.get_suspended_request_count() < min_spread_request_count) return client;
   return create_clients[create_count++ % create_clients.size()];
 }
 

@@ -118,7 +118,7 @@ void RequestLoop::run_reader(fuse_buf& buffer) {
       continue;
     }
     consecutive_request_count = 0;
-    // The spin has no yield: beside busy processes, that would delay each request by a time slice.
+    // The spin has no yield: beside CPU-bound processes, that would delay each request by a time slice.
     if (BootClock::now() - last_request_time < spin_duration_) continue;
     if (try_remove_reader()) break;
     wait_for_input();

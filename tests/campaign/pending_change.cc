@@ -1,6 +1,6 @@
 #include "campaign/pending_change.h"
 
-#include "cli/cluster/membership_survey.h"
+#include "cli/cluster/membership_query.h"
 
 namespace fieldlock::campaign {
 
@@ -26,13 +26,13 @@ std::string PendingChange::format_progress() const {
 void PendingChange::poll_servers(const MembershipChange& change) {
   // A change applies only to its base_version, so resending it after any failure is idempotent.
   const bool is_committed = get_membership().version > change.base_version;
-  const auto survey = refresh_membership(
+  const auto replies = refresh_membership(
       cluster_directory_, is_committed ? CallBody{StatusCall{}} : CallBody{ChangeMembershipCall{change}});
   const std::lock_guard lock{mutex_};
-  if (survey) {
-    membership_ = survey->newest;
+  if (replies) {
+    membership_ = replies->newest;
   } else {
-    last_error_ = survey.error();
+    last_error_ = replies.error();
   }
 }
 

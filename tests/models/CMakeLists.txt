@@ -16,7 +16,7 @@ endfunction()
 add_model_test(leases verified)
 add_model_test(leases verified PIPELINE_TO_CLIENT)
 add_model_test(leases verified ABSENT_NAME)
-add_broken_variants(leases no_stale_replica ACCEPT_OLD_TERM COUNT_FROM_RECEIPT)
+add_broken_variants(leases no_stale_cached_value ACCEPT_OLD_TERM COUNT_FROM_RECEIPT)
 add_model_test(leases no_stale_client_cache ABSENT_NAME UNREGISTER_BEFORE_RECALL)
 add_broken_variants(leases no_stale_client_cache NO_WAIT_AFTER_FAILOVER GRANT_UNREGISTERED UNREGISTER_LIVE_HOLDER
   SKIP_REVOKE UNNESTED_CLIENT_LEASE RENEW_PAST_REVOKE OMIT_REVOKED_KEYS FORGET_EARLIER_INCARNATION)
@@ -24,9 +24,9 @@ add_broken_variants(leases lost_recall_ends_within_a_lease RENEW_PAST_RECALL)
 
 add_model_test(lower_bound verified)
 add_broken_variants(lower_bound lower_bound_holds NARROW_ON_CHOWN FORGET_LOWER_BOUND SURVIVE_ANY_CHMOD
-  RECORD_JOINED_PERMISSIONS WRITE_AFTER_ANY_FENCE OMIT_BOUND_FROM_REASSERTION)
-add_broken_variants(lower_bound replica_is_current READ_BOUND_AS_VALUE)
-add_broken_variants(lower_bound fence_admits_its_writer NO_SECOND_FENCE)
+  RECORD_JOINED_PERMISSIONS WRITE_AFTER_ANY_INVALIDATION OMIT_BOUND_FROM_REASSERTION)
+add_broken_variants(lower_bound cached_value_is_current READ_BOUND_AS_VALUE)
+add_broken_variants(lower_bound invalidation_admits_its_writer NO_SECOND_INVALIDATION)
 
 add_model_test(totals verified)
 add_model_test(totals verified GATHER)
@@ -47,7 +47,7 @@ add_broken_variants(lock_order commit_holds_its_locks TRUST_UNPREPARED_LOCKS)
 add_model_test(lock_order starvation KEY_COUNT=2 UNFAIR_QUEUE)
 
 add_model_test(two_phase_commit verified)
-add_broken_variants(two_phase_commit applied_at_most_once NO_TERM_FENCE)
+add_broken_variants(two_phase_commit applied_at_most_once ACCEPT_ENDED_TERM)
 add_broken_variants(two_phase_commit commit_is_never_lost
   ACKNOWLEDGE_WITHOUT_LEASE ACKNOWLEDGE_BEFORE_COMMIT VOTE_BEFORE_COMMIT PRESUME_ABORT_WHILE_RUNNING)
 

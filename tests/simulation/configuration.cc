@@ -33,7 +33,7 @@ Configuration draw_configuration(Random& random) {
   shrink(random, node.replication.checkpoint_bytes, {512, 4096, 16'384});
   shrink(random, node.replication.retained_log_bytes, {0, 2048});
   shrink(random, node.replication.snapshot_chunk_bytes, {128, 1024});
-  shrink(random, node.session.holder.max_replica_count, {8, 32});
+  shrink(random, node.session.holder.max_cached_value_count, {8, 32});
   shrink(random, node.authority.max_granted_key_count, {4, 16});
   shrink(random, node.authority.max_cached_bytes, {128, 1024, 16384});
   shrink(random, node.authority.max_absent_grant_changes_per_second, {0, 2});
@@ -111,7 +111,7 @@ std::string describe_configuration(const Configuration& configuration) {
       node.cluster_map.server_count, configuration.spare_server_count, node.cluster_map.shard_count,
       node.cluster_map.failure_tolerance, node.cluster_map.lease_duration / 1ms, configuration.client_count,
       node.replication.checkpoint_bytes, node.replication.retained_log_bytes,
-      node.session.holder.max_replica_count, node.authority.max_granted_key_count,
+      node.session.holder.max_cached_value_count, node.authority.max_granted_key_count,
       node.authority.max_cached_bytes, node.authority.max_mutation_count, node.authority.split_entry_count,
       node.authority.split_changes_per_second, node.authority.merge_delay / 1ms, node.relay.min_server_count,
       node.relay.min_messages_per_second);

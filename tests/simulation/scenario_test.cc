@@ -64,7 +64,7 @@ TEST(LeaseScenario, WriteRevokesEveryHolderWithoutWaitingForALease) {
 
 TEST(LeaseScenario, WriteWaitsOneLeaseForAllCutOffClients) {
   run_scenario(3, [](Scenario& scenario) {
-    // These keep the replica leases alive, whose expiry would otherwise end the wait as well.
+    // These keep the server leases alive, whose expiry would otherwise end the wait as well.
     for (const std::size_t server_index : {0, 1, 2}) scenario.add_holder(server_index);
     const std::array holders{&scenario.add_holder(0), &scenario.add_holder(1), &scenario.add_holder(2)};
     for (std::size_t index = 0; index < holders.size(); ++index)
@@ -118,7 +118,7 @@ TEST(LeaseScenario, NewAuthorityWaitsForASilentHolderOfAnAbsentName) {
   });
 }
 
-TEST(LeaseScenario, ABusyDirectoryEndsItsGrantsOfAbsentNames) {
+TEST(LeaseScenario, AHotDirectoryEndsItsGrantsOfAbsentNames) {
   run_scenario(5, [](Scenario& scenario) {
     scenario.add_holder(4, "/absent");
     ClientProcess& writer = scenario.add_client(1);

@@ -87,12 +87,12 @@ void ServerProcess::receive_from_client(ConnectionId connection, std::optional<s
 }
 
 void ServerProcess::flush() {
-  node_->record_iteration(last_busy_duration_);
+  node_->record_iteration(last_iteration_duration_);
   node_->flush();
   const Duration work_duration = charge_work();
-  last_busy_duration_ =
+  last_iteration_duration_ =
       cpu_cost_.per_iteration + (cpu_cost_.per_received_byte * std::exchange(received_byte_count_, 0));
-  pause(last_busy_duration_ + work_duration);
+  pause(last_iteration_duration_ + work_duration);
   report_admission_counts();
   sent_traffic_.message_count = node_->get_sent_message_count();
   if (is_crash_requested_) crash(false);
@@ -114,7 +114,7 @@ void ServerProcess::account_sent_frame(std::string_view frame) {
 
 /// These counters are too frequent to be probes.
 void ServerProcess::report_admission_counts() {
-  if (last_busy_duration_ == Duration{}) return;
+  if (last_iteration_duration_ == Duration{}) return;
   for (const std::string_view name : {"session.queued_calls", "session.refused_calls"}) {
     if (const std::uint64_t count = std::exchange(node_->get_counters().get(name), 0); count != 0)
       get_world().get_counters().get(name) += count;

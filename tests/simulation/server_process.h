@@ -90,7 +90,7 @@ class ServerProcess final : public Process, public ServerEndpoint, private Trans
   std::int64_t sent_byte_count_ = 0;               ///< In this iteration.
   std::uint64_t* background_row_count_ = nullptr;  ///< A counter of node_.
   WorkPeaks work_peaks_;
-  Duration last_busy_duration_{};
+  Duration last_iteration_duration_{};
   SimulatedDisk disk_;
   std::optional<SimulatedJournal> journal_;
   std::optional<SimulatedStore> store_;

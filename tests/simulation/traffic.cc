@@ -11,8 +11,8 @@ namespace {
 
 constexpr std::uint32_t shard_count_per_server = 4;
 constexpr Duration phase_duration = 2s;
-/// Lets the replicas that the clients used become idle.
-constexpr Duration replica_release_duration = 10s;
+/// Lets the cached values that the clients used become idle.
+constexpr Duration cached_value_release_duration = 10s;
 constexpr Duration timeout = 60s;
 
 class TrafficMeasurement {
@@ -38,7 +38,7 @@ class TrafficMeasurement {
     servers_.front().crash(true);
     phases.push_back(measure_phase("crash"));
     for (ClientProcess& client : clients_) client.crash();
-    world_.run_for(replica_release_duration);
+    world_.run_for(cached_value_release_duration);
     phases.push_back(measure_phase("idle after load"));
     for (ServerProcess& server : servers_) server.crash(true);
     return phases;

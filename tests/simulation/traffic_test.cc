@@ -6,7 +6,7 @@ namespace fieldlock::simulation {
 namespace {
 
 TEST(Traffic, AnIdleServerSendsNoMoreInALargerCluster) {
-  // Each client uses every directory, so that every server has held replicas from most others.
+  // Each client uses every directory, so that every server has held cached values from most others.
   const std::vector<TrafficPhase> small = measure_traffic({16, 10, 16});
   const std::vector<TrafficPhase> large = measure_traffic({64, 10, 64});
   for (std::size_t index = 0; index < large.size(); ++index) {

@@ -14,7 +14,7 @@
 
 namespace fieldlock {
 
-struct SimulatedShardState {
+struct StoredShard {
   AppliedPosition position;
   std::map<std::string, std::string, std::less<>> pairs;
 };
@@ -30,7 +30,7 @@ struct SimulatedSegments {
 struct SimulatedDisk {
   JournalSequence first_sequence = 1;
   std::deque<JournalRecord> records;
-  std::map<ShardId, SimulatedShardState> shards;
+  std::map<ShardId, StoredShard> shards;
   std::map<ShardId, SimulatedSegments> received_segments;
   Membership membership;       ///< Version 0 if the server has learned none.
   DiskSpace space;             ///< What the store reports. It limits no write.

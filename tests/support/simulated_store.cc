@@ -35,8 +35,7 @@ class CancellableSubmitter {
 
 class SimulatedView final : public StoreView, private PairSource {
  public:
-  SimulatedView(SimulatedDevice& device, SimulatedShardState state)
-      : submitter_(device), state_(std::move(state)) {}
+  SimulatedView(SimulatedDevice& device, StoredShard state) : submitter_(device), state_(std::move(state)) {}
 
   [[nodiscard]] LogIndex get_applied_index() const override { return state_.position.index; }
 
@@ -52,14 +51,14 @@ class SimulatedView final : public StoreView, private PairSource {
   }
 
   CancellableSubmitter submitter_;
-  SimulatedShardState state_;
+  StoredShard state_;
 };
 
 }  // namespace
 
 class SimulatedStore::Reader final : public SnapshotReader {
  public:
-  Reader(SimulatedDevice& device, SimulatedShardState state) : submitter_(device), state_(std::move(state)) {}
+  Reader(SimulatedDevice& device, StoredShard state) : submitter_(device), state_(std::move(state)) {}
 
   [[nodiscard]] AppliedPosition get_position() const override { return state_.position; }
   [[nodiscard]] std::size_t get_segment_count() const override { return segment_starts_.size() - 1; }
@@ -83,10 +82,10 @@ class SimulatedStore::Reader final : public SnapshotReader {
   }
 
  private:
-  using PairIterator = decltype(SimulatedShardState::pairs)::const_iterator;
+  using PairIterator = decltype(StoredShard::pairs)::const_iterator;
 
   CancellableSubmitter submitter_;
-  SimulatedShardState state_;
+  StoredShard state_;
   PairIterator next_pair_ = state_.pairs.begin();
   std::vector<PairIterator> segment_starts_{next_pair_};
   std::size_t chunk_index_ = 0;
@@ -150,11 +149,11 @@ class SimulatedStore::Writer final : public SnapshotWriter {
   CancellableSubmitter submitter_;
   SimulatedSegments& received_;
   std::string partial_segment_;
-  SimulatedShardState state_;
+  StoredShard state_;
 };
 
-const SimulatedShardState& SimulatedStore::get_state(ShardId shard) const {
-  static const SimulatedShardState empty_state;
+const StoredShard& SimulatedStore::get_state(ShardId shard) const {
+  static const StoredShard empty_state;
   const auto position = disk_.shards.find(shard);
   return position == disk_.shards.end() ? empty_state : position->second;
 }
@@ -218,7 +217,7 @@ void SimulatedStore::write_checkpoint(std::vector<ShardCheckpoint> checkpoints, 
 }
 
 void SimulatedStore::apply_checkpoint(const ShardCheckpoint& checkpoint) {
-  SimulatedShardState& state = disk_.shards[checkpoint.shard];
+  StoredShard& state = disk_.shards[checkpoint.shard];
   check(state.position.index + checkpoint.payloads.size() == checkpoint.position.index,
         "a checkpoint has one payload for each entry after the stored position");
   state.position = checkpoint.position;

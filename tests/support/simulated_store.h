@@ -35,7 +35,7 @@ class SimulatedStore final : public Store {
   class Reader;
   class Writer;
 
-  [[nodiscard]] const SimulatedShardState& get_state(ShardId shard) const;
+  [[nodiscard]] const StoredShard& get_state(ShardId shard) const;
   [[nodiscard]] std::optional<std::string> find_value(ShardId shard, std::string_view key) const;
   void apply_checkpoint(const ShardCheckpoint& checkpoint);
 

@@ -125,7 +125,7 @@ void ActorGroup::run_calls(Worker& worker) {
 }
 
 bool ActorGroup::send_request(Worker& worker, AnyRequest request) {
-  // The callback clears this if it runs inside execute_async. No member of `worker` can carry that fact,
+  // The callback clears this if it runs inside execute_async. No member of `worker` can carry that flag,
   // because an I/O thread may already be running the worker's next call.
   thread_local Worker* sending_worker = nullptr;
   Worker* const outer_worker = std::exchange(sending_worker, &worker);

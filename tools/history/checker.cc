@@ -29,7 +29,7 @@ SearchLimits make_default_limits(const CheckOptions& options) {
 
 SearchLimits make_wide_limits(std::size_t call_count, const CheckOptions& options) {
   return {.max_link_version_count = 8192,
-          .max_crowded_link_version_count = 256,
+          .max_contended_link_version_count = 256,
           .max_tracked_execution_count = std::min<std::size_t>(50'000, options.max_execution_count),
           .max_execution_count = options.max_execution_count,
           .allows_incremental_search = false,

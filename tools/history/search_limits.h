@@ -12,7 +12,7 @@ struct SearchLimits {
   std::size_t max_link_version_count = 512;
   /// The same while many mutations are open, because each set costs each of them time. The whole file then
   /// becomes untracked.
-  std::size_t max_crowded_link_version_count = 16;
+  std::size_t max_contended_link_version_count = 16;
   /// With more executions of one call, the files that it moves become untracked.
   std::size_t max_tracked_execution_count = 2000;
   /// With more executions of one call its path walks are merged, and with still more its search is

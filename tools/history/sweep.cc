@@ -224,8 +224,8 @@ bool Sweep::has_equivalent_version(const Version& added, CallIndex reader) const
 }
 
 void Sweep::limit_link_versions(const Register& links) {
-  const bool is_crowded = open_mutations_.size() > 64;
-  if (is_crowded && links.get_live_count() > limits_.max_crowded_link_version_count)
+  const bool is_contended = open_mutations_.size() > 64;
+  if (is_contended && links.get_live_count() > limits_.max_contended_link_version_count)
     model_.stop_tracking(links.get_key().inode);
   if (links.get_live_count() > limits_.max_link_version_count)
     model_.stop_tracking_links(links.get_key().inode);

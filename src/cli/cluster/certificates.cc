@@ -6,7 +6,7 @@
 #include <thread>
 
 #include "cli/cluster/cluster_files.h"
-#include "cli/cluster/membership_survey.h"
+#include "cli/cluster/membership_query.h"
 #include "cli/cluster/server_process.h"
 #include "common/config/files.h"
 #include "fieldlock/limits.h"
@@ -72,10 +72,10 @@ OrError<> check_revocable(const std::filesystem::path& directory, const ClusterC
 }
 
 /// Returns the servers that did not answer, once all the others have revoked `serials`.
-std::optional<std::vector<std::uint32_t>> find_silent_servers(const MembershipSurvey& survey,
+std::optional<std::vector<std::uint32_t>> find_silent_servers(const MembershipReplies& replies,
                                                               const std::vector<CertificateSerial>& serials) {
   std::vector<std::uint32_t> silent_servers;
-  for (const auto& [server, membership] : survey.answers) {
+  for (const auto& [server, membership] : replies.answers) {
     if (!membership) {
       silent_servers.push_back(std::to_underlying(server));
     } else if (!std::ranges::all_of(serials, std::bind_front(&Membership::is_revoked, &*membership))) {
@@ -155,17 +155,17 @@ OrError<std::vector<std::uint32_t>> revoke_certificates(const std::filesystem::p
       return std::unexpected(checked.error());
   }
   CallBody call = StatusCall{};
-  if (auto survey = refresh_membership(directory, call, BootClock::now() + first_contact_timeout); !survey)
-    return std::unexpected(survey.error());
+  if (auto replies = refresh_membership(directory, call, BootClock::now() + first_contact_timeout); !replies)
+    return std::unexpected(replies.error());
   for (const TimePoint deadline = BootClock::now() + revocation_timeout; BootClock::now() < deadline;
        std::this_thread::sleep_for(poll_interval)) {
-    const auto survey = refresh_membership(directory, call, deadline);
-    if (!survey) return std::unexpected(survey.error());
-    if (auto silent_servers = find_silent_servers(*survey, serials)) return std::move(*silent_servers);
-    const MembershipChange change{.base_version = survey->newest.version, .revoked_certificates = serials};
-    const auto next = begin_change(survey->newest, change);
-    if (!next && survey->newest.phase == MembershipPhase::stable) return std::unexpected(next.error());
-    const bool is_needed = next && next->revoked_certificates != survey->newest.revoked_certificates;
+    const auto replies = refresh_membership(directory, call, deadline);
+    if (!replies) return std::unexpected(replies.error());
+    if (auto silent_servers = find_silent_servers(*replies, serials)) return std::move(*silent_servers);
+    const MembershipChange change{.base_version = replies->newest.version, .revoked_certificates = serials};
+    const auto next = begin_change(replies->newest, change);
+    if (!next && replies->newest.phase == MembershipPhase::stable) return std::unexpected(next.error());
+    const bool is_needed = next && next->revoked_certificates != replies->newest.revoked_certificates;
     call = is_needed ? CallBody{ChangeMembershipCall{change}} : StatusCall{};
   }
   return make_failure(

@@ -4,7 +4,7 @@
 #include <thread>
 
 #include "cli/cluster/cluster_files.h"
-#include "cli/cluster/membership_survey.h"
+#include "cli/cluster/membership_query.h"
 #include "cli/cluster/server_process.h"
 #include "common/net/listener.h"
 
@@ -16,9 +16,9 @@ constexpr std::chrono::seconds commit_timeout = 60s;
 
 OrError<Membership> read_newest_membership(const std::filesystem::path& directory, const CallBody& call,
                                            TimePoint deadline) {
-  const auto survey = refresh_membership(directory, call, deadline);
-  if (!survey) return std::unexpected(survey.error());
-  return survey->newest;
+  const auto replies = refresh_membership(directory, call, deadline);
+  if (!replies) return std::unexpected(replies.error());
+  return replies->newest;
 }
 
 /// Repeats `change` until some version follows its base, and returns that version.

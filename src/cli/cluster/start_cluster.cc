@@ -26,7 +26,7 @@ OrError<ClusterConfigs> create_local_cluster(const StartOptions& options) {
   auto configs =
       create_cluster_configs(std::vector<std::string>(server_count, "127.0.0.1"), options.settings);
   if (!configs) return configs;
-  // Stored settings are kept, so a busy port must be found before they are written.
+  // Stored settings are kept, so a port in use must be found before they are written.
   for (const ServerConfig& config : configs->servers) {
     for (const Address& address : {config.client_listen_address, config.peer_listen_address,
                                    config.metrics_listen_address.value_or(config.peer_listen_address)}) {

@@ -37,7 +37,7 @@ std::optional<std::string_view> find_row_name(std::uint64_t kind) {
 
 class ImbalanceText {
  public:
-  explicit ImbalanceText(const FactBalance& balance)
+  explicit ImbalanceText(const EquationBalance& balance)
       : balance_(balance),
         detail_(balance.key.first_detail),
         counted_(balance.counted.file_count),
@@ -45,41 +45,41 @@ class ImbalanceText {
 
   [[nodiscard]] ScrubProblem describe_problem() const {
     switch (balance_.key.kind) {
-      case FactKind::link_count:
+      case EquationKind::link_count:
         return describe_link_count();
-      case FactKind::link:
+      case EquationKind::link:
         return make_problem("wrong_link",
                             "directory {} has {} names with link id {}, but the inode records {}",
                             balance_.key.second_detail, counted_, detail_, stored_);
-      case FactKind::direct_totals:
+      case EquationKind::direct_totals:
         return describe_totals("wrong_direct_totals", "the directory holds", "its counters say");
-      case FactKind::nested_totals:
+      case EquationKind::nested_totals:
         return describe_totals("wrong_recursive_totals", "the subdirectories hold", "the counters say");
-      case FactKind::direct_contribution:
-      case FactKind::nested_contribution:
+      case EquationKind::direct_contribution:
+      case EquationKind::nested_contribution:
         return describe_totals("wrong_recursive_totals", fmt::format("shard {} has reported", detail_),
                                "the directory has accounted");
-      case FactKind::recursive_totals:
+      case EquationKind::recursive_totals:
         return describe_totals("wrong_recursive_totals", "the subtree holds", "its parent has accounted");
-      case FactKind::entry_count:
+      case EquationKind::entry_count:
         return make_problem("wrong_layout", "shard {} holds {} names, but its fragments count {}", detail_,
                             counted_, stored_);
-      case FactKind::fragment:
+      case EquationKind::fragment:
         return describe_presence("wrong_layout", fmt::format("a fragment on shard {}", detail_),
                                  "the layout");
-      case FactKind::contributor:
+      case EquationKind::contributor:
         return describe_presence("wrong_layout", fmt::format("a part on shard {}", detail_), "the directory");
-      case FactKind::directory_row:
+      case EquationKind::directory_row:
         return make_problem("incomplete_directory", "{} {}", *find_row_name(detail_),
                             counted_ > stored_ ? "is missing" : "exists without a directory's inode");
-      case FactKind::directory_name:
+      case EquationKind::directory_name:
         return describe_presence("wrong_link", "an entry's name", "the directory row");
-      case FactKind::xattr_count:
+      case EquationKind::xattr_count:
         return make_problem("wrong_xattr_count", "the inode has {} xattrs, but counts {}", counted_, stored_);
-      case FactKind::report_index:
+      case EquationKind::report_index:
         return describe_presence("wrong_report_index", fmt::format("an unreported part on shard {}", detail_),
                                  "the report index");
-      case FactKind::malformed_row:
+      case EquationKind::malformed_row:
         return make_problem("malformed_row", "on shard {}, {} is undecodable or misplaced", detail_,
                             *find_row_name(balance_.key.second_detail));
     }
@@ -117,7 +117,7 @@ class ImbalanceText {
                               : make_problem(kind, "{} records {} that does not exist", record, subject);
   }
 
-  const FactBalance& balance_;
+  const EquationBalance& balance_;
   std::uint64_t detail_;
   std::int64_t counted_;
   std::int64_t stored_;
@@ -125,7 +125,7 @@ class ImbalanceText {
 
 }  // namespace
 
-ScrubProblem describe_imbalance(const FactBalance& balance) {
+ScrubProblem describe_imbalance(const EquationBalance& balance) {
   return ImbalanceText{balance}.describe_problem();
 }
 

@@ -8,7 +8,7 @@
 namespace fieldlock {
 
 /// Returns the problem, without its path, of a key whose sides differ.
-[[nodiscard]] ScrubProblem describe_imbalance(const FactBalance& balance);
+[[nodiscard]] ScrubProblem describe_imbalance(const EquationBalance& balance);
 
 /// Returns, for example, "the inode row of inode 17".
 [[nodiscard]] std::string describe_row(std::string_view key);

@@ -85,9 +85,9 @@ class Scrubber {
   Task<OrError<>> report_imbalances() {
     const std::vector<std::uint32_t> buckets = select_unbalanced_buckets();
     if (buckets.empty()) co_return {};
-    std::map<FactKey, FactBalance> balances;
+    std::map<EquationKey, EquationBalance> balances;
     const auto add_page = [&](const BalanceQuery::Result& page) -> OrError<> {
-      for (const FactBalance& balance : page.balances) balances[balance.key].add(balance);
+      for (const EquationBalance& balance : page.balances) balances[balance.key].add(balance);
       return {};
     };
     OrError<> result =
@@ -96,12 +96,12 @@ class Scrubber {
                                  add_page);
         });
     if (!result) co_return result;
-    const std::vector<FactBalance> imbalances = select_imbalances(balances);
+    const std::vector<EquationBalance> imbalances = select_imbalances(balances);
     std::vector<InodeId> directories;
-    for (const FactBalance& balance : imbalances)
+    for (const EquationBalance& balance : imbalances)
       directories.push_back(balance.name.empty() ? balance.key.inode : balance.parent);
     result = co_await ancestry_.load_ancestors(std::move(directories));
-    for (const FactBalance& balance : imbalances) {
+    for (const EquationBalance& balance : imbalances) {
       report_.problems.push_back(describe_imbalance(balance));
       report_.problems.back().path = balance.name.empty() ? ancestry_.find_path(balance.key.inode)
                                                           : ancestry_.find_path(balance.parent, balance.name);
@@ -109,13 +109,13 @@ class Scrubber {
     co_return result;
   }
 
-  std::vector<FactBalance> select_imbalances(const std::map<FactKey, FactBalance>& balances) {
-    std::vector<FactBalance> imbalances;
+  std::vector<EquationBalance> select_imbalances(const std::map<EquationKey, EquationBalance>& balances) {
+    std::vector<EquationBalance> imbalances;
     for (const auto& [key, balance] : balances) {
       if (balance.counted == balance.stored) continue;
       // A wrong link count implies a wrong link.
-      if (key.kind == FactKind::link && !imbalances.empty() && imbalances.back().key.inode == key.inode &&
-          imbalances.back().key.kind == FactKind::link_count) {
+      if (key.kind == EquationKind::link && !imbalances.empty() && imbalances.back().key.inode == key.inode &&
+          imbalances.back().key.kind == EquationKind::link_count) {
         continue;
       }
       if (imbalances.size() == max_problem_count) {

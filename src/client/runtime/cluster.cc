@@ -4,7 +4,7 @@
 #include <set>
 
 #include "client/errors.h"
-#include "client/runtime/server_survey.h"
+#include "client/runtime/server_broadcast.h"
 #include "client/runtime/session.h"
 #include "common/config/client_config.h"
 #include "common/protocol/cluster_map.h"
@@ -42,14 +42,14 @@ void add_answer(const StatusResult& answer, ServerReport& report, ClusterStatus&
 }
 
 /// Also asks the servers that the answers reveal.
-Result<std::vector<client::ServerAnswer>> survey_all_servers(Cluster::Runtime& runtime,
-                                                             std::chrono::milliseconds timeout) {
+Result<std::vector<client::ServerAnswer>> query_all_servers(Cluster::Runtime& runtime,
+                                                            std::chrono::milliseconds timeout) {
   std::vector<client::ServerAnswer> answers;
   while (answers.size() < runtime.get_server_count()) {
     std::vector<ServerId> servers;
     for (std::size_t id = answers.size(); id < runtime.get_server_count(); ++id)
       servers.push_back(static_cast<ServerId>(id));
-    auto new_answers = client::survey_servers(runtime, servers, StatusCall{}, timeout);
+    auto new_answers = client::broadcast_call(runtime, servers, StatusCall{}, timeout);
     if (!new_answers) return new_answers;
     for (client::ServerAnswer& answer : *new_answers) {
       if (answer.status) runtime.learn_addresses(answer.status->membership.get_client_addresses());
@@ -145,7 +145,7 @@ Result<Client> Cluster::open_session(const SessionOptions& options) const {
 std::uint32_t Cluster::get_server_count() const { return runtime_->get_server_count(); }
 
 Result<ClusterStatus> Cluster::get_status(std::chrono::milliseconds timeout) const {
-  const auto answers = survey_all_servers(*runtime_, timeout);
+  const auto answers = query_all_servers(*runtime_, timeout);
   if (!answers) return std::unexpected(answers.error());
 
   ClusterStatus status;
@@ -201,7 +201,7 @@ Result<void> Cluster::declare_lost(const std::vector<std::uint32_t>& servers) co
       status->shard_count_without_quorum + status->get_serving_shard_count() >= status->shard_count)
     return make_no_quorum_error(*status, "nothing was declared");
 
-  const auto answers = client::survey_servers(*runtime_, recipients, declaration, declaration_timeout);
+  const auto answers = client::broadcast_call(*runtime_, recipients, declaration, declaration_timeout);
   if (!answers) return std::unexpected(answers.error());
   for (std::size_t index = 0; index < recipients.size(); ++index) {
     if ((*answers)[index].status) continue;

@@ -6,7 +6,7 @@
 #include <map>
 
 #include "client/errors.h"
-#include "client/runtime/server_survey.h"
+#include "client/runtime/server_broadcast.h"
 #include "fieldlock/client.h"
 
 namespace fieldlock {
@@ -18,13 +18,13 @@ using client::make_local_error;
 constexpr std::chrono::milliseconds answer_timeout = 3s;
 
 template <class Query>
-using Answers = Surveyed<std::map<ServerId, typename Query::Result>>;
+using Answers = ClusterReport<std::map<ServerId, typename Query::Result>>;
 
 /// Fails if a server refuses the query, or if none answers.
 template <class Query>
 Result<Answers<Query>> ask_servers(Cluster::Runtime& runtime, const std::vector<ServerId>& servers,
                                    const Query& query, std::chrono::milliseconds timeout = answer_timeout) {
-  auto answers = client::survey_servers(runtime, servers, InspectCall{query}, timeout);
+  auto answers = client::broadcast_call(runtime, servers, InspectCall{query}, timeout);
   if (!answers) return std::unexpected(answers.error());
   Answers<Query> results;
   std::string rejection;
@@ -74,7 +74,7 @@ Result<Answers<Query>> ask_all_servers(const Cluster& cluster, Cluster::Runtime&
   return answers;
 }
 
-/// For a query that any server answers by surveying the others.
+/// For a query that any server answers by querying the others.
 template <class Query>
 Result<typename Query::Result> ask_any_server(Cluster::Runtime& runtime, const Query& query,
                                               ServerId first_server) {
@@ -125,10 +125,10 @@ Result<std::vector<ActivityRow<std::string>>> group_by_directory(Cluster::Runtim
 
 }  // namespace
 
-Result<Surveyed<std::vector<SessionReport>>> Cluster::list_sessions() const {
+Result<ClusterReport<std::vector<SessionReport>>> Cluster::list_sessions() const {
   auto pages = ask_all_servers(*this, *runtime_, ListSessionsQuery{});
   if (!pages) return std::unexpected(pages.error());
-  Surveyed<std::vector<SessionReport>> sessions{.silent_servers = pages->silent_servers};
+  ClusterReport<std::vector<SessionReport>> sessions{.silent_servers = pages->silent_servers};
   for (auto& [server, page] : pages->value) {
     append_elements(sessions.value, page.sessions);
     while (page.next) {
@@ -141,8 +141,8 @@ Result<Surveyed<std::vector<SessionReport>>> Cluster::list_sessions() const {
   return sessions;
 }
 
-Result<Surveyed<std::vector<SessionReport>>> Cluster::evict_client(std::uint64_t client,
-                                                                   std::chrono::seconds duration) const {
+Result<ClusterReport<std::vector<SessionReport>>> Cluster::evict_client(std::uint64_t client,
+                                                                        std::chrono::seconds duration) const {
   if (duration < 0s || duration > max_eviction_duration) {
     return make_local_error(
         Status::invalid_argument,
@@ -150,12 +150,12 @@ Result<Surveyed<std::vector<SessionReport>>> Cluster::evict_client(std::uint64_t
   }
   const auto pages = ask_all_servers(*this, *runtime_, EvictQuery{ClientId{client}, duration});
   if (!pages) return std::unexpected(pages.error());
-  Surveyed<std::vector<SessionReport>> sessions{.silent_servers = pages->silent_servers};
+  ClusterReport<std::vector<SessionReport>> sessions{.silent_servers = pages->silent_servers};
   for (const auto& [server, page] : pages->value) append_elements(sessions.value, page.sessions);
   return sessions;
 }
 
-Result<Surveyed<Activity>> Cluster::sample_activity(std::chrono::milliseconds interval) const {
+Result<ClusterReport<Activity>> Cluster::sample_activity(std::chrono::milliseconds interval) const {
   if (interval <= 0s || interval > max_activity_interval) {
     return make_local_error(Status::invalid_argument,
                             fmt::format("interval is {} ms; it must be 1 to {} ms", interval.count(),
@@ -178,17 +178,17 @@ Result<Surveyed<Activity>> Cluster::sample_activity(std::chrono::milliseconds in
   auto directories = group_by_directory(*runtime_, answers->value.begin()->first, std::move(targets));
   if (!directories) return std::unexpected(directories.error());
   activity.directories = std::move(*directories);
-  return Surveyed<Activity>{std::move(activity), answers->silent_servers};
+  return ClusterReport<Activity>{std::move(activity), answers->silent_servers};
 }
 
-Result<Surveyed<std::vector<LockReport>>> Cluster::inspect_locks(const LockSelection& selection) const {
+Result<ClusterReport<std::vector<LockReport>>> Cluster::inspect_locks(const LockSelection& selection) const {
   return ask_any_server(*runtime_, LocksQuery{selection}, runtime_->select_server());
 }
 
-Result<Surveyed<std::vector<SlowOperation>>> Cluster::list_slow_operations() const {
+Result<ClusterReport<std::vector<SlowOperation>>> Cluster::list_slow_operations() const {
   const auto answers = ask_all_servers(*this, *runtime_, SlowOperationsQuery{});
   if (!answers) return std::unexpected(answers.error());
-  Surveyed<std::vector<SlowOperation>> operations{.silent_servers = answers->silent_servers};
+  ClusterReport<std::vector<SlowOperation>> operations{.silent_servers = answers->silent_servers};
   for (const auto& [server, share] : answers->value) append_elements(operations.value, share);
   std::ranges::sort(operations.value, {}, &SlowOperation::start_time_ns);
   return operations;

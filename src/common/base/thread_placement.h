@@ -2,7 +2,7 @@
 
 // Assigns the threads of a process to cores and scheduling classes. A request crosses several event loops and
 // a journal sync, and waits whenever one of those threads waits for a core. The kernel also continues a disk
-// flush on the core that submitted it, so a busy event loop there delays every journal on that disk.
+// flush on the core that submitted it, so a loaded event loop there delays every journal on that disk.
 // journal/thread-placement.md has the measurements.
 
 #include <cstddef>

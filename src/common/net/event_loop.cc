@@ -98,7 +98,7 @@ void EventLoop::run_iteration() {
   scheduler_.run_ready();
   if (flush_hook_) flush_hook_();
   flush_watchers();
-  last_busy_duration_ = BootClock::now() - poll_time_;
+  last_iteration_duration_ = BootClock::now() - poll_time_;
   run_throttled_actions();
 }
 
@@ -141,7 +141,7 @@ void EventLoop::flush_watchers() {
 void EventLoop::run_throttled_actions() {
   if (throttled_actions_.empty()) return;
   const TimePoint deadline =
-      BootClock::now() + std::clamp(last_busy_duration_, min_throttled_duration, max_throttled_duration);
+      BootClock::now() + std::clamp(last_iteration_duration_, min_throttled_duration, max_throttled_duration);
   do {
     Action action = std::move(throttled_actions_.front());
     throttled_actions_.pop_front();

@@ -58,7 +58,7 @@ class EventLoop {
   void stop();
 
   /// Returns how long the previous iteration ran, without its sleep and its throttled actions.
-  [[nodiscard]] Duration get_last_busy_duration() const { return last_busy_duration_; }
+  [[nodiscard]] Duration get_last_iteration_duration() const { return last_iteration_duration_; }
 
   // The rest is for watchers.
 
@@ -88,7 +88,7 @@ class EventLoop {
   Scheduler scheduler_;
   PollPacer pacer_;
   TimePoint poll_time_;
-  Duration last_busy_duration_{};
+  Duration last_iteration_duration_{};
   std::unique_ptr<LoopBuffers> buffers_;
   bool is_stopped_ = false;
   Action flush_hook_;

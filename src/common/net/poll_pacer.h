@@ -6,7 +6,7 @@
 
 namespace fieldlock {
 
-/// Makes a busy event loop poll at a fixed interval, like interrupt coalescing in a network card. Waking a
+/// Makes a loaded event loop poll at a fixed interval, like interrupt coalescing in a network card. Waking a
 /// thread that sleeps in epoll costs the sender more than the send itself, and input that is handled together
 /// shares frames and syncs. A loop with little input polls at once.
 class PollPacer {

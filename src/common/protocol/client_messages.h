@@ -212,7 +212,7 @@ struct OverloadNotice {
   std::uint32_t uid = 0;
 };
 
-/// Advises the client to move its session to `server`, which is less busy. The connection stays usable.
+/// Advises the client to move its session to `server`, which is less loaded. The connection stays usable.
 struct Redirect {
   ServerId server{};
 };

@@ -108,7 +108,7 @@ bool ClusterMap::is_active(ServerId server) const {
                                     : get_leading_placement(membership).contains(server);
 }
 
-bool ClusterMap::may_renew_replica_lease(ServerId server) const {
+bool ClusterMap::may_renew_server_lease(ServerId server) const {
   return membership.phase == MembershipPhase::joint ? membership.is_member(server) : is_active(server);
 }
 

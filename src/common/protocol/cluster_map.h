@@ -36,15 +36,15 @@ struct ClusterMap {
   [[nodiscard]] std::uint32_t get_active_server_count() const;
   /// Returns whether most pairs of servers exchange few frames, so that background messages must be sparing.
   [[nodiscard]] bool is_large() const { return get_active_server_count() > max_small_cluster_server_count; }
-  /// Returns how long a renewal of a replica lease, and its reply, may wait for a frame with other messages.
+  /// Returns how long a renewal of a server lease, and its reply, may wait for a frame with other messages.
   [[nodiscard]] Duration get_renewal_deferral() const {
     return is_large() ? lease_duration / 30 : Duration{};
   }
-  /// Returns the servers that hold or are receiving shards. No other server has a replica lease.
+  /// Returns the servers that hold or are receiving shards. No other server has a server lease.
   [[nodiscard]] std::vector<ServerId> get_members() const;
-  /// Returns whether an authority may lease replicas to `server`. A departing server gets no lease, so that
-  /// no write waits for it once it is stopped.
-  [[nodiscard]] bool may_renew_replica_lease(ServerId server) const;
+  /// Returns whether an authority may lease cached values to `server`. A departing server gets no lease, so
+  /// that no write waits for it once it is stopped.
+  [[nodiscard]] bool may_renew_server_lease(ServerId server) const;
 
   [[nodiscard]] ServerId get_preferred_leader(ShardId shard) const;
   /// Returns a shard whose preferred leader is `distance` servers after that of `shard`.

@@ -1,6 +1,6 @@
 #pragma once
 
-// Messages between an authority and the servers that hold replicas. Between two servers, messages may be
+// Messages between an authority and the servers that hold cached values. Between two servers, messages may be
 // lost, but are never duplicated or reordered, across all channels. A holder is a (server, incarnation).
 
 #include <cstdint>
@@ -14,11 +14,11 @@
 
 namespace fieldlock {
 
-/// A holder's lease on all its replicas of one shard, valid until sent_time + subtract_drift(duration).
+/// A holder's lease on all its cached values of one shard, valid until sent_time + subtract_drift(duration).
 /// The holder ignores a lease of an older term, with the grants that accompany it. Before it adopts a lease,
-/// it drops the shard's replicas if the previous lease has lapsed, or if (term, epoch) changed, unless the
-/// term changed and `keeps_reasserted` is set.
-struct ReplicaLease {
+/// it drops the shard's cached values if the previous lease has lapsed, or if (term, epoch) changed, unless
+/// the term changed and `keeps_reasserted` is set.
+struct ServerLease {
   Term term{};
   std::uint64_t epoch = 0;
   bool keeps_reasserted = false;
@@ -31,17 +31,17 @@ struct ReplicaLease {
 struct Announcement {};
 
 /// Holder to authority, in answer to each Announcement. From now on the holder rejects leases and grants of
-/// older terms. Answered with ReplicaLease if `keys` is not empty.
+/// older terms. Answered with ServerLease if `keys` is not empty.
 struct Reassertion {
   TimePoint sent_time;
-  /// Replicas of the shard, and every key of the shard that a client may still hold.
+  /// Cached values of the shard, and every key of the shard that a client may still hold.
   std::vector<GrantKey> keys;
   /// How much longer the clients of an earlier incarnation of this server may hold grants.
   Duration earlier_incarnation_lease{};
 };
 
-/// Holder to authority, several times per lease while it has replicas. Answered with ReplicaLease.
-struct ReplicaRenewal {
+/// Holder to authority, several times per lease while it has cached values. Answered with ServerLease.
+struct ServerLeaseRenewal {
   TimePoint sent_time;
 };
 
@@ -51,9 +51,9 @@ struct ReplicaRenewal {
 struct Recall {
   std::uint64_t recall_id = 0;
   GrantKey key;
-  /// Keep the replica, for reads and permission checks on this server, until a Recall without this flag.
-  bool retains_replica = false;
-  /// Replace the replica by a lower bound: its value with only these of the access bits.
+  /// Keep the cached value, for reads and permission checks on this server, until a Recall without this flag.
+  bool retains_value = false;
+  /// Replace the cached value by a lower bound: its value with only these of the access bits.
   KeptPermissions kept_permissions;
 };
 
@@ -68,14 +68,14 @@ struct HolderMessage {
   Term term{};
   /// The addressee, which ignores a message for another incarnation. Zero in an Announcement.
   Incarnation incarnation{};
-  std::variant<Announcement, ReplicaLease, Recall> body;
+  std::variant<Announcement, ServerLease, Recall> body;
 };
 
 /// Holder to authority. An authority of another term ignores it.
 struct IssuerMessage {
   ShardId shard{};
   Term term{};
-  std::variant<Reassertion, ReplicaRenewal, RecallAcknowledgement> body;
+  std::variant<Reassertion, ServerLeaseRenewal, RecallAcknowledgement> body;
 };
 
 }  // namespace fieldlock

@@ -51,7 +51,7 @@ struct DirectoryPathsQuery {
 };
 
 struct LocksQuery {
-  using Result = Surveyed<std::vector<LockReport>>;
+  using Result = ClusterReport<std::vector<LockReport>>;
   LockSelection selection;
 };
 

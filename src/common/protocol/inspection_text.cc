@@ -38,7 +38,7 @@ std::string describe_holder(const LockHolder& holder) {
     case HolderKind::grant:
       return fmt::format("{}grant of {} via server {}, lease ends in {} ms", recall,
                          describe_client(holder.client), holder.server, holder.lease_remaining_ms);
-    case HolderKind::replica:
+    case HolderKind::cached_value:
       break;
   }
   return fmt::format("{}replica on server {}", recall, holder.server);

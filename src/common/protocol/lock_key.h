@@ -70,7 +70,7 @@ enum class LockIntent : std::uint8_t {
   hold_shared,     ///< Exclusive explicit locks of other clients.
   hold_exclusive,  ///< All explicit locks of other clients.
   write,           ///< Those, and all grants.
-  write_retained,  ///< The same, but replicas stay usable while clients are recalled.
+  write_retained,  ///< The same, but cached values stay usable while clients are recalled.
   recall_writer,   ///< The same as for `write`, and the holder of the file's write lock.
   last = recall_writer,
 };

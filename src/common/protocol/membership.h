@@ -41,7 +41,7 @@ enum class MembershipPhase : std::uint8_t {
   stable,    ///< The placement equals the target.
   learning,  ///< The placement votes, and the target copies its shards.
   joint,     ///< Every quorum needs a majority of both.
-  retiring,  ///< The target votes, and the replica leases of the other servers expire.
+  retiring,  ///< The target votes, and the server leases of the other servers expire.
   last = retiring,
 };
 

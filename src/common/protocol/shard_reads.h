@@ -23,7 +23,7 @@ struct ShardReadResult {
   /// without this restriction lifts it.
   Groups retained_only = Groups::none;
   /// Present with any grant. The holder must record the grants before it handles the next message.
-  std::optional<ReplicaLease> lease;
+  std::optional<ServerLease> lease;
 };
 
 /// Reads an inode, or a name and its inode. Groups::dirstat waits for a gather that starts after the read.

@@ -71,14 +71,14 @@ struct QueryEvaluation {
 
   SketchQuery::Result operator()(const SketchQuery& query) const {
     SketchQuery::Result page{.sums = std::vector<std::uint64_t>(sketch_bucket_count)};
-    const auto add_fact = [&](const Fact& fact) {
-      const std::uint64_t key_hash = hash_fact_key(fact.key);
-      page.sums[get_sketch_bucket(key_hash)] += compute_sketch_term(key_hash, fact);
-      if (fact.key.kind == FactKind::direct_totals && fact.side == FactSide::counted)
-        page.counts.add(fact.amount);
+    const auto add_summand = [&](const Summand& summand) {
+      const std::uint64_t key_hash = hash_equation_key(summand.key);
+      page.sums[get_sketch_bucket(key_hash)] += compute_sketch_term(key_hash, summand);
+      if (summand.key.kind == EquationKind::direct_totals && summand.side == EquationSide::counted)
+        page.counts.add(summand.amount);
     };
     page.next_key = scan_page(rows, query.range, [&](std::string_view key, std::string_view value) {
-      for_each_fact(key, value, context, add_fact);
+      for_each_summand(key, value, context, add_summand);
       ++page.row_count;
       return true;
     });
@@ -89,13 +89,14 @@ struct QueryEvaluation {
   BalanceQuery::Result operator()(const BalanceQuery& query) const {
     std::bitset<sketch_bucket_count> is_selected;
     for (const std::uint32_t bucket : query.buckets) is_selected.set(bucket % sketch_bucket_count);
-    std::map<FactKey, FactBalance> balances;
-    const auto add_fact = [&](const Fact& fact) {
-      if (is_selected[get_sketch_bucket(hash_fact_key(fact.key))]) balances[fact.key].add(make_balance(fact));
+    std::map<EquationKey, EquationBalance> balances;
+    const auto add_summand = [&](const Summand& summand) {
+      if (is_selected[get_sketch_bucket(hash_equation_key(summand.key))])
+        balances[summand.key].add(make_balance(summand));
     };
     BalanceQuery::Result page;
     page.next_key = scan_page(rows, query.range, [&](std::string_view key, std::string_view value) {
-      for_each_fact(key, value, context, add_fact);
+      for_each_summand(key, value, context, add_summand);
       return balances.size() < max_page_balance_count;
     });
     for (auto& [key, balance] : balances) page.balances.push_back(std::move(balance));

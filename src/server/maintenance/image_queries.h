@@ -8,7 +8,7 @@
 #include <variant>
 #include <vector>
 
-#include "server/maintenance/facts.h"
+#include "server/maintenance/equations.h"
 #include "server/maintenance/row_block.h"
 #include "server/namespace/rows.h"
 
@@ -58,7 +58,7 @@ struct DigestQuery {
   RowRange range;
 };
 
-/// Sums the facts of the rows by bucket.
+/// Sums the summands of the rows by bucket.
 struct SketchQuery {
   struct Result {
     std::optional<std::string> next_key;
@@ -69,11 +69,11 @@ struct SketchQuery {
   RowRange range;
 };
 
-/// Sums the facts of the rows by key, for the keys in `buckets`.
+/// Sums the summands of the rows by key, for the keys in `buckets`.
 struct BalanceQuery {
   struct Result {
     std::optional<std::string> next_key;
-    std::vector<FactBalance> balances;
+    std::vector<EquationBalance> balances;
   };
   RowRange range;
   std::vector<std::uint32_t> buckets;

@@ -69,7 +69,7 @@ void Mesh::flush() {
     peer.send_deadline = TimePoint::max();
     return true;
   });
-  if (sent_count > 0 && relays_ != nullptr && relays_->is_busy())
+  if (sent_count > 0 && relays_ != nullptr && relays_->is_relaying())
     next_round_time_ = scheduler_.get_time() + relays_->get_round_interval();
   if (!pending_servers_.empty()) schedule_flush(next_deadline);
 }

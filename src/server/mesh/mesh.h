@@ -91,7 +91,7 @@ class Mesh {
 
   /// Sends the frames that are due, if a round is due.
   void flush();
-  /// A busy server of a large cluster sends its frames in rounds. Otherwise a round is always due.
+  /// A relaying server of a large cluster sends its frames in rounds. Otherwise a round is always due.
   [[nodiscard]] bool is_round_due() const { return scheduler_.get_time() >= next_round_time_; }
   /// Returns how much longer than over direct links a reply may take, because of relays and rounds.
   [[nodiscard]] Duration get_reply_allowance() const;

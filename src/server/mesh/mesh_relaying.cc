@@ -28,7 +28,7 @@ bool Mesh::relay_frame(ServerId server) {
 void Mesh::prepare_relayed_frames() {
   relays_->update_load();
   // The relays that are appended to pending_servers_ meanwhile get direct frames.
-  const std::size_t server_count = relays_->is_busy() ? pending_servers_.size() : 0;
+  const std::size_t server_count = relays_->is_relaying() ? pending_servers_.size() : 0;
   for (std::size_t index = 0; index < server_count; ++index) {
     const ServerId server = pending_servers_[index];
     if (peers_[std::to_underlying(server)].send_deadline <= scheduler_.get_time()) relay_frame(server);

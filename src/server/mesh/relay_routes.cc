@@ -33,7 +33,7 @@ void RelayRoutes::configure(const ClusterMap& cluster_map, const std::set<Server
     servers.push_back(cluster_map.get_preferred_leader(static_cast<ShardId>(index)));
   const auto own_index = static_cast<std::size_t>(std::ranges::find(servers, self_) - servers.begin());
   is_enabled_ = servers.size() >= options_.min_server_count && own_index < servers.size();
-  is_busy_ = is_busy_ && is_enabled_;
+  is_relaying_ = is_relaying_ && is_enabled_;
   link_timeout_ = cluster_map.lease_duration / link_timeout_count_per_lease;
   probed_servers_.clear();
   for (PeerState& peer : peers_) peer.relays.clear();
@@ -51,10 +51,10 @@ void RelayRoutes::update_load() {
   const Duration duration = scheduler_.get_time() - window_start_;
   if (!is_enabled_ || duration < load_window) return;
   // The return to direct frames overtakes the relayed ones, which are then lost, so it needs a lower rate.
-  const std::uint32_t min_rate = options_.min_messages_per_second / (is_busy_ ? 4 : 1);
-  const bool is_busy = std::exchange(window_message_count_, 0) * 1s >= min_rate * duration;
-  if (std::exchange(is_busy_, is_busy) != is_busy)
-    counters_.record(is_busy ? "mesh.relaying_started" : "mesh.relaying_stopped");
+  const std::uint32_t min_rate = options_.min_messages_per_second / (is_relaying_ ? 4 : 1);
+  const bool is_relaying = std::exchange(window_message_count_, 0) * 1s >= min_rate * duration;
+  if (std::exchange(is_relaying_, is_relaying) != is_relaying)
+    counters_.record(is_relaying ? "mesh.relaying_started" : "mesh.relaying_stopped");
   window_start_ = scheduler_.get_time();
 }
 
@@ -65,7 +65,7 @@ Duration RelayRoutes::get_round_interval() const {
 
 std::optional<ServerId> RelayRoutes::select_relay(ServerId destination) {
   const PeerState& peer = get_peer(destination);
-  if (!is_busy_ || peer.relays.empty()) return std::nullopt;
+  if (!is_relaying_ || peer.relays.empty()) return std::nullopt;
   for (const ServerId relay : peer.relays) {
     request_probe(relay);
     if (!can_relay(relay, destination)) continue;

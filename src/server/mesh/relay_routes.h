@@ -22,7 +22,7 @@ struct RelayOptions {
   bool exempts_neighbors = true;
 };
 
-/// Decides whether a frame goes directly or through a relay, and how often a busy server sends frames.
+/// Decides whether a frame goes directly or through a relay, and how often a relaying server sends frames.
 /// Without relays, a server's messages would spread over all other servers, and few would share a frame.
 /// docs/scale.md describes the rules. This class sends nothing itself.
 class RelayRoutes {
@@ -36,11 +36,12 @@ class RelayRoutes {
     if (is_enabled_ && !get_peer(server).is_neighbor) ++window_message_count_;
   }
   /// Returns whether this server sends enough messages to use relays and rounds.
-  [[nodiscard]] bool is_busy() const { return is_busy_; }
+  [[nodiscard]] bool is_relaying() const { return is_relaying_; }
   /// Must be called before the routes of a flush are selected.
   void update_load();
-  /// Returns the smoothed round trip of a link, with the waits for rounds; zero unless the server is busy.
-  [[nodiscard]] Duration get_round_trip() const { return is_busy_ ? round_trip_ : Duration{}; }
+  /// Returns the smoothed round trip of a link, with the waits for rounds; zero unless the server is
+  /// relaying.
+  [[nodiscard]] Duration get_round_trip() const { return is_relaying_ ? round_trip_ : Duration{}; }
   /// Returns how long to collect messages after a round of frames.
   [[nodiscard]] Duration get_round_interval() const;
 
@@ -78,7 +79,7 @@ class RelayRoutes {
   std::set<ServerId> probed_servers_;  ///< Since the last change of membership.
   std::vector<ServerId> due_probes_;
   Duration round_trip_{};
-  bool is_busy_ = false;
+  bool is_relaying_ = false;
   TimePoint window_start_;
   std::uint64_t window_message_count_ = 0;
   std::uint64_t& relayed_frame_count_ = counters_.get("mesh.relayed_frames");

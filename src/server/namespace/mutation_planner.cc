@@ -75,11 +75,11 @@ std::expected<OwnershipGroup, Status> MutationPlanner::check_search(InodeId dire
 
 OwnershipQuery::Fact MutationPlanner::read_directory_ownership(InodeId directory) {
   if (get_home_shard(directory) != planner_.get_shard()) {
-    // The replica needs no lock. It is valid when the deciding record is proposed, and from then on every
-    // read of the changed keys waits for that record, so the operation is ordered before a later chmod.
-    const PlanInputs::ReplicaLookup replica = planner_.get_inputs().find_ownership_replica(directory);
-    if (replica.ownership) return {FileType::directory, *replica.ownership};
-    if (!replica.is_unavailable) return {};
+    // The cached value needs no lock. It is valid when the deciding record is proposed, and from then on
+    // every read of the changed keys waits for that record, so the operation is ordered before a later chmod.
+    const PlanInputs::CacheLookup cached = planner_.get_inputs().find_cached_ownership(directory);
+    if (cached.ownership) return {FileType::directory, *cached.ownership};
+    if (!cached.is_unavailable) return {};
   }
   return read_ownership(directory);
 }

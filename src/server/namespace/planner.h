@@ -34,14 +34,15 @@ class PlanInputs {  // NOLINT(cppcoreguidelines-special-member-functions)
   /// The name is not where find_name_shard said.
   virtual void invalidate_layout(InodeId directory) = 0;
 
-  struct ReplicaLookup {
+  struct CacheLookup {
     std::optional<OwnershipGroup> ownership;
-    bool is_unavailable = false;  ///< A request for the replica yielded none.
+    bool is_unavailable = false;  ///< A request for the cached value yielded none.
   };
-  /// Returns this server's replica; the transaction requests it if that has not been tried.
-  [[nodiscard]] virtual ReplicaLookup find_ownership_replica(InodeId directory) = 0;
+  /// Returns this server's cached value; the transaction requests it if that has not been tried.
+  [[nodiscard]] virtual CacheLookup find_cached_ownership(InodeId directory) = 0;
 
-  /// The plan was denied access. If a replica was only a lower bound, the transaction requests its value.
+  /// The plan was denied access. If a cached value was only a lower bound, the transaction requests its
+  /// value.
   virtual void require_exact_ownership() = 0;
 
   /// Returns the same fresh number at every call.

@@ -30,7 +30,7 @@ enum class RowKind : std::uint8_t {
   allocator = 'a',      ///< The first counter value that is not reserved.
   decision = 'd',       ///< transaction: the participants of a commit that are not known to have applied it
   expired_epoch = 'e',  ///< The latest request epoch whose results were dropped.
-  holder = 'h',         ///< server: nothing; present while the server may hold replicas of the shard
+  holder = 'h',         ///< server: nothing; present while the server may hold cached values of the shard
   latest_epoch = 'l',   ///< The latest request epoch of a closed client's results.
   restore = 'm',        ///< RestoreMarker; present while a restore loads the shard
   absent_names = 'n',   ///< directory: nothing; present while absent names of it may be granted

@@ -92,11 +92,11 @@ void Checkpointer::flush() {
 bool Checkpointer::has_burst_ended(TimePoint now) {
   const std::size_t bytes = environment_.uncheckpointed_bytes;
   const std::size_t checkpoint_bytes = environment_.options.checkpoint_bytes;
-  if (bytes < busy_bytes_ || bytes > busy_bytes_ + (checkpoint_bytes / trickle_divisor)) {
-    busy_bytes_ = bytes;
-    busy_time_ = now;
+  if (bytes < last_burst_bytes_ || bytes > last_burst_bytes_ + (checkpoint_bytes / trickle_divisor)) {
+    last_burst_bytes_ = bytes;
+    last_burst_time_ = now;
   }
-  return bytes > checkpoint_bytes / burst_divisor && now >= busy_time_ + burst_end_duration;
+  return bytes > checkpoint_bytes / burst_divisor && now >= last_burst_time_ + burst_end_duration;
 }
 
 bool Checkpointer::is_journal_filling_disk() const {

@@ -47,8 +47,8 @@ class Checkpointer {
   std::size_t threshold_bytes_;
   TimePoint deadline_;
   TimePoint next_attempt_time_;
-  std::size_t busy_bytes_ = 0;  ///< The uncheckpointed bytes at busy_time_.
-  TimePoint busy_time_;
+  std::size_t last_burst_bytes_ = 0;  ///< The uncheckpointed bytes at last_burst_time_.
+  TimePoint last_burst_time_;
   std::uint64_t start_sync_number_ = 0;  ///< Of the journal, when the last checkpoint started.
   std::optional<TimePoint> start_time_;  ///< Of the checkpoint in flight.
   std::vector<Target> targets_;

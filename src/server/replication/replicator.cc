@@ -403,7 +403,9 @@ ReplicationMetrics Replicator::get_metrics() const { return components_->get_met
 
 ShardReplica* Replicator::find_replica(ShardId shard) const { return components_->find_replica(shard); }
 
-bool Replicator::is_busy_leader(ServerId server) const { return components_->get_ranking().is_busy(server); }
+bool Replicator::is_hot_leader(ServerId server) const {
+  return components_->get_ranking().is_hot_leader(server);
+}
 
 bool Replicator::is_out_of_space() const { return components_->is_out_of_space(); }
 

@@ -60,8 +60,8 @@ class Replicator {
   [[nodiscard]] bool is_out_of_space() const;
   /// Returns whether a shard of this server still lacks data that the server discarded as damaged.
   [[nodiscard]] bool is_rebuilding() const;
-  /// See FollowerRanking::is_busy.
-  [[nodiscard]] bool is_busy_leader(ServerId server) const;
+  /// See FollowerRanking::is_hot_leader.
+  [[nodiscard]] bool is_hot_leader(ServerId server) const;
   [[nodiscard]] ReplicationMetrics get_metrics() const;
   /// Lets the pending recovery elections of this server's shards proceed without those of `servers` that are
   /// silent. A server that is heard again counts again.

@@ -47,7 +47,7 @@ NodeHost::NodeHost(EventLoop& loop, const ServerConfig& config, const StoredMap&
              .membership_store = &membership_writer_,
              .is_rebuilding = storage_.is_rebuilding}) {
   loop_.set_flush_hook([this] {
-    node_.record_iteration(loop_.get_last_busy_duration());
+    node_.record_iteration(loop_.get_last_iteration_duration());
     node_.flush();
     peer_thread_.get_output().flush();
     client_thread_.get_output().flush();

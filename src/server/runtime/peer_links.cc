@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "server/runtime/peer_greeting.h"
+#include "server/runtime/peer_hello.h"
 
 namespace fieldlock {
 namespace {
@@ -28,7 +28,7 @@ PeerLinks::PeerLinks(EventLoop& loop, TlsContext tls, const ServerConfig& config
       tls_(std::move(tls)),
       self_(config.server),
       addresses_(config.peer_addresses),
-      greeting_(make_greeting(config)),
+      hello_(make_peer_hello(config)),
       handler_(std::move(handler)),
       idle_timeout_(idle_timeout),
       listener_(loop, std::move(listening_socket), std::bind_front(&PeerLinks::accept_socket, this)) {
@@ -96,7 +96,7 @@ void PeerLinks::connect_link(ServerId server) {
                                         make_connection_options(get_server_certificate_name(server)),
                                         {.on_frame = std::bind_front(&PeerLinks::receive_frame, this, server),
                                          .on_close = std::bind_front(&PeerLinks::close_link, this, server)});
-  link.connection.send(greeting_);
+  link.connection.send(hello_);
 }
 
 void PeerLinks::accept_socket(OrError<Descriptor> socket, const SocketAddress& remote) {
@@ -142,7 +142,7 @@ std::optional<ServerId> PeerLinks::adopt_connection(std::uint64_t accept_sequenc
     const auto server = static_cast<ServerId>(index);
     if (server == self_ || name != get_server_certificate_name(server)) continue;
     if (keeps_own_connection(server)) return std::nullopt;
-    connection.send(greeting_);
+    connection.send(hello_);
     Link& link = get_link(server);
     link = Link{.connection = std::move(connection),
                 .pending_frames = std::move(link.pending_frames),
@@ -161,7 +161,7 @@ void PeerLinks::receive_frame(ServerId server, std::string_view frame) {
     return;
   }
   OrError<> accepted = check_certificate(link.connection);
-  if (accepted) accepted = check_greeting(frame, greeting_);
+  if (accepted) accepted = check_peer_hello(frame, hello_);
   if (!accepted) return close_link(server, {CloseCause::authentication, accepted.error()});
   link.is_established = true;
   link.reconnect_delay = {};

@@ -49,10 +49,10 @@ class PeerLinks {
 
   struct Link {
     Connection connection;
-    bool is_established = false;  ///< The peer's greeting was accepted.
+    bool is_established = false;  ///< The peer's hello was accepted.
     /// When this server began to connect; absent for an accepted connection.
     std::optional<TimePoint> connect_time;
-    std::vector<std::string> pending_frames;  ///< They wait for the greeting.
+    std::vector<std::string> pending_frames;  ///< They wait for the hello.
     std::size_t pending_byte_count = 0;
     Activity activity;
     Duration reconnect_delay{};  ///< Zero unless the last connection failed.
@@ -82,7 +82,7 @@ class PeerLinks {
   std::vector<Address> addresses_;
   std::set<ServerId> removed_servers_;
   std::vector<CertificateSerial> revoked_certificates_;
-  std::string greeting_;
+  std::string hello_;
   FrameHandler handler_;
   Duration idle_timeout_;
   ThrottledLog log_;

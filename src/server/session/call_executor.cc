@@ -96,7 +96,7 @@ Task<> CallExecutor::run_read(CallPosition call, ReadCall read) {
   if (read.with_directory_ownership && directory.value.attributes.ownership) {
     result.directory = grant_value(*session, std::move(directory));
   }
-  result.is_name_granted = replicas_.grant_to_client(*session, found.replica);
+  result.is_name_granted = cache_.grant_to_client(*session, found.cached);
   if (result.status == Status::ok) result.value = grant_value(*session, std::move(found.inode));
   calls_.deliver_result(*session, *call, std::move(result));
   if (byte_count != 0) reads_.get_budget().record_reply(*session, byte_count);
@@ -129,9 +129,8 @@ Task<> CallExecutor::run_content_call(CallPosition call, ContentCall request) {
 }
 
 InodeValue CallExecutor::grant_value(Session& session, InodeRead read) {
-  for (const ReplicaReference& replica : read.replicas) {
-    if (replicas_.grant_to_client(session, replica))
-      read.value.granted = read.value.granted | replica->key.group;
+  for (const CachedValueReference& cached : read.cached_groups) {
+    if (cache_.grant_to_client(session, cached)) read.value.granted = read.value.granted | cached->key.group;
   }
   return std::move(read.value);
 }

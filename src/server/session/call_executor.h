@@ -10,13 +10,13 @@ namespace fieldlock {
 class CallExecutor {
  public:
   /// It only stores `calls`, which may be constructed later.
-  CallExecutor(ServerContext context, Router& router, SessionTable& sessions, ReplicaTable& replicas,
+  CallExecutor(ServerContext context, Router& router, SessionTable& sessions, ServerCache& cache,
                Reader& reader, ReadRunner& reads, CallMonitor& monitor, Admission& admission,
                ActiveCallTable& calls)
       : context_(context),
         router_(router),
         sessions_(sessions),
-        replicas_(replicas),
+        cache_(cache),
         reader_(reader),
         reads_(reads),
         monitor_(monitor),
@@ -39,13 +39,13 @@ class CallExecutor {
   Task<> run_locate(CallPosition call, InodeId inode);
   Task<> run_content_call(CallPosition call, ContentCall request);
 
-  /// Returns the value of `read`, with a grant on each group whose replica is still grantable.
+  /// Returns the value of `read`, with a grant on each group whose cached value is still grantable.
   InodeValue grant_value(Session& session, InodeRead read);
 
   ServerContext context_;
   Router& router_;
   SessionTable& sessions_;
-  ReplicaTable& replicas_;
+  ServerCache& cache_;
   Reader& reader_;
   ReadRunner& reads_;
   CallMonitor& monitor_;

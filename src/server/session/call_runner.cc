@@ -23,7 +23,7 @@ constexpr Duration overload_notice_interval = 50ms;
 }  // namespace
 
 CallRunner::CallRunner(ServerContext context, const SessionServerOptions& options, Router& router,
-                       SessionTable& sessions, ClientLeases& leases, ReplicaTable& replicas, Reader& reader)
+                       SessionTable& sessions, ClientLeases& leases, ServerCache& cache, Reader& reader)
     : context_(context),
       options_(options),
       router_(router),
@@ -32,7 +32,7 @@ CallRunner::CallRunner(ServerContext context, const SessionServerOptions& option
       reads_(context, options.replies, router, sessions, reader),
       refused_call_count_(context.counters.get("session.refused_calls")),
       admission_(context, options.admission.max_window, std::bind_front(&CallRunner::handle_admission, this)),
-      executor_(context, router, sessions, replicas, reader, reads_, monitor_, admission_, calls_) {
+      executor_(context, router, sessions, cache, reader, reads_, monitor_, admission_, calls_) {
   schedule_sweep(sweep_interval);
 }
 

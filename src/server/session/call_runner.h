@@ -9,7 +9,7 @@ namespace fieldlock {
 class CallRunner {
  public:
   CallRunner(ServerContext context, const SessionServerOptions& options, Router& router,
-             SessionTable& sessions, ClientLeases& leases, ReplicaTable& replicas, Reader& reader);
+             SessionTable& sessions, ClientLeases& leases, ServerCache& cache, Reader& reader);
 
   /// `call` must be valid.
   void start_call(Session& session, Call call);

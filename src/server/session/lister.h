@@ -7,7 +7,7 @@
 
 namespace fieldlock {
 
-/// Assembles the pages of listings. Their attributes create no replicas, so a scan evicts nothing.
+/// Assembles the pages of listings. Their attributes create no cached values, so a scan evicts nothing.
 class Lister {
  public:
   Lister(Router& router, Reader& reader) : router_(router), reader_(reader) {}

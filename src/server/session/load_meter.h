@@ -13,9 +13,9 @@ class LoadMeter {
  public:
   static constexpr Duration period = 10ms;
 
-  /// `busy_duration` excludes the time for which the loop slept.
-  void record_iteration(TimePoint now, Duration busy_duration) {
-    weighted_sum_ += busy_duration * (std::chrono::duration<double>{busy_duration} / period);
+  /// `iteration_duration` excludes the time for which the loop slept.
+  void record_iteration(TimePoint now, Duration iteration_duration) {
+    weighted_sum_ += iteration_duration * (std::chrono::duration<double>{iteration_duration} / period);
     if (now < period_start_ + period) return;
     const double period_count =
         std::chrono::duration<double>{now - std::exchange(period_start_, now)} / period;

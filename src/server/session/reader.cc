@@ -37,17 +37,17 @@ void merge_fetch(InodeRead& read, FetchResult fetched) {
   }
   for (std::size_t index = 0; index < simple_groups.size(); ++index) {
     if (has_any(value->attributes.get_groups(), simple_groups.at(index))) {
-      read.replicas.at(index) = std::move(fetched.group_replicas.at(index));
+      read.cached_groups.at(index) = std::move(fetched.cached_groups.at(index));
     }
   }
 }
 
 }  // namespace
 
-Reader::Reader(ServerContext context, Router& router, ReplicaTable& replicas, ReplicaHolder& holder)
+Reader::Reader(ServerContext context, Router& router, ServerCache& cache, GrantHolder& holder)
     : context_(context),
       router_(router),
-      replicas_(replicas),
+      cache_(cache),
       holder_(holder),
       dirstat_reads_(
           context.scheduler, SharedReads<ShardReadResult>::Sharing::next,
@@ -59,7 +59,7 @@ Reader::Reader(ServerContext context, Router& router, ReplicaTable& replicas, Re
 
 Task<InodeRead> Reader::read_inode(InodeId inode, Selection selection) {
   InodeRead read;
-  const bool is_known = read_replicas(inode, selection, read);
+  const bool is_known = read_cached_groups(inode, selection, read);
   co_await complete_read(inode, selection, is_known, read);
   co_return read;
 }
@@ -72,11 +72,11 @@ std::unique_ptr<ReservedName> Reader::make_reservation(const Target& target) {
 
 Task<NameRead> Reader::read_name(const Target& target, Selection selection, const ReservedName* reservation) {
   const std::uint64_t name_hash = hash_name(context_.cluster_map.name_hash_seed, target.inode, target.name);
-  ReplicaReference replica = replicas_.find(GrantKey::for_name(target.inode, name_hash));
-  if (replica && (replica->name != target.name || reservation != nullptr)) replica = nullptr;
+  CachedValueReference cached = cache_.find(GrantKey::for_name(target.inode, name_hash));
+  if (cached && (cached->name != target.name || reservation != nullptr)) cached = nullptr;
   std::unique_ptr<ReservedName> own_reservation;
   for (bool is_retry = false;; is_retry = true) {
-    NameRead read = co_await try_read_name(target, selection, std::exchange(replica, nullptr),
+    NameRead read = co_await try_read_name(target, selection, std::exchange(cached, nullptr),
                                            reservation != nullptr ? reservation->get_id() : 0);
     if (read.inode.status != Status::retry) co_return read;
     context_.counters.record("session.inode_vanished_after_lookup");
@@ -90,16 +90,16 @@ Task<NameRead> Reader::read_name(const Target& target, Selection selection, cons
 
 /// Returns Status::retry if the name's inode no longer exists: the name may have been bound to another.
 Task<NameRead> Reader::try_read_name(const Target& target, const Selection& selection,
-                                     ReplicaReference replica, std::uint64_t reservation_id) {
-  NameRead read{{}, std::move(replica)};
+                                     CachedValueReference cached, std::uint64_t reservation_id) {
+  NameRead read{{}, std::move(cached)};
   std::optional<Binding> binding;
   bool is_known = false;
-  if (read.replica) {
-    binding = read.replica->binding;
+  if (read.cached) {
+    binding = read.cached->binding;
   } else {
     FetchResult fetched =
         co_await holder_.fetch(target, narrow_selection(selection, Groups::simple), reservation_id);
-    read.replica = fetched.name_replica;
+    read.cached = fetched.cached_name;
     read.inode.status = fetched.result.status;
     if (read.inode.status != Status::ok) co_return read;
     binding = fetched.result.binding;
@@ -112,7 +112,7 @@ Task<NameRead> Reader::try_read_name(const Target& target, const Selection& sele
   }
   if (!is_known) {
     read.inode.value.attributes = {binding->inode, binding->type};
-    is_known = read_replicas(binding->inode, selection, read.inode) || !has_link_target(binding->type);
+    is_known = read_cached_groups(binding->inode, selection, read.inode) || !has_link_target(binding->type);
   }
   co_await complete_read(binding->inode, selection, is_known, read.inode);
   if (read.inode.status == Status::stale) read.inode.status = Status::retry;
@@ -123,7 +123,7 @@ Task<InodeRead> Reader::read_directory(InodeId directory, const Credentials& cre
                                        std::uint32_t access_mask) {
   const Selection selection{Groups::ownership};
   InodeRead read;
-  const bool is_known = read_replicas(directory, selection, read);
+  const bool is_known = read_cached_groups(directory, selection, read);
   const std::optional<OwnershipGroup>& ownership = read.value.attributes.ownership;
   if (!ownership) {
     const std::optional<OwnershipGroup> bound = find_ownership_lower_bound(directory);
@@ -140,12 +140,12 @@ Task<InodeRead> Reader::read_directory(InodeId directory, const Credentials& cre
 }
 
 std::optional<OwnershipGroup> Reader::find_ownership(InodeId directory) {
-  const ReplicaReference replica = replicas_.find(GrantKey::for_group(directory, Groups::ownership));
-  return replica ? replica->value.attributes.ownership : std::nullopt;
+  const CachedValueReference cached = cache_.find(GrantKey::for_group(directory, Groups::ownership));
+  return cached ? cached->value.attributes.ownership : std::nullopt;
 }
 
 std::optional<OwnershipGroup> Reader::find_ownership_lower_bound(InodeId directory) {
-  const std::optional<OwnershipGroup> bound = replicas_.find_lower_bound(directory);
+  const std::optional<OwnershipGroup> bound = cache_.find_lower_bound(directory);
   if (bound && bounded_directories_.insert(directory).second) tasks_.spawn(replace_lower_bound(directory));
   return bound;
 }
@@ -162,29 +162,28 @@ Task<Status> Reader::request_ownership(InodeId directory) {
   co_return (co_await holder_.fetch(target, {Groups::ownership})).result.status;
 }
 
-bool Reader::read_replicas(InodeId inode, const Selection& selection, InodeRead& read) {
-  GroupReplicas replicas = replicas_.find_groups(inode);
+bool Reader::read_cached_groups(InodeId inode, const Selection& selection, InodeRead& read) {
+  CachedGroups cached_groups = cache_.find_groups(inode);
   bool is_known = false;
-  for (std::size_t index = 0; index < replicas.size(); ++index) {
-    ReplicaReference& replica = replicas.at(index);
-    if (!replica) continue;
+  for (std::size_t index = 0; index < cached_groups.size(); ++index) {
+    CachedValueReference& cached = cached_groups.at(index);
+    if (!cached) continue;
     is_known = true;
-    const bool is_used = is_usable(*replica, selection);
-    merge_value(read.value, replica->value, is_used ? replica->key.group : Groups::none);
+    const bool is_used = is_usable(*cached, selection);
+    merge_value(read.value, cached->value, is_used ? cached->key.group : Groups::none);
     if (!is_used) continue;
-    if (selection.with_xattrs && replica->key.group == Groups::xattr)
-      read.value.xattrs = replica->value.xattrs;
-    read.replicas.at(index) = std::move(replica);
+    if (selection.with_xattrs && cached->key.group == Groups::xattr) read.value.xattrs = cached->value.xattrs;
+    read.cached_groups.at(index) = std::move(cached);
   }
   return is_known;
 }
 
-bool Reader::is_usable(const Replica& replica, const Selection& selection) const {
-  if (!has_any(selection.groups, replica.key.group)) return false;
-  if (replica.key.group == Groups::xattr && selection.with_xattrs && !replica.value.xattrs) return false;
-  // If the writer gave up or its authority failed, only a new grant makes the replica grantable again.
-  return !replica.retained_since ||
-         context_.scheduler.get_time() < *replica.retained_since + 2 * context_.cluster_map.lease_duration;
+bool Reader::is_usable(const CachedValue& cached, const Selection& selection) const {
+  if (!has_any(selection.groups, cached.key.group)) return false;
+  if (cached.key.group == Groups::xattr && selection.with_xattrs && !cached.value.xattrs) return false;
+  // If the writer gave up or its authority failed, only a new grant makes the cached value grantable again.
+  return !cached.retained_since ||
+         context_.scheduler.get_time() < *cached.retained_since + 2 * context_.cluster_map.lease_duration;
 }
 
 Task<> Reader::complete_read(InodeId inode, const Selection& selection, bool is_known, InodeRead& read) {

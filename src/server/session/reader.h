@@ -3,9 +3,9 @@
 #include <memory>
 #include <set>
 
-#include "server/locking/holder/replica_holder.h"
+#include "server/locking/holder/grant_holder.h"
 #include "server/locking/holder/reserved_name.h"
-#include "server/mesh/routing/ownership_replicas.h"
+#include "server/locking/ownership_cache.h"
 #include "server/session/shared_reads.h"
 
 namespace fieldlock {
@@ -14,18 +14,19 @@ namespace fieldlock {
 struct InodeRead {
   Status status = Status::ok;
   InodeValue value;
-  GroupReplicas replicas;  ///< For each group of `value`, the replica that had the same value, if any.
+  CachedGroups
+      cached_groups;  ///< For each group of `value`, the cached value that had the same value, if any.
 };
 
 struct NameRead {
-  InodeRead inode;           ///< Status::not_found: the name is absent. Status::stale: the directory is.
-  ReplicaReference replica;  ///< The replica that had the same binding, if any.
+  InodeRead inode;              ///< Status::not_found: the name is absent. Status::stale: the directory is.
+  CachedValueReference cached;  ///< The cached value that had the same binding, if any.
 };
 
-/// Reads from valid replicas, and from the authorities for the rest.
-class Reader final : public OwnershipReplicas {
+/// Reads from valid cached values, and from the authorities for the rest.
+class Reader final : public OwnershipCache {
  public:
-  Reader(ServerContext context, Router& router, ReplicaTable& replicas, ReplicaHolder& holder);
+  Reader(ServerContext context, Router& router, ServerCache& cache, GrantHolder& holder);
 
   Task<InodeRead> read_inode(InodeId inode, Selection selection);
   /// Checks no permission. The lookup makes `reservation`, if there is one. It and `target` must outlive the
@@ -43,12 +44,12 @@ class Reader final : public OwnershipReplicas {
   Task<> fetch_ownership(InodeId directory) override;
 
  private:
-  /// Fills `read` from replicas. Returns whether the inode's existence, type and link target are known.
-  bool read_replicas(InodeId inode, const Selection& selection, InodeRead& read);
-  [[nodiscard]] bool is_usable(const Replica& replica, const Selection& selection) const;
+  /// Fills `read` from cached values. Returns whether the inode's existence, type and link target are known.
+  bool read_cached_groups(InodeId inode, const Selection& selection, InodeRead& read);
+  [[nodiscard]] bool is_usable(const CachedValue& cached, const Selection& selection) const;
   /// Adds the groups of `selection` that `read` lacks. Without `is_known`, it reads at least the type.
   Task<> complete_read(InodeId inode, const Selection& selection, bool is_known, InodeRead& read);
-  Task<NameRead> try_read_name(const Target& target, const Selection& selection, ReplicaReference replica,
+  Task<NameRead> try_read_name(const Target& target, const Selection& selection, CachedValueReference cached,
                                std::uint64_t reservation_id);
 
   template <class Request>
@@ -60,12 +61,12 @@ class Reader final : public OwnershipReplicas {
 
   ServerContext context_;
   Router& router_;
-  ReplicaTable& replicas_;
-  ReplicaHolder& holder_;
+  ServerCache& cache_;
+  GrantHolder& holder_;
   SharedReads<ShardReadResult> dirstat_reads_;
   SharedReads<TotalsResult> totals_reads_;
   SharedReads<Status> ownership_reads_;
-  std::set<InodeId> bounded_directories_;  ///< Whose replica is being fetched to replace a lower bound.
+  std::set<InodeId> bounded_directories_;  ///< Whose cached value is being fetched to replace a lower bound.
   std::uint64_t reservation_count_ = 0;
   TaskScope tasks_;
 };

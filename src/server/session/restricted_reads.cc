@@ -67,8 +67,8 @@ void hide_xattrs(const Principal& principal, InodeRead& read) {
     if (can_read_xattr(principal, attributes.type, ownership, name)) return;
     value.clear();
     // A chmod can make the value readable, and does not revoke the xattr group.
-    for (ReplicaReference& replica : read.replicas) {
-      if (replica && replica->key.group == Groups::xattr) replica = nullptr;
+    for (CachedValueReference& cached : read.cached_groups) {
+      if (cached && cached->key.group == Groups::xattr) cached = nullptr;
     }
   };
   if (auto& xattrs = read.value.xattrs) {

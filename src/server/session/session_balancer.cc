@@ -37,7 +37,7 @@ bool SessionBalancer::is_target(ServerId server) const {
       context_.mesh.get_last_receive_time(server) <= context_.scheduler.get_time() - max_delay_age) {
     return false;
   }
-  return (is_busy_leader_(self) && !is_busy_leader_(server)) ||
+  return (is_hot_leader_(self) && !is_hot_leader_(server)) ||
          (own_delay >= options_.min_delay && delay < own_delay * max_target_delay_ratio);
 }
 

@@ -11,7 +11,7 @@ namespace fieldlock {
 struct BalancerOptions {
   /// A server whose input waits less than this on average keeps its sessions.
   Duration min_delay = 2ms;
-  /// The same for a busy leader, if the target is not one. Delays this short are too noisy to decide alone.
+  /// The same for a hot leader, if the target is not one. Delays this short are too noisy to decide alone.
   Duration min_leader_delay = 300us;
   /// Short-lived sessions would only pay for a second handshake.
   Duration min_session_age = 100ms;
@@ -22,11 +22,8 @@ struct BalancerOptions {
 class SessionBalancer {
  public:
   SessionBalancer(ServerContext context, SessionTable& sessions, const BalancerOptions& options,
-                  std::function<bool(ServerId)> is_busy_leader)
-      : context_(context),
-        sessions_(sessions),
-        options_(options),
-        is_busy_leader_(std::move(is_busy_leader)) {}
+                  std::function<bool(ServerId)> is_hot_leader)
+      : context_(context), sessions_(sessions), options_(options), is_hot_leader_(std::move(is_hot_leader)) {}
 
   /// Called for each call, so a session is redirected with a probability in proportion to its load.
   void record_call(Session& session) {
@@ -43,7 +40,7 @@ class SessionBalancer {
   ServerContext context_;
   SessionTable& sessions_;
   BalancerOptions options_;
-  std::function<bool(ServerId)> is_busy_leader_;
+  std::function<bool(ServerId)> is_hot_leader_;
   TimePoint period_end_ = TimePoint::min();
   std::vector<Duration> mean_delays_;  ///< Indexed by ServerId.
   std::vector<ServerId> targets_;

@@ -142,8 +142,8 @@ std::vector<LockHolder> SessionInspector::list_grant_holders(const GrantKey& key
                                [&](const auto& revoke) { return revoke.key.key == key; });
   };
   for (const Session* session : select_sessions(sessions_, has_revoke)) add_holder(*session, true);
-  if (const ReplicaReference replica = replicas_.find(key)) {
-    for (const ClientGrant& grant : replica->client_grants) {
+  if (const CachedValueReference cached = cache_.find(key)) {
+    for (const ClientGrant& grant : cached->client_grants) {
       if (leases_.find_holder(grant) != nullptr) add_holder(*sessions_.find(grant.connection), false);
     }
   }
@@ -153,8 +153,8 @@ std::vector<LockHolder> SessionInspector::list_grant_holders(const GrantKey& key
 SessionMetrics SessionInspector::get_metrics() const {
   return {.is_connected = is_connected_to_quorum(context_),
           .session_count = sessions_.get_all().size(),
-          .replica_count = replicas_.get_replica_count(),
-          .client_grant_count = replicas_.get_client_grant_count(),
+          .cached_value_count = cache_.get_cached_value_count(),
+          .client_grant_count = cache_.get_client_grant_count(),
           .revoking_key_count = leases_.get_revoking_key_count(),
           .calls = monitor_.get_metrics()};
 }

@@ -4,7 +4,7 @@
 #include <map>
 
 #include "common/protocol/inspection_messages.h"
-#include "server/locking/holder/replica_table.h"
+#include "server/locking/holder/server_cache.h"
 #include "server/session/call_monitor.h"
 #include "server/session/session_table.h"
 
@@ -13,7 +13,7 @@ namespace fieldlock {
 struct SessionMetrics {
   bool is_connected = false;  ///< The server hears from enough others to serve clients.
   std::size_t session_count = 0;
-  std::size_t replica_count = 0;
+  std::size_t cached_value_count = 0;
   std::size_t client_grant_count = 0;
   std::size_t revoking_key_count = 0;
   CallMetrics calls;
@@ -29,9 +29,9 @@ class SessionInspector {
   /// Must lead to one send_result.
   using CallHandler = std::function<void(Caller caller, InspectCall call)>;
 
-  SessionInspector(ServerContext context, SessionTable& sessions, ClientLeases& leases,
-                   ReplicaTable& replicas, CallMonitor& monitor)
-      : context_(context), sessions_(sessions), leases_(leases), replicas_(replicas), monitor_(monitor) {}
+  SessionInspector(ServerContext context, SessionTable& sessions, ClientLeases& leases, ServerCache& cache,
+                   CallMonitor& monitor)
+      : context_(context), sessions_(sessions), leases_(leases), cache_(cache), monitor_(monitor) {}
 
   void set_call_handler(CallHandler handler) { call_handler_ = std::move(handler); }
   void start_call(Caller caller, InspectCall call) const { call_handler_(caller, std::move(call)); }
@@ -65,7 +65,7 @@ class SessionInspector {
   ServerContext context_;
   SessionTable& sessions_;
   ClientLeases& leases_;
-  ReplicaTable& replicas_;
+  ServerCache& cache_;
   CallMonitor& monitor_;
   CallHandler call_handler_;
   std::map<ClientId, TimePoint> eviction_ends_;

@@ -21,10 +21,10 @@ class SessionServer::Components {
         sessions_(transport),
         result_releaser_(context.scheduler, router),
         balancer_(context, sessions_, options.balancer,
-                  std::bind_front(&Administration::is_busy_leader, &administration)),
+                  std::bind_front(&Administration::is_hot_leader, &administration)),
         holder_(context, router, options.holder, &channel_),
-        reader_(context, router, replicas_, holder_),
-        calls_(context, options, router, sessions_, leases_, replicas_, reader_) {}
+        reader_(context, router, cache_, holder_),
+        calls_(context, options, router, sessions_, leases_, cache_, reader_) {}
 
   void handle_client_connect(ConnectionId connection, Principal principal) {
     sessions_.find_or_add(connection).principal = std::move(principal);
@@ -66,7 +66,7 @@ class SessionServer::Components {
     sessions_.flush();
   }
 
-  ReplicaHolder& get_holder() { return holder_; }
+  GrantHolder& get_holder() { return holder_; }
   Reader& get_reader() { return reader_; }
   SessionInspector& get_inspector() { return inspector_; }
 
@@ -200,12 +200,12 @@ class SessionServer::Components {
   ResultReleaser result_releaser_;
   SessionBalancer balancer_;
   SessionChannel channel_{context_, sessions_};
-  ReplicaHolder holder_;
+  GrantHolder holder_;
   ClientLeases& leases_ = holder_.get_client_leases();
-  ReplicaTable& replicas_ = holder_.get_cache();
+  ServerCache& cache_ = holder_.get_cache();
   Reader reader_;
   CallRunner calls_;
-  SessionInspector inspector_{context_, sessions_, leases_, replicas_, calls_.get_monitor()};
+  SessionInspector inspector_{context_, sessions_, leases_, cache_, calls_.get_monitor()};
 };
 
 SessionServer::SessionServer(ServerContext context, Transport& transport, Router& router,
@@ -234,7 +234,7 @@ void SessionServer::receive(Peer sender, const HolderMessage& message) {
 
 void SessionServer::flush() { components_->flush(); }
 
-OwnershipReplicas& SessionServer::get_ownership_replicas() { return components_->get_reader(); }
+OwnershipCache& SessionServer::get_ownership_cache() { return components_->get_reader(); }
 
 SessionInspector& SessionServer::get_inspector() { return components_->get_inspector(); }
 

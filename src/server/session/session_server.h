@@ -8,7 +8,7 @@
 #include "common/protocol/client_messages.h"
 #include "common/protocol/grant_messages.h"
 #include "server/locking/holder/holder_options.h"
-#include "server/mesh/routing/ownership_replicas.h"
+#include "server/locking/ownership_cache.h"
 #include "server/mesh/routing/router.h"
 #include "server/mesh/server_context.h"
 #include "server/session/reply_budget.h"
@@ -24,7 +24,7 @@ class Administration {  // NOLINT(cppcoreguidelines-special-member-functions)
   virtual ~Administration() = default;
   [[nodiscard]] virtual StatusResult get_status() = 0;
   /// Returns whether `server` is among those that propose the most bytes.
-  [[nodiscard]] virtual bool is_busy_leader(ServerId server) const = 0;
+  [[nodiscard]] virtual bool is_hot_leader(ServerId server) const = 0;
   virtual void declare_lost(const std::vector<ServerId>& servers) = 0;
   virtual void request_membership_change(const MembershipChange& change) = 0;
   virtual void start_maintenance(const MaintenanceCall& call,
@@ -48,7 +48,7 @@ struct SessionServerOptions {
   ReplyBudgetOptions replies;
 };
 
-/// Serves the clients that are connected to this server, from its replicas and through the router.
+/// Serves the clients that are connected to this server, from its cached values and through the router.
 class SessionServer {
  public:
   SessionServer(ServerContext context, Transport& transport, Router& router, Administration& administration,
@@ -74,7 +74,7 @@ class SessionServer {
   /// Sends one frame to each client that has pending messages.
   void flush();
 
-  [[nodiscard]] OwnershipReplicas& get_ownership_replicas();
+  [[nodiscard]] OwnershipCache& get_ownership_cache();
   [[nodiscard]] SessionInspector& get_inspector();
 
  private:

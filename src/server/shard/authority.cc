@@ -43,7 +43,7 @@ Authority::Authority(const AuthorityEnvironment& environment, ShardId shard, Sha
       barrier_(context_, space_, grants_),
       participant_(context_, environment.router, space_, barrier_),
       coordinator_(context_, environment.router, space_),
-      transactions_{context_, environment.router, environment.replicas, space_, barrier_, coordinator_},
+      transactions_{context_, environment.router, environment.cache, space_, barrier_, coordinator_},
       gatherer_(context_, environment.router, space_,
                 std::bind_front(&Participant::list_prepared_contributors, &participant_)),
       balancer_(transactions_, grants_, environment.options),

@@ -19,7 +19,7 @@ namespace fieldlock {
 struct AuthorityEnvironment {
   ServerContext context;
   Router& router;
-  OwnershipReplicas& replicas;
+  OwnershipCache& cache;
   Store& store;
   const AuthorityOptions& options;
 };

@@ -11,7 +11,7 @@ namespace fieldlock {
 
 /// Bounds and thresholds of one shard's authority.
 struct AuthorityOptions {
-  /// Keys with replicas. Above this, the oldest are recalled.
+  /// Keys with cached values. Above this, the oldest are recalled.
   std::size_t max_granted_key_count = 65'536;
   /// Memory for rows that were read from the store, and as much again for checkpointed writes.
   std::size_t max_cached_bytes = std::size_t{8} << 20U;

@@ -45,8 +45,8 @@ bool FragmentBalancer::count_change(InodeId directory) {
 
 void FragmentBalancer::consider_split(InodeId directory, const PartRow::OwnedFragment& fragment) {
   if (fragment.range.depth >= get_max_split_depth()) return;
-  const bool is_busy = count_change(directory);
-  if (!is_busy && fragment.entry_count < options_.split_entry_count) return;
+  const bool is_hot = count_change(directory);
+  if (!is_hot && fragment.entry_count < options_.split_entry_count) return;
   // All concurrent splits together do no more work than the largest one. A later change starts this one.
   if (splitting_entry_count_ + fragment.entry_count > FragmentMove::max_fragment_entry_count) return;
   if (moving_.insert(directory).second) tasks_.spawn(split_fragment(directory, fragment));

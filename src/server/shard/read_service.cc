@@ -115,7 +115,7 @@ Task<ShardReplyBody> ReadService::handle(Peer sender, ShardRead read) {
     } else if (const GrantKey key = GrantKey::for_group(directory, Groups::ownership);
                read.sent_time && read.name.empty() && value->attributes.ownership &&
                grants_.is_write_imminent(key)) {
-      // Without a replica, every create in the directory would become a transaction with this shard.
+      // Without a cached value, every create in the directory would become a transaction with this shard.
       co_await grants_.wait_for_imminent_write(key);
       evaluation = co_await evaluate_decided(read);
     }

@@ -12,7 +12,7 @@
 
 namespace fieldlock {
 
-/// Answers the reads of session servers, and grants replicas.
+/// Answers the reads of session servers, and grants cached values.
 ///
 /// A read sees the latest state, and its reply waits until that state has committed under this leader's
 /// lease. It first waits for the transactions that were prepared on its keys when it arrived, because their

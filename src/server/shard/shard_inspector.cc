@@ -15,7 +15,7 @@ GrantKey get_reported_key(const LockKey& key) {
 
 LockState convert_state(SimpleLockState state) {
   using enum LockState;
-  return std::array{shared, recalling, fencing, exclusive, cooling}.at(std::to_underlying(state));
+  return std::array{shared, recalling, invalidating, exclusive, cooling}.at(std::to_underlying(state));
 }
 
 std::optional<ParentLink> read_parent(Workspace& rows, InodeId inode) {
@@ -81,11 +81,11 @@ void ShardInspector::describe_lock(Workspace& rows, const GrantKey& key, LockRep
 }
 
 void ShardInspector::add_grants(const GrantKey& key, LockReport& report) {
-  const std::optional<SimpleLockState> state =
-      grants_.visit_replicas(key, [&](ServerId server, bool is_recalled) {
-        report.holders.push_back(
-            {.kind = HolderKind::replica, .server = std::to_underlying(server), .is_recalled = is_recalled});
-      });
+  const std::optional<SimpleLockState> state = grants_.visit_holders(key, [&](ServerId server,
+                                                                              bool is_recalled) {
+    report.holders.push_back(
+        {.kind = HolderKind::cached_value, .server = std::to_underlying(server), .is_recalled = is_recalled});
+  });
   if (state) report.state = convert_state(*state);
   if (key.group != Groups::none && grants_.get_leases().is_recovering()) report.state = LockState::recovering;
 }
@@ -117,7 +117,7 @@ void ShardInspector::add_barrier_waiters(const GrantKey& key, const std::vector<
                                          LockReport& report) const {
   std::vector<LockHolder> recalled;
   std::ranges::copy_if(report.holders, std::back_inserter(recalled), [](const LockHolder& holder) {
-    return holder.kind == HolderKind::replica && holder.is_recalled;
+    return holder.kind == HolderKind::cached_value && holder.is_recalled;
   });
   for (const WriteBarrier::Wait& wait : barrier_.get_waits()) {
     const auto request = std::ranges::find_if(wait.locks, [&](const LockRequest& lock) {
@@ -133,7 +133,7 @@ void ShardInspector::add_barrier_waiters(const GrantKey& key, const std::vector<
     if (request->get_written_key()) {
       if (waiter.blockers.empty()) waiter.reason = WaitReason::recall;
       if (grants_.get_leases().is_recovering()) waiter.reason = WaitReason::grant_recovery;
-      for (const LockHolder& replica : recalled) add_blocker(waiter, replica);
+      for (const LockHolder& cached : recalled) add_blocker(waiter, cached);
     }
     if (!waiter.blockers.empty() || waiter.reason == WaitReason::grant_recovery)
       add_waiter(report, std::move(waiter));

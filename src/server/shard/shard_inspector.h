@@ -20,7 +20,7 @@ class ShardInspector {
   void describe_lock(Workspace& rows, const GrantKey& key, LockReport& report);
   void add_grants(const GrantKey& key, LockReport& report);
   void add_transaction_locks(const GrantKey& key, LockReport& report) const;
-  /// `report` has the replicas.
+  /// `report` has the cached values.
   void add_barrier_waiters(const GrantKey& key, const std::vector<ExplicitHold>& holds,
                            LockReport& report) const;
   void add_waits(ClientId client, std::vector<KeyWait>& waits) const;

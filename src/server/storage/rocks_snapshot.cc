@@ -6,7 +6,7 @@
 #include "common/base/check.h"
 #include "server/storage/received_segments.h"
 #include "server/storage/segment_cursor.h"
-#include "server/storage/shard_state.h"
+#include "server/storage/stored_shards.h"
 
 namespace fieldlock {
 namespace {

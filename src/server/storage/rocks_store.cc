@@ -10,11 +10,11 @@
 #include "server/storage/rocks_snapshot.h"
 #include "server/storage/rocks_tuning.h"
 #include "server/storage/rocks_view.h"
-#include "server/storage/shard_state.h"
 #include "server/storage/snapshot_plan.h"
 #include "server/storage/space_manager.h"
 #include "server/storage/storage_exception.h"
 #include "server/storage/store_keys.h"
+#include "server/storage/stored_shards.h"
 
 namespace fieldlock {
 namespace {

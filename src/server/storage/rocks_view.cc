@@ -2,8 +2,8 @@
 
 #include <utility>
 
-#include "server/storage/shard_state.h"
 #include "server/storage/store_keys.h"
+#include "server/storage/stored_shards.h"
 
 namespace fieldlock {
 namespace {

@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <climits>
 
-#include "server/storage/shard_state.h"
 #include "server/storage/store_keys.h"
+#include "server/storage/stored_shards.h"
 
 namespace fieldlock {
 namespace {

@@ -181,7 +181,7 @@ Task<std::optional<ReportOutcome>> Reporter::handle(TotalsReport report) {
   context_.counters.record("report.totals_accounted");
   if (!report.is_urgent && change != Counts{}) track_depth(report, change);
   std::optional<PartRow> part = workspace.read_part(report.parent);
-  // Reports count as load, so that a directory with many busy subdirectories splits over the servers.
+  // Reports count as load, so that a directory with many hot subdirectories splits over the servers.
   if (part && !report.is_urgent) {
     if (const auto* fragment = part->find_fragment(space_.hash_name(report.parent, report.name)))
       space_.on_part_changed({report.parent, false, *fragment, true});

@@ -8,7 +8,7 @@
 namespace fieldlock {
 
 struct TotalsOptions {
-  /// The pauses after a report. An idle directory reports at once; these bound the commits of a busy one.
+  /// The pauses after a report. An idle directory reports at once; these bound the commits of a hot one.
   Duration contribution_report_pause = 50ms;
   Duration totals_report_pause = 20ms;
   /// A change that has passed through this many reports in a row requests a rollup.

@@ -54,7 +54,7 @@ Task<Decision> Coordinator::handle(DecisionRequest request) {
   const TransactionId& id = request.transaction;
   const Term term = space_.state.get_term();
   check(id.coordinator == space_.shard, "only the coordinator of a transaction reports its decision");
-  // A restored commit arrives only as a FinishRequest, which also fences the requests of its term.
+  // A restored commit arrives only as a FinishRequest, which also rejects later requests of its term.
   if (committed_.contains(id)) co_return id.term == term ? Decision::commit : Decision::undecided;
   // This authority has committed its whole log, so it knows every commit of an earlier term.
   const bool may_commit = id.term > term || (id.term == term && running_.contains(id.number));

@@ -42,14 +42,14 @@ std::optional<ShardId> RemoteInputs::find_name_shard(InodeId directory, std::uin
 
 void RemoteInputs::invalidate_layout(InodeId directory) { missing_layout_ = directory; }
 
-PlanInputs::ReplicaLookup RemoteInputs::find_ownership_replica(InodeId directory) {
-  if (std::ranges::count(unavailable_replicas_, directory) != 0) return {.is_unavailable = true};
-  std::optional<OwnershipGroup> ownership = environment_.replicas.find_ownership(directory);
+PlanInputs::CacheLookup RemoteInputs::find_cached_ownership(InodeId directory) {
+  if (std::ranges::count(uncacheable_directories_, directory) != 0) return {.is_unavailable = true};
+  std::optional<OwnershipGroup> ownership = environment_.cache.find_ownership(directory);
   if (!ownership && !needs_exact_ownership_) {
-    ownership = environment_.replicas.find_ownership_lower_bound(directory);
+    ownership = environment_.cache.find_ownership_lower_bound(directory);
     if (ownership) bounded_directory_ = directory;
   }
-  if (!ownership) missing_replica_ = directory;
+  if (!ownership) missing_ownership_ = directory;
   return {ownership};
 }
 
@@ -57,7 +57,7 @@ void RemoteInputs::require_exact_ownership() {
   if (!bounded_directory_) return;
   environment_.context.counters.record("txn.denied_by_lower_bound");
   needs_exact_ownership_ = true;
-  missing_replica_ = bounded_directory_;
+  missing_ownership_ = bounded_directory_;
 }
 
 std::uint64_t RemoteInputs::get_allocated_number() {
@@ -67,7 +67,7 @@ std::uint64_t RemoteInputs::get_allocated_number() {
 
 void RemoteInputs::begin_run() {
   missing_facts_.clear();
-  missing_replica_.reset();
+  missing_ownership_.reset();
   bounded_directory_.reset();
   missing_layout_.reset();
 }
@@ -106,11 +106,11 @@ Task<> RemoteInputs::fetch_missing(TransactionId transaction) {
     calls.push_back(
         environment_.router.call(shard, AcquireRequest{.transaction = transaction, .queries = queries}));
   }
-  if (const std::optional<InodeId> directory = missing_replica_) {
-    co_await environment_.replicas.fetch_ownership(*directory);
-    if (!environment_.replicas.find_ownership(*directory)) {
+  if (const std::optional<InodeId> directory = missing_ownership_) {
+    co_await environment_.cache.fetch_ownership(*directory);
+    if (!environment_.cache.find_ownership(*directory)) {
       environment_.context.counters.record("txn.replica_unavailable");
-      unavailable_replicas_.push_back(*directory);
+      uncacheable_directories_.push_back(*directory);
     }
   }
   auto call = calls.begin();

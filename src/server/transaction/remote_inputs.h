@@ -20,7 +20,7 @@ class RemoteInputs : public PlanInputs {
   [[nodiscard]] std::optional<InodeId> find_parent_guess(InodeId directory) const override;
   std::optional<ShardId> find_name_shard(InodeId directory, std::uint64_t name_hash) override;
   void invalidate_layout(InodeId directory) override;
-  ReplicaLookup find_ownership_replica(InodeId directory) override;
+  CacheLookup find_cached_ownership(InodeId directory) override;
   void require_exact_ownership() override;
   std::uint64_t get_allocated_number() override;
   [[nodiscard]] std::size_t get_restart_count() const override { return restart_count_; }
@@ -33,7 +33,7 @@ class RemoteInputs : public PlanInputs {
   void begin_run();
   /// Returns whether the last run of the plan had all its inputs.
   [[nodiscard]] bool is_complete() const {
-    return missing_facts_.empty() && !missing_replica_ && !missing_layout_;
+    return missing_facts_.empty() && !missing_ownership_ && !missing_layout_;
   }
   /// Returns whether the last run showed a name to be elsewhere. Its layout may be locked by a split.
   [[nodiscard]] bool needs_layout() const { return missing_layout_.has_value(); }
@@ -49,12 +49,12 @@ class RemoteInputs : public PlanInputs {
   absl::btree_map<std::pair<ShardId, std::string>, std::string> facts_;  ///< By encoded query.
   std::optional<ShardId> name_shard_;  ///< An operation has at most one name besides its target.
   std::size_t layout_fetch_count_ = 0;
-  std::vector<InodeId> unavailable_replicas_;
+  std::vector<InodeId> uncacheable_directories_;
   std::optional<std::uint64_t> allocated_number_;
   std::size_t restart_count_ = 0;
 
   absl::btree_map<ShardId, std::vector<Query>> missing_facts_;
-  std::optional<InodeId> missing_replica_;
+  std::optional<InodeId> missing_ownership_;
   std::optional<InodeId> bounded_directory_;  ///< This run used a lower bound of its ownership.
   bool needs_exact_ownership_ = false;
   std::optional<InodeId> missing_layout_;

@@ -2,7 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include "server/mesh/routing/ownership_replicas.h"
+#include "server/locking/ownership_cache.h"
 #include "server/transaction/coordinator.h"
 #include "server/transaction/write_barrier.h"
 
@@ -12,7 +12,7 @@ namespace fieldlock {
 struct TransactionEnvironment {
   ServerContext context;
   Router& router;
-  OwnershipReplicas& replicas;
+  OwnershipCache& cache;
   ShardNamespace& space;
   WriteBarrier& barrier;
   Coordinator& coordinator;

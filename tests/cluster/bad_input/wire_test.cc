@@ -67,9 +67,9 @@ TEST_F(WireTest, RejectsAnOversizedClientFrame) {
 TEST_F(WireTest, RejectsAMalformedServerFrame) {
   cluster.kill_server(2);
   const ServerConfig peer = read_config(2);
-  const std::string greeting = fmt::format("protocol_version {}, {}, lease_ms {}", protocol_version,
-                                           describe_cluster(peer), default_lease_ms);
-  send_frames(peer.credentials, peer.peer_addresses[0], {greeting, std::string(64, '\xFF')});
+  const std::string hello = fmt::format("protocol_version {}, {}, lease_ms {}", protocol_version,
+                                        describe_cluster(peer), default_lease_ms);
+  send_frames(peer.credentials, peer.peer_addresses[0], {hello, std::string(64, '\xFF')});
   EXPECT_TRUE(wait_for_log("disconnected from server 2: malformed frame"));
 }
 

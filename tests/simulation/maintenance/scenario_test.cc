@@ -22,7 +22,7 @@ class MaintenanceScenarioTest : public testing::Test {
   }
 
   /// Calls `edit` with the stored rows of the home shard of `inode`, on every server.
-  void edit_rows(InodeId inode, const std::function<void(decltype(SimulatedShardState::pairs)&)>& edit) {
+  void edit_rows(InodeId inode, const std::function<void(decltype(StoredShard::pairs)&)>& edit) {
     source.world.run_for(3 * ReplicationOptions{}.checkpoint_interval);
     for (ServerProcess& server : source.servers)
       edit(server.get_disk().shards.at(get_home_shard(inode)).pairs);

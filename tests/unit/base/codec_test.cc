@@ -27,7 +27,7 @@ TEST(Codec, RoundTripsMessagesAndRejectsEveryTruncation) {
   expect_round_trip_and_truncation_errors(ShardRequest{.body = ShardMutation{mutation}});
   const InodeValue value{.attributes = {.size = SizeGroup{.mtime_ns = -5}}, .xattrs = {{{"user.a", "b"}}}};
   expect_round_trip_and_truncation_errors(ServerMessage{CallResult{1, ReadResult{.value = value}}});
-  expect_round_trip_and_truncation_errors(ShardReply{.body = ShardReadResult{.lease = ReplicaLease{}}});
+  expect_round_trip_and_truncation_errors(ShardReply{.body = ShardReadResult{.lease = ServerLease{}}});
   expect_round_trip_and_truncation_errors(HolderMessage{.body = Recall{}});
 }
 

@@ -140,7 +140,7 @@ TEST(RelayGrid, AllServersRelayForAboutAsManyPairs) {
   EXPECT_THAT(pair_counts, Each(testing::AllOf(testing::Ge(104), testing::Le(121))));
 }
 
-TEST_F(RelayTest, ABusyServerUsesOnlyItsRowItsColumnAndItsNeighborsAndLosesNothing) {
+TEST_F(RelayTest, ARelayingServerUsesOnlyItsRowItsColumnAndItsNeighborsAndLosesNothing) {
   start_servers(36, {ServerId{35}});
   std::vector<std::size_t> destinations;
   for (std::size_t index = 1; index < servers.size(); ++index) destinations.push_back(index);

@@ -11,7 +11,7 @@ namespace {
 using testing::HasSubstr;
 
 /// One server, which gives `answer` to every query.
-class SurveyTest : public testing::Test {
+class BroadcastTest : public testing::Test {
  protected:
   template <class Value>
   Value run_task(Task<Value> task) {
@@ -27,21 +27,21 @@ class SurveyTest : public testing::Test {
   }
 
   void expect_diagnosis(WaitReason reason, const std::string& detail) {
-    const WaitDiagnosis diagnosis = run_task(diagnose_wait(survey, {ClientId{7}, key, ShardId{1}}));
+    const WaitDiagnosis diagnosis = run_task(diagnose_wait(broadcast, {ClientId{7}, key, ShardId{1}}));
     EXPECT_EQ(diagnosis.reason, reason);
     EXPECT_THAT(diagnosis.detail, HasSubstr(detail));
   }
 
   TestServer server{ClusterMap{}};
-  SurveyTable table{server.context};
-  PeerSurvey survey{table, 200ms};
+  BroadcastTable table{server.context};
+  PeerBroadcast broadcast{table, 200ms};
   GrantKey key = GrantKey::for_name(root_inode, 5);
   PeerAnswer answer{.shards = {{ShardId{1}}}};
   std::size_t query_count = 0;
   std::size_t lost_query_count = 0;
 };
 
-TEST_F(SurveyTest, TellsAStalledCommitFromAStalledDisk) {
+TEST_F(BroadcastTest, TellsAStalledCommitFromAStalledDisk) {
   answer.shards.front().commit_age = 400ms;
   answer.sync_age = 2ms;
   expect_diagnosis(WaitReason::commit, "shard 1 on server 0 has had an uncommitted entry for 400 ms");
@@ -49,14 +49,14 @@ TEST_F(SurveyTest, TellsAStalledCommitFromAStalledDisk) {
   expect_diagnosis(WaitReason::disk, "server 0 has been syncing its journal for 390 ms");
 }
 
-TEST_F(SurveyTest, BlamesNoOrdinaryCommit) {
+TEST_F(BroadcastTest, BlamesNoOrdinaryCommit) {
   answer.shards.front().commit_age = 3ms;
   expect_diagnosis(WaitReason::other, "reports no wait");
   answer.shards.front().is_reading_store = true;
   expect_diagnosis(WaitReason::disk, "is reading its store");
 }
 
-TEST_F(SurveyTest, NamesTheOwnerOfATransactionLockAfterLostQueries) {
+TEST_F(BroadcastTest, NamesTheOwnerOfATransactionLockAfterLostQueries) {
   lost_query_count = 2;
   const LockHolder holder{.kind = HolderKind::transaction, .client = {9}, .is_exclusive = true};
   answer.waits = {{key, 600}};
@@ -66,10 +66,10 @@ TEST_F(SurveyTest, NamesTheOwnerOfATransactionLockAfterLostQueries) {
   expect_diagnosis(WaitReason::transaction_lock, R"(the lock of a name in "/" is held by)");
 }
 
-TEST_F(SurveyTest, APathEndsAtACycleOrAtAnUnknownInode) {
+TEST_F(BroadcastTest, APathEndsAtACycleOrAtAnUnknownInode) {
   answer.parents = {
       {InodeId{2}, InodeId{3}, "a"}, {InodeId{3}, InodeId{2}, "b"}, {InodeId{4}, InodeId{5}, "c"}};
-  EXPECT_THAT(run_task(survey_paths(survey, {InodeId{2}, InodeId{4}, root_inode}, PathKind::directory)),
+  EXPECT_THAT(run_task(query_paths(broadcast, {InodeId{2}, InodeId{4}, root_inode}, PathKind::directory)),
               testing::ElementsAre(testing::StartsWith("inode:2/b/a/b"), "inode:5/c", "/"));
 }
 

@@ -23,7 +23,7 @@ class GrantRecoveryTest : public testing::Test {
     scheduler.advance();
   }
 
-  std::optional<ReplicaLease> renew_lease() { return leases.renew(local_peer, scheduler.get_time()); }
+  std::optional<ServerLease> renew_lease() { return leases.renew(local_peer, scheduler.get_time()); }
 
   GrantScope request_grant(const GrantKey& requested_key) {
     return grants.grant(requested_key, static_cast<HolderId>(renew_lease().value().epoch),
@@ -145,24 +145,24 @@ TEST_F(GrantRecallTest, ALeaseNestsInTheLeadersQuorumContact) {
 TEST_F(GrantRecallTest, ALowerBoundSurvivesOnlyTheWritesThatKeepItsPermissions) {
   grants.start_recall(key, true, 0750);
   complete_recall(take_recalls().at(0));
-  const Recall fence = take_recalls().at(0);
-  EXPECT_EQ(fence.kept_permissions, 0750);
+  const Recall invalidation = take_recalls().at(0);
+  EXPECT_EQ(invalidation.kept_permissions, 0750);
   EXPECT_TRUE(grants.needs_recall(key, PriorValue::unknown, 0750));
-  complete_recall(fence);
+  complete_recall(invalidation);
   EXPECT_FALSE(grants.needs_recall(key, PriorValue::unknown, 0750));
   EXPECT_FALSE(grants.needs_recall(key, PriorValue::unknown, 0755));
   EXPECT_TRUE(grants.needs_recall(key, PriorValue::unknown, 0700));
   EXPECT_TRUE(grants.needs_recall(key));
 
   grants.start_recall(key, true, 0700);
-  const Recall narrower_fence = take_recalls().at(0);
-  EXPECT_EQ(narrower_fence.kept_permissions, 0700);
-  // A writer that joins the fence and keeps nothing needs another round.
+  const Recall narrower_invalidation = take_recalls().at(0);
+  EXPECT_EQ(narrower_invalidation.kept_permissions, 0700);
+  // A writer that joins the invalidation and keeps nothing needs another round.
   grants.start_recall(key, true);
-  complete_recall(narrower_fence);
-  const Recall last_fence = take_recalls().at(0);
-  EXPECT_EQ(last_fence.kept_permissions, std::nullopt);
-  complete_recall(last_fence);
+  complete_recall(narrower_invalidation);
+  const Recall last_invalidation = take_recalls().at(0);
+  EXPECT_EQ(last_invalidation.kept_permissions, std::nullopt);
+  complete_recall(last_invalidation);
   EXPECT_FALSE(grants.needs_recall(key));
 }
 
@@ -184,19 +184,19 @@ TEST_F(GrantRecallTest, WritersShareOneRecallWhichEndsAtItsCompletion) {
   EXPECT_EQ(request_grant(key), GrantScope::clients);
 }
 
-TEST_F(GrantRecallTest, ARetainedReplicaIsFencedAfterItsClientsHaveReleased) {
+TEST_F(GrantRecallTest, ARetainedCachedValueIsInvalidatedAfterItsClientsHaveReleased) {
   grants.start_recall(key, true);
   const Recall first_step = take_recalls().at(0);
-  EXPECT_TRUE(first_step.retains_replica);
+  EXPECT_TRUE(first_step.retains_value);
   EXPECT_EQ(request_grant(key), GrantScope::server);
 
   complete_recall(first_step);
-  const Recall fence = take_recalls().at(0);
-  EXPECT_FALSE(fence.retains_replica);
+  const Recall invalidation = take_recalls().at(0);
+  EXPECT_FALSE(invalidation.retains_value);
   EXPECT_EQ(request_grant(key), GrantScope::none);
   complete_recall(first_step);
   EXPECT_TRUE(grants.needs_recall(key));
-  complete_recall(fence);
+  complete_recall(invalidation);
   EXPECT_FALSE(grants.needs_recall(key));
 }
 
@@ -205,7 +205,7 @@ TEST_F(GrantRecallTest, RenewalsDoNotExtendALeaseBeyondAnUnacknowledgedRecall) {
   const StartedTask writer{grants.wait_for_recall(key)};
   scheduler.advance(1s);
   EXPECT_GT(take_recalls().size(), 1);
-  const ReplicaLease limited_lease = renew_lease().value();
+  const ServerLease limited_lease = renew_lease().value();
   EXPECT_EQ(limited_lease.duration, lease - 1s);
   scheduler.advance(lease - 1s);
   EXPECT_FALSE(writer.is_finished());

@@ -3,7 +3,7 @@
 #include <utility>
 #include <variant>
 
-#include "server/locking/holder/replica_holder.h"
+#include "server/locking/holder/grant_holder.h"
 #include "unit/locking/test_server.h"
 
 namespace fieldlock {
@@ -18,7 +18,7 @@ class HolderWithoutClientsTest : public testing::Test {
     result.value->attributes.ownership.emplace().mode = 0755;
     result.value->granted = Groups::ownership;
     result.lease =
-        ReplicaLease{term, 1, false, server.scheduler.get_time(), server.cluster_map.lease_duration};
+        ServerLease{term, 1, false, server.scheduler.get_time(), server.cluster_map.lease_duration};
     const auto pending = holder.fetch({root_inode}, {Groups::ownership});
     for (int round = 0; round < 2; ++round) {
       for (const ShardRequest& request : server.take_messages<ShardRequest>()) {
@@ -35,7 +35,7 @@ class HolderWithoutClientsTest : public testing::Test {
   TestServer server{{}};
   const Peer self = server.mesh.get_self();
   Router router{server.context};
-  ReplicaHolder holder{server.context, router, {}};
+  GrantHolder holder{server.context, router, {}};
 };
 
 TEST_F(HolderWithoutClientsTest, CompletesARecallAtOnceAndKeepsTheLowerBound) {

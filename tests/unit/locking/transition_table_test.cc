@@ -13,19 +13,19 @@ TEST(SimpleLockTable, OnlyTheSharedStateGrantsToClients) {
   EXPECT_EQ(get_grant_scope(shared), GrantScope::clients);
   for (const SimpleLockState state : {recalling, cooling})
     EXPECT_EQ(get_grant_scope(state), GrantScope::server);
-  for (const SimpleLockState state : {fencing, exclusive})
+  for (const SimpleLockState state : {invalidating, exclusive})
     EXPECT_EQ(get_grant_scope(state), GrantScope::none);
 }
 
 TEST(SimpleLockTable, AWriterPassesBothRecallStepsFromEveryStateThatGrants) {
   for (const SimpleLockState state : {shared, recalling, cooling})
     EXPECT_EQ(get_next_state(state, writer_arrived), recalling);
-  EXPECT_EQ(get_next_state(recalling, clients_released), fencing);
-  EXPECT_EQ(get_next_state(fencing, servers_released), exclusive);
+  EXPECT_EQ(get_next_state(recalling, clients_released), invalidating);
+  EXPECT_EQ(get_next_state(invalidating, servers_released), exclusive);
 }
 
 TEST(SimpleLockTable, ALaterWriterSharesTheRecall) {
-  for (const SimpleLockState state : {fencing, exclusive})
+  for (const SimpleLockState state : {invalidating, exclusive})
     EXPECT_EQ(get_next_state(state, writer_arrived), state);
 }
 
@@ -34,7 +34,7 @@ TEST(SimpleLockTable, LowerBoundsRestartAFinishedRecall) {
 }
 
 TEST(SimpleLockTable, GrantsResumeAfterASingleWriteOrATimeout) {
-  for (const SimpleLockState state : {shared, recalling, fencing, exclusive}) {
+  for (const SimpleLockState state : {shared, recalling, invalidating, exclusive}) {
     EXPECT_EQ(get_next_state(state, written), shared);
     EXPECT_EQ(get_next_state(state, written_again), cooling);
   }
@@ -46,7 +46,7 @@ TEST(SimpleLockTable, GrantsResumeAfterASingleWriteOrATimeout) {
 
 TEST(SimpleLockTableDeathTest, ARecallNeitherTimesOutNorSkipsAStep) {
   EXPECT_DEATH(get_next_state(recalling, timed_out), "only the events");
-  EXPECT_DEATH(get_next_state(fencing, timed_out), "only the events");
+  EXPECT_DEATH(get_next_state(invalidating, timed_out), "only the events");
   EXPECT_DEATH(get_next_state(recalling, servers_released), "only the events");
   EXPECT_DEATH(get_next_state(shared, clients_released), "only the events");
 }

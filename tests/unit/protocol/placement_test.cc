@@ -74,19 +74,19 @@ TEST(PlacementTest, ReplacementMovesOnlyTheCopiesOfTheOldServer) {
   EXPECT_EQ(learners.count(ServerId{9}), 12);
 }
 
-TEST(PlacementTest, ReplicaLeasesNestInMembership) {
+TEST(PlacementTest, ServerLeasesNestInMembership) {
   constexpr ServerId old_server{0};
   constexpr ServerId new_server{1};
   ClusterMap map = make_map({""}, 0);
   map.set_membership(
       begin_change(map.membership, {.added_servers = {{}}, .removed_servers = {old_server}}).value());
   EXPECT_THAT(map.get_members(), ::testing::ElementsAre(old_server, new_server));
-  EXPECT_FALSE(map.may_renew_replica_lease(new_server));
+  EXPECT_FALSE(map.may_renew_server_lease(new_server));
   map.set_membership(advance_phase(map.membership));
-  EXPECT_TRUE(map.may_renew_replica_lease(old_server) && map.may_renew_replica_lease(new_server));
+  EXPECT_TRUE(map.may_renew_server_lease(old_server) && map.may_renew_server_lease(new_server));
   map.set_membership(advance_phase(map.membership));
   EXPECT_THAT(map.get_members(), ::testing::ElementsAre(old_server, new_server));
-  EXPECT_FALSE(map.may_renew_replica_lease(old_server));
+  EXPECT_FALSE(map.may_renew_server_lease(old_server));
   map.set_membership(advance_phase(map.membership));
   EXPECT_THAT(map.get_members(), ::testing::ElementsAre(new_server));
 }

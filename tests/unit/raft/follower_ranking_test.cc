@@ -8,13 +8,13 @@ namespace {
 constexpr ServerId self{0};
 constexpr ServerId peer{1};
 
-TEST(FollowerRankingTest, BusyLeadersRankAfterIdleServersAndBeforeDemotedOnes) {
+TEST(FollowerRankingTest, HotLeadersRankAfterIdleServersAndBeforeDemotedOnes) {
   FollowerRanking ranking{4};
   ranking.record_proposal(1'000'000);
   ranking.set_load(peer, 100'000);
   ranking.tick(self);
   ranking.demote(ServerId{2});
-  EXPECT_TRUE(ranking.is_busy(self));
+  EXPECT_TRUE(ranking.is_hot_leader(self));
   EXPECT_LT(ranking.get_rank(peer), ranking.get_rank(ServerId{3}));
   EXPECT_LT(ranking.get_rank(ServerId{3}), ranking.get_rank(self));
   EXPECT_LT(ranking.get_rank(self), ranking.get_rank(ServerId{2}));

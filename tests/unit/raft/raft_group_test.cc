@@ -124,7 +124,7 @@ TEST_F(RaftGroupTest, IsSilentDuringStartWait) {
   EXPECT_TRUE(sent_messages.empty());
 }
 
-TEST_F(RaftGroupTest, BusyVoterStartsItsElectionAfterLessPreferredIdleOne) {
+TEST_F(RaftGroupTest, HotLeaderStartsItsElectionAfterLessPreferredIdleOne) {
   group.reconfigure({.version = 1, .voters = {second, ServerId{0}, third}});
   advance_time(timing.get_start_wait());
   const auto measure_election_timeout = [&] {

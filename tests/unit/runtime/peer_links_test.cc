@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include "server/runtime/peer_greeting.h"
+#include "server/runtime/peer_hello.h"
 #include "support/local_address.h"
 #include "unit/net/loop_fixture.h"
 
@@ -48,7 +48,7 @@ class PeerLinksTest : public LoopFixture {
     return run_until([&] { return is_closed; });
   }
 
-  std::string get_greeting() const {
+  std::string get_peer_hello() const {
     return fmt::format("protocol_version {}, {}, lease_ms 1500", protocol_version, describe_cluster(config));
   }
 
@@ -90,7 +90,7 @@ TEST_F(PeerLinksTest, ClosesAConnectionThatDoesNotAnswer) {
   bool is_closed = false;
   Connection connection = Connection::connect(loop, create_server_tls(1), config.peer_addresses[0], {},
                                               {.on_close = [&](const CloseReason&) { is_closed = true; }});
-  for (const std::string& frame : {get_greeting(), std::string{"frame"}}) connection.send(frame);
+  for (const std::string& frame : {get_peer_hello(), std::string{"frame"}}) connection.send(frame);
   ASSERT_TRUE(run_until([&] { return last_frames[0] == "frame"; }));
   EXPECT_TRUE(run_until([&] {
     links[0]->send_frame(ServerId{1}, "request");
@@ -100,7 +100,7 @@ TEST_F(PeerLinksTest, ClosesAConnectionThatDoesNotAnswer) {
 
 TEST_F(PeerLinksTest, ClosesAConnectionAfterTheIdleTimeout) {
   start_server(0, 1s);
-  EXPECT_TRUE(is_closed_after_sending(create_server_tls(1), {get_greeting(), "frame"}));
+  EXPECT_TRUE(is_closed_after_sending(create_server_tls(1), {get_peer_hello(), "frame"}));
   EXPECT_EQ(last_frames[0], "frame");
 }
 
@@ -121,7 +121,7 @@ TEST_F(PeerLinksTest, KeepsAConnectionWithTrafficInOneDirection) {
 
 TEST_F(PeerLinksTest, NamesTheEndThatMustBeUpgraded) {
   const auto check_version = [&](std::uint32_t version) {
-    return check_greeting(fmt::format("protocol_version {}, a", version), "protocol_version 1, a");
+    return check_peer_hello(fmt::format("protocol_version {}, a", version), "protocol_version 1, a");
   };
   EXPECT_TRUE(check_version(max_protocol_version).has_value());
   EXPECT_TRUE(check_version(max_protocol_version + 1).error().ends_with("upgrade the server"));
@@ -131,7 +131,7 @@ TEST_F(PeerLinksTest, NamesTheEndThatMustBeUpgraded) {
 TEST_F(PeerLinksTest, RefusesOtherSettings) {
   start_server(0);
   config.cluster_map.name_hash_seed = 1;
-  EXPECT_TRUE(is_closed_after_sending(create_server_tls(1), {get_greeting(), "frame"}));
+  EXPECT_TRUE(is_closed_after_sending(create_server_tls(1), {get_peer_hello(), "frame"}));
   EXPECT_EQ(last_frames[0], "");
 }
 
@@ -139,7 +139,7 @@ TEST_F(PeerLinksTest, RefusesACertificateThatIsNotOfAPeer) {
   start_server(0);
   for (const TlsContext& tls :
        {create_admin_tls(), create_server_tls(0), create_server_tls(max_server_count)}) {
-    EXPECT_TRUE(is_closed_after_sending(tls, {get_greeting(), "frame"}));
+    EXPECT_TRUE(is_closed_after_sending(tls, {get_peer_hello(), "frame"}));
   }
   EXPECT_EQ(last_frames[0], "");
 }

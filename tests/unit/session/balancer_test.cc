@@ -27,12 +27,12 @@ TEST_F(BalancerTest, RedirectsOnceToResponsiveServerWithShorterDelay) {
 
 TEST_F(BalancerTest, KeepsSessionsAtShortDelay) { EXPECT_TRUE(run_calls(1ms, 10us, 1s).empty()); }
 
-TEST_F(BalancerTest, KeepsSessionsIfPeersAreAsBusy) { EXPECT_TRUE(run_calls(4ms, 3ms, 1s).empty()); }
+TEST_F(BalancerTest, KeepsSessionsIfPeersHaveASimilarDelay) { EXPECT_TRUE(run_calls(4ms, 3ms, 1s).empty()); }
 
-TEST_F(BalancerTest, BusyLeaderRedirectsAtShortDelayUnlessPeerIsOneToo) {
-  busy_leaders = {ServerId{0}, ServerId{1}};
+TEST_F(BalancerTest, HotLeaderRedirectsAtShortDelayUnlessPeerIsOneToo) {
+  hot_leaders = {ServerId{0}, ServerId{1}};
   EXPECT_TRUE(run_calls(500us, 400us, 1s).empty());
-  busy_leaders = {ServerId{0}};
+  hot_leaders = {ServerId{0}};
   EXPECT_EQ(run_calls(500us, 400us, 500ms).size(), 1U);
 }
 

@@ -27,7 +27,7 @@ class LeaseTest : public SessionFixture {
   }
 };
 
-TEST_F(LeaseTest, ShortensTheClientLeaseToTheReplicaLeaseBeforeAGrant) {
+TEST_F(LeaseTest, ShortensTheClientLeaseToTheServerLeaseBeforeAGrant) {
   const std::vector<ServerMessage>& messages = clients[client].messages;
   EXPECT_TRUE(std::holds_alternative<LeaseUpdate>(messages.at(messages.size() - 2)));
   EXPECT_EQ(clients[client].get_lease_end(), get_time() + subtract_drift(lease_duration));
@@ -123,16 +123,16 @@ TEST_F(LeaseTest, KeepsAllGrantsThroughAShortFailover) {
 
 TEST_F(LeaseTest, RevokesOnlyTheGrantsOfAShardThatStaysDown) {
   read_ownership(client, remote_file);
-  const TimePoint replica_expiry = get_time() + subtract_drift(lease_duration);
+  const TimePoint server_lease_expiry = get_time() + subtract_drift(lease_duration);
   failed_shards = {first_shard};
   keep_renewing(1200ms);
-  EXPECT_EQ(clients[client].get_lease_end(), replica_expiry);
+  EXPECT_EQ(clients[client].get_lease_end(), server_lease_expiry);
   acknowledge_revokes(client);
   keep_renewing(3s);
   ASSERT_EQ(clients[client].get_all<Revoke>().size(), 1U);
   EXPECT_THAT(clients[client].get_last<Revoke>().keys, ElementsAre(get_key(file)));
-  EXPECT_FALSE(server->get_ownership_replicas().find_ownership(file));
-  EXPECT_TRUE(server->get_ownership_replicas().find_ownership(remote_file));
+  EXPECT_FALSE(server->get_ownership_cache().find_ownership(file));
+  EXPECT_TRUE(server->get_ownership_cache().find_ownership(remote_file));
 }
 
 TEST_F(LeaseTest, ReassertsAKeyThatIsStillBeingRevoked) {
@@ -155,44 +155,44 @@ TEST_F(LeaseTest, ReportsTheRemainingLeaseOfAnEarlierIncarnation) {
   EXPECT_EQ(reassertions.at(1).earlier_incarnation_lease, Duration{});
 }
 
-TEST_F(LeaseTest, DropsReplicasThatANewAuthorityDoesNotKeep) {
+TEST_F(LeaseTest, DropsCachedValuesThatANewAuthorityDoesNotKeep) {
   keeps_reasserted = false;
   elect_leader(first_shard);
-  EXPECT_FALSE(server->get_ownership_replicas().find_ownership(file));
+  EXPECT_FALSE(server->get_ownership_cache().find_ownership(file));
   advance_time(1ms);
   EXPECT_THAT(clients[client].get_last<Revoke>().keys, ElementsAre(get_key(file)));
 }
 
-TEST_F(LeaseTest, WaitsForClientsWhenARecallPrecedesTheSweepOfADiscardedReplica) {
+TEST_F(LeaseTest, WaitsForClientsWhenARecallPrecedesTheSweepOfADiscardedCachedValue) {
   ++lease_epoch;
   read_ownership(client, directory);
-  EXPECT_FALSE(server->get_ownership_replicas().find_ownership(file));
+  EXPECT_FALSE(server->get_ownership_cache().find_ownership(file));
   const std::uint64_t recall_id = recall(file);
   EXPECT_FALSE(completion_times.contains(recall_id));
   acknowledge_revokes(client);
   EXPECT_TRUE(completion_times.contains(recall_id));
 }
 
-TEST_F(LeaseTest, CountsADiscardedReplicaInLeasesAndReassertionsUntilItsSweep) {
-  const TimePoint replica_expiry = get_time() + subtract_drift(lease_duration);
+TEST_F(LeaseTest, CountsADiscardedCachedValueInLeasesAndReassertionsUntilItsSweep) {
+  const TimePoint server_lease_expiry = get_time() + subtract_drift(lease_duration);
   advance_time(100ms);
   ++lease_epoch;
   read_ownership(client, directory);
   renew(client);
-  EXPECT_EQ(clients[client].get_lease_end(), replica_expiry);
+  EXPECT_EQ(clients[client].get_lease_end(), server_lease_expiry);
   elect_leader(first_shard);
   EXPECT_THAT(reassertions.at(0).keys, testing::Contains(get_key(file)));
 }
 
 TEST_F(LeaseTest, LimitsALeaseByEveryUnacknowledgedRevokeAndExtendsItOnAcknowledgement) {
-  const TimePoint replica_expiry = get_time() + subtract_drift(lease_duration);
+  const TimePoint server_lease_expiry = get_time() + subtract_drift(lease_duration);
   read_ownership(client, remote_file);
   failed_shards = {first_shard};
   keep_renewing(400ms);
   recall(remote_file);
   recall(file);
   renew(client);
-  EXPECT_EQ(clients[client].get_lease_end(), replica_expiry);
+  EXPECT_EQ(clients[client].get_lease_end(), server_lease_expiry);
   acknowledge_revokes(client);
   EXPECT_EQ(clients[client].get_lease_end(), get_time() + lease_duration);
 }
@@ -205,30 +205,30 @@ TEST_F(LeaseTest, RejectsAGrantOfAnOlderTermAfterAReassertion) {
   send_reply(request, old_result);
   settle();
   EXPECT_EQ(get_last_value(client).granted, Groups::none);
-  EXPECT_FALSE(server->get_ownership_replicas().find_ownership(directory));
+  EXPECT_FALSE(server->get_ownership_cache().find_ownership(directory));
 }
 
-TEST_F(LeaseTest, ServesARetainedReplicaWithoutGrantsUntilTheFinalRecall) {
+TEST_F(LeaseTest, ServesARetainedCachedValueWithoutGrantsUntilTheFinalRecall) {
   recall(file, true);
   acknowledge_revokes(client);
   failed_shards = {first_shard};
   start_call(client, ReadCall{{}, {file}, {Groups::ownership}});
   EXPECT_TRUE(requests.empty());
   EXPECT_EQ(get_last_value(client).granted, Groups::none);
-  EXPECT_TRUE(server->get_ownership_replicas().find_ownership(file));
+  EXPECT_TRUE(server->get_ownership_cache().find_ownership(file));
   recall(file);
-  EXPECT_FALSE(server->get_ownership_replicas().find_ownership(file));
+  EXPECT_FALSE(server->get_ownership_cache().find_ownership(file));
 }
 
-TEST_F(LeaseTest, GrantsARetainedReplicaAgainIfNoFinalRecallComes) {
+TEST_F(LeaseTest, GrantsARetainedCachedValueAgainIfNoFinalRecallComes) {
   recall(file, true);
   acknowledge_revokes(client);
   keep_renewing(2 * lease_duration);
   EXPECT_EQ(read_ownership(client, file), Groups::ownership);
 }
 
-TEST_F(LeaseTest, EvictsTheLeastRecentlyUsedReplicaByRevoking) {
-  restart_server({.holder = {.max_replica_count = 2}});
+TEST_F(LeaseTest, EvictsTheLeastRecentlyUsedCachedValueByRevoking) {
+  restart_server({.holder = {.max_cached_value_count = 2}});
   connect(client);
   for (const std::uint64_t index : {0, 1, 0, 2}) read_ownership(client, make_file(index));
   EXPECT_THAT(clients[client].get_last<Revoke>().keys, ElementsAre(get_key(make_file(1))));

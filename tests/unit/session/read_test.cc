@@ -24,7 +24,7 @@ class ReadTest : public SessionFixture {
   }
 };
 
-TEST_F(ReadTest, LooksANameUpInOneRoundTripAndThenFromReplicas) {
+TEST_F(ReadTest, LooksANameUpInOneRoundTripAndThenFromCachedValues) {
   read_ownership(client, directory);
   start_lookup(client);
   answer_read(file);
@@ -80,7 +80,7 @@ TEST_F(ReadTest, LooksTheNameUpAgainWhenARenameReplacedItsInode) {
   EXPECT_EQ(get_last_value(client).attributes.inode, file);
 }
 
-TEST_F(ReadTest, DoesNotGrantAValueWhoseReplicaWasReplacedDuringTheCall) {
+TEST_F(ReadTest, DoesNotGrantAValueWhoseCachedValueWasReplacedDuringTheCall) {
   read_ownership(client, file);
   start_call(other_client, ReadCall{{}, {file}, {Groups::ownership | Groups::size}});
   const ReceivedRequest size_request = take_request();
@@ -100,7 +100,7 @@ TEST_F(ReadTest, HandlesAGrantAndItsRecallInOneFrameInOrder) {
   send_reply(request, make_read_result(request, file));
   EXPECT_TRUE(completion_times.contains(recall(file)));
   EXPECT_EQ(get_last_value(client).granted, Groups::none);
-  EXPECT_FALSE(server->get_ownership_replicas().find_ownership(file));
+  EXPECT_FALSE(server->get_ownership_cache().find_ownership(file));
 }
 
 TEST_F(ReadTest, NeverAnswersAReadFromARequestThatBeganBeforeIt) {
@@ -140,11 +140,11 @@ TEST_F(ReadTest, AnswersASharedTotalsReadAfterItsFirstCallerTimedOut) {
 TEST_F(ReadTest, SharesOneFetchOfOwnershipAmongAuthorities) {
   TaskScope scope;
   for (int index = 0; index < 3; ++index)
-    scope.spawn(server->get_ownership_replicas().fetch_ownership(directory));
+    scope.spawn(server->get_ownership_cache().fetch_ownership(directory));
   answer_read(directory);
   EXPECT_EQ(scope.get_task_count(), 0U);
   EXPECT_TRUE(requests.empty());
-  EXPECT_TRUE(server->get_ownership_replicas().find_ownership(directory));
+  EXPECT_TRUE(server->get_ownership_cache().find_ownership(directory));
 }
 
 TEST_F(ReadTest, FillsAPageAcrossFragmentsAndSkipsOnlyNamesThatAreGone) {

@@ -148,16 +148,16 @@ class SessionFixture : public testing::Test, public ScriptedCluster, Transport, 
         .send(ServerId{0}, Channel::holder, HolderMessage{shard, leadership.term, incarnation, body});
   }
 
-  std::uint64_t queue_recall(InodeId inode, bool retains_replica = false) {
+  std::uint64_t queue_recall(InodeId inode, bool retains_value = false) {
     queue_holder_message(
         get_home_shard(inode),
-        Recall{++recall_count_, GrantKey::for_group(inode, Groups::ownership), retains_replica});
+        Recall{++recall_count_, GrantKey::for_group(inode, Groups::ownership), retains_value});
     return recall_count_;
   }
 
   /// Recalls the ownership of `inode`, and returns the recall's id.
-  std::uint64_t recall(InodeId inode, bool retains_replica = false) {
-    const std::uint64_t recall_id = queue_recall(inode, retains_replica);
+  std::uint64_t recall(InodeId inode, bool retains_value = false) {
+    const std::uint64_t recall_id = queue_recall(inode, retains_value);
     settle();
     return recall_id;
   }
@@ -172,7 +172,7 @@ class SessionFixture : public testing::Test, public ScriptedCluster, Transport, 
 
   std::map<ConnectionId, ClientRecord> clients;
   std::set<ShardId> failed_shards;
-  std::set<ServerId> busy_leaders;
+  std::set<ServerId> hot_leaders;
   std::uint64_t lease_epoch = 1;
   bool keeps_reasserted = true;
   std::set<std::uint64_t> received_recall_ids;
@@ -183,7 +183,7 @@ class SessionFixture : public testing::Test, public ScriptedCluster, Transport, 
   std::unique_ptr<SessionServer> server;
 
  private:
-  ReplicaLease make_lease(ShardId shard, TimePoint sent_time) {
+  ServerLease make_lease(ShardId shard, TimePoint sent_time) {
     return {get_leadership(shard).term, lease_epoch, keeps_reasserted, sent_time, lease_duration};
   }
 
@@ -209,7 +209,7 @@ class SessionFixture : public testing::Test, public ScriptedCluster, Transport, 
       ASSERT_TRUE(decoder.read(record.messages.emplace_back()));
   }
   void close_client(ConnectionId connection) override { clients[connection].is_closed = true; }
-  [[nodiscard]] bool is_busy_leader(ServerId id) const override { return busy_leaders.contains(id); }
+  [[nodiscard]] bool is_hot_leader(ServerId id) const override { return hot_leaders.contains(id); }
   StatusResult get_status() override { return {.is_up = true}; }
   void declare_lost(const std::vector<ServerId>& /*servers*/) override {
     counters.record("test.declared_lost");

@@ -120,9 +120,9 @@ TEST_F(OperationLocksTest, AWrittenNameIsKnownToBeAbsentOrCreatedInThisTerm) {
   EXPECT_EQ(cluster.execute({remote, "b"}, UnlinkOperation{}).prior_values, Values{});
 }
 
-TEST_F(OperationLocksTest, AReplicaReplacesTheLockOnARemoteParentsOwnership) {
+TEST_F(OperationLocksTest, ACachedValueReplacesTheLockOnARemoteParentsOwnership) {
   EXPECT_EQ(execute({spread, "a"}, CreateOperation{}), write_name({spread, "a"}));
-  cluster.has_replicas = false;
+  cluster.has_cached_values = false;
   EXPECT_EQ(execute({spread, "b"}, CreateOperation{}),
             join_locks({write_name({spread, "b"}), read_ownership(spread)}));
 }

@@ -72,15 +72,15 @@ class PlanningCluster : public PlanInputs {
   [[nodiscard]] std::optional<InodeId> find_parent_guess(InodeId /*directory*/) const override { return {}; }
   void invalidate_layout(InodeId /*directory*/) override { abort_with_message("find_name_shard is exact"); }
   void require_exact_ownership() override {}
-  ReplicaLookup find_ownership_replica(InodeId directory) override {
-    if (!has_replicas) return {.is_unavailable = true};
+  CacheLookup find_cached_ownership(InodeId directory) override {
+    if (!has_cached_values) return {.is_unavailable = true};
     return {read_fact(directory, OwnershipQuery{directory}).ownership};
   }
   std::uint64_t get_allocated_number() override { return allocated_number_; }
   [[nodiscard]] std::size_t get_restart_count() const override { return restart_count; }
 
   Credentials credentials{.uid = 0, .gid = 0};
-  bool has_replicas = true;
+  bool has_cached_values = true;
   std::size_t restart_count = 0;
 
  private:

@@ -175,7 +175,7 @@ TEST_F(TwoPhaseCommitTest, APrepareThatARestoredCommitOvertookIsRefused) {
   EXPECT_EQ(prepare({id.coordinator, Term{2}, 1}), Vote::prepared);
 }
 
-TEST_F(TwoPhaseCommitTest, ARestoredCommitIsDeliveredOnlyWithItsFence) {
+TEST_F(TwoPhaseCommitTest, ARestoredCommitIsDeliveredOnlyWithTheEndOfItsTerm) {
   const TransactionId restored_id{ShardId{0}, Term{1}, 1};
   router.update_leader(ShardId{1}, ServerId{0}, Term{1});
   coordinator.restore(restored_id, {ShardId{1}});

@@ -13,9 +13,9 @@
 #include "server/storage/file_journal.h"
 #include "server/storage/rocks_tuning.h"
 #include "server/storage/segment_format.h"
-#include "server/storage/shard_state.h"
 #include "server/storage/storage_exception.h"
 #include "server/storage/store_keys.h"
+#include "server/storage/stored_shards.h"
 #include "unit/storage/store_fixture.h"
 
 namespace fieldlock {

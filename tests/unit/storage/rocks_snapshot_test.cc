@@ -7,7 +7,7 @@
 #include "common/base/codec.h"
 #include "server/storage/rocks_tuning.h"
 #include "server/storage/segment_cursor.h"
-#include "server/storage/shard_state.h"
+#include "server/storage/stored_shards.h"
 #include "unit/storage/store_fixture.h"
 
 namespace fieldlock {

@@ -1,1 +1,1 @@
-add_component(holder fieldlock_routing)
+add_component(holder fieldlock_locking fieldlock_routing)

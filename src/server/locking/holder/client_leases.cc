@@ -17,8 +17,8 @@ constexpr Duration batch_interval = 50us;
 }  // namespace
 
 ClientLeases::ClientLeases(ServerContext context, ClientChannel* channel,
-                           std::function<TimePoint()> get_replica_limit)
-    : context_(context), channel_(channel), get_replica_limit_(std::move(get_replica_limit)) {}
+                           std::function<TimePoint()> get_server_lease_limit)
+    : context_(context), channel_(channel), get_server_lease_limit_(std::move(get_server_lease_limit)) {}
 
 void ClientLeases::renew(LeasedClient& client, TimePoint client_sent_time) {
   ClientLease& lease = client.lease;
@@ -53,11 +53,11 @@ void ClientLeases::end_session(LeasedClient& client) {
   channel_->erase_client(client.connection);
 }
 
-bool ClientLeases::prepare_grant(LeasedClient& client, TimePoint replica_expiry) {
+bool ClientLeases::prepare_grant(LeasedClient& client, TimePoint server_lease_expiry) {
   ClientLease& lease = client.lease;
   const TimePoint now = context_.scheduler.get_time();
-  if (lease.end_time <= now || lease.end_time > replica_expiry) {
-    const TimePoint end_time = std::min(compute_lease_end(lease), replica_expiry);
+  if (lease.end_time <= now || lease.end_time > server_lease_expiry) {
+    const TimePoint end_time = std::min(compute_lease_end(lease), server_lease_expiry);
     if (end_time <= now) return false;
     send_lease_update(client, end_time);
   }
@@ -73,12 +73,12 @@ LeasedClient* ClientLeases::find_holder(const ClientGrant& grant) {
 }
 
 void ClientLeases::revoke(const ShardKey& key, std::span<const ClientGrant> grants,
-                          TimePoint replica_expiry) {
+                          TimePoint server_lease_expiry) {
   std::vector<ConnectionId> holders;
   for (const ClientGrant& grant : grants) {
     LeasedClient* client = find_holder(grant);
     if (client == nullptr) continue;
-    add_revoke(*client, key, replica_expiry);
+    add_revoke(*client, key, server_lease_expiry);
     holders.push_back(grant.connection);
   }
   revoke_count_ += holders.size();
@@ -136,7 +136,7 @@ TimePoint ClientLeases::get_release_time(const ClientLease& lease) const {
 
 TimePoint ClientLeases::compute_lease_end(ClientLease& lease) const {
   const TimePoint end_time =
-      std::min(lease.renewal_time + context_.cluster_map.lease_duration, get_replica_limit_());
+      std::min(lease.renewal_time + context_.cluster_map.lease_duration, get_server_lease_limit_());
   lease.is_limited_by_revoke = !lease.revokes.empty() && lease.revokes.front().lease_limit < end_time;
   return lease.is_limited_by_revoke ? lease.revokes.front().lease_limit : end_time;
 }
@@ -148,10 +148,10 @@ void ClientLeases::send_lease_update(LeasedClient& client, TimePoint end_time) {
   channel_->send_lease_update(client, std::max(end_time, lease.renewal_time) - lease.renewal_time);
 }
 
-void ClientLeases::add_revoke(LeasedClient& client, const ShardKey& key, TimePoint replica_expiry) {
+void ClientLeases::add_revoke(LeasedClient& client, const ShardKey& key, TimePoint server_lease_expiry) {
   ClientLease& lease = client.lease;
   const Duration duration = context_.cluster_map.lease_duration;
-  const TimePoint lease_limit = std::min(lease.renewal_time + duration, replica_expiry);
+  const TimePoint lease_limit = std::min(lease.renewal_time + duration, server_lease_expiry);
   for (auto earlier = lease.revokes.rbegin();
        earlier != lease.revokes.rend() && earlier->lease_limit > lease_limit; ++earlier) {
     earlier->lease_limit = lease_limit;

@@ -32,9 +32,10 @@ struct RecallOrigin {
 /// docs/lock-manager.md states the invariants.
 class ClientLeases {
  public:
-  /// `get_replica_limit` returns the earliest end of a replica lease that has client grants.
+  /// `get_server_lease_limit` returns the earliest end of a server lease that has client grants.
   /// `channel` is null for a holder without clients.
-  ClientLeases(ServerContext context, ClientChannel* channel, std::function<TimePoint()> get_replica_limit);
+  ClientLeases(ServerContext context, ClientChannel* channel,
+               std::function<TimePoint()> get_server_lease_limit);
 
   void renew(LeasedClient& client, TimePoint client_sent_time);
   void acknowledge_revokes(LeasedClient& client, std::uint64_t revoke_sequence);
@@ -43,13 +44,13 @@ class ClientLeases {
   /// Releases the grants of `client` at once, and erases it.
   void end_session(LeasedClient& client);
 
-  /// Gives the client a valid lease that ends by `replica_expiry`. Returns false if that is impossible.
-  [[nodiscard]] bool prepare_grant(LeasedClient& client, TimePoint replica_expiry);
+  /// Gives the client a valid lease that ends by `server_lease_expiry`. Returns false if that is impossible.
+  [[nodiscard]] bool prepare_grant(LeasedClient& client, TimePoint server_lease_expiry);
   /// Returns the client of `grant`, unless the grant has been released.
   [[nodiscard]] LeasedClient* find_holder(const ClientGrant& grant);
 
-  /// Starts to revoke `key`. Until a client acknowledges, its lease ends by `replica_expiry`.
-  void revoke(const ShardKey& key, std::span<const ClientGrant> grants, TimePoint replica_expiry);
+  /// Starts to revoke `key`. Until a client acknowledges, its lease ends by `server_lease_expiry`.
+  void revoke(const ShardKey& key, std::span<const ClientGrant> grants, TimePoint server_lease_expiry);
   /// Acknowledges the receipt of a recall now, and its completion when the revokes of `key` have ended.
   void acknowledge_recall(const ShardKey& key, const RecallOrigin& origin);
   [[nodiscard]] bool has_revocations(ShardId shard) const;
@@ -71,7 +72,7 @@ class ClientLeases {
 
   [[nodiscard]] TimePoint compute_lease_end(ClientLease& lease) const;
   void send_lease_update(LeasedClient& client, TimePoint end_time);
-  void add_revoke(LeasedClient& client, const ShardKey& key, TimePoint replica_expiry);
+  void add_revoke(LeasedClient& client, const ShardKey& key, TimePoint server_lease_expiry);
   void release_oldest_revoke(ClientLease& lease);
   void release_all_grants(ClientLease& lease);
   void schedule_release(LeasedClient& client);
@@ -79,7 +80,7 @@ class ClientLeases {
 
   ServerContext context_;
   ClientChannel* channel_;
-  std::function<TimePoint()> get_replica_limit_;
+  std::function<TimePoint()> get_server_lease_limit_;
   absl::btree_map<ShardKey, Revocation> revocations_;
   std::deque<std::vector<ConnectionId>> unnotified_holders_;  ///< One element per revoked key.
   Timer batch_timer_;

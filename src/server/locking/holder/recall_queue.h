@@ -10,7 +10,7 @@ namespace fieldlock {
 
 /// Spreads a burst of recalls over several iterations of the event loop, because each one may revoke
 /// thousands of client grants. A queued recall is like one that is still on the network, except that later
-/// messages of the same lease overtake it; it then drops or narrows a replica needlessly.
+/// messages of the same lease overtake it; it then drops or narrows a cached value needlessly.
 class RecallQueue {
  public:
   /// Handles one recall, and returns how many client grants it revoked.

@@ -50,13 +50,13 @@ void AbsentNameRegistry::check_directories() {
   const bool is_half_full = registrations_.size() > max_directory_count / 2;
   for (auto position = registrations_.begin(); position != registrations_.end();) {
     auto& [directory, registration] = *position;
-    const bool is_busy = std::exchange(registration.name_change_count, 0) > max_name_change_count_;
-    if (registration.phase == Phase::suspended && !is_busy) {
+    const bool is_changing_often = std::exchange(registration.name_change_count, 0) > max_name_change_count_;
+    if (registration.phase == Phase::suspended && !is_changing_often) {
       position = registrations_.erase(position);
       continue;
     }
     const bool is_unused = context_.scheduler.get_time() > registration.last_use_time + max_unused_duration;
-    if (registration.phase == Phase::registered && (is_busy || (is_half_full && is_unused)) &&
+    if (registration.phase == Phase::registered && (is_changing_often || (is_half_full && is_unused)) &&
         tasks_.get_task_count() < max_concurrent_recall_count) {
       registration.phase = Phase::recalling;
       tasks_.spawn(unregister_directory(directory));

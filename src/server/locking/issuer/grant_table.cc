@@ -29,7 +29,7 @@ GrantScope GrantTable::grant(const GrantKey& key, HolderId holder, GrantScope mi
   if (locks_.is_at_hard_limit() && !locks_.contains(key)) return GrantScope::none;
   SimpleLock& lock = locks_.find_or_add(key);
   const GrantScope scope = get_grant_scope(lock.state);
-  const bool is_being_dropped = lock.state == SimpleLockState::recalling && !lock.retains_replicas;
+  const bool is_being_dropped = lock.state == SimpleLockState::recalling && !lock.retains_values;
   if (scope < min_scope || is_being_dropped) return GrantScope::none;
   auto* holding = std::ranges::find(lock.holdings, holder, &Holding::holder);
   if (holding == lock.holdings.end()) holding = &lock.holdings.emplace_back(Holding{holder});
@@ -52,11 +52,11 @@ bool GrantTable::needs_recall(const GrantKey& key, PriorValue prior_value,
          });
 }
 
-void GrantTable::start_recall(const GrantKey& key, bool retains_replicas, KeptPermissions kept_permissions) {
+void GrantTable::start_recall(const GrantKey& key, bool retains_values, KeptPermissions kept_permissions) {
   check(!leases_.is_recovering(), "a recall starts after all holders are known");
   SimpleLock& lock = locks_.find_or_add(key);
   if (!lock.is_recall_in_progress()) {
-    lock.retains_replicas = retains_replicas;
+    lock.retains_values = retains_values;
     lock.kept_permissions = kept_permissions;
   } else if (lock.kept_permissions && kept_permissions) {
     *lock.kept_permissions &= *kept_permissions;
@@ -73,21 +73,21 @@ void GrantTable::start_recall(const GrantKey& key, bool retains_replicas, KeptPe
 void GrantTable::advance_recall(const GrantKey& key, SimpleLock& lock) {
   locks_.refresh(lock);
   while (lock.is_recall_in_progress()) {
-    const bool is_fencing = lock.state == SimpleLockState::fencing;
+    const bool is_invalidating = lock.state == SimpleLockState::invalidating;
     bool is_waiting = false;
     for (Holding& holding : lock.holdings) {
-      if (is_fencing ? !holding.is_recalled && holding.survives(lock.kept_permissions)
-                     : holding.scope != GrantScope::clients)
+      if (is_invalidating ? !holding.is_recalled && holding.survives(lock.kept_permissions)
+                          : holding.scope != GrantScope::clients)
         continue;
       is_waiting = true;
       if (std::exchange(holding.is_recalled, true)) continue;
-      context_.counters.record(is_fencing ? "recall.fence_sent" : "recall.sent");
-      leases_.send_recall(holding.holder, key, !is_fencing && lock.retains_replicas,
-                          is_fencing ? lock.kept_permissions : std::nullopt);
+      context_.counters.record(is_invalidating ? "recall.fence_sent" : "recall.sent");
+      leases_.send_recall(holding.holder, key, !is_invalidating && lock.retains_values,
+                          is_invalidating ? lock.kept_permissions : std::nullopt);
     }
     if (is_waiting) return;
     lock.state_end = context_.scheduler.get_time() + (lock.has_writer ? writer_timeout_ : Duration{});
-    lock.apply_event(is_fencing ? SimpleLockEvent::servers_released : SimpleLockEvent::clients_released);
+    lock.apply_event(is_invalidating ? SimpleLockEvent::servers_released : SimpleLockEvent::clients_released);
   }
 }
 
@@ -97,7 +97,7 @@ void GrantTable::on_recall_ended(HolderId holder, const Recall& recall) {
   auto* holding = std::ranges::find(lock.holdings, holder, &Holding::holder);
   check(holding != lock.holdings.end() && holding->is_recalled,
         "a recalled holder stays in the table until its recall ends");
-  if (recall.retains_replica && leases_.is_live(holder)) {
+  if (recall.retains_value && leases_.is_live(holder)) {
     *holding = {holder, GrantScope::server, false, 0, holding->is_only_reasserted};
   } else if (recall.kept_permissions && leases_.is_live(holder)) {
     *holding = {holder, GrantScope::none, false, *recall.kept_permissions, holding->is_only_reasserted};
@@ -193,7 +193,7 @@ void GrantTable::start_eviction(const GrantKey& key, SimpleLock& lock) {
   lock.has_writer = false;
   lock.kept_permissions.reset();
   // An evicted key may be a directory's ownership, which creates must keep while a client is paused.
-  lock.retains_replicas = key.group == Groups::ownership;
+  lock.retains_values = key.group == Groups::ownership;
   lock.apply_event(SimpleLockEvent::writer_arrived);
   advance_recall(key, lock);
 }

@@ -12,7 +12,7 @@
 
 namespace fieldlock {
 
-/// The simple locks of one shard: who holds a replica of each key, and the recalls that precede a write.
+/// The simple locks of one shard: who holds a cached value of each key, and the recalls that precede a write.
 class GrantTable : private HolderLeases::Listener {
  public:
   /// Stops grants on the names of a directory while it exists.
@@ -34,7 +34,7 @@ class GrantTable : private HolderLeases::Listener {
   void inherit_absent_names(InodeId directory) { inherited_absent_name_directories_.insert(directory); }
   /// Starts to recall `key`. Requires a finished recovery. Grants stay suspended until record_write or a
   /// timeout.
-  void start_recall(const GrantKey& key, bool retains_replicas, KeptPermissions kept_permissions = {});
+  void start_recall(const GrantKey& key, bool retains_values, KeptPermissions kept_permissions = {});
   /// Ends when the recall that is in progress has ended.
   Task<> wait_for_recall(GrantKey key);
   /// Recalls every granted name of `directory` in `range`. The caller holds a NameGrantBlock.
@@ -48,11 +48,11 @@ class GrantTable : private HolderLeases::Listener {
                     bool predates_recovery = false);
 
   [[nodiscard]] bool is_write_imminent(const GrantKey& key);
-  /// Waits briefly for an imminent write, so that the reader can get a replica.
+  /// Waits briefly for an imminent write, so that the reader can get a cached value.
   Task<> wait_for_imminent_write(GrantKey key);
 
   /// Calls visit(server, is_recalled) for each holder of `key`. Returns its state, if the table has it.
-  std::optional<SimpleLockState> visit_replicas(const GrantKey& key, auto visit) {
+  std::optional<SimpleLockState> visit_holders(const GrantKey& key, auto visit) {
     SimpleLock* lock = locks_.find(key);
     if (lock == nullptr) return std::nullopt;
     locks_.refresh(*lock);

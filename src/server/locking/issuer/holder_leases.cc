@@ -65,9 +65,9 @@ HolderLeases::Holder& HolderLeases::add_holder(Peer peer) {
   return holders_[id] = Holder{.peer = peer};
 }
 
-std::optional<ReplicaLease> HolderLeases::renew(Peer peer, TimePoint sent_time) {
+std::optional<ServerLease> HolderLeases::renew(Peer peer, TimePoint sent_time) {
   if (silent_servers_.contains(peer.server) || !log_.has_read_lease()) return std::nullopt;
-  if (!context_.cluster_map.may_renew_replica_lease(peer.server)) return std::nullopt;
+  if (!context_.cluster_map.may_renew_server_lease(peer.server)) return std::nullopt;
   const auto known = holder_ids_.find(peer);
   Holder& holder = known != holder_ids_.end() ? holders_.at(known->second) : add_holder(peer);
   TimePoint expiry = log_.get_quorum_contact_time() + context_.cluster_map.lease_duration;
@@ -75,14 +75,14 @@ std::optional<ReplicaLease> HolderLeases::renew(Peer peer, TimePoint sent_time) 
   const Duration duration = expiry - context_.scheduler.get_time();
   if (duration <= Duration{}) return std::nullopt;
   holder.expiry = std::max(holder.expiry, expiry);
-  return ReplicaLease{log_.get_term(), std::to_underlying(holder_ids_.at(peer)), holder.keeps_reasserted,
-                      sent_time, duration};
+  return ServerLease{log_.get_term(), std::to_underlying(holder_ids_.at(peer)), holder.keeps_reasserted,
+                     sent_time, duration};
 }
 
-void HolderLeases::send_recall(HolderId holder_id, const GrantKey& key, bool retains_replica,
+void HolderLeases::send_recall(HolderId holder_id, const GrantKey& key, bool retains_value,
                                KeptPermissions kept_permissions) {
   Holder& holder = holders_.at(holder_id);
-  const Recall recall{++recall_count_, key, retains_replica, kept_permissions};
+  const Recall recall{++recall_count_, key, retains_value, kept_permissions};
   holder.recalls.emplace(recall.recall_id, OutstandingRecall{recall, context_.scheduler.get_time()});
   holder.expiry_limits.emplace(recall.recall_id, holder.expiry);
   send(holder.peer, recall);
@@ -108,11 +108,11 @@ void HolderLeases::handle(Peer sender, const Reassertion& reassertion) {
     if (silent_servers_.empty()) continue_recovery();
   }
   if (reassertion.keys.empty()) return;
-  if (const std::optional<ReplicaLease> lease = renew(sender, reassertion.sent_time)) send(sender, *lease);
+  if (const std::optional<ServerLease> lease = renew(sender, reassertion.sent_time)) send(sender, *lease);
 }
 
-void HolderLeases::handle(Peer sender, const ReplicaRenewal& renewal) {
-  if (const std::optional<ReplicaLease> lease = renew(sender, renewal.sent_time))
+void HolderLeases::handle(Peer sender, const ServerLeaseRenewal& renewal) {
+  if (const std::optional<ServerLease> lease = renew(sender, renewal.sent_time))
     send(sender, *lease, context_.cluster_map.get_renewal_deferral());
 }
 

@@ -16,11 +16,11 @@
 
 namespace fieldlock {
 
-/// One unbroken lease of one server process. It is the epoch of its ReplicaLease.
+/// One unbroken lease of one server process. It is the epoch of its ServerLease.
 enum class HolderId : std::uint32_t {};
 
-/// The leases of the servers that hold replicas of one shard, the recalls sent to them, and the recovery of
-/// the grants that earlier authorities issued.
+/// The leases of the servers that hold cached values of one shard, the recalls sent to them, and the recovery
+/// of the grants that earlier authorities issued.
 class HolderLeases {
  public:
   class Listener {  // NOLINT(cppcoreguidelines-special-member-functions)
@@ -40,7 +40,7 @@ class HolderLeases {
   Task<> wait_for_recovery();
 
   /// Starts or extends the lease of `peer`. Returns nothing if it can have none now.
-  [[nodiscard]] std::optional<ReplicaLease> renew(Peer peer, TimePoint sent_time);
+  [[nodiscard]] std::optional<ServerLease> renew(Peer peer, TimePoint sent_time);
   [[nodiscard]] bool is_live(HolderId holder) const { return holders_.contains(holder); }
   /// `holder` must be live.
   [[nodiscard]] ServerId get_server(HolderId holder) const { return holders_.at(holder).peer.server; }
@@ -50,7 +50,7 @@ class HolderLeases {
   [[nodiscard]] std::size_t get_expired_count() const { return holder_count_ - holders_.size(); }
 
   /// `holder` must be live. The listener learns of the end, never inside this call.
-  void send_recall(HolderId holder, const GrantKey& key, bool retains_replica,
+  void send_recall(HolderId holder, const GrantKey& key, bool retains_value,
                    KeptPermissions kept_permissions);
 
   void receive(Peer sender, const IssuerMessage& message);
@@ -71,7 +71,7 @@ class HolderLeases {
 
   Holder& add_holder(Peer peer);
   void handle(Peer sender, const Reassertion& reassertion);
-  void handle(Peer sender, const ReplicaRenewal& renewal);
+  void handle(Peer sender, const ServerLeaseRenewal& renewal);
   void handle(Peer sender, const RecallAcknowledgement& acknowledgement);
   void send(Peer peer, decltype(HolderMessage::body) body, Duration max_delay = {});
   /// Ends the recovery if it can, and otherwise announces again to the servers that have not answered.

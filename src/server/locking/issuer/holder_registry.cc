@@ -32,7 +32,7 @@ std::vector<ServerId> HolderRegistry::get_servers() const {
 LogIndex HolderRegistry::register_server(ServerId server) {
   Registration& registration = get_registration(server);
   registration.last_use_time = context_.scheduler.get_time();
-  if (registration.is_present || !context_.cluster_map.may_renew_replica_lease(server))
+  if (registration.is_present || !context_.cluster_map.may_renew_server_lease(server))
     return registration.index;
   context_.counters.record("recall.holder_registered");
   state_.write(make_holder_key(server), std::string{});

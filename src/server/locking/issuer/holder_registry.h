@@ -7,8 +7,9 @@
 
 namespace fieldlock {
 
-/// Journals the servers that may hold replicas of one shard, so that a new authority waits only for those.
-/// A server gets grants while its row is committed, and loses the row some time after its lease has ended.
+/// Journals the servers that may hold cached values of one shard, so that a new authority waits only for
+/// those. A server gets grants while its row is committed, and loses the row some time after its lease has
+/// ended.
 class HolderRegistry {
  public:
   HolderRegistry(ServerContext context, ShardState& state, const HolderLeases& leases)

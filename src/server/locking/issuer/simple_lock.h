@@ -12,17 +12,17 @@
 namespace fieldlock {
 
 enum class GrantScope : std::uint8_t {
-  none,     ///< No replica, or a lower bound of one.
-  server,   ///< A replica for the holder's own reads and permission checks.
-  clients,  ///< A replica from which the holder grants to its clients.
+  none,     ///< No cached value, or a lower bound of one.
+  server,   ///< A cached value for the holder's own reads and permission checks.
+  clients,  ///< A cached value from which the holder grants to its clients.
 };
 
 enum class SimpleLockState : std::uint8_t {
-  shared,     ///< No writer.
-  recalling,  ///< A writer waits for clients to release their grants, for up to one lease.
-  fencing,    ///< A writer waits for servers to drop their replicas, for one round trip.
-  exclusive,  ///< Nobody holds more than a lower bound, and a writer is expected.
-  cooling,    ///< The key was written often, so clients get no grant for a while.
+  shared,        ///< No writer.
+  recalling,     ///< A writer waits for clients to release their grants, for up to one lease.
+  invalidating,  ///< A writer waits for servers to drop their cached values, for one round trip.
+  exclusive,     ///< Nobody holds more than a lower bound, and a writer is expected.
+  cooling,       ///< The key was written often, so clients get no grant for a while.
 };
 
 enum class SimpleLockEvent : std::uint8_t {
@@ -32,7 +32,7 @@ enum class SimpleLockEvent : std::uint8_t {
   written,
   written_again,  ///< Soon after the previous write.
   timed_out,
-  bounds_recalled,  ///< A writer arrived that may falsify the lower bounds that an earlier fence left.
+  bounds_recalled,  ///< A writer arrived that may falsify the lower bounds that an earlier invalidation left.
 };
 
 namespace simple_lock_detail {
@@ -48,13 +48,13 @@ inline constexpr std::nullopt_t never = std::nullopt;
 
 // clang-format off
 inline constexpr std::array<Row, 5> table{{
-  //               grants                 writer_    clients_  servers_   written  written_  timed_  bounds_
-  //                                      arrived    released  released            again     out     recalled
-  /* shared    */ {GrantScope::clients, {{recalling, never,    never,     shared,  cooling,  never,  never}}},
-  /* recalling */ {GrantScope::server,  {{recalling, fencing,  never,     shared,  cooling,  never,  never}}},
-  /* fencing   */ {GrantScope::none,    {{fencing,   never,    exclusive, shared,  cooling,  never,  never}}},
-  /* exclusive */ {GrantScope::none,    {{exclusive, never,    never,     shared,  cooling,  shared, recalling}}},
-  /* cooling   */ {GrantScope::server,  {{recalling, never,    never,     cooling, cooling,  shared, never}}},
+  //                  grants                 writer_       clients_      servers_   written  written_ timed_  bounds_
+  //                                         arrived       released      released            again    out     recalled
+  /* shared       */ {GrantScope::clients, {{recalling,    never,        never,     shared,  cooling, never,  never}}},
+  /* recalling    */ {GrantScope::server,  {{recalling,    invalidating, never,     shared,  cooling, never,  never}}},
+  /* invalidating */ {GrantScope::none,    {{invalidating, never,        exclusive, shared,  cooling, never,  never}}},
+  /* exclusive    */ {GrantScope::none,    {{exclusive,    never,        never,     shared,  cooling, shared, recalling}}},
+  /* cooling      */ {GrantScope::server,  {{recalling,    never,        never,     cooling, cooling, shared, never}}},
 }};
 // clang-format on
 

@@ -32,7 +32,7 @@ struct Holding {
 
 struct SimpleLock {
   SimpleLockState state = SimpleLockState::shared;
-  bool retains_replicas = false;
+  bool retains_values = false;
   KeptPermissions kept_permissions;  ///< By all writers that share the recall.
   bool has_writer = false;           ///< False while the key is only being evicted.
   bool may_be_absent_name = false;
@@ -45,7 +45,7 @@ struct SimpleLock {
   WaitQueue state_waiters;
 
   [[nodiscard]] bool is_recall_in_progress() const {
-    return state == SimpleLockState::recalling || state == SimpleLockState::fencing;
+    return state == SimpleLockState::recalling || state == SimpleLockState::invalidating;
   }
   void apply_event(SimpleLockEvent event);
 };

@@ -23,14 +23,13 @@ void merge_report(LockReport& report, const LockReport& share) {
   report.waiters.insert(report.waiters.end(), share.waiters.begin(), share.waiters.end());
 }
 
-/// A recalled replica waits for its server's clients, if any of them has not acknowledged.
-void replace_replicas_with_clients(std::vector<LockHolder>& blockers,
-                                   const std::vector<LockHolder>& holders) {
+/// A recalled cached value waits for its server's clients, if any of them has not acknowledged.
+void replace_servers_with_clients(std::vector<LockHolder>& blockers, const std::vector<LockHolder>& holders) {
   for (const LockHolder& blocker : std::exchange(blockers, {})) {
     const std::size_t count = blockers.size();
     std::ranges::copy_if(holders, std::back_inserter(blockers), [&](const LockHolder& holder) {
-      return blocker.kind == HolderKind::replica && holder.kind == HolderKind::grant && holder.is_recalled &&
-             holder.server == blocker.server;
+      return blocker.kind == HolderKind::cached_value && holder.kind == HolderKind::grant &&
+             holder.is_recalled && holder.server == blocker.server;
     });
     if (blockers.size() == count) blockers.push_back(blocker);
   }
@@ -41,10 +40,10 @@ void finish_report(LockReport& report) {
   limit_holders(report.holders, max_reported_holder_count);
   std::ranges::sort(report.waiters, std::greater{}, &LockWaiter::wait_ms);
   report.waiters.resize(std::min(report.waiters.size(), max_reported_waiter_count));
-  for (LockWaiter& waiter : report.waiters) replace_replicas_with_clients(waiter.blockers, report.holders);
+  for (LockWaiter& waiter : report.waiters) replace_servers_with_clients(waiter.blockers, report.holders);
 }
 
-Task<> add_processes(PeerSurvey& survey, std::vector<LockReport>& reports) {
+Task<> add_processes(PeerBroadcast& broadcast, std::vector<LockReport>& reports) {
   std::map<ClientId, std::vector<ClientDescription*>> mentions;
   const auto add_mention = [&](ClientDescription& client) {
     if (client.id != 0) mentions[ClientId{client.id}].push_back(&client);
@@ -59,7 +58,7 @@ Task<> add_processes(PeerSurvey& survey, std::vector<LockReport>& reports) {
   if (mentions.empty()) co_return;
   PeerQuery query;
   for (const auto& [client, descriptions] : mentions) query.clients.push_back(client);
-  for (const PeerAnswer& answer : co_await survey.ask_servers(std::move(query))) {
+  for (const PeerAnswer& answer : co_await broadcast.ask_servers(std::move(query))) {
     for (const ClientDescription& client : answer.clients) {
       for (ClientDescription* mention : mentions[ClientId{client.id}]) *mention = client;
     }
@@ -82,20 +81,21 @@ std::string build_path(const ParentLinks& links, InodeId inode, PathKind kind) {
 
 }  // namespace
 
-Task<std::vector<LockReport>> survey_locks(PeerSurvey& survey, std::vector<GrantKey> keys) {
+Task<std::vector<LockReport>> query_locks(PeerBroadcast& broadcast, std::vector<GrantKey> keys) {
   std::vector<LockReport> reports;
   reports.reserve(keys.size());
   for (const GrantKey& key : keys) reports.push_back({.inode = key.inode, .group = key.group});
-  for (const PeerAnswer& answer : co_await survey.ask_servers({.keys = std::move(keys)})) {
+  for (const PeerAnswer& answer : co_await broadcast.ask_servers({.keys = std::move(keys)})) {
     for (std::size_t index = 0; index < std::min(reports.size(), answer.locks.size()); ++index)
       merge_report(reports[index], answer.locks[index]);
   }
   for (LockReport& report : reports) finish_report(report);
-  co_await add_processes(survey, reports);
+  co_await add_processes(broadcast, reports);
   co_return reports;
 }
 
-Task<std::vector<std::string>> survey_paths(PeerSurvey& survey, std::vector<InodeId> inodes, PathKind kind) {
+Task<std::vector<std::string>> query_paths(PeerBroadcast& broadcast, std::vector<InodeId> inodes,
+                                           PathKind kind) {
   ParentLinks links;
   std::set<InodeId> visited{root_inode};
   PeerQuery query;
@@ -104,7 +104,7 @@ Task<std::vector<std::string>> survey_paths(PeerSurvey& survey, std::vector<Inod
   };
   for (const InodeId inode : inodes) add_to_query(inode);
   for (std::size_t depth = 0; depth < max_path_depth && !query.inodes.empty(); ++depth) {
-    for (const PeerAnswer& answer : co_await survey.ask_servers(std::exchange(query, {}))) {
+    for (const PeerAnswer& answer : co_await broadcast.ask_servers(std::exchange(query, {}))) {
       for (const ParentLink& link : answer.parents) {
         links.emplace(link.inode, link);
         add_to_query(link.parent);

@@ -5,12 +5,12 @@
 #include <string>
 #include <vector>
 
-#include "server/maintenance/inspection/peer_survey.h"
+#include "server/maintenance/inspection/peer_broadcast.h"
 
 namespace fieldlock {
 
 /// Returns one report for each key.
-Task<std::vector<LockReport>> survey_locks(PeerSurvey& survey, std::vector<GrantKey> keys);
+Task<std::vector<LockReport>> query_locks(PeerBroadcast& broadcast, std::vector<GrantKey> keys);
 
 enum class PathKind : std::uint8_t {
   directory,  ///< An inode that is no directory stands for its parent.
@@ -18,6 +18,7 @@ enum class PathKind : std::uint8_t {
 };
 
 /// Returns one path for each inode. A path whose top is not known starts with "inode:NUMBER".
-Task<std::vector<std::string>> survey_paths(PeerSurvey& survey, std::vector<InodeId> inodes, PathKind kind);
+Task<std::vector<std::string>> query_paths(PeerBroadcast& broadcast, std::vector<InodeId> inodes,
+                                           PathKind kind);
 
 }  // namespace fieldlock

@@ -10,7 +10,7 @@ namespace {
 constexpr std::size_t max_call_count = 8;
 constexpr std::size_t max_activity_row_count = 1024;
 /// A silent server must not delay the answer until a blocked write has outlasted its holder's lease.
-constexpr Duration survey_timeout = 400ms;
+constexpr Duration broadcast_timeout = 400ms;
 
 std::vector<ActivityRow<ClientDescription>> describe_rows(const SessionInspector& sessions,
                                                           std::vector<ActivityRow<ClientId>> rows) {
@@ -36,8 +36,8 @@ Inspector::Inspector(ServerContext context, const SlowOperationOptions& options,
       sessions_(sessions),
       replicator_(replicator),
       query_shards_(std::move(query_shards)),
-      surveys_(context),
-      slow_operations_(context, options, sessions, router, surveys_) {
+      broadcasts_(context),
+      slow_operations_(context, options, sessions, router, broadcasts_) {
   sessions_.set_call_handler(std::bind_front(&Inspector::start_call, this));
 }
 
@@ -47,7 +47,7 @@ void Inspector::receive(Peer sender, InspectionMessage& message) {
                    context_.mesh.send(sender.server, Channel::inspection,
                                       InspectionMessage{answer_query(query)});
                  },
-                 [&](PeerAnswer& answer) { surveys_.receive(sender.server, std::move(answer)); },
+                 [&](PeerAnswer& answer) { broadcasts_.receive(sender.server, std::move(answer)); },
                  [&](auto& eviction_message) { eviction_recovery_.receive(sender.server, eviction_message); },
              },
              message);
@@ -118,8 +118,8 @@ Task<InspectResult> Inspector::run_query(ActivityQuery query) {
 
 Task<InspectResult> Inspector::run_query(DirectoryPathsQuery query) {
   if (query.inodes.size() > max_inspected_path_count) co_return {.status = Status::invalid_argument};
-  PeerSurvey survey{surveys_, survey_timeout};
-  co_return {co_await survey_paths(survey, std::move(query.inodes), PathKind::directory)};
+  PeerBroadcast broadcast{broadcasts_, broadcast_timeout};
+  co_return {co_await query_paths(broadcast, std::move(query.inodes), PathKind::directory)};
 }
 
 Task<InspectResult> Inspector::run_query(LocksQuery query) {
@@ -131,9 +131,9 @@ Task<InspectResult> Inspector::run_query(LocksQuery query) {
   for (const Groups group : {Groups::ownership, Groups::link, Groups::xattr, Groups::size, Groups::dirstat}) {
     if (has_any(groups, group)) keys.push_back(GrantKey::for_group(inode, group));
   }
-  PeerSurvey survey{surveys_, survey_timeout};
-  std::vector<LockReport> locks = co_await survey_locks(survey, std::move(keys));
-  co_return {LocksQuery::Result{std::move(locks), survey.get_silent_servers()}};
+  PeerBroadcast broadcast{broadcasts_, broadcast_timeout};
+  std::vector<LockReport> locks = co_await query_locks(broadcast, std::move(keys));
+  co_return {LocksQuery::Result{std::move(locks), broadcast.get_silent_servers()}};
 }
 
 }  // namespace fieldlock

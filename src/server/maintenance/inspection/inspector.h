@@ -43,7 +43,7 @@ class Inspector {
   SessionInspector& sessions_;
   const Replicator& replicator_;
   ShardQueryHandler query_shards_;
-  SurveyTable surveys_;
+  BroadcastTable broadcasts_;
   SlowOperationLog slow_operations_;
   EvictionRecovery eviction_recovery_{context_, sessions_};
   TaskScope calls_;

@@ -9,8 +9,9 @@ namespace fieldlock {
 namespace {
 
 constexpr Duration check_interval = 100ms;
-constexpr Duration survey_timeout = 200ms;
-/// Each line surveys all servers, so a larger cluster logs less often: each server answers as many surveys.
+constexpr Duration broadcast_timeout = 200ms;
+/// Each line queries all servers, so a larger cluster logs less often: each server answers as many
+/// broadcasts.
 constexpr Duration min_line_interval = 1s;
 constexpr Duration line_interval_per_server = min_line_interval / 16;
 constexpr int burst_line_count = 5;
@@ -19,12 +20,12 @@ constexpr std::size_t max_recent_count = 128;
 }  // namespace
 
 SlowOperationLog::SlowOperationLog(ServerContext context, SlowOperationOptions options,
-                                   SessionInspector& sessions, Router& router, SurveyTable& surveys)
+                                   SessionInspector& sessions, Router& router, BroadcastTable& broadcasts)
     : context_(context),
       options_(std::move(options)),
       sessions_(sessions),
       router_(router),
-      surveys_(surveys),
+      broadcasts_(broadcasts),
       slow_call_count_(context.counters.get("session.slow_calls")) {
   check_calls();
 }
@@ -77,11 +78,12 @@ SlowOperation SlowOperationLog::describe_call(const CallTrace& trace) const {
 }
 
 Task<> SlowOperationLog::report_operation(SlowOperation operation, WaitingCall call) {
-  PeerSurvey survey{surveys_, survey_timeout};
-  WaitDiagnosis diagnosis = co_await diagnose_wait(survey, call);
+  PeerBroadcast broadcast{broadcasts_, broadcast_timeout};
+  WaitDiagnosis diagnosis = co_await diagnose_wait(broadcast, call);
   operation.reason = diagnosis.reason;
   operation.detail = std::move(diagnosis.detail);
-  const std::vector<std::string> paths = co_await survey_paths(survey, {call.target.inode}, PathKind::inode);
+  const std::vector<std::string> paths =
+      co_await query_paths(broadcast, {call.target.inode}, PathKind::inode);
   const bool needs_separator = !operation.path.empty() && paths.front() != "/";
   operation.path = paths.front() + (needs_separator ? "/" : "") + operation.path;
   std::string line = "slow operation: " + describe_slow_operation(operation);

@@ -19,7 +19,7 @@ struct SlowOperationOptions {
 class SlowOperationLog {
  public:
   SlowOperationLog(ServerContext context, SlowOperationOptions options, SessionInspector& sessions,
-                   Router& router, SurveyTable& surveys);
+                   Router& router, BroadcastTable& broadcasts);
 
   /// Oldest first.
   [[nodiscard]] std::vector<SlowOperation> list_recent() const { return {recent_.begin(), recent_.end()}; }
@@ -36,7 +36,7 @@ class SlowOperationLog {
   SlowOperationOptions options_;
   SessionInspector& sessions_;
   Router& router_;
-  SurveyTable& surveys_;
+  BroadcastTable& broadcasts_;
   std::uint64_t& slow_call_count_;
   std::uint64_t omitted_count_ = 0;  ///< Since the last line.
   TimePoint permit_time_;

@@ -10,7 +10,7 @@ namespace {
 
 /// A commit or a sync of this age is not an ordinary one that happens to be in flight.
 constexpr Duration min_stall_age = 50ms;
-constexpr std::size_t max_surveyed_key_count = 8;
+constexpr std::size_t max_queried_key_count = 8;
 constexpr std::size_t max_described_blocker_count = 3;
 
 using Answers = std::vector<PeerAnswer>;
@@ -26,7 +26,7 @@ std::vector<GrantKey> select_awaited_keys(const Answers& answers, const WaitingC
   });
   std::vector<GrantKey> keys;
   for (const KeyWait& wait : waits) {
-    if (keys.size() < max_surveyed_key_count && std::ranges::count(keys, wait.key) == 0)
+    if (keys.size() < max_queried_key_count && std::ranges::count(keys, wait.key) == 0)
       keys.push_back(wait.key);
   }
   return keys;
@@ -39,7 +39,7 @@ std::vector<GrantKey> list_target_keys(const GrantKey& target) {
   return keys;
 }
 
-/// The detail lacks its subject, the lock, whose path needs another survey.
+/// The detail lacks its subject, the lock, whose path needs another broadcast.
 WaitDiagnosis describe_lock_wait(const LockReport& lock, WaitReason reason,
                                  const std::vector<LockHolder>& blockers) {
   const GrantKey key{lock.inode, lock.group};
@@ -91,8 +91,8 @@ std::optional<WaitDiagnosis> find_stalled_commit(const Answers& answers, std::op
   return std::nullopt;
 }
 
-Task<WaitDiagnosis> find_cause(PeerSurvey& survey, WaitingCall call) {
-  const Answers answers = co_await survey.ask_servers({.waiter = call.client});
+Task<WaitDiagnosis> find_cause(PeerBroadcast& broadcast, WaitingCall call) {
+  const Answers answers = co_await broadcast.ask_servers({.waiter = call.client});
   const auto find_progress = [&](const PeerAnswer& answer) {
     return std::ranges::find(answer.shards, call.shard, &ShardProgress::shard);
   };
@@ -102,12 +102,12 @@ Task<WaitDiagnosis> find_cause(PeerSurvey& survey, WaitingCall call) {
   if (leader == answers.end())
     co_return {WaitReason::leader, fmt::format("no server serves shard {}", shard)};
   if (std::vector<GrantKey> keys = select_awaited_keys(answers, call); !keys.empty()) {
-    if (auto wait = find_lock_wait(co_await survey_locks(survey, std::move(keys)), call.client))
+    if (auto wait = find_lock_wait(co_await query_locks(broadcast, std::move(keys)), call.client))
       co_return *wait;
   }
   if (auto stall = find_stalled_commit(answers, call.shard)) co_return *stall;
   if (auto stall = find_stalled_commit(answers, std::nullopt)) co_return *stall;
-  if (auto wait = find_writing_transaction(co_await survey_locks(survey, list_target_keys(call.target))))
+  if (auto wait = find_writing_transaction(co_await query_locks(broadcast, list_target_keys(call.target))))
     co_return *wait;
   const std::string authority =
       fmt::format("shard {} on server {}", shard, std::to_underlying(leader->server));
@@ -119,18 +119,18 @@ Task<WaitDiagnosis> find_cause(PeerSurvey& survey, WaitingCall call) {
 
 }  // namespace
 
-Task<WaitDiagnosis> diagnose_wait(PeerSurvey& survey, WaitingCall call) {
-  WaitDiagnosis diagnosis = co_await find_cause(survey, call);
+Task<WaitDiagnosis> diagnose_wait(PeerBroadcast& broadcast, WaitingCall call) {
+  WaitDiagnosis diagnosis = co_await find_cause(broadcast, call);
   if (const std::optional<GrantKey> lock = diagnosis.lock) {
-    const std::vector<std::string> paths = co_await survey_paths(survey, {lock->inode}, PathKind::inode);
+    const std::vector<std::string> paths = co_await query_paths(broadcast, {lock->inode}, PathKind::inode);
     const std::string subject = lock->group == Groups::none
                                     ? "the lock of a name in"
                                     : fmt::format("the {} lock of", get_lock_name(lock->group));
     diagnosis.detail = fmt::format("{} {:?} {}", subject, paths.front(), diagnosis.detail);
   }
-  if (!survey.get_silent_servers().empty())
+  if (!broadcast.get_silent_servers().empty())
     diagnosis.detail +=
-        fmt::format("; servers that did not answer: {}", fmt::join(survey.get_silent_servers(), " "));
+        fmt::format("; servers that did not answer: {}", fmt::join(broadcast.get_silent_servers(), " "));
   co_return diagnosis;
 }
 

@@ -2,7 +2,7 @@
 
 #include <string>
 
-#include "server/maintenance/inspection/peer_survey.h"
+#include "server/maintenance/inspection/peer_broadcast.h"
 
 namespace fieldlock {
 
@@ -19,6 +19,6 @@ struct WaitDiagnosis {
 };
 
 /// Finds what `call` waits for from the present state of all servers, so that calls need not record it.
-Task<WaitDiagnosis> diagnose_wait(PeerSurvey& survey, WaitingCall call);
+Task<WaitDiagnosis> diagnose_wait(PeerBroadcast& broadcast, WaitingCall call);
 
 }  // namespace fieldlock

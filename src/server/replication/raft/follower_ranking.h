@@ -17,7 +17,7 @@ namespace fieldlock {
 class FollowerRanking {
  public:
   explicit FollowerRanking(std::uint32_t server_count)
-      : ranks_(server_count), loads_(server_count), is_busy_(server_count), version_(2 * server_count) {
+      : ranks_(server_count), loads_(server_count), is_hot_leader_(server_count), version_(2 * server_count) {
     std::iota(ranks_.begin(), ranks_.end(), 0);
   }
 
@@ -26,7 +26,9 @@ class FollowerRanking {
   /// Changes whenever a rank does.
   [[nodiscard]] std::uint64_t get_version() const { return version_; }
   /// Returns whether `server` is among the busiest leaders, whose event loops are slow to acknowledge.
-  [[nodiscard]] bool is_busy(ServerId server) const { return is_busy_[std::to_underlying(server)]; }
+  [[nodiscard]] bool is_hot_leader(ServerId server) const {
+    return is_hot_leader_[std::to_underlying(server)];
+  }
 
   /// Counts the payload of an entry that this server proposed.
   void record_proposal(std::size_t byte_count) { unreported_bytes_ += byte_count; }
@@ -35,23 +37,23 @@ class FollowerRanking {
   /// Servers report their loads, because no server follows every leader.
   void set_load(ServerId server, std::uint64_t load) { loads_[std::to_underlying(server)] = load; }
 
-  /// Updates the load of `self`, and ranks the busy servers last. Periodically it restores that order, which
+  /// Updates the load of `self`, and ranks the hot leaders last. Periodically it restores that order, which
   /// demotions after a stall of a shared disk would scramble for good.
   void tick(ServerId self) {
-    constexpr std::uint64_t min_busy_load = std::uint64_t{8} << 10U;
+    constexpr std::uint64_t min_hot_load = std::uint64_t{8} << 10U;
     constexpr std::uint64_t reset_tick_count = 5;
     set_load(self, std::midpoint(get_load(self), std::exchange(unreported_bytes_, 0)));
-    const std::uint64_t busy_load = std::max(min_busy_load, std::ranges::max(loads_) / 3);
+    const std::uint64_t hot_load = std::max(min_hot_load, std::ranges::max(loads_) / 3);
     bool needs_reset = ++tick_count_ % reset_tick_count == 0;
     for (std::size_t index = 0; index < loads_.size(); ++index) {
-      needs_reset = needs_reset || is_busy_[index] != (loads_[index] >= busy_load);
-      is_busy_[index] = loads_[index] >= busy_load;
+      needs_reset = needs_reset || is_hot_leader_[index] != (loads_[index] >= hot_load);
+      is_hot_leader_[index] = loads_[index] >= hot_load;
       // A server that has stopped reporting must not remain the busiest.
       if (index != std::to_underlying(self)) loads_[index] -= loads_[index] / 4;
     }
     if (!needs_reset) return;
     for (std::size_t index = 0; index < ranks_.size(); ++index)
-      ranks_[index] = is_busy_[index] ? ranks_.size() + index : index;
+      ranks_[index] = is_hot_leader_[index] ? ranks_.size() + index : index;
     ++version_;
   }
   void demote(ServerId server) { ranks_[std::to_underlying(server)] = ++version_; }
@@ -78,7 +80,7 @@ class FollowerRanking {
  private:
   std::vector<std::uint64_t> ranks_;
   std::vector<std::uint64_t> loads_;
-  std::vector<bool> is_busy_;
+  std::vector<bool> is_hot_leader_;
   std::uint64_t unreported_bytes_ = 0;
   std::uint64_t tick_count_ = 0;
   std::uint64_t version_;

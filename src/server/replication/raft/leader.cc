@@ -177,16 +177,16 @@ void Leader::select_eager_followers() {
     return follower.is_voter && is_caught_up(follower);
   };
   const auto idle_count = std::ranges::count_if(followers_, [&](const FollowerProgress& follower) {
-    return is_candidate(follower) && !ranking.is_busy(follower.server);
+    return is_candidate(follower) && !ranking.is_hot_leader(follower.server);
   });
   const auto better_count = std::ranges::count_if(followers_, [&](const FollowerProgress& follower) {
-    return is_candidate(follower) && !ranking.is_busy(follower.server) &&
+    return is_candidate(follower) && !ranking.is_hot_leader(follower.server) &&
            ranking.get_rank(follower.server) < ranking.get_rank(state_.self);
   });
-  // A busy server is too slow to hide a slow sync, and its own sync costs a leader less than another's.
-  std::size_t free_slot_count =
-      std::clamp<std::size_t>(idle_count + (ranking.is_busy(state_.self) ? 0 : 1), state_.get_quorum_size(),
-                              state_.get_quorum_size() + context_.pipeline.spare_eager_follower_count);
+  // A hot leader is too slow to hide a slow sync, and its own sync costs a leader less than another's.
+  std::size_t free_slot_count = std::clamp<std::size_t>(
+      idle_count + (ranking.is_hot_leader(state_.self) ? 0 : 1), state_.get_quorum_size(),
+      state_.get_quorum_size() + context_.pipeline.spare_eager_follower_count);
   is_eager_ = std::cmp_less(better_count, free_slot_count);
   if (is_eager_) --free_slot_count;
   for (FollowerProgress& follower : followers_) {

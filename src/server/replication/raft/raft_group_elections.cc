@@ -135,10 +135,10 @@ void RaftGroup::conclude_election() {
   leader_->flush();
 }
 
-// A busy leader follows the other voters, because two hot shards would overload its thread.
+// A hot leader follows the other voters, because two hot shards would overload its thread.
 std::ptrdiff_t RaftGroup::get_candidate_index() const {
   const auto get_order = [&](ServerId voter, std::size_t index) {
-    return std::pair{index > 0 && context_.ranking.is_busy(voter), index};
+    return std::pair{index > 0 && context_.ranking.is_hot_leader(voter), index};
   };
   const std::vector<ServerId>& voters = state_.configuration.voters;
   const auto own_order = get_order(state_.self, state_.get_preference_index(state_.self));

@@ -49,7 +49,8 @@ void write_sessions(ExpositionWriter& writer, const SessionMetrics& sessions) {
                      sessions.session_count);
   writer.write_gauge("fieldlock_grants", "Grants on record, with expired ones not yet swept.",
                      sessions.client_grant_count);
-  writer.write_gauge("fieldlock_replicas", "Keys that this session server caches.", sessions.replica_count);
+  writer.write_gauge("fieldlock_replicas", "Keys that this session server caches.",
+                     sessions.cached_value_count);
   writer.write_gauge("fieldlock_revoking_keys", "Keys with a revoke that a client has not acknowledged.",
                      sessions.revoking_key_count);
 }

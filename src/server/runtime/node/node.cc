@@ -37,7 +37,7 @@ class Node::Components : public LeadershipListener, public Administration, publi
         maintenance({context, replicator, store, *this}) {}
 
   void on_leadership_acquired(ShardId shard, ShardLog& log) override {
-    const AuthorityEnvironment environment{context, router, sessions.get_ownership_replicas(), store,
+    const AuthorityEnvironment environment{context, router, sessions.get_ownership_cache(), store,
                                            options.authority};
     check(authorities.try_emplace(shard, environment, shard, log).second,
           "a shard has one authority at a time");
@@ -91,8 +91,8 @@ class Node::Components : public LeadershipListener, public Administration, publi
     return status;
   }
 
-  [[nodiscard]] bool is_busy_leader(ServerId server) const override {
-    return replicator.is_busy_leader(server);
+  [[nodiscard]] bool is_hot_leader(ServerId server) const override {
+    return replicator.is_hot_leader(server);
   }
 
   void declare_lost(const std::vector<ServerId>& servers) override { replicator.declare_lost(servers); }
@@ -222,8 +222,8 @@ void Node::handle_client_disconnect(ConnectionId connection) {
   components_->sessions.handle_client_disconnect(connection);
 }
 
-void Node::record_iteration(Duration busy_duration) {
-  components_->load_meter.record_iteration(components_->context.scheduler.get_time(), busy_duration);
+void Node::record_iteration(Duration iteration_duration) {
+  components_->load_meter.record_iteration(components_->context.scheduler.get_time(), iteration_duration);
   components_->mesh.set_own_delay(components_->load_meter.get_delay());
 }
 

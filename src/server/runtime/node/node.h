@@ -52,7 +52,7 @@ class Node {
   /// Runs the scheduler's ready work, and sends all resulting frames.
   void flush();
   /// Reports the length of one iteration of the event loop, from which admission control detects overload.
-  void record_iteration(Duration busy_duration);
+  void record_iteration(Duration iteration_duration);
 
   [[nodiscard]] Counters& get_counters();
   /// Returns the number of messages sent to other servers.

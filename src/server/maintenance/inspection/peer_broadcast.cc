@@ -1,4 +1,4 @@
-#include "server/maintenance/inspection/peer_survey.h"
+#include "server/maintenance/inspection/peer_broadcast.h"
 
 #include <set>
 
@@ -10,21 +10,21 @@ constexpr Duration resend_interval = 25ms;
 
 }  // namespace
 
-struct SurveyTable::Round {  // NOLINT(cppcoreguidelines-special-member-functions)
-  Round(SurveyTable& survey_table, const std::vector<ServerId>& servers)
-      : table(survey_table), id(++table.round_count_), awaited_servers(servers.begin(), servers.end()) {
+struct BroadcastTable::Round {  // NOLINT(cppcoreguidelines-special-member-functions)
+  Round(BroadcastTable& broadcast_table, const std::vector<ServerId>& servers)
+      : table(broadcast_table), id(++table.round_count_), awaited_servers(servers.begin(), servers.end()) {
     table.rounds_.emplace(id, this);
   }
   ~Round() { table.rounds_.erase(id); }
 
-  SurveyTable& table;
+  BroadcastTable& table;
   std::uint64_t id;
   std::set<ServerId> awaited_servers;
   std::map<ServerId, PeerAnswer> answers;
   WaitQueue completion;
 };
 
-void SurveyTable::receive(ServerId server, PeerAnswer answer) {
+void BroadcastTable::receive(ServerId server, PeerAnswer answer) {
   const auto position = rounds_.find(answer.id);
   if (position == rounds_.end() || !position->second->awaited_servers.contains(server)) return;
   Round& round = *position->second;
@@ -34,12 +34,12 @@ void SurveyTable::receive(ServerId server, PeerAnswer answer) {
   if (round.awaited_servers.empty()) round.completion.notify_all();
 }
 
-PeerSurvey::PeerSurvey(SurveyTable& table, Duration timeout)
+PeerBroadcast::PeerBroadcast(BroadcastTable& table, Duration timeout)
     : table_(table), timeout_(timeout), servers_(table.context_.cluster_map.get_members()) {}
 
-Task<std::vector<PeerAnswer>> PeerSurvey::ask_servers(PeerQuery query) {
+Task<std::vector<PeerAnswer>> PeerBroadcast::ask_servers(PeerQuery query) {
   const ServerContext& context = table_.context_;
-  SurveyTable::Round round{table_, servers_};
+  BroadcastTable::Round round{table_, servers_};
   query.id = round.id;
   const InspectionMessage message{std::move(query)};
   const TimePoint deadline = context.scheduler.get_time() + timeout_;

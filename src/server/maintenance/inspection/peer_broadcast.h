@@ -9,14 +9,14 @@
 
 namespace fieldlock {
 
-/// Matches the answers of servers to the surveys in progress.
-class SurveyTable {
+/// Matches the answers of servers to the broadcasts in progress.
+class BroadcastTable {
  public:
-  explicit SurveyTable(ServerContext context) : context_(context) {}
+  explicit BroadcastTable(ServerContext context) : context_(context) {}
   void receive(ServerId server, PeerAnswer answer);
 
  private:
-  friend class PeerSurvey;
+  friend class PeerBroadcast;
   struct Round;
 
   ServerContext context_;
@@ -26,16 +26,16 @@ class SurveyTable {
 
 /// A sequence of queries to all members, this server included. A server that misses one gets no later one, so
 /// that it costs one timeout.
-class PeerSurvey {
+class PeerBroadcast {
  public:
-  PeerSurvey(SurveyTable& table, Duration timeout);
+  PeerBroadcast(BroadcastTable& table, Duration timeout);
 
   /// Returns the answers in order of server.
   Task<std::vector<PeerAnswer>> ask_servers(PeerQuery query);
   [[nodiscard]] const std::vector<std::uint32_t>& get_silent_servers() const { return silent_servers_; }
 
  private:
-  SurveyTable& table_;
+  BroadcastTable& table_;
   Duration timeout_;
   std::vector<ServerId> servers_;
   std::vector<std::uint32_t> silent_servers_;

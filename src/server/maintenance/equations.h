@@ -1,8 +1,8 @@
 #pragma once
 
-// Every redundancy of the namespace, as an equation. Rows contribute facts to the two sides of a key, and the
-// namespace is consistent if both sides of every key have the same sum. Sums can be added in any order, so no
-// row is ever looked up.
+// Every redundancy of the namespace, as an equation. Rows contribute summands to the two sides of a key, and
+// the namespace is consistent if both sides of every key have the same sum. Sums can be added in any order,
+// so no row is ever looked up.
 
 #include <absl/functional/function_ref.h>
 
@@ -21,8 +21,8 @@ struct PartId {
   auto operator<=>(const PartId&) const = default;
 };
 
-/// The comments give FactKey's details, then the counted side and the stored side.
-enum class FactKind : std::uint8_t {
+/// The comments give EquationKey's details, then the counted side and the stored side.
+enum class EquationKind : std::uint8_t {
   link_count,           ///< type: names; the inode's link count
   link,                 ///< link id, parent: a name; the inode's record of it
   direct_totals,        ///< names and file sizes; the counters of the directory's parts
@@ -41,50 +41,50 @@ enum class FactKind : std::uint8_t {
   last = malformed_row,
 };
 
-enum class FactSide : std::uint8_t { counted, stored };
+enum class EquationSide : std::uint8_t { counted, stored };
 
-struct FactKey {
+struct EquationKey {
   InodeId inode{};
-  FactKind kind = FactKind::link_count;
+  EquationKind kind = EquationKind::link_count;
   std::uint64_t first_detail = 0;
   std::uint64_t second_detail = 0;
-  auto operator<=>(const FactKey&) const = default;
+  auto operator<=>(const EquationKey&) const = default;
 };
 
-struct Fact {
-  FactKey key;
-  FactSide side = FactSide::counted;
+struct Summand {
+  EquationKey key;
+  EquationSide side = EquationSide::counted;
   Counts amount{.file_count = 1};  ///< A plain number is a file_count.
   /// Where the inode is, for reports, if the row says so. The name may be unknown.
   InodeId parent{};
   std::string_view name;
 };
 
-/// The sums of the facts with one key.
-struct FactBalance {
-  FactKey key;
+/// The sums of the summands with one key.
+struct EquationBalance {
+  EquationKey key;
   Counts counted;
   Counts stored;
   InodeId parent{};
   std::string name;
 
-  void add(const FactBalance& other);
+  void add(const EquationBalance& other);
 };
 
-[[nodiscard]] FactBalance make_balance(const Fact& fact);
+[[nodiscard]] EquationBalance make_balance(const Summand& summand);
 
 struct ImageContext;
 
-/// Calls `visit` for each fact of one row.
-void for_each_fact(std::string_view key, std::string_view value, const ImageContext& context,
-                   absl::FunctionRef<void(const Fact&)> visit);
+/// Calls `visit` for each summand of one row.
+void for_each_summand(std::string_view key, std::string_view value, const ImageContext& context,
+                      absl::FunctionRef<void(const Summand&)> visit);
 
 // A sketch has one sum for each bucket of keys. The terms of a balanced key cancel, and those of other keys
 // cancel with a probability near 2^-64.
 inline constexpr std::uint32_t sketch_bucket_count = 16384;
 
-[[nodiscard]] std::uint64_t hash_fact_key(const FactKey& key);
-[[nodiscard]] std::uint64_t compute_sketch_term(std::uint64_t key_hash, const Fact& fact);
+[[nodiscard]] std::uint64_t hash_equation_key(const EquationKey& key);
+[[nodiscard]] std::uint64_t compute_sketch_term(std::uint64_t key_hash, const Summand& summand);
 [[nodiscard]] constexpr std::uint32_t get_sketch_bucket(std::uint64_t key_hash) {
   return (key_hash >> 32U) % sketch_bucket_count;
 }

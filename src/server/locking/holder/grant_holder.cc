@@ -1,4 +1,4 @@
-#include "server/locking/holder/replica_holder.h"
+#include "server/locking/holder/grant_holder.h"
 
 #include <algorithm>
 
@@ -9,35 +9,35 @@ namespace {
 
 constexpr int renewal_count_per_lease = 10;
 constexpr int large_cluster_renewal_count_per_lease = 5;
-/// With leases from more shards than this, client grants keep no unused replicas. That bounds the renewals.
+/// With leases from more shards than this, client grants keep no unused cached values. That bounds the
+/// renewals.
 constexpr std::size_t max_idle_leased_shard_count = 256;
-/// Larger xattrs are read from the authority each time, which bounds the size of a replica.
-constexpr std::size_t max_replicated_xattr_bytes = 2048;
+/// Larger xattrs are read from the authority each time, which bounds the size of a cached value.
+constexpr std::size_t max_cached_xattr_bytes = 2048;
 
-bool are_xattrs_replicated(const std::vector<Xattr>& xattrs) {
+bool are_xattrs_cacheable(const std::vector<Xattr>& xattrs) {
   std::size_t byte_count = 0;
   for (const Xattr& xattr : xattrs) byte_count += sizeof(Xattr) + xattr.name.size() + xattr.value.size();
-  return byte_count <= max_replicated_xattr_bytes;
+  return byte_count <= max_cached_xattr_bytes;
 }
 
 }  // namespace
 
-ReplicaHolder::ReplicaHolder(ServerContext context, Router& router, const HolderOptions& options,
-                             ClientChannel* clients)
+GrantHolder::GrantHolder(ServerContext context, Router& router, const HolderOptions& options,
+                         ClientChannel* clients)
     : context_(context),
       router_(router),
-      leases_(context, clients, [this] { return replicas_.get_client_lease_limit(); }),
-      replicas_(context, leases_, options),
+      leases_(context, clients, [this] { return cache_.get_client_lease_limit(); }),
+      cache_(context, leases_, options),
       start_time_(context.scheduler.get_time()),
       shards_(context.cluster_map.shard_count),
       max_immediate_revoke_count_(options.max_slice_revoke_count / 128),
-      recalls_(context, options.max_slice_revoke_count,
-               std::bind_front(&ReplicaHolder::handle_recall, this)) {
+      recalls_(context, options.max_slice_revoke_count, std::bind_front(&GrantHolder::handle_recall, this)) {
   schedule_renewal();
 }
 
-Router::Pending<FetchResult> ReplicaHolder::fetch(const Target& target, Selection selection,
-                                                  std::uint64_t reservation_id) {
+Router::Pending<FetchResult> GrantHolder::fetch(const Target& target, Selection selection,
+                                                std::uint64_t reservation_id) {
   Router::Address address = get_home_shard(target.inode);
   GrantKey name_key;
   if (!target.name.empty()) {
@@ -58,9 +58,9 @@ Router::Pending<FetchResult> ReplicaHolder::fetch(const Target& target, Selectio
   return {router_, id, future};
 }
 
-void ReplicaHolder::receive(Peer sender, const HolderMessage& message) {
+void GrantHolder::receive(Peer sender, const HolderMessage& message) {
   if (std::to_underlying(message.shard) >= shards_.size()) return;
-  ShardState& state = shards_[std::to_underlying(message.shard)];
+  ShardLease& state = shards_[std::to_underlying(message.shard)];
   router_.update_leader(message.shard, sender.server, message.term);
   const bool is_addressee = std::holds_alternative<Announcement>(message.body) ||
                             message.incarnation == context_.mesh.get_self().incarnation;
@@ -71,11 +71,11 @@ void ReplicaHolder::receive(Peer sender, const HolderMessage& message) {
                  [&](const Announcement& /*announcement*/) {
                    send_reassertion(sender.server, message.shard, message.term);
                  },
-                 [&](const ReplicaLease& lease) { adopt_lease(message.shard, lease); },
+                 [&](const ServerLease& lease) { adopt_lease(message.shard, lease); },
                  [&](const Recall& recall) {
                    // The recall of a file with few holders must not wait behind a storm.
-                   const ReplicaReference replica = replicas_.find(recall.key);
-                   if (replica && replica->client_grants.size() > max_immediate_revoke_count_)
+                   const CachedValueReference cached = cache_.find(recall.key);
+                   if (cached && cached->client_grants.size() > max_immediate_revoke_count_)
                      return recalls_.add(sender, message);
                    handle_recall(sender, message);
                  },
@@ -83,86 +83,86 @@ void ReplicaHolder::receive(Peer sender, const HolderMessage& message) {
              message.body);
 }
 
-std::size_t ReplicaHolder::handle_recall(Peer sender, const HolderMessage& message) {
+std::size_t GrantHolder::handle_recall(Peer sender, const HolderMessage& message) {
   const auto& recall = std::get<Recall>(message.body);
   const std::uint64_t initial_count = leases_.get_revoke_count();
-  replicas_.recall(message.shard, recall);
+  cache_.recall(message.shard, recall);
   leases_.acknowledge_recall({message.shard, recall.key}, {sender.server, message.term, recall.recall_id});
   return leases_.get_revoke_count() - initial_count;
 }
 
-bool ReplicaHolder::adopt_lease(ShardId shard, const ReplicaLease& lease) {
-  ShardState& state = shards_[std::to_underlying(shard)];
+bool GrantHolder::adopt_lease(ShardId shard, const ServerLease& lease) {
+  ShardLease& state = shards_[std::to_underlying(shard)];
   if (lease.term < state.term) return false;
   const bool is_same_term = lease.term == state.lease_term;
   const bool is_extension = is_same_term && lease.epoch == state.lease_epoch;
   if (!is_extension) recalls_.drain();
   discard_if_lapsed(shard);
-  if (!is_extension && (is_same_term || !lease.keeps_reasserted)) replicas_.discard_set(shard);
+  if (!is_extension && (is_same_term || !lease.keeps_reasserted)) cache_.discard_set(shard);
   state = {lease.term, lease.term, lease.epoch};
-  ReplicaSet& set = replicas_.get_set(shard);
+  CachedValueSet& set = cache_.get_set(shard);
   const TimePoint expiry = lease.sent_time + subtract_drift(lease.duration);
   // The reply to a slow read carries an old sent_time, and does not withdraw a later renewal.
   set.expiry = is_extension ? std::max(set.expiry, expiry) : expiry;
   return context_.scheduler.get_time() < set.expiry;
 }
 
-void ReplicaHolder::discard_if_lapsed(ShardId shard) {
-  if (replicas_.get_set(shard).expiry <= context_.scheduler.get_time()) replicas_.discard_set(shard);
+void GrantHolder::discard_if_lapsed(ShardId shard) {
+  if (cache_.get_set(shard).expiry <= context_.scheduler.get_time()) cache_.discard_set(shard);
 }
 
-void ReplicaHolder::record_grants(ShardId shard, const GrantKey& name_key, std::string name,
-                                  FetchResult& fetched) {
+void GrantHolder::record_grants(ShardId shard, const GrantKey& name_key, std::string name,
+                                FetchResult& fetched) {
   const ShardReadResult& result = fetched.result;
   if (!result.lease || !adopt_lease(shard, *result.lease)) return;
   if (result.is_name_granted)
-    fetched.name_replica = record_name(shard, name_key, std::move(name), result.binding);
+    fetched.cached_name = record_name(shard, name_key, std::move(name), result.binding);
   if (!result.value) return;
   for (std::size_t index = 0; index < simple_groups.size(); ++index) {
     const Groups group = simple_groups.at(index);
     if (!has_any(result.value->granted & result.value->attributes.get_groups(), group)) continue;
-    fetched.group_replicas.at(index) =
+    fetched.cached_groups.at(index) =
         record_group(shard, *result.value, group, has_any(result.retained_only, group));
   }
 }
 
-ReplicaReference ReplicaHolder::record_name(ShardId shard, const GrantKey& key, std::string name,
-                                            std::optional<Binding> binding) {
-  ReplicaReference replica = replicas_.find(key);
-  if (replica && replica->set->shard == shard) {
-    // Of two names with one hash, only the first is replicated.
-    return replica->name == name ? replica : nullptr;
+CachedValueReference GrantHolder::record_name(ShardId shard, const GrantKey& key, std::string name,
+                                              std::optional<Binding> binding) {
+  CachedValueReference cached = cache_.find(key);
+  if (cached && cached->set->shard == shard) {
+    // Of two names with one hash, only the first is cached.
+    return cached->name == name ? cached : nullptr;
   }
-  replica = std::make_shared<Replica>(Replica{key, std::move(name), binding});
-  replicas_.insert(shard, replica);
-  return replica;
+  cached = std::make_shared<CachedValue>(CachedValue{key, std::move(name), binding});
+  cache_.insert(shard, cached);
+  return cached;
 }
 
-ReplicaReference ReplicaHolder::record_group(ShardId shard, const InodeValue& value, Groups group,
-                                             bool is_retained_only) {
+CachedValueReference GrantHolder::record_group(ShardId shard, const InodeValue& value, Groups group,
+                                               bool is_retained_only) {
   const GrantKey key = GrantKey::for_group(value.attributes.inode, group);
-  // A valid replica has the same value, because a write would have recalled it.
-  ReplicaReference replica = replicas_.find(key);
-  if (!replica) {
-    replica = std::make_shared<Replica>();
-    replica->key = key;
-    replica->value = {{value.attributes.inode, value.attributes.type}, value.link_target};
-    replica->value.attributes.copy_groups(value.attributes, group);
-    replicas_.insert(shard, replica);
+  // A valid cached value has the same value, because a write would have recalled it.
+  CachedValueReference cached = cache_.find(key);
+  if (!cached) {
+    cached = std::make_shared<CachedValue>();
+    cached->key = key;
+    cached->value = {{value.attributes.inode, value.attributes.type}, value.link_target};
+    cached->value.attributes.copy_groups(value.attributes, group);
+    cache_.insert(shard, cached);
   }
-  if (group == Groups::xattr && value.xattrs && are_xattrs_replicated(*value.xattrs)) {
-    replica->value.xattrs = value.xattrs;
+  if (group == Groups::xattr && value.xattrs && are_xattrs_cacheable(*value.xattrs)) {
+    cached->value.xattrs = value.xattrs;
   }
-  replica->retained_since = is_retained_only ? std::optional{context_.scheduler.get_time()} : std::nullopt;
-  return replica;
+  cached->retained_since = is_retained_only ? std::optional{context_.scheduler.get_time()} : std::nullopt;
+  return cached;
 }
 
-void ReplicaHolder::send_reassertion(ServerId leader, ShardId shard, Term term) {
+void GrantHolder::send_reassertion(ServerId leader, ShardId shard, Term term) {
   const TimePoint now = context_.scheduler.get_time();
   const TimePoint earlier_lease_end = start_time_ + add_drift(context_.cluster_map.lease_duration);
   Reassertion reassertion{now, {}, std::max(earlier_lease_end, now) - now};
   discard_if_lapsed(shard);
-  replicas_.append_keys(shard, reassertion.keys);
+  cache_.append_keys(shard, reassertion.keys);
   leases_.append_revoked_keys(shard, reassertion.keys);
   std::ranges::sort(reassertion.keys);
   reassertion.keys.erase(std::ranges::unique(reassertion.keys).begin(), reassertion.keys.end());
@@ -170,23 +170,23 @@ void ReplicaHolder::send_reassertion(ServerId leader, ShardId shard, Term term) 
   context_.mesh.send(leader, Channel::issuer, IssuerMessage{shard, term, std::move(reassertion)});
 }
 
-void ReplicaHolder::renew_leases() {
+void GrantHolder::renew_leases() {
   const bool keeps_client_grants = std::exchange(leased_shard_count_, 0) <= max_idle_leased_shard_count;
   for (std::size_t index = 0; index < shards_.size(); ++index) {
     const auto shard = static_cast<ShardId>(index);
     discard_if_lapsed(shard);
-    replicas_.discard_set_if_idle(shard, keeps_client_grants);
-    if (replicas_.get_set(shard).is_empty() && !leases_.has_revocations(shard)) continue;
+    cache_.discard_set_if_idle(shard, keeps_client_grants);
+    if (cache_.get_set(shard).is_empty() && !leases_.has_revocations(shard)) continue;
     ++leased_shard_count_;
     context_.mesh.send_within(
         context_.cluster_map.get_renewal_deferral(), router_.get_leader(shard), Channel::issuer,
-        IssuerMessage{shard, shards_[index].term, ReplicaRenewal{context_.scheduler.get_time()}});
+        IssuerMessage{shard, shards_[index].term, ServerLeaseRenewal{context_.scheduler.get_time()}});
   }
-  replicas_.sweep();
+  cache_.sweep();
   schedule_renewal();
 }
 
-void ReplicaHolder::schedule_renewal() {
+void GrantHolder::schedule_renewal() {
   const ClusterMap& cluster_map = context_.cluster_map;
   const int count = cluster_map.is_large() ? large_cluster_renewal_count_per_lease : renewal_count_per_lease;
   renewal_timer_ = {context_.scheduler, cluster_map.lease_duration / count, [this] { renew_leases(); }};

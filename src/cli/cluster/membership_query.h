@@ -10,7 +10,7 @@
 
 namespace fieldlock {
 
-struct MembershipSurvey {
+struct MembershipReplies {
   Membership newest;
   std::map<ServerId, std::optional<Membership>> answers;  ///< Of each server that has not left.
 };
@@ -21,7 +21,7 @@ inline constexpr Duration first_contact_timeout = 15s;
 /// Sends `call` to all servers, and updates the files of the cluster directory `directory` with the newest
 /// membership. While no server answers, it repeats the call until `deadline`. It takes
 /// lock_cluster_directory only for the update, so that `cluster start` can end an outage.
-[[nodiscard]] OrError<MembershipSurvey> refresh_membership(const std::filesystem::path& directory,
-                                                           const CallBody& call, TimePoint deadline = {});
+[[nodiscard]] OrError<MembershipReplies> refresh_membership(const std::filesystem::path& directory,
+                                                            const CallBody& call, TimePoint deadline = {});
 
 }  // namespace fieldlock

@@ -1,4 +1,4 @@
-#include "client/runtime/server_survey.h"
+#include "client/runtime/server_broadcast.h"
 
 #include <algorithm>
 
@@ -14,11 +14,11 @@ constexpr std::chrono::milliseconds max_timeout = 1h;
 /// A server at its connection limit closes its oldest handshakes while many clients connect.
 constexpr std::uint32_t max_connect_attempt_count = 8;
 
-/// One survey, which runs on an I/O thread and leaves nothing there when it calls back.
-class Survey {
+/// One broadcast, which runs on an I/O thread and leaves nothing there when it calls back.
+class Broadcast {
  public:
-  Survey(Cluster::Runtime& runtime, EventLoop& loop, const std::vector<ServerId>& servers,
-         std::string_view frame)
+  Broadcast(Cluster::Runtime& runtime, EventLoop& loop, const std::vector<ServerId>& servers,
+            std::string_view frame)
       : runtime_(runtime),
         loop_(loop),
         servers_(servers),
@@ -96,7 +96,7 @@ class Survey {
 
 }  // namespace
 
-Result<std::vector<ServerAnswer>> survey_servers(Cluster::Runtime& runtime,
+Result<std::vector<ServerAnswer>> broadcast_call(Cluster::Runtime& runtime,
                                                  const std::vector<ServerId>& servers, const CallBody& body,
                                                  std::chrono::milliseconds timeout) {
   if (runtime.is_inherited()) return Cluster::Runtime::make_inherited_error();
@@ -106,9 +106,10 @@ Result<std::vector<ServerAnswer>> survey_servers(Cluster::Runtime& runtime,
   append_message(frame,
                  Call{.call_id = 1, .timeout_ms = static_cast<std::uint32_t>(timeout.count()), .body = body});
   EventLoop& loop = runtime.select_thread().get_loop();
-  Survey survey{runtime, loop, servers, frame};
+  Broadcast broadcast{runtime, loop, servers, frame};
   return wait_for_result<std::vector<ServerAnswer>>([&](Callback<std::vector<ServerAnswer>> callback) {
-    loop.post([&, callback = std::move(callback)]() mutable { survey.start(timeout, std::move(callback)); });
+    loop.post(
+        [&, callback = std::move(callback)]() mutable { broadcast.start(timeout, std::move(callback)); });
   });
 }
 

@@ -1,4 +1,4 @@
-#include "server/storage/shard_state.h"
+#include "server/storage/stored_shards.h"
 
 #include <algorithm>
 #include <utility>

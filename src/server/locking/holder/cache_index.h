@@ -9,21 +9,21 @@
 
 namespace fieldlock {
 
-struct Replica;
-/// Identifies the replica that a value came from, also after that replica is erased.
-using ReplicaReference = std::shared_ptr<Replica>;
+struct CachedValue;
+/// Identifies the cached value that a value came from, also after that cached value is erased.
+using CachedValueReference = std::shared_ptr<CachedValue>;
 
 /// A hash map in partitions, so that a rehash pauses the event loop only for one partition's entries.
-class ReplicaIndex {
+class CacheIndex {
  public:
   /// Returns null if `key` is absent.
-  [[nodiscard]] ReplicaReference find(const GrantKey& key) const {
+  [[nodiscard]] CachedValueReference find(const GrantKey& key) const {
     const Partition& partition = partitions_.at(get_partition_index(key));
     const auto position = partition.find(key);
     return position != partition.end() ? position->second : nullptr;
   }
-  void insert(const GrantKey& key, const ReplicaReference& replica) {
-    size_ += partitions_.at(get_partition_index(key)).emplace(key, replica).second ? 1 : 0;
+  void insert(const GrantKey& key, const CachedValueReference& cached) {
+    size_ += partitions_.at(get_partition_index(key)).emplace(key, cached).second ? 1 : 0;
   }
   void erase(const GrantKey& key) { size_ -= partitions_.at(get_partition_index(key)).erase(key); }
   [[nodiscard]] std::size_t get_size() const { return size_; }
@@ -33,7 +33,7 @@ class ReplicaIndex {
   struct Hash {
     std::size_t operator()(const GrantKey& key) const { return absl::HashOf(key.inode, key.name_hash); }
   };
-  using Partition = absl::flat_hash_map<GrantKey, ReplicaReference, Hash>;
+  using Partition = absl::flat_hash_map<GrantKey, CachedValueReference, Hash>;
   static constexpr std::size_t partition_count = 128;
 
   /// A partition's table uses the low bits.

@@ -20,7 +20,7 @@ struct ServerAnswer {
 
 /// Sends `body`, a StatusCall or DeclareLostCall, to each of `servers` on a connection of its own. Blocks
 /// until all have answered or failed, or for `timeout`. The answers are in the order of `servers`.
-[[nodiscard]] Result<std::vector<ServerAnswer>> survey_servers(Cluster::Runtime& runtime,
+[[nodiscard]] Result<std::vector<ServerAnswer>> broadcast_call(Cluster::Runtime& runtime,
                                                                const std::vector<ServerId>& servers,
                                                                const CallBody& body,
                                                                std::chrono::milliseconds timeout);

@@ -4,24 +4,24 @@
 
 #include "common/protocol/grant_messages.h"
 #include "server/locking/holder/recall_queue.h"
-#include "server/locking/holder/replica_table.h"
+#include "server/locking/holder/server_cache.h"
 #include "server/mesh/routing/router.h"
 
 namespace fieldlock {
 
-/// An authority's answer, and the replicas that hold the same values.
+/// An authority's answer, and the cached values that hold the same values.
 struct FetchResult {
   ShardReadResult result;
-  ReplicaReference name_replica;
-  GroupReplicas group_replicas;
+  CachedValueReference cached_name;
+  CachedGroups cached_groups;
 };
 
-/// The holder's side of protocol/grant_messages.h: it obtains replicas, and renews and reasserts them.
-class ReplicaHolder {
+/// The holder's side of protocol/grant_messages.h: it obtains cached values, and renews and reasserts them.
+class GrantHolder {
  public:
   /// Without `clients`, it caches only for its own server, and completes each recall at once.
-  ReplicaHolder(ServerContext context, Router& router, const HolderOptions& options,
-                ClientChannel* clients = nullptr);
+  GrantHolder(ServerContext context, Router& router, const HolderOptions& options,
+              ClientChannel* clients = nullptr);
 
   /// Reads from the authority with a request for grants, and records those as the reply arrives.
   Router::Pending<FetchResult> fetch(const Target& target, Selection selection,
@@ -29,11 +29,11 @@ class ReplicaHolder {
 
   void receive(Peer sender, const HolderMessage& message);
 
-  [[nodiscard]] ReplicaTable& get_cache() { return replicas_; }
+  [[nodiscard]] ServerCache& get_cache() { return cache_; }
   [[nodiscard]] ClientLeases& get_client_leases() { return leases_; }
 
  private:
-  struct ShardState {
+  struct ShardLease {
     Term term{};  ///< Leases of older terms are rejected.
     Term lease_term{};
     std::uint64_t lease_epoch = 0;
@@ -42,12 +42,13 @@ class ReplicaHolder {
   /// Returns the number of client grants that it revoked.
   std::size_t handle_recall(Peer sender, const HolderMessage& message);
   /// Returns whether grants that accompany `lease` may be recorded.
-  bool adopt_lease(ShardId shard, const ReplicaLease& lease);
+  bool adopt_lease(ShardId shard, const ServerLease& lease);
   void discard_if_lapsed(ShardId shard);
   void record_grants(ShardId shard, const GrantKey& name_key, std::string name, FetchResult& fetched);
-  ReplicaReference record_name(ShardId shard, const GrantKey& key, std::string name,
-                               std::optional<Binding> binding);
-  ReplicaReference record_group(ShardId shard, const InodeValue& value, Groups group, bool is_retained_only);
+  CachedValueReference record_name(ShardId shard, const GrantKey& key, std::string name,
+                                   std::optional<Binding> binding);
+  CachedValueReference record_group(ShardId shard, const InodeValue& value, Groups group,
+                                    bool is_retained_only);
   void send_reassertion(ServerId leader, ShardId shard, Term term);
   void renew_leases();
   void schedule_renewal();
@@ -55,9 +56,9 @@ class ReplicaHolder {
   ServerContext context_;
   Router& router_;
   ClientLeases leases_;
-  ReplicaTable replicas_;
+  ServerCache cache_;
   TimePoint start_time_;
-  std::vector<ShardState> shards_;
+  std::vector<ShardLease> shards_;
   std::size_t max_immediate_revoke_count_;
   RecallQueue recalls_;
   std::size_t leased_shard_count_ = 0;  ///< At the last renewal.

@@ -1,0 +1,227 @@
+#include "server/maintenance/equations.h"
+
+#include <xxhash.h>
+
+#include <algorithm>
+#include <array>
+
+#include "common/base/codec.h"
+#include "server/maintenance/image_queries.h"
+
+namespace fieldlock {
+namespace {
+
+using enum EquationSide;
+
+constexpr std::uint64_t get_detail(auto enumerator) {
+  return static_cast<std::uint64_t>(std::to_underlying(enumerator));
+}
+
+Counts make_count(std::uint64_t count) { return {.file_count = static_cast<std::int64_t>(count)}; }
+
+Counts sum_contribution(const Contribution& contribution) {
+  Counts sum = contribution.direct;
+  sum.add(contribution.nested);
+  return sum;
+}
+
+/// Produces the summands of one row, whose key starts with `inode`.
+class SummandExtractor {
+ public:
+  SummandExtractor(std::string_view key, const ImageContext& context,
+                   absl::FunctionRef<void(const Summand&)> visit)
+      : key_(key), inode_(parse_inode_key(key)), context_(context), visit_(visit) {}
+
+  template <class Row>
+  void extract(std::string_view value) const {
+    const std::optional<Row> row = decode<Row>(value);
+    constexpr bool is_on_any_shard =
+        std::same_as<Row, EntryRow> || std::same_as<Row, PartRow> || std::same_as<Row, std::monostate>;
+    if (!row || (!is_on_any_shard && get_home_shard(inode_) != context_.shard)) return add_malformed_row();
+    add_summands(*row);
+  }
+
+ private:
+  void add_malformed_row() const {
+    visit_({{inode_, EquationKind::malformed_row, get_detail(context_.shard),
+             static_cast<std::uint8_t>(key_[0])}});
+  }
+
+  /// The copies of an unreported part may differ from it.
+  [[nodiscard]] bool is_reported(InodeId directory, ShardId shard) const {
+    return !std::ranges::binary_search(context_.notes.unreported_parts, PartId{directory, shard});
+  }
+
+  [[nodiscard]] bool has_reported_totals(InodeId directory) const {
+    return directory != root_inode && is_reported(directory, get_home_shard(directory));
+  }
+
+  [[nodiscard]] std::uint64_t hash_directory_name(InodeId directory, std::string_view name) const {
+    return hash_name(context_.cluster_map.name_hash_seed, directory, name);
+  }
+
+  void add_fragment(EquationSide side, ShardId shard, HashRange range) const {
+    const std::uint64_t detail = (std::uint64_t{range.prefix} << 8U) | range.depth;
+    visit_({{inode_, EquationKind::fragment, get_detail(shard), detail}, side});
+  }
+
+  /// Adds the summands that a part and its copy at the home have in common.
+  void add_contribution(EquationSide side, ShardId shard, const Contribution& contribution) const {
+    if (!is_reported(inode_, shard)) return;
+    visit_({{inode_, EquationKind::contributor, get_detail(shard)}, side});
+    if (shard == get_home_shard(inode_)) return;
+    visit_({{inode_, EquationKind::direct_contribution, get_detail(shard)}, side, contribution.direct});
+    visit_({{inode_, EquationKind::nested_contribution, get_detail(shard)}, side, contribution.nested});
+  }
+
+  void add_summands(const EntryRow& entry) const {
+    const ListPosition position = parse_entry_key(key_);
+    const std::string_view name = position.name;
+    if (position.name_hash != hash_directory_name(inode_, name)) add_malformed_row();
+    const Counts one = make_count(1);
+    const bool is_directory = entry.type == FileType::directory;
+    visit_({{entry.inode, EquationKind::link_count, get_detail(entry.type)}, counted, one, inode_, name});
+    visit_(
+        {{entry.inode, EquationKind::link, entry.link_id, get_detail(inode_)}, counted, one, inode_, name});
+    visit_({{inode_, EquationKind::direct_totals},
+            counted,
+            is_directory ? Counts{.subdirectory_count = 1} : one});
+    visit_({{inode_, EquationKind::entry_count, get_detail(context_.shard)}, counted});
+    if (!is_directory) return;
+    const Counts totals = entry.accounted ? entry.accounted->counts : Counts{};
+    visit_({{entry.inode, EquationKind::directory_name, hash_directory_name(entry.inode, name)}, counted});
+    visit_({{inode_, EquationKind::nested_totals}, counted, totals});
+    if (has_reported_totals(entry.inode))
+      visit_({{entry.inode, EquationKind::recursive_totals}, stored, totals});
+  }
+
+  void add_summands(const InodeRow& row) const {
+    const InodeId parent = row.link.parent;
+    if (inode_ != root_inode) {
+      const Counts link_count = make_count(row.link.link_count);
+      visit_({{inode_, EquationKind::link_count, get_detail(row.type)}, stored, link_count, parent});
+      visit_({{inode_, EquationKind::link, row.oldest_link_id, get_detail(parent)},
+              stored,
+              make_count(1),
+              parent});
+    }
+    if (row.xattr.xattr_count != 0)
+      visit_({{inode_, EquationKind::xattr_count}, stored, make_count(row.xattr.xattr_count), parent});
+    if (row.type == FileType::file && row.size.size != 0)
+      visit_({{parent, EquationKind::direct_totals}, counted, {.bytes = {row.size.size}}});
+    if (row.type != FileType::directory) return;
+    for (const RowKind kind : {RowKind::directory, RowKind::layout})
+      visit_({{inode_, EquationKind::directory_row, get_detail(kind)}, counted});
+  }
+
+  void add_summands(const LinkRow& row) const {
+    const EquationKey key{inode_, EquationKind::link, parse_link_key(key_), get_detail(row.parent)};
+    visit_({key, stored, make_count(1), row.parent});
+  }
+
+  void add_summands(const std::vector<Xattr>& xattrs) const {
+    visit_({{inode_, EquationKind::xattr_count}, counted, make_count(xattrs.size())});
+  }
+
+  void add_summands(const PartRow& part) const {
+    const ShardId shard = context_.shard;
+    visit_({{inode_, EquationKind::direct_totals}, stored, part.contribution.direct});
+    visit_({{inode_, EquationKind::nested_totals}, stored, part.contribution.nested});
+    for (const PartRow::OwnedFragment& fragment : part.fragments) {
+      add_fragment(counted, shard, fragment.range);
+      visit_(
+          {{inode_, EquationKind::entry_count, get_detail(shard)}, stored, make_count(fragment.entry_count)});
+    }
+    if (part.is_unreported) visit_({{inode_, EquationKind::report_index, get_detail(shard)}, counted});
+    add_contribution(counted, shard, part.contribution);
+    if (shard == get_home_shard(inode_) && has_reported_totals(inode_))
+      visit_({{inode_, EquationKind::recursive_totals}, counted, sum_contribution(part.contribution)});
+  }
+
+  void add_summands(const DirectoryRow& row) const {
+    visit_({{inode_, EquationKind::directory_row, get_detail(RowKind::directory)}, stored});
+    if (inode_ != root_inode)
+      visit_({{inode_, EquationKind::directory_name, hash_directory_name(inode_, row.name)}, stored});
+    for (const DirectoryRow::Contributor& contributor : row.contributors) {
+      add_contribution(stored, contributor.shard, contributor.accounted);
+      if (contributor.shard != context_.shard && has_reported_totals(inode_))
+        visit_({{inode_, EquationKind::recursive_totals}, counted, sum_contribution(contributor.accounted)});
+    }
+  }
+
+  void add_summands(const Layout& layout) const {
+    visit_({{inode_, EquationKind::directory_row, get_detail(RowKind::layout)}, stored});
+    for (const Fragment& fragment : layout.fragments) add_fragment(stored, fragment.shard, fragment.range);
+  }
+
+  void add_summands(std::monostate /*unreported*/) const {
+    visit_({{inode_, EquationKind::report_index, get_detail(context_.shard)}, stored});
+  }
+
+  std::string_view key_;
+  InodeId inode_;
+  const ImageContext& context_;
+  absl::FunctionRef<void(const Summand&)> visit_;
+};
+
+}  // namespace
+
+void for_each_summand(std::string_view key, std::string_view value, const ImageContext& context,
+                      absl::FunctionRef<void(const Summand&)> visit) {
+  switch (static_cast<RowKind>(key.front())) {
+    case RowKind::entry:
+      return SummandExtractor{key, context, visit}.extract<EntryRow>(value);
+    case RowKind::inode:
+      return SummandExtractor{key, context, visit}.extract<InodeRow>(value);
+    case RowKind::link:
+      return SummandExtractor{key, context, visit}.extract<LinkRow>(value);
+    case RowKind::xattrs:
+      return SummandExtractor{key, context, visit}.extract<std::vector<Xattr>>(value);
+    case RowKind::part:
+      return SummandExtractor{key, context, visit}.extract<PartRow>(value);
+    case RowKind::directory:
+      return SummandExtractor{key, context, visit}.extract<DirectoryRow>(value);
+    case RowKind::layout:
+      return SummandExtractor{key, context, visit}.extract<Layout>(value);
+    case RowKind::unreported:
+      return SummandExtractor{key, context, visit}.extract<std::monostate>(value);
+    default:
+      return;
+  }
+}
+
+EquationBalance make_balance(const Summand& summand) {
+  EquationBalance balance{.key = summand.key, .parent = summand.parent, .name = std::string{summand.name}};
+  (summand.side == counted ? balance.counted : balance.stored) = summand.amount;
+  return balance;
+}
+
+void EquationBalance::add(const EquationBalance& other) {
+  key = other.key;
+  counted.add(other.counted);
+  stored.add(other.stored);
+  // The greatest location wins, so that a report does not depend on the order of the pages.
+  if (std::tie(other.name, other.parent) > std::tie(name, parent)) {
+    parent = other.parent;
+    name = other.name;
+  }
+}
+
+std::uint64_t hash_equation_key(const EquationKey& key) {
+  const std::array words{get_detail(key.inode), get_detail(key.kind), key.first_detail, key.second_detail};
+  return XXH3_64bits(words.data(), sizeof(words));
+}
+
+std::uint64_t compute_sketch_term(std::uint64_t key_hash, const Summand& summand) {
+  // Arbitrary odd weights. Multiplication by an odd number maps no difference to zero.
+  const Counts& amount = summand.amount;
+  const std::uint64_t weighted_sum =
+      static_cast<std::uint64_t>(amount.file_count) +
+      (static_cast<std::uint64_t>(amount.subdirectory_count) * 0x6B1F'83D5'42A9'C7E1U) +
+      (amount.bytes.low * 0xD3A7'5C09'E84B'1F63U) +
+      (static_cast<std::uint64_t>(amount.bytes.high) * 0x2E95'B7C3'70D1'A45BU);
+  const std::uint64_t term = (key_hash | 1U) * weighted_sum;
+  return summand.side == counted ? term : -term;
+}
+
+}  // namespace fieldlock
