@@ -1,8 +1,8 @@
 #pragma once
 
 #include "common/protocol/inspection_messages.h"
+#include "server/locking/issuer/write_barrier.h"
 #include "server/totals/gatherer.h"
-#include "server/transaction/write_barrier.h"
 
 namespace fieldlock {
 

@@ -3,8 +3,8 @@
 #include <map>
 #include <memory>
 
+#include "server/locking/issuer/write_barrier.h"
 #include "server/mesh/routing/router.h"
-#include "server/transaction/write_barrier.h"
 
 namespace fieldlock {
 

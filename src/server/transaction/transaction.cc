@@ -1,6 +1,6 @@
 #include "server/transaction/transaction.h"
 
-#include "server/transaction/ordered_reservations.h"
+#include "server/locking/issuer/ordered_reservations.h"
 
 #include <algorithm>
 

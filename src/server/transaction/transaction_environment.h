@@ -2,9 +2,9 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include "server/locking/issuer/write_barrier.h"
 #include "server/locking/ownership_cache.h"
 #include "server/transaction/coordinator.h"
-#include "server/transaction/write_barrier.h"
 
 namespace fieldlock {
 

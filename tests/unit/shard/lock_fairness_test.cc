@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "server/transaction/write_barrier.h"
+#include "server/locking/issuer/write_barrier.h"
 #include "unit/locking/test_server.h"
 #include "unit/shard/test_shard.h"
 

@@ -1,7 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "fieldlock/limits.h"
-#include "server/transaction/write_barrier.h"
+#include "server/locking/issuer/write_barrier.h"
 #include "unit/locking/test_server.h"
 #include "unit/shard/test_shard.h"
 

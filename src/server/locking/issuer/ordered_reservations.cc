@@ -1,8 +1,8 @@
-#include "server/transaction/ordered_reservations.h"
+#include "server/locking/issuer/ordered_reservations.h"
 
 #include <map>
 
-#include "server/transaction/write_barrier.h"
+#include "server/locking/issuer/explicit_holds.h"
 
 namespace fieldlock {
 

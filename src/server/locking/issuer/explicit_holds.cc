@@ -1,0 +1,45 @@
+#include "server/locking/issuer/explicit_holds.h"
+
+#include <algorithm>
+
+#include "fieldlock/limits.h"
+
+namespace fieldlock {
+namespace {
+
+/// Returns how many of the oldest `holds` must end before `client` can add one. Holds of dead clients end in
+/// no other way while nobody writes. Many end together, so that few lockers wait for a lease.
+std::size_t get_excess_hold_count(std::span<const ExplicitHold> holds, ClientId client) {
+  const bool is_full = holds.size() >= max_inode_lock_holder_count &&
+                       std::ranges::find(holds, client, &ExplicitHold::client) == holds.end();
+  return is_full ? max_inode_lock_holder_count / 8 : 0;
+}
+
+}  // namespace
+
+bool concerns_explicit_locks(const LockRequest& request) {
+  return request.intent != LockIntent::none && request.key.get_group() != Groups::none;
+}
+
+bool conflicts(const ExplicitHold& hold, ClientId client, const LockRequest& request) {
+  return hold.client != client && has_any(hold.groups, request.key.get_group()) &&
+         (hold.is_exclusive || request.intent != LockIntent::hold_shared);
+}
+
+bool drop_conflicting_holds(std::vector<ExplicitHold>& holds, ClientId client,
+                            std::span<const LockRequest> locks) {
+  bool has_conflict = false;
+  const std::size_t excess_count = get_excess_hold_count(holds, client);
+  for (std::size_t index = 0; index < holds.size(); ++index) {
+    if (std::ranges::none_of(locks, [&](const LockRequest& request) {
+          return conflicts(holds[index], client, request) ||
+                 (index < excess_count && request.intent == LockIntent::hold_shared);
+        }))
+      continue;
+    holds[index].groups = Groups::none;
+    has_conflict = true;
+  }
+  return has_conflict;
+}
+
+}  // namespace fieldlock

@@ -1,0 +1,80 @@
+#include "server/locking/issuer/write_barrier.h"
+
+#include <algorithm>
+#include <map>
+
+namespace fieldlock {
+
+bool WriteBarrier::is_blocked(Workspace& workspace, ClientId client,
+                              std::span<const LockRequest> locks) const {
+  return std::ranges::any_of(locks, [&](const LockRequest& request) {
+    if (const auto key = request.get_written_key()) {
+      const bool is_new_inode = key->group != Groups::none && space_.is_created_in_term(key->inode);
+      if (grants_.needs_recall(*key, is_new_inode ? PriorValue::created_in_term : request.prior_value,
+                               request.kept_permissions))
+        return true;
+    }
+    if (request.intent == LockIntent::recall_writer) return true;
+    if (!concerns_explicit_locks(request)) return false;
+    const std::optional<InodeRow> row = workspace.read_inode(request.key.inode);
+    if (!row) return false;
+    std::vector<ExplicitHold> holds = workspace.read_holds(request.key.inode, *row);
+    return drop_conflicting_holds(holds, client, {&request, 1});
+  });
+}
+
+Task<> WriteBarrier::clear(ClientId client, std::vector<LockRequest> locks, BarrierMode mode) {
+  if (mode == BarrierMode::renew) {
+    for (const LockRequest& request : locks)
+      explicit_locks_.reserve_groups({request.key.inode, client}, request.key.get_group());
+    co_return;
+  }
+  Wait wait{client, locks, context_.scheduler.get_time()};
+  waits_.push_back(wait);
+  const auto is_written = [](const LockRequest& request) { return request.get_written_key().has_value(); };
+  if (std::ranges::any_of(locks, is_written)) co_await grants_.get_leases().wait_for_recovery();
+  std::optional<Future<>> writer_recall;
+  if (const auto request = std::ranges::find(locks, LockIntent::recall_writer, &LockRequest::intent);
+      request != locks.end() && mode != BarrierMode::reserve) {
+    writer_recall = co_await start_writer_recall(request->key.inode);
+  }
+  std::vector<GrantKey> keys;
+  std::map<InodeId, std::vector<LockRequest>> locks_by_inode;
+  for (const LockRequest& request : locks) {
+    if (mode != BarrierMode::recall && concerns_explicit_locks(request))
+      locks_by_inode[request.key.inode].push_back(request);
+    if (const auto key = request.get_written_key(); key && mode != BarrierMode::reserve) {
+      grants_.start_recall(keys.emplace_back(*key), request.intent == LockIntent::write_retained,
+                           request.kept_permissions);
+    }
+  }
+  // The leases of grants, explicit locks and the write lock run out together.
+  for (auto& [inode, inode_locks] : locks_by_inode) {
+    co_await explicit_locks_.wait_for_holds(client, inode, std::move(inode_locks), mode);
+  }
+  for (const GrantKey& key : keys) co_await grants_.wait_for_recall(key);
+  if (writer_recall) co_await *writer_recall;
+}
+
+Task<std::optional<Future<>>> WriteBarrier::start_writer_recall(InodeId inode) {
+  Workspace workspace{space_};
+  const std::optional<InodeRow> row =
+      co_await compute_with_rows(workspace, [&](Workspace& rows) { return rows.read_inode(inode); });
+  if (!row || row->content.writer == WriterId{}) co_return std::nullopt;
+  context_.counters.record("recall.writer_awaited");
+  co_return space_.writer_recalls.start_recall(context_.scheduler, inode, row->content.writer,
+                                               add_drift(context_.cluster_map.lease_duration));
+}
+
+void WriteBarrier::record_writes(ClientId client, std::span<const LockRequest> locks,
+                                 bool predates_recovery) {
+  for (const LockRequest& request : locks) {
+    if (request.key.shard != space_.shard) continue;
+    if (const auto key = request.get_written_key())
+      grants_.record_write(*key, request.kept_permissions, predates_recovery);
+    if (request.key.kind == LockKey::Kind::inode)
+      explicit_locks_.record_write(client, request.key.inode, request.key.get_group());
+  }
+}
+
+}  // namespace fieldlock
