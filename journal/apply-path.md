@@ -7,6 +7,7 @@ microsecond that a follower spends on a file costs 0.75 cores, and each byte tha
 
 ## Method
 
+The program was removed after commit f875e3d; check that commit out to run it.
 `experiments/apply_path` plays one follower. A file is created under a temporary name, sized and renamed, in
 three log entries that each cover 1 to 10 files. That is 12.5 changes and 626 bytes of keys and values for each
 file, of which one name and one inode survive. The rest are the temporary name, earlier inode versions, request

@@ -7,6 +7,7 @@ disk completes about 10,000 syncs a second in total, so 100 us of CPU for each i
 
 ## How a batch reaches the disk
 
+The program was removed after commit f875e3d; check that commit out to run it.
 `experiments/journal_sync` overwrites a prewritten 32 MiB file, 1,000 batches for each row. Sixteen copies ran
 at once on a shared 32-vCPU machine (ext4, virtual disk, load average up to 50). The figures are the means of
 the 16 copies in three runs.

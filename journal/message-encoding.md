@@ -7,6 +7,7 @@ aggregate field by field, without tags. The alternative was protobuf 3.21.
 
 ## Measurement
 
+The program was removed after commit f875e3d; check that commit out to run it.
 `experiments/message_encoding` encodes and decodes the `Call` of a create with a 55-byte name. The figures are
 CPU time in three runs on a busy 32-vCPU machine, with jemalloc.
 

@@ -7,7 +7,7 @@
 
 #include "server/runtime/metrics/process_exposition.h"
 #include "server/session/call_monitor.h"
-#include "unit/lock/test_server.h"
+#include "unit/locking/test_server.h"
 
 namespace fieldlock {
 namespace {
