@@ -82,5 +82,8 @@ behind would stall the next writer for a lease. Writing to an existing file with
 - The simulator's first run never ended. The barrier looked for the writer in the plan's workspace, where the plan had already
   removed it, so an expired recall was repeated without any time passing.
 - The three-mount fault test got one `EIO` without a fault. The likely cause is a file that was truncated and then replaced under a
-  reader, which could no longer learn the size. A removed file now ends where its content file does.
+  reader, which could no longer learn the size. Later runs showed that sequence before a failed write. A removed file
+  now ends where its content file does.
+- In 4 of 400 simulator seeds the written size exceeded the content file. The simulated reader, unlike the mount and the model, read
+  the length without checking for a valid tail first. The authority's check does not replace that: validating a tail keeps the ctime.
 - The model found no error in the design. With two truncations it exceeds 2,000 MB, so it has one.

@@ -206,7 +206,7 @@ class WriteLockSimulation {  // NOLINT(cppcoreguidelines-special-member-function
 
   Task<> recover_size(ClientProcess& client, SimulatedFile& file) {
     const std::optional<SizeGroup> group = co_await read_size_group(client, file);
-    if (!group) co_return;
+    if (!group || !group->content.is_tail_valid) co_return;
     const ContentState& content = group->content;
     const std::uint64_t length = file.generations[content.generation].size();
     if (length <= group->written_size) co_return;
