@@ -37,7 +37,7 @@ run_fieldlock_workload() {
   shift 2
   fieldlock cluster start --directory "$data_directory/fieldlock" --servers "${SERVERS:-16}" --base-port "$base_port" >&2
   fieldlock-bench --config "$data_directory/fieldlock/client.toml" --workload "workloads/$workload.toml" --json \
-    ${PRELOAD:+--preload "$PRELOAD"} "$@"
+    ${PRELOAD:+--preload "$PRELOAD"} ${TEMPORARY_NAMES:+--temporary-names "$TEMPORARY_NAMES"} "$@"
   stop_fieldlock_cluster
   rm -rf "$data_directory/fieldlock"
   # Otherwise the next run's syncs wait for the deletion.

@@ -31,6 +31,7 @@ struct Arguments {
   CoordinatorOptions coordination;
   double coordination_timeout_seconds = 600;
   std::uint32_t io_thread_count = std::clamp(get_usable_core_count() / 5, 1UZ, 16UZ);
+  std::optional<double> network_tail_ms;
   bool is_across_machines = false;
   bool is_json = false;
   bool has_normal_priority = false;
@@ -54,6 +55,14 @@ void add_options(CLI::App& app, Arguments& arguments) {
   app.add_option("--sessions", overrides.session_count, "Sessions of the first actor group")
       ->check(CLI::Range(1, 1'000'000));
   app.add_option("--seed", overrides.seed, "Seed of all random choices (default: random)");
+  const auto set_temporary_names = [&overrides](const std::string& choice) {
+    overrides.temporary_names = static_cast<TemporaryNames>(
+        std::ranges::find(temporary_names_choices, choice) - temporary_names_choices.begin());
+  };
+  app.add_option_function<std::string>("--temporary-names", set_temporary_names,
+                                       "Whether temporary names derive from the final name or are random")
+      ->check(CLI::IsMember(
+          std::vector<std::string>{temporary_names_choices.begin(), temporary_names_choices.end()}));
   app.add_option("--history", arguments.history_path,
                  "Write every call to this file; slows loops of cache hits");
   app.add_flag("--normal-priority", arguments.has_normal_priority,
@@ -61,8 +70,11 @@ void add_options(CLI::App& app, Arguments& arguments) {
   app.add_option("--io-threads", arguments.io_thread_count, "I/O threads of the client library")
       ->check(CLI::Range(1, 256))
       ->capture_default_str();
+  app.add_option("--network-tail-ms", arguments.network_tail_ms,
+                 "The result of fieldlock-echo. Each call's limit grows by 3 times this, and each job's by 8")
+      ->check(CLI::Range(0.0, 1e6));
   app.add_flag("--across-machines", arguments.is_across_machines,
-               "Add 3 idle round trips to each call's limit, and 11 to each job's");
+               "Without --network-tail-ms, use the idle round trip as the network tail");
   app.add_flag("--json", arguments.is_json, "Print the result as one JSON object");
 }
 
@@ -107,10 +119,10 @@ std::expected<std::unique_ptr<HistoryClock>, std::string> open_clock(const Argum
 
 /// Omits the seed, which process 0 chooses for all.
 std::uint64_t compute_fingerprint(std::string_view text, const Workload& workload, bool has_history) {
-  return std::hash<std::string>{}(fmt::format("{} {} {} {} {} {} {}", text, has_history, workload.rate,
-                                              workload.duration.count(), workload.warmup.count(),
-                                              workload.directories.front().preload_count,
-                                              workload.actors.front().session_count));
+  return std::hash<std::string>{}(
+      fmt::format("{} {} {} {} {} {} {} {}", text, has_history, std::to_underlying(workload.temporary_names),
+                  workload.rate, workload.duration.count(), workload.warmup.count(),
+                  workload.directories.front().preload_count, workload.actors.front().session_count));
 }
 
 int report_error(std::string_view message) {
@@ -168,7 +180,9 @@ int run_command(const Arguments& arguments) {
   if (!result) return report_error(result.error());
   const int exit_code = result->violation_count == 0 ? 0 : violation_exit_code;
   if (process.index != 0) return exit_code;
-  const nlohmann::ordered_json report = build_report(*workload, *result, arguments.is_across_machines);
+  Duration network_tail = arguments.is_across_machines ? result->idle_round_trip : Duration::zero();
+  if (arguments.network_tail_ms) network_tail = convert_seconds(*arguments.network_tail_ms / 1000);
+  const nlohmann::ordered_json report = build_report(*workload, *result, network_tail);
   fmt::print(
       "{}", arguments.is_json
                 ? report.dump(-1, ' ', /*ensure_ascii=*/true, nlohmann::json::error_handler_t::replace) + "\n"

@@ -85,7 +85,7 @@ Json describe_groups(const Workload& workload, const RunResult& result) {
 }
 
 std::vector<std::string> find_missed_limits(const Workload& workload, const RunResult& result,
-                                            Duration round_trip) {
+                                            Duration network_tail) {
   std::vector<std::string> missed;
   if (result.violation_count > 0)
     missed.push_back(fmt::format("verification: {} violations", result.violation_count));
@@ -95,7 +95,7 @@ std::vector<std::string> find_missed_limits(const Workload& workload, const RunR
       missed.push_back(fmt::format("{}: {:.2f}% of the offered jobs completed", actor.name, share * 100));
     }
     for (const auto& [metric, is_on_max, base_limit] : actor.limits) {
-      const Duration limit = base_limit + (round_trip * (metric == Metric::job ? 11 : 3));
+      const Duration limit = base_limit + (network_tail * (metric == Metric::job ? 8 : 3));
       const Duration latency =
           result.groups[index].get_series(metric).latencies.get_quantile(is_on_max ? 1 : 0.99);
       if (latency <= limit) continue;
@@ -168,11 +168,11 @@ Json describe_verification(const RunResult& result) {
 
 }  // namespace
 
-Json build_report(const Workload& workload, const RunResult& result, bool is_across_machines) {
+Json build_report(const Workload& workload, const RunResult& result, Duration network_tail) {
+  network_tail = std::min(network_tail, max_network_tail);
   const Json jobs = describe_series(result.groups.front().get_series(Metric::job), workload.duration);
   const Json operations = describe_operations(workload, result, 0, result.groups.size(), true);
-  const std::vector<std::string> missed_limits =
-      find_missed_limits(workload, result, is_across_machines ? result.idle_round_trip : Duration::zero());
+  const std::vector<std::string> missed_limits = find_missed_limits(workload, result, network_tail);
   double longest_wait_ms = 0;
   for (const Json& operation : operations)
     longest_wait_ms = std::max(longest_wait_ms, operation["max_ms"].get<double>());
@@ -183,6 +183,7 @@ Json build_report(const Workload& workload, const RunResult& result, bool is_acr
                divide(result.groups.front().offered_count, get_seconds(workload.duration))},
               {"rate_counts", missed_limits.empty()},
               {"missed_limits", missed_limits},
+              {"network_tail_ms", get_milliseconds(network_tail)},
               {"longest_service_gap_ms", get_milliseconds(result.groups.front().longest_service_gap)},
               {"longest_wait_ms", longest_wait_ms},
               {"operations", operations},

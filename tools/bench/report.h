@@ -7,10 +7,13 @@
 
 namespace fieldlock::bench {
 
-/// Returns the result object that docs/benchmarks.md describes. `is_across_machines` extends each call's
-/// limit by 3 idle round trips, and each job's by 11.
+/// A slower network does not extend the latency limits further.
+inline constexpr Duration max_network_tail = std::chrono::milliseconds{25};
+
+/// Returns the result object that docs/benchmarks.md describes. Each call's limit grows by 3 times
+/// `network_tail`, and each job's by 8 times.
 [[nodiscard]] nlohmann::ordered_json build_report(const Workload& workload, const RunResult& result,
-                                                  bool is_across_machines);
+                                                  Duration network_tail = {});
 
 /// Returns the main figures of `report` as text for people.
 [[nodiscard]] std::string format_report(const nlohmann::ordered_json& report);

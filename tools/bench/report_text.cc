@@ -92,6 +92,8 @@ std::string format_report(const Json& report) {
         get_number(history, "call_count"), get_number(history, "clock_uncertainty_p50_ms"),
         get_number(history, "clock_uncertainty_p99_ms"), get_number(history, "clock_uncertainty_max_ms"));
   }
+  if (const double tail_ms = get_number(report, "network_tail_ms"); tail_ms > 0)
+    text += fmt::format("Network tail in the limits: {:g} ms\n", tail_ms);
   text += format_verification(report["verification"]);
   text += fmt::format("\n{:.1f} jobs/s, job p99 {:.2f} ms. {}\n", get_number(report, "jobs_per_second"),
                       get_number(report, "job_p99_ms"),

@@ -71,7 +71,7 @@ bool has_unlinks(const ActorSpec& actor, std::size_t set_index) {
 TrackedDirectory::Options get_model_options(const Workload& workload, std::size_t set_index,
                                             std::string_view name_id, Process process) {
   const DirectorySpec& spec = workload.directories[set_index];
-  TrackedDirectory::Options options{.names = {spec.name_template, name_id},
+  TrackedDirectory::Options options{.names = {spec.name_template, name_id, workload.temporary_names},
                                     .creators = {{default_uid, default_gid}},
                                     .retained_file_count = spec.retained_count,
                                     .preload_count = spec.preload_count,

@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "bench/metric.h"
+#include "bench/name_template.h"
 #include "common/base/clock.h"
 #include "fieldlock/types.h"
 
@@ -128,6 +129,7 @@ struct Overrides {
   std::optional<std::uint64_t> preload_count;  ///< Of the first directory.
   std::optional<std::uint32_t> session_count;  ///< Of the first actor group.
   std::optional<std::uint64_t> seed;
+  std::optional<TemporaryNames> temporary_names;
 };
 
 struct Workload {
@@ -136,6 +138,7 @@ struct Workload {
   Duration warmup{};
   std::chrono::milliseconds timeout{};
   std::uint64_t seed = 0;
+  TemporaryNames temporary_names = TemporaryNames::mixed;
   std::vector<DirectorySpec> directories;
   std::vector<ActorSpec> actors;  ///< The first group's jobs are the headline figure.
 

@@ -223,6 +223,8 @@ Workload read_workload(TableReader table, const Overrides& overrides) {
       std::chrono::milliseconds{table.read_number<std::int64_t>("timeout_ms", 30'000, 1, 3'600'000)};
   workload.seed =
       overrides.seed.value_or(table.read_number<std::uint64_t>("seed", std::random_device{}(), 0, INT64_MAX));
+  workload.temporary_names = overrides.temporary_names.value_or(
+      static_cast<TemporaryNames>(table.read_choice("temporary_names", temporary_names_choices, 0)));
   table.read_tables("directories", [&](TableReader& directory) {
     workload.directories.push_back(read_directory(directory, workload, overrides));
   });

@@ -42,7 +42,10 @@ inline bool is_job_mutation(const AnyRequest& request) {
   if (const auto* xattr = std::get_if<SetXattr>(&request))
     return !xattr->location.path.starts_with("/bench-run-");
   if (const auto* rename = std::get_if<Rename>(&request)) return !rename->location.path.contains("/inodes/");
-  if (const auto* create = std::get_if<Create>(&request)) return create->location.path.ends_with(".tmp");
+  if (const auto* create = std::get_if<Create>(&request)) {
+    const std::string& path = create->location.path;
+    return path.contains("tmp") || path.contains("/.") || path.ends_with(".part");
+  }
   return !is_read_request(request) && !std::holds_alternative<Mkdir>(request);
 }
 

@@ -32,7 +32,7 @@ TEST_P(ShippedWorkloadTest, AcceptsRightAnswers) {
   EXPECT_GT(jobs.started_in_window_count, 0);
   EXPECT_EQ(jobs.failed_count, 0);
   EXPECT_GT(result.checked_count, jobs.started_in_window_count);
-  EXPECT_THAT(format_report(build_report(workload, result, false)), HasSubstr(" 0 violations"));
+  EXPECT_THAT(format_report(build_report(workload, result)), HasSubstr(" 0 violations"));
 }
 
 TEST_P(ShippedWorkloadTest, AcceptsRetryAndUnknownOutcomes) {
@@ -63,7 +63,7 @@ void expect_violation(const std::string& workload_name, FakeService::Interceptor
   const Workload workload = load_small_workload(workload_name);
   const RunResult result = run_workload(workload, std::move(bug));
   EXPECT_THAT(result.violations, Contains(HasSubstr(message)));
-  EXPECT_FALSE(build_report(workload, result, false)["rate_counts"].get<bool>());
+  EXPECT_FALSE(build_report(workload, result)["rate_counts"].get<bool>());
 }
 
 TEST(PlantedBugTest, LostCreate) {
@@ -204,13 +204,29 @@ TEST(BenchmarkTest, OverloadCountsQueueingAndMissesTheLimits) {
     if (std::holds_alternative<Create>(request)) std::this_thread::sleep_for(1ms);
     return apply(request);
   });
-  const auto report = build_report(workload, result, false);
+  const auto report = build_report(workload, result);
   const auto missed_limits = report["missed_limits"].get<std::vector<std::string>>();
   EXPECT_THAT(missed_limits, Contains(HasSubstr("of the offered jobs completed")));
   EXPECT_THAT(missed_limits, Contains(HasSubstr("writers: create p99")));
   EXPECT_THAT(missed_limits, Contains(HasSubstr("writers: create maximum")));
   EXPECT_GT(report["job_p99_ms"], 500);
   EXPECT_EQ(report["verification"]["violation_count"], 0);
+}
+
+TEST(BenchmarkTest, TheNetworkTailExtendsLimitsUpToItsCap) {
+  Workload workload = load_small_workload("create-only");
+  workload.actors[0].limits = {{Metric::create, false, 10ms}, {Metric::job, false, 40ms}};
+  RunResult result = run_workload(workload);
+  for (Series& series : result.groups[0].series) {
+    series.latencies = {};
+    series.latencies.record(1s);
+  }
+  const auto get_missed_limits = [&](Duration network_tail) {
+    return build_report(workload, result, network_tail)["missed_limits"].get<std::vector<std::string>>();
+  };
+  EXPECT_THAT(get_missed_limits(2ms), Contains("writers: create p99 is 1000.00 ms, above 16 ms"));
+  EXPECT_THAT(get_missed_limits(2ms), Contains("writers: job p99 is 1000.00 ms, above 56 ms"));
+  EXPECT_THAT(get_missed_limits(1s), Contains("writers: job p99 is 1000.00 ms, above 240 ms"));
 }
 
 TEST(BenchmarkTest, AWideStormChangesEachDirectoryOnce) {
@@ -227,7 +243,7 @@ TEST(BenchmarkTest, AWideStormChangesEachDirectoryOnce) {
 
 TEST(BenchmarkTest, ReportHasTheDocumentedOperations) {
   const Workload workload = load_small_workload("hot-directory");
-  const auto report = build_report(workload, run_workload(workload), false);
+  const auto report = build_report(workload, run_workload(workload));
   for (const char* key : {"create", "set_size", "rename", "stat", "stat_directory", "totals", "bystander"}) {
     EXPECT_GT(report["operations"].at(key)["count"], 0) << key;
   }

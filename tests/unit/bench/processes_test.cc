@@ -39,10 +39,10 @@ RunResult run_split_workload(const Workload& workload, FakeService::Interceptor 
 
 /// Returns the index in the file name of `path`, which follows the default name_template.
 std::optional<std::uint64_t> parse_file_index(const std::string& path) {
-  constexpr std::string_view prefix = "_shard_";
-  const std::size_t offset = path.find(prefix);
-  if (offset == std::string::npos) return std::nullopt;
-  return std::stoull(path.substr(offset + prefix.size()));
+  constexpr std::string_view prefix = "/bench-";
+  const NameTemplate names{std::string{default_name_template}, path.substr(prefix.size(), 8)};
+  const std::optional<FileName> name = names.parse_name(path.substr(path.rfind('/') + 1));
+  return name ? std::optional{name->index} : std::nullopt;
 }
 
 /// Acknowledges each Request on a file of the last process without applying it.
@@ -86,7 +86,7 @@ TEST(ProcessesTest, ReportCoversAllProcesses) {
     }
     return apply(request);
   });
-  const auto report = build_report(workload, result, false);
+  const auto report = build_report(workload, result);
   EXPECT_EQ(directories.size(), 1);
   EXPECT_EQ(report["operations"]["create"]["count"], created_count - workload.directories[0].preload_count);
   EXPECT_NEAR(report["offered_jobs_per_second"].get<double>(), workload.rate, workload.rate / 4);

@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include <cmath>
+#include <regex>
 
 #include "bench/arrivals.h"
 #include "bench/histogram.h"
@@ -63,12 +64,37 @@ TEST(ArrivalsTest, EvenSharesInterleave) {
 TEST(NameTemplateTest, ParsesOnlyItsOwnNames) {
   const NameTemplate names{"s_{run}_{index}.bam", "r1"};
   std::string text;
-  names.append_name(text, {42, NameForm::temporary});
-  EXPECT_EQ(text, "s_r1_0000000042.bam.tmp");
-  EXPECT_EQ(names.parse_name(text), (FileName{42, NameForm::temporary}));
-  for (const char* other :
-       {"s_r2_0000000042.bam", "s_r1_42", "s_r1_00000000x2.bam", "s_r1_0000000042.bam.x"}) {
+  names.append_name(text, {42, NameForm::final});
+  EXPECT_EQ(text, "s_r1_0000000042.bam");
+  EXPECT_EQ(names.parse_name(text), (FileName{42, NameForm::final}));
+  for (const char* other : {"s_r2_0000000042.bam", "s_r1_42", "", "s_r1_tmp!!!!!!", "s_r1_00000000x2.bam",
+                            "s_r1_0000000042.bam.x"}) {
     EXPECT_FALSE(names.parse_name(other)) << other;
+  }
+}
+
+/// Returns the share of the temporary names that match `pattern`.
+double get_temporary_name_share(TemporaryNames choice, const char* pattern) {
+  const NameTemplate names{"s_{index}.bam", "", choice};
+  const std::regex expression{pattern};
+  int match_count = 0;
+  for (std::uint64_t index = 9'999'999'000; index < 10'000'000'000; ++index) {
+    std::string text;
+    names.append_name(text, {index, NameForm::temporary});
+    EXPECT_EQ(names.parse_name(text), (FileName{index, NameForm::temporary})) << text;
+    match_count += std::regex_match(text, expression) ? 1 : 0;
+  }
+  return match_count / 1000.0;
+}
+
+TEST(NameTemplateTest, HalfOfTheTemporaryNamesDeriveFromTheFinalName) {
+  const char* random_pattern = "s_tmp[a-zA-Z0-9]{6}";
+  EXPECT_NEAR(get_temporary_name_share(TemporaryNames::mixed, random_pattern), 0.5, 0.01);
+  EXPECT_EQ(get_temporary_name_share(TemporaryNames::random, random_pattern), 1);
+  for (const char* pattern : {R"(s_\d+\.bam\.tmp)", R"(s_\d+\.bam\.part)", R"(s_\d+\.bam\.tmp\.\d+)",
+                              R"(\.s_\d+\.bam\.[a-zA-Z0-9]{6})"}) {
+    EXPECT_NEAR(get_temporary_name_share(TemporaryNames::mixed, pattern), 0.125, 0.01) << pattern;
+    EXPECT_NEAR(get_temporary_name_share(TemporaryNames::derived, pattern), 0.25, 0.01) << pattern;
   }
 }
 

@@ -1,0 +1,1 @@
+add_test_suite(echo_test fieldlock_echo)
