@@ -28,5 +28,6 @@ meanings that readers bring. Released reports and metrics keep their words, sinc
 
 `fieldlock-simulate --seed N --trace` printed the same bytes before and after for 398 of the seeds 1 to 400. Seeds 84 and
 363 varied from run to run in the old build too: ten runs of each build gave the same two and three outputs.
+Lock reports listed their holders in the order of a hash table. In the order of keys, 20 runs of each seed agree.
 
 `experiments/call_monitoring` had stopped compiling when a test directory moved, unnoticed because no default target built it.

@@ -34,12 +34,14 @@ class LockTable {
   /// Returns how many owners acquired `key` before `owner`; all of its holders if `owner` is not one.
   [[nodiscard]] std::size_t count_earlier_holders(const LockKey& key, const LockOwner* owner) const;
 
-  /// Calls visit(mode, holders, waiters) for each lock whose key satisfies `is_selected`, in no particular
-  /// order. `waiters` maps start times to a struct with an `owner`.
+  /// Calls visit(mode, holders, waiters) for each lock whose key satisfies `is_selected`, in the order of
+  /// the keys. `waiters` maps start times to a struct with an `owner`.
   void visit_locks(auto is_selected, auto visit) const {
+    std::map<LockKey, const Lock*> selected;
     for (const auto& [key, lock] : locks_) {
-      if (is_selected(key)) visit(lock.mode, lock.holders, lock.waiters);
+      if (is_selected(key)) selected.emplace(key, &lock);
     }
+    for (const auto& [key, lock] : selected) visit(lock->mode, lock->holders, lock->waiters);
   }
   /// Returns the keys that owners of `client` wait for, with the start times of their operations.
   [[nodiscard]] std::vector<std::pair<LockKey, TimePoint>> list_waits(ClientId client) const;

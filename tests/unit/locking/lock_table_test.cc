@@ -2,6 +2,10 @@
 
 #include <gtest/gtest.h>
 
+#include <algorithm>
+#include <list>
+#include <vector>
+
 #include "unit/state/manual_scheduler.h"
 
 namespace fieldlock {
@@ -42,6 +46,21 @@ TEST(LockKey, TheGlobalOrderIsMoveLayoutsNamesInodes) {
                          LockKey::for_link(low, 0),
                          LockKey::for_group(high, Groups::link)};
   EXPECT_EQ(std::ranges::adjacent_find(keys, std::greater_equal{}), keys.end());
+}
+
+TEST_F(LockTableTest, VisitsLocksInTheOrderOfTheirKeys) {
+  std::list<LockOwner> owners;
+  for (std::uint64_t number = 20; number > 0; --number) {
+    owners.emplace_back(table).client = ClientId{number};
+    ASSERT_TRUE(try_acquire(owners.back(), {LockKey::for_layout(InodeId{number}), shared}));
+  }
+  std::vector<ClientId> clients;
+  table.visit_locks([](const LockKey& /*key*/) { return true; },
+                    [&](LockMode /*mode*/, const auto& holders, const auto& /*waiters*/) {
+                      for (const LockOwner* owner : holders) clients.push_back(owner->client);
+                    });
+  EXPECT_EQ(clients.size(), owners.size());
+  EXPECT_TRUE(std::ranges::is_sorted(clients));
 }
 
 TEST_F(LockTableTest, OnlyEqualNonExclusiveModesAreCompatible) {
