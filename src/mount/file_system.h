@@ -66,7 +66,7 @@ struct FileSystem {
   [[nodiscard]] OpenFileTable::Reference acquire_file(InodeId inode);
   [[nodiscard]] bool serves_several_users() const;
 
-  /// A create needs no cache. So a busy mount spreads its creates over further session servers, where they
+  /// A create needs no cache. So a loaded mount spreads its creates over further session servers, where they
   /// do not delay its lookups.
   [[nodiscard]] Client& select_create_client();
 

@@ -52,7 +52,7 @@ bool has_recovering_follower(const ShardReplica& replica) {
          });
 }
 
-/// Shortens only the longest logs, so that a busy shard does not force snapshots of the quiet ones.
+/// Shortens only the longest logs, so that a hot shard does not force snapshots of the quiet ones.
 void limit_retained_bytes(const std::vector<ShardReplica*>& replicas, std::size_t max_total_bytes) {
   std::size_t max_log_bytes = max_total_bytes;
   const auto get_total_bytes = [&] {
