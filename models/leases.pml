@@ -252,6 +252,19 @@ inline advance_time() {
        has_client_grant = false; end_revoke())
 }
 
+/* The modelled holder is one loop of its server. The reassertions of the other loops end the wait for the server only if
+ * it has restarted with fewer loops, so that they are all that it has. Waiting for them only delays the end of recovery. */
+#ifdef ACCEPT_FIRST_LOOP
+#define ARE_OTHER_LOOPS_ENOUGH true
+#else
+#define ARE_OTHER_LOOPS_ENOUGH has_restarted
+#endif
+#ifdef FORGET_REMOVED_LOOP
+#define REMOVED_LOOP_TICKS 0
+#else
+#define REMOVED_LOOP_TICKS restart_ticks
+#endif
+
 #ifdef NO_WAIT_AFTER_FAILOVER
 #define IS_RECOVERED true
 #else
@@ -288,6 +301,8 @@ active proctype system() {
   :: d_step { to_authority.kind != 0 -> receive_at_authority() }
   :: d_step { authority_term == 1 && (holder_epoch < MAX_EPOCH || has_restarted) -> fail_over() }
   :: d_step { is_server_silent && CAN_SEND_TO_SERVER -> PUSH(to_server, announcement, 2, 0, 0, 0, 0) }
+  :: d_step { is_server_silent && ARE_OTHER_LOOPS_ENOUGH ->
+       is_server_silent = false; earlier_incarnation_ticks = REMOVED_LOOP_TICKS }
   :: d_step { is_recovering && IS_RECOVERED ->
        is_recovering = false; is_server_silent = false; inherited_ticks = 0; earlier_incarnation_ticks = 0 }
 

@@ -16,10 +16,11 @@ endfunction()
 add_model_test(leases verified)
 add_model_test(leases verified PIPELINE_TO_CLIENT)
 add_model_test(leases verified ABSENT_NAME)
-add_broken_variants(leases no_stale_cached_value ACCEPT_OLD_TERM COUNT_FROM_RECEIPT)
+add_broken_variants(leases no_stale_cached_value ACCEPT_OLD_TERM COUNT_FROM_RECEIPT ACCEPT_FIRST_LOOP)
 add_model_test(leases no_stale_client_cache ABSENT_NAME UNREGISTER_BEFORE_RECALL)
 add_broken_variants(leases no_stale_client_cache NO_WAIT_AFTER_FAILOVER GRANT_UNREGISTERED UNREGISTER_LIVE_HOLDER
-  SKIP_REVOKE UNNESTED_CLIENT_LEASE RENEW_PAST_REVOKE OMIT_REVOKED_KEYS FORGET_EARLIER_INCARNATION)
+  SKIP_REVOKE UNNESTED_CLIENT_LEASE RENEW_PAST_REVOKE OMIT_REVOKED_KEYS FORGET_EARLIER_INCARNATION
+  FORGET_REMOVED_LOOP)
 add_broken_variants(leases lost_recall_ends_within_a_lease RENEW_PAST_RECALL)
 
 add_model_test(lower_bound verified)

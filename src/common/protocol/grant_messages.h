@@ -1,7 +1,8 @@
 #pragma once
 
-// Messages between an authority and the servers that hold cached values. Between two servers, messages may be
-// lost, but are never duplicated or reordered, across all channels. A holder is a (server, incarnation).
+// Messages between an authority and the servers that hold cached values. Between two loops, messages may be
+// lost, but are never duplicated or reordered, across all channels. A holder is a (server, loop,
+// incarnation).
 
 #include <cstdint>
 #include <optional>
@@ -26,8 +27,8 @@ struct ServerLease {
   Duration duration{};
 };
 
-/// Authority to each server that may hold grants, from its election until that server has reasserted. In a
-/// small cluster the other servers get one too, which spares them the search for the leader.
+/// Authority to all loops of each server that may hold grants, from its election until all have reasserted.
+/// In a small cluster the other servers get one too, which spares them the search for the leader.
 struct Announcement {};
 
 /// Holder to authority, in answer to each Announcement. From now on the holder rejects leases and grants of
@@ -38,6 +39,7 @@ struct Reassertion {
   std::vector<GrantKey> keys;
   /// How much longer the clients of an earlier incarnation of this server may hold grants.
   Duration earlier_incarnation_lease{};
+  std::uint32_t loop_count = 1;  ///< Of this incarnation. The authority awaits a Reassertion from each loop.
 };
 
 /// Holder to authority, several times per lease while it has cached values. Answered with ServerLease.

@@ -18,22 +18,27 @@ constexpr int round_trip_count_per_reply = 6;
 
 Mesh::Mesh(Scheduler& scheduler, Transport& transport, Peer self, std::uint32_t server_count,
            RelayRoutes* relays, Detours* detours)
-    : scheduler_(scheduler),
+    : MeshEndpoint(scheduler, self, server_count),
       transport_(transport),
-      self_(self),
       relays_(relays),
       detours_(detours),
       peers_(server_count) {
   schedule_epoch_advance();
 }
 
+void Mesh::configure_loops(LoopLayout layout, LoopPoster post_to_loop) {
+  outgoing_batches_.resize(layout.loop_count);
+  shared_->endpoints.resize(layout.loop_count);
+  shared_->layout = std::move(layout);
+  shared_->post_to_loop = std::move(post_to_loop);
+}
+
 std::string& Mesh::prepare_outbox(ServerId server, Duration max_delay) {
   PeerState& peer = peers_.at(std::to_underlying(server));
-  if (server == self_.server) return peer.outbox;
   if (peer.outbox.size() >= max_outbox_bytes && !relay_frame(server)) send_frame(server);
   if (peer.outbox.empty()) {
     append_encoded(peer.outbox, FrameHeader{self_.incarnation, ++peer.sent_frame_count, peer.gap_count,
-                                            request_epoch_, get_delay(self_.server)});
+                                            get_request_epoch(), get_delay(self_.server)});
     if (detours_ != nullptr) detours_->record_sent_frame(server);
   }
   if (peer.send_deadline == TimePoint::max()) pending_servers_.push_back(server);
@@ -57,7 +62,10 @@ void Mesh::send_frame(ServerId server) {
 
 void Mesh::flush() {
   if (!is_round_due()) return schedule_flush(next_round_time_);
-  if (relays_ != nullptr) prepare_relayed_frames();
+  if (relays_ != nullptr) {
+    prepare_relayed_frames();
+    shared_->reply_allowance.store(round_trip_count_per_reply * relays_->get_round_trip());
+  }
   TimePoint next_deadline = TimePoint::max();
   const std::size_t sent_count = std::erase_if(pending_servers_, [&](ServerId server) {
     PeerState& peer = peers_[std::to_underlying(server)];
@@ -81,22 +89,24 @@ void Mesh::schedule_flush(TimePoint time) {
   deferral_timer_ = {scheduler_, time, [] {}};
 }
 
-Duration Mesh::get_reply_allowance() const {
-  return relays_ != nullptr ? round_trip_count_per_reply * relays_->get_round_trip() : Duration{};
-}
-
-bool Mesh::accept_header(PeerState& peer, const FrameHeader& header) {
+bool Mesh::accept_header(ServerId server, const FrameHeader& header) {
+  PeerState& peer = peers_[std::to_underlying(server)];
+  LinkSummary& link = get_link(server);
   auto position = std::ranges::find(peer.inbound, header.incarnation, &Inbound::incarnation);
   if (position != peer.inbound.end() && header.sequence <= position->sequence) return false;
   const bool is_latest = position != peer.inbound.end() && position + 1 == peer.inbound.end();
   if (!is_latest || header.sequence != position->sequence + 1) {
     ++peer.gap_count;
-    ++peer.loss_generation;
+    link.loss_generation.store(link.loss_generation.load() + 1);
   }
-  if (std::exchange(peer.reported_gap_count, header.gap_count) != header.gap_count) ++peer.loss_generation;
+  if (std::exchange(peer.reported_gap_count, header.gap_count) != header.gap_count)
+    link.loss_generation.store(link.loss_generation.load() + 1);
   if (position != peer.inbound.end()) peer.inbound.erase(position);
   if (peer.inbound.size() == max_remembered_incarnation_count) peer.inbound.erase(peer.inbound.begin());
   peer.inbound.push_back({header.incarnation, header.sequence});
+  link.incarnation.store(header.incarnation);
+  link.last_receive_time.store(scheduler_.get_time());
+  link.delay.store(header.delay);
   return true;
 }
 
@@ -113,60 +123,37 @@ bool Mesh::receive_frame(ServerId server, std::string_view frame, Path path, con
   FrameHeader header;
   if (std::to_underlying(server) >= peers_.size() || server == self_.server || !decoder.read(header))
     return false;
-  PeerState& peer = peers_[std::to_underlying(server)];
-  if (!accept_header(peer, header)) return true;
-  peer.last_receive_time = scheduler_.get_time();
+  if (!accept_header(server, header)) return true;
   if (detours_ != nullptr) detours_->record_received_frame(server, path == Path::direct);
-  peer.delay = header.delay;
-  raise_request_epoch(header.request_epoch);
+  if (header.request_epoch > get_request_epoch()) {
+    raise_request_epoch(header.request_epoch);
+    schedule_epoch_advance();
+  }
   return dispatch({server, header.incarnation}, decoder, path, handler);
-}
-
-bool Mesh::deliver_local(const Handler& handler) {
-  std::string& outbox = peers_[std::to_underlying(self_.server)].outbox;
-  if (outbox.empty()) return false;
-  local_frame_.clear();
-  local_frame_.swap(outbox);
-  Decoder decoder{local_frame_};
-  check(dispatch(self_, decoder, Path::direct, handler), "a server's messages to itself are well-formed");
-  return true;
 }
 
 bool Mesh::dispatch(Peer sender, Decoder& decoder, Path path, const Handler& handler) {
   while (!decoder.is_at_end()) {
     Channel channel{};
     if (!decoder.read(channel)) return false;
-    const bool is_valid =
-        channel == Channel::relay
-            ? path != Path::relayed && receive_relay_message(sender.server, decoder, handler)
-            : handler(sender, channel, decoder);
+    bool is_valid = false;
+    if (has_envelope(channel)) {
+      is_valid = route_message(sender, channel, decoder, handler);
+    } else if (channel == Channel::relay) {
+      is_valid = path != Path::relayed && receive_relay_message(sender.server, decoder, handler);
+    } else {
+      is_valid = handler(sender, channel, decoder);
+    }
     if (!is_valid) return false;
   }
   return true;
 }
 
-TimePoint Mesh::get_last_receive_time(ServerId server) const {
-  return server == self_.server ? scheduler_.get_time()
-                                : peers_.at(std::to_underlying(server)).last_receive_time;
-}
-
-bool Mesh::is_superseded(Peer peer) const {
-  const std::vector<Inbound>& inbound = peers_.at(std::to_underlying(peer.server)).inbound;
-  return !inbound.empty() && inbound.back().incarnation != peer.incarnation;
-}
-
-std::uint64_t Mesh::get_loss_generation(ServerId server) const {
-  return peers_.at(std::to_underlying(server)).loss_generation;
-}
-
-void Mesh::raise_request_epoch(std::uint32_t epoch) {
-  if (epoch <= request_epoch_) return;
-  request_epoch_ = epoch;
-  schedule_epoch_advance();
-}
-
 void Mesh::schedule_epoch_advance() {
-  epoch_timer_ = {scheduler_, request_epoch_duration, [this] { raise_request_epoch(request_epoch_ + 1); }};
+  epoch_timer_ = {scheduler_, request_epoch_duration, [this, epoch = get_request_epoch() + 1] {
+                    raise_request_epoch(epoch);
+                    schedule_epoch_advance();
+                  }};
 }
 
 }  // namespace fieldlock

@@ -9,11 +9,11 @@
 
 namespace fieldlock {
 
-/// What every component of a server shares. All of it belongs to the event loop.
+/// What the components of one event loop share. All of it belongs to that loop.
 struct ServerContext {
   const ClusterMap& cluster_map;
   Scheduler& scheduler;
-  Mesh& mesh;
+  MeshEndpoint& mesh;
   Counters& counters;
   std::mt19937_64& random;  ///< The only source of randomness, so that a seed replays a simulation.
 };

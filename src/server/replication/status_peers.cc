@@ -28,7 +28,7 @@ void StatusPeers::configure(const ShardReplicas& replicas) {
   contact_candidates_.clear();
   std::ranges::set_difference(members, neighbors, std::back_inserter(contact_candidates_));
   neighbors.erase(self);
-  context_.mesh.configure_relays(context_.cluster_map, neighbors);
+  context_.mesh.get_mesh().configure_relays(context_.cluster_map, neighbors);
   servers_.assign(neighbors.begin(), neighbors.end());
   if (contact_candidates_.empty()) return;
   servers_.emplace_back();

@@ -111,7 +111,7 @@ void Admission::admit_queued_calls(WindowKey key, Window& window) {
 
 /// A call loads this server too, so the longer of the two delays counts.
 Duration Admission::get_delay(ServerId server) const {
-  const Mesh& mesh = context_.mesh;
+  const MeshEndpoint& mesh = context_.mesh;
   const Duration delay = mesh.get_delay(server);
   const bool is_current =
       mesh.get_last_receive_time(server) > context_.scheduler.get_time() - report_lifetime - 2 * delay;
@@ -119,7 +119,9 @@ Duration Admission::get_delay(ServerId server) const {
 }
 
 double Admission::divide_among_servers(double total_window) const {
-  return std::max(min_window, total_window / context_.cluster_map.server_count);
+  // Each session loop has its own windows.
+  const auto loop_count = static_cast<double>(context_.mesh.get_layout().session_loops.size());
+  return std::max(min_window, total_window / context_.cluster_map.server_count / loop_count);
 }
 
 Admission::Policy Admission::get_policy(WindowKey key, const Window& window) const {

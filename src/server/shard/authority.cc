@@ -215,7 +215,7 @@ Task<> Authority::serve(Requester requester, Request request) {
 }
 
 void Authority::send_reply(const Requester& requester, ShardReplyBody body, Urgency urgency) {
-  context_.mesh.send(requester.peer.server, Channel::shard_reply,
+  context_.mesh.send(requester.peer, Channel::shard_reply,
                      ShardReply{requester.request_id, requester.peer.incarnation, std::move(body)}, urgency);
 }
 

@@ -25,8 +25,8 @@ bool UnansweredRequests::is_abandoned(const Requester& requester) const {
   if (cancelled != cancelled_ids_.end() &&
       !RequestTable::is_later_copy(requester.request_id, cancelled->second))
     return true;
-  const Mesh& mesh = context_.mesh;
-  if (requester.peer == mesh.get_self()) return false;
+  const MeshEndpoint& mesh = context_.mesh;
+  if (requester.peer.server == mesh.get_self().server) return false;
   // A router keeps probing a leader that owes it a reply, so a live sender is never silent.
   return mesh.is_superseded(requester.peer) ||
          mesh.get_last_receive_time(requester.peer.server) < context_.scheduler.get_time() - silence_timeout_;

@@ -70,6 +70,20 @@ TEST_F(GrantRecoveryTest, WritesResumeOnceEveryServerHasReasserted) {
   EXPECT_TRUE(grants.needs_recall(key));
 }
 
+TEST_F(GrantRecoveryTest, WritesWaitForEveryLoopOfOneIncarnation) {
+  const Peer second_loop{remote_peer.server, remote_peer.incarnation, LoopId{1}};
+  receive(local_peer, Reassertion{});
+  for (int copy = 0; copy < 2; ++copy) receive(remote_peer, Reassertion{.loop_count = 2});
+  receive({remote_peer.server, Incarnation{99}, LoopId{1}}, Reassertion{.loop_count = 2});
+  EXPECT_TRUE(leases.is_recovering());
+  EXPECT_TRUE(leases.renew(remote_peer, scheduler.get_time()));
+  EXPECT_FALSE(leases.renew(second_loop, scheduler.get_time()));
+
+  receive(second_loop, Reassertion{.sent_time = scheduler.get_time(), .keys = {key}, .loop_count = 2});
+  EXPECT_FALSE(leases.is_recovering());
+  EXPECT_TRUE(grants.needs_recall(key));
+}
+
 TEST_F(GrantRecoveryTest, OnlyAWriteThatPredatesTheRecoveryMayMeetAReassertedKey) {
   receive(local_peer, Reassertion{scheduler.get_time(), {key}});
   receive(remote_peer, Reassertion{});

@@ -160,7 +160,8 @@ CachedValueReference GrantHolder::record_group(ShardId shard, const InodeValue& 
 void GrantHolder::send_reassertion(ServerId leader, ShardId shard, Term term) {
   const TimePoint now = context_.scheduler.get_time();
   const TimePoint earlier_lease_end = start_time_ + add_drift(context_.cluster_map.lease_duration);
-  Reassertion reassertion{now, {}, std::max(earlier_lease_end, now) - now};
+  Reassertion reassertion{
+      now, {}, std::max(earlier_lease_end, now) - now, context_.mesh.get_layout().loop_count};
   discard_if_lapsed(shard);
   cache_.append_keys(shard, reassertion.keys);
   leases_.append_revoked_keys(shard, reassertion.keys);

@@ -29,14 +29,14 @@ void HolderLeases::start_recovery(const std::vector<ServerId>& registered_server
   continue_recovery();
   if (context_.cluster_map.is_large()) return;
   for (const ServerId server : context_.cluster_map.get_members()) {
-    if (!silent_servers_.contains(server)) send({server, {}}, Announcement{});
+    if (!silent_servers_.contains(server)) send({server, {}, all_loops}, Announcement{});
   }
 }
 
 void HolderLeases::continue_recovery() {
   const TimePoint time = context_.scheduler.get_time();
   if (time < inherited_lease_end_ && (!silent_servers_.empty() || time < earlier_incarnation_end_)) {
-    for (const ServerId server : silent_servers_) send({server, {}}, Announcement{});
+    for (const ServerId server : silent_servers_) send({server, {}, all_loops}, Announcement{});
     recovery_timer_ = {context_.scheduler, std::min(time + announcement_period, inherited_lease_end_),
                        [this] { continue_recovery(); }};
     return;
@@ -44,6 +44,7 @@ void HolderLeases::continue_recovery() {
   context_.counters.record(silent_servers_.empty() ? "recall.recovered_by_reassertion"
                                                    : "recall.recovered_by_expiry");
   silent_servers_.clear();
+  reasserted_loops_.clear();
   is_recovering_ = false;
   recovery_timer_.cancel();
   recovery_waiters_.notify_all();
@@ -58,15 +59,19 @@ bool HolderLeases::may_have_lease(ServerId server) const {
   return is_recovering_ || (position != holder_ids_.end() && position->first.server == server);
 }
 
+bool HolderLeases::is_reassertion_awaited(Peer peer) const {
+  return silent_servers_.contains(peer.server) && !reasserted_loops_.contains(peer);
+}
+
 HolderLeases::Holder& HolderLeases::add_holder(Peer peer) {
   const HolderId id{++holder_count_};
-  check(holder_ids_.emplace(peer, id).second, "an incarnation has one lease at a time");
+  check(holder_ids_.emplace(peer, id).second, "a loop has one lease at a time");
   schedule_check();
   return holders_[id] = Holder{.peer = peer};
 }
 
 std::optional<ServerLease> HolderLeases::renew(Peer peer, TimePoint sent_time) {
-  if (silent_servers_.contains(peer.server) || !log_.has_read_lease()) return std::nullopt;
+  if (is_reassertion_awaited(peer) || !log_.has_read_lease()) return std::nullopt;
   if (!context_.cluster_map.may_renew_server_lease(peer.server)) return std::nullopt;
   const auto known = holder_ids_.find(peer);
   Holder& holder = known != holder_ids_.end() ? holders_.at(known->second) : add_holder(peer);
@@ -94,7 +99,8 @@ void HolderLeases::receive(Peer sender, const IssuerMessage& message) {
 }
 
 void HolderLeases::handle(Peer sender, const Reassertion& reassertion) {
-  if (silent_servers_.erase(sender.server) != 0) {
+  if (is_reassertion_awaited(sender)) {
+    reasserted_loops_.insert(sender);
     earlier_incarnation_end_ =
         std::max(earlier_incarnation_end_,
                  context_.scheduler.get_time() + add_drift(reassertion.earlier_incarnation_lease));
@@ -105,6 +111,10 @@ void HolderLeases::handle(Peer sender, const Reassertion& reassertion) {
       holder.expiry = inherited_lease_end_;
       for (const GrantKey& key : reassertion.keys) listener_.on_reasserted(holder_ids_.at(sender), key);
     }
+    const auto answer_count =
+        std::distance(reasserted_loops_.lower_bound({sender.server, sender.incarnation, peer_loop}),
+                      reasserted_loops_.lower_bound({sender.server, sender.incarnation, all_loops}));
+    if (answer_count == reassertion.loop_count) silent_servers_.erase(sender.server);
     if (silent_servers_.empty()) continue_recovery();
   }
   if (reassertion.keys.empty()) return;
@@ -128,7 +138,7 @@ void HolderLeases::handle(Peer sender, const RecallAcknowledgement& acknowledgem
 }
 
 void HolderLeases::send(Peer peer, decltype(HolderMessage::body) body, Duration max_delay) {
-  context_.mesh.send_within(max_delay, peer.server, Channel::holder,
+  context_.mesh.send_within(max_delay, peer, Channel::holder,
                             HolderMessage{shard_, log_.get_term(), peer.incarnation, body});
 }
 

@@ -16,7 +16,7 @@
 
 namespace fieldlock {
 
-/// One unbroken lease of one server process. It is the epoch of its ServerLease.
+/// One unbroken lease of one loop of a server process. It is the epoch of its ServerLease.
 enum class HolderId : std::uint32_t {};
 
 /// The leases of the servers that hold cached values of one shard, the recalls sent to them, and the recovery
@@ -69,6 +69,7 @@ class HolderLeases {
     absl::btree_map<std::uint64_t, TimePoint> expiry_limits;
   };
 
+  [[nodiscard]] bool is_reassertion_awaited(Peer peer) const;
   Holder& add_holder(Peer peer);
   void handle(Peer sender, const Reassertion& reassertion);
   void handle(Peer sender, const ServerLeaseRenewal& renewal);
@@ -91,7 +92,8 @@ class HolderLeases {
   Timer check_timer_;
 
   bool is_recovering_ = true;
-  std::set<ServerId> silent_servers_;
+  std::set<ServerId> silent_servers_;  ///< No incarnation of these has reasserted on all its loops.
+  std::set<Peer> reasserted_loops_;
   TimePoint inherited_lease_end_;      ///< When every lease of an earlier authority has expired.
   TimePoint earlier_incarnation_end_;  ///< The same, for the restarted servers among those that answered.
   Timer recovery_timer_;
