@@ -54,6 +54,41 @@ class SimulatedView final : public StoreView, private PairSource {
   StoredShard state_;
 };
 
+/// Passes the store's callbacks on to another loop.
+class PostingReader final : public StoreReader {
+ public:
+  PostingReader(StoreReader& store, CompletionPoster poster)
+      : store_(store), poster_(std::make_shared<CompletionPoster>(std::move(poster))) {}
+
+  Lookup try_get(ShardId shard, std::string_view key, std::string& value) override {
+    return store_.try_get(shard, key, value);
+  }
+
+  void get(ShardId shard, std::vector<std::string> keys,
+           std::move_only_function<void(std::vector<std::optional<std::string>>)> on_read) override {
+    store_.get(shard, std::move(keys), wrap_callback(std::move(on_read)));
+  }
+
+  void scan(ShardId shard, std::string begin, std::string end, std::size_t limit,
+            std::move_only_function<void(std::vector<KeyValue>)> on_read) override {
+    store_.scan(shard, std::move(begin), std::move(end), limit, wrap_callback(std::move(on_read)));
+  }
+
+ private:
+  template <class Result>
+  std::move_only_function<void(Result)> wrap_callback(std::move_only_function<void(Result)> on_read) {
+    return [poster = std::weak_ptr{poster_}, on_read = std::move(on_read)](Result result) mutable {
+      if (poster.expired()) return;
+      (*poster.lock())([poster, on_read = std::move(on_read), result = std::move(result)]() mutable {
+        if (!poster.expired()) on_read(std::move(result));
+      });
+    };
+  }
+
+  StoreReader& store_;
+  std::shared_ptr<CompletionPoster> poster_;
+};
+
 }  // namespace
 
 class SimulatedStore::Reader final : public SnapshotReader {
@@ -192,6 +227,10 @@ void SimulatedStore::scan(ShardId shard, std::string begin, std::string end, std
     result.push_back({pair->first, pair->second});
   device_.submit(
       [result = std::move(result), on_read = std::move(on_read)]() mutable { on_read(std::move(result)); });
+}
+
+std::unique_ptr<StoreReader> SimulatedStore::open_reader(CompletionPoster poster) {
+  return std::make_unique<PostingReader>(*this, std::move(poster));
 }
 
 void SimulatedStore::write_checkpoint(std::vector<ShardCheckpoint> checkpoints, Action on_durable) {

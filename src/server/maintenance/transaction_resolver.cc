@@ -11,7 +11,7 @@ namespace fieldlock {
 namespace {
 
 /// Answers every try_get, so that a ShardState calls nothing else.
-class BlockingStore final : public Store {
+class BlockingStore final : public StoreReader {
  public:
   explicit BlockingStore(const PairSource& rows) : rows_(rows) {}
 
@@ -29,15 +29,6 @@ class BlockingStore final : public Store {
   }
   void scan(ShardId, std::string, std::string, std::size_t,
             std::move_only_function<void(std::vector<KeyValue>)>) override {
-    refuse_call();
-  }
-  void write_checkpoint(std::vector<ShardCheckpoint>, Action) override { refuse_call(); }
-  void open_snapshot_reader(ShardId,
-                            std::move_only_function<void(std::unique_ptr<SnapshotReader>)>) override {
-    refuse_call();
-  }
-  std::unique_ptr<SnapshotWriter> open_snapshot_writer(ShardId, std::uint64_t) override { refuse_call(); }
-  void open_view(ShardId, std::move_only_function<void(std::unique_ptr<StoreView>)>) override {
     refuse_call();
   }
   // NOLINTEND(readability-named-parameter)

@@ -9,18 +9,32 @@
 
 namespace fieldlock {
 
+/// The part of a ShardLog's state that changes without a proposal.
+struct LogProgress {
+  LogIndex commit_index = 0;
+  LogIndex checkpoint_index = 0;
+  LogIndex proposal_limit = 0;  ///< The log is ready for a proposal while its last index is lower.
+  TimePoint quorum_contact_time;
+  TimePoint read_lease_end;
+  bool is_out_of_space = false;
+};
+
 /// A shard's replicated log as its leader uses it, during one term.
 class ShardLog {  // NOLINT(cppcoreguidelines-special-member-functions)
  public:
   virtual ~ShardLog() = default;
 
   [[nodiscard]] virtual Term get_term() const = 0;
+  /// Returns whether on_leadership_lost is on its way from another loop. The store may then hold the changes
+  /// of a later leader, so the result of an earlier read must be discarded.
+  [[nodiscard]] virtual bool has_term_ended() const { return false; }
   [[nodiscard]] virtual LogIndex get_last_index() const = 0;
   [[nodiscard]] virtual LogIndex get_commit_index() const = 0;
 
   /// Returns the last index that this server's Store is known to include.
   [[nodiscard]] virtual LogIndex get_checkpoint_index() const = 0;
-  /// Returns the payloads of the entries after the checkpoint index, up to the last index.
+  /// Returns the payloads of the entries after the checkpoint index, up to the last index. Call it only
+  /// inside on_leadership_acquired.
   [[nodiscard]] virtual std::vector<SharedBytes> get_payloads_after_checkpoint() const = 0;
 
   /// Returns whether an entry should be proposed now. While it is false, changes accumulate into a larger
@@ -41,9 +55,9 @@ class ShardLog {  // NOLINT(cppcoreguidelines-special-member-functions)
 };
 
 /// Receives leadership events. Its methods may call the ShardLog's const methods only.
-class LeadershipListener {  // NOLINT(cppcoreguidelines-special-member-functions)
+class ShardLogListener {  // NOLINT(cppcoreguidelines-special-member-functions)
  public:
-  virtual ~LeadershipListener() = default;
+  virtual ~ShardLogListener() = default;
   /// This server leads `shard`, and has committed its whole log, with a no-op of this term. Called at most
   /// once per term. `log` is valid until on_leadership_lost.
   virtual void on_leadership_acquired(ShardId shard, ShardLog& log) = 0;
@@ -51,6 +65,11 @@ class LeadershipListener {  // NOLINT(cppcoreguidelines-special-member-functions
   virtual void on_leadership_lost(ShardId shard) = 0;
   /// The commit index or the quorum contact time advanced.
   virtual void on_progress(ShardId shard) = 0;
+};
+
+/// Receives all events of a Replicator.
+class LeadershipListener : public ShardLogListener {
+ public:
   /// The listener must pass `membership` to ClusterMap::set_membership of the server's cluster map.
   virtual void on_membership_learned(const Membership& membership) = 0;
 };

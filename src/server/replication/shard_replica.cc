@@ -37,6 +37,16 @@ std::vector<SharedBytes> ShardReplica::get_payloads_after_checkpoint() const {
   return get_state().log.get_payloads(checkpoint_index_, get_last_index());
 }
 
+LogProgress ShardReplica::get_progress() const {
+  const Leader& leader = get_leader_role();
+  return {.commit_index = get_commit_index(),
+          .checkpoint_index = checkpoint_index_,
+          .proposal_limit = leader.get_proposal_limit(),
+          .quorum_contact_time = leader.get_quorum_contact_time(),
+          .read_lease_end = leader.get_read_lease_end(),
+          .is_out_of_space = is_out_of_space()};
+}
+
 bool ShardReplica::is_ready_for_proposal() const { return get_leader_role().is_ready_for_proposal(); }
 
 bool ShardReplica::has_read_lease() const { return get_leader_role().has_read_lease(); }

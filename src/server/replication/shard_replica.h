@@ -64,6 +64,8 @@ class ShardReplica final : public ShardLog, private RaftHost {
   /// Returns whether this server is a voter or a learner. A former one keeps its replica.
   [[nodiscard]] bool is_member() const { return get_state().configuration.is_member(get_state().self); }
   void set_checkpoint_index(LogIndex index) { checkpoint_index_ = index; }
+  /// Requires is_authority.
+  [[nodiscard]] LogProgress get_progress() const;
   /// Sends the proposed entries.
   void flush();
   void add_metrics(ReplicationMetrics& metrics, bool has_leader) const;

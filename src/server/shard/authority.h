@@ -20,7 +20,7 @@ struct AuthorityEnvironment {
   ServerContext context;
   Router& router;
   OwnershipCache& cache;
-  Store& store;
+  StoreReader& store;
   const AuthorityOptions& options;
 };
 

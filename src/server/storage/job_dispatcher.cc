@@ -1,6 +1,40 @@
 #include "server/storage/job_dispatcher.h"
 
+#include <mutex>
+
 namespace fieldlock {
+
+class JobDispatcher::RevocablePoster {
+ public:
+  explicit RevocablePoster(CompletionPoster poster) : poster_(std::move(poster)) {}
+
+  void post(Action action) {
+    const std::scoped_lock lock{mutex_};
+    if (poster_) poster_(std::move(action));
+  }
+
+  void revoke() {
+    const std::scoped_lock lock{mutex_};
+    poster_ = nullptr;
+  }
+
+ private:
+  std::mutex mutex_;
+  CompletionPoster poster_;
+};
+
+JobDispatcher::JobDispatcher(CompletionPoster poster)
+    : poster_(std::make_shared<RevocablePoster>(std::move(poster))) {}
+
+JobDispatcher::~JobDispatcher() { poster_->revoke(); }
+
+void JobDispatcher::post(Action callback) { poster_->post(register_callback(std::move(callback))); }
+
+void JobDispatcher::post_from_any_thread(Action callback) const {
+  poster_->post([callback = std::move(callback), weak_callbacks = std::weak_ptr{callbacks_}]() mutable {
+    if (!weak_callbacks.expired()) callback();
+  });
+}
 
 Action JobDispatcher::register_callback(Action on_done) {
   const std::uint64_t job_id = ++job_count_;
@@ -19,7 +53,7 @@ void JobDispatcher::dispatch_action(WorkerPool& pool, Action job, Action on_done
   pool.submit([poster = poster_, job = std::move(job),
                run_callback = register_callback(std::move(on_done))]() mutable {
     job();
-    (*poster)(std::move(run_callback));
+    poster->post(std::move(run_callback));
   });
 }
 

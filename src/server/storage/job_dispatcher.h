@@ -16,8 +16,13 @@ namespace fieldlock {
 /// and destroying the dispatcher destroys the pending ones without running them.
 class JobDispatcher {
  public:
-  /// `poster` must outlive the pools that run the jobs.
-  explicit JobDispatcher(const CompletionPoster& poster) : poster_(&poster) {}
+  /// `poster` is not called once the dispatcher is destroyed, so its event loop may end before the pools.
+  explicit JobDispatcher(CompletionPoster poster);
+  JobDispatcher(const JobDispatcher&) = delete;
+  JobDispatcher& operator=(const JobDispatcher&) = delete;
+  JobDispatcher(JobDispatcher&&) = delete;
+  JobDispatcher& operator=(JobDispatcher&&) = delete;
+  ~JobDispatcher();
 
   /// Calls `on_done` with the result of `job`, if it has one.
   template <class Job, class Callback>
@@ -34,16 +39,19 @@ class JobDispatcher {
   }
 
   /// Runs `callback` on the event loop, after the current call.
-  void post(Action callback) { (*poster_)(register_callback(std::move(callback))); }
+  void post(Action callback);
+  /// Like post, for any thread. If `callback` does not run, any thread may destroy it.
+  void post_from_any_thread(Action callback) const;
 
  private:
+  class RevocablePoster;
   using Callbacks = absl::btree_map<std::uint64_t, Action>;
 
   /// Returns an action that runs `on_done` unless the dispatcher is destroyed. Any thread may hold it.
   Action register_callback(Action on_done);
   void dispatch_action(WorkerPool& pool, Action job, Action on_done);
 
-  const CompletionPoster* poster_;
+  std::shared_ptr<RevocablePoster> poster_;
   std::uint64_t job_count_ = 0;
   std::shared_ptr<Callbacks> callbacks_ = std::make_shared<Callbacks>();
 };

@@ -42,30 +42,42 @@ std::optional<RangeFilters::Range> RangeFilters::find_range(ShardId shard, std::
   return range;
 }
 
+RangeFilters::Stripe& RangeFilters::get_stripe(const Range& range) {
+  return stripes_[std::to_underlying(range.shard) % stripe_count];
+}
+
 bool RangeFilters::excludes_key(ShardId shard, std::string_view key) {
   const std::optional<Range> range = find_range(shard, key);
-  const auto position = range ? filters_.find(*range) : filters_.end();
-  if (position == filters_.end()) return false;
+  if (!range) return false;
+  Stripe& stripe = get_stripe(*range);
+  const std::scoped_lock lock{stripe.mutex};
+  const auto position = stripe.filters.find(*range);
+  if (position == stripe.filters.end()) return false;
   Filter& filter = *position->second;
-  filter.is_used = true;
+  if (!filter.is_used.load(std::memory_order_relaxed)) filter.is_used = true;
   return filter.is_complete && filter.keys && !filter.keys->may_contain(key);
 }
 
 RangeFilters::Candidate& RangeFilters::get_candidate(const Range& range) {
-  return candidates_.at(RangeHash{}(range) % candidates_.size());
+  auto& candidates = get_stripe(range).candidates;
+  return candidates.at(RangeHash{}(range) % candidates.size());
 }
 
 void RangeFilters::record_absent_key(ShardId shard, std::string_view key) {
   const std::optional<Range> range = find_range(shard, key);
-  if (!range || filters_.contains(*range)) return;
+  if (!range) return;
+  Stripe& stripe = get_stripe(*range);
+  const std::scoped_lock lock{stripe.mutex};
+  if (stripe.filters.contains(*range)) return;
   // Of the ranges that share a slot, one with the majority of the lookups keeps it.
   Candidate& candidate = get_candidate(*range);
   if (candidate.absent_count == 0) candidate = {.range = *range};
   if (candidate.range != *range) {
     --candidate.absent_count;
-  } else if (++candidate.absent_count >= candidate.next_attempt_count && !is_building_) {
+  } else if (++candidate.absent_count >= candidate.next_attempt_count && !is_building_.exchange(true)) {
     candidate.next_attempt_count = 2 * candidate.absent_count;
-    allocate_filter(*range, candidate.absent_count);
+    dispatcher_.post_from_any_thread(
+        [this, candidate] { allocate_filter(candidate.range, candidate.absent_count); });
   }
 }
 
@@ -73,8 +85,10 @@ void RangeFilters::allocate_filter(const Range& range, std::uint64_t absent_coun
   const std::size_t max_byte_count =
       std::min(context_.max_byte_count - std::min(context_.max_byte_count, get_byte_count()),
                absent_count * filter_bytes_per_absent_lookup);
-  const auto filter = filters_[range] = std::make_shared<Filter>();
-  is_building_ = true;
+  const auto filter = std::make_shared<Filter>();
+  Stripe& stripe = get_stripe(range);
+  const std::scoped_lock lock{stripe.mutex};
+  stripe.filters[range] = filter;
   const auto allocate = [database = context_.database, range, filter, max_byte_count] {
     const auto [begin, end] = make_key_bounds(range.shard, range.prefix);
     const std::size_t byte_count =
@@ -86,8 +100,10 @@ void RangeFilters::allocate_filter(const Range& range, std::uint64_t absent_coun
 }
 
 void RangeFilters::fill_filter(const Range& range, const std::shared_ptr<Filter>& filter) {
+  Stripe& stripe = get_stripe(range);
+  const std::scoped_lock lock{stripe.mutex};
   if (!filter->keys) {
-    filters_.erase(range);
+    stripe.filters.erase(range);
     is_building_ = false;
     return;
   }
@@ -109,7 +125,9 @@ void RangeFilters::fill_filter(const Range& range, const std::shared_ptr<Filter>
 }
 
 RangeFilters::KeyAdder RangeFilters::make_key_adder() const {
-  return [filters = filters_](ShardId shard, std::string_view key) {
+  Filters all_filters;
+  for (const Stripe& stripe : stripes_) all_filters.insert(stripe.filters.begin(), stripe.filters.end());
+  return [filters = std::move(all_filters)](ShardId shard, std::string_view key) {
     const std::optional<Range> range = filters.empty() ? std::nullopt : find_range(shard, key);
     const auto position = range ? filters.find(*range) : filters.end();
     if (position == filters.end()) return;
@@ -119,8 +137,7 @@ RangeFilters::KeyAdder RangeFilters::make_key_adder() const {
 
 void RangeFilters::drop_ineffective_filters() {
   drop_filters_if([](const Range& /*range*/, Filter& filter) {
-    return filter.is_complete && filter.keys &&
-           (!std::exchange(filter.is_used, false) || filter.keys->is_full());
+    return filter.is_complete && filter.keys && (!filter.is_used.exchange(false) || filter.keys->is_full());
   });
 }
 
@@ -129,17 +146,22 @@ void RangeFilters::drop_filters(ShardId shard) {
 }
 
 void RangeFilters::drop_filters_if(absl::FunctionRef<bool(const Range&, Filter&)> predicate) {
-  absl::erase_if(filters_, [&](const Filters::value_type& item) {
-    const bool is_dropped = predicate(item.first, *item.second);
-    if (is_dropped) item.second->is_dropped = true;
-    return is_dropped;
-  });
+  for (Stripe& stripe : stripes_) {
+    const std::scoped_lock lock{stripe.mutex};
+    absl::erase_if(stripe.filters, [&](const Filters::value_type& item) {
+      const bool is_dropped = predicate(item.first, *item.second);
+      if (is_dropped) item.second->is_dropped = true;
+      return is_dropped;
+    });
+  }
 }
 
 std::size_t RangeFilters::get_byte_count() const {
   std::size_t byte_count = 0;
-  for (const auto& [range, filter] : filters_) {
-    if (filter->is_complete && filter->keys) byte_count += filter->keys->get_byte_count();
+  for (const Stripe& stripe : stripes_) {
+    for (const auto& [range, filter] : stripe.filters) {
+      if (filter->is_complete && filter->keys) byte_count += filter->keys->get_byte_count();
+    }
   }
   return byte_count;
 }

@@ -6,8 +6,10 @@
 #include <atomic>
 #include <cstdint>
 #include <memory>
+#include <mutex>
 #include <optional>
 #include <string_view>
+#include <vector>
 
 #include "server/storage/job_dispatcher.h"
 #include "server/storage/key_filter.h"
@@ -17,7 +19,8 @@ namespace fieldlock {
 
 /// Filters in memory for the key ranges that get many lookups of absent keys, as a directory does while files
 /// are created in it. One test replaces RocksDB's probe of every sorted run. A range is the keys of a shard
-/// that extend one prefix of range_prefix_size bytes. Methods run on the event loop.
+/// that extend one prefix of range_prefix_size bytes. Any thread may call excludes_key and
+/// record_absent_key. The other methods run on the event loop of `poster`.
 ///
 /// A filter never lacks a stored key. It is created on the checkpoint thread, so an earlier checkpoint
 /// precedes the scan that fills it, and a later one adds its own keys.
@@ -73,8 +76,8 @@ class RangeFilters {
   struct Filter {
     std::optional<KeyFilter> keys;  ///< Set on the checkpoint thread, unless the range is too large.
     std::atomic<bool> is_dropped = false;
-    bool is_complete = false;
-    bool is_used = true;
+    std::atomic<bool> is_complete = false;
+    std::atomic<bool> is_used = true;
   };
   struct Candidate {
     Range range;
@@ -82,17 +85,26 @@ class RangeFilters {
     std::uint64_t next_attempt_count = min_absent_count;
   };
   using Filters = absl::flat_hash_map<Range, std::shared_ptr<Filter>, RangeHash>;
+  /// The filters of some shards. Threads that read different shards rarely share its mutex or its cache line.
+  struct alignas(64) Stripe {
+    std::mutex mutex;  ///< Only the event loop changes `filters`, so it reads them without the mutex.
+    Filters filters;
+    std::array<Candidate, 32> candidates;
+  };
+  /// A prime, because the shards that a server leads are a multiple of the server count apart.
+  static constexpr std::size_t stripe_count = 67;
 
   static std::optional<Range> find_range(ShardId shard, std::string_view key);
+  [[nodiscard]] Stripe& get_stripe(const Range& range);
+  /// The caller holds the mutex of the stripe of `range`.
   [[nodiscard]] Candidate& get_candidate(const Range& range);
   void allocate_filter(const Range& range, std::uint64_t absent_count);
   void fill_filter(const Range& range, const std::shared_ptr<Filter>& filter);
   void drop_filters_if(absl::FunctionRef<bool(const Range&, Filter&)> predicate);
 
   Context context_;
-  Filters filters_;
-  std::array<Candidate, 256> candidates_;
-  bool is_building_ = false;
+  std::vector<Stripe> stripes_{stripe_count};
+  std::atomic<bool> is_building_ = false;
   JobDispatcher dispatcher_;
 };
 

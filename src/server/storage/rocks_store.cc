@@ -7,13 +7,13 @@
 #include "server/storage/range_filters.h"
 #include "server/storage/received_segments.h"
 #include "server/storage/rocks_database.h"
+#include "server/storage/rocks_reader.h"
 #include "server/storage/rocks_snapshot.h"
 #include "server/storage/rocks_tuning.h"
 #include "server/storage/rocks_view.h"
 #include "server/storage/snapshot_plan.h"
 #include "server/storage/space_manager.h"
 #include "server/storage/storage_exception.h"
-#include "server/storage/store_keys.h"
 #include "server/storage/stored_shards.h"
 
 namespace fieldlock {
@@ -47,7 +47,6 @@ struct RocksStore::State {
   /// Checks the format version, before anything else changes the database.
   RecoveredStore recovered = recover_shards(database);
   SpaceManager space_manager;
-  std::string key_buffer;
   // The pools follow what their jobs use, so that they stop first.
   WorkerPool read_threads;
   WorkerPool checkpoint_thread{"checkpoint", 1, ThreadRole::background};
@@ -55,6 +54,7 @@ struct RocksStore::State {
   WorkerPool snapshot_read_threads{"snapshot-read", get_snapshot_thread_count(), ThreadRole::background};
   WorkerPool snapshot_write_thread{"snapshot-write", 1, ThreadRole::worker};
   RangeFilters filters{{&database, &checkpoint_thread, &view_threads, max_filter_bytes}, poster};
+  RocksReader reader{database, filters, read_threads, poster};
   SnapshotContext snapshot_context{.database = &database,
                                    .read_threads = &snapshot_read_threads,
                                    .write_thread = &snapshot_write_thread,
@@ -84,40 +84,25 @@ RocksStore::~RocksStore() { state_->database.begin_shutdown(); }
 
 DiskSpace RocksStore::get_disk_space() const { return state_->space_manager.get_disk_space(); }
 
-Store::Lookup RocksStore::try_get(ShardId shard, std::string_view key, std::string& value) {
-  if (state_->filters.excludes_key(shard, key)) return Lookup::absent;
-  assign_data_key(state_->key_buffer, shard, key);
-  const Lookup lookup = state_->database.try_get(state_->key_buffer, value);
-  if (lookup == Lookup::absent) state_->filters.record_absent_key(shard, key);
-  return lookup;
-}
-
 std::size_t RocksStore::get_filter_byte_count() const { return state_->filters.get_byte_count(); }
+
+Store::Lookup RocksStore::try_get(ShardId shard, std::string_view key, std::string& value) {
+  return state_->reader.try_get(shard, key, value);
+}
 
 void RocksStore::get(ShardId shard, std::vector<std::string> keys,
                      std::move_only_function<void(std::vector<std::optional<std::string>>)> on_read) {
-  auto read_values = [&database = state_->database, shard, keys = std::move(keys)] {
-    std::vector<std::optional<std::string>> values;
-    values.reserve(keys.size());
-    for (const std::string& key : keys) values.push_back(database.get(make_data_key(shard, key)));
-    return values;
-  };
-  state_->dispatcher.dispatch(state_->read_threads, std::move(read_values), std::move(on_read));
+  state_->reader.get(shard, std::move(keys), std::move(on_read));
 }
 
 void RocksStore::scan(ShardId shard, std::string begin, std::string end, std::size_t limit,
                       std::move_only_function<void(std::vector<KeyValue>)> on_read) {
-  auto read_pairs = [&database = state_->database, begin_key = make_data_key(shard, begin),
-                     end_key = make_data_key(shard, end), limit] {
-    std::vector<KeyValue> pairs;
-    if (limit == 0) return pairs;
-    database.scan(begin_key, end_key, [&](std::string_view key, std::string_view value) {
-      pairs.push_back({.key = std::string{key.substr(shard_prefix_size)}, .value = std::string{value}});
-      return pairs.size() < limit;
-    });
-    return pairs;
-  };
-  state_->dispatcher.dispatch(state_->read_threads, std::move(read_pairs), std::move(on_read));
+  state_->reader.scan(shard, std::move(begin), std::move(end), limit, std::move(on_read));
+}
+
+std::unique_ptr<StoreReader> RocksStore::open_reader(CompletionPoster poster) {
+  return std::make_unique<RocksReader>(state_->database, state_->filters, state_->read_threads,
+                                       std::move(poster));
 }
 
 void RocksStore::write_checkpoint(std::vector<ShardCheckpoint> checkpoints, Action on_durable) {

@@ -25,7 +25,7 @@ struct RocksStoreOptions {
   std::filesystem::path reserve_path;
 };
 
-/// A Store in one RocksDB database. Destroy it on the event loop's thread, after its snapshot readers and
+/// A Store in one RocksDB database. Destroy it on the event loop's thread, after its readers and
 /// writers: the destructor waits for work in progress, and no callback runs afterwards, even one that is
 /// already posted.
 class RocksStore final : public Store {
@@ -51,6 +51,7 @@ class RocksStore final : public Store {
            std::move_only_function<void(std::vector<std::optional<std::string>>)> on_read) override;
   void scan(ShardId shard, std::string begin, std::string end, std::size_t limit,
             std::move_only_function<void(std::vector<KeyValue>)> on_read) override;
+  [[nodiscard]] std::unique_ptr<StoreReader> open_reader(CompletionPoster poster) override;
   void write_checkpoint(std::vector<ShardCheckpoint> checkpoints, Action on_durable) override;
   void open_snapshot_reader(ShardId shard,
                             std::move_only_function<void(std::unique_ptr<SnapshotReader>)> on_open) override;

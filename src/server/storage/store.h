@@ -12,6 +12,7 @@
 #include "common/base/bytes.h"
 #include "common/base/ids.h"
 #include "common/base/scheduler.h"
+#include "server/storage/completion_poster.h"
 #include "server/storage/disk_space.h"
 #include "server/storage/store_view.h"
 
@@ -72,15 +73,14 @@ class SnapshotWriter {  // NOLINT(cppcoreguidelines-special-member-functions)
   virtual void install(AppliedPosition position, Action on_installed) = 0;
 };
 
-/// The checkpointed key-value state of a server's shards, each with its own key space. Methods and callbacks
-/// run on the event loop, and never block; a callback never runs inside the call. Writes wait while the
-/// disk is full; after any other I/O error or damage, no callback runs and the process ends. Reads see at
-/// least every checkpoint whose callback has run, and possibly one in flight.
-class Store {  // NOLINT(cppcoreguidelines-special-member-functions)
+/// Reads the checkpointed key-value state of a server's shards. Methods and callbacks run on one event loop,
+/// and never block; a callback never runs inside the call. After an I/O error or damage, no callback runs and
+/// the process ends. Reads see at least every checkpoint whose callback has run, and possibly one in flight.
+class StoreReader {  // NOLINT(cppcoreguidelines-special-member-functions)
  public:
   enum class Lookup : std::uint8_t { found, absent, needs_io };
 
-  virtual ~Store() = default;
+  virtual ~StoreReader() = default;
 
   /// Reads from memory only. Sets `value` if found.
   [[nodiscard]] virtual Lookup try_get(ShardId shard, std::string_view key, std::string& value) = 0;
@@ -92,6 +92,15 @@ class Store {  // NOLINT(cppcoreguidelines-special-member-functions)
   /// Reads the first `limit` pairs with begin <= key < end, in key order.
   virtual void scan(ShardId shard, std::string begin, std::string end, std::size_t limit,
                     std::move_only_function<void(std::vector<KeyValue>)> on_read) = 0;
+};
+
+/// The checkpointed state, for the event loop that changes it. The rules of StoreReader apply to all methods.
+/// Writes wait while the disk is full.
+class Store : public StoreReader {
+ public:
+  /// Returns a reader for another event loop, to which `poster` queues actions until the reader is destroyed.
+  /// The store must outlive the reader.
+  [[nodiscard]] virtual std::unique_ptr<StoreReader> open_reader(CompletionPoster poster) = 0;
 
   /// Durably applies the changes, each shard's atomically with its position. At most one is in flight.
   virtual void write_checkpoint(std::vector<ShardCheckpoint> checkpoints, Action on_durable) = 0;

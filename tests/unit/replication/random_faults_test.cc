@@ -128,10 +128,12 @@ class FaultInjector {
   std::set<std::size_t> outdated_servers_;
 };
 
-void run_seed(std::uint64_t seed, Counters& totals) {
+void run_seed(std::uint64_t seed, Counters& totals, std::optional<Duration> max_listener_delay = {}) {
   constexpr int fault_count = 40;
   SCOPED_TRACE("seed " + std::to_string(seed));
-  ReplicatorCluster cluster{draw_options(seed)};
+  ClusterOptions options = draw_options(seed);
+  options.max_listener_delay = max_listener_delay;
+  ReplicatorCluster cluster{options};
   FaultInjector injector{cluster};
   cluster.set_load(seed % 4 == 0 ? 11ms : 47ms, 3);
   for (int index = 0; index < fault_count && !testing::Test::HasFailure(); ++index) {
@@ -164,6 +166,17 @@ TEST(RandomFaultsTest, KeepsGuaranteesAndConverges) {
         "replication.slow_sync", "replication.snapshot_installed", "replication.snapshot_chunks_resent",
         "test.membership_changed", "membership.replica_erased"})
     EXPECT_GT(totals.get(event), 0) << event;
+}
+
+TEST(RandomFaultsTest, KeepsGuaranteesForListenerOnAnotherLoop) {
+  constexpr std::uint64_t default_seed_count = 30;
+  const std::uint64_t first_seed = read_number_variable("FIELDLOCK_FIRST_SEED", 1);
+  const std::uint64_t seed_count = read_number_variable("FIELDLOCK_SEED_COUNT", default_seed_count);
+  Counters totals;
+  for (std::uint64_t seed = first_seed; seed < first_seed + seed_count && !HasFailure(); ++seed)
+    run_seed(seed, totals, seed % 3 == 0 ? 1ms : 150ms);
+  if (seed_count < default_seed_count || HasFailure()) return;
+  EXPECT_GT(totals.get("raft.transfer_started"), 0);
 }
 
 TEST(RandomFaultsTest, SeedDeterminesRun) {

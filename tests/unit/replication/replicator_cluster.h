@@ -27,6 +27,8 @@ struct ClusterOptions {
   std::uint64_t seed = 1;
   /// Servers that run from the start, and that a change can add. With none, the membership is fixed.
   std::size_t spare_server_count = 0;
+  /// If it is set, leaders use their logs as from another loop, with up to this delay in each direction.
+  std::optional<Duration> max_listener_delay;
 };
 
 /// A deterministic cluster of Replicators that checks the guarantees of ShardLog as it runs. Servers and

@@ -32,14 +32,41 @@ ReplicatorProcess::ReplicatorProcess(ClusterEnvironment& environment, ServerId s
       cluster_map_(recover_cluster_map(environment.initial_map, disk)) {
   update_clock();
   Transport& transport = *this;
-  LeadershipListener& listener = *this;
+  LeadershipListener* listener = this;
+  if (environment.max_listener_delay)
+    listener = &bridged_listener_.emplace(*this, *environment.max_listener_delay);
   mesh_ = std::make_unique<Mesh>(scheduler_, transport, Peer{server, Incarnation{random_() | 1U}},
                                  max_server_count);
   replicator_ = std::make_unique<Replicator>(
       ServerContext{cluster_map_, scheduler_, *mesh_, environment.counters, random_},
       Storage{journal_, store_, disk.recover_journal(), disk.recover_store(),
               environment.has_membership_group ? &membership_store_ : nullptr, disk.is_rebuilding},
-      listener, environment.replication);
+      *listener, environment.replication);
+}
+
+ReplicatorProcess::BridgedListener::BridgedListener(ReplicatorProcess& process, Duration max_delay)
+    : process_(process),
+      max_delay_(max_delay),
+      bridge_(process, process.scheduler_,
+              std::bind_front(&BridgedListener::post_action, this, std::ref(listener_queue_)),
+              std::bind_front(&BridgedListener::post_action, this, std::ref(replicator_queue_))) {}
+
+void ReplicatorProcess::BridgedListener::post_action(ActionQueue& queue, Action action) {
+  queue.actions.push_back(std::move(action));
+  if (queue.timer.is_pending()) return;
+  const Duration delay{std::uniform_int_distribution<Duration::rep>{1, max_delay_.count()}(process_.random_)};
+  queue.timer = {process_.scheduler_, delay, [&queue] {
+                   for (Action& due_action : std::exchange(queue.actions, {})) due_action();
+                 }};
+}
+
+void ReplicatorProcess::BridgedListener::on_leadership_acquired(ShardId shard, ShardLog& /*log*/) {
+  bridge_.begin_term(*process_.replicator_->find_replica(shard));
+}
+
+void ReplicatorProcess::BridgedListener::flush() {
+  bridge_.append_proposals();
+  bridge_.publish_progress();
 }
 
 void ReplicatorProcess::update_clock() {
@@ -64,13 +91,14 @@ void ReplicatorProcess::run(ServerId sender, std::string_view frame) {
     }));
   }
   scheduler_.run_ready();
+  if (bridged_listener_) bridged_listener_->flush();
   replicator_->flush();
   mesh_->flush();
 }
 
 bool ReplicatorProcess::try_propose(ShardId shard) {
   const ShardLog* log = find_log(shard);
-  if (log == nullptr || !log->is_ready_for_proposal()) return false;
+  if (log == nullptr || log->has_term_ended() || !log->is_ready_for_proposal()) return false;
   Leadership& leadership = leaderships_.at(shard);
   const Proposal& proposal = leadership.proposals.emplace_back(
       Proposal{log->get_last_index() + 1, std::to_string(random_()), environment_.time});
@@ -94,6 +122,7 @@ void ReplicatorProcess::send_to_server(ServerId server, std::string_view frame) 
 void ReplicatorProcess::on_leadership_acquired(ShardId shard, ShardLog& log) {
   environment_.on_acquisition(shard, log.get_term());
   EXPECT_TRUE(leaderships_.emplace(shard, Leadership{&log}).second);
+  if (log.has_term_ended()) return;
   EXPECT_EQ(log.get_commit_index(), log.get_last_index());
   const auto stored = disk_.shards.find(shard);
   ShardContents contents = stored == disk_.shards.end() ? ShardContents{} : stored->second.pairs;
@@ -119,6 +148,7 @@ void ReplicatorProcess::on_membership_learned(const Membership& membership) {
 
 void ReplicatorProcess::on_progress(ShardId shard) {
   auto& [log, proposals] = leaderships_.at(shard);
+  if (log->has_term_ended() && proposals.empty()) return;
   CommitHistory& history = environment_.histories.at(std::to_underlying(shard));
   history.record_contact(log->get_term(), to_simulation_time(log->get_quorum_contact_time()));
   EXPECT_TRUE(!log->has_read_lease() || log->get_term() == history.get_latest_term());

@@ -4,8 +4,11 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <optional>
+#include <vector>
 
 #include "server/replication/replicator.h"
+#include "server/replication/shard_log_bridge.h"
 #include "support/simulated_journal.h"
 #include "support/simulated_membership.h"
 #include "support/simulated_store.h"
@@ -19,6 +22,7 @@ struct ClusterEnvironment {
   ClusterMap initial_map;
   bool has_membership_group = false;
   ReplicationOptions replication;
+  std::optional<Duration> max_listener_delay;  ///< See ClusterOptions.
   SimulatedDiskOptions disk;
   TimePoint time;
   std::mt19937_64 random;
@@ -62,6 +66,33 @@ class ReplicatorProcess final : private Transport, private LeadershipListener {
     std::deque<Proposal> proposals;
   };
 
+  /// Passes the replicator's events through a ShardLogBridge, whose actions wait for random delays.
+  class BridgedListener final : public LeadershipListener {
+   public:
+    BridgedListener(ReplicatorProcess& process, Duration max_delay);
+    void flush();
+    void on_leadership_acquired(ShardId shard, ShardLog& log) override;
+    void on_leadership_lost(ShardId shard) override { bridge_.end_term(shard); }
+    void on_progress(ShardId shard) override { bridge_.record_progress(shard); }
+    void on_membership_learned(const Membership& membership) override {
+      process_.on_membership_learned(membership);
+    }
+
+   private:
+    struct ActionQueue {
+      std::vector<Action> actions;
+      Timer timer;
+    };
+
+    void post_action(ActionQueue& queue, Action action);
+
+    ReplicatorProcess& process_;
+    Duration max_delay_;
+    ActionQueue listener_queue_;
+    ActionQueue replicator_queue_;
+    ShardLogBridge bridge_;
+  };
+
   void update_clock();
   [[nodiscard]] TimePoint to_simulation_time(TimePoint local_time) const;
 
@@ -87,6 +118,7 @@ class ReplicatorProcess final : private Transport, private LeadershipListener {
   ClusterMap cluster_map_;
   std::unique_ptr<Mesh> mesh_;
   std::map<ShardId, Leadership> leaderships_;
+  std::optional<BridgedListener> bridged_listener_;
   std::unique_ptr<Replicator> replicator_;
 };
 

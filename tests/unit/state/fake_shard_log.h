@@ -18,6 +18,7 @@ struct FakeShardLog : ShardLog {
   [[nodiscard]] std::vector<SharedBytes> get_payloads_after_checkpoint() const override {
     return {payloads.begin() + static_cast<std::ptrdiff_t>(checkpoint_index), payloads.end()};
   }
+  [[nodiscard]] bool has_term_ended() const override { return is_term_over; }
   [[nodiscard]] bool is_ready_for_proposal() const override { return true; }
   void propose(SharedBytes payload) override { payloads.push_back(std::move(payload)); }
   [[nodiscard]] bool has_read_lease() const override { return has_lease; }
@@ -33,6 +34,7 @@ struct FakeShardLog : ShardLog {
   LogIndex checkpoint_index = 0;
   bool has_lease = true;
   Duration quorum_contact_age{};
+  bool is_term_over = false;
   TimePoint predecessor_contact_bound = scheduler.get_time();
 };
 

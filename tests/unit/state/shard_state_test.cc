@@ -53,6 +53,16 @@ class ShardStateTest : public testing::Test {
   int filler_count = 0;
 };
 
+TEST_F(ShardStateTest, NoStoreReadCompletesOnceTheTermHasEnded) {
+  const StartedTask load{state.load({"Ea"})};
+  const StartedTask scan{state.scan("E", "F", 10)};
+  shard.log.is_term_over = true;
+  scheduler.advance(1s);
+  EXPECT_FALSE(load.is_finished());
+  EXPECT_FALSE(scan.is_finished());
+  EXPECT_EQ(state.find("Ea"), nullptr);
+}
+
 TEST_F(ShardStateTest, AnEntryHoldsTheLastWriteOfEachKey) {
   state.write("b", "1");
   state.write("b", "2");

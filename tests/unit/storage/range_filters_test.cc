@@ -2,6 +2,9 @@
 
 #include <gtest/gtest.h>
 
+#include <atomic>
+#include <thread>
+
 #include "unit/storage/store_fixture.h"
 
 namespace fieldlock {
@@ -116,6 +119,31 @@ TEST_F(RangeFiltersTest, InstalledSnapshotDropsTheFilter) {
     wait_for_completion([&](Action on_written) { writer->write_chunk(chunk, std::move(on_written)); });
   install();
   expect_no_absent_key(pairs);
+}
+
+TEST_F(RangeFiltersTest, ReadersOnOtherThreadsFindEveryCheckpointedKey) {
+  std::atomic<int> checkpoint_count = 0;
+  const auto read_keys = [&](const std::stop_token& stop_token, ShardId read_shard,
+                             std::unique_ptr<StoreReader> reader) {
+    std::string value;
+    for (int index = 0; !stop_token.stop_requested(); ++index) {
+      EXPECT_NE(reader->try_get(read_shard, make_key("absent" + std::to_string(index)), value),
+                Store::Lookup::found);
+      const int count = checkpoint_count;
+      if (count == 0) continue;
+      ASSERT_NE(reader->try_get(read_shard, make_key(std::to_string(count - 1) + "-0"), value),
+                Store::Lookup::absent);
+    }
+  };
+  const std::jthread first_thread{read_keys, shard, get_store().open_reader(make_poster())};
+  const std::jthread second_thread{read_keys, other_shard, get_store().open_reader(make_poster())};
+  for (int filtered_count = 0; filtered_count < 10; ++checkpoint_count) {
+    for (const ShardId written_shard : {shard, other_shard}) {
+      store_pairs(std::to_string(checkpoint_count) + "-", 10, written_shard);
+      read_values(written_shard, {make_key("absent")});
+    }
+    filtered_count += get_store().get_filter_byte_count() > 0 ? 1 : 0;
+  }
 }
 
 }  // namespace

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <gmock/gmock.h>
 
+#include <atomic>
 #include <random>
 
 #include "common/base/codec.h"
@@ -48,6 +49,24 @@ TEST_F(RocksStoreTest, SeparatesShardsAndRecoversPositions) {
   EXPECT_EQ(recovered.at(next_shard).term, Term{1});
   EXPECT_THAT(read_values(shard, {"", "a"}), ElementsAre(std::nullopt, "1"));
   EXPECT_THAT(read_values(next_shard, {"a", ""}), ElementsAre("3", "2"));
+}
+
+TEST_F(RocksStoreTest, ReaderUsesItsOwnPosterAndCancelsItsCallbacksWhenDestroyed) {
+  write_checkpoint({make_checkpoint(shard, 1, {{"key", "value"}})});
+  std::atomic<int> post_count = 0;
+  auto reader = get_store().open_reader([&post_count, poster = make_poster()](Action action) {
+    ++post_count;
+    poster(std::move(action));
+  });
+  using Values = std::vector<std::optional<std::string>>;
+  EXPECT_EQ(wait_for_result<Values>([&](auto on_read) { reader->get(shard, {"key"}, on_read); }),
+            Values{"value"});
+  EXPECT_EQ(post_count, 1);
+
+  reader->get(shard, {"key"}, [](const Values& /*values*/) { ADD_FAILURE() << "a cancelled callback ran"; });
+  Action completion = wait_for_action();
+  reader.reset();
+  completion();
 }
 
 TEST_F(RocksStoreTest, ScansWithinBoundsAndLimit) {

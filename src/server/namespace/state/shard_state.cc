@@ -33,7 +33,8 @@ class ShardState::EvictionGuard {  // NOLINT(cppcoreguidelines-special-member-fu
   std::multiset<LogIndex>::iterator position_;
 };
 
-ShardState::ShardState(Scheduler& scheduler, Store& store, ShardId shard, ShardLog& log, Options options)
+ShardState::ShardState(Scheduler& scheduler, StoreReader& store, ShardId shard, ShardLog& log,
+                       Options options)
     : scheduler_(scheduler),
       store_(store),
       shard_(shard),
@@ -80,7 +81,7 @@ const CachedRow* ShardState::find(std::string_view key) {
   check(!options_.unread_prefixes.contains(key.front()), "a row with an unread prefix is not read");
   std::string value;
   const Store::Lookup lookup = store_.try_get(shard_, key, value);
-  if (lookup == Store::Lookup::needs_io) return nullptr;
+  if (lookup == Store::Lookup::needs_io || log_.has_term_ended()) return nullptr;
   return &rows_.insert_stored(key, lookup == Store::Lookup::absent ? std::nullopt : RowValue{value},
                               scheduler_.get_time());
 }
@@ -102,6 +103,7 @@ Task<BulkRead> ShardState::read_in_bulk(const std::vector<std::string>& keys) {
   BulkRead read;
   read.values.reserve(keys.size());
   for (const auto& chunk : chunks) std::ranges::move(co_await chunk, std::back_inserter(read.values));
+  if (log_.has_term_ended()) co_await std::suspend_always{};
   for (std::size_t index = 0; index < keys.size(); ++index) {
     if (const CachedRow* row = rows_.find(keys[index])) {
       read.values[index] = row->get_value();
@@ -116,6 +118,7 @@ Task<ScanPage> ShardState::scan(std::string begin, std::string end, std::size_t 
   const Future<std::vector<KeyValue>> read{scheduler_};
   store_.scan(shard_, begin, end, limit, [read](auto rows) { read.set(std::move(rows)); });
   std::vector<KeyValue> stored = co_await read;
+  if (log_.has_term_ended()) co_await std::suspend_always{};
   // The slices grow, so that they outpace any rate of writes.
   for (std::size_t row_count = slice_row_count;
        !rows_.order_rows(options_.scanned_prefixes, get_stored_index(), row_count);

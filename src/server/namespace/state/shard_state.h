@@ -38,7 +38,7 @@ class ShardState {
     std::string unread_prefixes;       ///< First bytes of the keys that are read only after replay_log.
   };
 
-  ShardState(Scheduler& scheduler, Store& store, ShardId shard, ShardLog& log, Options options);
+  ShardState(Scheduler& scheduler, StoreReader& store, ShardId shard, ShardLog& log, Options options);
 
   /// Overlays the log after the checkpoint. Then it awaits `visit` for each row from the key
   /// `recovered_begin` on, in ascending order. Until it ends, nothing may write those rows.
@@ -92,7 +92,7 @@ class ShardState {
   void propose();
 
   Scheduler& scheduler_;
-  Store& store_;
+  StoreReader& store_;
   ShardId shard_;
   ShardLog& log_;
   Options options_;

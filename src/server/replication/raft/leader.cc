@@ -114,17 +114,17 @@ const FollowerProgress* Leader::find_follower(ServerId server) const {
   return follower == followers_.end() ? nullptr : &*follower;
 }
 
-bool Leader::is_ready_for_proposal() const {
-  return state_.log.get_last_index() - state_.commit_index < context_.pipeline.max_in_flight_entry_count &&
-         !transfer_target_ && context_.host.get_backlog() == Backlog::none;
+LogIndex Leader::get_proposal_limit() const {
+  if (transfer_target_ || context_.host.get_backlog() != Backlog::none) return 0;
+  return state_.commit_index + context_.pipeline.max_in_flight_entry_count;
 }
 
 TimePoint Leader::get_quorum_contact_time() const {
   return state_.is_sole_voter() ? get_time() : quorum_contact_time_;
 }
 
-bool Leader::has_read_lease() const {
-  return get_time() < get_quorum_contact_time() + subtract_drift(context_.timing.promise_duration);
+TimePoint Leader::get_read_lease_end() const {
+  return get_quorum_contact_time() + subtract_drift(context_.timing.promise_duration);
 }
 
 bool Leader::is_responsive(const FollowerProgress& follower) const {

@@ -19,8 +19,13 @@ class Leader {  // NOLINT(cppcoreguidelines-special-member-functions)
 
   /// Returns whether the no-op is committed.
   [[nodiscard]] bool is_established() const { return is_established_; }
-  [[nodiscard]] bool is_ready_for_proposal() const;
-  [[nodiscard]] bool has_read_lease() const;
+  /// Returns the highest index that should be proposed now; 0 while proposals are held back.
+  [[nodiscard]] LogIndex get_proposal_limit() const;
+  [[nodiscard]] bool is_ready_for_proposal() const {
+    return state_.log.get_last_index() < get_proposal_limit();
+  }
+  [[nodiscard]] TimePoint get_read_lease_end() const;
+  [[nodiscard]] bool has_read_lease() const { return get_time() < get_read_lease_end(); }
   [[nodiscard]] TimePoint get_quorum_contact_time() const;
   [[nodiscard]] TimePoint get_predecessor_contact_bound() const { return predecessor_contact_bound_; }
   /// Returns whether the voters that respond, and are or can become confirmed, form a quorum.
