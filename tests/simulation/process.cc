@@ -20,57 +20,72 @@ Process::Process(World& world, std::uint64_t seed)
 Scheduler& Process::start_loop() {
   clock_offset_ =
       random_.draw_duration(1s, random_.pick<Duration>({2s, 1000h})) - world_.get_time() * 99 / 100;
-  scheduler_ = std::make_unique<Scheduler>();
-  set_scheduler_time();
-  wake_at(world_.get_time());
-  return *scheduler_;
+  return add_loop();
+}
+
+Scheduler& Process::add_loop() {
+  Scheduler& scheduler = loops_.emplace_back(std::make_unique<Loop>())->scheduler;
+  set_scheduler_time(scheduler);
+  wake_at(loops_.size() - 1, world_.get_time());
+  return scheduler;
 }
 
 void Process::stop_loop() {
-  inputs_.clear();
-  scheduler_.reset();
+  for (const auto& loop : loops_) loop->inputs.clear();
+  std::exchange(loops_, {});
   pause_end_ = {};
-  wake_time_ = Duration::max();
 }
 
-void Process::deliver(Action input) {
+void Process::deliver(Action input, std::size_t loop_index) {
   if (!is_running()) return;
-  inputs_.push_back(std::move(input));
+  loops_.at(loop_index)->inputs.push_back(std::move(input));
   // The delay lets inputs form batches.
-  wake_at(world_.get_time() + random_.draw_duration(1us, 60us));
+  wake_at(loop_index, world_.get_time() + random_.draw_duration(1us, 60us));
 }
 
 void Process::pause(Duration duration) { pause_end_ = std::max(pause_end_, world_.get_time() + duration); }
 
+void Process::pause_loop(std::size_t loop_index, Duration duration) {
+  Duration& pause_end = loops_.at(loop_index)->pause_end;
+  pause_end = std::max(pause_end, world_.get_time() + duration);
+}
+
 void Process::resume() {
   pause_end_ = {};
-  if (is_running()) wake_at(world_.get_time());
+  for (std::size_t index = 0; index < loops_.size(); ++index) {
+    loops_[index]->pause_end = {};
+    wake_at(index, world_.get_time());
+  }
 }
 
-void Process::set_scheduler_time() {
+void Process::set_scheduler_time(Scheduler& scheduler) {
   const Duration elapsed = world_.get_time() + world_.get_time() * drift_ppm_ / million;
-  scheduler_->set_time(TimePoint{clock_offset_ + elapsed}, (wall_offset_ + elapsed).count());
+  scheduler.set_time(TimePoint{clock_offset_ + elapsed}, (wall_offset_ + elapsed).count());
 }
 
-void Process::wake_at(Duration time) {
-  time = std::max(time, pause_end_);
-  if (time >= wake_time_) return;
-  wake_time_ = time;
-  world_.schedule(time - world_.get_time(), [this, time] {
-    if (wake_time_ == time) run_step();
+void Process::wake_at(std::size_t loop_index, Duration time) {
+  Loop& loop = *loops_[loop_index];
+  time = std::max({time, pause_end_, loop.pause_end});
+  if (time >= loop.wake_time) return;
+  loop.wake_time = time;
+  world_.schedule(time - world_.get_time(), [this, loop_index, time] {
+    if (loop_index < loops_.size() && loops_[loop_index]->wake_time == time) run_step(loop_index);
   });
 }
 
-void Process::run_step() {
-  wake_time_ = Duration::max();
-  if (world_.get_time() < pause_end_) return wake_at(pause_end_);
-  set_scheduler_time();
-  for (Action& input : std::exchange(inputs_, {})) input();
+void Process::run_step(std::size_t loop_index) {
+  Loop& loop = *loops_[loop_index];
+  loop.wake_time = Duration::max();
+  if (world_.get_time() < std::max(pause_end_, loop.pause_end)) return wake_at(loop_index, world_.get_time());
+  current_loop_index_ = loop_index;
+  set_scheduler_time(loop.scheduler);
+  for (Action& input : std::exchange(loop.inputs, {})) input();
   flush();
   if (!is_running()) return;
   const Duration local_delay =
-      std::min<Duration>(scheduler_->get_next_deadline() - scheduler_->get_time(), 1h);
-  wake_at(world_.get_time() + std::max<Duration>(local_delay * million / (million + drift_ppm_), 0ns) + 1us);
+      std::min<Duration>(loop.scheduler.get_next_deadline() - loop.scheduler.get_time(), 1h);
+  wake_at(loop_index,
+          world_.get_time() + std::max<Duration>(local_delay * million / (million + drift_ppm_), 0ns) + 1us);
 }
 
 }  // namespace fieldlock::simulation

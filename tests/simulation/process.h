@@ -2,53 +2,66 @@
 
 #include <deque>
 #include <memory>
+#include <vector>
 
 #include "simulation/world.h"
 
 namespace fieldlock::simulation {
 
-/// An event loop with its own clock. It must outlive the world's events.
+/// Event loops that share a clock, and that run and pause independently. It must outlive the world's events.
 class Process {  // NOLINT(cppcoreguidelines-special-member-functions)
  public:
   Process(World& world, std::uint64_t seed);
   virtual ~Process() = default;
 
   /// Queues input, which a stopped process drops.
-  void deliver(Action input);
+  void deliver(Action input, std::size_t loop_index = 0);
 
-  /// Stops the loop, and not the clock, for `duration`.
+  /// Stops all loops, and not the clock, for `duration`.
   void pause(Duration duration);
+  void pause_loop(std::size_t loop_index, Duration duration);
   void resume();
   void step_wall_clock(Duration step) { wall_offset_ += step; }
 
-  [[nodiscard]] bool is_running() const { return scheduler_ != nullptr; }
+  [[nodiscard]] bool is_running() const { return !loops_.empty(); }
+  /// Returns 0 while it does not run.
+  [[nodiscard]] std::size_t get_loop_count() const { return loops_.size(); }
 
  protected:
-  /// Creates a scheduler. The clock gets a new offset, as after a reboot.
+  /// Creates the first loop. The clock gets a new offset, as after a reboot.
   Scheduler& start_loop();
-  /// Drops the scheduler and the pending input.
+  Scheduler& add_loop();
+  /// Drops the schedulers and the pending input.
   void stop_loop();
-  [[nodiscard]] Scheduler& get_scheduler() { return *scheduler_; }
+  [[nodiscard]] Scheduler& get_scheduler() { return loops_.front()->scheduler; }
   [[nodiscard]] World& get_world() const { return world_; }
   [[nodiscard]] Random& get_random() { return random_; }
 
   /// Runs the ready work and sends the output. It may call stop_loop.
   virtual void flush() = 0;
+  /// Returns the loop whose step is running.
+  [[nodiscard]] std::size_t get_current_loop_index() const { return current_loop_index_; }
 
  private:
-  void set_scheduler_time();
-  void wake_at(Duration time);
-  void run_step();
+  struct Loop {
+    Scheduler scheduler;
+    std::deque<Action> inputs;
+    Duration pause_end{};
+    Duration wake_time = Duration::max();
+  };
+
+  void set_scheduler_time(Scheduler& scheduler);
+  void wake_at(std::size_t loop_index, Duration time);
+  void run_step(std::size_t loop_index);
 
   World& world_;
   Random random_;
   std::int64_t drift_ppm_;
   Duration clock_offset_{};
   Duration wall_offset_;
-  std::unique_ptr<Scheduler> scheduler_;
-  std::deque<Action> inputs_;
-  Duration pause_end_{};
-  Duration wake_time_ = Duration::max();
+  std::vector<std::unique_ptr<Loop>> loops_;
+  std::size_t current_loop_index_ = 0;
+  Duration pause_end_{};  ///< Of all loops.
 };
 
 }  // namespace fieldlock::simulation

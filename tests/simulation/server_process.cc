@@ -28,15 +28,25 @@ void ServerProcess::start() {
   membership_store_.emplace(scheduler, disk_, options_.random_seed, disk_options_);
   NodeOptions options = options_;
   options.cluster_map = recover_cluster_map(options_.cluster_map, disk_);
+  std::vector<LoopHost> hosts;
+  for (std::size_t index = 0; index < options.loops.get_loop_count(); ++index) {
+    hosts.push_back({index == 0 ? scheduler : add_loop(), *this,
+                     [this, index](Action action) { deliver(std::move(action), index); }});
+  }
   node_.emplace(
-      options, scheduler, static_cast<Transport&>(*this),
+      options, hosts,
       Storage{*journal_, *store_, disk_.recover_journal(), disk_.recover_store(), &*membership_store_});
-  background_row_count_ = &node_->get_counters().get("shard.background_rows");
-  node_->get_counters().set_observer([this](std::string_view probe) {
-    get_world().get_counters().record(probe);
-    get_world().trace("server {} {}", std::to_underlying(get_id()), probe);
-    if (probe_observer_ && !is_crash_requested_) probe_observer_(*this, probe);
-  });
+  loop_work_.clear();
+  for (std::size_t index = 0; index < hosts.size(); ++index) {
+    Counters& counters = node_->get_counters(static_cast<LoopId>(index));
+    loop_work_.push_back({&counters.get("shard.background_rows")});
+    counters.set_observer([this](std::string_view probe) {
+      get_world().get_counters().record(probe);
+      get_world().trace("server {} loop {} {}", std::to_underlying(get_id()), get_current_loop_index(),
+                        probe);
+      if (probe_observer_ && !is_crash_requested_) probe_observer_(*this, probe);
+    });
+  }
 }
 
 void ServerProcess::crash(bool is_power_loss) {
@@ -74,32 +84,42 @@ void ServerProcess::receive_from_server(ServerId server, std::string frame) {
   });
 }
 
+LoopId ServerProcess::get_session_loop(ConnectionId connection) const {
+  const std::vector<LoopId>& loops = node_->get_layout().session_loops;
+  return loops[std::to_underlying(connection) % loops.size()];
+}
+
 void ServerProcess::receive_from_client(ConnectionId connection, std::optional<std::string> frame) {
-  deliver([this, connection, frame = std::move(frame)] {
+  if (!is_running()) return;
+  const LoopId loop = get_session_loop(connection);
+  Action input = [this, loop, connection, frame = std::move(frame)] {
     if (closed_connections_.contains(connection)) return;
     if (accepted_connections_.insert(connection).second)
-      node_->handle_client_connect(connection, {Role::admin});
+      node_->handle_client_connect(loop, connection, {Role::admin});
     received_byte_count_ += frame ? std::ssize(*frame) : 0;
-    if (frame) return node_->receive_from_client(connection, *frame);
+    if (frame) return node_->receive_from_client(loop, connection, *frame);
     closed_connections_.insert(connection);
-    node_->handle_client_disconnect(connection);
-  });
+    node_->handle_client_disconnect(loop, connection);
+  };
+  deliver(std::move(input), std::to_underlying(loop));
 }
 
 void ServerProcess::flush() {
-  node_->record_iteration(last_iteration_duration_);
-  node_->flush();
-  const Duration work_duration = charge_work();
-  last_iteration_duration_ =
+  const auto loop = static_cast<LoopId>(get_current_loop_index());
+  LoopWork& work = loop_work_[get_current_loop_index()];
+  node_->record_iteration(loop, work.last_iteration_duration);
+  node_->flush(loop);
+  const Duration work_duration = charge_work(work);
+  work.last_iteration_duration =
       cpu_cost_.per_iteration + (cpu_cost_.per_received_byte * std::exchange(received_byte_count_, 0));
-  pause(last_iteration_duration_ + work_duration);
-  report_admission_counts();
+  pause_loop(get_current_loop_index(), work.last_iteration_duration + work_duration);
+  if (work.last_iteration_duration != Duration{}) report_admission_counts(loop);
   sent_traffic_.message_count = node_->get_sent_message_count();
   if (is_crash_requested_) crash(false);
 }
 
-Duration ServerProcess::charge_work() {
-  const auto row_count = static_cast<std::int64_t>(std::exchange(*background_row_count_, 0));
+Duration ServerProcess::charge_work(LoopWork& work) {
+  const auto row_count = static_cast<std::int64_t>(std::exchange(*work.background_row_count, 0));
   const Duration duration = (frame_byte_cost * (received_byte_count_ + std::exchange(sent_byte_count_, 0))) +
                             (background_row_cost * row_count);
   work_peaks_.step_duration = std::max(work_peaks_.step_duration, duration);
@@ -113,10 +133,9 @@ void ServerProcess::account_sent_frame(std::string_view frame) {
 }
 
 /// These counters are too frequent to be probes.
-void ServerProcess::report_admission_counts() {
-  if (last_iteration_duration_ == Duration{}) return;
+void ServerProcess::report_admission_counts(LoopId loop) {
   for (const std::string_view name : {"session.queued_calls", "session.refused_calls"}) {
-    if (const std::uint64_t count = std::exchange(node_->get_counters().get(name), 0); count != 0)
+    if (const std::uint64_t count = std::exchange(node_->get_counters(loop).get(name), 0); count != 0)
       get_world().get_counters().get(name) += count;
   }
 }

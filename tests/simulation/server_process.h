@@ -16,7 +16,7 @@ struct SentTraffic {
   std::uint64_t byte_count = 0;
 };
 
-/// The time for which one iteration of the event loop occupies the server.
+/// The time for which one iteration of the event loop occupies that loop.
 struct CpuCost {
   Duration per_iteration{};
   Duration per_received_byte{};
@@ -43,6 +43,8 @@ class ServerProcess final : public Process, public ServerEndpoint, private Trans
   void request_crash(bool is_output_sent);
   void stall_disk(Duration duration);
   void set_cpu_cost(CpuCost cost) { cpu_cost_ = cost; }
+  /// Takes effect at the next start.
+  void set_loop_options(const LoopOptions& loops) { options_.loops = loops; }
   void request_membership_change(MembershipChange change);
 
   void set_probe_observer(ProbeObserver observer) { probe_observer_ = std::move(observer); }
@@ -66,11 +68,19 @@ class ServerProcess final : public Process, public ServerEndpoint, private Trans
   void receive_from_server(ServerId server, std::string frame) override;
   void receive_from_client(ConnectionId connection, std::optional<std::string> frame) override;
 
+  /// Returns the loop that serves `connection`. The server must run.
+  [[nodiscard]] LoopId get_session_loop(ConnectionId connection) const;
+
  private:
+  struct LoopWork {
+    std::uint64_t* background_row_count = nullptr;  ///< A counter of node_.
+    Duration last_iteration_duration{};
+  };
+
   void flush() override;
-  void report_admission_counts();
+  void report_admission_counts(LoopId loop);
   /// Returns the time for the frames and the background rows of this iteration.
-  Duration charge_work();
+  Duration charge_work(LoopWork& work);
   void account_sent_frame(std::string_view frame);
   void send_to_server(ServerId server, std::string_view frame) override;
   void send_to_client(ConnectionId connection, std::string_view frame) override;
@@ -86,11 +96,10 @@ class ServerProcess final : public Process, public ServerEndpoint, private Trans
   std::set<ConnectionId> closed_connections_;
   SentTraffic sent_traffic_;
   CpuCost cpu_cost_;
-  std::int64_t received_byte_count_ = 0;           ///< In this iteration.
-  std::int64_t sent_byte_count_ = 0;               ///< In this iteration.
-  std::uint64_t* background_row_count_ = nullptr;  ///< A counter of node_.
+  std::int64_t received_byte_count_ = 0;  ///< In this iteration.
+  std::int64_t sent_byte_count_ = 0;      ///< In this iteration.
+  std::vector<LoopWork> loop_work_;       ///< By LoopId.
   WorkPeaks work_peaks_;
-  Duration last_iteration_duration_{};
   SimulatedDisk disk_;
   std::optional<SimulatedJournal> journal_;
   std::optional<SimulatedStore> store_;

@@ -39,7 +39,7 @@ NodeHost::NodeHost(EventLoop& loop, const ServerConfig& config, const StoredMap&
              .authority = {.max_server_cached_bytes = std::size_t{config.row_cache_mib} << 20U,
                            .content_retention = config.content_retention_ms * 1ms},
              .slow_operations = {config.slow_operation_ms * 1ms, log_warning}},
-            loop.get_scheduler(), *this,
+            std::array{LoopHost{loop.get_scheduler(), *this, std::bind_front(&EventLoop::post, &loop)}},
             {.journal = *storage_.journal.journal,
              .store = *storage_.store.store,
              .recovered_journal = std::move(storage_.journal.recovered),
@@ -47,8 +47,8 @@ NodeHost::NodeHost(EventLoop& loop, const ServerConfig& config, const StoredMap&
              .membership_store = &membership_writer_,
              .is_rebuilding = storage_.is_rebuilding}) {
   loop_.set_flush_hook([this] {
-    node_.record_iteration(loop_.get_last_iteration_duration());
-    node_.flush();
+    node_.record_iteration(peer_loop, loop_.get_last_iteration_duration());
+    node_.flush(peer_loop);
     peer_thread_.get_output().flush();
     client_thread_.get_output().flush();
   });
@@ -70,13 +70,13 @@ void NodeHost::receive_from_server(std::uint64_t server, OptionalFrame frame) {
 }
 
 void NodeHost::receive_from_client(std::uint64_t connection, OptionalFrame frame) {
-  if (!frame) return node_.handle_client_disconnect(ConnectionId{connection});
-  node_.receive_from_client(ConnectionId{connection}, *frame);
+  if (!frame) return node_.handle_client_disconnect(peer_loop, ConnectionId{connection});
+  node_.receive_from_client(peer_loop, ConnectionId{connection}, *frame);
 }
 
 void NodeHost::announce_client(ConnectionId connection, Principal principal) {
   Action announce = [this, connection, principal = std::move(principal)]() mutable {
-    node_.handle_client_connect(connection, std::move(principal));
+    node_.handle_client_connect(peer_loop, connection, std::move(principal));
   };
   // Posted actions run in order, so this one precedes the batch with the connection's first frame.
   if (&client_thread_.get_loop() == &loop_) return announce();

@@ -31,7 +31,9 @@ class NodeHost final : public Transport {
   ~NodeHost() override;
 
   [[nodiscard]] StatusResult get_status() { return node_.get_status(); }
-  [[nodiscard]] NodeMetrics get_metrics() { return node_.get_metrics(); }
+  void collect_metrics(std::move_only_function<void(NodeMetrics)> on_metrics) {
+    node_.collect_metrics(std::move(on_metrics));
+  }
 
   void send_to_server(ServerId server, std::string_view frame) override {
     peer_traffic_.record(frame);
@@ -74,10 +76,10 @@ class NodeHost final : public Transport {
   PeerLinks peers_;
   ClientConnections clients_;
   Node node_;
-  Traffic peer_traffic_{node_.get_counters().get("network.peer_frames_sent"),
-                        node_.get_counters().get("network.peer_bytes_sent")};
-  Traffic client_traffic_{node_.get_counters().get("network.client_frames_sent"),
-                          node_.get_counters().get("network.client_bytes_sent")};
+  Traffic peer_traffic_{node_.get_counters(peer_loop).get("network.peer_frames_sent"),
+                        node_.get_counters(peer_loop).get("network.peer_bytes_sent")};
+  Traffic client_traffic_{node_.get_counters(peer_loop).get("network.client_frames_sent"),
+                          node_.get_counters(peer_loop).get("network.client_bytes_sent")};
   std::uint64_t membership_version_ = 0;  ///< The latest that `peers_` was told.
   std::string logged_status_;
   Timer status_timer_;

@@ -97,7 +97,8 @@ OrError<> run_node(const ServerConfig& config, const StoredMap& stored_map, cons
   DiskSupervisor supervisor{loop.get_scheduler(), data_directory, is_rebuilding,
                             [&host] { return host.get_status(); }};
   const auto metrics_timer =
-      metrics ? metrics->start_publishing(loop.get_scheduler(), [&host] { return host.get_metrics(); })
+      metrics ? metrics->start_publishing(loop.get_scheduler(),
+                                          std::bind_front(&NodeHost::collect_metrics, &host))
               : nullptr;
   use_prefaulted_heap();
   place_thread(ThreadRole::event_loop);

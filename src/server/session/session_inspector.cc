@@ -10,7 +10,6 @@ namespace fieldlock {
 namespace {
 
 constexpr std::size_t max_process_text_bytes = 64;
-constexpr std::size_t max_page_session_count = 4096;
 constexpr std::size_t max_evicted_client_count = 65'536;
 
 ClientDescription describe_client(const Session& session) {
@@ -102,18 +101,16 @@ Duration SessionInspector::get_remaining_block(const Session& session) const {
   return end != eviction_ends_.end() ? end->second - context_.scheduler.get_time() : Duration{};
 }
 
-SessionPage SessionInspector::list_sessions(ConnectionId first, ConnectionId caller) const {
-  SessionPage page;
+SessionList SessionInspector::list_sessions(ConnectionId first, ConnectionId caller,
+                                            std::size_t max_count) const {
+  SessionList list;
   for (const Session* selected : select_sessions(sessions_, [&](const Session& session) {
          return session.connection >= first && session.connection != caller;
        })) {
-    if (page.sessions.size() == max_page_session_count) {
-      page.next = selected->connection;
-      break;
-    }
-    page.sessions.push_back(describe_session(*selected));
+    if (list.size() == max_count) break;
+    list.emplace_hint(list.end(), selected->connection, describe_session(*selected));
   }
-  return page;
+  return list;
 }
 
 std::vector<ClientDescription> SessionInspector::describe_clients(

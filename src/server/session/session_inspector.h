@@ -19,7 +19,9 @@ struct SessionMetrics {
   CallMetrics calls;
 };
 
-/// Reports on the sessions of one server, and evicts clients.
+using SessionList = std::map<ConnectionId, SessionReport>;
+
+/// Reports on the sessions of one loop, and evicts clients.
 class SessionInspector {
  public:
   struct Caller {
@@ -46,7 +48,9 @@ class SessionInspector {
   /// Adopts another server's evictions, except for clients that a command has named here since the start.
   void restore_evictions(const EvictionList& list);
 
-  [[nodiscard]] SessionPage list_sessions(ConnectionId first, ConnectionId caller) const;
+  /// Returns up to `max_count` sessions, from the connection `first` on.
+  [[nodiscard]] SessionList list_sessions(ConnectionId first, ConnectionId caller,
+                                          std::size_t max_count) const;
   /// Returns those of the sorted `clients` that have a session here.
   [[nodiscard]] std::vector<ClientDescription> describe_clients(const std::vector<ClientId>& clients) const;
   /// Returns the clients that hold a grant on `key` or have not acknowledged its revoke.

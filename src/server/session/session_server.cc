@@ -116,7 +116,7 @@ class SessionServer::Components {
                                          get_role_name(session.principal.role)));
     }
     if (const auto* maintenance = std::get_if<MaintenanceCall>(&call.body)) {
-      start_maintenance(session.connection, call.call_id, *maintenance);
+      administration_.start_maintenance(*maintenance, make_reply_callback(session.connection, call.call_id));
       return true;
     }
     const Status status = validate_call(context_.cluster_map, session.claimed_client, call.body);
@@ -132,7 +132,7 @@ class SessionServer::Components {
     if (change_membership != nullptr) administration_.request_membership_change(change_membership->change);
     if (declare_lost != nullptr || change_membership != nullptr ||
         std::holds_alternative<StatusCall>(call.body)) {
-      sessions_.send(session, CallResult{call.call_id, administration_.get_status()});
+      administration_.collect_status(make_reply_callback(session.connection, call.call_id));
     } else if (auto* inspect = std::get_if<InspectCall>(&call.body)) {
       inspector_.start_call({session.connection, call.call_id}, std::move(*inspect));
     } else if (status != Status::ok) {
@@ -186,12 +186,13 @@ class SessionServer::Components {
     return false;
   }
 
-  void start_maintenance(ConnectionId connection, std::uint64_t call_id, const MaintenanceCall& call) {
-    administration_.start_maintenance(call, [this, connection, call_id](MaintenanceResult result) {
+  std::move_only_function<void(ResultBody)> make_reply_callback(ConnectionId connection,
+                                                                std::uint64_t call_id) {
+    return [this, connection, call_id](ResultBody result) {
       Session* session = sessions_.find(connection);
       if (session != nullptr && !session->is_closed)
         sessions_.send(*session, CallResult{call_id, std::move(result)});
-    });
+    };
   }
 
   ServerContext context_;

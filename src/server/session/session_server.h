@@ -22,7 +22,8 @@ class SessionInspector;
 class Administration {  // NOLINT(cppcoreguidelines-special-member-functions)
  public:
   virtual ~Administration() = default;
-  [[nodiscard]] virtual StatusResult get_status() = 0;
+  /// `on_reply` does not run if a loop of the server is stalled.
+  virtual void collect_status(std::move_only_function<void(StatusResult)> on_reply) = 0;
   /// Returns whether `server` is among those that propose the most bytes.
   [[nodiscard]] virtual bool is_hot_leader(ServerId server) const = 0;
   virtual void declare_lost(const std::vector<ServerId>& servers) = 0;
@@ -48,7 +49,7 @@ struct SessionServerOptions {
   ReplyBudgetOptions replies;
 };
 
-/// Serves the clients that are connected to this server, from its cached values and through the router.
+/// Serves the clients that are connected to one loop, from its cached values and through the router.
 class SessionServer {
  public:
   SessionServer(ServerContext context, Transport& transport, Router& router, Administration& administration,

@@ -1,5 +1,7 @@
 #include "server/shard/shard_inspector.h"
 
+#include <map>
+
 namespace fieldlock {
 namespace {
 
@@ -81,11 +83,14 @@ void ShardInspector::describe_lock(Workspace& rows, const GrantKey& key, LockRep
 }
 
 void ShardInspector::add_grants(const GrantKey& key, LockReport& report) {
-  const std::optional<SimpleLockState> state = grants_.visit_holders(key, [&](ServerId server,
-                                                                              bool is_recalled) {
+  // Several loops of a server may hold the key. They are reported as one holder.
+  std::map<ServerId, bool> recalled_flags;
+  const std::optional<SimpleLockState> state = grants_.visit_holders(
+      key, [&](ServerId server, bool is_recalled) { recalled_flags[server] |= is_recalled; });
+  for (const auto& [server, is_recalled] : recalled_flags) {
     report.holders.push_back(
         {.kind = HolderKind::cached_value, .server = std::to_underlying(server), .is_recalled = is_recalled});
-  });
+  }
   if (state) report.state = convert_state(*state);
   if (key.group != Groups::none && grants_.get_leases().is_recovering()) report.state = LockState::recovering;
 }

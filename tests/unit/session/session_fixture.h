@@ -210,7 +210,9 @@ class SessionFixture : public testing::Test, public ScriptedCluster, Transport, 
   }
   void close_client(ConnectionId connection) override { clients[connection].is_closed = true; }
   [[nodiscard]] bool is_hot_leader(ServerId id) const override { return hot_leaders.contains(id); }
-  StatusResult get_status() override { return {.is_up = true}; }
+  void collect_status(std::move_only_function<void(StatusResult)> on_reply) override {
+    on_reply({.is_up = true});
+  }
   void declare_lost(const std::vector<ServerId>& /*servers*/) override {
     counters.record("test.declared_lost");
   }

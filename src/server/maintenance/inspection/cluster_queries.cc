@@ -14,15 +14,6 @@ constexpr std::size_t max_path_depth = 64;
 
 using ParentLinks = std::map<InodeId, ParentLink>;
 
-void merge_report(LockReport& report, const LockReport& share) {
-  // LockState::shared may be the default of a name's home, which yields to the shard that has the lock.
-  report.state = std::max(report.state, share.state);
-  report.holder_count += share.holder_count;
-  report.waiter_count += share.waiter_count;
-  report.holders.insert(report.holders.end(), share.holders.begin(), share.holders.end());
-  report.waiters.insert(report.waiters.end(), share.waiters.begin(), share.waiters.end());
-}
-
 /// A recalled cached value waits for its server's clients, if any of them has not acknowledged.
 void replace_servers_with_clients(std::vector<LockHolder>& blockers, const std::vector<LockHolder>& holders) {
   for (const LockHolder& blocker : std::exchange(blockers, {})) {
@@ -80,6 +71,15 @@ std::string build_path(const ParentLinks& links, InodeId inode, PathKind kind) {
 }
 
 }  // namespace
+
+void merge_report(LockReport& report, const LockReport& share) {
+  // LockState::shared may be the default of a name's home, which yields to the shard that has the lock.
+  report.state = std::max(report.state, share.state);
+  report.holder_count += share.holder_count;
+  report.waiter_count += share.waiter_count;
+  report.holders.insert(report.holders.end(), share.holders.begin(), share.holders.end());
+  report.waiters.insert(report.waiters.end(), share.waiters.begin(), share.waiters.end());
+}
 
 Task<std::vector<LockReport>> query_locks(PeerBroadcast& broadcast, std::vector<GrantKey> keys) {
   std::vector<LockReport> reports;

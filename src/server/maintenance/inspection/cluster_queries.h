@@ -9,6 +9,9 @@
 
 namespace fieldlock {
 
+/// Adds what one server or loop knows of a lock to `report`.
+void merge_report(LockReport& report, const LockReport& share);
+
 /// Returns one report for each key.
 Task<std::vector<LockReport>> query_locks(PeerBroadcast& broadcast, std::vector<GrantKey> keys);
 

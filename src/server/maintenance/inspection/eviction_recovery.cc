@@ -13,8 +13,8 @@ constexpr unsigned max_attempt_count = 120;
 
 }  // namespace
 
-EvictionRecovery::EvictionRecovery(ServerContext context, SessionInspector& sessions)
-    : context_(context), sessions_(sessions) {
+EvictionRecovery::EvictionRecovery(ServerContext context, const InspectedLoops& loops)
+    : context_(context), loops_(loops) {
   const ServerId self = context.mesh.get_self().server;
   std::vector<ServerId> servers = context.cluster_map.get_members();
   std::erase(servers, self);
@@ -32,11 +32,15 @@ void EvictionRecovery::send_requests() {
 }
 
 void EvictionRecovery::receive(ServerId sender, EvictionListRequest /*request*/) {
-  context_.mesh.send(sender, Channel::inspection, InspectionMessage{sessions_.list_evictions()});
+  context_.mesh.send(sender, Channel::inspection,
+                     InspectionMessage{loops_.front().sessions.list_evictions()});
 }
 
 void EvictionRecovery::receive(ServerId sender, const EvictionList& list) {
-  if (awaited_servers_.erase(sender) != 0) sessions_.restore_evictions(list);
+  if (awaited_servers_.erase(sender) == 0) return;
+  for (const InspectedLoop& loop : loops_)
+    context_.mesh.post(loop.context.mesh.get_self().loop,
+                       [&loop, list] { loop.sessions.restore_evictions(list); });
 }
 
 }  // namespace fieldlock

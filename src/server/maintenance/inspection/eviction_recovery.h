@@ -2,7 +2,7 @@
 
 #include <set>
 
-#include "server/session/session_inspector.h"
+#include "server/maintenance/inspection/inspected_loop.h"
 
 namespace fieldlock {
 
@@ -10,7 +10,7 @@ namespace fieldlock {
 /// restart.
 class EvictionRecovery {
  public:
-  EvictionRecovery(ServerContext context, SessionInspector& sessions);
+  EvictionRecovery(ServerContext context, const InspectedLoops& loops);
 
   void receive(ServerId sender, EvictionListRequest request);
   void receive(ServerId sender, const EvictionList& list);
@@ -19,7 +19,7 @@ class EvictionRecovery {
   void send_requests();
 
   ServerContext context_;
-  SessionInspector& sessions_;
+  const InspectedLoops& loops_;  ///< Each has all evictions.
   std::set<ServerId> awaited_servers_;
   unsigned attempt_count_ = 0;
   Timer timer_;

@@ -2,50 +2,42 @@
 
 #include "common/base/overloaded.h"
 #include "server/maintenance/inspection/cluster_queries.h"
+#include "server/maintenance/inspection/loop_reports.h"
+#include "server/mesh/loop_calls.h"
 
 namespace fieldlock {
 namespace {
 
 /// Each `fieldlock top` that is among them adds its cost to every call of the server.
 constexpr std::size_t max_call_count = 8;
-constexpr std::size_t max_activity_row_count = 1024;
+constexpr std::size_t max_local_call_count = 1024;
 /// A silent server must not delay the answer until a blocked write has outlasted its holder's lease.
 constexpr Duration broadcast_timeout = 400ms;
 
-std::vector<ActivityRow<ClientDescription>> describe_rows(const SessionInspector& sessions,
-                                                          std::vector<ActivityRow<ClientId>> rows) {
-  std::ranges::sort(rows, {}, &ActivityRow<ClientId>::key);
-  std::vector<ClientId> clients;
-  std::vector<ActivityRow<ClientDescription>> described;
-  for (const auto& [client, totals] : rows) {
-    clients.push_back(client);
-    described.push_back({{std::to_underlying(client)}, totals});
-  }
-  for (ClientDescription& client : sessions.describe_clients(clients)) {
-    const auto index = std::ranges::lower_bound(clients, ClientId{client.id}) - clients.begin();
-    described[index].key = std::move(client);
-  }
-  return described;
-}
-
 }  // namespace
 
-Inspector::Inspector(ServerContext context, const SlowOperationOptions& options, SessionInspector& sessions,
-                     Router& router, const Replicator& replicator, ShardQueryHandler query_shards)
+Inspector::Inspector(ServerContext context, const SlowOperationOptions& options, InspectedLoops loops,
+                     const Replicator& replicator)
     : context_(context),
-      sessions_(sessions),
+      loops_(std::move(loops)),
       replicator_(replicator),
-      query_shards_(std::move(query_shards)),
       broadcasts_(context),
-      slow_operations_(context, options, sessions, router, broadcasts_) {
-  sessions_.set_call_handler(std::bind_front(&Inspector::start_call, this));
+      slow_operations_(context, options, loops_, broadcasts_) {
+  for (const InspectedLoop& loop : loops_) {
+    loop.sessions.set_call_handler([this, &mesh = loop.context.mesh](Caller caller, InspectCall call) {
+      mesh.post(peer_loop, [this, id = mesh.get_self().loop, caller, call = std::move(call)]() mutable {
+        start_call(id, caller, std::move(call));
+      });
+    });
+  }
 }
 
 void Inspector::receive(Peer sender, InspectionMessage& message) {
   std::visit(Overloaded{
                  [&](PeerQuery& query) {
-                   context_.mesh.send(sender.server, Channel::inspection,
-                                      InspectionMessage{answer_query(query)});
+                   // The sender repeats a query that gets no answer.
+                   if (local_calls_.get_task_count() < max_local_call_count)
+                     local_calls_.spawn(answer_query(sender.server, std::move(query)));
                  },
                  [&](PeerAnswer& answer) { broadcasts_.receive(sender.server, std::move(answer)); },
                  [&](auto& eviction_message) { eviction_recovery_.receive(sender.server, eviction_message); },
@@ -53,67 +45,93 @@ void Inspector::receive(Peer sender, InspectionMessage& message) {
              message);
 }
 
-PeerAnswer Inspector::answer_query(const PeerQuery& query) const {
-  PeerAnswer answer{.id = query.id, .clients = sessions_.describe_clients(query.clients)};
-  for (const GrantKey& key : query.keys)
-    answer.locks.push_back({.holders = sessions_.list_grant_holders(key)});
-  query_shards_(query, answer);
-  for (LockReport& lock : answer.locks) {
-    lock.holder_count = lock.holders.size();
-    limit_holders(lock.holders, max_reported_holder_count);
-  }
+Task<> Inspector::answer_query(ServerId sender, PeerQuery query) {
+  const auto query_loop = [this, &query](std::size_t index) { return answer_on_loop(loops_[index], query); };
+  PeerAnswer answer = merge_answers(co_await call_on_all_loops(context_, query_loop));
   if (query.waiter) {
     ReplicationMetrics replication = replicator_.get_metrics();
     answer.sync_age = replication.sync_age;
     for (ShardProgress& progress : answer.shards)
       progress.commit_age = replication.commit_ages[progress.shard];
   }
-  return answer;
+  context_.mesh.send(sender, Channel::inspection, InspectionMessage{std::move(answer)});
 }
 
-NodeMetrics Inspector::get_metrics(StatusResult status) const {
-  return {.status = std::move(status),
-          .sessions = sessions_.get_metrics(),
-          .replication = replicator_.get_metrics(),
-          .histograms = context_.counters.get_histograms()};
+Task<NodeMetrics> Inspector::gather_metrics(StatusResult status) {
+  const auto read_metrics = [this](std::size_t index) {
+    return LoopMetrics{loops_[index].sessions.get_metrics(), loops_[index].context.counters.get_histograms()};
+  };
+  LoopMetrics metrics = merge_metrics(co_await call_on_all_loops(context_, read_metrics));
+  co_return {.status = std::move(status),
+             .sessions = metrics.sessions,
+             .replication = replicator_.get_metrics(),
+             .histograms = std::move(metrics.histograms)};
 }
 
-void Inspector::start_call(Caller caller, InspectCall call) {
-  const auto reply = [&](InspectResult result) { sessions_.send_result(caller, std::move(result)); };
+void Inspector::start_call(LoopId loop, Caller caller, InspectCall call) {
+  const auto spawn = [&](TaskScope& scope, std::size_t max_count, Task<InspectResult> query) {
+    if (scope.get_task_count() >= max_count) return send_result(loop, caller, {.status = Status::busy});
+    scope.spawn(run_call(loop, caller, std::move(query)));
+  };
   std::visit(
       Overloaded{
-          [&](ListSessionsQuery query) { reply({sessions_.list_sessions(query.first, caller.connection)}); },
-          [&](EvictQuery query) { reply(sessions_.evict_client(query, caller.connection)); },
-          [&](SlowOperationsQuery /*query*/) { reply({slow_operations_.list_recent()}); },
-          [&](auto query) {
-            if (calls_.get_task_count() >= max_call_count) return reply({.status = Status::busy});
-            calls_.spawn(run_call(caller, std::move(query)));
+          [&](ListSessionsQuery query) {
+            spawn(local_calls_, max_local_call_count, list_sessions(query, caller.connection));
           },
+          [&](EvictQuery query) {
+            spawn(local_calls_, max_local_call_count, evict_client(query, caller.connection));
+          },
+          [&](SlowOperationsQuery /*query*/) { send_result(loop, caller, {slow_operations_.list_recent()}); },
+          [&](auto query) { spawn(calls_, max_call_count, run_query(std::move(query))); },
       },
       std::move(call.query));
 }
 
-template <class Query>
-Task<> Inspector::run_call(Caller caller, Query query) {
-  sessions_.send_result(caller, co_await run_query(std::move(query)));
+void Inspector::send_result(LoopId loop, Caller caller, InspectResult result) {
+  context_.mesh.post(
+      loop, [&sessions = loops_[std::to_underlying(loop)].sessions, caller,
+             result = std::move(result)]() mutable { sessions.send_result(caller, std::move(result)); });
+}
+
+Task<> Inspector::run_call(LoopId loop, Caller caller, Task<InspectResult> query) {
+  send_result(loop, caller, co_await query);
+}
+
+Task<InspectResult> Inspector::list_sessions(ListSessionsQuery query, ConnectionId caller) {
+  const auto list_on_loop = [this, query, caller](std::size_t index) {
+    return loops_[index].sessions.list_sessions(query.first, caller, max_page_session_count + 1);
+  };
+  co_return {merge_session_lists(co_await call_on_all_loops(context_, list_on_loop))};
+}
+
+Task<InspectResult> Inspector::evict_client(EvictQuery query, ConnectionId caller) {
+  const auto evict_on_loop = [this, query, caller](std::size_t index) {
+    return loops_[index].sessions.evict_client(query, caller);
+  };
+  SessionPage page;
+  for (InspectResult& result : co_await call_on_all_loops(context_, evict_on_loop)) {
+    if (result.status != Status::ok) co_return {.status = result.status};
+    std::ranges::move(std::get<SessionPage>(result.value).sessions, std::back_inserter(page.sessions));
+  }
+  co_return {std::move(page)};
 }
 
 Task<InspectResult> Inspector::run_query(ActivityQuery query) {
   if (query.interval <= 0s || query.interval > max_activity_interval)
     co_return {.status = Status::invalid_argument};
-  ActivityWindow window;
-  sessions_.get_monitor().add_window(window);
-  co_await sleep_for(context_.scheduler, query.interval);
-  Activity activity{
-      .users = window.users.select_top_rows(max_activity_row_count),
-      .clients = describe_rows(sessions_, window.clients.select_top_rows(max_activity_row_count))};
-  for (std::size_t index = 0; index < operation_names.size(); ++index) {
-    const CallTotals& totals = window.operations.at(index);
-    add_totals(activity.totals, totals);
-    if (totals.call_count > 0)
-      activity.operations.push_back({std::string{operation_names.at(index)}, totals});
+  // Each element belongs to its loop. This task is destroyed early only after all loops have stopped.
+  std::vector<std::unique_ptr<ActivityWindow>> windows(loops_.size());
+  for (std::size_t index = 0; index < loops_.size(); ++index) {
+    context_.mesh.post(static_cast<LoopId>(index), [&loop = loops_[index], &window = windows[index]] {
+      window = std::make_unique<ActivityWindow>();
+      loop.sessions.get_monitor().add_window(*window);
+    });
   }
-  co_return {ServerActivity{std::move(activity), window.targets.select_top_rows(max_activity_row_count)}};
+  co_await sleep_for(context_.scheduler, query.interval);
+  const auto close_window = [this, &windows](std::size_t index) {
+    return summarize_activity(loops_[index], *std::exchange(windows[index], nullptr));
+  };
+  co_return {merge_activities(co_await call_on_all_loops(context_, close_window))};
 }
 
 Task<InspectResult> Inspector::run_query(DirectoryPathsQuery query) {

@@ -16,37 +16,37 @@ struct NodeMetrics {
   Counters::HistogramMap histograms;
 };
 
-/// Serves the monitoring calls of clients, and the queries of other servers.
+/// Serves the monitoring calls of clients, and the queries of other servers. It runs on the peer loop, and
+/// combines what each loop knows.
 class Inspector {
  public:
-  /// Passes its arguments to the ShardInspector of each shard that this server serves.
-  using ShardQueryHandler = std::function<void(const PeerQuery&, PeerAnswer&)>;
-
-  Inspector(ServerContext context, const SlowOperationOptions& options, SessionInspector& sessions,
-            Router& router, const Replicator& replicator, ShardQueryHandler query_shards);
+  Inspector(ServerContext context, const SlowOperationOptions& options, InspectedLoops loops,
+            const Replicator& replicator);
 
   void receive(Peer sender, InspectionMessage& message);
-  [[nodiscard]] NodeMetrics get_metrics(StatusResult status) const;
+  Task<NodeMetrics> gather_metrics(StatusResult status);
 
  private:
   using Caller = SessionInspector::Caller;
 
-  [[nodiscard]] PeerAnswer answer_query(const PeerQuery& query) const;
-  void start_call(Caller caller, InspectCall call);
-  template <class Query>
-  Task<> run_call(Caller caller, Query query);
+  Task<> answer_query(ServerId sender, PeerQuery query);
+  void start_call(LoopId loop, Caller caller, InspectCall call);
+  void send_result(LoopId loop, Caller caller, InspectResult result);
+  Task<> run_call(LoopId loop, Caller caller, Task<InspectResult> query);
+  Task<InspectResult> list_sessions(ListSessionsQuery query, ConnectionId caller);
+  Task<InspectResult> evict_client(EvictQuery query, ConnectionId caller);
   Task<InspectResult> run_query(ActivityQuery query);
   Task<InspectResult> run_query(DirectoryPathsQuery query);
   Task<InspectResult> run_query(LocksQuery query);
 
   ServerContext context_;
-  SessionInspector& sessions_;
+  InspectedLoops loops_;
   const Replicator& replicator_;
-  ShardQueryHandler query_shards_;
   BroadcastTable broadcasts_;
   SlowOperationLog slow_operations_;
-  EvictionRecovery eviction_recovery_{context_, sessions_};
-  TaskScope calls_;
+  EvictionRecovery eviction_recovery_{context_, loops_};
+  TaskScope calls_;        ///< Those that wait for an interval or for other servers.
+  TaskScope local_calls_;  ///< Those that wait only for this server's loops.
 };
 
 }  // namespace fieldlock

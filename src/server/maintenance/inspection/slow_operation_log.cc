@@ -4,6 +4,7 @@
 
 #include "common/protocol/inspection_text.h"
 #include "server/maintenance/inspection/cluster_queries.h"
+#include "server/mesh/loop_calls.h"
 
 namespace fieldlock {
 namespace {
@@ -17,28 +18,71 @@ constexpr Duration line_interval_per_server = min_line_interval / 16;
 constexpr int burst_line_count = 5;
 constexpr std::size_t max_recent_count = 128;
 
+WaitingCall locate_call(const InspectedLoop& loop, const CallTrace& trace) {
+  const ShardId home = get_home_shard(trace.inode);
+  if (trace.name_size == 0) return {trace.client, GrantKey::for_group(trace.inode, Groups::all), home};
+  const std::uint64_t name_hash =
+      trace.name_size > CallTrace::max_name_prefix_bytes
+          ? trace.long_name_hash
+          : hash_name(loop.context.cluster_map.name_hash_seed, trace.inode, trace.get_name_prefix());
+  return {trace.client, GrantKey::for_name(trace.inode, name_hash),
+          loop.router.find_shard({trace.inode, name_hash}).value_or(home)};
+}
+
+SlowOperation describe_call(const InspectedLoop& loop, const CallTrace& trace) {
+  const Duration age = loop.context.scheduler.get_time() - trace.start_time;
+  const std::vector<ClientDescription> clients = loop.sessions.describe_clients({trace.client});
+  const bool is_truncated = trace.name_size > CallTrace::max_name_prefix_bytes;
+  return {.server = std::to_underlying(loop.context.mesh.get_self().server),
+          .start_time_ns = loop.context.scheduler.get_wall_time_ns() - age.count(),
+          .age_ms = convert_to_ms(age),
+          .operation = std::string{operation_names.at(trace.operation)},
+          .path = fmt::format("{}{}", trace.get_name_prefix(), is_truncated ? "..." : ""),
+          .uid = trace.uid,
+          .client = clients.empty() ? ClientDescription{std::to_underlying(trace.client)} : clients.front()};
+}
+
+struct SlowCalls {
+  std::uint64_t call_count = 0;
+  std::vector<std::pair<SlowOperation, WaitingCall>> oldest_calls;  ///< As many as can be logged at once.
+};
+
+SlowCalls take_slow_calls(const InspectedLoop& loop, Duration threshold) {
+  SlowCalls calls;
+  const TimePoint start_time = loop.context.scheduler.get_time() - threshold;
+  while (const CallTrace* trace = loop.sessions.get_monitor().take_call_begun_by(start_time)) {
+    if (calls.call_count++ < burst_line_count)
+      calls.oldest_calls.emplace_back(describe_call(loop, *trace), locate_call(loop, *trace));
+  }
+  return calls;
+}
+
 }  // namespace
 
 SlowOperationLog::SlowOperationLog(ServerContext context, SlowOperationOptions options,
-                                   SessionInspector& sessions, Router& router, BroadcastTable& broadcasts)
+                                   const InspectedLoops& loops, BroadcastTable& broadcasts)
     : context_(context),
       options_(std::move(options)),
-      sessions_(sessions),
-      router_(router),
+      loops_(loops),
       broadcasts_(broadcasts),
       slow_call_count_(context.counters.get("session.slow_calls")) {
-  check_calls();
+  tasks_.spawn(check_calls());
 }
 
-void SlowOperationLog::check_calls() {
-  timer_ = {context_.scheduler, check_interval, [this] { check_calls(); }};
-  const TimePoint start_time = context_.scheduler.get_time() - options_.threshold;
-  while (const CallTrace* trace = sessions_.get_monitor().take_call_begun_by(start_time)) {
-    ++slow_call_count_;
-    if (take_permit()) {
-      tasks_.spawn(report_operation(describe_call(*trace), locate_call(*trace)));
-    } else {
-      ++omitted_count_;
+Task<> SlowOperationLog::check_calls() {
+  const auto check_loop = [this](std::size_t index) {
+    return take_slow_calls(loops_[index], options_.threshold);
+  };
+  while (true) {
+    co_await sleep_for(context_.scheduler, check_interval);
+    for (SlowCalls& calls : co_await call_on_all_loops(context_, check_loop)) {
+      slow_call_count_ += calls.call_count;
+      omitted_count_ += calls.call_count;
+      for (auto& [operation, call] : calls.oldest_calls) {
+        if (!take_permit()) break;
+        --omitted_count_;
+        tasks_.spawn(report_operation(std::move(operation), call));
+      }
     }
   }
 }
@@ -51,30 +95,6 @@ bool SlowOperationLog::take_permit() {
   if (permit_time_ > time) return false;
   permit_time_ += line_interval;
   return true;
-}
-
-WaitingCall SlowOperationLog::locate_call(const CallTrace& trace) {
-  const ShardId home = get_home_shard(trace.inode);
-  if (trace.name_size == 0) return {trace.client, GrantKey::for_group(trace.inode, Groups::all), home};
-  const std::uint64_t name_hash =
-      trace.name_size > CallTrace::max_name_prefix_bytes
-          ? trace.long_name_hash
-          : hash_name(context_.cluster_map.name_hash_seed, trace.inode, trace.get_name_prefix());
-  return {trace.client, GrantKey::for_name(trace.inode, name_hash),
-          router_.find_shard({trace.inode, name_hash}).value_or(home)};
-}
-
-SlowOperation SlowOperationLog::describe_call(const CallTrace& trace) const {
-  const Duration age = context_.scheduler.get_time() - trace.start_time;
-  const std::vector<ClientDescription> clients = sessions_.describe_clients({trace.client});
-  const bool is_truncated = trace.name_size > CallTrace::max_name_prefix_bytes;
-  return {.server = std::to_underlying(context_.mesh.get_self().server),
-          .start_time_ns = context_.scheduler.get_wall_time_ns() - age.count(),
-          .age_ms = convert_to_ms(age),
-          .operation = std::string{operation_names.at(trace.operation)},
-          .path = fmt::format("{}{}", trace.get_name_prefix(), is_truncated ? "..." : ""),
-          .uid = trace.uid,
-          .client = clients.empty() ? ClientDescription{std::to_underlying(trace.client)} : clients.front()};
 }
 
 Task<> SlowOperationLog::report_operation(SlowOperation operation, WaitingCall call) {

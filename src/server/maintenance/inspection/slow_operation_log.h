@@ -3,9 +3,8 @@
 #include <deque>
 #include <functional>
 
+#include "server/maintenance/inspection/inspected_loop.h"
 #include "server/maintenance/inspection/wait_diagnosis.h"
-#include "server/mesh/routing/router.h"
-#include "server/session/session_inspector.h"
 
 namespace fieldlock {
 
@@ -18,30 +17,26 @@ struct SlowOperationOptions {
 /// Counts the calls that exceed the threshold. It diagnoses and logs them at a limited rate.
 class SlowOperationLog {
  public:
-  SlowOperationLog(ServerContext context, SlowOperationOptions options, SessionInspector& sessions,
-                   Router& router, BroadcastTable& broadcasts);
+  SlowOperationLog(ServerContext context, SlowOperationOptions options, const InspectedLoops& loops,
+                   BroadcastTable& broadcasts);
 
   /// Oldest first.
   [[nodiscard]] std::vector<SlowOperation> list_recent() const { return {recent_.begin(), recent_.end()}; }
 
  private:
-  void check_calls();
+  Task<> check_calls();
   [[nodiscard]] bool take_permit();
-  [[nodiscard]] WaitingCall locate_call(const CallTrace& trace);
-  [[nodiscard]] SlowOperation describe_call(const CallTrace& trace) const;
   /// `operation.path` is the name, or empty.
   Task<> report_operation(SlowOperation operation, WaitingCall call);
 
   ServerContext context_;
   SlowOperationOptions options_;
-  SessionInspector& sessions_;
-  Router& router_;
+  const InspectedLoops& loops_;
   BroadcastTable& broadcasts_;
   std::uint64_t& slow_call_count_;
   std::uint64_t omitted_count_ = 0;  ///< Since the last line.
   TimePoint permit_time_;
   std::deque<SlowOperation> recent_;
-  Timer timer_;
   TaskScope tasks_;
 };
 

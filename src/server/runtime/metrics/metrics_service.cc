@@ -20,21 +20,26 @@ MetricsService::MetricsService(Descriptor listening_socket, std::filesystem::pat
     : data_directory_(std::move(data_directory)),
       server_(std::move(listening_socket), std::bind_front(&MetricsService::handle_request, this)) {}
 
-std::unique_ptr<Timer> MetricsService::start_publishing(Scheduler& scheduler,
-                                                        std::function<NodeMetrics()> get_metrics) {
-  get_metrics_ = std::move(get_metrics);
+std::unique_ptr<Timer> MetricsService::start_publishing(Scheduler& scheduler, Collector collect_metrics) {
+  collect_metrics_ = std::move(collect_metrics);
   auto timer = std::make_unique<Timer>();
-  publish_snapshot(scheduler, *timer);
+  request_snapshot(scheduler, *timer);
   return timer;
 }
 
-void MetricsService::publish_snapshot(Scheduler& scheduler, Timer& timer) {
+void MetricsService::request_snapshot(Scheduler& scheduler, Timer& timer) {
+  collect_metrics_([this, &scheduler, &timer](NodeMetrics metrics) {
+    publish_snapshot(scheduler, timer, std::move(metrics));
+  });
+}
+
+void MetricsService::publish_snapshot(Scheduler& scheduler, Timer& timer, NodeMetrics metrics) {
   auto snapshot = std::make_shared<const Snapshot>(
-      Snapshot{BootClock::now(), get_metrics_(), read_cpu_time(CLOCK_THREAD_CPUTIME_ID), loop_delays_});
+      Snapshot{BootClock::now(), std::move(metrics), read_cpu_time(CLOCK_THREAD_CPUTIME_ID), loop_delays_});
   const TimePoint deadline = snapshot->time + snapshot_interval;
   timer = Timer{scheduler, deadline, [this, &scheduler, &timer, deadline] {
                   loop_delays_.record(BootClock::now() - deadline);
-                  publish_snapshot(scheduler, timer);
+                  request_snapshot(scheduler, timer);
                 }};
   // The loop must not wait for a preempted thread of lower priority.
   if (const std::unique_lock lock{mutex_, std::try_to_lock}) snapshot_ = std::move(snapshot);

@@ -10,16 +10,18 @@
 
 namespace fieldlock {
 
-/// Serves /metrics, /livez and /readyz from snapshots that the node's loop publishes. A request therefore
-/// costs that loop nothing, and is answered even if the loop hangs.
+/// Serves /metrics, /livez and /readyz from snapshots that the peer loop publishes. A request therefore
+/// costs that loop nothing, and is answered even if a loop hangs.
 class MetricsService {
  public:
+  /// Passes the metrics to its argument once every loop has answered.
+  using Collector = std::function<void(std::move_only_function<void(NodeMetrics)>)>;
+
   /// Until the first snapshot, the server is live and not ready.
   MetricsService(Descriptor listening_socket, std::filesystem::path data_directory);
 
   /// Publishes periodically on the thread of `scheduler`, as long as the result exists.
-  [[nodiscard]] std::unique_ptr<Timer> start_publishing(Scheduler& scheduler,
-                                                        std::function<NodeMetrics()> get_metrics);
+  [[nodiscard]] std::unique_ptr<Timer> start_publishing(Scheduler& scheduler, Collector collect_metrics);
 
  private:
   struct Snapshot {
@@ -29,13 +31,14 @@ class MetricsService {
     LatencyHistogram loop_delays;
   };
 
-  void publish_snapshot(Scheduler& scheduler, Timer& timer);
+  void request_snapshot(Scheduler& scheduler, Timer& timer);
+  void publish_snapshot(Scheduler& scheduler, Timer& timer, NodeMetrics metrics);
   [[nodiscard]] HttpResponse handle_request(std::string_view path) const;
   [[nodiscard]] std::string format_metrics(const Snapshot* snapshot) const;
 
   std::filesystem::path data_directory_;
   std::int64_t start_time_ns_ = read_wall_time_ns();
-  std::function<NodeMetrics()> get_metrics_;
+  Collector collect_metrics_;
   LatencyHistogram loop_delays_;
   mutable std::mutex mutex_;
   std::shared_ptr<const Snapshot> snapshot_;  ///< Guarded by mutex_.

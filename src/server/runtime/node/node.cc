@@ -1,74 +1,120 @@
 #include "server/runtime/node/node.h"
 
-#include <map>
+#include <deque>
 
 #include "server/maintenance/maintenance_service.h"
-#include "server/session/load_meter.h"
-#include "server/shard/authority.h"
+#include "server/mesh/loop_calls.h"
+#include "server/runtime/node/loop_watchdog.h"
+#include "server/runtime/node/server_loop.h"
 
 namespace fieldlock {
 namespace {
 
-/// Reads one message and passes it to `handle`. Returns false if it is malformed.
-template <class Message, class Handler>
-bool dispatch_message(Decoder& decoder, Handler handle) {
-  Message message;
-  if (!decoder.read(message)) return false;
-  handle(message);
-  return true;
-}
+/// What the ServerContext of a loop other than the peer loop refers to.
+struct LoopState {
+  LoopState(ClusterMap initial_map, Scheduler& scheduler, Mesh& mesh, LoopId loop, std::uint64_t seed)
+      : cluster_map(std::move(initial_map)),
+        random(seed),
+        endpoint(scheduler, mesh, loop),
+        context{cluster_map, scheduler, endpoint, counters, random} {}
+
+  ClusterMap cluster_map;
+  Counters counters;
+  std::mt19937_64 random;
+  MeshEndpoint endpoint;
+  ServerContext context;
+};
 
 }  // namespace
 
-class Node::Components : public LeadershipListener, public Administration, public AuthorityControl {
+/// Its members and methods belong to the peer loop, except for the elements of `other_states`, `loops` and
+/// `handlers`, and the methods that take a loop.
+class Node::Components : public LeadershipListener,
+                         public Administration,
+                         public AuthorityControl,
+                         private Transport {
  public:
-  Components(const NodeOptions& node_options, Scheduler& scheduler, Transport& transport, Storage storage)
+  Components(const NodeOptions& node_options, std::span<const LoopHost> hosts, Storage storage)
       : options(node_options),
+        transport(hosts.front().transport),
         random(options.random_seed),
-        relays(scheduler, counters, options.server, options.relay),
-        detours(scheduler, transport, counters, options.server, options.detour),
-        mesh(scheduler, transport, {options.server, Incarnation{random() | 1U}}, max_server_count, &relays,
-             &detours),
-        context{options.cluster_map, scheduler, mesh, counters, random},
+        relays(hosts.front().scheduler, counters, options.server, options.relay),
+        detours(hosts.front().scheduler, *this, counters, options.server, options.detour),
+        mesh(hosts.front().scheduler, *this, {options.server, Incarnation{random() | 1U}}, max_server_count,
+             &relays, &detours),
+        context{options.cluster_map, hosts.front().scheduler, mesh, counters, random},
         store(storage.store),
-        router(context),
-        sessions(context, transport, router, *this, options.session),
+        loops(create_loops(hosts)),
         replicator(context, std::move(storage), *this, options.replication),
         maintenance({context, replicator, store, *this}) {}
 
+  std::deque<ServerLoop> create_loops(std::span<const LoopHost> hosts) {
+    check(hosts.size() == options.loops.get_loop_count(), "each loop has a host");
+    mesh.configure_loops(make_loop_layout(options.loops, options.cluster_map, options.server),
+                         [copies = std::vector(hosts.begin(), hosts.end())](LoopId loop, Action action) {
+                           copies[std::to_underlying(loop)].post(std::move(action));
+                         });
+    std::deque<ServerLoop> created;
+    for (const LoopHost& host : hosts) {
+      const auto id = static_cast<LoopId>(created.size());
+      if (id != peer_loop) other_states.emplace_back(options.cluster_map, host.scheduler, mesh, id, random());
+      ServerLoop& loop =
+          created.emplace_back(id == peer_loop ? context : other_states.back().context, options, host, store,
+                               *this, [this](ShardId shard) { return replicator.find_leader(shard); });
+      if (id == peer_loop) {
+        handlers.emplace_back(std::bind_front(&Components::receive, this));
+      } else {
+        handlers.emplace_back(std::bind_front(&ServerLoop::receive, &loop));
+      }
+    }
+    return created;
+  }
+
+  std::vector<InspectedLoop> list_inspected_loops() {
+    std::vector<InspectedLoop> inspected;
+    for (ServerLoop& loop : loops) {
+      inspected.push_back({loop.get_context(), loop.get_sessions().get_inspector(), loop.get_router(),
+                           std::bind_front(&AuthorityHost::query_shards, &loop.get_authorities())});
+    }
+    return inspected;
+  }
+
+  ServerLoop& get_loop(LoopId loop) { return loops[std::to_underlying(loop)]; }
+
   void on_leadership_acquired(ShardId shard, ShardLog& log) override {
-    const AuthorityEnvironment environment{context, router, sessions.get_ownership_cache(), store,
-                                           options.authority};
-    check(authorities.try_emplace(shard, environment, shard, log).second,
-          "a shard has one authority at a time");
+    loops.front().get_authorities().start_authority(shard, log);
   }
 
   void on_leadership_lost(ShardId shard) override { stop_authority(shard); }
 
-  void stop_authority(ShardId shard) override {
-    if (Authority* authority = find_authority(shard)) authority->refuse_unanswered_requests();
-    authorities.erase(shard);
-  }
+  void stop_authority(ShardId shard) override { loops.front().get_authorities().stop_authority(shard); }
 
   AuthorityState get_authority_state(ShardId shard) override {
-    const Authority* authority = find_authority(shard);
+    const Authority* authority = loops.front().get_authorities().find_authority(shard);
     if (authority != nullptr && authority->is_serving()) return AuthorityState::serving;
     return authority != nullptr && authority->is_restoring() ? AuthorityState::restoring
                                                              : AuthorityState::unavailable;
   }
 
   void on_progress(ShardId shard) override {
-    if (Authority* authority = find_authority(shard)) authority->handle_progress();
+    if (Authority* authority = loops.front().get_authorities().find_authority(shard))
+      authority->handle_progress();
   }
 
   void on_membership_learned(const Membership& membership) override {
     options.cluster_map.set_membership(membership);
-    sessions.close_revoked_sessions();
+    loops.front().get_sessions().close_revoked_sessions();
+    for (std::size_t index = 1; index < loops.size(); ++index) {
+      mesh.post(static_cast<LoopId>(index), [this, index, membership] {
+        other_states[index - 1].cluster_map.set_membership(membership);
+        loops[index].get_sessions().close_revoked_sessions();
+      });
+    }
   }
 
-  StatusResult get_status() override {
+  StatusResult get_status() {
     const ClusterMap& cluster_map = options.cluster_map;
-    StatusResult status{.is_up = replicator.is_confirmed(),
+    StatusResult status{.is_up = replicator.is_confirmed() && !watchdog.has_stalled_loop(),
                         .lease_ms = static_cast<std::uint32_t>(cluster_map.lease_duration / 1ms),
                         .failure_tolerance = cluster_map.failure_tolerance,
                         .shard_count = cluster_map.shard_count,
@@ -80,15 +126,52 @@ class Node::Components : public LeadershipListener, public Administration, publi
                       .is_disk_full = disk_state == DiskState::full,
                       .is_out_of_space = replicator.is_out_of_space(),
                       .is_rebuilding = replicator.is_rebuilding()};
-    for (const auto& [shard, authority] : authorities) {
-      // After a restart during a restore, `cluster start` must succeed so that the restore can continue.
-      if (!authority.is_serving() && !authority.is_restoring()) continue;
-      ++status.led_shard_count;
-      if (cluster_map.get_preferred_leader(shard) == options.server) ++status.preferred_shard_count;
+    led_shard_counts.front() = loops.front().get_authorities().count_led_shards();
+    for (const auto& [led_count, preferred_count] : led_shard_counts) {
+      status.led_shard_count += led_count;
+      status.preferred_shard_count += preferred_count;
     }
     status.detoured_servers = detours.list_detoured_servers();
-    for (const auto& [name, value] : counters.get_all()) status.counters.push_back({name, value});
     return status;
+  }
+
+  /// Passes the hot leaders to each loop, and updates led_shard_counts.
+  Task<> poll_loops() {
+    std::vector<bool> hot_leaders(options.cluster_map.server_count);
+    for (std::size_t index = 0; index < hot_leaders.size(); ++index)
+      hot_leaders[index] = is_hot_leader(static_cast<ServerId>(index));
+    auto poll_loop = [this, hot_leaders](std::size_t index) {
+      loops[index].get_administration().set_hot_leaders(hot_leaders);
+      return loops[index].get_authorities().count_led_shards();
+    };
+    led_shard_counts = co_await call_on_all_loops(context, std::move(poll_loop));
+  }
+
+  Task<StatusResult> gather_status() {
+    co_await poll_loops();
+    const auto copy_counters = [this](std::size_t index) {
+      return loops[index].get_context().counters.get_all();
+    };
+    Counters::Map sums;
+    for (const Counters::Map& values : co_await call_on_all_loops(context, copy_counters)) {
+      for (const auto& [name, value] : values) sums[name] += value;
+    }
+    StatusResult status = get_status();
+    for (const auto& [name, value] : sums) status.counters.push_back({name, value});
+    co_return status;
+  }
+
+  Task<> report_status(std::move_only_function<void(StatusResult)> on_reply) {
+    on_reply(co_await gather_status());
+  }
+
+  Task<> report_metrics(std::move_only_function<void(NodeMetrics)> on_metrics) {
+    StatusResult status = co_await gather_status();
+    on_metrics(co_await inspector.gather_metrics(std::move(status)));
+  }
+
+  void collect_status(std::move_only_function<void(StatusResult)> on_reply) override {
+    if (!watchdog.has_stalled_loop()) reports.spawn(report_status(std::move(on_reply)));
   }
 
   [[nodiscard]] bool is_hot_leader(ServerId server) const override {
@@ -101,82 +184,44 @@ class Node::Components : public LeadershipListener, public Administration, publi
     replicator.request_membership_change(change);
   }
 
-  void query_shards(const PeerQuery& query, PeerAnswer& answer) {
-    for (auto& [shard, authority] : authorities) {
-      if (authority.is_serving()) authority.get_inspector().answer_query(query, answer);
-    }
-  }
-
   void start_maintenance(const MaintenanceCall& call, MaintenanceService::ReplyCallback on_reply) override {
     maintenance.start_call(call, std::move(on_reply));
   }
 
-  Authority* find_authority(ShardId shard) {
-    const auto position = authorities.find(shard);
-    return position == authorities.end() ? nullptr : &position->second;
-  }
-
-  void receive(Peer sender, ShardRequest& request) {
-    Authority* authority = find_authority(request.shard);
-    const bool is_serving = authority != nullptr && authority->is_serving();
-    if (is_serving && authority->get_term() == request.term) {
-      authority->receive(sender, std::move(request));
-      return;
-    }
-    NotLeader hint;
-    const bool is_valid = std::to_underlying(request.shard) < options.cluster_map.shard_count;
-    const std::optional<KnownLeader> leader = is_valid ? replicator.find_leader(request.shard) : std::nullopt;
-    if (leader && (leader->server != options.server || is_serving)) hint = {leader->server, leader->term};
-    mesh.send(sender.server, Channel::shard_reply, ShardReply{request.request_id, sender.incarnation, hint});
-  }
-
   bool receive(Peer sender, Channel channel, Decoder& decoder) {
-    switch (channel) {
-      case Channel::replication:
-        return replicator.receive(sender, decoder);
-      case Channel::shard_request:
-        return dispatch_message<ShardRequest>(decoder,
-                                              [&](ShardRequest& request) { receive(sender, request); });
-      case Channel::shard_reply:
-        return dispatch_message<ShardReply>(
-            decoder, [&](ShardReply& reply) { router.receive(sender, std::move(reply)); });
-      case Channel::holder:
-        return dispatch_message<HolderMessage>(
-            decoder, [&](const auto& message) { sessions.receive(sender, message); });
-      case Channel::inspection:
-        return dispatch_message<InspectionMessage>(
-            decoder, [&](auto& message) { inspector.receive(sender, message); });
-      case Channel::issuer:
-        return dispatch_message<IssuerMessage>(decoder, [&](const auto& message) {
-          if (Authority* authority = find_authority(message.shard)) authority->receive(sender, message);
-        });
-      case Channel::relay:
-        break;
-    }
-    return false;
+    if (channel == Channel::replication) return replicator.receive(sender, decoder);
+    if (channel != Channel::inspection) return loops.front().receive(sender, channel, decoder);
+    return dispatch_message<InspectionMessage>(decoder,
+                                               [&](auto& message) { inspector.receive(sender, message); });
   }
 
-  void flush() {
+  void flush(LoopId id) {
+    ServerLoop& loop = get_loop(id);
+    Scheduler& scheduler = loop.get_context().scheduler;
+    MeshEndpoint& endpoint = loop.get_context().mesh;
+    const Mesh::Handler& handler = handlers[std::to_underlying(id)];
+    const bool is_peer_loop = id == peer_loop;
     // Proposals and frames to clients wait for the mesh's round too. Syncs do not: a commit would take
     // longer.
-    const bool is_round_due = mesh.is_round_due();
+    const bool is_round_due = !is_peer_loop || mesh.is_round_due();
     // Each step can make work for the others, all without I/O.
     for (bool has_work = true; has_work;) {
-      context.scheduler.run_ready();
-      if (mesh.deliver_local(handler)) continue;
-      if (is_round_due && !maintenance.is_pausing_writes()) {
-        for (auto& [shard, authority] : authorities) authority.flush();
+      scheduler.run_ready();
+      if (endpoint.deliver_local(handler)) continue;
+      if (is_round_due && !(is_peer_loop && maintenance.is_pausing_writes())) loop.get_authorities().flush();
+      if (is_peer_loop) {
+        maintenance.flush();
+        replicator.flush();
       }
-      maintenance.flush();
-      replicator.flush();
-      if (is_round_due) sessions.flush();
-      has_work = mesh.deliver_local(handler) ||
-                 context.scheduler.get_next_deadline() <= context.scheduler.get_time();
+      if (is_round_due) loop.get_sessions().flush();
+      has_work = endpoint.deliver_local(handler) || scheduler.get_next_deadline() <= scheduler.get_time();
     }
-    mesh.flush();
+    endpoint.flush_to_loops();
+    if (is_peer_loop) mesh.flush();
   }
 
   NodeOptions options;
+  Transport& transport;
   Counters counters;
   std::mt19937_64 random;
   RelayRoutes relays;
@@ -184,58 +229,74 @@ class Node::Components : public LeadershipListener, public Administration, publi
   Mesh mesh;
   ServerContext context;
   Store& store;
-  LoadMeter load_meter;
-  Router router;
-  SessionServer sessions;
+  std::deque<LoopState> other_states;
+  std::vector<Mesh::Handler> handlers;  ///< By LoopId.
+  std::deque<ServerLoop> loops;
+  std::vector<LedShardCounts> led_shard_counts{loops.size()};  ///< By LoopId, as of the last poll.
+  LoopWatchdog watchdog{context, options.loops.stall_timeout, [this] { return poll_loops(); }};
   Replicator replicator;
-  std::map<ShardId, Authority> authorities;
-  Inspector inspector{context,
-                      options.slow_operations,
-                      sessions.get_inspector(),
-                      router,
-                      replicator,
-                      std::bind_front(&Components::query_shards, this)};
+  Inspector inspector{context, options.slow_operations, list_inspected_loops(), replicator};
   MaintenanceService maintenance;
-  Mesh::Handler handler = [this](Peer sender, Channel channel, Decoder& decoder) {
-    return receive(sender, channel, decoder);
-  };
+  TaskScope reports;
+
+ private:
+  // A server with a stalled loop is silent, so that its shards and its clients move to other servers.
+  void send_to_server(ServerId server, std::string_view frame) override {
+    if (!watchdog.has_stalled_loop()) transport.send_to_server(server, frame);
+  }
+  void send_to_client(ConnectionId connection, std::string_view frame) override {
+    transport.send_to_client(connection, frame);
+  }
+  void close_client(ConnectionId connection) override { transport.close_client(connection); }
 };
 
-Node::Node(const NodeOptions& options, Scheduler& scheduler, Transport& transport, Storage storage)
-    : components_(std::make_unique<Components>(options, scheduler, transport, std::move(storage))) {}
+Node::Node(const NodeOptions& options, std::span<const LoopHost> hosts, Storage storage)
+    : components_(std::make_unique<Components>(options, hosts, std::move(storage))) {}
 
-Node::~Node() = default;
+Node::~Node() {
+  // An authority refers to its log in the replicator.
+  for (ServerLoop& loop : components_->loops) loop.get_authorities().destroy_authorities();
+}
 
 bool Node::receive_from_server(ServerId server, std::string_view frame) {
-  return components_->mesh.receive(server, frame, components_->handler);
+  return has_stalled_loop() || components_->mesh.receive(server, frame, components_->handlers.front());
 }
 
-void Node::handle_client_connect(ConnectionId connection, Principal principal) {
-  components_->sessions.handle_client_connect(connection, std::move(principal));
+void Node::handle_client_connect(LoopId loop, ConnectionId connection, Principal principal) {
+  components_->get_loop(loop).get_sessions().handle_client_connect(connection, std::move(principal));
 }
 
-void Node::receive_from_client(ConnectionId connection, std::string_view frame) {
-  components_->sessions.receive_from_client(connection, frame);
+void Node::receive_from_client(LoopId loop, ConnectionId connection, std::string_view frame) {
+  components_->get_loop(loop).get_sessions().receive_from_client(connection, frame);
 }
 
-void Node::handle_client_disconnect(ConnectionId connection) {
-  components_->sessions.handle_client_disconnect(connection);
+void Node::handle_client_disconnect(LoopId loop, ConnectionId connection) {
+  components_->get_loop(loop).get_sessions().handle_client_disconnect(connection);
 }
 
-void Node::record_iteration(Duration iteration_duration) {
-  components_->load_meter.record_iteration(components_->context.scheduler.get_time(), iteration_duration);
-  components_->mesh.set_own_delay(components_->load_meter.get_delay());
+void Node::record_iteration(LoopId loop, Duration iteration_duration) {
+  components_->get_loop(loop).record_iteration(iteration_duration);
+  if (loop != peer_loop) return;
+  Duration max_delay{};
+  for (const ServerLoop& other : components_->loops) max_delay = std::max(max_delay, other.get_delay());
+  components_->mesh.set_own_delay(max_delay);
 }
 
-void Node::flush() { components_->flush(); }
+void Node::flush(LoopId loop) { components_->flush(loop); }
 
-Counters& Node::get_counters() { return components_->counters; }
+Counters& Node::get_counters(LoopId loop) { return components_->get_loop(loop).get_context().counters; }
+
+const LoopLayout& Node::get_layout() const { return components_->mesh.get_layout(); }
 
 std::uint64_t Node::get_sent_message_count() const { return components_->mesh.get_sent_message_count(); }
 
+bool Node::has_stalled_loop() const { return components_->watchdog.has_stalled_loop(); }
+
 StatusResult Node::get_status() { return components_->get_status(); }
 
-NodeMetrics Node::get_metrics() { return components_->inspector.get_metrics(get_status()); }
+void Node::collect_metrics(std::move_only_function<void(NodeMetrics)> on_metrics) {
+  components_->reports.spawn(components_->report_metrics(std::move(on_metrics)));
+}
 
 const ClusterMap& Node::get_cluster_map() const { return components_->options.cluster_map; }
 
@@ -244,8 +305,8 @@ void Node::request_membership_change(const MembershipChange& change) {
 }
 
 bool Node::is_quiescent() const {
-  return std::ranges::all_of(components_->authorities,
-                             [](const auto& element) { return element.second.is_quiescent(); });
+  return std::ranges::all_of(components_->loops,
+                             [](ServerLoop& loop) { return loop.get_authorities().is_quiescent(); });
 }
 
 }  // namespace fieldlock

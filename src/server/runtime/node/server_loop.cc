@@ -1,0 +1,57 @@
+#include "server/runtime/node/server_loop.h"
+
+#include <algorithm>
+
+namespace fieldlock {
+namespace {
+
+/// A smaller share of a budget would not suffice for one session at its own limits.
+constexpr std::size_t max_budget_share_count = 4;
+
+/// Returns `options` with one loop's share of the server's memory budgets.
+SessionServerOptions divide_budgets(SessionServerOptions options, std::size_t session_loop_count) {
+  const std::size_t share_count = std::min(session_loop_count, max_budget_share_count);
+  for (std::size_t* budget :
+       {&options.holder.max_cached_value_count, &options.holder.max_client_grant_count,
+        &options.max_call_count, &options.replies.max_reserved_bytes, &options.replies.max_unread_bytes})
+    *budget = (*budget + share_count - 1) / share_count;
+  return options;
+}
+
+}  // namespace
+
+ServerLoop::ServerLoop(ServerContext context, const NodeOptions& options, const LoopHost& host, Store& store,
+                       Administration& administration, AuthorityHost::LeaderFinder find_leader)
+    : context_(context),
+      administration_(context.mesh, administration),
+      router_(context),
+      sessions_(context, host.transport, router_, administration_,
+                divide_budgets(options.session, context.mesh.get_layout().session_loops.size())),
+      authorities_({context, router_, sessions_.get_ownership_cache(), store, options.authority},
+                   std::move(find_leader)) {}
+
+bool ServerLoop::receive(Peer sender, Channel channel, Decoder& decoder) {
+  const auto pass_to_authority = [&](auto& message) { authorities_.receive(sender, message); };
+  switch (channel) {
+    case Channel::shard_request:
+      return dispatch_message<ShardRequest>(decoder, pass_to_authority);
+    case Channel::issuer:
+      return dispatch_message<IssuerMessage>(decoder, pass_to_authority);
+    case Channel::shard_reply:
+      return dispatch_message<ShardReply>(
+          decoder, [&](ShardReply& reply) { router_.receive(sender, std::move(reply)); });
+    case Channel::holder:
+      return dispatch_message<HolderMessage>(
+          decoder, [&](const auto& message) { sessions_.receive(sender, message); });
+    default:
+      return false;
+  }
+}
+
+void ServerLoop::record_iteration(Duration iteration_duration) {
+  load_meter_.record_iteration(context_.scheduler.get_time(), iteration_duration);
+  if (get_delay() != load_meter_.get_delay())
+    delay_.store(load_meter_.get_delay(), std::memory_order_relaxed);
+}
+
+}  // namespace fieldlock

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <atomic>
+
+#include "server/runtime/node/authority_host.h"
+#include "server/runtime/node/loop_administration.h"
+#include "server/runtime/node/node.h"
+#include "server/session/load_meter.h"
+
+namespace fieldlock {
+
+/// The protocol state of one event loop: a router, a session server with its cache, and authorities. Every
+/// loop holds grants of its own, so an authority's permission check and its proposal are atomic against a
+/// recall.
+class ServerLoop {
+ public:
+  ServerLoop(ServerContext context, const NodeOptions& options, const LoopHost& host, Store& store,
+             Administration& administration, AuthorityHost::LeaderFinder find_leader);
+
+  /// Reads and handles one message. Returns false if it is malformed, or its channel belongs to the peer
+  /// loop.
+  [[nodiscard]] bool receive(Peer sender, Channel channel, Decoder& decoder);
+
+  void record_iteration(Duration iteration_duration);
+  /// Returns how long input waits for this loop. Thread-safe.
+  [[nodiscard]] Duration get_delay() const { return delay_.load(std::memory_order_relaxed); }
+
+  [[nodiscard]] const ServerContext& get_context() const { return context_; }
+  [[nodiscard]] LoopAdministration& get_administration() { return administration_; }
+  [[nodiscard]] Router& get_router() { return router_; }
+  [[nodiscard]] SessionServer& get_sessions() { return sessions_; }
+  [[nodiscard]] AuthorityHost& get_authorities() { return authorities_; }
+
+ private:
+  ServerContext context_;
+  LoopAdministration administration_;
+  LoadMeter load_meter_;
+  Router router_;
+  SessionServer sessions_;
+  AuthorityHost authorities_;
+  std::atomic<Duration> delay_{};
+};
+
+/// Reads one message and passes it to `handle`. Returns false if it is malformed.
+template <class Message, class Handler>
+bool dispatch_message(Decoder& decoder, Handler handle) {
+  Message message;
+  if (!decoder.read(message)) return false;
+  handle(message);
+  return true;
+}
+
+}  // namespace fieldlock
