@@ -27,17 +27,37 @@ bool is_refusal(const ResultBody& body) {
       body);
 }
 
+bool is_valid_read_result(const ReadCall& read, const ReadResult& result) {
+  const auto is_complete = [](const auto& step) {
+    return (step.status == Status::ok) == step.value.has_value();
+  };
+  const std::optional<InodeValue>* previous = &result.value;
+  for (const PathStepResult& step : result.further_results) {
+    if (!*previous || (*previous)->attributes.type != FileType::directory || !is_complete(step)) return false;
+    previous = &step.value;
+  }
+  return is_complete(result) && result.further_results.size() <= read.further_steps.size();
+}
+
 bool is_valid_result(const CallBody& call, const ResultBody& result) {
   // The calls of a session and their results are the leading alternatives, in the same order.
   if (call.index() != result.index()) return false;
   const auto* read = std::get_if<ReadResult>(&result);
-  return read == nullptr || read->status != Status::ok || read->value;
+  return read == nullptr || is_valid_read_result(std::get<ReadCall>(call), *read);
+}
+
+bool is_equal_selection(const Selection& left, const Selection& right) {
+  return left.groups == right.groups && left.with_xattrs == right.with_xattrs &&
+         left.xattr_name == right.xattr_name;
 }
 
 /// The targets of `left` and `right` are equal. Only a lookup depends on the credentials.
 bool is_equal_read(const ReadCall& left, const ReadCall& right) {
-  return left.selection.groups == right.selection.groups &&
-         left.selection.with_xattrs == right.selection.with_xattrs &&
+  const auto is_equal_step = [](const PathStep& left_step, const PathStep& right_step) {
+    return left_step.name == right_step.name && is_equal_selection(left_step.selection, right_step.selection);
+  };
+  return is_equal_selection(left.selection, right.selection) &&
+         std::ranges::equal(left.further_steps, right.further_steps, is_equal_step) &&
          (left.target.name.empty() || is_same_user(left.credentials, right.credentials));
 }
 
@@ -154,7 +174,7 @@ bool CallTable::handle_result(CallResult& result) {
   }
   pacer_.record_answer(exchange->uid);
   if (const auto* read = std::get_if<ReadCall>(&exchange->call.body)) {
-    cache_.insert(read->target, std::get<ReadResult>(result.body), context_.get_time());
+    cache_.insert(*read, std::get<ReadResult>(result.body), context_.get_time());
   }
   exchange->result = std::move(result.body);
   complete(*exchange);

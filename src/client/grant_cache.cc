@@ -50,16 +50,27 @@ void GrantCache::update_lease(const LeaseUpdate& update, TimePoint now) {
   lease_expiry_ = update.sent_time + subtract_drift(update.duration);
 }
 
-void GrantCache::insert(const Target& target, const ReadResult& result, TimePoint now) {
-  const bool has_name_grant = result.is_name_granted && !target.name.empty() &&
-                              (result.status == Status::ok || result.status == Status::not_found);
-  if (!is_lease_valid(now) || !(has_name_grant || has_grant(result.directory) || has_grant(result.value))) {
-    return;
+void GrantCache::insert_lookup(InodeId directory, const std::string& name, const auto& result) {
+  if (result.is_name_granted && !name.empty() &&
+      (result.status == Status::ok || result.status == Status::not_found)) {
+    insert_name(directory, name, result.value);
   }
-  const std::scoped_lock hold{lock_};
-  if (has_name_grant) insert_name(target, result.value);
-  if (has_grant(result.directory)) insert_inode(*result.directory);
   if (has_grant(result.value)) insert_inode(*result.value);
+}
+
+void GrantCache::insert(const ReadCall& read, const ReadResult& result, TimePoint now) {
+  const bool may_have_grants = result.is_name_granted || has_grant(result.directory) ||
+                               has_grant(result.value) || !result.further_results.empty();
+  if (!is_lease_valid(now) || !may_have_grants) return;
+  const std::scoped_lock hold{lock_};
+  if (has_grant(result.directory)) insert_inode(*result.directory);
+  insert_lookup(read.target.inode, read.target.name, result);
+  const std::optional<InodeValue>* directory = &result.value;
+  for (std::size_t index = 0; index < result.further_results.size(); ++index) {
+    insert_lookup((*directory)->attributes.inode, read.further_steps[index].name,
+                  result.further_results[index]);
+    directory = &result.further_results[index].value;
+  }
   if (weight_ > capacity_) evict_oldest_half();
 }
 
@@ -87,11 +98,12 @@ void GrantCache::renew_directory_version() {
   directory_version_ = last_version.fetch_add(1, std::memory_order_relaxed) + 1;
 }
 
-void GrantCache::insert_name(const Target& target, const std::optional<InodeValue>& value) {
+void GrantCache::insert_name(InodeId directory, const std::string& name,
+                             const std::optional<InodeValue>& value) {
   // A different name with the same hash is replaced, which drops its grant silently.
-  auto& entry = names_[NameKey{target.inode, hash_name(name_hash_seed_, target.inode, target.name)}];
+  auto& entry = names_[NameKey{directory, hash_name(name_hash_seed_, directory, name)}];
   if (is_directory(entry.value)) renew_directory_version();
-  entry.value = CachedName{.name = target.name};
+  entry.value = CachedName{.name = name};
   if (value) {
     entry.value.binding = Binding{value->attributes.inode, value->attributes.type};
     entry.value.link_target = value->link_target;

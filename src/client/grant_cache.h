@@ -52,8 +52,8 @@ class GrantCache {
   /// The cache must be empty.
   void set_name_hash_seed(std::uint64_t name_hash_seed);
   void update_lease(const LeaseUpdate& update, TimePoint now);
-  /// Stores what `result`, the answer to a read of `target`, grants.
-  void insert(const Target& target, const ReadResult& result, TimePoint now);
+  /// Stores what `result`, the answer to `read`, grants.
+  void insert(const ReadCall& read, const ReadResult& result, TimePoint now);
   void revoke(std::span<const GrantKey> keys);
 
  private:
@@ -67,7 +67,9 @@ class GrantCache {
 
   void clear();
   void renew_directory_version();
-  void insert_name(const Target& target, const std::optional<InodeValue>& value);
+  /// `result` is a ReadResult or a PathStepResult.
+  void insert_lookup(InodeId directory, const std::string& name, const auto& result);
+  void insert_name(InodeId directory, const std::string& name, const std::optional<InodeValue>& value);
   void insert_inode(const InodeValue& value);
   void revoke_group(InodeId inode, Groups group);
   template <class Value>

@@ -35,6 +35,11 @@ std::size_t skip_slashes(std::string_view path, std::size_t index) {
   return index;
 }
 
+/// Root passes every search check, so it holds no grants that a chmod of an ancestor would have to revoke.
+Groups get_search_groups(const Credentials& credentials) {
+  return is_root(credentials) ? Groups::none : Groups::ownership;
+}
+
 }  // namespace
 
 PathWalk::PathWalk(const Location& location, const Credentials& credentials, const WalkOptions& options)
@@ -90,12 +95,16 @@ void PathWalk::record_prefix() {
   prefix_->credentials = credentials_;
 }
 
-void PathWalk::take_step() {
-  if (!rest_.empty() && type_ && *type_ != FileType::directory) return finish(Status::not_directory);
+void PathWalk::parse_next_name() {
   rest_.remove_prefix(skip_slashes(rest_, 0));
   name_ = rest_.substr(0, rest_.find('/'));
-  if (name_.empty()) return options_.goal == WalkGoal::inode ? finish_at_inode() : finish(Status::ok);
   is_last_ = skip_slashes(rest_, name_.size()) == rest_.size();
+}
+
+void PathWalk::take_step() {
+  if (!rest_.empty() && type_ && *type_ != FileType::directory) return finish(Status::not_directory);
+  parse_next_name();
+  if (name_.empty()) return options_.goal == WalkGoal::inode ? finish_at_inode() : finish(Status::ok);
   if (is_last_ && prefix_ != nullptr) record_prefix();
   if (is_last_ && is_parent_goal(options_.goal)) return finish_at_parent();
   if (is_special_name(name_)) return take_special_step();
@@ -180,8 +189,7 @@ void PathWalk::read_inode(const Selection& selection, bool is_ancestor) {
 }
 
 void PathWalk::read_name() {
-  // Root passes every search check, so it holds no grants that a chmod of an ancestor would have to revoke.
-  const Groups search_groups = is_root(credentials_) ? Groups::none : Groups::ownership;
+  const Groups search_groups = get_search_groups(credentials_);
   const InodeValue* directory = cache_ != nullptr ? cache_->find_inode(inode_) : nullptr;
   state_ = State::reading_name;
   read_selection_ = is_last_ ? options_.selection : Selection{search_groups};
@@ -190,18 +198,43 @@ void PathWalk::read_name() {
       search_groups != Groups::none && (directory == nullptr || !directory->attributes.ownership);
 }
 
-ReadCall PathWalk::make_read() const {
-  if (state_ == State::reading_name) {
-    return {credentials_, Target{inode_, std::string{name_}}, read_selection_, needs_directory_ownership_};
-  }
-  return {credentials_, Target{inode_}, read_selection_};
+ReadCall PathWalk::make_read(bool reserves_name) const {
+  if (state_ != State::reading_name) return {credentials_, Target{inode_}, read_selection_};
+  ReadCall read{credentials_, Target{inode_, std::string{name_}}, read_selection_, needs_directory_ownership_,
+                reserves_name};
+  if (!is_last_ && !reserves_name) read.further_steps = list_further_steps();
+  return read;
 }
 
-void PathWalk::accept_answer(ReadResult&& answer) {
+std::vector<PathStep> PathWalk::list_further_steps() const {
+  std::vector<PathStep> steps;
+  for (std::size_t index = skip_slashes(rest_, name_.size());
+       index < rest_.size() && steps.size() < max_path_step_count;) {
+    const std::string_view name = rest_.substr(index, rest_.find('/', index) - index);
+    index = skip_slashes(rest_, index + name.size());
+    const bool is_last = index == rest_.size();
+    if (is_special_name(name) || (is_last && options_.goal != WalkGoal::inode)) break;
+    steps.push_back(
+        {std::string{name}, is_last ? options_.selection : Selection{get_search_groups(credentials_)}});
+  }
+  return steps;
+}
+
+void PathWalk::accept_answer(ReadResult& answer) {
+  accept_value(answer.status, std::move(answer.value));
+  // The server has checked search permission before each of these lookups.
+  for (PathStepResult& result : answer.further_results) {
+    parse_next_name();
+    state_ = State::reading_name;
+    accept_value(result.status, std::move(result.value));
+  }
+}
+
+void PathWalk::accept_value(Status status, std::optional<InodeValue>&& value) {
   // An inode that the path led to has been removed since. The path may now name another one.
-  if (answer.status == Status::stale && inode_ != location_.base) return start();
-  if (answer.status != Status::ok) return finish(answer.status);
-  answer_ = std::move(answer.value);
+  if (status == Status::stale && inode_ != location_.base) return start();
+  if (status != Status::ok) return finish(status);
+  answer_ = std::move(value);
   const Binding binding{answer_->attributes.inode, answer_->attributes.type};
   if (std::exchange(state_, State::walking) == State::reading_inode) {
     type_ = binding.type;

@@ -60,10 +60,11 @@ class PathWalk {
   /// Makes the walk read every further component from the server.
   void bypass_cache() { uses_cache_ = false; }
 
-  [[nodiscard]] ReadCall make_read() const;
+  /// A lookup includes the names that follow it, unless `reserves_name` is set.
+  [[nodiscard]] ReadCall make_read(bool reserves_name) const;
   /// Returns whether the read concerns an ancestor, which other calls probably need too.
   [[nodiscard]] bool is_reading_ancestor() const { return is_reading_ancestor_; }
-  void accept_answer(ReadResult&& answer);
+  void accept_answer(ReadResult& answer);
 
   // The results of a walk that ended with Status::ok. They are valid until the cache changes.
 
@@ -85,6 +86,7 @@ class PathWalk {
   void skip_prefix();
   void record_prefix();
   void take_step();
+  void parse_next_name();
   void take_special_step();
   void take_name_step();
   void finish_at_inode();
@@ -95,6 +97,8 @@ class PathWalk {
   void follow_symlink(std::string_view link_target);
   void read_inode(const Selection& selection, bool is_ancestor);
   void read_name();
+  void accept_value(Status status, std::optional<InodeValue>&& value);
+  [[nodiscard]] std::vector<PathStep> list_further_steps() const;
 
   /// Returns whether the current inode is a directory that may be searched. Otherwise the state changes.
   [[nodiscard]] bool require_search(Groups further_groups = Groups::none);

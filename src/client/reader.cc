@@ -64,17 +64,16 @@ Task<Status> Reader::finish_walk(PathWalk& walk, CallContext& call) {
 
 Task<Status> Reader::read_remaining_steps(PathWalk& walk, CallContext& call) {
   while (true) {
-    Exchange exchange{.call = {.body = walk.make_read()}};
-    auto& read = std::get<ReadCall>(exchange.call.body);
-    read.reserves_name = call.is_reserving_names() && !read.target.name.empty();
+    Exchange exchange{.call = {.body = walk.make_read(call.is_reserving_names())}};
+    const auto& read = std::get<ReadCall>(exchange.call.body);
     exchange.is_shareable = walk.is_reading_ancestor() && !call.is_reserving_names();
     co_await calls_.perform(exchange, call);
     if (read.reserves_name) call.reserving_call_ids.push_back(exchange.call.call_id);
     if (!exchange.result) co_return Status::retry;
     auto& answer = std::get<ReadResult>(*exchange.result);
-    if (answer.status == Status::stale) calls_.record_stale_inode(call);
+    if (answer.get_last_status() == Status::stale) calls_.record_stale_inode(call);
     if (call.is_reserving_names()) walk.bypass_cache();
-    walk.accept_answer(std::move(answer));
+    walk.accept_answer(answer);
     if (const std::optional<Status> status = walk.advance(cache_, &prefix_, context_.get_time()))
       co_return *status;
   }

@@ -28,6 +28,18 @@ struct Hello {
   NamespaceEpoch required_epoch{};  ///< Unless it is zero, no call runs in another epoch.
 };
 
+/// A lookup in the directory that the previous lookup of a ReadCall has found.
+struct PathStep {
+  std::string name;
+  Selection selection;
+};
+struct PathStepResult {
+  Status status = Status::ok;  ///< The fields are as in ReadResult.
+  bool is_name_granted = false;
+  std::optional<InodeValue> value;
+};
+inline constexpr std::size_t max_path_step_count = 127;
+
 /// Reads an inode, or looks a name up (which needs search permission) and reads its inode.
 struct ReadCall {
   Credentials credentials;
@@ -36,6 +48,9 @@ struct ReadCall {
   bool with_directory_ownership =
       false;                   ///< For a name: the client has no grant on its directory's ownership.
   bool reserves_name = false;  ///< Keeps the name from being replaced until ReleaseName, or a short timeout.
+  /// The rest of a path. Every lookup but the last selects at most Groups::ownership, and none reserves a
+  /// name.
+  std::vector<PathStep> further_steps;
 };
 struct ReadResult {
   /// Status::stale: target.inode does not exist. Status::not_found: the name is absent.
@@ -43,6 +58,12 @@ struct ReadResult {
   std::optional<InodeValue> directory;  ///< The ownership group, if requested.
   bool is_name_granted = false;         ///< Covers the binding to value's inode and type, or the absence.
   std::optional<InodeValue> value;      ///< Present with Status::ok.
+  /// For a prefix of the further steps. Each result but the last is a directory.
+  std::vector<PathStepResult> further_results;
+
+  [[nodiscard]] Status get_last_status() const {
+    return further_results.empty() ? status : further_results.back().status;
+  }
 };
 
 /// Needs read permission, and search permission too if `groups` is not empty. Returns `limit` entries unless

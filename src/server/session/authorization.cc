@@ -45,8 +45,10 @@ void restrict_call(const Principal& principal, ClientId client, CallBody& body) 
   if (auto* mutation = std::get_if<Mutation>(&body)) return restrict_mutation(principal, client, *mutation);
   if (auto* read = std::get_if<ReadCall>(&body)) {
     // hide_xattrs needs the ownership.
-    if (read->selection.with_xattrs && !principal.is_unrestricted())
-      read->selection.groups = read->selection.groups | Groups::ownership;
+    Selection& selection =
+        read->further_steps.empty() ? read->selection : read->further_steps.back().selection;
+    if (selection.with_xattrs && !principal.is_unrestricted())
+      selection.groups = selection.groups | Groups::ownership;
     return principal.restrict_credentials(read->credentials);
   }
   if (auto* list = std::get_if<ListCall>(&body)) principal.restrict_credentials(list->credentials);

@@ -82,24 +82,51 @@ void CallExecutor::forward_mutation(CallPosition call, Mutation mutation) {
       call->deadline);
 }
 
+void CallExecutor::grant_lookup(Session& session, NameRead& found, auto& result) {
+  result.status = found.inode.status;
+  result.is_name_granted = cache_.grant_to_client(session, found.cached);
+  if (result.status == Status::ok) result.value = grant_value(session, std::move(found.inode));
+}
+
 Task<> CallExecutor::run_read(CallPosition call, ReadCall read) {
   ReadRunner::Values values;
   co_await reads_.read_values(*call, call->call_id, read, values);
   auto& [directory, found] = values;
-  monitor_.end_call(call->trace, found.inode.status);
+  std::vector<NameRead> further_lookups;
+  if (!read.further_steps.empty()) co_await read_further_steps(*call, read, found.inode, further_lookups);
+  InodeRead& last = (further_lookups.empty() ? found : further_lookups.back()).inode;
+  monitor_.end_call(call->trace, last.status);
   // Nothing may suspend between the grants and the result that carries them.
   Session* session = calls_.end_call(call);
   if (session == nullptr) co_return;
-  if (!session->principal.is_unrestricted()) hide_xattrs(session->principal, found.inode);
-  const std::size_t byte_count = reads_.count_reply_bytes(found.inode.value);
-  ReadResult result{found.inode.status};
+  if (!session->principal.is_unrestricted()) hide_xattrs(session->principal, last);
+  const std::size_t byte_count = reads_.count_reply_bytes(last.value);
+  ReadResult result;
   if (read.with_directory_ownership && directory.value.attributes.ownership) {
     result.directory = grant_value(*session, std::move(directory));
   }
-  result.is_name_granted = cache_.grant_to_client(*session, found.cached);
-  if (result.status == Status::ok) result.value = grant_value(*session, std::move(found.inode));
+  grant_lookup(*session, found, result);
+  result.further_results.reserve(further_lookups.size());
+  for (NameRead& lookup : further_lookups)
+    grant_lookup(*session, lookup, result.further_results.emplace_back());
   calls_.deliver_result(*session, *call, std::move(result));
   if (byte_count != 0) reads_.get_budget().record_reply(*session, byte_count);
+}
+
+Task<> CallExecutor::read_further_steps(const ActiveCall& call, ReadCall& read, const InodeRead& first,
+                                        std::vector<NameRead>& lookups) {
+  lookups.reserve(read.further_steps.size());
+  for (PathStep& step : read.further_steps) {
+    const InodeRead& previous = lookups.empty() ? first : lookups.back().inode;
+    if (previous.status != Status::ok || previous.value.attributes.type != FileType::directory) break;
+    read.target = {previous.value.attributes.inode, std::move(step.name)};
+    read.selection = std::move(step.selection);
+    ReadRunner::Values values;
+    co_await reads_.read_values(call, call.call_id, read, values);
+    // The client continues from the previous result.
+    if (values.found.inode.status == Status::retry) break;
+    lookups.push_back(std::move(values.found));
+  }
 }
 
 Task<> CallExecutor::run_list(CallPosition call, ListCall list) {

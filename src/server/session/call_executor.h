@@ -34,6 +34,9 @@ class CallExecutor {
   void dispatch_call(CallPosition position, CallBody& body);
   void forward_mutation(CallPosition call, Mutation mutation);
   Task<> run_read(CallPosition call, ReadCall read);
+  /// Looks up the further steps of `read`, starting in `first`, and appends to `lookups`.
+  Task<> read_further_steps(const ActiveCall& call, ReadCall& read, const InodeRead& first,
+                            std::vector<NameRead>& lookups);
   Task<> run_list(CallPosition call, ListCall list);
   Task<> run_totals(CallPosition call, InodeId directory);
   Task<> run_locate(CallPosition call, InodeId inode);
@@ -41,6 +44,8 @@ class CallExecutor {
 
   /// Returns the value of `read`, with a grant on each group whose cached value is still grantable.
   InodeValue grant_value(Session& session, InodeRead read);
+  /// Fills `result`, a ReadResult or a PathStepResult, with `found` and its grants.
+  void grant_lookup(Session& session, NameRead& found, auto& result);
 
   ServerContext context_;
   Router& router_;

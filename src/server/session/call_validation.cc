@@ -11,6 +11,23 @@
 namespace fieldlock {
 namespace {
 
+bool is_valid_selection(const Selection& selection) {
+  return selection.xattr_name.size() <= max_xattr_name_bytes && !selection.accepts_large_xattrs;
+}
+
+bool has_valid_steps(const ReadCall& call) {
+  if (call.further_steps.empty()) return true;
+  const Selection* previous = &call.selection;
+  for (const PathStep& step : call.further_steps) {
+    if (previous->groups - Groups::ownership != Groups::none || previous->with_xattrs ||
+        !is_valid_selection(step.selection) || validate_name(step.name) != Status::ok) {
+      return false;
+    }
+    previous = &step.selection;
+  }
+  return call.further_steps.size() <= max_path_step_count && !call.target.name.empty() && !call.reserves_name;
+}
+
 struct CallValidator {
   const ClusterMap& cluster_map;
   ClientId client;
@@ -21,7 +38,7 @@ struct CallValidator {
 
   Status operator()(const ReadCall& call) const {
     if (call.credentials.supplementary_gids.size() > max_supplementary_gid_count ||
-        call.selection.xattr_name.size() > max_xattr_name_bytes || call.selection.accepts_large_xattrs)
+        !is_valid_selection(call.selection) || !has_valid_steps(call))
       return Status::invalid_argument;
     const Status status = call.target.name.empty() ? Status::ok : validate_name(call.target.name);
     return status == Status::ok ? validate_inode(call.target.inode) : status;

@@ -31,12 +31,14 @@ const Credentials* find_credentials(const CallBody& body) {
 
 std::size_t get_call_weight(const CallBody& body) {
   const Credentials* credentials = find_credentials(body);
-  // Names are omitted: a mutation or a read has two at most, which are together below bytes_per_call.
+  // The names of targets are omitted: a call has two at most, which are together below bytes_per_call.
   std::size_t byte_count =
       credentials != nullptr ? std::span{credentials->supplementary_gids}.size_bytes() : 0;
   std::size_t weight = 1;
   if (const auto* mutation = std::get_if<Mutation>(&body)) {
     byte_count += count_variable_bytes(*mutation);
+  } else if (const auto* read = std::get_if<ReadCall>(&body)) {
+    for (const PathStep& step : read->further_steps) byte_count += sizeof(PathStepResult) + step.name.size();
   } else if (const auto* list = std::get_if<ListCall>(&body)) {
     weight += list->limit / list_entry_count_per_call;
     for (const ListPosition& position : list->cursor) byte_count += position.name.size();

@@ -39,6 +39,43 @@ TEST_P(PathResolutionTest, ResolvesDotsSlashesAndSymlinks) {
   EXPECT_EQ(run_stat({file, "/a"}).attributes.inode, directory_a);
 }
 
+TEST_P(PathResolutionTest, ResolvesAnUncachedPathInOneCall) {
+  const auto count_cold_calls = [&](const AnyRequest& request) {
+    restart_core({});
+    return count_calls(request);
+  };
+  EXPECT_EQ(count_cold_calls(Stat{"//a//b/file"}), 1U);
+  EXPECT_EQ(count_calls(Stat{"/a/b/file"}), server.is_granting ? 0U : 1U);
+  EXPECT_EQ(count_cold_calls(Stat{"/a/absent/file"}), 1U);
+  EXPECT_EQ(count_cold_calls(GetXattr{"/a/b/file", "user.color"}), 1U);
+  EXPECT_EQ(count_cold_calls(Stat{"/absolute/file"}), 2U);
+  // The mutation itself is the second call.
+  EXPECT_EQ(count_cold_calls(Create{"/a/b/new"}), 2U);
+  EXPECT_EQ(count_cold_calls(Chmod{"/a/b/file"}), 2U);
+}
+
+TEST_P(PathResolutionTest, DividesAPathWithMoreStepsThanOneCallTakes) {
+  std::string path;
+  InodeId deepest = root_inode;
+  for (std::size_t level = 0; level < 2 * (max_path_step_count + 1); ++level) {
+    deepest = server.add_inode(deepest, "d", FileType::directory);
+    path += "/d";
+  }
+  EXPECT_EQ(count_calls(Stat{path, Groups::link}), 2U);
+  EXPECT_EQ(run_stat(path).attributes.inode, deepest);
+}
+
+TEST_P(PathResolutionTest, SharesOnlyReadsOfTheSamePath) {
+  const InodeId other_file = server.add_inode(directory_b, "other", FileType::file);
+  const std::vector outcomes{start_call(Stat{"/a/b/file"}), start_call(Stat{"/a/b/file"}),
+                             start_call(Stat{"/a/b/other"})};
+  std::vector<InodeId> inodes;
+  for (const Outcome& outcome : outcomes)
+    inodes.push_back(std::get<StatReply>(wait_for_result(outcome).value()).attributes.inode);
+  EXPECT_EQ(inodes, (std::vector{file, file, other_file}));
+  EXPECT_EQ(server.calls.size(), 2U);
+}
+
 TEST_P(PathResolutionTest, FollowsLastSymlinkOnlyOnRequestOrTrailingSlash) {
   const auto get_type = [&](const char* path) {
     return std::get<StatReply>(run_call(Stat{path, Groups::none, false}).value()).attributes.type;

@@ -127,6 +127,19 @@ class ScriptedServer {
   }
 
   [[nodiscard]] ReadResult answer_read(const ReadCall& read) const {
+    ReadResult result = answer_first_step(read);
+    std::optional<InodeValue> previous = result.value;
+    for (const PathStep& step : read.further_steps) {
+      if (!previous || previous->attributes.type != FileType::directory) break;
+      const ReadResult next =
+          answer_first_step({read.credentials, {previous->attributes.inode, step.name}, step.selection});
+      result.further_results.push_back({next.status, next.is_name_granted, next.value});
+      previous = next.value;
+    }
+    return result;
+  }
+
+  [[nodiscard]] ReadResult answer_first_step(const ReadCall& read) const {
     const auto& [inode, name] = read.target;
     if (!inodes.contains(inode)) return {Status::stale};
     if (name.empty()) return {.value = select_groups(inode, read.selection)};

@@ -5,6 +5,8 @@ namespace {
 
 class ReadTest : public SessionFixture {
  public:
+  static constexpr InodeId subdirectory = make_inode_id(first_shard, first_shard, 4);
+
   void SetUp() override {
     connect(client);
     connect(other_client);
@@ -12,6 +14,19 @@ class ReadTest : public SessionFixture {
 
   void start_lookup(ConnectionId connection, Groups groups = Groups::all) {
     start_call(connection, ReadCall{{2, 2}, {directory, "name"}, {groups}, true});
+  }
+  void start_path_lookup() {
+    start_call(client, ReadCall{.credentials = {2, 2},
+                                .target = {directory, "subdirectory"},
+                                .selection = {Groups::ownership},
+                                .further_steps = {{"name", {Groups::simple}}}});
+  }
+  void answer_subdirectory_lookup(std::uint16_t mode) {
+    const ReceivedRequest request = take_request();
+    ShardReadResult result = make_read_result(request, subdirectory, mode);
+    result.binding->type = result.value->attributes.type = FileType::directory;
+    send_reply(request, result);
+    settle();
   }
   ReadResult get_read_result(ConnectionId connection = client) {
     return clients[connection].get_last_result<ReadResult>();
@@ -35,6 +50,44 @@ TEST_F(ReadTest, LooksANameUpInOneRoundTripAndThenFromCachedValues) {
     EXPECT_EQ(get_read_result(connection).directory.value_or(InodeValue{}).granted, Groups::ownership);
     EXPECT_EQ(get_last_value(connection).attributes.get_groups(), Groups::simple);
     EXPECT_EQ(get_last_value(connection).granted, Groups::simple);
+  }
+}
+
+TEST_F(ReadTest, ChecksSearchPermissionAtEveryStepOfAPath) {
+  read_ownership(client, directory);
+  start_path_lookup();
+  answer_subdirectory_lookup(0750);
+  EXPECT_TRUE(requests.empty());
+  EXPECT_EQ(get_read_result().status, Status::ok);
+  EXPECT_EQ(get_read_result().get_last_status(), Status::access_denied);
+}
+
+TEST_F(ReadTest, DoesNotGrantAnAncestorThatWasRecalledDuringThePathLookup) {
+  read_ownership(client, directory);
+  start_path_lookup();
+  answer_subdirectory_lookup(0755);
+  EXPECT_TRUE(completion_times.contains(recall(subdirectory)));
+  answer_read(file);
+  EXPECT_EQ(get_last_value(client).granted, Groups::none);
+  const PathStepResult last = get_read_result().further_results.at(0);
+  EXPECT_TRUE(last.is_name_granted);
+  EXPECT_EQ(last.value.value_or(InodeValue{}).granted, Groups::simple);
+}
+
+TEST_F(ReadTest, RejectsInvalidPathSteps) {
+  const Target target{directory, "name"};
+  for (const ReadCall& read : {
+           ReadCall{.target = target, .further_steps = {{".."}}},
+           ReadCall{.target = target, .further_steps = {{""}}},
+           ReadCall{.target = {directory}, .further_steps = {{"name"}}},
+           ReadCall{.target = target, .selection = {Groups::xattr, true}, .further_steps = {{"name"}}},
+           ReadCall{.target = target, .reserves_name = true, .further_steps = {{"name"}}},
+           ReadCall{.target = target,
+                    .further_steps = std::vector(max_path_step_count + 1, PathStep{"name"})},
+       }) {
+    start_call(client, read);
+    ASSERT_TRUE(requests.empty());
+    EXPECT_EQ(get_read_result().status, Status::invalid_argument);
   }
 }
 
