@@ -4,14 +4,20 @@
 
 namespace fieldlock {
 
-void AuthorityHost::start_authority(ShardId shard, ShardLog& log) {
+void AuthorityHost::on_leadership_acquired(ShardId shard, ShardLog& log) {
   check(authorities_.try_emplace(shard, environment_, shard, log).second,
         "a shard has one authority at a time");
+  recovering_shards_.push_back(shard);
 }
 
-void AuthorityHost::stop_authority(ShardId shard) {
+void AuthorityHost::on_leadership_lost(ShardId shard) {
   if (Authority* authority = find_authority(shard)) authority->refuse_unanswered_requests();
   authorities_.erase(shard);
+  std::erase(recovering_shards_, shard);
+}
+
+void AuthorityHost::on_progress(ShardId shard) {
+  if (Authority* authority = find_authority(shard)) authority->handle_progress();
 }
 
 Authority* AuthorityHost::find_authority(ShardId shard) {
@@ -26,13 +32,17 @@ void AuthorityHost::receive(Peer sender, ShardRequest& request) {
     authority->receive(sender, std::move(request));
     return;
   }
-  const ServerContext& context = environment_.context;
-  NotLeader hint;
-  const bool is_valid = std::to_underlying(request.shard) < context.cluster_map.shard_count;
-  const std::optional<KnownLeader> leader = is_valid ? find_leader_(request.shard) : std::nullopt;
-  if (leader && (leader->server != context.mesh.get_self().server || is_serving))
-    hint = {leader->server, leader->term};
-  context.mesh.send(sender, Channel::shard_reply, ShardReply{request.request_id, sender.incarnation, hint});
+  // Only the peer loop knows the leaders.
+  MeshEndpoint& mesh = environment_.context.mesh;
+  mesh.post(peer_loop, [this, &peer_endpoint = mesh.get_sibling(peer_loop), sender, shard = request.shard,
+                        request_id = request.request_id,
+                        serving_term = is_serving ? authority->get_term() : Term{}] {
+    NotLeader hint;
+    const std::optional<KnownLeader> leader = callbacks_.find_leader(shard);
+    if (leader && (leader->server != peer_endpoint.get_self().server || leader->term == serving_term))
+      hint = {leader->server, leader->term};
+    peer_endpoint.send(sender, Channel::shard_reply, ShardReply{request_id, sender.incarnation, hint});
+  });
 }
 
 void AuthorityHost::receive(Peer sender, const IssuerMessage& message) {
@@ -43,23 +53,22 @@ void AuthorityHost::flush() {
   for (auto& [shard, authority] : authorities_) authority.flush();
 }
 
+void AuthorityHost::report_recovered_authorities() {
+  std::erase_if(recovering_shards_, [this](ShardId shard) {
+    const Authority& authority = authorities_.at(shard);
+    if (!authority.is_serving() && !authority.is_restoring()) return false;
+    const AuthorityState state = authority.is_serving() ? AuthorityState::serving : AuthorityState::restoring;
+    environment_.context.mesh.post(peer_loop, [this, shard, term = authority.get_term(), state] {
+      callbacks_.on_recovered(shard, term, state);
+    });
+    return true;
+  });
+}
+
 void AuthorityHost::query_shards(const PeerQuery& query, PeerAnswer& answer) {
   for (auto& [shard, authority] : authorities_) {
     if (authority.is_serving()) authority.get_inspector().answer_query(query, answer);
   }
-}
-
-LedShardCounts AuthorityHost::count_led_shards() const {
-  const ServerContext& context = environment_.context;
-  LedShardCounts counts;
-  for (const auto& [shard, authority] : authorities_) {
-    // After a restart during a restore, `cluster start` must succeed so that the restore can continue.
-    if (!authority.is_serving() && !authority.is_restoring()) continue;
-    ++counts.led_count;
-    if (context.cluster_map.get_preferred_leader(shard) == context.mesh.get_self().server)
-      ++counts.preferred_count;
-  }
-  return counts;
 }
 
 bool AuthorityHost::is_quiescent() const {

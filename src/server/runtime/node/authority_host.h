@@ -3,43 +3,50 @@
 #include <functional>
 #include <map>
 #include <optional>
+#include <vector>
 
+#include "server/maintenance/maintenance_environment.h"
 #include "server/replication/peer_directory.h"
 #include "server/shard/authority.h"
 
 namespace fieldlock {
 
-struct LedShardCounts {
-  std::uint32_t led_count = 0;
-  std::uint32_t preferred_count = 0;  ///< Led shards whose preferred leader is this server.
-};
-
 /// The authorities that run on one loop.
-class AuthorityHost {
+class AuthorityHost final : public ShardLogListener {
  public:
-  using LeaderFinder = std::function<std::optional<KnownLeader>(ShardId shard)>;
+  /// They run on the peer loop.
+  struct Callbacks {
+    std::function<std::optional<KnownLeader>(ShardId shard)> find_leader;
+    std::function<void(ShardId shard, Term term, AuthorityState state)> on_recovered;
+  };
 
-  AuthorityHost(const AuthorityEnvironment& environment, LeaderFinder find_leader)
-      : environment_(environment), find_leader_(std::move(find_leader)) {}
+  AuthorityHost(const AuthorityEnvironment& environment, Callbacks callbacks)
+      : environment_(environment), callbacks_(std::move(callbacks)) {}
 
-  void start_authority(ShardId shard, ShardLog& log);
-  void stop_authority(ShardId shard);
+  [[nodiscard]] const ServerContext& get_context() const { return environment_.context; }
+
+  void on_leadership_acquired(ShardId shard, ShardLog& log) override;
+  void on_leadership_lost(ShardId shard) override;
+  void on_progress(ShardId shard) override;
   /// Sends nothing, because the server is stopping.
   void destroy_authorities() { authorities_.clear(); }
-  [[nodiscard]] Authority* find_authority(ShardId shard);
 
   void receive(Peer sender, ShardRequest& request);
   void receive(Peer sender, const IssuerMessage& message);
   void flush();
+  /// Posts on_recovered for each authority that has read its state since the last call.
+  void report_recovered_authorities();
 
   void query_shards(const PeerQuery& query, PeerAnswer& answer);
-  [[nodiscard]] LedShardCounts count_led_shards() const;
   [[nodiscard]] bool is_quiescent() const;
 
  private:
+  [[nodiscard]] Authority* find_authority(ShardId shard);
+
   AuthorityEnvironment environment_;
-  LeaderFinder find_leader_;
+  Callbacks callbacks_;
   std::map<ShardId, Authority> authorities_;
+  std::vector<ShardId> recovering_shards_;
 };
 
 }  // namespace fieldlock

@@ -18,7 +18,6 @@ struct LoopOptions {
   Duration stall_timeout = 500ms;
 };
 
-[[nodiscard]] LoopLayout make_loop_layout(const LoopOptions& options, const ClusterMap& cluster_map,
-                                          ServerId server);
+[[nodiscard]] LoopLayout make_loop_layout(const LoopOptions& options, const ClusterMap& cluster_map);
 
 }  // namespace fieldlock

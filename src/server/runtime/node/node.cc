@@ -4,6 +4,7 @@
 
 #include "server/maintenance/maintenance_service.h"
 #include "server/mesh/loop_calls.h"
+#include "server/runtime/node/authority_dispatcher.h"
 #include "server/runtime/node/loop_watchdog.h"
 #include "server/runtime/node/server_loop.h"
 
@@ -29,10 +30,7 @@ struct LoopState {
 
 /// Its members and methods belong to the peer loop, except for the elements of `other_states`, `loops` and
 /// `handlers`, and the methods that take a loop.
-class Node::Components : public LeadershipListener,
-                         public Administration,
-                         public AuthorityControl,
-                         private Transport {
+class Node::Components : public LeadershipListener, public Administration, private Transport {
  public:
   Components(const NodeOptions& node_options, std::span<const LoopHost> hosts, Storage storage)
       : options(node_options),
@@ -46,11 +44,11 @@ class Node::Components : public LeadershipListener,
         store(storage.store),
         loops(create_loops(hosts)),
         replicator(context, std::move(storage), *this, options.replication),
-        maintenance({context, replicator, store, *this}) {}
+        maintenance({context, replicator, store, authorities}) {}
 
   std::deque<ServerLoop> create_loops(std::span<const LoopHost> hosts) {
     check(hosts.size() == options.loops.get_loop_count(), "each loop has a host");
-    mesh.configure_loops(make_loop_layout(options.loops, options.cluster_map, options.server),
+    mesh.configure_loops(make_loop_layout(options.loops, options.cluster_map),
                          [copies = std::vector(hosts.begin(), hosts.end())](LoopId loop, Action action) {
                            copies[std::to_underlying(loop)].post(std::move(action));
                          });
@@ -58,9 +56,8 @@ class Node::Components : public LeadershipListener,
     for (const LoopHost& host : hosts) {
       const auto id = static_cast<LoopId>(created.size());
       if (id != peer_loop) other_states.emplace_back(options.cluster_map, host.scheduler, mesh, id, random());
-      ServerLoop& loop =
-          created.emplace_back(id == peer_loop ? context : other_states.back().context, options, host, store,
-                               *this, [this](ShardId shard) { return replicator.find_leader(shard); });
+      ServerLoop& loop = created.emplace_back(id == peer_loop ? context : other_states.back().context,
+                                              options, host, store, *this, make_authority_callbacks());
       if (id == peer_loop) {
         handlers.emplace_back(std::bind_front(&Components::receive, this));
       } else {
@@ -81,25 +78,27 @@ class Node::Components : public LeadershipListener,
 
   ServerLoop& get_loop(LoopId loop) { return loops[std::to_underlying(loop)]; }
 
-  void on_leadership_acquired(ShardId shard, ShardLog& log) override {
-    loops.front().get_authorities().start_authority(shard, log);
+  std::vector<AuthorityHost*> list_authority_hosts() {
+    std::vector<AuthorityHost*> hosts;
+    for (ServerLoop& loop : loops) hosts.push_back(&loop.get_authorities());
+    return hosts;
   }
 
-  void on_leadership_lost(ShardId shard) override { stop_authority(shard); }
-
-  void stop_authority(ShardId shard) override { loops.front().get_authorities().stop_authority(shard); }
-
-  AuthorityState get_authority_state(ShardId shard) override {
-    const Authority* authority = loops.front().get_authorities().find_authority(shard);
-    if (authority != nullptr && authority->is_serving()) return AuthorityState::serving;
-    return authority != nullptr && authority->is_restoring() ? AuthorityState::restoring
-                                                             : AuthorityState::unavailable;
+  AuthorityHost::Callbacks make_authority_callbacks() {
+    return {[this](ShardId shard) {
+              const bool is_valid = std::to_underlying(shard) < options.cluster_map.shard_count;
+              return is_valid ? replicator.find_leader(shard) : std::nullopt;
+            },
+            std::bind_front(&AuthorityDispatcher::set_authority_state, &authorities)};
   }
 
-  void on_progress(ShardId shard) override {
-    if (Authority* authority = loops.front().get_authorities().find_authority(shard))
-      authority->handle_progress();
+  void on_leadership_acquired(ShardId shard, ShardLog& /*log*/) override {
+    authorities.start_authority(*replicator.find_replica(shard));
   }
+
+  void on_leadership_lost(ShardId shard) override { authorities.stop_authority(shard); }
+
+  void on_progress(ShardId shard) override { authorities.handle_progress(shard); }
 
   void on_membership_learned(const Membership& membership) override {
     options.cluster_map.set_membership(membership);
@@ -126,25 +125,23 @@ class Node::Components : public LeadershipListener,
                       .is_disk_full = disk_state == DiskState::full,
                       .is_out_of_space = replicator.is_out_of_space(),
                       .is_rebuilding = replicator.is_rebuilding()};
-    led_shard_counts.front() = loops.front().get_authorities().count_led_shards();
-    for (const auto& [led_count, preferred_count] : led_shard_counts) {
-      status.led_shard_count += led_count;
-      status.preferred_shard_count += preferred_count;
-    }
+    const LedShardCounts counts = authorities.count_led_shards();
+    status.led_shard_count = counts.led_count;
+    status.preferred_shard_count = counts.preferred_count;
     status.detoured_servers = detours.list_detoured_servers();
     return status;
   }
 
-  /// Passes the hot leaders to each loop, and updates led_shard_counts.
+  /// Passes the hot leaders to each loop.
   Task<> poll_loops() {
     std::vector<bool> hot_leaders(options.cluster_map.server_count);
     for (std::size_t index = 0; index < hot_leaders.size(); ++index)
       hot_leaders[index] = is_hot_leader(static_cast<ServerId>(index));
     auto poll_loop = [this, hot_leaders](std::size_t index) {
       loops[index].get_administration().set_hot_leaders(hot_leaders);
-      return loops[index].get_authorities().count_led_shards();
+      return std::monostate{};
     };
-    led_shard_counts = co_await call_on_all_loops(context, std::move(poll_loop));
+    co_await call_on_all_loops(context, std::move(poll_loop));
   }
 
   Task<StatusResult> gather_status() {
@@ -208,14 +205,18 @@ class Node::Components : public LeadershipListener,
     for (bool has_work = true; has_work;) {
       scheduler.run_ready();
       if (endpoint.deliver_local(handler)) continue;
-      if (is_round_due && !(is_peer_loop && maintenance.is_pausing_writes())) loop.get_authorities().flush();
+      loop.get_authorities().report_recovered_authorities();
       if (is_peer_loop) {
+        if (is_round_due && !maintenance.is_pausing_writes()) authorities.flush_proposals();
         maintenance.flush();
         replicator.flush();
+      } else {
+        loop.get_authorities().flush();
       }
       if (is_round_due) loop.get_sessions().flush();
       has_work = endpoint.deliver_local(handler) || scheduler.get_next_deadline() <= scheduler.get_time();
     }
+    if (is_peer_loop) authorities.publish_progress();
     endpoint.flush_to_loops();
     if (is_peer_loop) mesh.flush();
   }
@@ -232,7 +233,7 @@ class Node::Components : public LeadershipListener,
   std::deque<LoopState> other_states;
   std::vector<Mesh::Handler> handlers;  ///< By LoopId.
   std::deque<ServerLoop> loops;
-  std::vector<LedShardCounts> led_shard_counts{loops.size()};  ///< By LoopId, as of the last poll.
+  AuthorityDispatcher authorities{context, list_authority_hosts()};
   LoopWatchdog watchdog{context, options.loops.stall_timeout, [this] { return poll_loops(); }};
   Replicator replicator;
   Inspector inspector{context, options.slow_operations, list_inspected_loops(), replicator};
@@ -254,7 +255,7 @@ Node::Node(const NodeOptions& options, std::span<const LoopHost> hosts, Storage 
     : components_(std::make_unique<Components>(options, hosts, std::move(storage))) {}
 
 Node::~Node() {
-  // An authority refers to its log in the replicator.
+  // An authority refers to its log in the replicator, or to a proxy in the dispatcher.
   for (ServerLoop& loop : components_->loops) loop.get_authorities().destroy_authorities();
 }
 

@@ -73,7 +73,7 @@ class Node {
   /// Returns the number of messages sent to other servers.
   [[nodiscard]] std::uint64_t get_sent_message_count() const;
   [[nodiscard]] bool has_stalled_loop() const;
-  /// Returns the status without counters. The shard counts of other loops are those of their last poll.
+  /// Returns the status without counters.
   [[nodiscard]] StatusResult get_status();
   /// `on_metrics` runs when every loop has answered.
   void collect_metrics(std::move_only_function<void(NodeMetrics)> on_metrics);

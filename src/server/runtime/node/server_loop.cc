@@ -21,14 +21,16 @@ SessionServerOptions divide_budgets(SessionServerOptions options, std::size_t se
 }  // namespace
 
 ServerLoop::ServerLoop(ServerContext context, const NodeOptions& options, const LoopHost& host, Store& store,
-                       Administration& administration, AuthorityHost::LeaderFinder find_leader)
+                       Administration& administration, AuthorityHost::Callbacks callbacks)
     : context_(context),
       administration_(context.mesh, administration),
       router_(context),
       sessions_(context, host.transport, router_, administration_,
                 divide_budgets(options.session, context.mesh.get_layout().session_loops.size())),
-      authorities_({context, router_, sessions_.get_ownership_cache(), store, options.authority},
-                   std::move(find_leader)) {}
+      store_reader_(context.mesh.get_self().loop == peer_loop ? nullptr : store.open_reader(host.post)),
+      authorities_({context, router_, sessions_.get_ownership_cache(), store_reader_ ? *store_reader_ : store,
+                    options.authority},
+                   std::move(callbacks)) {}
 
 bool ServerLoop::receive(Peer sender, Channel channel, Decoder& decoder) {
   const auto pass_to_authority = [&](auto& message) { authorities_.receive(sender, message); };

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <memory>
 
 #include "server/runtime/node/authority_host.h"
 #include "server/runtime/node/loop_administration.h"
@@ -15,7 +16,7 @@ namespace fieldlock {
 class ServerLoop {
  public:
   ServerLoop(ServerContext context, const NodeOptions& options, const LoopHost& host, Store& store,
-             Administration& administration, AuthorityHost::LeaderFinder find_leader);
+             Administration& administration, AuthorityHost::Callbacks callbacks);
 
   /// Reads and handles one message. Returns false if it is malformed, or its channel belongs to the peer
   /// loop.
@@ -37,6 +38,7 @@ class ServerLoop {
   LoadMeter load_meter_;
   Router router_;
   SessionServer sessions_;
+  std::unique_ptr<StoreReader> store_reader_;  ///< Null on the peer loop, which uses the store itself.
   AuthorityHost authorities_;
   std::atomic<Duration> delay_{};
 };
