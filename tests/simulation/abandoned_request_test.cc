@@ -74,9 +74,14 @@ TEST(AbandonedRequestScenario, TimedOutRenamesApplyOnlyWhenTheyAreResent) {
       EXPECT_TRUE(scenario.execute(holder, Stat{std::get<Rename>(rename).location}).result);
     EXPECT_TRUE(scenario.execute(holder, Chmod{"/d/target", new_mode}).result) << "the lock was broken";
 
+    // A rename ends with `retry` if a server with a faster clock refuses it before the client's deadline.
+    const auto unknown = std::ranges::find_if(records, [](const HistoryRecord& record) {
+      return !record.result && record.result.error().status == Status::unknown;
+    });
+    ASSERT_NE(unknown, records.end());
     bool is_applied = false;
     writer.run_after(0s, [&] {
-      writer.resend(records.front(), 30s,
+      writer.resend(*unknown, 30s,
                     [&](const HistoryRecord& record) { is_applied = record.result.has_value(); });
     });
     scenario.run_for(2 * lease_duration);

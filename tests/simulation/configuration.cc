@@ -98,6 +98,9 @@ Configuration draw_configuration(Random& random) {
   shrink(random, totals.max_cached_parent_count, {3});
   shrink(random, totals.suspension_timeout, {5ms, 200ms});
   shrink(random, totals.sample_interval, {1});
+  if (random.draw_percent(25)) node.authority.name_hash_version = NameHashVersion::whole_name;
+  shrink(random, node.authority.stem_split_name_count, {2, 4});
+  if (random.draw_percent(15)) node.authority.max_moved_fragment_entry_count = 6;
   return result;
 }
 

@@ -170,7 +170,11 @@ std::string RequestGenerator::draw_subdirectory_path() {
 }
 
 std::string RequestGenerator::draw_file_path() {
-  if (random_.draw_percent(45)) return fmt::format("/hot/n{}", random_.draw_below(hot_name_count_));
+  if (random_.draw_percent(45)) {
+    // Every second name has the stem "n0".
+    const std::uint64_t index = random_.draw_below(hot_name_count_);
+    return fmt::format("/hot/{}{}", index % 2 == 0 ? "n" : "n0.tmp.", index);
+  }
   const std::string parent = draw_directory();
   return parent + random_.pick({"/f", "/f", "/g", "/g", "/h", "/h", "/b"});
 }

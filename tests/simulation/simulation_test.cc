@@ -55,6 +55,7 @@ TEST(Simulation, PromisesHoldUnderFaults) {
   expect_counters(result,
                   {"raft.recovery_election_won", "replication.checkpoint_finished", "replication.snapshot",
                    "merge.committed", "split.committed", "txn.ordered", "txn.prepared_aborted"});
+  expect_counters(result, {"split.local", "split.within_stem"});
   expect_counters(result, {"session.redirected", "client.moved", "session.recalls_deferred"});
   expect_counters(result, {"rollup.predicted", "rollup.suspension_expired", "crash_at.rollup."});
   expect_counters(result, {"mesh.relaying_started", "mesh.relaying_stopped", "mesh.silent_link"});

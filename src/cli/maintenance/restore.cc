@@ -168,6 +168,10 @@ Task<OrError<RestoreReport>> restore_cluster(MaintenanceSession& session, Backup
     co_return std::unexpected(servers.error().message);
   const BackupHeader& header = backup.get_summary().header;
   const ClusterMap& cluster_map = session.get_cluster_map();
+  if (header.allocator_end >> inode_counter_bit_count != 0) {
+    co_return make_failure("the backup's inode counter is {}; this version supports counters below 2^{}",
+                           header.allocator_end, inode_counter_bit_count);
+  }
   const OrError<NamespaceIdentity> identity = make_restored_identity(session, backup);
   if (!identity) co_return std::unexpected(identity.error());
   const RestoreReport report{cluster_map.shard_count >= header.shard_count,

@@ -18,8 +18,8 @@ bool consume_row(std::string_view value, Consumer consume) {
 }  // namespace
 
 InodeId RowTranslator::map_inode(InodeId inode) const {
-  return make_inode_id(map_shard(get_home_shard(inode)), get_allocator_shard(inode),
-                       get_inode_counter(inode));
+  return make_inode_id(map_shard(get_home_shard(inode)), get_allocator_shard(inode), get_inode_counter(inode),
+                       get_name_hash_version(inode));
 }
 
 bool RowTranslator::translate_row(ShardId shard, const KeyValue& row, ShardRows& output) {

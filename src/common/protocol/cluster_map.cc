@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <map>
 
+#include "common/protocol/name_stem.h"
+
 namespace fieldlock {
 namespace {
 
@@ -125,8 +127,15 @@ std::vector<ServerId> ClusterMap::get_members() const {
 }
 
 std::uint64_t hash_name(std::uint64_t name_hash_seed, InodeId directory, std::string_view name) {
-  return XXH3_64bits_withSeed(name.data(), name.size(), name_hash_seed ^ std::to_underlying(directory)) >>
-         (64 - name_hash_bit_count);
+  const auto hash_bytes = [seed = name_hash_seed ^ std::to_underlying(directory)](std::string_view bytes) {
+    return XXH3_64bits_withSeed(bytes.data(), bytes.size(), seed) >> (64 - name_hash_bit_count);
+  };
+  const std::uint64_t hash = hash_bytes(name);
+  if (get_name_hash_version(directory) == NameHashVersion::whole_name) return hash;
+  const std::string_view stem = find_stem(name);
+  if (stem.size() == name.size()) return hash;
+  constexpr std::uint64_t name_mask = (name_hash_end >> stem_hash_bit_count) - 1;
+  return (hash_bytes(stem) & ~name_mask) | (hash & name_mask);
 }
 
 }  // namespace fieldlock

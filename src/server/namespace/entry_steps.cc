@@ -1,3 +1,4 @@
+#include "common/protocol/name_stem.h"
 #include "server/namespace/step_applier.h"
 
 namespace fieldlock {
@@ -37,6 +38,13 @@ void StepApplier::change_entry(InodeId directory, std::string_view name, const E
   part.contribution.mtime_version = part.contribution.version + 1;
   const PartRow::OwnedFragment changed_fragment = *fragment;
   workspace_.put_changed_part(directory, std::move(part), changed_fragment);
+
+  const std::string_view stem =
+      get_name_hash_version(directory) == NameHashVersion::stem ? find_stem(name) : name;
+  if (stem.size() == name.size() || old_entry.has_value() == (entry != nullptr)) return;
+  PartChange& change = workspace_.get_last_part_change();
+  change.temporary_name_change = old_entry ? -1 : 1;
+  change.stem_hash = workspace_.get_namespace().hash_name(directory, stem);
 }
 
 void StepApplier::operator()(const PutEntryStep& step) const {

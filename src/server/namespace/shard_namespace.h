@@ -16,7 +16,7 @@ class NumberAllocator {
  public:
   explicit NumberAllocator(ShardState& state) : state_(state) {}
 
-  void restore(std::uint64_t reserved_end) { first_ = next_ = reserved_end_ = reserved_end; }
+  void restore(std::uint64_t reserved_end);
   /// The value is greater than any that a committed change of this shard used.
   [[nodiscard]] std::uint64_t allocate();
   /// Returns the lowest value of this term.
@@ -36,6 +36,9 @@ struct PartChange {
   /// The fragment that gained or lost a name, or accounted the totals of a subdirectory, if any.
   std::optional<PartRow::OwnedFragment> fragment;
   bool is_totals_report = false;
+  /// 1 or -1 if `fragment` gained or lost a name that differs from its stem.
+  std::int8_t temporary_name_change = 0;
+  std::uint64_t stem_hash = 0;  ///< Of that name.
 };
 
 /// One shard's share of the namespace, during one term of its leader.
@@ -49,6 +52,8 @@ struct ShardNamespace {
   ResultSources result_sources{shard, state, results, result_options};
   NumberAllocator numbers{state};
   WriterRecalls writer_recalls;
+  /// Of new directories.
+  NameHashVersion name_hash_version = NameHashVersion::stem;
   /// Counts the fragments that have left this shard.
   std::uint64_t layout_change_count = 0;
   /// False only if the shard has no removal record.

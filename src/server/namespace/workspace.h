@@ -46,6 +46,8 @@ class Workspace : public RowBatch {
   void put_part(InodeId directory, const PartRow& part) { put(make_key(RowKind::part, directory), part); }
   /// Stores `part` under its next version, and marks it unreported.
   void put_changed_part(InodeId directory, PartRow part, std::optional<PartRow::OwnedFragment> fragment = {});
+  /// Returns what the last put_changed_part reports at the commit.
+  [[nodiscard]] PartChange& get_last_part_change() { return part_changes_.back(); }
   void erase_part(InodeId directory);
 
   [[nodiscard]] std::vector<Xattr> read_xattrs(InodeId inode, const InodeRow& row);

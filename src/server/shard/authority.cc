@@ -36,6 +36,7 @@ Authority::Authority(const AuthorityEnvironment& environment, ShardId shard, Sha
              .state = state_,
              .locks = locks_,
              .result_options = environment.options.results,
+             .name_hash_version = environment.options.name_hash_version,
              .on_part_changed = [this](const PartChange& change) { handle_part_change(change); }},
       grants_(context_, shard, log, environment.options.max_granted_key_count),
       holders_(context_, state_, grants_.get_leases()),
@@ -149,6 +150,7 @@ void Authority::handle_part_change(const PartChange& change) {
   if (!change.fragment) return;
   if (!change.is_totals_report) absent_names_.record_name_change(change.directory);
   balancer_.consider_split(change.directory, *change.fragment);
+  if (change.temporary_name_change != 0) balancer_.consider_stem_split(change);
 }
 
 bool Authority::is_quiescent() const {

@@ -4,6 +4,7 @@
 #include <cstdint>
 
 #include "common/base/clock.h"
+#include "common/base/ids.h"
 #include "server/namespace/result_options.h"
 #include "server/totals/totals_options.h"
 
@@ -34,6 +35,12 @@ struct AuthorityOptions {
   std::uint64_t split_entry_count = 1024;
   /// A smaller fragment splits after this many changes within one second.
   std::uint64_t split_changes_per_second = 2000;
+  /// The hashes of a stem spread over the servers when it has gained this many names on one shard.
+  std::uint64_t stem_split_name_count = 4096;
+  /// The entries that a split moves are one log entry and one message. No part of a larger fragment moves.
+  std::uint64_t max_moved_fragment_entry_count = 100'000;
+  /// Of new directories.
+  NameHashVersion name_hash_version = NameHashVersion::stem;
   /// Fragments merge when their directory has had fewer entries than this, and no change, for merge_delay.
   std::uint64_t merge_entry_count = 64;
   Duration merge_delay = 3s;

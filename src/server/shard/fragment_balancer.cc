@@ -3,12 +3,15 @@
 #include <algorithm>
 #include <bit>
 
+#include "common/protocol/name_stem.h"
+#include "server/shard/stem_range.h"
 #include "server/totals/directory_sums.h"
 
 namespace fieldlock {
 namespace {
 
-constexpr std::uint32_t max_automatic_fragment_count = 64;
+/// Limits the fragments that stem splits add to a part, because each change of a name rewrites their list.
+constexpr std::ptrdiff_t max_stem_fragment_count = 128;
 constexpr Duration change_window = 1s;
 constexpr Duration declined_move_pause = 1s;
 
@@ -31,7 +34,7 @@ FragmentBalancer::FragmentBalancer(TransactionEnvironment& environment, GrantTab
 // Follows the membership, so that directories spread over the servers that a cluster gains.
 int FragmentBalancer::get_max_split_depth() const {
   const std::uint32_t server_count = environment_.context.cluster_map.get_active_server_count();
-  return std::bit_width(std::min(server_count, max_automatic_fragment_count) - 1);
+  return std::bit_width(std::min(server_count, max_automatic_server_count) - 1);
 }
 
 bool FragmentBalancer::count_change(InodeId directory) {
@@ -48,7 +51,7 @@ void FragmentBalancer::consider_split(InodeId directory, const PartRow::OwnedFra
   const bool is_hot = count_change(directory);
   if (!is_hot && fragment.entry_count < options_.split_entry_count) return;
   // All concurrent splits together do no more work than the largest one. A later change starts this one.
-  if (splitting_entry_count_ + fragment.entry_count > FragmentMove::max_fragment_entry_count) return;
+  if (splitting_entry_count_ + fragment.entry_count > options_.max_moved_fragment_entry_count) return;
   if (moving_.insert(directory).second) tasks_.spawn(split_fragment(directory, fragment));
 }
 
@@ -56,17 +59,53 @@ Task<> FragmentBalancer::split_fragment(InodeId directory, PartRow::OwnedFragmen
   splitting_entry_count_ += fragment.entry_count;
   co_await move_fragment(FragmentMove::Kind::split, directory, fragment.range);
   splitting_entry_count_ -= fragment.entry_count;
+  moving_.erase(directory);
 }
 
-Task<> FragmentBalancer::move_fragment(FragmentMove::Kind kind, InodeId directory, HashRange fragment) {
+void FragmentBalancer::consider_stem_split(const PartChange& change) {
+  if (change.temporary_name_change < 0) return stems_.remove_name(change.stem_hash);
+  if (stems_.add_name(change.stem_hash) < options_.stem_split_name_count || is_spreading_stem_) return;
+  if (moving_.insert(change.directory).second) tasks_.spawn(spread_stem(change.directory, change.stem_hash));
+}
+
+Task<> FragmentBalancer::spread_stem(InodeId directory, std::uint64_t stem_hash) {
+  is_spreading_stem_ = true;
+  stems_.reset_count(stem_hash);
+  const auto is_in_stem_range = [](const PartRow::OwnedFragment& fragment) {
+    return fragment.range.depth > stem_hash_bit_count;
+  };
+  co_await sleep_for(environment_.context.scheduler, Duration{});
+  while (true) {
+    Workspace workspace{environment_.space};
+    const std::optional<PartRow> part =
+        co_await compute_with_rows(workspace, [&](Workspace& rows) { return rows.read_part(directory); });
+    if (!part || std::ranges::count_if(part->fragments, is_in_stem_range) >= max_stem_fragment_count) break;
+    const auto fragment = find_stem_fragment_to_split(environment_.context.cluster_map, *part, stem_hash);
+    if (!fragment) break;
+    // The other names of the directory stay where they are, once they are spread over the servers.
+    FragmentMove::Kind kind = FragmentMove::Kind::local_split;
+    if (fragment->entry_count <= options_.max_moved_fragment_entry_count) {
+      if (fragment->range.depth < get_max_split_depth()) kind = FragmentMove::Kind::split;
+      if (fragment->range.depth >= stem_hash_bit_count) kind = FragmentMove::Kind::stem_split;
+    }
+    if (!co_await move_fragment(kind, directory, fragment->range)) break;
+    if (kind == FragmentMove::Kind::local_split) environment_.context.counters.record("split.local");
+    if (kind == FragmentMove::Kind::stem_split) environment_.context.counters.record("split.within_stem");
+  }
+  is_spreading_stem_ = false;
+  moving_.erase(directory);
+}
+
+Task<bool> FragmentBalancer::move_fragment(FragmentMove::Kind kind, InodeId directory, HashRange fragment) {
   const ServerContext& context = environment_.context;
-  const bool is_split = kind == FragmentMove::Kind::split;
+  const bool is_split = kind != FragmentMove::Kind::merge;
   co_await sleep_for(context.scheduler, Duration{});
-  FragmentMove move{environment_.space, kind, directory, fragment};
+  FragmentMove move{environment_.space, kind, directory, fragment, options_.max_moved_fragment_entry_count};
   {
     const GrantTable::NameGrantBlock block{grants_, directory};
     context.counters.record(is_split ? "split.started" : "merge.started");
-    co_await grants_.recall_names(directory, move.get_moved_range());
+    if (kind != FragmentMove::Kind::local_split)
+      co_await grants_.recall_names(directory, move.get_moved_range());
     co_await Transaction{environment_, move, ClientId{}, Transaction::Acquisition::ordered}.run();
   }
   if (move.is_planned()) {
@@ -78,12 +117,13 @@ Task<> FragmentBalancer::move_fragment(FragmentMove::Kind kind, InodeId director
   } else {
     co_await sleep_for(context.scheduler, declined_move_pause);
   }
-  moving_.erase(directory);
+  co_return move.is_planned();
 }
 
 Task<Completion> FragmentBalancer::handle(MergeRequest request) {
   if (moving_.insert(request.directory).second) {
     co_await move_fragment(FragmentMove::Kind::merge, request.directory, request.range);
+    moving_.erase(request.directory);
   }
   co_return Completion{};
 }

@@ -7,17 +7,21 @@
 
 #include "server/shard/authority_options.h"
 #include "server/shard/fragment_move.h"
+#include "server/shard/stem_counter.h"
 
 namespace fieldlock {
 
 /// Decides when the fragments of one shard split and merge. A directory splits early, while little data
 /// moves, and only until it is spread over the servers: the size of a fragment costs nothing by itself.
+/// The hashes of a stem with many names split further, until they too are spread over the servers.
 class FragmentBalancer {
  public:
   FragmentBalancer(TransactionEnvironment& environment, GrantTable& grants, const AuthorityOptions& options);
 
   /// Follows each change of a name in `fragment`. A split starts after the current change.
   void consider_split(InodeId directory, const PartRow::OwnedFragment& fragment);
+  /// Follows each change of a name that differs from its stem.
+  void consider_stem_split(const PartChange& change);
   /// Follows changes to the totals of a directory whose home is here.
   void consider_merge(InodeId directory, const DirectoryRow& row, const PartRow& home_part);
 
@@ -28,9 +32,11 @@ class FragmentBalancer {
   [[nodiscard]] int get_max_split_depth() const;
   [[nodiscard]] bool count_change(InodeId directory);
   [[nodiscard]] bool is_nearly_empty(const DirectoryRow& row) const;
-  /// The caller of these two has added `directory` to moving_.
+  /// The caller of these has added `directory` to moving_, and the first two remove it.
   Task<> split_fragment(InodeId directory, PartRow::OwnedFragment fragment);
-  Task<> move_fragment(FragmentMove::Kind kind, InodeId directory, HashRange fragment);
+  Task<> spread_stem(InodeId directory, std::uint64_t stem_hash);
+  /// Yields whether the layout changed.
+  Task<bool> move_fragment(FragmentMove::Kind kind, InodeId directory, HashRange fragment);
   Task<> merge_when_idle(InodeId directory);
 
   TransactionEnvironment& environment_;
@@ -40,6 +46,8 @@ class FragmentBalancer {
   std::uint64_t splitting_entry_count_ = 0;
   absl::flat_hash_map<InodeId, std::uint64_t> change_counts_;  ///< Since change_window_start_.
   TimePoint change_window_start_;
+  StemCounter stems_;
+  bool is_spreading_stem_ = false;
   std::map<InodeId, TimePoint> merge_times_;
   TaskScope tasks_;
 };

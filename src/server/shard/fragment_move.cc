@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "server/shard/stem_range.h"
+
 namespace fieldlock {
 namespace {
 
@@ -9,14 +11,27 @@ HashRange get_half(HashRange range, std::uint32_t half) {
   return {(range.prefix << 1U) | half, static_cast<std::uint8_t>(range.depth + 1)};
 }
 
+Task<std::uint64_t> count_rows(ShardNamespace& space, std::string begin, std::string end) {
+  constexpr std::size_t page_size = 4096;
+  std::uint64_t row_count = 0;
+  while (true) {
+    const ScanPage page = co_await space.state.scan(begin, end, page_size);
+    row_count += page.rows.size();
+    if (!page.resume_after) co_return row_count;
+    begin = *page.resume_after + '\0';
+  }
+}
+
 }  // namespace
 
-FragmentMove::FragmentMove(ShardNamespace& space, Kind kind, InodeId directory, HashRange fragment)
+FragmentMove::FragmentMove(ShardNamespace& space, Kind kind, InodeId directory, HashRange fragment,
+                           std::uint64_t max_entry_count)
     : space_(space),
       kind_(kind),
       directory_(directory),
       fragment_(fragment),
-      moved_(kind == Kind::split ? get_half(fragment, 1) : fragment) {}
+      moved_(kind == Kind::merge ? fragment : get_half(fragment, 1)),
+      max_entry_count_(max_entry_count) {}
 
 ShardId FragmentMove::choose_split_destination(const Layout& layout) const {
   const ClusterMap& cluster_map = space_.cluster_map;
@@ -39,8 +54,12 @@ ShardId FragmentMove::choose_split_destination(const Layout& layout) const {
 std::optional<ShardId> FragmentMove::change_layout(Layout& layout) const {
   const auto fragment = std::ranges::find(layout.fragments, Fragment{fragment_, space_.shard});
   if (fragment == layout.fragments.end()) return std::nullopt;
-  if (kind_ == Kind::split) {
-    const ShardId destination = choose_split_destination(layout);
+  if (kind_ != Kind::merge) {
+    ShardId destination = space_.shard;
+    if (kind_ == Kind::split) destination = choose_split_destination(layout);
+    if (kind_ == Kind::stem_split)
+      destination = choose_stem_destination(space_.cluster_map, get_home_shard(directory_), layout,
+                                            {moved_, space_.shard});
     fragment->range = get_half(fragment_, 0);
     layout.fragments.insert(fragment + 1, {moved_, destination});
     return destination;
@@ -56,14 +75,15 @@ std::optional<ShardId> FragmentMove::change_layout(Layout& layout) const {
 
 void FragmentMove::plan_departure(Workspace& workspace, ExtendPartStep& arrival) const {
   auto part = workspace.read_existing<PartRow>(make_key(RowKind::part, directory_));
-  if (!workspace.is_complete() || !entries_) return;
-  for (const auto& [key, value] : *entries_) {
+  if (!workspace.is_complete() || !moved_entry_count_) return;
+  for (const auto& [key, value] : entries_) {
     arrival.entries.push_back({parse_entry_key(key).name, decode_row<EntryRow>(value)});
     workspace.defer_write(key, std::nullopt);
   }
   PartRow::OwnedFragment* fragment = part.find_fragment(fragment_.get_begin());
-  if (kind_ == Kind::split) {
-    *fragment = {get_half(fragment_, 0), fragment->entry_count - entries_->size()};
+  if (kind_ != Kind::merge) {
+    *fragment = {get_half(fragment_, 0), fragment->entry_count - *moved_entry_count_};
+    if (kind_ == Kind::local_split) part.fragments.push_back({moved_, *moved_entry_count_});
   } else {
     part.fragments.erase(part.fragments.begin() + (fragment - part.fragments.data()));
   }
@@ -79,24 +99,33 @@ void FragmentMove::plan(Planner& planner) {
   if (!destination) return;
   planner.lock(LockKey::for_part(directory_, space_.shard), LockMode::exclusive);
   const auto owned = planner.get_workspace().find_fragment(directory_, fragment_.get_begin());
-  if (!owned || owned->range != fragment_ || owned->entry_count > max_fragment_entry_count) return;
+  if (!owned || owned->range != fragment_) return;
+  if (kind_ != Kind::local_split && owned->entry_count > max_entry_count_) return;
 
-  planner.lock(LockKey::for_part(directory_, *destination), LockMode::exclusive);
-  planner.lock(LockKey::for_group(directory_, Groups::dirstat), LockMode::update);
   ExtendPartStep arrival{
       .directory = directory_, .ranges = {moved_}, .merges_with_sibling = kind_ == Kind::merge};
   plan_departure(planner.get_workspace(), arrival);
-  planner.add_step(*destination, std::move(arrival));
-  planner.add_step(*destination, AddResultSourcesStep{directory_, result_sources_});
-  planner.add_step(home, AddContributorStep{directory_, *destination});
+  if (kind_ != Kind::local_split) {
+    planner.lock(LockKey::for_part(directory_, *destination), LockMode::exclusive);
+    planner.lock(LockKey::for_group(directory_, Groups::dirstat), LockMode::update);
+    planner.add_step(*destination, std::move(arrival));
+    planner.add_step(*destination, AddResultSourcesStep{directory_, result_sources_});
+    planner.add_step(home, AddContributorStep{directory_, *destination});
+  }
   planner.add_step(home, SetLayoutStep{directory_, std::move(layout)});
   is_planned_ = true;
 }
 
 Task<bool> FragmentMove::read_under_locks() {
-  if (!is_planned_ || entries_) co_return false;
-  entries_ = co_await space_.state.scan_all(make_entry_key(directory_, moved_.get_begin(), {}),
-                                            make_entry_key(directory_, moved_.get_end(), {}));
+  if (!is_planned_ || moved_entry_count_) co_return false;
+  const std::string begin = make_entry_key(directory_, moved_.get_begin(), {});
+  const std::string end = make_entry_key(directory_, moved_.get_end(), {});
+  if (kind_ == Kind::local_split) {
+    moved_entry_count_ = co_await count_rows(space_, begin, end);
+    co_return true;
+  }
+  entries_ = co_await space_.state.scan_all(begin, end);
+  moved_entry_count_ = entries_.size();
   result_sources_ = space_.result_sources.list_for_move(directory_);
   co_return true;
 }

@@ -13,14 +13,15 @@ namespace fieldlock {
 class FragmentMove : public Plannable {
  public:
   enum class Kind : std::uint8_t {
-    split,  ///< The upper half of the fragment moves to the server with the fewest fragments.
-    merge,  ///< The fragment joins its sibling.
+    split,        ///< The upper half of the fragment moves to the server with the fewest fragments.
+    stem_split,   ///< The same within one stem's hashes, to the server with the fewest of them.
+    local_split,  ///< Both halves stay, so the fragment may have any size and its grants are not recalled.
+    merge,        ///< The fragment joins its sibling.
   };
 
-  /// The moved entries are one log entry and one message. A fragment that has outgrown this stays whole.
-  static constexpr std::uint64_t max_fragment_entry_count = 100'000;
-
-  FragmentMove(ShardNamespace& space, Kind kind, InodeId directory, HashRange fragment);
+  /// No entries move if `fragment` has over `max_entry_count`.
+  FragmentMove(ShardNamespace& space, Kind kind, InodeId directory, HashRange fragment,
+               std::uint64_t max_entry_count);
 
   [[nodiscard]] HashRange get_moved_range() const { return moved_; }
   /// Returns whether the last plan moves the entries. It does not if the layout has changed meanwhile.
@@ -28,7 +29,7 @@ class FragmentMove : public Plannable {
 
   void plan(Planner& planner) override;
   Task<bool> read_under_locks() override;
-  void forget_reads() override { entries_.reset(); }
+  void forget_reads() override { moved_entry_count_.reset(); }
 
  private:
   /// Changes `layout` and returns the destination, or returns nothing if the move is no longer possible.
@@ -41,7 +42,9 @@ class FragmentMove : public Plannable {
   InodeId directory_;
   HashRange fragment_;
   HashRange moved_;
-  std::optional<std::vector<KeyValue>> entries_;
+  std::uint64_t max_entry_count_;
+  std::optional<std::uint64_t> moved_entry_count_;  ///< Set once moved_ has been read.
+  std::vector<KeyValue> entries_;                   ///< Those of moved_; none in a local split.
   std::vector<ResultSource> result_sources_;
   bool is_planned_ = false;
 };

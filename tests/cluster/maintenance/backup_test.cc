@@ -112,6 +112,30 @@ class BackupTest : public testing::Test {
   const std::string backup_path = source.get_temporary_directory() / "tree.backup";
 };
 
+TEST_F(BackupTest, RestoresTemporaryNamesOfBothHashVersionsWithNewInodeNumbers) {
+  constexpr std::size_t file_count = 6000;
+  const auto get_path = [](std::size_t index) {
+    return fmt::format("{}/out.tmp.{}", index < 10 ? "" : "/d", index);
+  };
+  take_value(client.call(Mkdir{"/d", 0755, 4}));
+  call_concurrently(client, file_count, [&](std::size_t index) { return Create{get_path(index)}; });
+  // Eight splits separate the hashes of the stem from the rest of their fragment.
+  require_condition("the stem is spread", [&] {
+    return take_value(client.call(Locate{"/d"})).fragment_servers.size() >= 4 + 8 + 2;
+  });
+  wait_for_clean_tree(source);
+  run_report(source, {"backup", backup_path});
+
+  const TestCluster target{{.shard_count = 3}};
+  run_report(target, {"restore", backup_path, "--renumber-inodes"});
+  wait_for_clean_tree(target);
+  Client reader = target.open_session();
+  call_concurrently(reader, file_count, [&](std::size_t index) { return Stat{get_path(index)}; });
+  EXPECT_EQ(get_name_hash_version(take_value(reader.stat("/")).attributes.inode),
+            NameHashVersion::whole_name);
+  EXPECT_EQ(get_name_hash_version(take_value(reader.stat("/d")).attributes.inode), NameHashVersion::stem);
+}
+
 TEST_F(BackupTest, RestoresEveryAttributeAndInodeNumberIntoALargerCluster) {
   create_tree();
   run_report(source, {"backup", backup_path});

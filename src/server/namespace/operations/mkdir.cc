@@ -38,7 +38,8 @@ Status plan_operation(MutationPlanner& planner, const MkdirOperation& operation)
 
   const std::uint64_t number = plan.get_inputs().get_allocated_number();
   const ShardId home = choose_home_shard(plan.get_cluster_map(), plan.get_shard(), number);
-  const InodeId directory = make_inode_id(home, plan.get_shard(), number);
+  const InodeId directory =
+      make_inode_id(home, plan.get_shard(), number, plan.get_workspace().get_namespace().name_hash_version);
   Layout layout = make_layout(plan.get_cluster_map(), home, operation);
 
   // These locks make requests that arrive before a participant has applied the commit wait for it.
