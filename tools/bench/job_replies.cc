@@ -38,6 +38,7 @@ JobRunner::CallReport JobRunner::end_call(const Result<AnyReply>& result, TimePo
 
 void JobRunner::end_changes(Status status, TimePoint now) {
   if (call_.versions != nullptr) call_.versions->end_write(call_.write, get_outcome(status));
+  if (call_.step->operation == Metric::mkdir) call_.directory->end_mkdir(get_outcome(status));
   if (!call_.change) return;
   const auto& [file, change] = *call_.change;
   file.directory->end_change(file.name.index, change, get_outcome(status), now);

@@ -69,6 +69,11 @@ bool JobRunner::select_target(const StepSpec& step) {
                                             : call_.directory->get_path();
     return true;
   }
+  if (step.operation == Metric::mkdir) {
+    call_.directory = &select_directory(step.directory);
+    path_ = call_.directory->begin_mkdir();
+    return true;
+  }
   if (step.operation == Metric::create) {
     file_ = allocate_file(step.directory,
                           step.target == Target::temporary ? NameForm::temporary : NameForm::final, false);
@@ -92,6 +97,8 @@ AnyRequest JobRunner::make_request(const StepSpec& step) {
     case Metric::create:
       begin_change(file_, step.target == Target::temporary ? Change::create_temporary : Change::create);
       return Create{path_, encode_mode(FileType::file, 0)};
+    case Metric::mkdir:
+      return Mkdir{path_};
     case Metric::set_size:
       return make_set_size();
     case Metric::rename:

@@ -26,6 +26,8 @@ bool accepts_target(Metric operation, Target target) {
   switch (operation) {
     case Metric::create:
       return is_any_of(target, {new_file, temporary});
+    case Metric::mkdir:
+      return target == new_file;
     case Metric::rename:
       return is_any_of(target, {current, pool});
     case Metric::unlink:

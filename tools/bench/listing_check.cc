@@ -33,6 +33,9 @@ void ListingCheck::check_omissions() {
 }
 
 Violation ListingCheck::find_entry_violation(const DirectoryEntry& entry) {
+  // The directory's statistics check their count.
+  if (entry.attributes.type == FileType::directory && entry.name.starts_with(subdirectory_name_prefix))
+    return std::nullopt;
   const std::optional<FileName> name = directory_->get_names().parse_name(entry.name);
   if (!name || name->form == NameForm::absent) return "the name was never created";
   const bool is_foreign = directory_->is_foreign_file(name->index);

@@ -23,15 +23,17 @@ enum class Metric : std::uint8_t {
   get_xattr,
   list,
   totals,
+  mkdir,
   stat_cached,
   stat_directory,
   job,
   totals_lag,
 };
 
-inline constexpr std::array<std::string_view, 16> metric_names{
-    "create",    "set_size",  "rename", "link",   "unlink",      "stat",           "chmod", "chown",
-    "set_xattr", "get_xattr", "list",   "totals", "stat_cached", "stat_directory", "job",   "totals_lag"};
+inline constexpr std::array<std::string_view, 17> metric_names{
+    "create", "set_size",    "rename",         "link",      "unlink",    "stat",
+    "chmod",  "chown",       "set_xattr",      "get_xattr", "list",      "totals",
+    "mkdir",  "stat_cached", "stat_directory", "job",       "totals_lag"};
 
 inline constexpr std::size_t operation_count = std::to_underlying(Metric::stat_cached);
 /// The metrics below this index measure single calls.

@@ -107,24 +107,61 @@ std::vector<std::string> find_missed_limits(const Workload& workload, const RunR
   return missed;
 }
 
-std::uint64_t get_revoke_count(const ServerReport& server) {
-  return get_counter(server, revoke_counter_name);
-}
-
-/// Returns null if no server has the counter, or one's is unavailable or was reset.
-Json describe_revokes(const RunResult& result) {
-  if (!result.status_after || std::ranges::none_of(result.status_after->servers, get_revoke_count))
-    return nullptr;
-  std::uint64_t revoke_count = 0;
+/// Returns the sum over all servers, or nothing if one's counter is unavailable or was reset.
+std::optional<std::uint64_t> get_counter_increase(const RunResult& result, std::string_view name) {
+  if (!result.status_after) return std::nullopt;
+  std::uint64_t increase = 0;
   for (std::size_t id = 0; id < result.status_before.servers.size(); ++id) {
     const ServerReport& before = result.status_before.servers[id];
     const ServerReport& after = result.status_after->servers.at(id);
-    if (before.state != after.state || get_revoke_count(after) < get_revoke_count(before)) return nullptr;
-    revoke_count += get_revoke_count(after) - get_revoke_count(before);
+    if (before.state != after.state || get_counter(after, name) < get_counter(before, name))
+      return std::nullopt;
+    increase += get_counter(after, name) - get_counter(before, name);
   }
-  return {{"count", revoke_count},
+  return increase;
+}
+
+/// Returns null if no server has the counter.
+Json describe_revokes(const RunResult& result) {
+  const std::optional<std::uint64_t> revoke_count = get_counter_increase(result, revoke_counter_name);
+  const auto has_counter = [](const ServerReport& server) {
+    return get_counter(server, revoke_counter_name) != 0;
+  };
+  if (!revoke_count || std::ranges::none_of(result.status_after->servers, has_counter)) return nullptr;
+  return {{"count", *revoke_count},
           {"directory_chmod_count", result.directory_chmod_count},
-          {"per_directory_chmod", divide(revoke_count, result.directory_chmod_count)}};
+          {"per_directory_chmod", divide(*revoke_count, result.directory_chmod_count)}};
+}
+
+bool changes_totals(Metric metric) {
+  using enum Metric;
+  return metric == create || metric == set_size || metric == rename || metric == link || metric == unlink ||
+         metric == mkdir;
+}
+
+/// Returns null after a warm-up, which the servers' counters include.
+Json describe_server_work(const Workload& workload, const RunResult& result) {
+  const std::optional<std::uint64_t> round_trip_count = get_counter_increase(result, "session.calls");
+  if (workload.warmup != Duration::zero() || round_trip_count.value_or(0) == 0) return nullptr;
+  std::uint64_t call_count = 0;
+  std::uint64_t change_count = 0;
+  for (const GroupResult& group : result.groups) {
+    for (std::size_t index = 0; index < call_metric_count; ++index) {
+      const std::uint64_t count = group.series.at(index).latencies.get_count();
+      call_count += count;
+      if (changes_totals(static_cast<Metric>(index))) change_count += count;
+    }
+  }
+  const auto count_reports = [&](std::string_view name) {
+    return get_counter_increase(result, name).value_or(0);
+  };
+  return {
+      {"round_trips_per_call", divide(*round_trip_count, call_count)},
+      {"changes_per_call", divide(change_count, call_count)},
+      {"totals_reports_per_change",
+       divide(count_reports("report.totals_accounted") + count_reports("report.contribution_accounted"),
+              change_count)},
+      {"local_totals_updates_per_change", divide(count_reports("report.accounted_locally"), change_count)}};
 }
 
 Json describe_resources(const Workload& workload, const RunResult& result) {
@@ -190,6 +227,7 @@ Json build_report(const Workload& workload, const RunResult& result, Duration ne
               {"verification", describe_verification(result)},
               {"resources", describe_resources(workload, result)},
               {"revoked_grants", describe_revokes(result)},
+              {"server_work", describe_server_work(workload, result)},
               {"actors", describe_groups(workload, result)},
               {"seed", workload.seed},
               {"directory", result.top_path},

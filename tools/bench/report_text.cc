@@ -81,6 +81,13 @@ std::string format_report(const Json& report) {
     text += fmt::format("Grants revoked per directory chmod: {:.1f}\n",
                         get_number(revokes, "per_directory_chmod"));
   }
+  if (const Json& work = report["server_work"]; !work.is_null()) {
+    text += fmt::format(
+        "Round trips per call: {:.2f}; totals reports per change: {:.2f}, and {:.2f} updates within a "
+        "shard\n",
+        get_number(work, "round_trips_per_call"), get_number(work, "totals_reports_per_change"),
+        get_number(work, "local_totals_updates_per_change"));
+  }
   text += fmt::format("Longest service gap: {:.1f} ms; longest wait of a call: {:.1f} ms\n",
                       get_number(report, "longest_service_gap_ms"), get_number(report, "longest_wait_ms"));
   if (report.contains("last_minute_share"))

@@ -97,6 +97,12 @@ void TrackedDirectory::end_change(std::uint64_t index, Change change, Outcome ou
   }
 }
 
+std::string TrackedDirectory::begin_mkdir() {
+  ++subdirectories_.additions.started;
+  return fmt::format("{}/{}{}_{}", options_.path, subdirectory_name_prefix, options_.process.index,
+                     mkdir_count_++);
+}
+
 InodeVersions& TrackedDirectory::get_file_versions(std::uint64_t index) {
   const std::lock_guard lock{allocation_mutex_};
   if (file_versions_[index].load() == nullptr) {
@@ -128,7 +134,7 @@ FileSnapshot TrackedDirectory::get_file_snapshot(std::uint64_t index) const {
 
 DirectorySnapshot TrackedDirectory::get_snapshot(Groups groups) const {
   if (!has_any(groups, Groups::dirstat)) return {own_versions_.get_floors()};
-  return {own_versions_.get_floors(), files_.begin_read(), bytes_.begin_read()};
+  return {own_versions_.get_floors(), files_.begin_read(), bytes_.begin_read(), subdirectories_.begin_read()};
 }
 
 Violation TrackedDirectory::check_file(std::uint64_t index, const FileSnapshot& before,
@@ -173,7 +179,11 @@ Violation TrackedDirectory::check_directory(const DirectorySnapshot& before,
     if (is_partial_) defer_upper_bounds(dirstat->file_count, dirstat->byte_count);
     if (is_partial_ && options_.has_lag_tracking && !options_.has_unlinks)
       observed_file_counts_.record(dirstat->file_count, BootClock::now());
-    if (dirstat->subdirectory_count != 0)
+    if (Violation violation = check_sum("subdirectory_count", subdirectories_, before.subdirectories,
+                                        dirstat->subdirectory_count)) {
+      return violation;
+    }
+    if (!options_.has_mkdirs && dirstat->subdirectory_count != 0)
       return fmt::format("subdirectory_count is {}; expected 0", dirstat->subdirectory_count);
     if (Violation violation = check_sum("file_count", files_, before.files, dirstat->file_count))
       return violation;
@@ -191,6 +201,9 @@ Violation TrackedDirectory::check_totals(const RecursiveTotals& observed,
   if (is_partial_) defer_upper_bounds(observed.file_count, observed.byte_count);
   const std::int64_t file_count = is_partial_ ? INT64_MAX : files_.additions.started.load();
   const std::int64_t byte_count = is_partial_ ? INT64_MAX : bytes_.additions.started.load();
+  // A partial model does not know the other processes' mkdirs.
+  subdirectory_count +=
+      is_partial_ && options_.has_mkdirs ? INT64_MAX : subdirectories_.additions.started.load();
   if (std::cmp_less_equal(observed.file_count, file_count) &&
       observed.subdirectory_count <= subdirectory_count &&
       (std::cmp_less_equal(observed.byte_count, byte_count) || !options_.has_byte_bounds)) {

@@ -6,6 +6,7 @@
 #include <mutex>
 #include <optional>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "bench/bounded_sum.h"
@@ -20,6 +21,8 @@
 #include "fieldlock/types.h"
 
 namespace fieldlock::bench {
+
+inline constexpr std::string_view subdirectory_name_prefix = "subdirectory_";
 
 /// The steps in the life of a file. Each happens at most once.
 enum class Change : std::uint8_t { create, create_temporary, publish, set_first_size, remove };
@@ -55,6 +58,7 @@ struct DirectorySnapshot {
   VersionFloors floors{};
   BoundedSum::Snapshot files;
   BoundedSum::Snapshot bytes;
+  BoundedSum::Snapshot subdirectories;
 };
 
 /// What one process did in one directory after the preload.
@@ -69,6 +73,7 @@ struct DirectoryChanges {
   std::vector<FileWrites> versions;
   BoundedSum::Counts files;
   BoundedSum::Counts bytes;
+  BoundedSum::Counts subdirectories;
   std::uint64_t peak_file_count = 0;  ///< The largest count in any reply.
   std::uint64_t peak_byte_count = 0;
 };
@@ -91,6 +96,7 @@ class TrackedDirectory {
     bool has_byte_bounds = true;            ///< False if hard links can move bytes between directories.
     bool has_lag_tracking = false;
     bool has_unlinks = false;
+    bool has_mkdirs = false;
     std::uint64_t preload_count = 0;
     Process process;
     SharedWrites foreign_writes;  ///< What another process writes.
@@ -113,6 +119,9 @@ class TrackedDirectory {
 
   void begin_change(std::uint64_t index, Change change);
   void end_change(std::uint64_t index, Change change, Outcome outcome, TimePoint now);
+  /// Returns the path of a new subdirectory. Only their count is modelled.
+  [[nodiscard]] std::string begin_mkdir();
+  void end_mkdir(Outcome outcome) { subdirectories_.additions.end_change(1, outcome); }
   [[nodiscard]] InodeVersions& get_file_versions(std::uint64_t index);
   [[nodiscard]] InodeVersions& get_own_versions() { return own_versions_; }
   /// Returns the size to write as `version`, and widens the byte bounds for a version above 0.
@@ -126,7 +135,8 @@ class TrackedDirectory {
   [[nodiscard]] Violation check_file(std::uint64_t index, const FileSnapshot& before,
                                      const Attributes& observed) const;
   [[nodiscard]] Violation check_directory(const DirectorySnapshot& before, const Attributes& observed) const;
-  /// Recursive totals may lag, so only what was started bounds them.
+  /// Recursive totals may lag, so only what was started bounds them. `subdirectory_count` is that of the
+  /// set-up.
   [[nodiscard]] Violation check_totals(const RecursiveTotals& observed,
                                        std::uint64_t subdirectory_count) const;
   /// Returns a lower bound on the age, at `read_time`, of the oldest acknowledged file that `observed` omits.
@@ -165,6 +175,8 @@ class TrackedDirectory {
   alignas(64) std::atomic<std::uint64_t> next_index_;
   BoundedSum files_;
   BoundedSum bytes_;
+  BoundedSum subdirectories_;
+  std::atomic<std::uint64_t> mkdir_count_{0};
   mutable CountTimeline observed_file_counts_;  ///< Only in a partial model.
   mutable std::atomic<std::uint64_t> peak_file_count_{0};
   mutable std::atomic<std::uint64_t> peak_byte_count_{0};

@@ -26,6 +26,7 @@ DirectoryChanges TrackedDirectory::export_changes() const {
       .first_index = (process.get_share(options_.preload_count) * process.count) + process.index,
       .files = files_.get_counts(),
       .bytes = bytes_.get_counts(),
+      .subdirectories = subdirectories_.get_counts(),
       .peak_file_count = peak_file_count_,
       .peak_byte_count = peak_byte_count_};
   changes.files.started_additions -= static_cast<std::int64_t>(options_.preload_count);
@@ -49,6 +50,7 @@ void TrackedDirectory::import_changes(const DirectoryChanges& changes) {
     get_file_versions(file_index).import_writes(writes);
   files_.add_counts(changes.files);
   bytes_.add_counts(changes.bytes);
+  subdirectories_.add_counts(changes.subdirectories);
   store_max(peak_file_count_, changes.peak_file_count);
   store_max(peak_byte_count_, changes.peak_byte_count);
 }

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cmath>
 #include <map>
 #include <random>
 
@@ -27,6 +28,22 @@ std::vector<std::string> create_copies(const DirectorySpec& spec, const std::str
   });
   set.descendant_count += paths.size();
   return paths;
+}
+
+/// Every level has the same mean fan-out.
+std::vector<std::string> create_tree(const DirectorySpec& spec, Session& session, std::uint32_t server_count,
+                                     TreeLayout::Set& set) {
+  std::vector<std::string> parent_paths{set.ancestor_path};
+  for (std::uint32_t depth = 3; depth <= spec.depth; ++depth) {
+    std::vector<std::string> paths(std::lround(std::pow(spec.copy_count, (depth - 2.0) / (spec.depth - 2))));
+    run_in_parallel(paths.size(), [&](std::size_t index) {
+      paths[index] = get_copy_path(parent_paths[index % parent_paths.size()], index);
+      session.call(depth == spec.depth ? make_mkdir(paths[index], spec, server_count) : Mkdir{paths[index]});
+    });
+    set.descendant_count += paths.size();
+    parent_paths = std::move(paths);
+  }
+  return parent_paths;
 }
 
 // A client cannot choose a directory's server, so this creates candidates and asks where they are.
@@ -86,6 +103,8 @@ TrackedDirectory::Options get_model_options(const Workload& workload, std::size_
   }
   options.has_byte_bounds =
       !workload.has_step([](const StepSpec& step) { return step.operation == Metric::link; });
+  options.has_mkdirs =
+      workload.has_step([](const StepSpec& step) { return step.operation == Metric::mkdir; });
   options.has_lag_tracking = workload.has_step(
       [&](const StepSpec& step) { return step.operation == Metric::totals && step.directory == set_index; });
   return options;
@@ -154,6 +173,10 @@ TreeLayout create_directories(const Workload& workload, Session& session, std::u
     TreeLayout::Set& set = layout.sets.emplace_back(TreeLayout::Set{layout.top_path + "/" + spec.name});
     std::string parent_path = set.ancestor_path;
     session.call(Mkdir{parent_path});
+    if (spec.is_tree) {
+      set.copy_paths = create_tree(spec, session, server_count, set);
+      continue;
+    }
     for (std::uint32_t depth = 3; depth < spec.depth; ++depth, ++set.descendant_count) {
       parent_path += fmt::format("/level_{}", depth);
       session.call(Mkdir{parent_path});

@@ -48,6 +48,7 @@ struct DirectorySpec {
   std::string name;
   std::uint32_t depth = 3;
   std::uint32_t copy_count = 1;
+  bool is_tree = false;        ///< The copies are the leaves of a balanced tree instead of siblings.
   bool is_private = false;     ///< A worker always uses the same copy.
   bool is_sequential = false;  ///< A worker uses the next copy in each job.
   double copy_zipf_exponent = 0;

@@ -77,7 +77,8 @@ DirectorySpec read_directory(TableReader& table, const Workload& workload, const
   directory.fragment_count = table.read_number<std::uint32_t>("fragments", 0, 1, max_fragment_count);
   if (std::popcount(directory.fragment_count) > 1) table.fail("fragments", "must be a power of two");
   directory.server_count = table.read_number<std::uint32_t>("servers", 0, 1, max_fragment_count);
-  directory.server_ids = table.read_array<std::uint32_t>("server_ids", "server ids");
+  directory.is_tree = table.read_flag("tree");
+  if (!directory.is_tree) directory.server_ids = table.read_array<std::uint32_t>("server_ids", "server ids");
   directory.preload_count = table.read_number<std::uint64_t>("preload", 0, 0, max_file_count);
   if (workload.directories.empty())
     directory.preload_count = overrides.preload_count.value_or(directory.preload_count);
@@ -103,7 +104,7 @@ Groups read_groups(TableReader& table, Groups fallback) {
 }
 
 Target get_default_target(Metric operation) {
-  if (operation == Metric::create) return Target::new_file;
+  if (operation == Metric::create || operation == Metric::mkdir) return Target::new_file;
   if (operation == Metric::totals) return Target::ancestor;
   return operation == Metric::list ? Target::directory : Target::current;
 }

@@ -69,6 +69,14 @@ void expect_violation(const std::string& workload_name, FakeService::Interceptor
 TEST(PlantedBugTest, LostCreate) {
   expect_violation("hot-directory", drop_request<Create>, "absent after its creation");
 }
+TEST(PlantedBugTest, LostMkdir) {
+  const auto bug = [](const AnyRequest& request, const Apply& apply) {
+    const auto* mkdir = std::get_if<Mkdir>(&request);
+    return mkdir != nullptr && mkdir->location.path.contains(subdirectory_name_prefix) ? InodeReply{}
+                                                                                       : apply(request);
+  };
+  expect_violation("cold-tree", bug, "subdirectory_count is 0");
+}
 TEST(PlantedBugTest, LostUnlink) {
   expect_violation("hot-directory", drop_request<Unlink>, "exists after its removal");
 }
