@@ -87,3 +87,7 @@ behind would stall the next writer for a lease. Writing to an existing file with
 - In 4 of 400 simulator seeds the written size exceeded the content file. The simulated reader, unlike the mount and the model, read
   the length without checking for a valid tail first. The authority's check does not replace that: validating a tail keeps the ctime.
 - The model found no error in the design. With two truncations it exceeds 2,000 MB, so it has one.
+- An independent review with other system calls found two losses. `O_SYNC` and `O_DSYNC` writes were neither synced nor published, because
+  `fuse_direct_write_iter` (`fs/fuse/file.c`, Linux 6.12) calls no `generic_write_sync`. And `RWF_APPEND` overwrote another mount's bytes,
+  because `fuse_write_flags` passes on only the two sync flags. The file position after an append cannot be corrected: the reply
+  to a write has only a byte count.

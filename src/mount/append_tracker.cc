@@ -14,7 +14,7 @@ constexpr std::size_t max_request_page_count = 256;
 
 }  // namespace
 
-bool AppendTracker::track_request(const WriteRequest& write, pid_t thread_id) {
+bool AppendTracker::track_request(const WriteRequest& write) {
   const std::size_t page_bytes = ::getpagesize();
   const std::size_t byte_count = write.bytes.size();
   if (byte_count <= (max_request_page_count - 1) * page_bytes) {
@@ -24,7 +24,8 @@ bool AppendTracker::track_request(const WriteRequest& write, pid_t thread_id) {
     return write.is_cached && offset_in_page != 0 && offset_in_page + byte_count == page_bytes;
   }
   if (is_size_unknown_) return true;
-  const std::size_t call_bytes = remaining_bytes_ != 0 ? remaining_bytes_.load() : find_write_size(thread_id);
+  const std::size_t call_bytes =
+      remaining_bytes_ != 0 ? remaining_bytes_.load() : find_write_size(write.caller_thread_id);
   remaining_bytes_ = call_bytes - std::min(call_bytes, byte_count);
   is_size_unknown_ = call_bytes == 0;
   return call_bytes != byte_count;

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <sys/types.h>
-
 #include <atomic>
 #include <cstddef>
 
@@ -13,8 +11,8 @@ namespace fieldlock::mount {
 /// sends the requests of one file one at a time.
 class AppendTracker {
  public:
-  /// Returns whether the system call of `thread_id` may continue after `write`.
-  [[nodiscard]] bool track_request(const WriteRequest& write, pid_t thread_id);
+  /// Returns whether the caller's system call may continue after `write`.
+  [[nodiscard]] bool track_request(const WriteRequest& write);
   /// A failed or short write ends its system call.
   void end_system_call() {
     remaining_bytes_ = 0;

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/syscall.h>
+#include <sys/uio.h>
 #include <unistd.h>
 
 #include <array>
@@ -26,6 +27,25 @@ constexpr Duration max_sleep_wait = 500ms;
 
 constexpr std::uint64_t make_signal_mask(auto... signal_numbers) {
   return ((std::uint64_t{1} << static_cast<unsigned>(signal_numbers - 1)) | ...);
+}
+
+struct SystemCall {
+  std::string number;
+  std::array<std::size_t, 6> arguments{};
+
+  [[nodiscard]] bool has_number(long expected) const { return number == std::to_string(expected); }
+};
+
+SystemCall read_system_call(pid_t thread_id) {
+  const TimePoint deadline = BootClock::now() + max_sleep_wait;
+  while (true) {
+    std::ifstream file{fmt::format("/proc/{}/syscall", thread_id)};
+    SystemCall call;
+    file >> call.number >> std::hex;
+    for (std::size_t& argument : call.arguments) file >> argument;
+    if (call.number != "running" || BootClock::now() >= deadline) return call;
+    std::this_thread::sleep_for(max_stack_wait);
+  }
 }
 
 }  // namespace
@@ -63,16 +83,13 @@ bool is_in_permission_check(pid_t thread_id) {
 }
 
 std::size_t find_write_size(pid_t thread_id) {
-  const TimePoint deadline = BootClock::now() + max_sleep_wait;
-  while (true) {
-    std::ifstream file{fmt::format("/proc/{}/syscall", thread_id)};
-    std::string number;
-    std::array<std::size_t, 3> arguments{};
-    file >> number >> std::hex >> arguments[0] >> arguments[1] >> arguments[2];
-    if (number == std::to_string(SYS_write) || number == std::to_string(SYS_pwrite64)) return arguments[2];
-    if (number != "running" || BootClock::now() >= deadline) return 0;
-    std::this_thread::sleep_for(max_stack_wait);
-  }
+  const SystemCall call = read_system_call(thread_id);
+  return call.has_number(SYS_write) || call.has_number(SYS_pwrite64) ? call.arguments[2] : 0;
+}
+
+bool has_append_argument(pid_t thread_id) {
+  const SystemCall call = read_system_call(thread_id);
+  return call.has_number(SYS_pwritev2) && (call.arguments[5] & RWF_APPEND) != 0;
 }
 
 }  // namespace fieldlock::mount

@@ -20,4 +20,7 @@ namespace fieldlock::mount {
 /// Returns the size argument of the thread's write or pwrite call, or 0 if it cannot tell.
 [[nodiscard]] std::size_t find_write_size(pid_t thread_id);
 
+/// Returns whether the thread calls pwritev2 with RWF_APPEND, which a write request does not show.
+[[nodiscard]] bool has_append_argument(pid_t thread_id);
+
 }  // namespace fieldlock::mount

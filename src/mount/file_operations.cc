@@ -119,7 +119,8 @@ void handle_read(const Request& request, fuse_ino_t /*inode*/, std::size_t max_b
 
 void handle_write(const Request& request, fuse_ino_t inode, const char* bytes, std::size_t byte_count,
                   off_t offset, fuse_file_info* info) {
-  OpenFile& file = *get_handle(request, *info).file;
+  FileHandle& handle = get_handle(request, *info);
+  OpenFile& file = *handle.file;
   if (info->writepage != 0) {
     file.write_back_pages({bytes, byte_count}, offset);
     fuse_reply_write(request.handle, byte_count);
@@ -130,12 +131,15 @@ void handle_write(const Request& request, fuse_ino_t inode, const char* bytes, s
   WriteRequest write{.bytes = {bytes, byte_count},
                      .offset = static_cast<std::uint64_t>(offset),
                      .is_append = (info->flags & O_APPEND) != 0,
-                     .is_cached = is_cached_io(*info)};
-  AppendTracker& appends = get_handle(request, *info).appends;
-  write.may_continue = write.is_append && appends.track_request(write, request.deadline.caller_thread_id);
+                     .is_cached = is_cached_io(*info),
+                     .caller_thread_id = request.deadline.caller_thread_id};
+  AppendTracker& appends = handle.appends;
+  write.may_continue = write.is_append && appends.track_request(write);
   WriteResult result;
   try {
     result = file.write_bytes(write);
+    // For O_SYNC and O_DSYNC, the kernel sends an fsync request only after a cached write.
+    if (!write.is_cached && (info->flags & O_DSYNC) != 0) file.sync_writes(handle.initial_error_count);
   } catch (const std::system_error&) {
     appends.end_system_call();
     throw;

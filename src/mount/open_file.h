@@ -1,5 +1,7 @@
 #pragma once
 
+#include <sys/types.h>
+
 #include <atomic>
 #include <cstdint>
 #include <functional>
@@ -41,6 +43,7 @@ struct WriteRequest {
   bool is_append = false;
   bool is_cached = false;     ///< The kernel has also put the bytes into its page cache.
   bool may_continue = false;  ///< The next request may be a further part of the same append.
+  pid_t caller_thread_id = 0;
 };
 
 struct WriteResult {
@@ -112,7 +115,8 @@ class OpenFile {
   [[nodiscard]] Attributes get_attributes();
   [[nodiscard]] ContentView get_content_view();
   void read_page(std::span<char> page, std::uint64_t offset);
-  /// Needs WriteLock::prepare_to_write.
+  // These two need WriteLock::prepare_to_write.
+  [[nodiscard]] std::uint64_t select_write_offset(const WriteRequest& request);
   [[nodiscard]] std::size_t write_contents(std::span<const char> bytes, std::uint64_t offset);
   void refresh_with_foreign_writes(const CallOptions& options);
   // These two return false if the file is an orphan.
@@ -133,6 +137,9 @@ class OpenFile {
   int mappable_handle_count_ = 0;
   int cached_handle_count_ = 0;
   std::optional<std::uint64_t> synced_generation_;  ///< The name of its content file is durable.
+  /// The size that the kernel had at the first open, as changed by this mount's writes and truncations.
+  std::optional<std::uint64_t> local_size_;
+  bool has_foreign_size_change_ = false;  ///< The kernel's size may be stale from then on.
   bool is_service_requested_ = false;
 };
 

@@ -6,6 +6,7 @@
 #include <tuple>
 #include <vector>
 
+#include "mount/caller_state.h"
 #include "mount/errors.h"
 #include "mount/open_file.h"
 #include "mount/request_wait.h"
@@ -58,8 +59,9 @@ WriteResult OpenFile::write_bytes(const WriteRequest& request) {
   if (file_.is_orphan()) orphan_contents_.detect_truncation();
   if (request.is_cached)
     page_images_.record_write(request.bytes, request.offset, std::bind_front(&OpenFile::read_page, this));
-  const std::uint64_t offset = request.is_append ? write_lock_.get_size_group().size : request.offset;
+  const std::uint64_t offset = select_write_offset(request);
   const std::size_t byte_count = write_contents(request.bytes, offset);
+  local_size_ = write_lock_.get_size_group().size;
   write_lock_.set_append_incomplete(request.may_continue);
   return {byte_count, request.is_cached ? offset != request.offset : cached_handle_count_ != 0};
 }
@@ -109,6 +111,13 @@ void OpenFile::read_page(std::span<char> page, std::uint64_t offset) {
   const std::optional<std::size_t> byte_count = get_content_view().read_bytes(page, offset);
   if (!byte_count) throw_errno(EIO);
   std::ranges::fill(page.subspan(*byte_count), '\0');
+}
+
+std::uint64_t OpenFile::select_write_offset(const WriteRequest& request) {
+  const std::uint64_t size = write_lock_.get_size_group().size;
+  if (local_size_.value_or(0) != size) has_foreign_size_change_ = true;
+  if (request.is_append || request.offset == size) return size;
+  return has_foreign_size_change_ && has_append_argument(request.caller_thread_id) ? size : request.offset;
 }
 
 std::size_t OpenFile::write_contents(std::span<const char> bytes, std::uint64_t offset) {

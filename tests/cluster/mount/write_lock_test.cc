@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/mman.h>
+#include <sys/uio.h>
 
 #include <algorithm>
 #include <bit>
@@ -79,6 +80,30 @@ class MountWrites : public Mount {
     return static_cast<double>(std::ranges::min(commit_counts)) / file_count;
   }
 };
+
+TEST_F(MountWrites, ASynchronousWriteIsPublishedWhenItReturns) {
+  for (const int flags : {O_WRONLY | O_DSYNC, O_WRONLY | O_SYNC | O_APPEND, O_RDWR | O_SYNC}) {
+    const std::string name = std::to_string(flags);
+    const Descriptor file = open_path(first_->get_path(name), flags | O_CREAT);
+    for (const std::uint64_t expected_size : {3, 6}) {
+      write_text(file, "abc");
+      EXPECT_EQ(read_size_group('/' + name).size, expected_size);
+    }
+  }
+}
+
+TEST_F(MountWrites, AnAppendByPwritev2FollowsAnotherMountsBytes) {
+  const Descriptor file = open_path(first_->get_path("log"), O_WRONLY | O_CREAT);
+  char byte = 'a';
+  const iovec buffer{&byte, 1};
+  for (int round = 0; round < 2; ++round) {
+    write_text(open_path(second_->get_path("log"), append_flags), "BBB");
+    for (const int flags : {0, int{RWF_APPEND}, int{RWF_APPEND}})
+      ASSERT_EQ(::pwritev2(file.get(), &buffer, 1, 0, flags), 1);
+  }
+  ASSERT_EQ(flush_file(file), 0);
+  EXPECT_EQ(read_path(second_->get_path("log")), "aBBaaBBBaa");
+}
 
 TEST_F(MountWrites, PublishingOrRewritingAFileTakesTwoCommits) {
   const auto write_file = [](const std::string& path) { write_path(path, "text"); };
