@@ -1,0 +1,44 @@
+# A model of file contents under faults
+
+## Problem
+
+The mount of 0.1.0 lost and misread contents in ways that its directed tests did not try. The new write path needed a check
+that knows nothing of its design. This one was written before that code, and by someone else.
+
+## Design
+
+- **One sequential driver with an exact model** would miss every race, and a call on a paused mount would block it.
+- **Chosen: six concurrent processes, and a check of the recorded history.** Each 8-byte cell names its write and its index
+  in that write. For each read, a cell may show any operation that no closed or synced operation has definitely superseded before
+  the open. Appends go to separate files, where the offset is unknown: each must appear once, whole and in order.
+- A failed `truncate` or `rename` may apply at any later time, which weakens the checks of that inode for good. Replacing
+  each file every few seconds limits that.
+- An error counts as a violation unless a fault is near. With faults in a row that says little, so the first fifth of a run has none,
+  `ENOENT` and `ESTALE` need a killed mount, and all mounts must read every file at the end.
+
+## Results
+
+ef3157b had 1 violation in 30 s on a local data directory (a torn append), and 305 behind NFS. The first run on the new write
+path found an `EIO` on a file that was truncated and then replaced.
+
+Faults were then planted in the new code, one at a time. Violations in 30 s:
+
+| Planted fault | Seed 1 | Seed 2 |
+|---|---|---|
+| None | 0 | 0 |
+| Appends go through the page cache, at the kernel's offset | 822 | 1,253 |
+| A close sets the size that its mount last saw | 1,497 | 1,033 |
+| The content file is not cut after a truncation, so the bytes return | 372 | 449 |
+| A close publishes nothing, and no reader recovers the size | 13 | 42 |
+| Live contents are deleted, and missing contents read as zeros | 2,593 | 1,229 |
+| A replaced open file gives `ESTALE` | 27 | 26 |
+| The copy after a lost lock omits the unpublished tail, and the writer reports nothing | **0** | **0** |
+
+The last one, which is no fault of 0.1.0, also survived 90 s with 43 pauses. The likely reason is that readers publish a paused
+writer's tail before another writer copies the file. `models/write_lock.pml` and `MountWrites` cover lost locks.
+
+## NFS
+
+The test machine's kernel has no NFS. Debian's User Mode Linux 6.1 has both the server and the client. Three `nosharecache`
+mounts give three page and attribute caches. They share one NFS client id, so delegations are off. The guest has one CPU, and
+completes about a quarter of the operations.
