@@ -101,6 +101,7 @@ Configuration draw_configuration(Random& random) {
   if (random.draw_percent(25)) node.authority.name_hash_version = NameHashVersion::whole_name;
   shrink(random, node.authority.stem_split_name_count, {2, 4});
   if (random.draw_percent(15)) node.authority.max_moved_fragment_entry_count = 6;
+  shrink(random, node.authority.parallel_changes_per_second, {2, 8});
   return result;
 }
 

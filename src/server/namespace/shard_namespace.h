@@ -54,6 +54,8 @@ struct ShardNamespace {
   WriterRecalls writer_recalls;
   /// Of new directories.
   NameHashVersion name_hash_version = NameHashVersion::stem;
+  /// Of this server. New layouts assume that every server has as many.
+  std::uint32_t shard_loop_count = 1;
   /// Counts the fragments that have left this shard.
   std::uint64_t layout_change_count = 0;
   /// False only if the shard has no removal record.

@@ -37,6 +37,7 @@ Authority::Authority(const AuthorityEnvironment& environment, ShardId shard, Sha
              .locks = locks_,
              .result_options = environment.options.results,
              .name_hash_version = environment.options.name_hash_version,
+             .shard_loop_count = environment.options.shard_loop_count,
              .on_part_changed = [this](const PartChange& change) { handle_part_change(change); }},
       grants_(context_, shard, log, environment.options.max_granted_key_count),
       holders_(context_, state_, grants_.get_leases()),

@@ -35,6 +35,10 @@ struct AuthorityOptions {
   std::uint64_t split_entry_count = 1024;
   /// A smaller fragment splits after this many changes within one second.
   std::uint64_t split_changes_per_second = 2000;
+  /// The loops that run this server's authorities; Node sets it. A hot directory uses one shard on each.
+  std::uint32_t shard_loop_count = 1;
+  /// A shard passes fragments of a directory to the other loops after this many changes within one second.
+  std::uint64_t parallel_changes_per_second = 8000;
   /// The hashes of a stem spread over the servers when it has gained this many names on one shard.
   std::uint64_t stem_split_name_count = 4096;
   /// The entries that a split moves are one log entry and one message. No part of a larger fragment moves.

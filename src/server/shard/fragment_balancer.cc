@@ -4,6 +4,7 @@
 #include <bit>
 
 #include "common/protocol/name_stem.h"
+#include "server/shard/parallel_move.h"
 #include "server/shard/stem_range.h"
 #include "server/totals/directory_sums.h"
 
@@ -37,18 +38,18 @@ int FragmentBalancer::get_max_split_depth() const {
   return std::bit_width(std::min(server_count, max_automatic_server_count) - 1);
 }
 
-bool FragmentBalancer::count_change(InodeId directory) {
+std::uint64_t FragmentBalancer::count_change(InodeId directory) {
   const TimePoint time = environment_.context.scheduler.get_time();
   if (time - change_window_start_ > change_window) {
     change_window_start_ = time;
     change_counts_.clear();
   }
-  return ++change_counts_[directory] >= options_.split_changes_per_second;
+  return ++change_counts_[directory];
 }
 
 void FragmentBalancer::consider_split(InodeId directory, const PartRow::OwnedFragment& fragment) {
-  if (fragment.range.depth >= get_max_split_depth()) return;
-  const bool is_hot = count_change(directory);
+  if (fragment.range.depth >= get_max_split_depth()) return consider_parallel_move(directory);
+  const bool is_hot = count_change(directory) >= options_.split_changes_per_second;
   if (!is_hot && fragment.entry_count < options_.split_entry_count) return;
   // All concurrent splits together do no more work than the largest one. A later change starts this one.
   if (splitting_entry_count_ + fragment.entry_count > options_.max_moved_fragment_entry_count) return;
@@ -59,6 +60,38 @@ Task<> FragmentBalancer::split_fragment(InodeId directory, PartRow::OwnedFragmen
   splitting_entry_count_ += fragment.entry_count;
   co_await move_fragment(FragmentMove::Kind::split, directory, fragment.range);
   splitting_entry_count_ -= fragment.entry_count;
+  moving_.erase(directory);
+}
+
+void FragmentBalancer::consider_parallel_move(InodeId directory) {
+  if (options_.shard_loop_count == 1 || count_change(directory) < options_.parallel_changes_per_second)
+    return;
+  change_counts_.erase(directory);
+  // Leaders with different counts of loops could move a fragment back and forth.
+  const ServerContext& context = environment_.context;
+  if (context.cluster_map.get_preferred_leader(environment_.space.shard) != context.mesh.get_self().server)
+    return;
+  if (moving_.insert(directory).second) tasks_.spawn(move_to_parallel_shard(directory));
+}
+
+Task<> FragmentBalancer::move_to_parallel_shard(InodeId directory) {
+  ShardNamespace& space = environment_.space;
+  const ShardLayoutResult result = co_await environment_.router.refresh_layout(directory);
+  if (const auto move =
+          find_parallel_move(space.cluster_map, result.layout, space.shard, space.shard_loop_count)) {
+    Workspace workspace{space};
+    const auto fragment = co_await compute_with_rows(workspace, [&](Workspace& rows) {
+      return rows.find_fragment(directory, move->fragment.get_begin());
+    });
+    if (fragment &&
+        splitting_entry_count_ + fragment->entry_count <= options_.max_moved_fragment_entry_count) {
+      const auto kind = move->is_split ? FragmentMove::Kind::parallel_split : FragmentMove::Kind::migration;
+      splitting_entry_count_ += fragment->entry_count;
+      if (co_await move_fragment(kind, directory, move->fragment))
+        environment_.context.counters.record(move->is_split ? "split.parallel" : "split.migrated");
+      splitting_entry_count_ -= fragment->entry_count;
+    }
+  }
   moving_.erase(directory);
 }
 

@@ -14,6 +14,7 @@ namespace fieldlock {
 /// Decides when the fragments of one shard split and merge. A directory splits early, while little data
 /// moves, and only until it is spread over the servers: the size of a fragment costs nothing by itself.
 /// The hashes of a stem with many names split further, until they too are spread over the servers.
+/// A hot directory then spreads over the shard loops of each server.
 class FragmentBalancer {
  public:
   FragmentBalancer(TransactionEnvironment& environment, GrantTable& grants, const AuthorityOptions& options);
@@ -30,11 +31,14 @@ class FragmentBalancer {
 
  private:
   [[nodiscard]] int get_max_split_depth() const;
-  [[nodiscard]] bool count_change(InodeId directory);
+  /// Returns the changes of `directory` in the current window, with this one.
+  [[nodiscard]] std::uint64_t count_change(InodeId directory);
+  void consider_parallel_move(InodeId directory);
   [[nodiscard]] bool is_nearly_empty(const DirectoryRow& row) const;
-  /// The caller of these has added `directory` to moving_, and the first two remove it.
+  /// The caller of these has added `directory` to moving_, and the first three remove it.
   Task<> split_fragment(InodeId directory, PartRow::OwnedFragment fragment);
   Task<> spread_stem(InodeId directory, std::uint64_t stem_hash);
+  Task<> move_to_parallel_shard(InodeId directory);
   /// Yields whether the layout changed.
   Task<bool> move_fragment(FragmentMove::Kind kind, InodeId directory, HashRange fragment);
   Task<> merge_when_idle(InodeId directory);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "server/shard/parallel_move.h"
 #include "server/shard/stem_range.h"
 
 namespace fieldlock {
@@ -30,7 +31,7 @@ FragmentMove::FragmentMove(ShardNamespace& space, Kind kind, InodeId directory, 
       kind_(kind),
       directory_(directory),
       fragment_(fragment),
-      moved_(kind == Kind::merge ? fragment : get_half(fragment, 1)),
+      moved_(is_split() ? get_half(fragment, 1) : fragment),
       max_entry_count_(max_entry_count) {}
 
 ShardId FragmentMove::choose_split_destination(const Layout& layout) const {
@@ -56,6 +57,12 @@ std::optional<ShardId> FragmentMove::change_layout(Layout& layout) const {
   if (fragment == layout.fragments.end()) return std::nullopt;
   if (kind_ != Kind::merge) {
     ShardId destination = space_.shard;
+    if (kind_ == Kind::parallel_split || kind_ == Kind::migration) {
+      const auto move = find_parallel_move(space_.cluster_map, layout, space_.shard, space_.shard_loop_count);
+      if (!move || move->fragment != fragment_ || move->is_split != is_split()) return std::nullopt;
+      destination = move->destination;
+    }
+    if (kind_ == Kind::migration) return fragment->shard = destination;
     if (kind_ == Kind::split) destination = choose_split_destination(layout);
     if (kind_ == Kind::stem_split)
       destination = choose_stem_destination(space_.cluster_map, get_home_shard(directory_), layout,
@@ -81,7 +88,7 @@ void FragmentMove::plan_departure(Workspace& workspace, ExtendPartStep& arrival)
     workspace.defer_write(key, std::nullopt);
   }
   PartRow::OwnedFragment* fragment = part.find_fragment(fragment_.get_begin());
-  if (kind_ != Kind::merge) {
+  if (is_split()) {
     *fragment = {get_half(fragment_, 0), fragment->entry_count - *moved_entry_count_};
     if (kind_ == Kind::local_split) part.fragments.push_back({moved_, *moved_entry_count_});
   } else {

@@ -7,16 +7,18 @@
 
 namespace fieldlock {
 
-/// A split or a merge: moves the entries of one hash range to another shard. Inodes and counters stay where
-/// they are. The shard that gives the entries up coordinates, in ordered acquisition, and has recalled the
-/// grants on their names.
+/// A split, a migration or a merge: moves the entries of one hash range to another shard. Inodes and counters
+/// stay where they are. The shard that gives the entries up coordinates, in ordered acquisition, and has
+/// recalled the grants on their names.
 class FragmentMove : public Plannable {
  public:
   enum class Kind : std::uint8_t {
-    split,        ///< The upper half of the fragment moves to the server with the fewest fragments.
-    stem_split,   ///< The same within one stem's hashes, to the server with the fewest of them.
-    local_split,  ///< Both halves stay, so the fragment may have any size and its grants are not recalled.
-    merge,        ///< The fragment joins its sibling.
+    split,           ///< The upper half of the fragment moves to the server with the fewest fragments.
+    stem_split,      ///< The same within one stem's hashes, to the server with the fewest of them.
+    local_split,     ///< Both halves stay, so the fragment may have any size and its grants are not recalled.
+    parallel_split,  ///< The upper half moves to another loop of the same server.
+    migration,       ///< The whole fragment moves to another loop of the same server.
+    merge,           ///< The fragment joins its sibling.
   };
 
   /// No entries move if `fragment` has over `max_entry_count`.
@@ -32,6 +34,7 @@ class FragmentMove : public Plannable {
   void forget_reads() override { moved_entry_count_.reset(); }
 
  private:
+  [[nodiscard]] bool is_split() const { return kind_ != Kind::merge && kind_ != Kind::migration; }
   /// Changes `layout` and returns the destination, or returns nothing if the move is no longer possible.
   [[nodiscard]] std::optional<ShardId> change_layout(Layout& layout) const;
   [[nodiscard]] ShardId choose_split_destination(const Layout& layout) const;

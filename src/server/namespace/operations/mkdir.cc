@@ -4,6 +4,7 @@
 #include <bit>
 
 #include "server/namespace/mutation_planner.h"
+#include "server/namespace/parallel_shards.h"
 
 namespace fieldlock {
 namespace {
@@ -13,17 +14,22 @@ ShardId choose_home_shard(const ClusterMap& cluster_map, ShardId parent_shard, s
   return static_cast<ShardId>(hash % cluster_map.shard_count);
 }
 
-/// Uses one shard on each server, starting with the home shard, so that its changes form large batches.
-Layout make_layout(const ClusterMap& cluster_map, ShardId home, const MkdirOperation& operation) {
+/// Uses one shard on each shard loop of each server, starting with the home shard. More shards would only
+/// make smaller batches.
+Layout make_layout(const ShardNamespace& space, ShardId home, const MkdirOperation& operation) {
+  const ClusterMap& cluster_map = space.cluster_map;
   const std::uint32_t fragment_count =
       operation.fragment_count != 0 ? operation.fragment_count : std::bit_ceil(operation.server_count);
   const std::uint32_t server_count = operation.server_count != 0
                                          ? operation.server_count
                                          : std::min(fragment_count, cluster_map.get_active_server_count());
   Layout layout{.min_depth = static_cast<std::uint8_t>(std::countr_zero(fragment_count))};
-  for (std::uint32_t index = 0; index < fragment_count; ++index) {
-    layout.fragments.push_back(
-        {{index, layout.min_depth}, cluster_map.get_shard_after(home, index % server_count)});
+  layout.fragments.resize(fragment_count);
+  for (std::uint32_t distance = 0; distance < server_count; ++distance) {
+    const std::vector<ShardId> shards = list_parallel_shards(
+        cluster_map, cluster_map.get_shard_after(home, distance), space.shard_loop_count);
+    for (std::uint32_t index = distance; index < fragment_count; index += server_count)
+      layout.fragments[index] = {{index, layout.min_depth}, shards[index / server_count % shards.size()]};
   }
   return layout;
 }
@@ -40,7 +46,7 @@ Status plan_operation(MutationPlanner& planner, const MkdirOperation& operation)
   const ShardId home = choose_home_shard(plan.get_cluster_map(), plan.get_shard(), number);
   const InodeId directory =
       make_inode_id(home, plan.get_shard(), number, plan.get_workspace().get_namespace().name_hash_version);
-  Layout layout = make_layout(plan.get_cluster_map(), home, operation);
+  Layout layout = make_layout(plan.get_workspace().get_namespace(), home, operation);
 
   // These locks make requests that arrive before a participant has applied the commit wait for it.
   plan.lock(LockKey::for_layout(directory), LockMode::exclusive);

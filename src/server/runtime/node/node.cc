@@ -26,6 +26,11 @@ struct LoopState {
   ServerContext context;
 };
 
+NodeOptions complete_options(NodeOptions options) {
+  options.authority.shard_loop_count = std::max(options.loops.shard_loop_count, 1U);
+  return options;
+}
+
 }  // namespace
 
 /// Its members and methods belong to the peer loop, except for the elements of `other_states`, `loops` and
@@ -33,7 +38,7 @@ struct LoopState {
 class Node::Components : public LeadershipListener, public Administration, private Transport {
  public:
   Components(const NodeOptions& node_options, std::span<const LoopHost> hosts, Storage storage)
-      : options(node_options),
+      : options(complete_options(node_options)),
         transport(hosts.front().transport),
         random(options.random_seed),
         relays(hosts.front().scheduler, counters, options.server, options.relay),
