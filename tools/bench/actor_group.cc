@@ -22,6 +22,7 @@ ActorGroup::ActorGroup(const RunContext& context, const ActorSpec& spec, Service
       options_(options),
       call_options_{spec.credentials, context.workload.timeout},
       max_backlog_size_(max_queued_job_count / std::max(spec.session_count, 1U)),
+      statistics_(spec.limits, context.workload.network_tail),
       sessions_(spec.session_count) {
   workers_.reserve(spec.get_worker_count());
   for (SessionState& state : sessions_) {

@@ -22,7 +22,11 @@ void Arrivals::advance() {
     session_index_ = random_.draw_index(actor_->session_count);
   }
   constexpr double max_offset_seconds = 1e9;  // Beyond any run, and within the range of Duration.
-  offset_ = std::chrono::duration_cast<Duration>(Seconds{std::min(steady_seconds_, max_offset_seconds)});
+  const double factor = options_.initial_burst.rate_factor;
+  const double seconds =
+      std::max(steady_seconds_ / factor,
+               steady_seconds_ - ((factor - 1) * Seconds{options_.initial_burst.duration}.count()));
+  offset_ = std::chrono::duration_cast<Duration>(Seconds{std::min(seconds, max_offset_seconds)});
   if (const auto& burst = actor_->burst) {
     const Duration phase = offset_ % burst->period;
     offset_ += std::chrono::duration_cast<Duration>(phase * (Seconds{burst->active} / burst->period)) - phase;

@@ -16,6 +16,7 @@ class Arrivals {
     double rate = 0;  ///< Of all shares together.
     std::size_t share_index = 0;
     std::size_t share_count = 1;
+    InitialBurst initial_burst;
   };
 
   Arrivals(const ActorSpec& actor, Options options, Random random);

@@ -52,6 +52,7 @@ struct SetUpMessage {
   std::uint64_t seed = 0;
   std::uint32_t server_count = 0;
   TreeLayout layout;
+  Duration network_tail{};
 };
 
 struct ResultMessage {
@@ -76,6 +77,8 @@ class Run {
     coordinator_.gather("ready", true);
     if (process_.index == 0)
       result_.status_before = get_or_throw(service_.get_status(), "reading the cluster's status");
+    if (process_.index == 0 && workload_.initial_burst)
+      std::this_thread::sleep_for(workload_.initial_burst->idle_duration);
     coordinator_.broadcast("start", true);
     run_jobs();
     coordinator_.wait_for_all("quiet");
@@ -103,6 +106,7 @@ class Run {
         coordinator_.broadcast("layout", process_.index == 0 ? create_layout() : SetUpMessage{});
     tree_ = build_tree(workload_, message.layout, process_);
     workload_.seed = message.seed;
+    result_.network_tail = workload_.network_tail = message.network_tail;
     workload_ = get_process_workload(workload_, process_);
     result_.top_path = tree_.top_path;
     options_.report_progress(fmt::format("running in {} with seed {}", tree_.top_path, message.seed));
@@ -110,6 +114,7 @@ class Run {
       preload_directory(index, message.server_count);
     std::ranges::for_each(tree_.get_directories(), &TrackedDirectory::adopt_foreign_preload);
     fill_pools(workload_, service_, tree_, process_);
+    if (process_.index == 0) create_replaced_names(service_, tree_);
     coordinator_.wait_for_all("preloaded");
     if (process_.index == 0) wait_for_checkpoints();
   }
@@ -143,7 +148,8 @@ class Run {
     const auto server_count = static_cast<std::uint32_t>(status.servers.size());
     TreeLayout layout = create_directories(workload_, *session, server_count);
     result_.idle_round_trip = measure_idle_round_trip(*session, layout.top_path);
-    return {workload_.seed, server_count, std::move(layout)};
+    return {workload_.seed, server_count, std::move(layout),
+            options_.network_tail.value_or(result_.idle_round_trip)};
   }
 
   void recount_tree() {

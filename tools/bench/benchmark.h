@@ -19,6 +19,8 @@ struct RunOptions {
   /// Records the calls on the run's tree. The messages between processes bypass it.
   HistoryService* history = nullptr;
   CoordinatorOptions coordination;
+  /// Absent: the idle round trip. That of process 0 applies to all.
+  std::optional<Duration> network_tail = Duration::zero();
   Duration totals_deadline = default_totals_deadline;
   std::function<void(std::string_view)> report_progress = [](std::string_view /*line*/) {};
 };
@@ -29,6 +31,7 @@ struct RunResult : Measurements {
   ClusterStatus status_before;  ///< Before the warm-up.
   std::optional<ClusterStatus> status_after;
   Duration idle_round_trip{};
+  Duration network_tail{};
   std::uint64_t directory_chmod_count = 0;  ///< Those of the warm-up included.
   AuditReport audit;
 };

@@ -20,6 +20,7 @@ std::size_t get_thread_count(const Workload& workload) {
   constexpr double jobs_per_thread_second = 80'000;
   double total_rate = 0;
   for (const ActorSpec& actor : workload.actors) total_rate += actor.get_rate(workload.rate);
+  if (workload.initial_burst) total_rate *= workload.initial_burst->rate_factor;
   const double max_count = static_cast<double>(std::max(get_usable_core_count() / 4, 1UZ));
   return static_cast<std::size_t>(std::clamp(std::ceil(total_rate / jobs_per_thread_second), 1.0, max_count));
 }
@@ -55,8 +56,10 @@ void Dispatcher::run_share(std::size_t share_index) {
     const ActorSpec& actor = workload_->actors[index];
     const double rate = actor.get_rate(workload_->rate);
     const Random random{workload_->seed, ~((index << 32U) | share_index)};
+    const InitialBurst burst =
+        actor.rate_factor > 0 ? workload_->initial_burst.value_or(InitialBurst{}) : InitialBurst{};
     if (actor.is_open_loop())
-      sources.push_back({index, rate, {actor, {rate, share_index, share_count_}, random}});
+      sources.push_back({index, rate, {actor, {rate, share_index, share_count_, burst}, random}});
   }
 
   for (TimePoint now = BootClock::now(); now < end_time_ + catch_up_period; now = BootClock::now()) {

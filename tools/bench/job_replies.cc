@@ -39,6 +39,8 @@ JobRunner::CallReport JobRunner::end_call(const Result<AnyReply>& result, TimePo
 void JobRunner::end_changes(Status status, TimePoint now) {
   if (call_.versions != nullptr) call_.versions->end_write(call_.write, get_outcome(status));
   if (call_.step->operation == Metric::mkdir) call_.directory->end_mkdir(get_outcome(status));
+  if (call_.step->is_replacement)
+    file_.directory->get_replacements().end_replacement(file_.inode, get_outcome(status));
   if (!call_.change) return;
   const auto& [file, change] = *call_.change;
   file.directory->end_change(file.name.index, change, get_outcome(status), now);
@@ -68,6 +70,7 @@ Violation JobRunner::check_pool_status(Status status) const {
 }
 
 Violation JobRunner::check_reply(const AnyReply& reply, TimePoint start_time, CallReport& report) {
+  if (const auto* created = std::get_if<InodeReply>(&reply)) file_.inode = created->inode;
   if (const auto* stat = std::get_if<StatReply>(&reply)) return check_stat(stat->attributes);
   if (const auto* xattr = std::get_if<GetXattrReply>(&reply)) return check_xattr_value(xattr->value);
   if (const auto* page = std::get_if<ListReply>(&reply)) {
@@ -85,6 +88,8 @@ Violation JobRunner::check_reply(const AnyReply& reply, TimePoint start_time, Ca
 Violation JobRunner::check_stat(const Attributes& attributes) const {
   if (Violation violation = check_groups(attributes, call_.step->groups)) return violation;
   if (call_.pool != nullptr) return std::nullopt;
+  if (call_.step->target == Target::replaced)
+    return call_.directory->get_replacements().check_read(call_.replacement_floor, attributes.inode);
   return call_.directory != nullptr
              ? call_.directory->check_directory(call_.directory_before, attributes)
              : file_.directory->check_file(file_.name.index, call_.file_before, attributes);

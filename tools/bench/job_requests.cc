@@ -30,6 +30,7 @@ std::optional<AnyRequest> JobRunner::begin_call() {
     call_ = {.step = &step};
     if (step.target == Target::pool)
       return step.operation == Metric::stat ? make_pool_stat(step) : make_pool_move(step);
+    if (step.target == Target::replaced) return make_replaced_name_stat(step);
     if (select_target(step)) return make_request(step);
   }
   for (const File& file : own_files_) file.directory->release_file(file.name.index);
@@ -56,7 +57,10 @@ JobRunner::File JobRunner::select_existing_file(const StepSpec& step) {
       std::max<std::uint64_t>(context_->workload.directories[step.directory].preload_count, 1);
   if (step.busiest_count > 0) file_count = std::min(file_count, step.busiest_count);
   TrackedDirectory& directory = select_directory(step.directory);
-  const std::uint64_t index = directory.get_ranked_file(random_.draw_zipf(file_count, step.zipf_exponent));
+  const std::uint64_t index =
+      step.published_share > 0 && random_.draw_fraction() < step.published_share
+          ? directory.get_published_file(random_.draw_fraction())
+          : directory.get_ranked_file(random_.draw_zipf(file_count, step.zipf_exponent));
   return {&directory,
           {index, random_.draw_fraction() < step.absent_share ? NameForm::absent : NameForm::final}};
 }
@@ -144,6 +148,11 @@ AnyRequest JobRunner::make_rename(const StepSpec& step) {
     call_.move = call_.pool->begin_insertion(random_);
     return Rename{path_, call_.pool->get_path(call_.move.destination)};
   }
+  if (step.is_replacement) {
+    begin_change(file_, Change::remove);
+    file_.directory->get_replacements().begin_replacement(file_.inode);
+    return Rename{path_, file_.directory->get_replaced_path()};
+  }
   begin_change(file_, Change::publish);
   Rename request{path_};
   file_.directory->write_file_path(request.new_location.path, {file_.name.index, NameForm::final});
@@ -162,6 +171,13 @@ AnyRequest JobRunner::make_pool_move(const StepSpec& step) {
 AnyRequest JobRunner::make_pool_stat(const StepSpec& step) {
   call_.pool = context_->tree.sets[step.directory].pool.get();
   path_ = call_.pool->get_path({random_.draw_index(call_.pool->get_slot_count())});
+  return Stat{path_, step.groups};
+}
+
+AnyRequest JobRunner::make_replaced_name_stat(const StepSpec& step) {
+  call_.directory = &select_directory(step.directory);
+  call_.replacement_floor = call_.directory->get_replacements().begin_read();
+  path_ = call_.directory->get_replaced_path();
   return Stat{path_, step.groups};
 }
 

@@ -45,6 +45,7 @@ class JobRunner {
     TrackedDirectory* directory = nullptr;
     FileName name;
     bool is_own = false;  ///< This job created it.
+    InodeId inode{};      ///< Set by the reply to its create.
   };
   struct PendingChange {
     File file;
@@ -53,12 +54,13 @@ class JobRunner {
   /// The outstanding call: what it changes, and what had been acknowledged when it began.
   struct Call {
     const StepSpec* step = nullptr;
-    TrackedDirectory* directory = nullptr;  ///< Set if the target is a directory.
+    TrackedDirectory* directory = nullptr;  ///< Set if the target is a directory or its replaced name.
     FileSnapshot file_before;
     DirectorySnapshot directory_before;
     std::optional<PendingChange> change;
     InodeVersions* versions = nullptr;
     InodeVersions::Write write;
+    ReplacedName::Time replacement_floor = 0;
     NamePool* pool = nullptr;
     NamePool::Move move;
   };
@@ -74,6 +76,7 @@ class JobRunner {
   [[nodiscard]] AnyRequest make_rename(const StepSpec& step);
   [[nodiscard]] AnyRequest make_pool_move(const StepSpec& step);
   [[nodiscard]] AnyRequest make_pool_stat(const StepSpec& step);
+  [[nodiscard]] AnyRequest make_replaced_name_stat(const StepSpec& step);
   [[nodiscard]] AnyRequest make_link(const StepSpec& step);
   void begin_change(const File& file, Change change);
   [[nodiscard]] std::uint32_t begin_write(Field field);

@@ -33,7 +33,7 @@ bool accepts_target(Metric operation, Target target) {
     case Metric::unlink:
       return is_any_of(target, {current, oldest});
     case Metric::stat:
-      return is_any_of(target, {current, existing, directory, pool});
+      return is_any_of(target, {current, existing, directory, pool, replaced});
     case Metric::list:
       return target == directory;
     case Metric::totals:
@@ -52,6 +52,8 @@ std::string_view find_directory_error(const Workload& workload, const StepSpec& 
     return R"(needs target = "pool" exactly if its directory has a pool)";
   }
   if (step.target == Target::ancestor && directory.copy_count > 1) return "needs a directory with count = 1";
+  if (step.target == Target::replaced && directory.replaced_name.empty())
+    return "needs a directory with a replaced_name";
   if (!step.new_directory) return {};
   const std::optional<PoolSpec>& pool = workload.directories[*step.new_directory].pool;
   if (step.operation == Metric::link) return pool ? "needs a new_directory without a pool" : "";
@@ -76,6 +78,19 @@ std::string_view find_current_file_error(const StepSpec& step, CurrentFile curre
   return {};
 }
 
+// The file stays empty, so the bounds of the directory's bytes do not depend on the order of the
+// replacements.
+std::string_view find_replacement_error(const Workload& workload, const JobSpec& job,
+                                        std::size_t step_index) {
+  if (!job.steps[step_index].is_replacement) return {};
+  const bool follows_create =
+      step_index > 0 && job.steps[step_index - 1].target == Target::temporary &&
+      !workload.directories[job.steps[step_index - 1].directory].replaced_name.empty();
+  return follows_create
+             ? ""
+             : R"(must directly follow a create with target = "temporary" in a directory with a replaced_name)";
+}
+
 std::string_view find_credentials_error(const ActorSpec& actor, const StepSpec& step, CurrentFile current) {
   if (actor.credentials.uid == 0) return {};
   if (actor.credentials.gid == 0 || std::ranges::count(actor.credentials.supplementary_gids, 0) > 0) {
@@ -93,7 +108,8 @@ CurrentFile get_next_current_file(const StepSpec& step, CurrentFile current) {
   if (step.operation == Metric::create)
     return step.target == Target::temporary ? CurrentFile::temporary : CurrentFile::created;
   if (step.operation == Metric::link) return CurrentFile::linked;
-  if (step.operation == Metric::unlink || (step.operation == Metric::rename && step.new_directory))
+  if (step.operation == Metric::unlink || step.is_replacement ||
+      (step.operation == Metric::rename && step.new_directory))
     return CurrentFile::none;
   if (step.operation == Metric::rename && step.target == Target::current) return CurrentFile::created;
   return step.target == Target::existing ? CurrentFile::shared : current;
@@ -108,8 +124,8 @@ std::optional<std::string> find_job_error(const Workload& workload, const ActorS
     const StepSpec& step = job.steps[index];
     for (const std::string_view error :
          {std::string_view{accepts_target(step.operation, step.target) ? "" : "is not a valid combination"},
-          find_directory_error(workload, step), find_current_file_error(step, current),
-          find_credentials_error(actor, step, current)}) {
+          find_directory_error(workload, step), find_replacement_error(workload, job, index),
+          find_current_file_error(step, current), find_credentials_error(actor, step, current)}) {
       if (error.empty()) continue;
       return fmt::format("has step {} ({} with target {:?}), which {}", index + 1,
                          get_metric_name(step.operation), target_names.at(std::to_underlying(step.target)),

@@ -1,6 +1,7 @@
 #include "bench/listing_check.h"
 
 #include <string>
+#include <utility>
 
 namespace fieldlock::bench {
 
@@ -23,6 +24,8 @@ void ListingCheck::check_entry(const DirectoryEntry& entry, Groups requested) {
 }
 
 void ListingCheck::check_omissions() {
+  if (!directory_->get_replaced_name().empty() && !has_replaced_name_)
+    verifier_->record(directory_->get_replaced_path() + " in a listing", "the replaced name is absent");
   for (std::uint64_t index = 0; index < initial_states_.size(); ++index) {
     const Violation violation = find_omission_violation(index);
     if (!violation) continue;
@@ -36,6 +39,10 @@ Violation ListingCheck::find_entry_violation(const DirectoryEntry& entry) {
   // The directory's statistics check their count.
   if (entry.attributes.type == FileType::directory && entry.name.starts_with(subdirectory_name_prefix))
     return std::nullopt;
+  if (entry.name == directory_->get_replaced_name()) {
+    if (std::exchange(has_replaced_name_, true)) return "the name appears twice";
+    return directory_->get_replacements().check_read(replacement_floor_, entry.attributes.inode);
+  }
   const std::optional<FileName> name = directory_->get_names().parse_name(entry.name);
   if (!name || name->form == NameForm::absent) return "the name was never created";
   const bool is_foreign = directory_->is_foreign_file(name->index);

@@ -24,6 +24,8 @@ class ListingCheck {
 
   const TrackedDirectory* directory_;
   Verifier* verifier_;
+  ReplacedName::Time replacement_floor_ = directory_->get_replacements().begin_read();
+  bool has_replaced_name_ = false;
   bool is_quiet_;
   std::vector<FileState> initial_states_;
   std::vector<bool> listed_names_;  ///< For each file, its final and its temporary name.

@@ -162,6 +162,8 @@ int run_command(const Arguments& arguments) {
 
   const bool has_history = !arguments.history_path.empty();
   RunOptions options{.coordination = arguments.coordination};
+  if (arguments.is_across_machines) options.network_tail.reset();
+  if (arguments.network_tail_ms) options.network_tail = convert_seconds(*arguments.network_tail_ms / 1000);
   options.coordination.fingerprint = compute_fingerprint(*text, *workload, has_history);
   options.coordination.timeout = convert_seconds(arguments.coordination_timeout_seconds);
   options.report_progress = [](std::string_view line) {
@@ -180,9 +182,7 @@ int run_command(const Arguments& arguments) {
   if (!result) return report_error(result.error());
   const int exit_code = result->violation_count == 0 ? 0 : violation_exit_code;
   if (process.index != 0) return exit_code;
-  Duration network_tail = arguments.is_across_machines ? result->idle_round_trip : Duration::zero();
-  if (arguments.network_tail_ms) network_tail = convert_seconds(*arguments.network_tail_ms / 1000);
-  const nlohmann::ordered_json report = build_report(*workload, *result, network_tail);
+  const nlohmann::ordered_json report = build_report(*workload, *result);
   fmt::print(
       "{}", arguments.is_json
                 ? report.dump(-1, ' ', /*ensure_ascii=*/true, nlohmann::json::error_handler_t::replace) + "\n"

@@ -18,6 +18,11 @@ struct GroupResult {
   [[nodiscard]] const Series& get_series(Metric metric) const {
     return series.at(std::to_underlying(metric));
   }
+  [[nodiscard]] double get_completed_share() const {
+    if (offered_count == 0) return 1;
+    return static_cast<double>(get_series(Metric::job).started_in_window_count) /
+           static_cast<double>(offered_count);
+  }
 };
 
 /// What one process and its machine used during the window.

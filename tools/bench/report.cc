@@ -7,6 +7,7 @@
 #include <map>
 #include <numeric>
 
+#include "bench/limit_check.h"
 #include "bench/service.h"
 
 namespace fieldlock::bench {
@@ -14,7 +15,6 @@ namespace {
 
 using Json = nlohmann::ordered_json;
 
-constexpr double required_completed_share = 0.99;
 constexpr std::string_view revoke_counter_name = "session.revoked_directory_ownership_grants";
 
 double round_figure(double value) { return std::round(value * 1e4) / 1e4; }
@@ -56,12 +56,6 @@ Json describe_operations(const Workload& workload, const RunResult& result, std:
   return json;
 }
 
-double get_completed_share(const GroupResult& group) {
-  if (group.offered_count == 0) return 1;
-  return static_cast<double>(group.get_series(Metric::job).started_in_window_count) /
-         static_cast<double>(group.offered_count);
-}
-
 Json describe_groups(const Workload& workload, const RunResult& result) {
   Json groups;
   for (std::size_t index = 0; index < result.groups.size(); ++index) {
@@ -70,7 +64,7 @@ Json describe_groups(const Workload& workload, const RunResult& result) {
     Json& json = groups[actor.name];
     json = {{"session_count", actor.session_count},
             {"offered_count", group.offered_count},
-            {"completed_share", round_figure(get_completed_share(group))},
+            {"completed_share", round_figure(group.get_completed_share())},
             {"longest_service_gap_ms", get_milliseconds(group.longest_service_gap)},
             {"jobs", describe_series(group.get_series(Metric::job), workload.duration)},
             {"operations", describe_operations(workload, result, index, index + 1, false)}};
@@ -82,29 +76,6 @@ Json describe_groups(const Workload& workload, const RunResult& result) {
     json["paced"] = group.is_paced;
   }
   return groups;
-}
-
-std::vector<std::string> find_missed_limits(const Workload& workload, const RunResult& result,
-                                            Duration network_tail) {
-  std::vector<std::string> missed;
-  if (result.violation_count > 0)
-    missed.push_back(fmt::format("verification: {} violations", result.violation_count));
-  for (std::size_t index = 0; index < result.groups.size(); ++index) {
-    const ActorSpec& actor = workload.actors[index];
-    if (const double share = get_completed_share(result.groups[index]); share < required_completed_share) {
-      missed.push_back(fmt::format("{}: {:.2f}% of the offered jobs completed", actor.name, share * 100));
-    }
-    for (const auto& [metric, is_on_max, base_limit] : actor.limits) {
-      const Duration limit = base_limit + (network_tail * (metric == Metric::job ? 8 : 3));
-      const Duration latency =
-          result.groups[index].get_series(metric).latencies.get_quantile(is_on_max ? 1 : 0.99);
-      if (latency <= limit) continue;
-      missed.push_back(fmt::format("{}: {} {} is {:.2f} ms, above {:g} ms", actor.name,
-                                   get_metric_name(metric), is_on_max ? "maximum" : "p99",
-                                   get_milliseconds(latency), get_milliseconds(limit)));
-    }
-  }
-  return missed;
 }
 
 /// Returns the sum over all servers, or nothing if one's counter is unavailable or was reset.
@@ -205,11 +176,11 @@ Json describe_verification(const RunResult& result) {
 
 }  // namespace
 
-Json build_report(const Workload& workload, const RunResult& result, Duration network_tail) {
-  network_tail = std::min(network_tail, max_network_tail);
+Json build_report(Workload workload, const RunResult& result) {
+  workload.network_tail = std::min(result.network_tail, max_network_tail);
   const Json jobs = describe_series(result.groups.front().get_series(Metric::job), workload.duration);
   const Json operations = describe_operations(workload, result, 0, result.groups.size(), true);
-  const std::vector<std::string> missed_limits = find_missed_limits(workload, result, network_tail);
+  const std::vector<std::string> missed_limits = find_missed_limits(workload, result);
   double longest_wait_ms = 0;
   for (const Json& operation : operations)
     longest_wait_ms = std::max(longest_wait_ms, operation["max_ms"].get<double>());
@@ -220,7 +191,7 @@ Json build_report(const Workload& workload, const RunResult& result, Duration ne
                divide(result.groups.front().offered_count, get_seconds(workload.duration))},
               {"rate_counts", missed_limits.empty()},
               {"missed_limits", missed_limits},
-              {"network_tail_ms", get_milliseconds(network_tail)},
+              {"network_tail_ms", get_milliseconds(workload.network_tail)},
               {"longest_service_gap_ms", get_milliseconds(result.groups.front().longest_service_gap)},
               {"longest_wait_ms", longest_wait_ms},
               {"operations", operations},
@@ -233,6 +204,10 @@ Json build_report(const Workload& workload, const RunResult& result, Duration ne
               {"directory", result.top_path},
               {"duration_seconds", get_seconds(workload.duration)},
               {"jobs_by_second", result.jobs_by_second}};
+  if (workload.initial_burst) {
+    const std::optional<Duration> recovery_time = find_recovery_time(workload, result);
+    report["burst_recovery_ms"] = recovery_time ? Json(get_milliseconds(*recovery_time)) : Json();
+  }
   if (const Histogram& uncertainties = result.clock_uncertainties; uncertainties.get_count() > 0) {
     report["history"] = {{"call_count", uncertainties.get_count()},
                          {"clock_uncertainty_p50_ms", get_milliseconds(uncertainties.get_quantile(0.5))},

@@ -101,6 +101,12 @@ std::string format_report(const Json& report) {
   }
   if (const double tail_ms = get_number(report, "network_tail_ms"); tail_ms > 0)
     text += fmt::format("Network tail in the limits: {:g} ms\n", tail_ms);
+  if (report.contains("burst_recovery_ms")) {
+    text += report["burst_recovery_ms"].is_null()
+                ? "After the burst, the limits never hold for the rest of the run\n"
+                : fmt::format("The limits hold from {:g} ms after the burst\n",
+                              get_number(report, "burst_recovery_ms"));
+  }
   text += format_verification(report["verification"]);
   text += fmt::format("\n{:.1f} jobs/s, job p99 {:.2f} ms. {}\n", get_number(report, "jobs_per_second"),
                       get_number(report, "job_p99_ms"),

@@ -1,5 +1,7 @@
 #include "bench/statistics.h"
 
+#include <algorithm>
+
 #include "bench/thread_index.h"
 
 namespace fieldlock::bench {
@@ -11,6 +13,16 @@ void Series::merge(const Series& other) {
   ended_in_window_count += other.ended_in_window_count;
   started_in_window_count += other.started_in_window_count;
   entry_count += other.entry_count;
+  timeline.resize(std::max(timeline.size(), other.timeline.size()));
+  for (std::size_t index = 0; index < other.timeline.size(); ++index)
+    timeline[index].add(other.timeline[index]);
+}
+
+Statistics::Statistics(std::span<const LatencyLimit> limits, Duration network_tail) {
+  for (const LatencyLimit& limit : limits) {
+    if (!limit.is_on_max)
+      p99_limits_.at(std::to_underlying(limit.metric)) = limit.add_network_tail(network_tail);
+  }
 }
 
 void Statistics::record(const Window& window, const Sample& sample) {
@@ -19,6 +31,13 @@ void Statistics::record(const Window& window, const Sample& sample) {
   const std::lock_guard lock{stripe.mutex};
   Series& series = stripe.series.at(std::to_underlying(sample.metric));
   series.latencies.record(sample.end - sample.start);
+  if (const Duration limit = p99_limits_.at(std::to_underlying(sample.metric));
+      limit != Duration::zero() && window.contains(sample.start)) {
+    const std::size_t index = (sample.start - window.start) / timeline_interval;
+    if (index >= series.timeline.size()) series.timeline.resize(index + 1);
+    const bool is_late = sample.completion == Completion::failed || sample.end - sample.start > limit;
+    series.timeline[index].add({1, is_late ? 1U : 0U});
+  }
   if (sample.completion == Completion::failed) {
     ++series.failed_count;
     return;

@@ -36,7 +36,7 @@ TrackedDirectory::TrackedDirectory(Options options)
       is_partial_(options_.process.count > 1),
       own_versions_(options_.foreign_writes.directory_fields),
       preloaded_versions_(options_.foreign_writes.preloaded_file_fields),
-      oldest_index_(options_.retained_file_count),
+      oldest_index_(round_to_own_index(options_.retained_file_count)),
       next_index_(options_.process.index) {}
 
 void TrackedDirectory::write_file_path(std::string& path, FileName name) const {
@@ -51,20 +51,41 @@ std::uint64_t TrackedDirectory::allocate_file(std::size_t creator_index, bool is
 }
 
 std::uint64_t TrackedDirectory::get_ranked_file(std::uint64_t rank) const {
-  return rank < options_.retained_file_count ? rank : oldest_index_ + rank - options_.retained_file_count;
+  if (rank < options_.retained_file_count || !options_.has_cleaner) return rank;
+  const std::uint64_t index = oldest_index_ + rank - options_.retained_file_count;
+  return is_foreign_file(index) ? round_to_own_index(index) : index;
+}
+
+std::uint64_t TrackedDirectory::get_published_file(double fraction) const {
+  const std::uint64_t first_index =
+      round_to_own_index(std::max(oldest_index_.load(), options_.preload_count));
+  const std::uint64_t file_count = (next_index_ - first_index) / options_.process.count;
+  return first_index +
+         (static_cast<std::uint64_t>(fraction * static_cast<double>(file_count)) * options_.process.count);
+}
+
+std::uint64_t TrackedDirectory::round_to_own_index(std::uint64_t index) const {
+  return (options_.process.get_share(index) * options_.process.count) + options_.process.index;
+}
+
+void TrackedDirectory::add_replaced_name(InodeId inode) {
+  replacements_.begin_replacement(inode);
+  replacements_.end_replacement(inode, Outcome::applied);
+  ++files_.additions.started;
+  ++files_.additions.acknowledged;
 }
 
 std::optional<FileName> TrackedDirectory::claim_oldest_file() {
   std::uint64_t index = oldest_index_;
   while (get_file_state(index).is_released()) {
-    if (!oldest_index_.compare_exchange_weak(index, index + 1)) continue;
+    if (!oldest_index_.compare_exchange_weak(index, index + options_.process.count)) continue;
     const FileState state = get_file_state(index);
     if (!state.has_started(Change::remove)) {
       const bool is_temporary =
           state.has_started(Change::create_temporary) && !state.has_applied(Change::publish);
       return FileName{index, is_temporary ? NameForm::temporary : NameForm::final};
     }
-    ++index;
+    index += options_.process.count;
   }
   return std::nullopt;
 }

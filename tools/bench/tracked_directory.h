@@ -15,6 +15,7 @@
 #include "bench/inode_versions.h"
 #include "bench/lazy_array.h"
 #include "bench/name_template.h"
+#include "bench/replaced_name.h"
 #include "bench/store_max.h"
 #include "bench/workload_split.h"
 #include "common/base/clock.h"
@@ -100,6 +101,8 @@ class TrackedDirectory {
     std::uint64_t preload_count = 0;
     Process process;
     SharedWrites foreign_writes;  ///< What another process writes.
+    bool has_cleaner = false;     ///< A step unlinks the oldest files.
+    std::string replaced_name;
   };
 
   explicit TrackedDirectory(Options options);
@@ -108,13 +111,24 @@ class TrackedDirectory {
   [[nodiscard]] const NameTemplate& get_names() const { return options_.names; }
   void write_file_path(std::string& path, FileName name) const;
 
+  /// Empty if the directory has none.
+  [[nodiscard]] const std::string& get_replaced_name() const { return options_.replaced_name; }
+  [[nodiscard]] std::string get_replaced_path() const { return options_.path + "/" + options_.replaced_name; }
+  [[nodiscard]] ReplacedName& get_replacements() { return replacements_; }
+  [[nodiscard]] const ReplacedName& get_replacements() const { return replacements_; }
+  /// Records that the replaced name was created with `inode`.
+  void add_replaced_name(InodeId inode);
+
   [[nodiscard]] std::uint64_t allocate_file(std::size_t creator_index, bool is_link);
   void release_file(std::uint64_t index) { states_[index] |= FileState::released_flag; }
   /// Returns a bound above the indexes of all files in the model.
   [[nodiscard]] std::uint64_t get_index_limit() const { return next_index_; }
   /// Maps a popularity rank to a file: first the retained files, then the others from the oldest remaining.
   [[nodiscard]] std::uint64_t get_ranked_file(std::uint64_t rank) const;
-  /// Returns each file at most once, or nothing while the oldest one is still being written.
+  /// Maps `fraction`, in [0, 1), to a file that this process created after the preload and that
+  /// claim_oldest_file has not reached. Returns the next file if there is none.
+  [[nodiscard]] std::uint64_t get_published_file(double fraction) const;
+  /// Returns each file of this process at most once, or nothing while the oldest one is still being written.
   [[nodiscard]] std::optional<FileName> claim_oldest_file();
 
   void begin_change(std::uint64_t index, Change change);
@@ -157,6 +171,8 @@ class TrackedDirectory {
   [[nodiscard]] Violation finish_import();
 
  private:
+  /// Returns the first index from `index` that belongs to this process.
+  [[nodiscard]] std::uint64_t round_to_own_index(std::uint64_t index) const;
   void defer_upper_bounds(std::uint64_t file_count, std::uint64_t byte_count) const;
   [[nodiscard]] Violation check_sum(std::string_view name, const BoundedSum& sum, BoundedSum::Snapshot before,
                                     std::uint64_t observed) const;
@@ -173,6 +189,9 @@ class TrackedDirectory {
   InodeVersions preloaded_versions_;  ///< Of each preloaded file that this process has not changed.
   alignas(64) std::atomic<std::uint64_t> oldest_index_;
   alignas(64) std::atomic<std::uint64_t> next_index_;
+  ReplacedName replacements_{options_.process.count > 1};
+  /// Preloaded files that other processes may unlink. A partial model counts their removals as started.
+  std::int64_t foreign_removal_count_ = 0;
   BoundedSum files_;
   BoundedSum bytes_;
   BoundedSum subdirectories_;

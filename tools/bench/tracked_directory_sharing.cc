@@ -1,6 +1,7 @@
 // The parts of TrackedDirectory that only a run of several processes uses.
 
 #include <algorithm>
+#include <utility>
 
 #include "bench/tracked_directory.h"
 
@@ -12,6 +13,9 @@ void TrackedDirectory::adopt_foreign_preload() {
     begin_change(index, Change::create);
     end_change(index, Change::create, Outcome::applied, {});
     release_file(index);
+    if (!options_.has_cleaner || index < options_.retained_file_count) continue;
+    begin_change(index, Change::remove);
+    ++foreign_removal_count_;
   }
 }
 
@@ -22,15 +26,16 @@ bool TrackedDirectory::is_foreign_file(std::uint64_t index) const {
 
 DirectoryChanges TrackedDirectory::export_changes() const {
   const Process& process = options_.process;
-  DirectoryChanges changes{
-      .first_index = (process.get_share(options_.preload_count) * process.count) + process.index,
-      .files = files_.get_counts(),
-      .bytes = bytes_.get_counts(),
-      .subdirectories = subdirectories_.get_counts(),
-      .peak_file_count = peak_file_count_,
-      .peak_byte_count = peak_byte_count_};
+  DirectoryChanges changes{.first_index = round_to_own_index(
+                               options_.has_cleaner ? options_.retained_file_count : options_.preload_count),
+                           .files = files_.get_counts(),
+                           .bytes = bytes_.get_counts(),
+                           .subdirectories = subdirectories_.get_counts(),
+                           .peak_file_count = peak_file_count_,
+                           .peak_byte_count = peak_byte_count_};
   changes.files.started_additions -= static_cast<std::int64_t>(options_.preload_count);
   changes.files.acknowledged_additions -= static_cast<std::int64_t>(options_.preload_count);
+  changes.files.started_removals -= foreign_removal_count_;
   for (std::uint64_t index = changes.first_index; index < next_index_; index += process.count) {
     changes.states.push_back(get_file_state(index));
     if (const InodeVersions* versions = file_versions_[index].load())
@@ -57,6 +62,7 @@ void TrackedDirectory::import_changes(const DirectoryChanges& changes) {
 
 Violation TrackedDirectory::finish_import() {
   is_partial_ = false;
+  files_.removals.started -= std::exchange(foreign_removal_count_, 0);
   return check_totals({peak_file_count_, 0, peak_byte_count_}, 0);
 }
 

@@ -78,7 +78,8 @@ bool has_unlinks(const ActorSpec& actor, std::size_t set_index) {
     return (step.target != Target::current && step.directory == set_index) || step.new_directory == set_index;
   };
   const auto removes_name = [](const StepSpec& step) {
-    return step.operation == Metric::unlink || (step.operation == Metric::rename && step.new_directory);
+    return step.operation == Metric::unlink || step.is_replacement ||
+           (step.operation == Metric::rename && step.new_directory);
   };
   return std::ranges::any_of(actor.jobs, [&](const JobSpec& job) {
     return std::ranges::any_of(job.steps, removes_name) && std::ranges::any_of(job.steps, uses_directory);
@@ -101,6 +102,9 @@ TrackedDirectory::Options get_model_options(const Workload& workload, std::size_
     options.foreign_writes.directory_fields |= writes.directory_fields;
     options.foreign_writes.preloaded_file_fields |= writes.preloaded_file_fields;
   }
+  options.replaced_name = spec.replaced_name;
+  options.has_cleaner = workload.has_step(
+      [&](const StepSpec& step) { return step.target == Target::oldest && step.directory == set_index; });
   options.has_byte_bounds =
       !workload.has_step([](const StepSpec& step) { return step.operation == Metric::link; });
   options.has_mkdirs =
@@ -201,6 +205,15 @@ Tree build_tree(const Workload& workload, const TreeLayout& layout, Process proc
     if (spec.pool) set.pool = make_pool(workload, tree.sets.size() - 1, *spec.pool, set, process);
   }
   return tree;
+}
+
+void create_replaced_names(Service& service, const Tree& tree) {
+  const std::unique_ptr<Session> session = service.open_session({});
+  for (TrackedDirectory* directory : tree.get_directories()) {
+    if (directory->get_replaced_name().empty()) continue;
+    directory->add_replaced_name(
+        session->call(Create{directory->get_replaced_path()}, {default_uid, default_gid}).inode);
+  }
 }
 
 void fill_pools(const Workload& workload, Service& service, Tree& tree, Process process) {

@@ -52,6 +52,9 @@ inline constexpr std::size_t preload_creator_index = 0;
 /// Returns the empty models of the directories in `layout`.
 [[nodiscard]] Tree build_tree(const Workload& workload, const TreeLayout& layout, Process process);
 
+/// Creates the first file at the replaced name of each directory that has one.
+void create_replaced_names(Service& service, const Tree& tree);
+
 /// Puts the initial files and directories into the pools. Only process 0 makes calls.
 void fill_pools(const Workload& workload, Service& service, Tree& tree, Process process);
 

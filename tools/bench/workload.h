@@ -31,10 +31,11 @@ enum class Target : std::uint8_t {
   oldest,
   directory,
   ancestor,
-  pool
+  pool,
+  replaced
 };
-inline constexpr std::array<std::string_view, 8> target_names{"current", "new",       "temporary", "existing",
-                                                              "oldest",  "directory", "ancestor",  "pool"};
+inline constexpr std::array<std::string_view, 9> target_names{
+    "current", "new", "temporary", "existing", "oldest", "directory", "ancestor", "pool", "replaced"};
 
 struct PoolSpec {
   FileType type = FileType::file;
@@ -58,6 +59,7 @@ struct DirectorySpec {
   std::uint64_t preload_count = 0;  ///< For each copy.
   std::uint64_t retained_count = 0;
   std::string name_template;
+  std::string replaced_name;  ///< Empty: none.
   std::optional<PoolSpec> pool;
 };
 
@@ -69,10 +71,12 @@ struct StepSpec {
   Groups groups = Groups::all;
   double zipf_exponent = 0;
   double absent_share = 0;
+  double published_share = 0;
   std::uint64_t busiest_count = 0;  ///< 0: all preloaded files.
   std::uint32_t page_size = 1000;
   double opposing_share = 0;
   bool no_replace = false;
+  bool is_replacement = false;  ///< A rename over DirectorySpec::replaced_name.
 };
 
 struct JobSpec {
@@ -86,10 +90,25 @@ struct BurstSpec {
   Duration active{};
 };
 
+/// After an idle period, the run starts at a multiple of its rate.
+struct InitialBurst {
+  Duration idle_duration{};
+  Duration duration{};
+  double rate_factor = 1;
+  Duration max_recovery_time{};  ///< The limits on p99 apply only from this long after the burst.
+};
+
+/// A slower network does not extend the latency limits further.
+inline constexpr Duration max_network_tail = std::chrono::milliseconds{25};
+
 struct LatencyLimit {
   Metric metric = Metric::job;
   bool is_on_max = false;  ///< Otherwise on the 99th percentile.
   Duration limit{};
+
+  [[nodiscard]] Duration add_network_tail(Duration network_tail) const {
+    return limit + (std::min(network_tail, max_network_tail) * (metric == Metric::job ? 8 : 3));
+  }
 };
 
 struct ActorSpec {
@@ -140,6 +159,8 @@ struct Workload {
   std::chrono::milliseconds timeout{};
   std::uint64_t seed = 0;
   TemporaryNames temporary_names = TemporaryNames::mixed;
+  std::optional<InitialBurst> initial_burst;
+  Duration network_tail{};  ///< No key of the file: a run sets it.
   std::vector<DirectorySpec> directories;
   std::vector<ActorSpec> actors;  ///< The first group's jobs are the headline figure.
 

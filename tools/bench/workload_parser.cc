@@ -85,6 +85,9 @@ DirectorySpec read_directory(TableReader& table, const Workload& workload, const
   directory.retained_count =
       std::min(table.read_number<std::uint64_t>("retain", 0, 0, max_file_count), directory.preload_count);
   directory.name_template = read_name_template(table);
+  directory.replaced_name = table.read_text("replaced_name", "");
+  if (directory.replaced_name.contains('/')) table.fail("replaced_name", "must not contain '/'");
+  if (!directory.replaced_name.empty() && table.has_key("pool")) table.fail("replaced_name", "excludes pool");
   table.read_table("pool", [&](TableReader& pool) { directory.pool = read_pool(pool, workload); });
   if (directory.pool && (directory.copy_count < 2 || directory.preload_count > 0)) {
     table.fail("pool", "needs a count of at least 2 and no preload");
@@ -123,6 +126,8 @@ StepSpec read_step(TableReader& table, const Workload& workload, std::size_t act
   } else if (step.operation == Metric::rename && step.target == Target::current &&
              table.has_key("new_directory")) {
     step.new_directory = read_directory_index(table, "new_directory", workload, std::nullopt);
+  } else if (step.operation == Metric::rename && step.target == Target::current) {
+    step.is_replacement = table.read_flag("replace");
   }
   if (step.operation == Metric::stat) step.groups = read_groups(table, Groups::all);
   if (step.operation == Metric::list) {
@@ -132,6 +137,8 @@ StepSpec read_step(TableReader& table, const Workload& workload, std::size_t act
   if (step.target == Target::existing) {
     step.zipf_exponent = table.read_number("zipf", 0.0, 0.0, 4.0);
     step.absent_share = table.read_number("absent_share", 0.0, 0.0, 1.0);
+    if (step.operation == Metric::stat)
+      step.published_share = table.read_number("published_share", 0.0, 0.0, 1.0);
     step.busiest_count = table.read_number<std::uint64_t>("busiest", 0, 1, max_file_count);
   }
   if (step.target == Target::pool && step.operation == Metric::rename) {
@@ -226,6 +233,13 @@ Workload read_workload(TableReader table, const Overrides& overrides) {
       overrides.seed.value_or(table.read_number<std::uint64_t>("seed", std::random_device{}(), 0, INT64_MAX));
   workload.temporary_names = overrides.temporary_names.value_or(
       static_cast<TemporaryNames>(table.read_choice("temporary_names", temporary_names_choices, 0)));
+  table.read_table("initial_burst", [&](TableReader& burst) {
+    workload.initial_burst = {
+        convert_seconds(burst.read_number("idle_seconds", 5.0, 0.0, max_seconds)),
+        convert_seconds(burst.read_number("duration_seconds", 2.0, 0.001, max_seconds)),
+        burst.read_number("rate_factor", 2.0, 1.0, 1000.0),
+        convert_seconds(burst.read_number("max_recovery_seconds", 1.0, 0.0, max_seconds))};
+  });
   table.read_tables("directories", [&](TableReader& directory) {
     workload.directories.push_back(read_directory(directory, workload, overrides));
   });

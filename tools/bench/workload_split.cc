@@ -47,8 +47,6 @@ std::optional<std::string> find_split_error(const Workload& workload) {
   const auto describe_error = [](std::string_view feature) {
     return fmt::format("a workload with {} cannot run in several processes", feature);
   };
-  if (workload.has_step([](const StepSpec& step) { return step.target == Target::oldest; }))
-    return describe_error(R"(target = "oldest")");
   if (workload.has_step([&](const StepSpec& step) {
         return step.target == Target::existing && workload.directories[step.directory].preload_count == 0;
       })) {
@@ -64,6 +62,9 @@ std::optional<std::string> find_split_error(const Workload& workload) {
 Workload get_process_workload(Workload workload, Process process) {
   workload.seed ^= std::uint64_t{process.index} << 40U;
   for (ActorSpec& actor : workload.actors) {
+    // A process unlinks only its own files, so each needs an equal share of a cleaner.
+    if (actor.has_step([](const StepSpec& step) { return step.target == Target::oldest; }))
+      actor.session_count = (actor.session_count + process.count - 1) / process.count * process.count;
     const std::uint32_t total_count = actor.session_count;
     if (has_shared_writes(workload, actor)) {
       actor.session_count = process.index == 0 ? total_count : 0;

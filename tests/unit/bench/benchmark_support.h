@@ -26,6 +26,7 @@ inline Workload load_small_workload(const std::string& name) {
     directory.copy_count = std::min(directory.copy_count, 256U);
     directory.preload_count = std::min<std::uint64_t>(directory.preload_count, 50);
   }
+  if (workload.initial_burst) workload.initial_burst = {.duration = 100ms, .rate_factor = 2};
   return workload;
 }
 
@@ -37,14 +38,25 @@ inline std::vector<std::string> list_workload_names() {
   return names;
 }
 
+/// Returns nothing unless the last name of `path` follows the default name_template.
+inline std::optional<FileName> parse_file_name(const std::string& path) {
+  constexpr std::string_view prefix = "/bench-";
+  const NameTemplate names{std::string{default_name_template}, path.substr(prefix.size(), 8)};
+  return names.parse_name(path.substr(path.rfind('/') + 1));
+}
+
+inline std::optional<std::uint64_t> parse_file_index(const std::string& path) {
+  const std::optional<FileName> name = parse_file_name(path);
+  return name ? std::optional{name->index} : std::nullopt;
+}
+
 /// Returns whether the set-up has no call like `request`.
 inline bool is_job_mutation(const AnyRequest& request) {
   if (const auto* xattr = std::get_if<SetXattr>(&request))
     return !xattr->location.path.starts_with("/bench-run-");
   if (const auto* rename = std::get_if<Rename>(&request)) return !rename->location.path.contains("/inodes/");
   if (const auto* create = std::get_if<Create>(&request)) {
-    const std::string& path = create->location.path;
-    return path.contains("tmp") || path.contains("/.") || path.ends_with(".part");
+    return parse_file_name(create->location.path).value_or(FileName{}).form == NameForm::temporary;
   }
   return !is_read_request(request) && !std::holds_alternative<Mkdir>(request);
 }

@@ -92,6 +92,23 @@ TEST(PlantedBugTest, LostSetSize) {
 TEST(PlantedBugTest, LostRename) {
   expect_violation("hot-directory", drop_request<Rename>, "exists after its removal");
 }
+TEST(PlantedBugTest, LostReplacement) {
+  const auto bug = [](const AnyRequest& request, const Apply& apply) {
+    const auto* rename = std::get_if<Rename>(&request);
+    return rename != nullptr && rename->new_location.path.ends_with(".json") ? apply(Unlink{rename->location})
+                                                                             : apply(request);
+  };
+  expect_violation("replace-storm", bug, "had been replaced before the call");
+}
+TEST(PlantedBugTest, ReplacedNameIsAbsent) {
+  const auto bug = [](const AnyRequest& request, const Apply& apply) {
+    const auto* stat = std::get_if<Stat>(&request);
+    return stat != nullptr && stat->location.path.ends_with(".json")
+               ? std::unexpected(Error{Status::not_found})
+               : apply(request);
+  };
+  expect_violation("replace-storm", bug, "stat returned ENOENT");
+}
 TEST(PlantedBugTest, LostLink) {
   expect_violation("link-storm", drop_request<Link>, "absent after its creation");
 }
@@ -221,20 +238,20 @@ TEST(BenchmarkTest, OverloadCountsQueueingAndMissesTheLimits) {
   EXPECT_EQ(report["verification"]["violation_count"], 0);
 }
 
-TEST(BenchmarkTest, TheNetworkTailExtendsLimitsUpToItsCap) {
-  Workload workload = load_small_workload("create-only");
-  workload.actors[0].limits = {{Metric::create, false, 10ms}, {Metric::job, false, 40ms}};
-  RunResult result = run_workload(workload);
-  for (Series& series : result.groups[0].series) {
-    series.latencies = {};
-    series.latencies.record(1s);
-  }
-  const auto get_missed_limits = [&](Duration network_tail) {
-    return build_report(workload, result, network_tail)["missed_limits"].get<std::vector<std::string>>();
-  };
-  EXPECT_THAT(get_missed_limits(2ms), Contains("writers: create p99 is 1000.00 ms, above 16 ms"));
-  EXPECT_THAT(get_missed_limits(2ms), Contains("writers: job p99 is 1000.00 ms, above 56 ms"));
-  EXPECT_THAT(get_missed_limits(1s), Contains("writers: job p99 is 1000.00 ms, above 240 ms"));
+TEST(BenchmarkTest, HalfOfTheSteadyStatsAreOfPublishedFiles) {
+  Workload workload = load_small_workload("hot-directory-steady");
+  workload.actors.resize(2);
+  double stat_count = 0;
+  double published_count = 0;
+  run_workload(workload, [&](const AnyRequest& request, const Apply& apply) {
+    const auto* stat = std::get_if<Stat>(&request);
+    if (const auto index = stat != nullptr ? parse_file_index(stat->location.path) : std::nullopt) {
+      ++stat_count;
+      published_count += *index >= workload.directories[0].preload_count ? 1 : 0;
+    }
+    return apply(request);
+  });
+  EXPECT_NEAR(published_count / stat_count, 0.5, 0.1);
 }
 
 TEST(BenchmarkTest, AWideStormChangesEachDirectoryOnce) {

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <ranges>
 #include <set>
 
 #include "bench/benchmark.h"
@@ -37,14 +38,6 @@ RunResult run_split_workload(const Workload& workload, FakeService::Interceptor 
   return run_processes(workload, service).front().value();
 }
 
-/// Returns the index in the file name of `path`, which follows the default name_template.
-std::optional<std::uint64_t> parse_file_index(const std::string& path) {
-  constexpr std::string_view prefix = "/bench-";
-  const NameTemplate names{std::string{default_name_template}, path.substr(prefix.size(), 8)};
-  const std::optional<FileName> name = names.parse_name(path.substr(path.rfind('/') + 1));
-  return name ? std::optional{name->index} : std::nullopt;
-}
-
 /// Acknowledges each Request on a file of the last process without applying it.
 template <class Request>
 Result<AnyReply> drop_in_last_process(const AnyRequest& request, const Apply& apply) {
@@ -69,9 +62,10 @@ TEST(ProcessesTest, EveryDivisibleWorkloadAcceptsRightAnswersAndUnknownOutcomes)
     });
     EXPECT_THAT(result.violations, IsEmpty()) << name;
   }
-  EXPECT_THAT(divisible_names,
-              ::testing::IsSupersetOf({"hot-directory", "many-sessions", "scale-out", "revoke-storm-wide",
-                                       "rename-storm", "rename-disjoint", "three-storms"}));
+  EXPECT_THAT(divisible_names, ::testing::IsSupersetOf(
+                                   {"hot-directory", "many-sessions", "scale-out", "revoke-storm-wide",
+                                    "rename-storm", "rename-disjoint", "three-storms", "hot-directory-steady",
+                                    "hot-directory-burst", "replace-storm", "gather-crash"}));
 }
 
 TEST(ProcessesTest, ReportCoversAllProcesses) {
@@ -92,6 +86,26 @@ TEST(ProcessesTest, ReportCoversAllProcesses) {
   EXPECT_NEAR(report["offered_jobs_per_second"].get<double>(), workload.rate, workload.rate / 4);
   EXPECT_GT(result.audit.entry_count, created_count);
   EXPECT_EQ(report["resources"]["process_count"], process_count);
+}
+
+TEST(ProcessesTest, EachProcessCleansItsOwnFiles) {
+  Workload workload = load_small_workload("hot-directory-steady");
+  workload.directories[0].retained_count = 10;
+  // Without writers, every unlink is of a preloaded file.
+  std::erase_if(workload.actors,
+                [](const ActorSpec& actor) { return actor.name == "writers" || actor.name == "bystanders"; });
+  std::multiset<std::uint64_t> indexes;
+  const RunResult result = run_split_workload(workload, [&](const AnyRequest& request, const Apply& apply) {
+    if (const auto* unlink = std::get_if<Unlink>(&request);
+        unlink != nullptr && unlink->location.path.contains("/hot/"))
+      indexes.insert(parse_file_index(unlink->location.path).value());
+    return apply(request);
+  });
+  EXPECT_THAT(result.violations, IsEmpty());
+  const auto expected_indexes = std::views::iota(10UZ, 50UZ);
+  EXPECT_TRUE(std::ranges::equal(indexes, expected_indexes));
+  EXPECT_THAT(run_split_workload(workload, drop_in_last_process<Unlink>).violations,
+              Contains(HasSubstr("exists after its removal")));
 }
 
 TEST(ProcessesTest, RecountFindsALostRenameOfAnotherProcess) {
@@ -196,8 +210,9 @@ TEST(ProcessesTest, RejectsAMissingProcessAReusedRunIdAndACleaner) {
   EXPECT_THAT(run_benchmark(workload, service, options).error(),
               HasSubstr("from-process-0.0 did not appear"));
   EXPECT_THAT(run_benchmark(workload, service, options).error(), HasSubstr("needs a new run id"));
-  EXPECT_THAT(run_benchmark(load_small_workload("gather-crash"), service, options).error(),
-              HasSubstr("oldest"));
+  Workload without_preload = load_small_workload("hot-directory");
+  without_preload.directories[0].preload_count = 0;
+  EXPECT_THAT(run_benchmark(without_preload, service, options).error(), HasSubstr("without preload"));
 }
 
 TEST(CoordinatorTest, DeliversLongMessagesDespiteUnknownOutcomes) {

@@ -61,6 +61,16 @@ TEST(ArrivalsTest, EvenSharesInterleave) {
   EXPECT_EQ(arrivals.get_session_index(), 0);
 }
 
+TEST(ArrivalsTest, AnInitialBurstMultipliesTheRate) {
+  const ActorSpec actor{.has_even_arrivals = true};
+  std::vector<int> counts_by_second(4);
+  for (Arrivals arrivals{actor, {.rate = 100, .initial_burst = {.duration = 2s, .rate_factor = 2}}, {1, 1}};
+       arrivals.get_offset() < 4s; arrivals.advance()) {
+    ++counts_by_second[arrivals.get_offset() / 1s];
+  }
+  EXPECT_EQ(counts_by_second, (std::vector{200, 200, 100, 100}));
+}
+
 TEST(NameTemplateTest, ParsesOnlyItsOwnNames) {
   const NameTemplate names{"s_{run}_{index}.bam", "r1"};
   std::string text;
