@@ -53,9 +53,10 @@ has. Keeping the last log positions from an intact journal could prove it; that 
 
 ## Completeness
 
-- A **snapshot**'s receiver verifies every block and the number of segments before it erases anything. It cannot tell that the
-  sender's scan skipped rows. A stored row count could, but a `put` does not say whether its key existed, so each checkpoint
-  would need a lookup for each changed row.
+- A **snapshot**'s receiver verifies every block and the number of segments before it erases anything. The sender counts
+  each chunk's range again with a plain backward iterator, because a scan that ends early hides the rows that this one reaches
+  first. A stored row count would also find rows that both scans miss. But a `put` does not say whether its key existed, so each
+  checkpoint would need a lookup for each changed row.
 - A **backup** compares a digest of each shard with that of another replica. Comparing names with their directories' counts
   needs no second scan, but covers only names, and one wrong counter on all replicas would forbid every backup. It is used
   only where a single replica is left.

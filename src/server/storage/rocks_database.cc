@@ -144,6 +144,23 @@ void RocksDatabase::scan(std::string_view begin, std::string_view end, PairVisit
   check_status(scan_range(*database_, std::move(options), begin, end, visit));
 }
 
+// Damage that silently ends a forward scan hides the later pairs, which a backward scan reaches first.
+void RocksDatabase::verify_pair_count(std::string_view begin, std::string_view end,
+                                      std::uint64_t expected_count, rocksdb::ReadOptions options) const {
+  const rocksdb::Slice lower_bound{begin};
+  const rocksdb::Slice upper_bound{end};
+  options.iterate_lower_bound = &lower_bound;
+  options.iterate_upper_bound = &upper_bound;
+  const std::unique_ptr<rocksdb::Iterator> pairs{database_->NewIterator(options)};
+  std::uint64_t pair_count = 0;
+  for (pairs->SeekToLast(); pairs->Valid(); pairs->Prev()) ++pair_count;
+  check_status(pairs->status());
+  check_status(take_table_read_error());
+  if (pair_count == expected_count) return;
+  check_status(rocksdb::Status::Corruption(
+      fmt::format("a forward scan found {} pairs, and a backward scan {}", expected_count, pair_count)));
+}
+
 std::uint64_t RocksDatabase::estimate_stored_bytes(std::string_view begin, std::string_view end) const {
   const rocksdb::Range range{begin, end};
   std::uint64_t byte_count = 0;

@@ -31,6 +31,10 @@ class RocksDatabase {
   /// Visits the pairs with begin <= key < end.
   void scan(std::string_view begin, std::string_view end, PairVisitor visit,
             rocksdb::ReadOptions options = {}) const;
+  /// Counts the pairs with begin <= key < end by another method than scan, and reports corruption unless
+  /// there are `expected_count`. `options` must have the snapshot that the scan read.
+  void verify_pair_count(std::string_view begin, std::string_view end, std::uint64_t expected_count,
+                         rocksdb::ReadOptions options) const;
   /// Returns about how many bytes of table files hold the keys with begin <= key < end.
   [[nodiscard]] std::uint64_t estimate_stored_bytes(std::string_view begin, std::string_view end) const;
   [[nodiscard]] std::shared_ptr<const rocksdb::Snapshot> take_snapshot() const;

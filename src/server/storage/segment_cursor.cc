@@ -14,7 +14,9 @@ SegmentCursor::SegmentCursor(std::shared_ptr<const SnapshotPlan> plan, std::size
 void SegmentCursor::extend_table(std::size_t byte_count) {
   if (!table_) table_ = std::make_unique<TableStream>(*plan_->database);
   const std::string begin_key = std::exchange(next_key_, get_end_key());
+  std::uint64_t pair_count = 0;
   const auto add_pair = [&](std::string_view key, std::string_view value) {
+    ++pair_count;
     table_->put(key, value);
     if (table_->get_pending_byte_count() < byte_count) return true;
     next_key_.assign(key).push_back('\0');
@@ -25,6 +27,7 @@ void SegmentCursor::extend_table(std::size_t byte_count) {
   constexpr std::size_t reads_per_chunk = 4;
   options.readahead_size = byte_count / reads_per_chunk;
   plan_->database->scan(begin_key, get_end_key(), add_pair, options);
+  plan_->database->verify_pair_count(begin_key, next_key_, pair_count, plan_->make_read_options());
   if (is_table_finished()) table_->finish();
 }
 

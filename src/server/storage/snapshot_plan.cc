@@ -54,6 +54,8 @@ SnapshotPlan plan_snapshot(const RocksDatabase& database, ShardId shard, std::si
       database.estimate_stored_bytes(make_data_key(shard), end_key) / (4 * max_concurrent_segment_count),
       max_segment_bytes / 8, max_segment_bytes);
   plan.boundary_keys.push_back(find_first_key(plan, make_data_key(shard), end_key));
+  // Each SegmentCursor verifies its own range, and none has this one.
+  database.verify_pair_count(make_data_key(shard), plan.boundary_keys.front(), 0, plan.make_read_options());
   while (plan.boundary_keys.back() != end_key) {
     const std::string begin_key = plan.boundary_keys.back();
     const bool is_last = database.estimate_stored_bytes(begin_key, end_key) <= segment_bytes;
