@@ -50,3 +50,14 @@ A recall of grants needs nothing like it, because it continues without its write
 
 A session that moves to another server resends its calls, and its old copies are now dropped. A lock waiter then goes to the
 end of the queue, where it used to keep its position.
+
+## Waiters that are gone without a disconnect
+
+A paused client, or one whose host has failed, keeps its connection. With 30 lock waiters under SIGSTOP, a chown timed out
+after 30 s. The session server now closes a session that waits for a lock and has not renewed for one lease.
+
+| Option | Verdict |
+|---|---|
+| Close every silent session with calls | An overloaded client host would reconnect all of its sessions. Only a lock delays others after its call |
+| Answer `refused` and keep the connection | The copy may have been granted meanwhile |
+| Close silent lock waiters | Chosen. The library already resends after a disconnect |

@@ -28,6 +28,26 @@ TEST(AbandonedRequestScenario, KilledLockWaitersDelayAWriteByOneLeaseInAll) {
   });
 }
 
+// A client whose host has failed looks the same: its connection stays open.
+TEST(AbandonedRequestScenario, PausedLockWaitersDelayAWriteByTwoLeasesAndGetTheLockAfterResuming) {
+  run_scenario(3, [](Scenario& scenario) {
+    constexpr int waiter_count = 10;
+    int success_count = 0;
+    for (int index = 0; index < waiter_count; ++index) {
+      ClientProcess& client = scenario.add_client(1);
+      client.run_after(0s, [&] {
+        client.execute(Lock{"/f", Groups::ownership, true}, {{}, 600s},
+                       [&](const HistoryRecord& record) { success_count += record.result ? 1 : 0; });
+      });
+      client.run_after(200ms, [&] { client.pause(20s); });
+    }
+    scenario.run_for(200ms);
+    EXPECT_LT(scenario.change_mode(0), (2 * lease_duration) + write_margin);
+    scenario.run_for(20s + (waiter_count * lease_duration));
+    EXPECT_EQ(success_count, waiter_count);
+  });
+}
+
 TEST(AbandonedRequestScenario, WaitersOfAFailedSessionServerAreDropped) {
   for (const bool is_restarted : {false, true}) {
     run_scenario(3, [&](Scenario& scenario) {

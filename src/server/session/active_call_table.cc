@@ -39,6 +39,8 @@ ActiveCall& ActiveCallTable::add_call(Session& session, const Call& call, UserLo
   active.deadline = active.start_time + timeout;
   if (call.is_flooding) user.flood_end_time = active.start_time + flood_hold_duration;
   active.is_flooding = active.start_time < user.flood_end_time;
+  const auto* mutation = std::get_if<Mutation>(&call.body);
+  active.is_lock_request = mutation != nullptr && std::holds_alternative<LockOperation>(mutation->operation);
   active.user = &user;
   user.weight += active.weight;
   total_weight_ += active.weight;

@@ -27,6 +27,7 @@ struct ActiveCall : AdmissionTicket {
   UserLoad* user = nullptr;               ///< Owned by the ActiveCallTable.
   std::unique_ptr<CallBody> queued_body;  ///< Set while the call awaits admission.
   std::uint64_t request_id = 0;           ///< The router's id of a mutation.
+  bool is_lock_request = false;
   CallTrace trace;
   TaskScope scope;
 };

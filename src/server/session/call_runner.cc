@@ -1,5 +1,6 @@
 #include "server/session/call_runner.h"
 
+#include <algorithm>
 #include <functional>
 #include <memory>
 #include <utility>
@@ -19,6 +20,8 @@ constexpr std::uint32_t max_epoch_lead = 480;
 /// While a leader is unreachable, a call of this age is assumed to wait for it.
 constexpr Duration min_stuck_call_age = 200ms;
 constexpr Duration overload_notice_interval = 50ms;
+/// A client with calls renews its lease at least every 500 ms.
+constexpr Duration min_waiter_silence_timeout = 1s;
 
 }  // namespace
 
@@ -120,17 +123,34 @@ void CallRunner::advise_failover() {
   }
 }
 
+void CallRunner::close_session(Session& session) {
+  sessions_.close_connection(session);
+  leases_.close_session(session);
+}
+
 void CallRunner::close_stalled_sessions() {
   for (const ConnectionId connection : reads_.get_budget().sweep_sessions()) {
     context_.counters.record("session.closed_with_unread_replies");
-    Session& session = *sessions_.find(connection);
-    sessions_.close_connection(session);
-    leases_.close_session(session);
+    close_session(*sessions_.find(connection));
+  }
+}
+
+void CallRunner::close_silent_lock_waiters() {
+  const TimePoint min_renewal_time =
+      context_.scheduler.get_time() -
+      std::max(context_.cluster_map.lease_duration, min_waiter_silence_timeout);
+  for (const ActiveCall& call : calls_.get_calls()) {
+    if (call.start_time > min_renewal_time) break;
+    Session* session = call.is_lock_request ? sessions_.find(call.connection) : nullptr;
+    if (session == nullptr || session->is_closed || session->lease.renewal_time > min_renewal_time) continue;
+    context_.counters.record("session.closed_silent_lock_waiter");
+    close_session(*session);
   }
 }
 
 void CallRunner::sweep_calls() {
   close_stalled_sessions();
+  close_silent_lock_waiters();
   if (router_.has_unreachable_leader()) advise_failover();
   calls_.cancel_abandoned_calls();
   has_disconnected_caller_ = false;

@@ -28,7 +28,11 @@ class CallRunner {
   void handle_admission(AdmissionTicket& ticket, bool is_admitted);
   void schedule_sweep(Duration delay);
   void advise_failover();
+  void close_session(Session& session);
   void close_stalled_sessions();
+  /// A waiter that is paused, or whose host has failed, would get its lock and keep it for a lease. One that
+  /// resumes reconnects and resends its calls.
+  void close_silent_lock_waiters();
   void sweep_calls();
 
   ServerContext context_;
