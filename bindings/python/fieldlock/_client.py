@@ -2,6 +2,7 @@
 
 import contextlib
 import copy
+import errno
 import math
 import os
 from collections.abc import Callable, Iterable, Iterator
@@ -141,7 +142,13 @@ class Client:
         cursor: str | None = ""
         while cursor is not None:
             request = _native.make_list(directory, cursor, _PAGE_ENTRY_COUNT, groups)
-            entries, cursor = self._call(request, path)
+            try:
+                entries, cursor = self._call(request, path)
+            except OSError as error:
+                if error.errno != errno.ESTALE:
+                    raise
+                # The directory was removed or replaced, so it was empty. os.scandir also ends there.
+                return
             yield from map(DirEntry._make, entries)
 
     def listdir(self, path: Location) -> list[str]:

@@ -91,6 +91,18 @@ def test_credentials_apply(client, directory):
         assert member.stat(member.create(f"{directory}/file")).st_uid == 1000
 
 
+def test_scandir_ends_in_a_directory_that_is_replaced(client, directory):
+    client.mkdir_many([f"{directory}/current", f"{directory}/next"])
+    paths = [f"{directory}/current/{index}" for index in range(fieldlock._client._PAGE_ENTRY_COUNT + 1)]
+    client.create_many(paths)
+    entries = client.scandir(f"{directory}/current")
+    next(entries)
+    client.unlink_many(paths)
+    client.rename(f"{directory}/next", f"{directory}/current")
+    client.create(f"{directory}/current/new")
+    assert "new" not in [entry.name for entry in entries]
+
+
 def test_scandir_continues_in_a_directory_that_is_renamed(client, directory):
     client.mkdir(f"{directory}/current")
     client.create_many(f"{directory}/current/{index}" for index in range(1500))
