@@ -18,10 +18,22 @@ struct DiskError {
   bool is_fatal = false;
 };
 
+DiskError make_full_disk_error() {
+  return {"FullDisk", "FIELDLOCK_WRITE_ERROR_TRIGGER", "No space left on device"};
+}
+
 void PrintTo(const DiskError& error, std::ostream* output) { *output << error.name; }
 
 class DiskErrorTest : public ScenarioTest, public ::testing::WithParamInterface<DiskError> {
  protected:
+  void wait_until_healthy() {
+    require_condition("all servers are up", [&] {
+      // Reading the logs keeps their pipes from filling.
+      for (ChildProcess& server : servers) std::ignore = server.read_line(0s);
+      return cluster.is_healthy();
+    });
+  }
+
   /// Restarts the first `count` servers with the injector, creates "/before", and then breaks their disks.
   void break_disks(std::uint32_t count) {
     cluster.kill_servers(list_servers(0, count));
@@ -32,11 +44,7 @@ class DiskErrorTest : public ScenarioTest, public ::testing::WithParamInterface<
           std::vector<std::string>{"LD_PRELOAD=" DISK_ERROR_INJECTOR_PATH,
                                    GetParam().trigger_variable + "=" + trigger_path.string()});
     }
-    require_condition("all servers are up", [&] {
-      // Reading the logs keeps their pipes from filling.
-      for (ChildProcess& server : servers) std::ignore = server.read_line(0s);
-      return cluster.is_healthy();
-    });
+    wait_until_healthy();
     take_value(admin.call(Create{"/before"}));
     take_value(replace_file(trigger_path, "", public_file_mode));
   }
@@ -67,6 +75,24 @@ TEST_P(DiskErrorTest, AMinorityStopsAndTheOthersServe) {
   for (const char* path : {"/before", "/after"}) EXPECT_TRUE(cluster.open_session(0).stat(path)) << path;
 }
 
+class FullDiskTest : public DiskErrorTest {};
+
+TEST_P(FullDiskTest, AWriteThatWaitedForSpaceIsDurable) {
+  break_disks(server_count);
+  const Result<InodeReply> result = admin.call(Create{"/after"}, {.timeout = 2s});
+  ASSERT_THAT(get_result_status(result), ::testing::AnyOf(Status::unknown, Status::retry));
+  std::filesystem::remove(trigger_path);
+  wait_until_healthy();
+  if (result.error().status == Status::unknown) {
+    take_value(admin.resend(result.error().pending));
+  } else {
+    take_value(admin.call(Create{"/after"}));
+  }
+  servers.clear();
+  cluster.start_all_servers();
+  EXPECT_EQ(recount_directory("/"), 2U);
+}
+
 TEST_P(DiskErrorTest, NothingIsAcknowledgedWithoutAQuorumOfWorkingDisks) {
   break_disks(server_count - failure_tolerance);
   const Result<InodeReply> result = admin.call(Create{"/after"}, {.timeout = 3s});
@@ -79,11 +105,13 @@ TEST_P(DiskErrorTest, NothingIsAcknowledgedWithoutAQuorumOfWorkingDisks) {
   EXPECT_EQ(recount_directory("/"), is_unknown ? 2U : 1U);
 }
 
-INSTANTIATE_TEST_SUITE_P(
-    Errors, DiskErrorTest,
-    ::testing::Values(DiskError{"FullDisk", "FIELDLOCK_WRITE_ERROR_TRIGGER", "No space left on device"},
-                      DiskError{"FailedSync", "FIELDLOCK_SYNC_ERROR_TRIGGER", "Input/output error", true}),
-    ::testing::PrintToStringParamName());
+INSTANTIATE_TEST_SUITE_P(Errors, DiskErrorTest,
+                         ::testing::Values(make_full_disk_error(),
+                                           DiskError{"FailedSync", "FIELDLOCK_SYNC_ERROR_TRIGGER",
+                                                     "Input/output error", true}),
+                         ::testing::PrintToStringParamName());
+INSTANTIATE_TEST_SUITE_P(Errors, FullDiskTest, ::testing::Values(make_full_disk_error()),
+                         ::testing::PrintToStringParamName());
 
 }  // namespace
 }  // namespace fieldlock
