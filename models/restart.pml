@@ -1,4 +1,4 @@
-/* Three voters (f = 1) that restart with a current, old or empty disk. Follows src/server/replication/raft.
+/* Three voters (f = 1) that restart with a current, old, empty or corrupt disk. Follows src/server/replication/raft.
  * A log is a bit set: the leader of term t appends bit 2t - 2, its no-op, and the first leader may append bit 1.
  * Logs therefore compare like their last positions. */
 #include "common.pml"
@@ -20,7 +20,8 @@ typedef Voter {
   mtype role = follower;
   byte term = 1, log = 1;
   bool is_confirmed = true;
-  byte votes, confirmed_votes;  /* A candidate's sets of voters. */
+  bool is_rebuilding;  /* It has discarded a corrupt log, and was not confirmed since. This survives a restart. */
+  byte votes, confirmed_votes, rebuilding_votes;  /* A candidate's sets of voters. */
   /* A leader's FollowerProgress, as sets of voters and as logs. */
   byte heard, confirmable, confirmed;
   byte match[VOTER_COUNT], confirmation[VOTER_COUNT]
@@ -41,7 +42,7 @@ inline find_last_entry(entries) {
 
 inline enter_term(voter, new_term) {
   voters[voter].term = new_term; voters[voter].role = follower;
-  voters[voter].votes = 0; voters[voter].confirmed_votes = 0;
+  voters[voter].votes = 0; voters[voter].confirmed_votes = 0; voters[voter].rebuilding_votes = 0;
   voters[voter].heard = 0; voters[voter].confirmable = 0; voters[voter].confirmed = 0;
   for (loop_index : 0 .. VOTER_COUNT - 1) {
     voters[voter].match[loop_index] = 0; voters[voter].confirmation[loop_index] = 0
@@ -49,7 +50,10 @@ inline enter_term(voter, new_term) {
   skip
 }
 
-inline confirm_voter(voter) { voters[voter].is_confirmed = true; WHEN(bad_disk == voter, bad_disk = NOBODY) }
+inline confirm_voter(voter) {
+  voters[voter].is_confirmed = true; voters[voter].is_rebuilding = false;
+  WHEN(bad_disk == voter, bad_disk = NOBODY)
+}
 
 #ifdef VOTE_BEFORE_CONFIRMATION
 #define VOTES_AS_CONFIRMED(voter) true
@@ -58,13 +62,16 @@ inline confirm_voter(voter) { voters[voter].is_confirmed = true; WHEN(bad_disk =
 #endif
 inline count_vote(self, peer) {
   voters[self].votes = voters[self].votes | BIT(peer);
+  WHEN(voters[peer].is_rebuilding, voters[self].rebuilding_votes = voters[self].rebuilding_votes | BIT(peer));
   WHEN(VOTES_AS_CONFIRMED(peer), voters[self].confirmed_votes = voters[self].confirmed_votes | BIT(peer))
 }
 
 #ifdef MAJORITY_RECOVERY
 #define IS_UNANIMOUS(self) IS_QUORUM(voters[self].votes)
-#else
+#elif defined(COUNT_REBUILDING_VOTES)
 #define IS_UNANIMOUS(self) (voters[self].votes == ALL_VOTERS)
+#else
+#define IS_UNANIMOUS(self) (voters[self].votes == ALL_VOTERS && IS_QUORUM(ALL_VOTERS - voters[self].rebuilding_votes))
 #endif
 #define HAS_CONFIRMED_QUORUM(self) (VOTES_AS_CONFIRMED(self) && IS_QUORUM(voters[self].confirmed_votes))
 inline become_leader(self) {
@@ -78,7 +85,8 @@ inline become_leader(self) {
          voters[self].heard = voters[self].heard | BIT(loop_index);
          voters[self].confirmation[loop_index] = voters[self].log)
   };
-  voters[self].confirmable = voters[self].heard; voters[self].votes = 0; voters[self].confirmed_votes = 0
+  voters[self].confirmable = voters[self].heard;
+  voters[self].votes = 0; voters[self].confirmed_votes = 0; voters[self].rebuilding_votes = 0
 }
 
 #ifdef CONFIRM_BEFORE_CATCH_UP
@@ -130,13 +138,19 @@ inline roll_back_disk(self) {
   voters[self].term = (voters[self].log >= NO_OP(3) -> 3 : (voters[self].log >= NO_OP(2) -> 2 : (voters[self].log > 0)))
 }
 
+inline replace_disk(self) { bad_disk = self; voters[self].is_rebuilding = false }
+inline erase_disk(self) { voters[self].log = 0; voters[self].term = 0 }
+
 #ifdef COUNT_UNCONFIRMED_ACKNOWLEDGEMENTS
 #define COUNTS_TOWARD_COMMIT(self, peer) true
 #else
 #define COUNTS_TOWARD_COMMIT(self, peer) CONTAINS(voters[self].confirmed, BIT(peer))
 #endif
 #define CAN_APPEND(self, peer) (voters[self].role == leader && voters[peer].term <= voters[self].term)
-#define CAN_DAMAGE(self) (restart_count < MAX_RESTART_COUNT && (bad_disk == NOBODY || bad_disk == self))
+/* Any number of disks may be corrupt, which their voters detect. An old or empty disk is the only bad one. */
+#define CAN_CORRUPT(self) (restart_count < MAX_RESTART_COUNT && (bad_disk == NOBODY || bad_disk == self))
+#define CAN_DAMAGE(self) (CAN_CORRUPT(self) && !voters[(self + 1) % VOTER_COUNT].is_rebuilding && \
+                          !voters[(self + 2) % VOTER_COUNT].is_rebuilding)
 
 #define PAIR_STEPS(self, peer) \
   :: d_step { voters[self].role == candidate && voters[peer].term < voters[self].term && \
@@ -159,8 +173,9 @@ inline roll_back_disk(self) {
   :: d_step { voters[self].role == leader && voters[self].term == 1 -> \
        voters[self].log = voters[self].log | 2 * NO_OP(1) } \
   :: d_step { restart_count < MAX_RESTART_COUNT -> restart_voter(self) } \
-  :: d_step { CAN_DAMAGE(self) -> bad_disk = self; restart_voter(self); roll_back_disk(self) } \
-  :: d_step { CAN_DAMAGE(self) -> bad_disk = self; restart_voter(self); voters[self].log = 0; voters[self].term = 0 }
+  :: d_step { CAN_DAMAGE(self) -> replace_disk(self); restart_voter(self); roll_back_disk(self) } \
+  :: d_step { CAN_DAMAGE(self) -> replace_disk(self); restart_voter(self); erase_disk(self) } \
+  :: d_step { CAN_CORRUPT(self) -> voters[self].is_rebuilding = true; restart_voter(self); erase_disk(self) }
 
 active proctype system() {
   voters[0].role = leader;
