@@ -46,7 +46,8 @@ class Simulation {
 
   SimulationResult run() {
     world_.trace("{}", describe_configuration(configuration_));
-    history::CheckOptions check_options{.max_step_count = max_checker_step_count};
+    history::CheckOptions check_options{.max_step_count = max_checker_step_count,
+                                        .resolves_paths_during_calls = true};
     const bool is_healed = run_fault_phase() && run_healed_phase();
     check_options.recovery_time_ns = world_.get_time().count();
     if (is_healed) run_audit(Duration{check_options.quiet_duration_ns});

@@ -80,6 +80,9 @@ struct CheckOptions {
   /// Limits the work of the first sweep, in steps of Execution::take_step_count.
   std::uint64_t max_step_count = std::numeric_limits<std::uint64_t>::max();
   std::size_t max_execution_count = SearchLimits{}.max_execution_count;  ///< For one call, in both sweeps.
+  /// Requires that an `unknown` mutation, however late it applies, has found its directories by the end of
+  /// its last attempt. The library does so, but no promise demands it.
+  bool resolves_paths_during_calls = false;
 };
 
 /// Checks `records`, in any order, against the promises. They must share one clock and hold every mutation

@@ -17,6 +17,7 @@ std::vector<Version*> Effects::announce(const std::vector<Trace>& explanations, 
       if (version == bucket.end()) {
         version =
             bucket.insert(version, &model_.add_version(*write.destination, write.value, index_, start_));
+        (*version)->announce_time = now;
         versions_.push_back(*version);
         added.push_back(*version);
       }

@@ -161,8 +161,11 @@ class Execution {
     const auto get_index = [&](const Version& version, std::size_t new_index) {
       return indexes.try_emplace(project(std::get<Stored>(version.value)), new_index).first->second;
     };
+    const bool is_during_call =
+        input_.options.resolves_paths_during_calls && check == Check::path && !is_update;
     Register& source =
         visit_versions(key, is_update ? input_.update_start : get_start(), [&](Version& version) {
+          if (is_during_call && version.announce_time > input_.call.end) return;
           // Most registers have one version, and need no table.
           if (!alternatives.empty() && indexes.empty()) get_index(*alternatives.front().versions.front(), 0);
           const std::size_t index = alternatives.empty() ? 0 : get_index(version, alternatives.size());

@@ -53,13 +53,14 @@ struct Version {
   Register* owner = nullptr;
   Value value;
   CallIndex writer = no_call;
-  std::vector<Links> old_links;  ///< For Field::links: the values that it may have replaced.
-  bool is_committed = false;     ///< Its writer has applied, so `old_links` is complete.
-  bool is_consumed = false;      ///< An atomic update replaced exactly this version.
-  Time first_end = max_time;     ///< If it was written at all, then by this time.
-  Time last_start = min_time;    ///< If it was written at all, it was current at this time or later.
-  Time expiry = max_time;        ///< It was not current after this time.
-  Time retired_time = max_time;  ///< When the sweep learned that it expires. Not less than `expiry`.
+  std::vector<Links> old_links;   ///< For Field::links: the values that it may have replaced.
+  bool is_committed = false;      ///< Its writer has applied, so `old_links` is complete.
+  bool is_consumed = false;       ///< An atomic update replaced exactly this version.
+  Time first_end = max_time;      ///< If it was written at all, then by this time.
+  Time last_start = min_time;     ///< If it was written at all, it was current at this time or later.
+  Time expiry = max_time;         ///< It was not current after this time.
+  Time retired_time = max_time;   ///< When the sweep learned that it expires. Not less than `expiry`.
+  Time announce_time = min_time;  ///< It was not current before this time.
 };
 
 /// The versions of one linearizable value. Version u precedes version v if u.first_end < v.last_start, and is

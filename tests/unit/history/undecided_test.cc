@@ -40,6 +40,21 @@ TEST(TruncatedSearch, StillAllowsALateEffect) {
   EXPECT_EQ(report.get_verdict(), Verdict::undecided) << format_report(report);
 }
 
+TEST(PathsResolvedDuringCalls, ALateMutationReachesOnlyTheDirectoryThatItsCallFound) {
+  HistoryBuilder history;
+  history.add(1, 2, Mkdir{"/x", 0777}, InodeReply{InodeId{100}});
+  history.add(3, 4, Create{"/x/new"}, make_error(Status::unknown));
+  history.add(5, 6, Rename{"/x", "/old"});
+  history.add(7, 8, Mkdir{"/x", 0777}, InodeReply{InodeId{101}});
+  history.add(9, 10, Stat{"/old/new"}, make_error(Status::not_found));
+  const auto get_verdict = [&](const char* path, const CheckOptions& options) {
+    return history.with(20, 21, Unlink{path}).check(options).get_verdict();
+  };
+  EXPECT_EQ(get_verdict("/old/new", {.resolves_paths_during_calls = true}), Verdict::passed);
+  EXPECT_EQ(get_verdict("/x/new", {.resolves_paths_during_calls = true}), Verdict::violated);
+  EXPECT_EQ(get_verdict("/x/new", {}), Verdict::passed);
+}
+
 TEST(TruncatedSearch, ContinuesAfterAnUnknownHandle) {
   const HistoryBuilder history = HistoryBuilder{}.with(10, 20, Chmod{InodeId{99}, 0});
   EXPECT_EQ(check_with_audit(history, 0666).get_verdict(), Verdict::undecided);
