@@ -13,6 +13,8 @@ namespace {
 constexpr Duration convergence_timeout = 30s;
 /// About 30 s in a release build, and 100 times the most that seeds 1001 to 2500 need.
 constexpr std::uint64_t max_checker_step_count = 300'000'000;
+/// Exceeds the pauses and frame delays that can hold a request between its deadline checks.
+constexpr Duration max_request_delay = 10s;
 
 template <class Element>
 std::vector<Element*> get_pointers(std::deque<Element>& elements) {
@@ -47,7 +49,8 @@ class Simulation {
   SimulationResult run() {
     world_.trace("{}", describe_configuration(configuration_));
     history::CheckOptions check_options{.max_step_count = max_checker_step_count,
-                                        .resolves_paths_during_calls = true};
+                                        .resolves_paths_during_calls = true,
+                                        .max_request_delay_ns = max_request_delay.count()};
     const bool is_healed = run_fault_phase() && run_healed_phase();
     check_options.recovery_time_ns = world_.get_time().count();
     if (is_healed) run_audit(Duration{check_options.quiet_duration_ns});

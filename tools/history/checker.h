@@ -83,6 +83,9 @@ struct CheckOptions {
   /// Requires that an `unknown` mutation, however late it applies, has found its directories by the end of
   /// its last attempt. The library does so, but no promise demands it.
   bool resolves_paths_during_calls = false;
+  /// Requires that an `unknown` mutation applies at most this long after its last attempt. Servers drop
+  /// abandoned requests, but no promise bounds the delay of a message.
+  std::int64_t max_request_delay_ns = std::numeric_limits<std::int64_t>::max();
 };
 
 /// Checks `records`, in any order, against the promises. They must share one clock and hold every mutation

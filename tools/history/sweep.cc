@@ -66,6 +66,7 @@ void Sweep::run() {
       ends.pop();
     }
     run_queues();
+    close_overdue_mutations();
     expire_contradicted_links();
   }
   report_.is_step_limit_reached = limits_.remaining_step_count == 0;
@@ -111,8 +112,20 @@ void Sweep::end_call(CallIndex index) {
     open_mutations_.erase(index);
   } else if (call.is_mutation() && is_refusal(call.status)) {
     attribute_refused_writes(index);
+  } else if (call.is_mutation() && call.status == Status::unknown) {
+    abandoned_mutations_.push_back(index);
   } else if (is_modeled(call)) {
     end_read(index);
+  }
+}
+
+void Sweep::close_overdue_mutations() {
+  while (!abandoned_mutations_.empty() &&
+         now_ - calls_[abandoned_mutations_.front()].end > options_.max_request_delay_ns) {
+    OpenMutation& mutation = open_mutations_.at(abandoned_mutations_.front());
+    abandoned_mutations_.pop_front();
+    mutation.is_overdue = true;
+    mutation.effects.commit({}, now_);
   }
 }
 
@@ -205,6 +218,7 @@ void Sweep::notify_subscribers(const Version& added) {
   std::erase_if(added.owner->subscribers, [&](CallIndex subscriber) {
     const auto position = open_mutations_.find(subscriber);
     if (position == open_mutations_.end() || position->second.is_committed) return true;
+    if (position->second.is_overdue) return true;
     bool& is_queued = position->second.is_queued;
     if (is_queued || subscriber == added.writer) return false;
     if (!position->second.is_incremental && has_equivalent_version(added, subscriber)) return false;

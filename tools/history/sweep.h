@@ -42,6 +42,7 @@ class Sweep {
     std::vector<Register*> subscriptions;
     bool is_committed = false;
     bool is_queued = false;
+    bool is_overdue = false;      ///< It gains no further effects. A read of one still commits it.
     bool is_incremental = false;  ///< It has too many executions; see announce_current_effects.
   };
 
@@ -50,6 +51,8 @@ class Sweep {
 
   void start_call(CallIndex index);
   void end_call(CallIndex index);
+  /// Their announced effects stay possible, until later writes supersede them.
+  void close_overdue_mutations();
   void end_read(CallIndex index);
   void attribute_refused_writes(CallIndex index);
 
@@ -86,8 +89,9 @@ class Sweep {
   std::optional<CallIndex> first_truncated_call_;
   absl::node_hash_map<CallIndex, OpenMutation> open_mutations_;
   std::deque<CallIndex> announce_queue_;
-  std::deque<const Version*> commit_queue_;  ///< Observed versions of open mutations.
-  std::vector<Register*> ambiguous_links_;   ///< Recently written, and with several live versions.
+  std::deque<CallIndex> abandoned_mutations_;  ///< With Status::unknown, by end time.
+  std::deque<const Version*> commit_queue_;    ///< Observed versions of open mutations.
+  std::vector<Register*> ambiguous_links_;     ///< Recently written, and with several live versions.
   std::map<std::pair<std::uint64_t, std::string_view>, Traversal> traversals_;  ///< By session and cursor.
 };
 

@@ -55,6 +55,16 @@ TEST(PathsResolvedDuringCalls, ALateMutationReachesOnlyTheDirectoryThatItsCallFo
   EXPECT_EQ(get_verdict("/x/new", {}), Verdict::passed);
 }
 
+TEST(MaxRequestDelay, AnAbandonedMutationDoesNotAffectALaterFile) {
+  HistoryBuilder history;
+  history.add(1, 2, Unlink{"/x"}, make_error(Status::unknown));
+  history.add(60, 61, Stat{"/x"}, make_error(Status::not_found));
+  history.add(100, 101, Create{"/x"}, InodeReply{InodeId{100}});
+  history.add(102, 103, Stat{"/x"}, make_error(Status::not_found));
+  EXPECT_EQ(history.check({.max_request_delay_ns = 200}).get_verdict(), Verdict::passed);
+  EXPECT_EQ(history.check({.max_request_delay_ns = 50}).get_verdict(), Verdict::violated);
+}
+
 TEST(TruncatedSearch, ContinuesAfterAnUnknownHandle) {
   const HistoryBuilder history = HistoryBuilder{}.with(10, 20, Chmod{InodeId{99}, 0});
   EXPECT_EQ(check_with_audit(history, 0666).get_verdict(), Verdict::undecided);
