@@ -111,3 +111,20 @@ unchecked audit, which is a failure too.
 
 Two smaller holes had the same effect. The attributes of an untracked file were not checked at all, and neither were
 those of a listed file whose creation had no reply.
+
+## Abandoned renames
+
+One simulated history in 3,000 exceeded 300 million steps, with 1,793 of its 3,820 calls unchecked. About a dozen renames on ten
+names stayed `unknown` for 20 s. Each could apply at any moment, so nearly any directory or symlink could have any name.
+
+| Attempt on that history | Unchecked calls |
+|---|---|
+| Enumerate a rename's sources and targets as a sum, not a product | 1,793. Reverted |
+| Summarize each symlink's and path's results as a fixed point | About 1,800. Reverted |
+| Paths resolve during the call, as in the library | 1,524; 1,497 with the summaries and a lower limit |
+| Also, no new effect 10 s after the last attempt | 1,413 |
+| Also, later writes then supersede its effects | 0; undecided, with the whole audit checked |
+
+A faster search did not help, because the ambiguity itself kept growing. The last three rules only remove explanations, so they
+make the check stricter. They go beyond the promises, so only the simulator uses them; `check-history` had not finished
+that history after 100 s. Seeds 1 to 400 then all passed; 4 had been undecided a few commits earlier.
