@@ -69,7 +69,8 @@ add_broken_variants(rename_batch acknowledged_is_committed REPORT_BEFORE_DECISIO
 add_broken_variants(rename_batch replaced_inodes_are_removed PLAN_MEMBERS_INDEPENDENTLY)
 
 add_model_test(restart verified)
-add_broken_variants(restart one_leader_per_term VOTE_BEFORE_CONFIRMATION MAJORITY_RECOVERY CONFIRM_WITHOUT_QUORUM)
+add_broken_variants(restart one_leader_per_term
+  VOTE_BEFORE_CONFIRMATION MAJORITY_RECOVERY CONFIRM_WITHOUT_QUORUM COUNT_REBUILDING_VOTES)
 add_broken_variants(restart committed_entries_survive
   CONFIRM_BEFORE_CATCH_UP COUNT_UNCONFIRMED_ACKNOWLEDGEMENTS NO_START_WAIT)
 
