@@ -56,7 +56,8 @@ has. Keeping the last log positions from an intact journal could prove it; that 
 - A **snapshot**'s receiver verifies every block and the number of segments before it erases anything. The sender counts
   each chunk's range again with a plain backward iterator, because a scan that ends early hides the rows that this one reaches
   first. A stored row count would also find rows that both scans miss. But a `put` does not say whether its key existed, so each
-  checkpoint would need a lookup for each changed row.
+  checkpoint would need a lookup for each changed row. For a million pairs in 4 sorted runs, the second scan took 0.29 to 0.34 s
+  of the sender's 0.94 to 1.16 s of CPU time, in three runs.
 - A **backup** compares a digest of each shard with that of another replica. Comparing names with their directories' counts
   needs no second scan, but covers only names, and one wrong counter on all replicas would forbid every backup. It is used
   only where a single replica is left.
