@@ -26,6 +26,7 @@ void DirectoryStream::read_page() {
   Result<ListReply> result = call_until_deadline(client_, List{directory_, *cursor_}, options_);
   if (has_status(result, Status::stale)) throw_errno(ENOENT);
   ListReply page = check_result(std::move(result));
+  scans_.add_entries(directory_, page.entries, BootClock::now());
   for (DirectoryEntry& entry : page.entries)
     entries_.push_back({std::move(entry.name), entry.attributes.inode, entry.attributes.type});
   cursor_ = std::move(page.cursor);

@@ -5,6 +5,7 @@
 #include <string>
 
 #include "fieldlock/client.h"
+#include "mount/scan_predictor.h"
 
 namespace fieldlock::mount {
 
@@ -18,8 +19,8 @@ class DirectoryStream {
     FileType type = FileType::directory;
   };
 
-  DirectoryStream(Client& client, InodeId directory, CallOptions options)
-      : client_(client), directory_(directory), options_(std::move(options)) {}
+  DirectoryStream(Client& client, ScanPredictor& scans, InodeId directory, CallOptions options)
+      : client_(client), scans_(scans), directory_(directory), options_(std::move(options)) {}
 
   void rewind_stream();
   /// Returns null at the end. "." and ".." come first. Throws std::system_error.
@@ -30,6 +31,7 @@ class DirectoryStream {
   void read_page();
 
   Client& client_;
+  ScanPredictor& scans_;
   InodeId directory_;
   CallOptions options_;
   std::deque<Entry> entries_;

@@ -71,6 +71,8 @@ struct FileSystem {
   [[nodiscard]] Client& select_create_client();
 
   RequestLoop loop;
+  std::atomic<std::size_t> prefetch_count =
+      0;  ///< Calls in flight. It outlives `client`, which completes them.
   Client client;
   std::vector<Client> create_clients;
   std::atomic<std::size_t> create_count = 0;
@@ -78,6 +80,7 @@ struct FileSystem {
   const std::chrono::milliseconds call_timeout;
   OpenFileTable open_files{client, store};
   HandleTable<FileHandle> file_handles;
+  ScanPredictor scans;
   HandleTable<DirectoryStream> directory_handles;
   /// The kernel permits shared mappings of files with direct I/O, as Linux does from version 6.6.
   std::atomic<bool> can_map_direct_files = false;

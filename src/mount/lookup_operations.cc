@@ -13,6 +13,8 @@
 namespace fieldlock::mount {
 namespace {
 
+constexpr std::size_t max_prefetch_count = 1024;
+
 /// Runs what an earlier request of the caller could not, because the kernel held locks for it.
 void run_deferred_work(const Request& request) {
   FileSystem& file_system = request.file_system;
@@ -113,8 +115,23 @@ void start_lookup(const Request& request, const EntryName& name) {
                              });
 }
 
+/// The answers only fill the library's cache, whose grants and lease keep them current.
+void prefetch_attributes(const Request& request, InodeId directory, std::string_view name) {
+  FileSystem& file_system = request.file_system;
+  std::vector<std::string> next_names = file_system.scans.record_lookup(directory, name, BootClock::now());
+  if (next_names.empty() || file_system.prefetch_count >= max_prefetch_count) return;
+  const CallOptions options = request.get_caller_options();
+  file_system.prefetch_count += next_names.size();
+  for (std::string& next_name : next_names) {
+    file_system.client.execute_async(
+        make_lookup_call({directory, std::move(next_name)}), options,
+        [&file_system](Result<AnyReply> /*result*/) { --file_system.prefetch_count; });
+  }
+}
+
 void handle_lookup(const Request& request, fuse_ino_t directory, const char* name) {
   run_deferred_work(request);
+  prefetch_attributes(request, InodeId{directory}, name);
   start_lookup(request, {InodeId{directory}, name});
 }
 

@@ -137,7 +137,7 @@ void handle_opendir(const Request& request, fuse_ino_t directory, fuse_file_info
       request.try_call_cluster(Access{InodeId{directory}, read_access}, options);
   if (!has_status(access, Status::stale)) check_result(access);
   info->fh = file_system.directory_handles.add_handle(
-      std::make_unique<DirectoryStream>(file_system.client, InodeId{directory}, options));
+      std::make_unique<DirectoryStream>(file_system.client, file_system.scans, InodeId{directory}, options));
   if (fuse_reply_open(request.handle, info) != 0) file_system.directory_handles.take_handle(info->fh);
 }
 

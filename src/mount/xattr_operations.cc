@@ -97,16 +97,37 @@ void reply_xattr_bytes(const Request& request, std::string_view bytes, std::size
   }
 }
 
+void read_stored_xattr(const Request& request, const GetXattr& call, std::size_t max_bytes) {
+  RequestLoop::prepare_to_block();
+  reply_xattr_bytes(request, call_cluster_or_orphan(request, call).value, max_bytes);
+}
+
+/// ls -l asks for a "security." and a "system." xattr of every file. No gid affects the access to those, and
+/// the lookup has cached the xattr count. So an inode without xattrs needs no call and no further thread.
+void get_stored_xattr(const Request& request, const GetXattr& call, std::size_t max_bytes) {
+  if (!call.name.starts_with("security.") && !call.name.starts_with("system."))
+    return read_stored_xattr(request, call, max_bytes);
+  const CallOptions options = request.get_unchecked_options();
+  request.call_cluster_async(
+      Stat{call.location, Groups::ownership | Groups::xattr}, options,
+      [=](const Request& completed, const Result<StatReply>& reply) {
+        if (has_status(reply, Status::stale) || check_result(reply).attributes.xattr->xattr_count != 0)
+          return read_stored_xattr(completed, call, max_bytes);
+        const Status status = check_xattr_access(options.credentials, reply->attributes.type,
+                                                 *reply->attributes.ownership, call.name, read_access);
+        completed.reply_error(status == Status::ok ? ENODATA : get_errno(status));
+      });
+}
+
 void handle_getxattr(const Request& request, fuse_ino_t inode, const char* name, std::size_t max_bytes) {
   if (name == capability_xattr_name) {
     fuse_reply_err(request.handle, ENODATA);
     return;
   }
-  RequestLoop::prepare_to_block();
   const auto* total = std::ranges::find(total_xattrs, name, &TotalXattr::name);
   if (total == total_xattrs.end())
-    return reply_xattr_bytes(request, call_cluster_or_orphan(request, GetXattr{InodeId{inode}, name}).value,
-                             max_bytes);
+    return get_stored_xattr(request, GetXattr{InodeId{inode}, name}, max_bytes);
+  RequestLoop::prepare_to_block();
   const Result<TotalsReply> reply =
       request.try_call_cluster(Totals{InodeId{inode}}, request.get_unchecked_options());
   if (has_status(reply, Status::not_directory)) throw_errno(ENODATA);
