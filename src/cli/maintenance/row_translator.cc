@@ -105,6 +105,7 @@ std::map<ShardId, PartRow> RowTranslator::merge_parts(InodeId directory, const D
 void RowTranslator::translate_directory(InodeId directory, DirectoryRow row,
                                         const std::vector<PartRow>& parts, ShardRows& output) const {
   directory = map_inode(directory);
+  if (row.skip_pointer != InodeId{}) row.skip_pointer = map_inode(row.skip_pointer);
   const ShardId home = get_home_shard(directory);
   std::map<ShardId, PartRow> merged = merge_parts(directory, row, parts);
   // The directory row takes over the times of the parts.

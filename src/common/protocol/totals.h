@@ -7,6 +7,7 @@
 #include <limits>
 #include <string>
 
+#include "common/base/clock.h"
 #include "common/base/ids.h"
 
 namespace fieldlock {
@@ -79,6 +80,7 @@ struct ContributionReport {
   Contribution contribution;
   std::uint32_t hop_count = 0;  ///< As in TotalsReport.
   bool is_urgent = false;       ///< A rollup waits for the reply.
+  Duration age{};               ///< As in TotalsReport.
 };
 
 /// A directory's committed totals, to the shard that stores its entry.
@@ -92,6 +94,8 @@ struct TotalsReport {
   std::uint32_t hop_count = 0;
   /// A rollup waits for the reply, which follows once the home of `parent` has the totals.
   bool is_urgent = false;
+  /// How long the oldest change that it adds may have waited, at this level and below.
+  Duration age{};
 };
 
 /// One step of a gather.

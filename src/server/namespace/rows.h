@@ -115,11 +115,15 @@ struct DirectoryRow {
     Contribution accounted;         ///< Unused for the home shard, whose part is read directly.
     std::uint64_t mtime_floor = 0;  ///< Its mtime up to this version predates `mtime_ns`.
   };
+  /// Rows of format version 1 end before `skip_pointer`.
+  static constexpr bool has_optional_last_field = true;
+
   std::string name;
   std::vector<Contributor> contributors;  ///< The home shard first.
   std::int64_t mtime_ns = 0;
   std::int64_t atime_ns = 0;
   std::int64_t ctime_ns = 0;
+  InodeId skip_pointer{};  ///< Zero, or an ancestor at the latest rollup. See AncestorCache.
 
   [[nodiscard]] Contributor* find_contributor(ShardId shard);
 };
