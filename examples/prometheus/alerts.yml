@@ -30,7 +30,7 @@ groups:
       - alert: FieldlockEventLoopStalled
         expr: fieldlock_event_loop_heartbeat_age_seconds > 10
         labels: {severity: critical}
-        annotations: {summary: "The event loop of {{ $labels.instance }} does not run. Restart the server."}
+        annotations: {summary: "An event loop of {{ $labels.instance }} does not run. Restart the server."}
       - alert: FieldlockEventLoopSaturated
         expr: rate(fieldlock_event_loop_cpu_seconds_total[5m]) > 0.9
         for: 10m

@@ -28,9 +28,10 @@ class OperatorEndpoint final : public ClientEndpoint {
 /// A cluster with the file "/f". Its history is checked when it is destroyed.
 class Scenario {  // NOLINT(cppcoreguidelines-special-member-functions)
  public:
-  Scenario(std::uint64_t seed, std::uint32_t server_count, std::uint32_t shard_count)
+  Scenario(std::uint64_t seed, std::uint32_t server_count, std::uint32_t shard_count,
+           const LoopOptions& loops = {})
       : seed_(seed), random_(seed), network_(world_, random_.draw_seed(), 500us) {
-    NodeOptions options;
+    NodeOptions options{.loops = loops};
     options.cluster_map = {server_count, shard_count, (server_count - 1) / 2};
     for (std::uint32_t index = 0; index < server_count; ++index) {
       options.server = static_cast<ServerId>(index);
@@ -182,10 +183,10 @@ class Scenario {  // NOLINT(cppcoreguidelines-special-member-functions)
 };
 
 inline void run_scenario(std::uint32_t server_count, const std::function<void(Scenario&)>& run_faults,
-                         std::uint32_t shard_count = 1) {
+                         std::uint32_t shard_count = 1, const LoopOptions& loops = {}) {
   for (std::uint64_t seed = 1; seed <= seed_count; ++seed) {
     SCOPED_TRACE(fmt::format("seed {}", seed));
-    Scenario scenario{seed, server_count, shard_count};
+    Scenario scenario{seed, server_count, shard_count, loops};
     run_faults(scenario);
   }
 }

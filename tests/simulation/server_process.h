@@ -68,15 +68,13 @@ class ServerProcess final : public Process, public ServerEndpoint, private Trans
   void receive_from_server(ServerId server, std::string frame) override;
   void receive_from_client(ConnectionId connection, std::optional<std::string> frame) override;
 
-  /// Returns the loop that serves `connection`. The server must run.
-  [[nodiscard]] LoopId get_session_loop(ConnectionId connection) const;
-
  private:
   struct LoopWork {
     std::uint64_t* background_row_count = nullptr;  ///< A counter of node_.
     Duration last_iteration_duration{};
   };
 
+  [[nodiscard]] LoopId get_session_loop(ConnectionId connection) const;
   void flush() override;
   void report_admission_counts(LoopId loop);
   /// Returns the time for the frames and the background rows of this iteration.

@@ -26,6 +26,10 @@ content_retention_ms = {}
 cache_mib = {}
 row_cache_mib = {}
 checkpoint_mib = {}
+# Threads that serve clients, and that run the shards that the server leads. With 0, the main thread does that
+# work. Without a key, the count follows the host's cores.
+{}
+{}
 # Event loops and the journal get real-time priority on cores of their own, if the host has enough.
 realtime_threads = {}
 
@@ -69,6 +73,15 @@ std::string format_metrics_line(const std::optional<Address>& address) {
   return address ? fmt::format("metrics_listen_address = {:?}", format_address(*address)) : "";
 }
 
+std::optional<std::uint32_t> read_loop_count(ConfigReader& reader, const std::string& key) {
+  constexpr std::uint32_t max_count = 31;
+  return reader.has_key(key) ? std::optional{reader.read_integer(key, 0, max_count)} : std::nullopt;
+}
+
+std::string format_loop_count_line(std::string_view key, std::optional<std::uint32_t> count) {
+  return fmt::format("{}{} = {}", count ? "" : "# ", key, count.value_or(2));
+}
+
 }  // namespace
 
 OrError<ServerConfig> read_server_config(const std::filesystem::path& path) {
@@ -91,6 +104,8 @@ OrError<ServerConfig> read_server_config(const std::filesystem::path& path) {
   config.cache_mib = reader.read_integer("cache_mib", 8, max_cache_mib, config.cache_mib);
   config.row_cache_mib = reader.read_integer("row_cache_mib", 8, max_cache_mib, config.row_cache_mib);
   config.checkpoint_mib = reader.read_integer("checkpoint_mib", 4, 1024, config.checkpoint_mib);
+  config.session_loop_count = read_loop_count(reader, "session_loops");
+  config.shard_loop_count = read_loop_count(reader, "shard_loops");
   config.uses_realtime_threads = reader.read_boolean("realtime_threads", config.uses_realtime_threads);
   config.cluster_id = reader.read_string("cluster.id");
   config.cluster_map = read_cluster_map(reader, server_count);
@@ -104,15 +119,16 @@ OrError<ServerConfig> read_server_config(const std::filesystem::path& path) {
 
 OrError<> write_server_config(const std::filesystem::path& path, const ServerConfig& config) {
   const ClusterMap& map = config.cluster_map;
-  const std::string text =
-      fmt::format(file_layout, std::to_underlying(config.server), format_toml_string(config.data_directory),
-                  format_address(config.client_listen_address), format_address(config.peer_listen_address),
-                  format_metrics_line(config.metrics_listen_address), config.slow_operation_ms,
-                  config.content_retention_ms, config.cache_mib, config.row_cache_mib, config.checkpoint_mib,
-                  config.uses_realtime_threads, format_toml_addresses(config.peer_addresses),
-                  format_toml_string(config.cluster_id), map.server_count, map.shard_count,
-                  map.failure_tolerance, map.lease_duration / 1ms, map.name_hash_seed, format_racks_line(map),
-                  format_toml_credentials(config.credentials));
+  const std::string text = fmt::format(
+      file_layout, std::to_underlying(config.server), format_toml_string(config.data_directory),
+      format_address(config.client_listen_address), format_address(config.peer_listen_address),
+      format_metrics_line(config.metrics_listen_address), config.slow_operation_ms,
+      config.content_retention_ms, config.cache_mib, config.row_cache_mib, config.checkpoint_mib,
+      format_loop_count_line("session_loops", config.session_loop_count),
+      format_loop_count_line("shard_loops", config.shard_loop_count), config.uses_realtime_threads,
+      format_toml_addresses(config.peer_addresses), format_toml_string(config.cluster_id), map.server_count,
+      map.shard_count, map.failure_tolerance, map.lease_duration / 1ms, map.name_hash_seed,
+      format_racks_line(map), format_toml_credentials(config.credentials));
   return replace_file(path, text, private_file_mode);
 }
 

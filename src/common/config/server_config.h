@@ -28,6 +28,9 @@ struct ServerConfig {
   std::uint32_t cache_mib = 256;
   std::uint32_t row_cache_mib = 128;
   std::uint32_t checkpoint_mib = 48;
+  /// Without a value, the count follows the host's cores.
+  std::optional<std::uint32_t> session_loop_count;
+  std::optional<std::uint32_t> shard_loop_count;
   bool uses_realtime_threads = true;  ///< See base/thread_placement.h.
   std::string cluster_id;             ///< Random, chosen when the cluster is created.
   ClusterMap cluster_map;  ///< As the cluster was created; read_current_map adds the later changes.

@@ -1,27 +1,11 @@
 #include "server/runtime/client_connections.h"
 
-#include <algorithm>
-
 #include "common/base/codec.h"
 #include "common/protocol/client_messages.h"
 #include "common/protocol/cluster_map.h"
 
 namespace fieldlock {
 namespace {
-
-struct ConnectionLimits {
-  std::size_t max_session_count = 0;
-  std::size_t max_overflow_count = 0;
-};
-
-/// Clients must not take the descriptors that the store and the peers need: an I/O error stops the process.
-/// It is read for each connection, so that prlimit takes effect without a restart.
-ConnectionLimits read_connection_limits() {
-  constexpr std::size_t max_reserved_count = 8192;
-  const auto limit = static_cast<std::size_t>(sysconf(_SC_OPEN_MAX));
-  const std::size_t reserved_count = std::min(limit / 2, max_reserved_count);
-  return {limit - reserved_count, reserved_count / 16};
-}
 
 bool starts_administrative_call(std::string_view first_frame) {
   Decoder decoder{first_frame};
@@ -36,14 +20,6 @@ bool starts_administrative_call(std::string_view first_frame) {
 
 }  // namespace
 
-ClientConnections::ClientConnections(EventLoop& loop, TlsContext tls, Descriptor listening_socket,
-                                     Callbacks callbacks)
-    : loop_(loop),
-      tls_(std::move(tls)),
-      callbacks_(std::move(callbacks)),
-      listener_(loop, std::move(listening_socket), std::bind_front(&ClientConnections::accept_socket, this)) {
-}
-
 void ClientConnections::send_frame(ConnectionId id, std::string_view frame) {
   if (const auto position = connections_.find(id); position != connections_.end())
     position->second.send(frame);
@@ -53,21 +29,25 @@ void ClientConnections::close_connection(ConnectionId id) {
   if (const auto position = connections_.find(id); position != connections_.end()) position->second.close();
 }
 
-void ClientConnections::accept_socket(OrError<Descriptor> socket, const SocketAddress& remote) {
-  if (!socket) return log_warning(socket.error());
-  const ConnectionLimits limits = read_connection_limits();
-  const bool is_overflow = connections_.size() >= limits.max_session_count;
-  if (is_overflow) {
-    log_warning(
-        fmt::format("refusing new sessions: {} clients are connected; raise the descriptor limit (ulimit -n)",
-                    connections_.size()));
-    // After the limit was lowered, the open sessions alone can exceed it.
-    if (unclassified_connections_.size() + administrative_connections_.size() >= limits.max_overflow_count &&
-        !evict_unclassified_connection())
-      return;
-  }
-  const ConnectionId id{++accepted_count_};
-  if (is_overflow) unclassified_connections_.insert(id);
+void ClientConnections::add_connection(ConnectionId id, Descriptor socket, const SocketAddress& remote) {
+  ++connection_count_;
+  loop_.post([this, id, socket = std::move(socket), remote]() mutable {
+    adopt_socket(id, std::move(socket), remote);
+  });
+}
+
+void ClientConnections::add_overflow_connection(ConnectionId id, Descriptor socket,
+                                                const SocketAddress& remote, std::size_t max_overflow_count) {
+  // After the limit was lowered, the open sessions alone can exceed it.
+  if (unclassified_connections_.size() + administrative_connections_.size() >= max_overflow_count &&
+      !evict_unclassified_connection())
+    return;
+  ++connection_count_;
+  unclassified_connections_.insert(id);
+  adopt_socket(id, std::move(socket), remote);
+}
+
+void ClientConnections::adopt_socket(ConnectionId id, Descriptor socket, const SocketAddress& remote) {
   ConnectionCallbacks callbacks{
       .on_open = [this, id] { admit_connection(id); },
       .on_frame =
@@ -85,7 +65,7 @@ void ClientConnections::accept_socket(OrError<Descriptor> socket, const SocketAd
           }};
   ConnectionOptions options{.max_frame_bytes = max_client_frame_bytes};
   connections_.emplace(
-      id, Connection::accept(loop_, tls_, std::move(*socket), std::move(options), std::move(callbacks)));
+      id, Connection::accept(loop_, tls_, std::move(socket), std::move(options), std::move(callbacks)));
 }
 
 void ClientConnections::admit_connection(ConnectionId id) {
@@ -120,7 +100,7 @@ bool ClientConnections::classify_overflow_connection(ConnectionId id, std::strin
 void ClientConnections::remove_connection(ConnectionId id) {
   unclassified_connections_.erase(id);
   administrative_connections_.erase(id);
-  connections_.erase(id);
+  connection_count_ -= connections_.erase(id);
   callbacks_.on_disconnect(id);
 }
 

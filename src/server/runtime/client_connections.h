@@ -2,19 +2,19 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <atomic>
 #include <functional>
 #include <set>
 #include <string_view>
 
 #include "common/base/ids.h"
 #include "common/net/connection.h"
-#include "common/net/listener.h"
+#include "common/net/event_loop.h"
 #include "server/runtime/log.h"
 
 namespace fieldlock {
 
-/// The connections on a server's client port. Beyond the limit for sessions it accepts a few overflow
-/// connections, which serve only administrative calls, so that operators still reach a full server.
+/// The client connections of one event loop.
 class ClientConnections {
  public:
   struct Callbacks {
@@ -25,14 +25,26 @@ class ClientConnections {
     std::function<void(ConnectionId)> on_disconnect;
   };
 
-  ClientConnections(EventLoop& loop, TlsContext tls, Descriptor listening_socket, Callbacks callbacks);
+  ClientConnections(EventLoop& loop, TlsContext tls, Callbacks callbacks)
+      : loop_(loop), tls_(std::move(tls)), callbacks_(std::move(callbacks)) {}
+
+  [[nodiscard]] EventLoop& get_loop() const { return loop_; }
+  /// Thread-safe. It includes the sockets that the loop has yet to adopt.
+  [[nodiscard]] std::size_t get_connection_count() const { return connection_count_; }
+
+  /// Thread-safe.
+  void add_connection(ConnectionId id, Descriptor socket, const SocketAddress& remote);
+  /// Adds a connection that may make only administrative calls. At `max_overflow_count` of those, it replaces
+  /// one that has made none, or closes `socket`.
+  void add_overflow_connection(ConnectionId id, Descriptor socket, const SocketAddress& remote,
+                               std::size_t max_overflow_count);
 
   /// Both ignore an unknown `id`.
   void send_frame(ConnectionId id, std::string_view frame);
   void close_connection(ConnectionId id);
 
  private:
-  void accept_socket(OrError<Descriptor> socket, const SocketAddress& remote);
+  void adopt_socket(ConnectionId id, Descriptor socket, const SocketAddress& remote);
   void admit_connection(ConnectionId id);
   /// Closes the oldest unclassified connection, if there is one.
   bool evict_unclassified_connection();
@@ -45,12 +57,11 @@ class ClientConnections {
   TlsContext tls_;
   Callbacks callbacks_;
   ThrottledLog log_;
-  std::uint64_t accepted_count_ = 0;
+  std::atomic<std::size_t> connection_count_ = 0;
   absl::flat_hash_map<ConnectionId, Connection> connections_;
   /// The overflow connections that started with an administrative call, and the other ones.
   std::set<ConnectionId> administrative_connections_;
   std::set<ConnectionId> unclassified_connections_;
-  Listener listener_;
 };
 
 }  // namespace fieldlock

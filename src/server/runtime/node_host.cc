@@ -2,107 +2,131 @@
 
 #include <algorithm>
 
+#include "common/base/thread_placement.h"
 #include "common/net/random_seed.h"
 #include "server/runtime/build_version.h"
+#include "server/runtime/prefaulted_heap.h"
 #include "server/runtime/thread_plan.h"
 
 namespace fieldlock {
 
-NodeHost::NodeHost(EventLoop& loop, const ServerConfig& config, const StoredMap& stored_map,
-                   const TlsContext& tls, ListeningSockets sockets, OpenedStorage storage)
+NodeHost::LoopTransport::LoopTransport(NodeHost& owner, EventLoop& loop, LoopId id, const TlsContext& tls)
+    : host(owner),
+      clients(loop, tls,
+              {.on_connect = std::bind_front(&Node::handle_client_connect, &owner.node_, id),
+               .on_frame = std::bind_front(&Node::receive_from_client, &owner.node_, id),
+               .on_disconnect = std::bind_front(&Node::handle_client_disconnect, &owner.node_, id)}) {}
+
+void NodeHost::LoopTransport::send_to_server(ServerId server, std::string_view frame) {
+  host.peer_traffic_.record(frame);
+  host.peers_.send_frame(server, frame);
+}
+
+void NodeHost::LoopTransport::send_to_client(ConnectionId connection, std::string_view frame) {
+  client_traffic.record(frame);
+  clients.send_frame(connection, frame);
+}
+
+NodeHost::NodeHost(EventLoop& loop, const ServerConfig& config, const LoopOptions& loop_options,
+                   const StoredMap& stored_map, const TlsContext& tls, ListeningSockets sockets,
+                   OpenedStorage storage)
     : loop_(loop),
+      loop_options_(loop_options),
+      threads_(loop_options.get_loop_count() - 1),
       storage_(std::move(storage)),
-      peer_thread_(loop, has_network_threads(config), std::bind_front(&NodeHost::receive_from_server, this),
-                   std::bind_front(&NodeHost::write_to_server, this)),
-      client_thread_(loop, has_network_threads(config), std::bind_front(&NodeHost::receive_from_client, this),
-                     std::bind_front(&NodeHost::write_to_client, this)),
       membership_writer_(loop, stored_map.directory, config.cluster_map.name_hash_seed),
-      peers_(peer_thread_.get_loop(), tls, config, std::move(sockets.peer),
+      peers_(loop, tls, config, std::move(sockets.peer),
              [this](ServerId server, std::string_view frame) {
-               peer_thread_.get_input().push(std::to_underlying(server), frame);
+               if (!node_.receive_from_server(server, frame)) peers_.reject_link(server);
              }),
-      clients_(client_thread_.get_loop(), tls, std::move(sockets.client),
-               {.on_connect = std::bind_front(&NodeHost::announce_client, this),
-                .on_frame =
-                    [this](ConnectionId id, std::string_view frame) {
-                      client_thread_.get_input().push(std::to_underlying(id), frame);
-                    },
-                .on_disconnect =
-                    [this](ConnectionId id) {
-                      client_thread_.get_input().push(std::to_underlying(id), std::nullopt);
-                    }}),
+      transports_(create_transports(tls)),
       node_({.cluster_map = stored_map.cluster_map,
              .server = config.server,
              .random_seed = read_random_seed(),
              .build_version = get_build_version(),
+             .loops = loop_options,
              .replication = {.checkpoint_bytes = std::size_t{config.checkpoint_mib} << 20U},
              .authority = {.max_server_cached_bytes = std::size_t{config.row_cache_mib} << 20U,
                            .content_retention = config.content_retention_ms * 1ms},
              .slow_operations = {config.slow_operation_ms * 1ms, log_warning}},
-            std::array{LoopHost{loop.get_scheduler(), *this, std::bind_front(&EventLoop::post, &loop)}},
+            list_loop_hosts(),
             {.journal = *storage_.journal.journal,
              .store = *storage_.store.store,
              .recovered_journal = std::move(storage_.journal.recovered),
              .recovered_store = std::move(storage_.store.recovered),
              .membership_store = &membership_writer_,
-             .is_rebuilding = storage_.is_rebuilding}) {
-  loop_.set_flush_hook([this] {
-    node_.record_iteration(peer_loop, loop_.get_last_iteration_duration());
-    node_.flush(peer_loop);
-    peer_thread_.get_output().flush();
-    client_thread_.get_output().flush();
-  });
+             .is_rebuilding = storage_.is_rebuilding}),
+      acceptor_(std::move(sockets.client), transports_.front().clients, list_session_connections()) {
+  Counters& counters = node_.get_counters(peer_loop);
+  peer_traffic_ = {&counters.get("network.peer_frames_sent"), &counters.get("network.peer_bytes_sent")};
   peers_.update_membership(stored_map.cluster_map.membership);
-  peer_thread_.start("network-peers");
-  client_thread_.start("network-clients");
+  for (std::size_t index = 0; index < transports_.size(); ++index) start_loop(static_cast<LoopId>(index));
   log_status_change();
 }
 
 NodeHost::~NodeHost() {
-  client_thread_.stop();
-  peer_thread_.stop();
+  for (LoopThread& thread : threads_) thread.stop();
   loop_.set_flush_hook(nullptr);
 }
 
-void NodeHost::receive_from_server(std::uint64_t server, OptionalFrame frame) {
-  if (frame && !node_.receive_from_server(static_cast<ServerId>(server), *frame))
-    peer_thread_.get_output().push(server, std::nullopt);
+std::deque<NodeHost::LoopTransport> NodeHost::create_transports(const TlsContext& tls) {
+  std::deque<LoopTransport> transports;
+  transports.emplace_back(*this, loop_, peer_loop, tls);
+  for (LoopThread& thread : threads_)
+    transports.emplace_back(*this, thread.get_loop(), static_cast<LoopId>(transports.size()), tls);
+  return transports;
 }
 
-void NodeHost::receive_from_client(std::uint64_t connection, OptionalFrame frame) {
-  if (!frame) return node_.handle_client_disconnect(peer_loop, ConnectionId{connection});
-  node_.receive_from_client(peer_loop, ConnectionId{connection}, *frame);
+std::vector<LoopHost> NodeHost::list_loop_hosts() {
+  std::vector<LoopHost> hosts;
+  for (LoopTransport& transport : transports_) {
+    EventLoop& loop = transport.clients.get_loop();
+    hosts.push_back({loop.get_scheduler(), transport, std::bind_front(&EventLoop::post, &loop)});
+  }
+  return hosts;
 }
 
-void NodeHost::announce_client(ConnectionId connection, Principal principal) {
-  Action announce = [this, connection, principal = std::move(principal)]() mutable {
-    node_.handle_client_connect(peer_loop, connection, std::move(principal));
-  };
-  // Posted actions run in order, so this one precedes the batch with the connection's first frame.
-  if (&client_thread_.get_loop() == &loop_) return announce();
-  loop_.post(std::move(announce));
+std::vector<ClientConnections*> NodeHost::list_session_connections() {
+  std::vector<ClientConnections*> connections;
+  for (const LoopId id : node_.get_layout().session_loops)
+    connections.push_back(&transports_[std::to_underlying(id)].clients);
+  return connections;
 }
 
-void NodeHost::write_to_server(std::uint64_t server, OptionalFrame frame) {
-  if (!frame) return peers_.reject_link(static_cast<ServerId>(server));
-  peers_.send_frame(static_cast<ServerId>(server), *frame);
+void NodeHost::start_loop(LoopId id) {
+  LoopTransport& transport = transports_[std::to_underlying(id)];
+  Counters& counters = node_.get_counters(id);
+  transport.client_traffic = {&counters.get("network.client_frames_sent"),
+                              &counters.get("network.client_bytes_sent")};
+  EventLoop& loop = transport.clients.get_loop();
+  loop.set_flush_hook([this, id, &loop] {
+    node_.record_iteration(id, loop.get_last_iteration_duration());
+    node_.flush(id);
+  });
+  if (id == peer_loop) return;
+  threads_[std::to_underlying(id) - 1].start(get_loop_name(loop_options_, id), [] {
+    use_prefaulted_heap();
+    place_thread(ThreadRole::event_loop);
+  });
 }
 
-void NodeHost::write_to_client(std::uint64_t connection, OptionalFrame frame) {
-  if (!frame) return clients_.close_connection(ConnectionId{connection});
-  clients_.send_frame(ConnectionId{connection}, *frame);
+std::vector<LoopClock> NodeHost::list_loop_clocks() {
+  std::vector<LoopClock> clocks{{get_loop_name(loop_options_, peer_loop), CLOCK_THREAD_CPUTIME_ID}};
+  for (LoopThread& thread : threads_)
+    clocks.push_back(
+        {get_loop_name(loop_options_, static_cast<LoopId>(clocks.size())), thread.get_cpu_clock()});
+  return clocks;
 }
 
 void NodeHost::log_status_change() {
   const StatusResult status = node_.get_status();
-  if (std::exchange(membership_version_, status.membership.version) != status.membership.version) {
-    peer_thread_.get_loop().post(
-        [this, membership = status.membership] { peers_.update_membership(membership); });
-  }
+  if (std::exchange(membership_version_, status.membership.version) != status.membership.version)
+    peers_.update_membership(status.membership);
   std::string text =
       fmt::format("{}, leading {} shards", status.is_up ? "up" : "catching up", status.led_shard_count);
   if (!status.awaited_servers.empty()) text += ", waiting for servers";
   for (const ServerId server : status.awaited_servers) text += fmt::format(" {}", std::to_underlying(server));
+  if (node_.has_stalled_loop()) text = "an event loop is stalled; exchanging no frames with other servers";
   if (text != logged_status_) log_info(text);
   logged_status_ = std::move(text);
   status_timer_ = Timer{loop_.get_scheduler(), 1s, [this] { log_status_change(); }};

@@ -1,11 +1,14 @@
 #pragma once
 
+#include <deque>
 #include <string>
+#include <vector>
 
-#include "server/runtime/client_connections.h"
+#include "server/runtime/client_acceptor.h"
 #include "server/runtime/data_directory.h"
+#include "server/runtime/loop_thread.h"
 #include "server/runtime/membership_writer.h"
-#include "server/runtime/network_thread.h"
+#include "server/runtime/metrics/metrics_service.h"
 #include "server/runtime/node/node.h"
 #include "server/runtime/peer_links.h"
 
@@ -23,63 +26,60 @@ struct StoredMap {
   std::filesystem::path directory;
 };
 
-/// Connects a Node to real sockets and storage. It works while `loop` runs.
-class NodeHost final : public Transport {
+/// Connects a Node to real sockets, storage and threads. `loop` is the peer loop, which the caller runs.
+class NodeHost {  // NOLINT(cppcoreguidelines-special-member-functions)
  public:
-  NodeHost(EventLoop& loop, const ServerConfig& config, const StoredMap& stored_map, const TlsContext& tls,
-           ListeningSockets sockets, OpenedStorage storage);
-  ~NodeHost() override;
+  NodeHost(EventLoop& loop, const ServerConfig& config, const LoopOptions& loop_options,
+           const StoredMap& stored_map, const TlsContext& tls, ListeningSockets sockets,
+           OpenedStorage storage);
+  ~NodeHost();
 
   [[nodiscard]] StatusResult get_status() { return node_.get_status(); }
   void collect_metrics(std::move_only_function<void(NodeMetrics)> on_metrics) {
     node_.collect_metrics(std::move(on_metrics));
   }
-
-  void send_to_server(ServerId server, std::string_view frame) override {
-    peer_traffic_.record(frame);
-    peer_thread_.get_output().push(std::to_underlying(server), frame);
-  }
-  void send_to_client(ConnectionId connection, std::string_view frame) override {
-    client_traffic_.record(frame);
-    client_thread_.get_output().push(std::to_underlying(connection), frame);
-  }
-  void close_client(ConnectionId connection) override {
-    client_thread_.get_output().push(std::to_underlying(connection), std::nullopt);
-  }
+  /// Returns the clocks that the peer loop reads for the processor time of each loop.
+  [[nodiscard]] std::vector<LoopClock> list_loop_clocks();
 
  private:
   struct Traffic {
-    void record(std::string_view frame) {
-      ++frame_count;
-      byte_count += frame.size();
+    void record(std::string_view frame) const {
+      ++*frame_count;
+      *byte_count += frame.size();
     }
-    std::uint64_t& frame_count;
-    std::uint64_t& byte_count;
+    std::uint64_t* frame_count = nullptr;
+    std::uint64_t* byte_count = nullptr;
   };
-  using OptionalFrame = std::optional<std::string_view>;
 
-  // These run on the node's loop.
-  void receive_from_server(std::uint64_t server, OptionalFrame frame);
-  void receive_from_client(std::uint64_t connection, OptionalFrame frame);
-  // These run on the loop of their connections.
-  void announce_client(ConnectionId connection, Principal principal);
-  void write_to_server(std::uint64_t server, OptionalFrame frame);
-  void write_to_client(std::uint64_t connection, OptionalFrame frame);
+  /// The sockets of one loop.
+  struct LoopTransport final : Transport {
+    LoopTransport(NodeHost& owner, EventLoop& loop, LoopId id, const TlsContext& tls);
+    void send_to_server(ServerId server, std::string_view frame) override;
+    void send_to_client(ConnectionId connection, std::string_view frame) override;
+    void close_client(ConnectionId connection) override { clients.close_connection(connection); }
 
+    NodeHost& host;
+    ClientConnections clients;
+    Traffic client_traffic;
+  };
+
+  [[nodiscard]] std::deque<LoopTransport> create_transports(const TlsContext& tls);
+  [[nodiscard]] std::vector<LoopHost> list_loop_hosts();
+  [[nodiscard]] std::vector<ClientConnections*> list_session_connections();
+  void start_loop(LoopId id);
   void log_status_change();
 
   EventLoop& loop_;
+  LoopOptions loop_options_;
+  std::deque<LoopThread>
+      threads_;  ///< Of the other loops. They outlive the storage, whose threads post to them.
   OpenedStorage storage_;
-  NetworkThread peer_thread_;
-  NetworkThread client_thread_;
   MembershipWriter membership_writer_;
   PeerLinks peers_;
-  ClientConnections clients_;
+  Traffic peer_traffic_;
+  std::deque<LoopTransport> transports_;  ///< By LoopId.
   Node node_;
-  Traffic peer_traffic_{node_.get_counters(peer_loop).get("network.peer_frames_sent"),
-                        node_.get_counters(peer_loop).get("network.peer_bytes_sent")};
-  Traffic client_traffic_{node_.get_counters(peer_loop).get("network.client_frames_sent"),
-                          node_.get_counters(peer_loop).get("network.client_bytes_sent")};
+  ClientAcceptor acceptor_;
   std::uint64_t membership_version_ = 0;  ///< The latest that `peers_` was told.
   std::string logged_status_;
   Timer status_timer_;

@@ -11,6 +11,7 @@
 #include "common/config/files.h"
 #include "common/config/membership_file.h"
 #include "common/config/server_lock.h"
+#include "server/runtime/cpu_capacity.h"
 #include "server/runtime/disk_supervisor.h"
 #include "server/runtime/metrics/metrics_service.h"
 #include "server/runtime/node_host.h"
@@ -81,7 +82,8 @@ OrError<ListeningSockets> wait_for_listening_sockets(const ServerConfig& config)
 OrError<> run_node(const ServerConfig& config, const StoredMap& stored_map, const TlsContext& tls,
                    ListeningSockets sockets, const DataDirectory& data_directory, StorageRecovery& recovery,
                    Action on_reload) {
-  set_up_thread_placement(config);
+  const LoopOptions loop_options = plan_loops(config, read_cpu_capacity(list_allowed_cpus()));
+  set_up_thread_placement(config, loop_options);
   EventLoop loop;
   const auto signal_watcher = std::make_shared<SignalWatcher>(loop);
   const std::jthread reload_thread = start_reload_thread(std::move(on_reload));
@@ -93,12 +95,13 @@ OrError<> run_node(const ServerConfig& config, const StoredMap& stored_map, cons
   // The node counts its wait after a restart from this time, and opening the storage may have taken long.
   loop.get_scheduler().set_time(BootClock::now(), read_wall_time_ns());
   const bool is_rebuilding = storage->is_rebuilding;
-  NodeHost host{loop, config, stored_map, tls, std::move(sockets), std::move(*storage)};
+  NodeHost host{loop, config, loop_options, stored_map, tls, std::move(sockets), std::move(*storage)};
   DiskSupervisor supervisor{loop.get_scheduler(), data_directory, is_rebuilding,
                             [&host] { return host.get_status(); }};
   const auto metrics_timer =
       metrics ? metrics->start_publishing(loop.get_scheduler(),
-                                          std::bind_front(&NodeHost::collect_metrics, &host))
+                                          std::bind_front(&NodeHost::collect_metrics, &host),
+                                          host.list_loop_clocks())
               : nullptr;
   use_prefaulted_heap();
   place_thread(ThreadRole::event_loop);

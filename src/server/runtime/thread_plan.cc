@@ -1,6 +1,9 @@
 #include "server/runtime/thread_plan.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
+#include <bit>
 
 #include "common/base/thread_placement.h"
 #include "server/runtime/log.h"
@@ -8,21 +11,51 @@
 namespace fieldlock {
 namespace {
 
-std::size_t count_local_servers(const ServerConfig& config) {
+/// The peer loop carries the messages of all session loops, and each is a further holder that writes recall.
+constexpr std::uint32_t max_default_session_loop_count = 8;
+constexpr std::uint32_t max_default_shard_loop_count = 8;
+
+bool is_loopback(const std::string& host) {
+  return host.starts_with("127.") || host == "::1" || host == "localhost";
+}
+
+std::uint32_t count_local_servers(const ServerConfig& config) {
   const std::string& host = config.peer_addresses.at(std::to_underlying(config.server)).host;
-  return std::ranges::count(config.peer_addresses, host, &Address::host);
+  return std::ranges::count_if(config.peer_addresses, [&](const Address& address) {
+    return address.host == host || (is_loopback(address.host) && is_loopback(host));
+  });
 }
 
 }  // namespace
 
-bool has_network_threads(const ServerConfig& config) {
-  return get_usable_core_count() >= 2 * max_server_loop_count * count_local_servers(config);
+LoopOptions plan_loops(const ServerConfig& config, double cpu_capacity) {
+  // The journal, the store and the kernel get the rest. The host of several servers also runs their clients.
+  const std::uint32_t server_count = count_local_servers(config);
+  const double loop_share = server_count == 1 ? 0.75 : 0.5 / server_count;
+  const std::uint32_t extra_count = std::max(static_cast<std::uint32_t>(cpu_capacity * loop_share), 1U) - 1;
+
+  // A power of two divides the fragments of a hot directory evenly.
+  const std::uint32_t led_shard_count = config.cluster_map.shard_count / config.cluster_map.server_count;
+  const std::uint32_t shard_loop_count = config.shard_loop_count.value_or(
+      std::bit_floor(std::min({extra_count / 2, led_shard_count, max_default_shard_loop_count})));
+  const std::uint32_t remaining_count = extra_count - std::min(shard_loop_count, extra_count);
+  return {.session_loop_count =
+              config.session_loop_count.value_or(std::min(remaining_count, max_default_session_loop_count)),
+          .shard_loop_count = shard_loop_count};
 }
 
-void set_up_thread_placement(const ServerConfig& config) {
+std::string get_loop_name(const LoopOptions& loops, LoopId loop) {
+  if (loop == peer_loop) return "peer";
+  const std::uint32_t index = std::to_underlying(loop) - 1;
+  return index < loops.session_loop_count ? fmt::format("session-{}", index)
+                                          : fmt::format("shard-{}", index - loops.session_loop_count);
+}
+
+void set_up_thread_placement(const ServerConfig& config, const LoopOptions& loops) {
+  log_info(fmt::format("running a peer loop, {} session loops and {} shard loops", loops.session_loop_count,
+                       loops.shard_loop_count));
   if (!config.uses_realtime_threads) return;
-  const std::size_t loop_count =
-      count_local_servers(config) * (has_network_threads(config) ? max_server_loop_count : 1);
+  const std::size_t loop_count = std::size_t{count_local_servers(config)} * loops.get_loop_count();
   log_info(
       enable_thread_placement(loop_count)
           ? "event loops and the journal run with real-time priority"

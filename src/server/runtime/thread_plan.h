@@ -1,14 +1,20 @@
 #pragma once
 
+#include <string>
+
 #include "common/config/server_config.h"
+#include "server/runtime/node/loop_options.h"
 
 namespace fieldlock {
 
-/// Network threads take the system calls off the node's loop, but add a wake-up to each hop. They pay only
-/// where they need not compete with other servers on the same host for cores.
-[[nodiscard]] bool has_network_threads(const ServerConfig& config);
+/// Returns the loop counts of `config`, and defaults for those that it does not set. `cpu_capacity` is that
+/// of read_cpu_capacity. journal/event-loops.md has the measurements.
+[[nodiscard]] LoopOptions plan_loops(const ServerConfig& config, double cpu_capacity);
+
+/// Returns the name of the loop's thread, such as "session-0".
+[[nodiscard]] std::string get_loop_name(const LoopOptions& loops, LoopId loop);
 
 /// Enables base/thread_placement.h if `config` and the host allow it, and logs the outcome.
-void set_up_thread_placement(const ServerConfig& config);
+void set_up_thread_placement(const ServerConfig& config, const LoopOptions& loops);
 
 }  // namespace fieldlock

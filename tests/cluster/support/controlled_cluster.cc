@@ -36,17 +36,20 @@ bool wait_until(const std::function<bool()>& condition, Duration timeout) {
 }
 
 ControlledCluster::ControlledCluster(StartOptions options, bool is_relayed) : options_(std::move(options)) {
-  if (is_relayed) write_relayed_configs();
+  if (!std::filesystem::exists(get_client_config_path(options_.directory))) write_configs(is_relayed);
   start_all_servers();
 }
 
-void ControlledCluster::write_relayed_configs() {
+void ControlledCluster::write_configs(bool is_relayed) {
   ClusterConfigs configs = take_value(
       create_cluster_configs(std::vector<std::string>(get_server_count(), "127.0.0.1"), options_.settings));
   for (std::uint32_t server = 0; server < get_server_count(); ++server) {
+    // Servers have several loops on a host of any size.
+    configs.servers[server].session_loop_count = configs.servers[server].shard_loop_count =
+        get_server_count() <= 5 ? 2 : 1;
     std::vector<Address>& addresses = configs.servers[server].peer_addresses;
     for (std::uint32_t peer = 0; peer < get_server_count(); ++peer) {
-      if (peer != server) addresses[peer] = relay_.add_route({server, peer}, addresses[peer]);
+      if (is_relayed && peer != server) addresses[peer] = relay_.add_route({server, peer}, addresses[peer]);
     }
   }
   take_value(write_cluster_configs(options_.directory, configs));

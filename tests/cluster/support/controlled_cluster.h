@@ -63,7 +63,7 @@ class ControlledCluster {
   [[nodiscard]] Client open_session(std::optional<std::uint32_t> session_server = std::nullopt) const;
 
  private:
-  void write_relayed_configs();
+  void write_configs(bool is_relayed);
   [[nodiscard]] std::filesystem::path get_directory(std::uint32_t server) const;
   [[nodiscard]] std::filesystem::path get_stopped_directory(std::uint32_t server) const;
 

@@ -65,7 +65,8 @@ Task<NodeMetrics> Inspector::gather_metrics(StatusResult status) {
   co_return {.status = std::move(status),
              .sessions = metrics.sessions,
              .replication = replicator_.get_metrics(),
-             .histograms = std::move(metrics.histograms)};
+             .histograms = std::move(metrics.histograms),
+             .max_loop_delay = context_.mesh.get_delay(context_.mesh.get_self().server)};
 }
 
 void Inspector::start_call(LoopId loop, Caller caller, InspectCall call) {

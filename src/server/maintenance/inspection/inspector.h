@@ -14,6 +14,7 @@ struct NodeMetrics {
   SessionMetrics sessions;
   ReplicationMetrics replication;
   Counters::HistogramMap histograms;
+  Duration max_loop_delay{};
 };
 
 /// Serves the monitoring calls of clients, and the queries of other servers. It runs on the peer loop, and

@@ -1,5 +1,7 @@
 #include "server/runtime/metrics/metrics_service.h"
 
+#include <algorithm>
+
 #include "server/runtime/metrics/node_exposition.h"
 #include "server/runtime/metrics/process_exposition.h"
 
@@ -20,7 +22,9 @@ MetricsService::MetricsService(Descriptor listening_socket, std::filesystem::pat
     : data_directory_(std::move(data_directory)),
       server_(std::move(listening_socket), std::bind_front(&MetricsService::handle_request, this)) {}
 
-std::unique_ptr<Timer> MetricsService::start_publishing(Scheduler& scheduler, Collector collect_metrics) {
+std::unique_ptr<Timer> MetricsService::start_publishing(Scheduler& scheduler, Collector collect_metrics,
+                                                        std::vector<LoopClock> loop_clocks) {
+  loop_clocks_ = std::move(loop_clocks);
   collect_metrics_ = std::move(collect_metrics);
   auto timer = std::make_unique<Timer>();
   request_snapshot(scheduler, *timer);
@@ -34,11 +38,18 @@ void MetricsService::request_snapshot(Scheduler& scheduler, Timer& timer) {
 }
 
 void MetricsService::publish_snapshot(Scheduler& scheduler, Timer& timer, NodeMetrics metrics) {
+  Duration max_increase{};
+  for (LoopClock& loop : loop_clocks_) {
+    const Duration cpu_time = read_cpu_time(loop.clock);
+    max_increase = std::max(max_increase, cpu_time - std::exchange(loop.cpu_time, cpu_time));
+  }
+  peak_cpu_time_ += max_increase;
+  loop_delays_.record(std::max(timer_lateness_, metrics.max_loop_delay));
   auto snapshot = std::make_shared<const Snapshot>(
-      Snapshot{BootClock::now(), std::move(metrics), read_cpu_time(CLOCK_THREAD_CPUTIME_ID), loop_delays_});
+      Snapshot{BootClock::now(), std::move(metrics), loop_clocks_, peak_cpu_time_, loop_delays_});
   const TimePoint deadline = snapshot->time + snapshot_interval;
   timer = Timer{scheduler, deadline, [this, &scheduler, &timer, deadline] {
-                  loop_delays_.record(BootClock::now() - deadline);
+                  timer_lateness_ = BootClock::now() - deadline;
                   request_snapshot(scheduler, timer);
                 }};
   // The loop must not wait for a preempted thread of lower priority.
@@ -64,12 +75,16 @@ std::string MetricsService::format_metrics(const Snapshot* snapshot) const {
   write_disk_metrics(writer, data_directory_);
   if (snapshot == nullptr) return writer.take_text();
   writer.write_gauge("fieldlock_event_loop_heartbeat_age_seconds",
-                     "Time since the event loop published its metrics.",
+                     "Time since all event loops reported their metrics.",
                      convert_to_seconds(BootClock::now() - snapshot->time));
   writer.write_counter("fieldlock_event_loop_cpu_seconds_total",
-                       "Processor time of the event loop. Its rate is the loop's utilization.",
-                       convert_to_seconds(snapshot->loop_cpu_time));
-  writer.begin_family("fieldlock_event_loop_delay_seconds", "histogram", "Lateness of a periodic timer.");
+                       "Its rate is the utilization of the busiest event loop.",
+                       convert_to_seconds(snapshot->peak_cpu_time));
+  writer.begin_family("fieldlock_thread_cpu_seconds_total", "counter", "Processor time of each event loop.");
+  for (const LoopClock& loop : snapshot->loop_clocks)
+    writer.write_sample(fmt::format(R"(loop="{}")", loop.loop_name), convert_to_seconds(loop.cpu_time));
+  writer.begin_family("fieldlock_event_loop_delay_seconds", "histogram",
+                      "Time for which input waits for the slowest event loop.");
   writer.write_histogram({}, snapshot->loop_delays);
   write_node_metrics(writer, snapshot->node);
   return writer.take_text();
