@@ -102,6 +102,16 @@ Configuration draw_configuration(Random& random) {
   shrink(random, node.authority.stem_split_name_count, {2, 4});
   if (random.draw_percent(15)) node.authority.max_moved_fragment_entry_count = 6;
   shrink(random, node.authority.parallel_changes_per_second, {2, 8});
+  TransactionOptions& transactions = node.authority.transactions;
+  if (random.draw_percent(15)) transactions.max_staged_participant_count = random.pick({0U, 1U});
+  shrink(random, transactions.ownership_fetch_timeout, {1us, 2ms});
+  shrink(random, transactions.min_batched_transaction_count, {1, 2});
+  shrink(random, transactions.max_delivery_delay, {1ms, 30ms, 300ms});
+  shrink(random, transactions.max_erasure_delay, {1ms});
+  shrink(random, transactions.gather_inquiry_delay, {0ms, 1ms});
+  if (random.draw_percent(25)) transactions.max_batch_rename_count = random.pick({0U, 2U});
+  shrink(random, transactions.batch_recall_timeout, {1ms, 20ms});
+  shrink(random, transactions.contention_duration, {5ms, 10s});
   return result;
 }
 

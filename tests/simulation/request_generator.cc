@@ -59,6 +59,12 @@ void RequestGenerator::add_name_factories() {
     return Rename{draw_existing_file(), draw_file_path(), false,
                   random_.draw_percent(70) ? RecallPolicy::fail_if_slow : RecallPolicy::recall_only};
   });
+  // Concurrent renames onto one name commit in batches.
+  add_factory(random_.pick({0U, 0U, 40U}), [this]() -> AnyRequest {
+    if (random_.draw_percent(45)) return Create{draw_file_path(), draw_mode()};
+    return Rename{draw_existing_file(), "/hot/n0", false,
+                  random_.draw_percent(25) ? RecallPolicy::fail_if_slow : RecallPolicy::wait};
+  });
 }
 
 void RequestGenerator::add_inode_factories() {

@@ -56,6 +56,10 @@ TEST(Simulation, PromisesHoldUnderFaults) {
                   {"raft.recovery_election_won", "replication.checkpoint_finished", "replication.snapshot",
                    "merge.committed", "split.committed", "txn.ordered", "txn.prepared_aborted"});
   expect_counters(result, {"split.local", "split.within_stem"});
+  expect_counters(
+      result, {"txn.committed_in_one_round", "txn.unstaged", "txn.ownership_unverified",
+               "txn.resolved_as_committed", "txn.resolved_as_aborted", "gather.pending_transaction_skipped",
+               "rename.batch_committed", "rename.batch_timed_out", "rename.declined"});
   expect_counters(result, {"session.redirected", "client.moved", "session.recalls_deferred"});
   expect_counters(result, {"rollup.predicted", "rollup.suspension_expired", "crash_at.rollup."});
   expect_counters(result, {"mesh.relaying_started", "mesh.relaying_stopped", "mesh.silent_link"});

@@ -31,7 +31,8 @@ class StoredResultsTest : public testing::Test, public DirectedCluster {
                                                    const std::vector<AnyRequest>& requests,
                                                    bool is_delivered = true) {
     EXPECT_TRUE(execute(client, Stat{"/d", Groups::ownership}).result);
-    EXPECT_TRUE(execute(client, Stat{"/d", Groups::ownership}).result);
+    // No cache answers this read, so the client has noticed a reset connection.
+    EXPECT_TRUE(execute(client, Stat{"/d", Groups::dirstat}).result);
     const Network::Host server = std::to_underlying(client.get_server().value_or(ServerId{}));
     is_delivered ? network.block(server, client.get_host()) : network.block(client.get_host(), server);
     std::vector<HistoryRecord> records = execute_concurrently(client, requests, 200ms);

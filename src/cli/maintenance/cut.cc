@@ -1,8 +1,11 @@
 #include "cli/maintenance/cut.h"
 
 #include <algorithm>
+#include <map>
+#include <set>
 
 #include "client/errors.h"
+#include "server/namespace/state/row_batch.h"
 
 namespace fieldlock {
 namespace {
@@ -151,7 +154,8 @@ Task<OrError<>> Cut::send_notes() {
   co_return {};
 }
 
-// A decision stays until every participant has durably applied it, and follows their durable votes.
+// A decision stays until every participant has durably applied it, and follows their durable votes. A staged
+// transaction may have no decision yet, and is committed if all its participants hold it as prepared.
 Task<OrError<>> Cut::resolve_transactions() {
   bool is_restoring = false;
   OrError<> result =
@@ -162,7 +166,22 @@ Task<OrError<>> Cut::resolve_transactions() {
     notes_.committed_transactions.push_back(parse_transaction_key(row.key));
   });
   if (!result) co_return result;
-  std::ranges::sort(notes_.committed_transactions);
+  std::set<std::pair<TransactionId, ShardId>> prepared_shares;
+  std::map<TransactionId, std::vector<ShardId>> staged_participants;
+  result = co_await read_rows(RowKind::prepared, [&](ShardId shard, const KeyValue& row) {
+    const TransactionId id = parse_transaction_key(row.key);
+    prepared_shares.emplace(id, shard);
+    if (id.coordinator == shard) staged_participants[id] = decode_row<PreparedRow>(row.value).participants;
+  });
+  if (!result) co_return result;
+  std::vector<TransactionId>& committed = notes_.committed_transactions;
+  for (const auto& [id, participants] : staged_participants) {
+    if (std::ranges::all_of(participants,
+                            [&](ShardId shard) { return prepared_shares.contains({id, shard}); }))
+      committed.push_back(id);
+  }
+  std::ranges::sort(committed);
+  committed.erase(std::ranges::unique(committed).begin(), committed.end());
   is_resolved_ = true;
   co_return co_await send_notes();
 }

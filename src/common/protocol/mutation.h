@@ -156,6 +156,7 @@ struct MutationResult {
   InodeId inode{};  ///< The inode that was created, locked, unlocked or redirected to.
   FileType type = FileType::file;
   FencingToken token{};  ///< Of a LockOperation.
+  bool operator==(const MutationResult&) const = default;
 };
 
 }  // namespace fieldlock

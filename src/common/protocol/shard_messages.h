@@ -40,7 +40,8 @@ using ShardRequestBody =
     std::variant<ShardRead, ShardMutation, ShardList, ShardTotals, ShardLayout, RecallRequest, AcquireRequest,
                  PrepareRequest, FinishRequest, DecisionRequest, MergeRequest, ContributionReport,
                  TotalsReport, ContributionRead, ShardAttributes, CancelRequest, RollupNotice, RollupRequest,
-                 ReleaseNameRequest, ResultLookupRequest, ResultReleaseRequest, ContentCall>;
+                 ReleaseNameRequest, ResultLookupRequest, ResultReleaseRequest, ContentCall, ResolveRequest,
+                 DelegatedRename>;
 
 /// The server does not serve the shard in the request's term.
 struct NotLeader {
@@ -55,7 +56,7 @@ struct WrongShard {};
 using ShardReplyBody =
     std::variant<NotLeader, WrongShard, ShardReadResult, MutationResult, ListPage, TotalsResult,
                  ShardLayoutResult, Completion, Facts, PrepareResult, Decision, ReportOutcome, Contribution,
-                 ShardAttributesResult, ResultLookupReply, RollupResult, ContentResult>;
+                 ShardAttributesResult, ResultLookupReply, RollupResult, ContentResult, DelegationResult>;
 
 /// Only the authority of exactly `term` executes it, so a delayed copy cannot reach a later authority.
 struct ShardRequest {

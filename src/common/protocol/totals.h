@@ -63,6 +63,7 @@ struct Contribution {
 struct VersionedTotals {
   std::uint64_t version = 0;
   Counts counts;
+  bool operator==(const VersionedTotals&) const = default;
 };
 
 enum class ReportOutcome : std::uint8_t {

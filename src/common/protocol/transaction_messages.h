@@ -1,7 +1,6 @@
 #pragma once
 
-// Requests between the authorities of a transaction. Queries and facts travel encoded, so that equality of
-// bytes validates them.
+// Requests between the authorities of a transaction.
 
 #include <compare>
 #include <cstdint>
@@ -26,7 +25,8 @@ struct TransactionId {
 struct Completion {};
 
 struct Facts {
-  std::vector<std::string> values;  ///< One for each query.
+  std::vector<AnyFact> values;  ///< One for each query.
+  bool operator==(const Facts&) const = default;
 };
 
 enum class BarrierMode : std::uint8_t {
@@ -64,11 +64,26 @@ struct PreparedWork {
 };
 
 /// In ascending order of precedence, when participants answer differently.
-enum class Vote : std::uint8_t { prepared, mismatch, conflict, needs_recall, last = needs_recall };
+enum class Vote : std::uint8_t {
+  prepared,
+  unverified,  ///< The participant cannot confirm an OwnershipCondition.
+  mismatch,
+  conflict,
+  needs_recall,
+  last = needs_recall,
+};
 
 struct PrepareResult {
   Vote vote = Vote::prepared;
   Facts facts;  ///< With Vote::mismatch: the current ones.
+};
+
+/// What a plan relies on of a directory's ownership, which it has not locked.
+struct OwnershipCondition {
+  InodeId directory{};
+  std::uint32_t uid = 0;
+  std::uint32_t gid = 0;
+  std::uint16_t mode = 0;  ///< Exactly these special bits, and at least these access bits.
 };
 
 /// Takes the locks that the transaction lacks without waiting, validates the facts and journals the work.
@@ -79,14 +94,28 @@ struct PrepareRequest {
   std::vector<Query> queries;
   Facts expected;
   PreparedWork work;
+  std::vector<OwnershipCondition> conditions;  ///< Only for a staged transaction.
 };
 
-enum class Decision : std::uint8_t { undecided, commit, abort, last = abort };
+/// From a successor of the coordinator of a staged transaction. The participant durably refuses all later
+/// prepares of that term, and answers Vote::prepared if it has prepared `transaction`.
+struct ResolveRequest {
+  using Result = PrepareResult;
+  TransactionId transaction;
+};
+
+enum class Decision : std::uint8_t {
+  undecided,
+  commit,
+  abort,
+  pending,  ///< Undecided, and certainly neither acknowledged nor visible yet.
+  last = pending,
+};
 
 /// A commit is answered once it is durably applied.
 struct FinishRequest {
   using Result = Completion;
-  TransactionId transaction;
+  std::vector<TransactionId> transactions;
   Decision decision = Decision::abort;
   /// The sender leads a later term than the transaction's, so this request can overtake a PrepareRequest.
   bool is_restored = false;
@@ -96,6 +125,19 @@ struct FinishRequest {
 struct DecisionRequest {
   using Result = Decision;
   TransactionId transaction;
+};
+
+struct DelegationResult {
+  bool is_committed = false;  ///< False says nothing about other copies of the request.
+  bool is_contended = false;  ///< Other renames were waiting for the same name.
+};
+
+/// Asks the shard of a rename's destination to execute it together with other renames onto that name.
+struct DelegatedRename {
+  using Result = DelegationResult;
+  Mutation mutation;
+  ShardId source_shard{};
+  EntryRow source_entry;  ///< A guess.
 };
 
 /// Asks the shard of the fragment `range` to merge it into its sibling. It may decline.

@@ -57,13 +57,6 @@ LockOwner* LockTable::find_prepared_holder(const Lock* lock, PrepareSequence seq
   return holder == lock->holders.end() ? nullptr : *holder;
 }
 
-Task<> LockTable::wait_for_prepared_owners() {
-  const PrepareSequence sequence = prepare_sequence_;
-  while (!prepared_owners_.empty() && prepared_owners_.begin()->first <= sequence) {
-    co_await prepared_owners_.begin()->second->wait_for_release();
-  }
-}
-
 std::vector<std::pair<LockKey, TimePoint>> LockTable::list_waits(ClientId client) const {
   std::vector<std::pair<LockKey, TimePoint>> waits;
   for (auto [position, end] = client_waiters_.equal_range(client); position != end; ++position) {
@@ -150,15 +143,14 @@ void LockOwner::release_all() {
     end_wait(lock);
     table_.settle(key, lock);
   }
-  if (prepare_sequence_ != 0) table_.prepared_owners_.erase(std::exchange(prepare_sequence_, 0));
+  prepare_sequence_ = 0;
   release_from({});
   release_waiters_.notify_all();
 }
 
-void LockOwner::mark_prepared(bool may_change_counts) {
+void LockOwner::mark_prepared() {
   check(prepare_sequence_ == 0, "an owner is prepared once");
   prepare_sequence_ = ++table_.prepare_sequence_;
-  if (may_change_counts) table_.prepared_owners_.emplace(prepare_sequence_, this);
 }
 
 }  // namespace fieldlock

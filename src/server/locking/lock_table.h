@@ -51,8 +51,6 @@ class LockTable {
   /// Returns an owner that was prepared by `sequence` and holds `key` for writing, if there is one.
   [[nodiscard]] LockOwner* find_prepared_writer(const LockKey& key, PrepareSequence sequence) const;
   Task<> wait_for_prepared_writers(LockKey key, PrepareSequence sequence) const;
-  /// Ends when the owners that are prepared now and may change counts have released their locks.
-  Task<> wait_for_prepared_owners();
   /// Ends when the holders of `key` that are prepared now have released it.
   Task<> wait_for_prepared_holders(LockKey key);
   /// A new link to `inode` awaits this once before it prepares or applies. Links age in the order in which
@@ -90,7 +88,6 @@ class LockTable {
   absl::node_hash_map<LockKey, Lock> locks_;
   ClientWaiters client_waiters_;
   PrepareSequence prepare_sequence_ = 0;
-  absl::btree_map<PrepareSequence, LockOwner*> prepared_owners_;
 };
 
 /// One transaction's locks on one shard.
@@ -120,7 +117,7 @@ class LockOwner {
   void release_all();
 
   /// From now until release_all, reads of the keys that this owner writes must wait.
-  void mark_prepared(bool may_change_counts = true);
+  void mark_prepared();
   /// Is set at release_all.
   [[nodiscard]] Future<> wait_for_release() { return release_waiters_.wait(table_.scheduler_); }
 

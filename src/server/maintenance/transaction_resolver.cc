@@ -61,7 +61,8 @@ void apply_work(ShardNamespace& space, const PreparedWork& work) {
   Workspace workspace{space};
   for (const Step& step : work.steps) {
     // Results of requests are neither checked nor backed up.
-    if (!std::holds_alternative<AddResultSourcesStep>(step))
+    if (!std::holds_alternative<AddResultSourcesStep>(step) &&
+        !std::holds_alternative<RecordResultStep>(step))
       std::visit(StepApplier{workspace, work.time_ns}, step);
   }
   workspace.commit();
@@ -84,7 +85,7 @@ std::vector<SharedBytes> resolve_transactions(const PairSource& rows, const Imag
   const RowRange range = RowRange::for_kind(RowKind::prepared);
   rows.scan(range.begin, range.end, [&](std::string_view key, std::string_view value) {
     if (std::ranges::binary_search(context.notes.committed_transactions, parse_transaction_key(key)))
-      apply_work(space, decode_row<PreparedWork>(value));
+      apply_work(space, decode_row<PreparedRow>(value).work);
     return true;
   });
   std::ignore = state.wait_for_commit(state.get_latest_index());

@@ -101,4 +101,8 @@ Status plan_operation(MutationPlanner& planner, const RemoveXattrOperation& oper
 Status plan_operation(MutationPlanner& planner, const LockOperation& operation);
 Status plan_operation(MutationPlanner& planner, const UnlockOperation& operation);
 
+/// Plans a rename whose names are looked up. `moved` is the entry of `source`.
+Status plan_rename(MutationPlanner& planner, const RenameOperation& operation, const NameSlot& source,
+                   const EntryRow& moved, const NameSlot& destination);
+
 }  // namespace fieldlock

@@ -4,7 +4,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include <optional>
-#include <string>
+#include <span>
 #include <utility>
 #include <vector>
 
@@ -18,6 +18,7 @@ struct RemoteWork {
   std::vector<Query> queries;
   Facts expected;
   std::vector<Step> steps;
+  bool operator==(const RemoteWork&) const = default;
 };
 
 /// What a transaction has learned from elsewhere. Facts are unvalidated until the participants prepare.
@@ -25,7 +26,7 @@ class PlanInputs {  // NOLINT(cppcoreguidelines-special-member-functions)
  public:
   virtual ~PlanInputs() = default;
   /// Returns the last known answer to `query`. Else the transaction fetches it, unless there is a guess.
-  [[nodiscard]] virtual const std::string* find_fact(ShardId shard, const Query& query, bool has_guess) = 0;
+  [[nodiscard]] virtual const AnyFact* find_fact(ShardId shard, const Query& query, bool has_guess) = 0;
   /// Returns the parent that an earlier transaction found for `directory`, as a guess for a ParentQuery.
   [[nodiscard]] virtual std::optional<InodeId> find_parent_guess(InodeId directory) const = 0;
   /// Returns the shard that should own the name; the transaction fetches the layout if it is unknown.
@@ -49,13 +50,15 @@ class PlanInputs {  // NOLINT(cppcoreguidelines-special-member-functions)
   [[nodiscard]] virtual std::uint64_t get_allocated_number() = 0;
   /// Returns how often the transaction had to give up locks.
   [[nodiscard]] virtual std::size_t get_restart_count() const = 0;
+  /// Returns whether this run of the plan has had all its inputs so far.
+  [[nodiscard]] virtual bool is_complete() const = 0;
 };
 
 /// Collects the plan of one operation: its locks, the facts that it relies on, and its steps.
 ///
-/// An operation is a deterministic function of this interface, which runs again whenever an input changes,
-/// and a last time when the transaction decides. An unknown input reads as a default value and discards the
-/// run. An operation may also write local rows straight into the workspace.
+/// An operation is a deterministic function of this interface, which runs again whenever an input changes.
+/// An unknown input reads as a default value and discards the run. An operation may also write local rows
+/// straight into the workspace. Unless it does, its locks must keep its local facts valid until the commit.
 class Planner {
  public:
   using Locks = absl::InlinedVector<LockRequest, 8>;
@@ -82,10 +85,10 @@ class Planner {
                           std::optional<std::type_identity_t<Fact>> guess = {}) {
     if (shard == get_shard()) return QueryEvaluator{workspace_, owner_}(query);
     RemoteWork& work = remote_work_[shard];
-    const std::string* known =
+    const AnyFact* known =
         inputs_->find_fact(shard, work.queries.emplace_back(std::move(query)), guess.has_value());
-    Fact fact = known != nullptr ? decode_row<Fact>(*known) : guess.value_or(Fact{});
-    work.expected.values.push_back(encode(fact));
+    Fact fact = known != nullptr ? std::get<Fact>(*known) : guess.value_or(Fact{});
+    work.expected.values.emplace_back(fact);
     return fact;
   }
 
@@ -95,6 +98,10 @@ class Planner {
   /// Applies the steps of this shard to the workspace. All locks must be held and all facts valid.
   void apply_local_steps();
 
+  /// Drops everything that was planned.
+  void reset_plan() { *this = Planner{workspace_.get_namespace(), *inputs_, *owner_, time_ns_}; }
+
+  [[nodiscard]] std::span<const Step> get_local_steps() const { return local_steps_; }
   /// Returns the locks in the global order.
   [[nodiscard]] const Locks& get_locks() const { return locks_; }
   [[nodiscard]] Locks get_locks(ShardId shard) const;

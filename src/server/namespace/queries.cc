@@ -83,10 +83,15 @@ bool QueryEvaluator::operator()(const FenceQuery& query) const {
   });
 }
 
+bool QueryEvaluator::operator()(const DelegationQuery& query) const {
+  const Delegation* delegation = workspace_.get_namespace().find_delegation(query.client, query.sequence);
+  return delegation != nullptr && delegation->is_executable(workspace_, owner_);
+}
+
 Facts QueryEvaluator::evaluate_all(const std::vector<Query>& queries) const {
   Facts facts;
   for (const Query& query : queries) {
-    facts.values.push_back(std::visit([&](const auto& typed) { return encode((*this)(typed)); }, query));
+    facts.values.push_back(std::visit([&](const auto& typed) { return AnyFact{(*this)(typed)}; }, query));
   }
   return facts;
 }

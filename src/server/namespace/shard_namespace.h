@@ -1,7 +1,10 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <cstdint>
 #include <functional>
+#include <utility>
 
 #include "common/protocol/cluster_map.h"
 #include "server/locking/lock_table.h"
@@ -41,6 +44,15 @@ struct PartChange {
   std::uint64_t stem_hash = 0;  ///< Of that name.
 };
 
+class Workspace;
+
+/// A mutation that this shard has received, and that another shard's transaction may execute.
+struct Delegation {
+  /// Answers a DelegationQuery of the transaction whose locks `owner` holds.
+  std::function<bool(Workspace& workspace, const LockOwner* owner)> is_executable;
+  bool is_applied = false;
+};
+
 /// One shard's share of the namespace, during one term of its leader.
 struct ShardNamespace {
   const ClusterMap& cluster_map;
@@ -52,6 +64,8 @@ struct ShardNamespace {
   ResultSources result_sources{shard, state, results, result_options};
   NumberAllocator numbers{state};
   WriterRecalls writer_recalls;
+  /// By client and sequence.
+  absl::flat_hash_map<std::pair<ClientId, std::uint64_t>, Delegation*> delegations;
   /// Of new directories.
   NameHashVersion name_hash_version = NameHashVersion::stem;
   /// Of this server. New layouts assume that every server has as many.
@@ -62,6 +76,11 @@ struct ShardNamespace {
   bool may_have_removals = true;
   /// Runs in the middle of a change, so it must not write to the state.
   std::function<void(const PartChange&)> on_part_changed;
+
+  [[nodiscard]] Delegation* find_delegation(ClientId client, std::uint64_t sequence) const {
+    const auto position = delegations.find({client, sequence});
+    return position != delegations.end() ? position->second : nullptr;
+  }
 
   /// Returns whether this authority chose the number `inode`, which no earlier one can have granted.
   [[nodiscard]] bool is_created_in_term(InodeId inode) const {

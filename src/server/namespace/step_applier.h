@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 
 #include "server/namespace/workspace.h"
@@ -29,6 +30,7 @@ class StepApplier {
   void operator()(const AddContributorStep& step) const;
   void operator()(const SetLayoutStep& step) const;
   void operator()(const AddResultSourcesStep& step) const;
+  void operator()(const RecordResultStep& step) const { workspace_.add_result(step); }
   /// The participant installs the results in slices, before it applies the steps.
   void operator()(const InstallResultsStep& /*step*/) const {}
 
@@ -39,6 +41,17 @@ class StepApplier {
   Workspace& workspace_;
   std::int64_t time_ns_;
 };
+
+inline RecordResultStep make_result_step(const Mutation& mutation, const MutationResult& result,
+                                         std::uint32_t current_epoch) {
+  return {.client = mutation.client,
+          .sequence = mutation.sequence,
+          .sequence_floor = mutation.sequence_floor,
+          .retained_sequences = mutation.retained_sequences,
+          .epoch = std::max(mutation.epoch, current_epoch),
+          .is_resent = mutation.is_resent,
+          .result = result};
+}
 
 /// Returns an inode with one link in `parent`.
 InodeRow make_inode(FileType type, InodeId parent, OwnershipGroup ownership, std::int64_t time_ns);

@@ -49,12 +49,24 @@ void Workspace::discard_changes() {
   discard_writes();
   part_changes_.clear();
   result_sources_.clear();
+  results_.clear();
 }
 
 void Workspace::commit() {
   apply();
   if (has_removal_) space_->may_have_removals = true;
   for (const AddResultSourcesStep& step : result_sources_) space_->result_sources.add_sources(step);
+  for (const RecordResultStep& step : results_) {
+    const Mutation mutation{.client = step.client,
+                            .sequence = step.sequence,
+                            .sequence_floor = step.sequence_floor,
+                            .epoch = step.epoch,
+                            .is_resent = step.is_resent,
+                            .retained_sequences = step.retained_sequences};
+    space_->results.record_result(mutation, step.result, step.epoch);
+    if (Delegation* delegation = space_->find_delegation(step.client, step.sequence))
+      delegation->is_applied = true;
+  }
   for (const PartChange& change : part_changes_) space_->on_part_changed(change);
 }
 

@@ -62,6 +62,7 @@ class Workspace : public RowBatch {
   }
 
   void add_result_sources(const AddResultSourcesStep& step) { result_sources_.push_back(step); }
+  void add_result(const RecordResultStep& step) { results_.push_back(step); }
 
   void discard_changes();
   /// Starts a change of the state with everything that was buffered.
@@ -71,6 +72,7 @@ class Workspace : public RowBatch {
   ShardNamespace* space_;
   absl::InlinedVector<PartChange, 2> part_changes_;
   std::vector<AddResultSourcesStep> result_sources_;
+  std::vector<RecordResultStep> results_;
   bool has_removal_ = false;
 };
 

@@ -43,11 +43,19 @@ Authority::Authority(const AuthorityEnvironment& environment, ShardId shard, Sha
       holders_(context_, state_, grants_.get_leases()),
       absent_names_(context_, state_, grants_, environment.options.max_absent_grant_changes_per_second),
       barrier_(context_, space_, grants_),
-      participant_(context_, environment.router, space_, barrier_),
-      coordinator_(context_, environment.router, space_),
-      transactions_{context_, environment.router, environment.cache, space_, barrier_, coordinator_},
+      participant_(context_, environment.router, space_, barrier_, environment.cache,
+                   environment.options.transactions),
+      coordinator_(context_, environment.router, space_, environment.options.transactions),
+      transactions_{context_,
+                    environment.router,
+                    environment.cache,
+                    space_,
+                    barrier_,
+                    coordinator_,
+                    environment.options.transactions},
       gatherer_(context_, environment.router, space_,
-                std::bind_front(&Participant::list_prepared_contributors, &participant_)),
+                std::bind_front(&Participant::list_prepared_contributors, &participant_),
+                std::bind_front(&Participant::wait_for_acknowledged_changes, &participant_)),
       balancer_(transactions_, grants_, environment.options),
       reporter_(context_, environment.router, space_, environment.options.totals,
                 std::bind_front(&FragmentBalancer::consider_merge, &balancer_)),
@@ -109,8 +117,14 @@ void Authority::restore_row(const KeyValue& row) {
       return holders_.restore(row.key);
     case RowKind::absent_names:
       return absent_names_.restore(parse_inode_key(row.key));
-    case RowKind::prepared:
-      return participant_.restore(parse_transaction_key(row.key), decode_row<PreparedWork>(row.value));
+    case RowKind::ended_term:
+      return participant_.end_term(parse_transaction_key(row.key).coordinator, decode_row<Term>(row.value));
+    case RowKind::prepared: {
+      const TransactionId id = parse_transaction_key(row.key);
+      auto [work, participants] = decode_row<PreparedRow>(row.value);
+      if (id.coordinator == space_.shard) coordinator_.restore_staged(id, std::move(participants));
+      return participant_.restore(id, std::move(work));
+    }
     case RowKind::result:
     case RowKind::expired_epoch:
     case RowKind::latest_epoch:
@@ -181,6 +195,8 @@ Task<> Authority::serve(Requester requester, Request request) {
     reply = Completion{};
   } else if constexpr (OneOf<Request, ShardMutation>) {
     reply = co_await mutations_.handle(request, entry.cancellation);
+  } else if constexpr (OneOf<Request, DelegatedRename>) {
+    reply = co_await mutations_.handle(std::move(request));
   } else if constexpr (OneOf<Request, RecallRequest>) {
     // A coordinator that still awaits this reply finds the barrier again when it prepares.
     co_await entry.cancellation.run_interruptibly(participant_.handle(std::move(request)));

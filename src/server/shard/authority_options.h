@@ -7,6 +7,7 @@
 #include "common/base/ids.h"
 #include "server/namespace/result_options.h"
 #include "server/totals/totals_options.h"
+#include "server/transaction/transaction_options.h"
 
 namespace fieldlock {
 
@@ -52,6 +53,7 @@ struct AuthorityOptions {
   std::size_t slice_row_count = 1024;
   ResultOptions results;
   TotalsOptions totals;
+  TransactionOptions transactions;
   /// The contents of a removed inode are deleted when no mount has reported it open for this long.
   Duration content_retention = 45s;
   std::size_t max_removal_page_size = 1024;

@@ -13,6 +13,10 @@ RecallPolicy get_recall_policy(const Mutation& mutation) {
   return rename != nullptr ? rename->recall_policy : RecallPolicy::wait;
 }
 
+bool is_success(const MutationResult& result) {
+  return result.outcome == MutationOutcome::decided && result.status == Status::ok;
+}
+
 class PlannableMutation : public Plannable {
  public:
   explicit PlannableMutation(const Mutation& mutation) : mutation_(mutation) {}
@@ -22,6 +26,11 @@ class PlannableMutation : public Plannable {
     result = result_search.find_result(planner.get_workspace().get_namespace(), mutation_);
     is_repeated = result.has_value();
     if (!is_repeated && result_search.is_complete()) result = MutationPlanner{planner, mutation_}.plan();
+  }
+
+  [[nodiscard]] std::optional<Outcome> get_outcome() const override {
+    if (is_repeated || !result || !is_success(*result)) return std::nullopt;
+    return Outcome{&mutation_, *result};
   }
 
   std::optional<MutationResult> result;  ///< Absent on the wrong shard.
@@ -58,8 +67,22 @@ Task<MutationService::Execution> MutationService::execute(const Mutation& mutati
                   }};
   }
   std::optional<LogIndex> required_index;
+  bool is_committed = false;
   while (true) {
-    required_index = co_await Transaction{environment_, operation, mutation.client, cancellation}.run();
+    Transaction transaction{environment_, operation, mutation.client, cancellation};
+    if (delegator_.can_delegate(mutation)) {
+      if (!delegator_.is_contended(mutation))
+        required_index = co_await transaction.run(Transaction::Contention::stop);
+      if (!required_index) {
+        if (const auto index =
+                co_await delegator_.delegate_rename(mutation, operation.result_search, cancellation)) {
+          ++executed_count_;
+          co_return {MutationResult{}, *index, true};
+        }
+      }
+    }
+    if (!required_index) required_index = co_await transaction.run();
+    is_committed = transaction.is_committed();
     if (!required_index || operation.result_search.is_complete()) break;
     required_index.reset();
     if (!co_await cancellation.run_interruptibly(results_.complete_search(operation.result_search, mutation)))
@@ -79,12 +102,11 @@ Task<MutationService::Execution> MutationService::execute(const Mutation& mutati
     const bool is_unknown = result.outcome == MutationOutcome::expired && mutation.is_resent;
     co_return {is_unknown ? MutationResult{MutationOutcome::unknown} : result, state.get_latest_index()};
   }
-  const bool is_success = result.outcome == MutationOutcome::decided && result.status == Status::ok;
   // The error of a resent mutation is journaled too, so that a delayed first copy cannot apply later.
-  if (!is_success && !mutation.is_resent) co_return {result, *required_index};
+  if (!is_success(result) && !mutation.is_resent) co_return {result, *required_index};
   ++executed_count_;
   environment_.space.results.record_result(mutation, result, environment_.context.mesh.get_request_epoch());
-  co_return {result, state.get_latest_index(), true};
+  co_return {result, is_committed ? 0 : state.get_latest_index(), true};
 }
 
 Task<> MutationService::wait_for_earlier_copies(MutationId id) {

@@ -6,6 +6,8 @@
 #include <utility>
 
 #include "common/protocol/shard_messages.h"
+#include "server/shard/rename_batcher.h"
+#include "server/shard/rename_delegator.h"
 #include "server/shard/result_service.h"
 #include "server/transaction/cancellation.h"
 #include "server/transaction/transaction_environment.h"
@@ -24,7 +26,10 @@ class MutationService {
   /// `request` must outlive the task. Its session server has checked it with validate_call; servers trust
   /// each other. A copy that `cancellation` drops is refused, and leaves no result.
   Task<ShardReplyBody> handle(const ShardMutation& request, Cancellation& cancellation);
-  [[nodiscard]] bool is_idle() const { return running_.empty(); }
+  [[nodiscard]] Future<DelegationResult> handle(DelegatedRename request) {
+    return batcher_.handle(std::move(request));
+  }
+  [[nodiscard]] bool is_idle() const { return running_.empty() && batcher_.is_idle(); }
 
  private:
   using MutationId = std::pair<ClientId, std::uint64_t>;
@@ -43,6 +48,8 @@ class MutationService {
   ResultService& results_;
   std::size_t max_mutation_count_;
   std::uint64_t& executed_count_;
+  RenameDelegator delegator_{environment_};
+  RenameBatcher batcher_{environment_};
   absl::flat_hash_map<MutationId, WaitQueue> running_;  ///< With the later copies that wait for each.
 };
 

@@ -19,7 +19,7 @@ std::optional<DirectoryRow> Gatherer::read_all_contributors(Workspace& workspace
 
 Task<std::optional<DirstatGroup>> Gatherer::gather(InodeId directory) {
   // An acknowledged transaction may still have to change the home part.
-  co_await space_.locks.wait_for_prepared_owners();
+  co_await wait_for_acknowledged_changes_(directory);
   Workspace workspace{space_};
   std::optional<DirectoryRow> row = co_await compute_with_rows(
       workspace, [&](Workspace& rows) { return read_all_contributors(rows, directory); });
@@ -51,7 +51,7 @@ Task<std::optional<DirstatGroup>> Gatherer::gather(InodeId directory) {
 
 Task<Contribution> Gatherer::handle(ContributionRead request) {
   context_.counters.record("gather.request_received");
-  co_await space_.locks.wait_for_prepared_owners();
+  co_await wait_for_acknowledged_changes_(request.directory);
   Workspace workspace{space_};
   const PartRow part = co_await compute_with_rows(
       workspace, [&](Workspace& rows) { return rows.read_part(request.directory).value_or(PartRow{}); });

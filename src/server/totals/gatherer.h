@@ -15,13 +15,15 @@ namespace fieldlock {
 class Gatherer {
  public:
   using ContributorLister = std::function<std::vector<ShardId>(InodeId directory)>;
+  using ChangeWaiter = std::function<Task<>(InodeId directory)>;
 
   Gatherer(ServerContext context, Router& router, ShardNamespace& space,
-           ContributorLister list_prepared_contributors)
+           ContributorLister list_prepared_contributors, ChangeWaiter wait_for_acknowledged_changes)
       : context_(context),
         router_(router),
         space_(space),
-        list_prepared_contributors_(std::move(list_prepared_contributors)) {}
+        list_prepared_contributors_(std::move(list_prepared_contributors)),
+        wait_for_acknowledged_changes_(std::move(wait_for_acknowledged_changes)) {}
 
   /// Waits for a gather that starts after this call. Yields nothing if the directory does not exist.
   [[nodiscard]] Future<std::optional<DirstatGroup>> read_statistics(InodeId directory) {
@@ -40,6 +42,7 @@ class Gatherer {
   Router& router_;
   ShardNamespace& space_;
   ContributorLister list_prepared_contributors_;
+  ChangeWaiter wait_for_acknowledged_changes_;
   ScatterLockTable locks_{context_.scheduler, std::bind_front(&Gatherer::gather, this)};
 };
 

@@ -4,6 +4,7 @@
 
 #include "server/namespace/queries.h"
 #include "server/namespace/step_applier.h"
+#include "server/transaction/ownership_conditions.h"
 #include "server/transaction/work_slicer.h"
 
 namespace fieldlock {
@@ -14,14 +15,26 @@ constexpr Duration inquiry_check_period = 50ms;
 constexpr std::size_t max_inquiry_count_per_check = 4096;
 constexpr std::size_t install_slice_row_count = 1024;
 
-/// Returns whether a gather must wait for `step`.
-bool may_change_counts(const Step& step) {
+/// Returns whether `step` may change the counts of `directory`, or of any directory if that is absent.
+bool may_change_counts(const Step& step, std::optional<InodeId> directory) {
+  const auto is_selected = [&](InodeId changed_directory) {
+    return !directory || directory == changed_directory;
+  };
   // A rename to a new name in the same directory changes no count, and its coordinator sets the same mtime.
-  if (const auto* put = std::get_if<PutEntryStep>(&step)) return put->is_counted || put->is_replacement;
+  if (const auto* put = std::get_if<PutEntryStep>(&step))
+    return (put->is_counted || put->is_replacement) && is_selected(put->directory);
+  if (const auto* erase = std::get_if<EraseEntryStep>(&step)) return is_selected(erase->directory);
+  if (const auto* creation = std::get_if<CreateDirectoryStep>(&step)) return is_selected(creation->directory);
   // A split or merge leaves the counters on their shards, and a gather includes prepared contributors.
   return !std::holds_alternative<ExtendPartStep>(step) && !std::holds_alternative<InstallResultsStep>(step) &&
          !std::holds_alternative<AddResultSourcesStep>(step) &&
+         !std::holds_alternative<RecordResultStep>(step) &&
          !std::holds_alternative<AddContributorStep>(step) && !std::holds_alternative<SetLayoutStep>(step);
+}
+
+bool may_change_counts(const PreparedWork& work, std::optional<InodeId> directory) {
+  return std::ranges::any_of(work.steps,
+                             [&](const Step& step) { return may_change_counts(step, directory); });
 }
 
 }  // namespace
@@ -34,21 +47,28 @@ std::shared_ptr<Participant::Branch> Participant::get_branch(const TransactionId
   return branch;
 }
 
-void Participant::hold_prepared(Branch& branch, PreparedWork work) const {
-  check(!branch.prepared && !branch.is_finished, "a branch is prepared once, before it finishes");
+void Participant::hold_prepared(const TransactionId& id, const std::shared_ptr<Branch>& branch,
+                                PreparedWork work) {
+  check(!branch->prepared && !branch->is_finished, "a branch is prepared once, before it finishes");
   for (const LockRequest& lock : work.locks)
     check(lock.key.shard == space_.shard, "a participant prepares only locks of its own shard");
-  branch.predates_recovery = barrier_.is_recovering();
-  branch.locks.acquire_now(work.locks);
-  branch.locks.mark_prepared(std::ranges::any_of(work.steps, may_change_counts));
-  branch.prepared = std::move(work);
+  branch->predates_recovery = barrier_.is_recovering();
+  branch->locks.acquire_now(work.locks);
+  branch->locks.mark_prepared();
+  if (may_change_counts(work, std::nullopt)) counting_branches_.emplace(id, branch);
+  branch->prepared = std::move(work);
+}
+
+void Participant::end_term(ShardId coordinator, Term term) {
+  Term& ended_term = ended_terms_[coordinator];
+  ended_term = std::max(ended_term, term);
 }
 
 void Participant::restore(const TransactionId& id, PreparedWork work) {
   context_.counters.record("txn.prepared_restored");
   const std::shared_ptr<Branch> branch = get_branch(id);
   branch->inquiry_time = context_.scheduler.get_time();
-  hold_prepared(*branch, std::move(work));
+  hold_prepared(id, branch, std::move(work));
 }
 
 std::vector<ShardId> Participant::list_prepared_contributors(InodeId directory) const {
@@ -63,6 +83,37 @@ std::vector<ShardId> Participant::list_prepared_contributors(InodeId directory) 
     }
   }
   return contributors;
+}
+
+Task<> Participant::wait_for_acknowledged_changes(InodeId directory) {
+  std::vector<std::pair<TransactionId, std::shared_ptr<Branch>>> branches;
+  for (const auto& [id, branch] : counting_branches_) {
+    // No transaction commits before this shard's row has.
+    if (space_.state.is_committed(branch->prepared_index) && branch->prepared &&
+        may_change_counts(*branch->prepared, directory))
+      branches.emplace_back(id, branch);
+  }
+  const TimePoint inquiry_time = context_.scheduler.get_time() + options_.gather_inquiry_delay;
+  for (const auto& [id, branch] : branches) {
+    if (branch->is_finished || context_.scheduler.get_time() >= inquiry_time) continue;
+    const Future<> released = branch->locks.wait_for_release();
+    const Timer timeout{context_.scheduler, inquiry_time, [released] { released.set(); }};
+    co_await released;
+  }
+  std::erase_if(branches, [](const auto& element) { return element.second->is_finished; });
+  std::vector<Router::Pending<Decision>> calls;
+  calls.reserve(branches.size());
+  for (const auto& [id, branch] : branches)
+    calls.push_back(router_.call(id.coordinator, DecisionRequest{id}));
+  auto call = calls.begin();
+  for (const auto& [id, branch] : branches) {
+    const Decision decision = co_await *call++;
+    if (decision == Decision::pending) {
+      context_.counters.record("gather.pending_transaction_skipped");
+    } else if (decision != Decision::abort && !branch->is_finished) {
+      co_await branch->locks.wait_for_release();
+    }
+  }
 }
 
 Task<Completion> Participant::handle(RecallRequest request) {
@@ -91,27 +142,44 @@ Task<Facts> Participant::handle(AcquireRequest request) {
 
 PrepareResult Participant::vote(Workspace& workspace, const Branch& branch,
                                 const PrepareRequest& request) const {
+  const auto ended_term = ended_terms_.find(request.transaction.coordinator);
+  if (ended_term != ended_terms_.end() && request.transaction.term <= ended_term->second) {
+    context_.counters.record("txn.prepare_of_ended_term");
+    return {Vote::conflict};
+  }
   if (branch.prepared) return {Vote::prepared};
   PrepareResult result{Vote::prepared,
                        QueryEvaluator{workspace, &branch.locks}.evaluate_all(request.queries)};
-  const bool is_valid = result.facts.values == request.expected.values;
+  const bool is_valid = result.facts == request.expected;
   if (branch.is_finished || !branch.locks.can_acquire(request.work.locks)) {
     result.vote = Vote::conflict;
   } else if (!is_valid) {
     result.vote = Vote::mismatch;
   } else if (barrier_.is_blocked(workspace, request.client, request.work.locks)) {
     result.vote = Vote::needs_recall;
+  } else if (!std::ranges::all_of(request.conditions, [&](const OwnershipCondition& condition) {
+               return verify_condition(condition, workspace, cache_);
+             })) {
+    result.vote = Vote::unverified;
   }
   if (is_valid) result.facts = {};
   return result;
 }
 
+Task<> Participant::wait_for_ownership(InodeId directory) {
+  context_.counters.record("txn.ownership_fetched");
+  const Future<> fetched{context_.scheduler};
+  const Timer timeout{context_.scheduler, options_.ownership_fetch_timeout, [fetched] { fetched.set(); }};
+  tasks_.spawn(fetch_ownership(directory, fetched));
+  co_await fetched;
+}
+
+Task<> Participant::fetch_ownership(InodeId directory, Future<> fetched) {
+  co_await cache_.fetch_ownership(directory);
+  fetched.set();
+}
+
 Task<PrepareResult> Participant::handle(PrepareRequest request) {
-  const auto ended_term = ended_terms_.find(request.transaction.coordinator);
-  if (ended_term != ended_terms_.end() && request.transaction.term <= ended_term->second) {
-    context_.counters.record("txn.prepare_of_ended_term");
-    co_return PrepareResult{Vote::conflict};
-  }
   const std::shared_ptr<Branch> branch = get_branch(request.transaction);
   branch->locks.client = request.client;
   for (const Step& step : request.work.steps) {
@@ -119,15 +187,21 @@ Task<PrepareResult> Participant::handle(PrepareRequest request) {
     const auto* link = std::get_if<AddLinkStep>(&step);
     if (link != nullptr && !branch->prepared) co_await space_.locks.wait_for_older_links(link->inode);
   }
+  for (const OwnershipCondition& condition : request.conditions) {
+    if (get_home_shard(condition.directory) != space_.shard &&
+        !find_ownership_or_bound(cache_, condition.directory))
+      co_await wait_for_ownership(condition.directory);
+  }
   Workspace workspace{space_};
   PrepareResult result =
       co_await compute_with_rows(workspace, [&](Workspace& rows) { return vote(rows, *branch, request); });
   if (result.vote != Vote::prepared) co_return result;
   if (!branch->prepared) {
-    workspace.insert(make_key(RowKind::prepared, request.transaction), request.work);
+    PreparedRow row{std::move(request.work)};
+    workspace.insert(make_key(RowKind::prepared, request.transaction), row);
     workspace.commit();
     branch->prepared_index = space_.state.get_latest_index();
-    hold_prepared(*branch, std::move(request.work));
+    hold_prepared(request.transaction, branch, std::move(row.work));
     context_.counters.record("txn.prepare_proposed");
   }
   co_await space_.state.wait_for_commit(branch->prepared_index);
@@ -135,12 +209,25 @@ Task<PrepareResult> Participant::handle(PrepareRequest request) {
   co_return result;
 }
 
+Task<PrepareResult> Participant::handle(ResolveRequest request) {
+  const TransactionId& id = request.transaction;
+  end_term(id.coordinator, id.term);
+  space_.state.begin_change();
+  space_.state.write(make_key(RowKind::ended_term, TransactionId{id.coordinator}),
+                     encode(ended_terms_.at(id.coordinator)));
+  const auto branch = branches_.find(id);
+  const bool is_prepared = branch != branches_.end() && branch->second->prepared;
+  context_.counters.record("txn.term_end_proposed");
+  co_await space_.state.wait_for_commit(space_.state.get_latest_index());
+  context_.counters.record("txn.term_ended");
+  co_return PrepareResult{is_prepared ? Vote::prepared : Vote::conflict};
+}
+
 Task<Completion> Participant::handle(FinishRequest request) {
-  if (request.is_restored) {
-    Term& ended_term = ended_terms_[request.transaction.coordinator];
-    ended_term = std::max(ended_term, request.transaction.term);
+  for (const TransactionId& id : request.transactions) {
+    if (request.is_restored) end_term(id.coordinator, id.term);
+    co_await finish(id, request.decision);
   }
-  co_await finish(request.transaction, request.decision);
   if (request.decision == Decision::commit) {
     co_await space_.state.wait_for_commit_lazily(space_.state.get_latest_index());
     // A deposed leader would take a transaction that its successor prepared for an applied one.
@@ -163,7 +250,8 @@ Task<> Participant::finish(TransactionId id, Decision decision) {
   const auto known = branches_.find(id);
   if (known == branches_.end()) co_return;
   const std::shared_ptr<Branch> branch = known->second;
-  check(decision != Decision::undecided, "a branch finishes with a commit or an abort");
+  check(decision == Decision::commit || decision == Decision::abort,
+        "a branch finishes with a commit or an abort");
   check(branch->decision == Decision::undecided || branch->decision == decision,
         "a transaction has one decision");
   branch->decision = decision;
@@ -192,6 +280,7 @@ Task<> Participant::finish(TransactionId id, Decision decision) {
   branch->is_finished = true;
   branch->locks.release_all();
   branches_.erase(id);
+  counting_branches_.erase(id);
 }
 
 void Participant::start_inquiries() {
@@ -210,7 +299,7 @@ Task<> Participant::inquire(TransactionId id, std::shared_ptr<Branch> branch) {
   branch->inquiry_time = TimePoint::max();
   const Decision decision = co_await router_.call(id.coordinator, DecisionRequest{id});
   branch->inquiry_time = context_.scheduler.get_time() + inquiry_delay;
-  if (decision == Decision::undecided || branch->is_finished) co_return;
+  if (decision == Decision::undecided || decision == Decision::pending || branch->is_finished) co_return;
   context_.counters.record(decision == Decision::commit ? "txn.in_doubt_committed" : "txn.in_doubt_aborted");
   co_await finish(id, decision);
 }

@@ -4,7 +4,9 @@
 #include <memory>
 
 #include "server/locking/issuer/write_barrier.h"
+#include "server/locking/ownership_cache.h"
 #include "server/mesh/routing/router.h"
+#include "server/transaction/transaction_options.h"
 
 namespace fieldlock {
 
@@ -12,20 +14,32 @@ namespace fieldlock {
 /// once.
 class Participant {
  public:
-  Participant(ServerContext context, Router& router, ShardNamespace& space, WriteBarrier& barrier)
-      : context_(context), router_(router), space_(space), barrier_(barrier) {}
+  Participant(ServerContext context, Router& router, ShardNamespace& space, WriteBarrier& barrier,
+              OwnershipCache& cache, const TransactionOptions& options = {})
+      : context_(context),
+        router_(router),
+        space_(space),
+        barrier_(barrier),
+        cache_(cache),
+        options_(options) {}
 
   /// Takes over a transaction that an earlier authority prepared.
   void restore(const TransactionId& id, PreparedWork work);
+  /// Refuses the prepares of `coordinator` up to `term`.
+  void end_term(ShardId coordinator, Term term);
   /// Without inquiries, a restored transaction finishes only at a request.
   void set_inquiries_enabled(bool is_enabled) { are_inquiries_enabled_ = is_enabled; }
   [[nodiscard]] bool is_idle() const { return branches_.empty(); }
   /// Returns the shards that prepared transactions add to the contributors of `directory`.
   [[nodiscard]] std::vector<ShardId> list_prepared_contributors(InodeId directory) const;
+  /// Ends when this shard has applied every transaction that may change its counts of `directory`, and may be
+  /// acknowledged or visible elsewhere now.
+  Task<> wait_for_acknowledged_changes(InodeId directory);
 
   Task<Completion> handle(RecallRequest request);
   Task<Facts> handle(AcquireRequest request);
   Task<PrepareResult> handle(PrepareRequest request);
+  Task<PrepareResult> handle(ResolveRequest request);
   Task<Completion> handle(FinishRequest request);
 
  private:
@@ -43,7 +57,11 @@ class Participant {
 
   std::shared_ptr<Branch> get_branch(const TransactionId& id);
   PrepareResult vote(Workspace& workspace, const Branch& branch, const PrepareRequest& request) const;
-  void hold_prepared(Branch& branch, PreparedWork work) const;
+  /// Requests the ownership of `directory`. The wait is bounded, because the read may itself wait for a
+  /// transaction that waits for this one.
+  Task<> wait_for_ownership(InodeId directory);
+  Task<> fetch_ownership(InodeId directory, Future<> fetched);
+  void hold_prepared(const TransactionId& id, const std::shared_ptr<Branch>& branch, PreparedWork work);
   Task<> finish(TransactionId id, Decision decision);
   /// It is idempotent, so the next authority can start again.
   Task<> install_results(const ResultHandover& handover);
@@ -55,9 +73,12 @@ class Participant {
   Router& router_;
   ShardNamespace& space_;
   WriteBarrier& barrier_;
+  OwnershipCache& cache_;
+  TransactionOptions options_;
   std::map<TransactionId, std::shared_ptr<Branch>> branches_;
-  /// The latest term of each coordinator whose commits a successor has delivered. A delayed PrepareRequest of
-  /// that term could otherwise prepare an applied transaction again.
+  std::map<TransactionId, std::shared_ptr<Branch>> counting_branches_;  ///< Prepared, and may change counts.
+  /// The latest term of each coordinator whose transactions a successor has resolved or delivered. A delayed
+  /// PrepareRequest could otherwise prepare an applied transaction again, or commit an aborted one.
   std::map<ShardId, Term> ended_terms_;
   bool are_inquiries_enabled_ = true;
   Timer inquiry_timer_;

@@ -2,20 +2,25 @@
 
 #include <algorithm>
 
+#include "server/transaction/ownership_conditions.h"
+
 namespace fieldlock {
 namespace {
 
 /// Between fetches of a layout whose change has not reached all of its shards.
 constexpr Duration layout_retry_delay = 2ms;
 constexpr std::size_t max_parent_guess_count = 16'384;
+constexpr std::size_t max_replacement_directory_count = 16'384;
 
 }  // namespace
 
-const std::string* RemoteInputs::find_fact(ShardId shard, const Query& query, bool has_guess) {
+const AnyFact* RemoteInputs::find_fact(ShardId shard, const Query& query, bool has_guess) {
   if (!facts_.empty()) {
-    if (const auto fact = facts_.find({shard, encode(query)}); fact != facts_.end()) return &fact->second;
+    if (const auto fact = facts_.find({shard, query}); fact != facts_.end()) return &fact->second;
   }
-  if (!has_guess) missing_facts_[shard].push_back(query);
+  const NameQuery* name = get_destination_query(query);
+  if (!has_guess || (name != nullptr && environment_.replacement_directories.contains(name->directory)))
+    missing_facts_[shard].push_back(query);
   return nullptr;
 }
 
@@ -23,9 +28,18 @@ void RemoteInputs::learn(ShardId shard, const std::vector<Query>& queries, Facts
   for (std::size_t index = 0; index < facts.values.size(); ++index) {
     if (const auto* query = std::get_if<ParentQuery>(&queries.at(index))) {
       if (environment_.parent_guesses.size() >= max_parent_guess_count) environment_.parent_guesses.clear();
-      environment_.parent_guesses[query->directory] = decode_row<InodeId>(facts.values[index]);
+      environment_.parent_guesses[query->directory] = std::get<InodeId>(facts.values[index]);
     }
-    facts_[{shard, encode(queries.at(index))}] = std::move(facts.values[index]);
+    if (const NameQuery* name = get_destination_query(queries.at(index))) {
+      auto& directories = environment_.replacement_directories;
+      if (directories.size() >= max_replacement_directory_count) directories.clear();
+      if (std::get<NameQuery::Fact>(facts.values[index]).entry) {
+        directories.insert(name->directory);
+      } else {
+        directories.erase(name->directory);
+      }
+    }
+    facts_[{shard, queries.at(index)}] = std::move(facts.values[index]);
   }
 }
 
@@ -44,13 +58,27 @@ void RemoteInputs::invalidate_layout(InodeId directory) { missing_layout_ = dire
 
 PlanInputs::CacheLookup RemoteInputs::find_cached_ownership(InodeId directory) {
   if (std::ranges::count(uncacheable_directories_, directory) != 0) return {.is_unavailable = true};
+  for (const auto& [used_directory, ownership] : used_ownerships_) {
+    if (used_directory == directory) return {ownership};
+  }
   std::optional<OwnershipGroup> ownership = environment_.cache.find_ownership(directory);
   if (!ownership && !needs_exact_ownership_) {
     ownership = environment_.cache.find_ownership_lower_bound(directory);
     if (ownership) bounded_directory_ = directory;
   }
-  if (!ownership) missing_ownership_ = directory;
+  if (ownership) {
+    used_ownerships_.emplace_back(directory, *ownership);
+  } else {
+    missing_ownership_ = directory;
+  }
   return {ownership};
+}
+
+std::vector<OwnershipCondition> RemoteInputs::make_conditions(const Credentials& credentials) const {
+  std::vector<OwnershipCondition> conditions;
+  for (const auto& [directory, ownership] : used_ownerships_)
+    conditions.push_back(make_ownership_condition(directory, ownership, credentials));
+  return conditions;
 }
 
 void RemoteInputs::require_exact_ownership() {
@@ -67,6 +95,7 @@ std::uint64_t RemoteInputs::get_allocated_number() {
 
 void RemoteInputs::begin_run() {
   missing_facts_.clear();
+  used_ownerships_.clear();
   missing_ownership_.reset();
   bounded_directory_.reset();
   missing_layout_.reset();
@@ -82,10 +111,10 @@ Task<> RemoteInputs::fetch_layout(InodeId directory) {
 
 Task<> RemoteInputs::fetch_ancestors(InodeId directory, TransactionId transaction) {
   const auto make_fact_key = [](InodeId inode) {
-    return std::pair{get_home_shard(inode), encode(Query{ParentQuery{inode}})};
+    return std::pair{get_home_shard(inode), Query{ParentQuery{inode}}};
   };
   while (true) {
-    directory = decode_row<InodeId>(facts_.at(make_fact_key(directory)));
+    directory = std::get<InodeId>(facts_.at(make_fact_key(directory)));
     if (directory == root_inode || directory == InodeId{} || facts_.contains(make_fact_key(directory)) ||
         find_parent_guess(directory)) {
       co_return;

@@ -1,9 +1,10 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/inlined_vector.h>
 
 #include <optional>
-#include <string>
+#include <utility>
 #include <vector>
 
 #include "server/namespace/planner.h"
@@ -16,7 +17,7 @@ class RemoteInputs : public PlanInputs {
  public:
   explicit RemoteInputs(TransactionEnvironment& environment) : environment_(environment) {}
 
-  const std::string* find_fact(ShardId shard, const Query& query, bool has_guess) override;
+  const AnyFact* find_fact(ShardId shard, const Query& query, bool has_guess) override;
   [[nodiscard]] std::optional<InodeId> find_parent_guess(InodeId directory) const override;
   std::optional<ShardId> find_name_shard(InodeId directory, std::uint64_t name_hash) override;
   void invalidate_layout(InodeId directory) override;
@@ -31,22 +32,27 @@ class RemoteInputs : public PlanInputs {
 
   /// Forgets what earlier runs of the plan lacked.
   void begin_run();
-  /// Returns whether the last run of the plan had all its inputs.
-  [[nodiscard]] bool is_complete() const {
+  [[nodiscard]] bool is_complete() const override {
     return missing_facts_.empty() && !missing_ownership_ && !missing_layout_;
   }
   /// Returns whether the last run showed a name to be elsewhere. Its layout may be locked by a split.
   [[nodiscard]] bool needs_layout() const { return missing_layout_.has_value(); }
   Task<> fetch_missing(TransactionId transaction);
+  /// Returns what the last run, on behalf of `credentials`, relied on of the cached values.
+  [[nodiscard]] std::vector<OwnershipCondition> make_conditions(const Credentials& credentials) const;
 
  private:
+  /// Returns `query` if it asks for the name that find_name_shard has located.
+  [[nodiscard]] const NameQuery* get_destination_query(const Query& query) const {
+    return name_shard_ ? std::get_if<NameQuery>(&query) : nullptr;
+  }
   Task<> fetch_layout(InodeId directory);
   /// Fetches the unknown ancestors above the parent of `directory`, which must be known. The plan would
   /// otherwise run again for each of them, in quadratic time.
   Task<> fetch_ancestors(InodeId directory, TransactionId transaction);
 
   TransactionEnvironment& environment_;
-  absl::btree_map<std::pair<ShardId, std::string>, std::string> facts_;  ///< By encoded query.
+  absl::btree_map<std::pair<ShardId, Query>, AnyFact> facts_;
   std::optional<ShardId> name_shard_;  ///< An operation has at most one name besides its target.
   std::size_t layout_fetch_count_ = 0;
   std::vector<InodeId> uncacheable_directories_;
@@ -54,6 +60,7 @@ class RemoteInputs : public PlanInputs {
   std::size_t restart_count_ = 0;
 
   absl::btree_map<ShardId, std::vector<Query>> missing_facts_;
+  absl::InlinedVector<std::pair<InodeId, OwnershipGroup>, 2> used_ownerships_;
   std::optional<InodeId> missing_ownership_;
   std::optional<InodeId> bounded_directory_;  ///< This run used a lower bound of its ownership.
   bool needs_exact_ownership_ = false;

@@ -3,16 +3,42 @@
 #include "server/locking/issuer/ordered_reservations.h"
 
 #include <algorithm>
+#include <iterator>
 
 namespace fieldlock {
 namespace {
 
 /// Wrong guesses cause the first mismatches. More of them mean contention, which the FIFO queues resolve.
 constexpr std::size_t max_try_count = 4;
+/// The tries of a replacing rename: one with guessed facts, and one with the corrected ones.
+constexpr std::size_t uncontended_try_count = 2;
 
 template <class Range>
 std::vector<LockRequest> to_vector(const Range& locks) {
   return {locks.begin(), locks.end()};
+}
+
+/// Returns whether the moment at which `request` is prepared can matter to the order of operations.
+bool is_observable(const PrepareRequest& request) {
+  return !request.queries.empty() || std::ranges::any_of(request.work.locks, [](const LockRequest& lock) {
+    return lock.intent != LockIntent::none;
+  });
+}
+
+/// Returns whether `work` is the destination's share of a rename to an absent name in the same directory. No
+/// gather waits for it, and it locks no inode.
+bool is_plain_insertion(const RemoteWork& work) {
+  const auto* put = work.steps.size() == 1 ? std::get_if<PutEntryStep>(&work.steps.front()) : nullptr;
+  return put != nullptr && !put->is_counted && !put->is_replacement;
+}
+
+PreparedRow make_staged_row(Planner& plan, RecordResultStep result_step) {
+  PreparedRow row{{plan.get_time_ns(), to_vector(plan.get_locks(plan.get_shard()))}};
+  row.work.steps.reserve(plan.get_local_steps().size() + 1);
+  std::ranges::copy(plan.get_local_steps(), std::back_inserter(row.work.steps));
+  row.work.steps.emplace_back(std::move(result_step));
+  for (const auto& [shard, work] : plan.get_remote_work()) row.participants.push_back(shard);
+  return row;
 }
 
 }  // namespace
@@ -34,21 +60,29 @@ bool Transaction::is_cancelled() const {
   return cancellation_->is_due(environment_.context.scheduler.get_time());
 }
 
-Task<std::optional<LogIndex>> Transaction::run() {
+Task<std::optional<LogIndex>> Transaction::run(Contention contention) {
   for (std::size_t attempt_count = 1;; ++attempt_count) {
     const Vote vote = co_await run_attempt();
     if (vote == Vote::prepared) decide();
     end_attempt();
     if (vote == Vote::prepared) co_return plan_.get_workspace().get_required_index();
     if (is_cancelled()) co_return std::nullopt;
-    if (vote == Vote::needs_recall) {
+    if (vote == Vote::unverified) {
+      environment_.context.counters.record("txn.ownership_unverified");
+      may_stage_ = false;
+    } else if (vote == Vote::needs_recall) {
+      Timer timeout;
+      if (recall_timeout_)
+        timeout = {environment_.context.scheduler, *recall_timeout_, [this] { cancellation_->cancel(); }};
       if (!co_await cancellation_->run_interruptibly(clear_barriers())) co_return std::nullopt;
     } else if (acquisition_ == Acquisition::ordered) {
       environment_.context.counters.record("txn.restarted");
       inputs_.count_restart();
-    } else if (vote == Vote::conflict || attempt_count >= max_try_count) {
+    } else if (vote == Vote::conflict ||
+               attempt_count >= (contention == Contention::stop ? uncontended_try_count : max_try_count)) {
       environment_.context.counters.record("txn.ordered");
       acquisition_ = Acquisition::ordered;
+      if (contention == Contention::stop) co_return std::nullopt;
     }
   }
 }
@@ -77,6 +111,10 @@ Task<bool> Transaction::complete_plan() {
 }
 
 Task<Vote> Transaction::run_attempt() {
+  if (acquisition_ == Acquisition::try_first) {
+    for (const LockRequest& request : queued_locks_)
+      co_await local_locks_.acquire_in_order(request, start_time_);
+  }
   while (!is_cancelled() && !run_plan()) co_await cancellation_->run_interruptibly(fetch_missing());
   if (is_cancelled()) co_return Vote::conflict;
   if (!std::exchange(has_queued_, true) && environment_.barrier.has_earlier_waiters(plan_.get_locks())) {
@@ -95,8 +133,13 @@ Task<Vote> Transaction::run_attempt() {
         if (plan_.get_workspace().is_complete()) co_return Vote::prepared;
       } else if (!prepared_work_.empty()) {
         co_return Vote::mismatch;
-      } else if (const Vote remote_vote = co_await prepare_participants(); remote_vote != Vote::prepared) {
-        co_return remote_vote;
+      } else if (const std::optional<Plannable::Outcome> outcome = find_stageable_outcome()) {
+        co_return co_await commit_in_one_round(*outcome);
+      } else {
+        for (const auto& [shard, work] : plan_.get_remote_work())
+          prepared_work_[shard] = {work, to_vector(plan_.get_locks(shard))};
+        if (const Vote remote_vote = co_await prepare_participants(); remote_vote != Vote::prepared)
+          co_return remote_vote;
       }
     }
     if (!plan_.get_workspace().is_complete()) co_await fetch_missing();
@@ -178,25 +221,17 @@ Task<> Transaction::acquire_run(const LockRequest* first) {
   for (const LockRequest& request : std::span{first, end}) remote_locks_.emplace(request.key, request.mode);
 }
 
-std::string Transaction::encode_work(ShardId shard, const RemoteWork& work) const {
-  std::string bytes = encode(work);
-  for (const LockRequest& lock : plan_.get_locks()) {
-    if (lock.key.shard == shard) append_encoded(bytes, lock);
-  }
-  return bytes;
-}
-
-Task<Vote> Transaction::prepare_participants() {
+Task<Vote> Transaction::prepare_participants(std::vector<OwnershipCondition> conditions) {
   std::vector<Router::Pending<PrepareResult>> calls;
   for (const auto& [shard, work] : plan_.get_remote_work()) {
-    prepared_work_.emplace(shard, encode_work(shard, work));
     contacted_shards_.insert(shard);
-    calls.push_back(environment_.router.call(
-        shard, PrepareRequest{get_id(),
-                              client_,
-                              work.queries,
-                              work.expected,
-                              {time_ns_, to_vector(plan_.get_locks(shard)), work.steps}}));
+    PrepareRequest request{get_id(),
+                           client_,
+                           work.queries,
+                           work.expected,
+                           {time_ns_, to_vector(plan_.get_locks(shard)), work.steps}};
+    if (is_observable(request)) request.conditions = conditions;
+    calls.push_back(environment_.router.call(shard, std::move(request)));
   }
   environment_.context.counters.record("txn.prepare_sent");
   Vote vote = Vote::prepared;
@@ -209,10 +244,40 @@ Task<Vote> Transaction::prepare_participants() {
   co_return vote;
 }
 
+std::optional<Plannable::Outcome> Transaction::find_stageable_outcome() {
+  const bool is_stageable =
+      may_stage_ && !plan_.get_workspace().has_writes() &&
+      plan_.get_remote_work().size() <= environment_.options.max_staged_participant_count;
+  return is_stageable ? operation_.get_outcome() : std::nullopt;
+}
+
+Task<Vote> Transaction::commit_in_one_round(Plannable::Outcome outcome) {
+  Coordinator& coordinator = environment_.coordinator;
+  const std::uint32_t epoch = environment_.context.mesh.get_request_epoch();
+  const Future<> stage_commit = coordinator.stage_transaction(
+      get_id(), make_staged_row(plan_, make_result_step(*outcome.mutation, outcome.result, epoch)));
+  predates_recovery_ = environment_.barrier.is_recovering();
+  local_locks_.mark_prepared();
+  const Vote vote = co_await prepare_participants(inputs_.make_conditions(outcome.mutation->credentials));
+  if (vote != Vote::prepared) {
+    // A resent copy of the refused request may still be prepared, and a successor would then commit.
+    co_await coordinator.unstage_transaction(get_id());
+    co_return vote;
+  }
+  co_await stage_commit;
+  is_committed_ = true;
+  environment_.context.counters.record("txn.committed_in_one_round");
+  co_return co_await compute_with_rows(plan_.get_workspace(), [&](Workspace& /*rows*/) {
+    plan_.apply_local_steps();
+    return Vote::prepared;
+  });
+}
+
 bool Transaction::matches_prepared() {
   return std::ranges::all_of(plan_.get_remote_work(), [&](const auto& element) {
     const auto prepared = prepared_work_.find(element.first);
-    return prepared != prepared_work_.end() && prepared->second == encode_work(element.first, element.second);
+    return prepared != prepared_work_.end() && prepared->second.work == element.second &&
+           std::ranges::equal(prepared->second.locks, plan_.get_locks(element.first));
   });
 }
 
@@ -220,16 +285,20 @@ void Transaction::decide() {
   check(inputs_.is_complete(), "a transaction decides a plan that had all its inputs");
   plan_.get_workspace().commit();
   std::vector<ShardId> participants;
+  bool is_deferrable = acquisition_ == Acquisition::try_first;
   for (const auto& [shard, work] : plan_.get_remote_work()) {
-    check(id_ && prepared_work_.contains(shard), "every participant has prepared before the decision");
-    if (work.steps.empty()) continue;
+    check(id_ && (is_committed_ || prepared_work_.contains(shard)),
+          "every participant has prepared before the decision");
+    // Until its decision is durable, only the rows of all participants prove a staged transaction's commit.
+    if (work.steps.empty() && !is_committed_) continue;
     participants.push_back(shard);
     contacted_shards_.erase(shard);
+    is_deferrable = is_deferrable && is_plain_insertion(work);
   }
-  environment_.barrier.record_writes(client_, plan_.get_locks());
+  environment_.barrier.record_writes(client_, plan_.get_locks(), is_committed_ && predates_recovery_);
   if (participants.empty()) return;
   const TransactionId id = get_id();
-  environment_.coordinator.commit(id, std::move(participants));
+  environment_.coordinator.commit(id, std::move(participants), is_deferrable);
   for (const ShardId shard : std::exchange(contacted_shards_, {}))
     environment_.coordinator.release(id, shard);
   id_.reset();

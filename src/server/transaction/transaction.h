@@ -4,6 +4,7 @@
 #include <absl/container/btree_set.h>
 
 #include <optional>
+#include <span>
 
 #include "server/transaction/cancellation.h"
 #include "server/transaction/remote_inputs.h"
@@ -21,9 +22,18 @@ class Plannable {  // NOLINT(cppcoreguidelines-special-member-functions)
   virtual Task<bool> read_under_locks() { co_return false; }
   /// The locks under which read_under_locks ran may have been released.
   virtual void forget_reads() {}
+
+  struct Outcome {
+    const Mutation* mutation = nullptr;
+    MutationResult result;
+  };
+  /// Returns the successful mutation that the last plan executes, if there is one. Such a plan can be staged.
+  [[nodiscard]] virtual std::optional<Outcome> get_outcome() const { return std::nullopt; }
 };
 
-/// Runs one operation atomically, on this shard alone or with two-phase commit.
+/// Runs one operation atomically, on this shard alone or with two-phase commit. A mutation that consists of
+/// steps is staged: this shard journals its share together with the participants, which commits it in one
+/// round. Any other plan runs again after the participants have prepared, and commits with the decision.
 ///
 /// It first tries to take all locks at once. After a conflict it releases everything and acquires them in the
 /// global order through FIFO queues, which excludes deadlock and starvation. Whenever a client's grant or
@@ -31,6 +41,8 @@ class Plannable {  // NOLINT(cppcoreguidelines-special-member-functions)
 class Transaction {
  public:
   enum class Acquisition : std::uint8_t { try_first, ordered };
+  /// What run does when other transactions are in the way.
+  enum class Contention : std::uint8_t { wait, stop };
 
   Transaction(TransactionEnvironment& environment, Plannable& operation, ClientId client,
               Cancellation& cancellation)
@@ -45,11 +57,26 @@ class Transaction {
   ///
   /// Returns nothing, having changed nothing, if the cancellation is due before an attempt has its locks. An
   /// attempt that has begun to prepare runs to its end.
-  Task<std::optional<LogIndex>> run();
+  ///
+  /// With Contention::stop it also returns nothing in place of an ordered acquisition, with which the next
+  /// call then starts.
+  Task<std::optional<LogIndex>> run(Contention contention = Contention::wait);
+  /// Returns whether the operation and its result are durable already, without the change that run started.
+  [[nodiscard]] bool is_committed() const { return is_committed_; }
+  /// Lets each try wait in the queues of `locks`, which are ascending, local and outlive the transaction.
+  void set_queued_locks(std::span<const LockRequest> locks) { queued_locks_ = locks; }
+  /// Cancels the transaction when it has waited `timeout` for clients.
+  void set_recall_timeout(Duration timeout) { recall_timeout_ = timeout; }
   /// Takes away the grants and explicit locks that conflict with the plan, without applying it.
   Task<> clear_barriers();
 
  private:
+  /// What one participant has validated and journaled.
+  struct PreparedShare {
+    RemoteWork work;
+    std::vector<LockRequest> locks;
+  };
+
   /// Runs the operation once. Returns whether it had all inputs.
   bool run_plan();
   Task<> fetch_missing();
@@ -64,7 +91,12 @@ class Transaction {
   [[nodiscard]] const LockRequest* find_unheld_lock() const;
   Task<> release_from(LockKey first_key);
   Task<> acquire_run(const LockRequest* first);
-  Task<Vote> prepare_participants();
+  /// `conditions` are those of a staged transaction.
+  Task<Vote> prepare_participants(std::vector<OwnershipCondition> conditions = {});
+  /// Returns the outcome of the plan if it can be staged.
+  [[nodiscard]] std::optional<Plannable::Outcome> find_stageable_outcome();
+  /// Yields Vote::prepared when the transaction is committed, with its local steps applied to the workspace.
+  Task<Vote> commit_in_one_round(Plannable::Outcome outcome);
   /// Returns nothing if rows must be loaded first.
   std::optional<Vote> check_local_locks();
   /// Returns whether the participants prepared what the current plan needs.
@@ -73,8 +105,6 @@ class Transaction {
   /// Releases all locks, and aborts unless the transaction was decided.
   void end_attempt();
 
-  /// Returns what `shard` prepares, as bytes that can be compared.
-  [[nodiscard]] std::string encode_work(ShardId shard, const RemoteWork& work) const;
   const TransactionId& get_id();
 
   TransactionEnvironment& environment_;
@@ -90,12 +120,17 @@ class Transaction {
   Planner plan_;
   bool has_queued_ = false;
   bool has_cleared_barriers_ = false;
+  bool may_stage_ = true;
+  bool is_committed_ = false;
+  std::span<const LockRequest> queued_locks_;
+  std::optional<Duration> recall_timeout_;
 
   // Of the current attempt:
   std::optional<TransactionId> id_;
   absl::btree_map<LockKey, LockMode> remote_locks_;
   absl::btree_set<ShardId> contacted_shards_;
-  absl::btree_map<ShardId, std::string> prepared_work_;  ///< From encode_work.
+  absl::btree_map<ShardId, PreparedShare> prepared_work_;  ///< Empty if the attempt is staged.
+  bool predates_recovery_ = false;  ///< It was staged before the grants of earlier authorities were known.
 };
 
 }  // namespace fieldlock

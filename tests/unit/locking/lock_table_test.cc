@@ -153,7 +153,8 @@ TEST_F(LockTableTest, AReadWaitsOnlyForOwnersPreparedBeforeIt) {
   ASSERT_TRUE(try_acquire(first, {low_key, update}) && try_acquire(second, {high_key, exclusive}));
   first.mark_prepared();
   const LockTable::PrepareSequence arrival = table.get_prepare_sequence();
-  const StartedTask read{table.wait_for_prepared_owners()};
+  const StartedTask read{table.wait_for_prepared_holders(low_key)};
+  ASSERT_TRUE(try_acquire(second, {low_key, update}));
   second.mark_prepared();
   EXPECT_EQ(table.find_prepared_writer(low_key, arrival), &first);
   EXPECT_EQ(table.find_prepared_writer(high_key, arrival), nullptr);

@@ -61,7 +61,7 @@ class PlanningCluster : public PlanInputs {
     return get_namespace(ShardId{}).hash_name(target.inode, target.name);
   }
 
-  const std::string* find_fact(ShardId shard, const Query& query, bool /*has_guess*/) override {
+  const AnyFact* find_fact(ShardId shard, const Query& query, bool /*has_guess*/) override {
     Workspace workspace{get_namespace(shard)};
     fact_ = QueryEvaluator{workspace, nullptr}.evaluate_all({query}).values.front();
     return &fact_;
@@ -78,6 +78,7 @@ class PlanningCluster : public PlanInputs {
   }
   std::uint64_t get_allocated_number() override { return allocated_number_; }
   [[nodiscard]] std::size_t get_restart_count() const override { return restart_count; }
+  [[nodiscard]] bool is_complete() const override { return true; }
 
   Credentials credentials{.uid = 0, .gid = 0};
   bool has_cached_values = true;
@@ -88,7 +89,7 @@ class PlanningCluster : public PlanInputs {
 
   template <class TypedQuery>
   TypedQuery::Fact read_fact(InodeId inode, const TypedQuery& query) {
-    return decode_row<typename TypedQuery::Fact>(*find_fact(get_home_shard(inode), query, false));
+    return std::get<typename TypedQuery::Fact>(*find_fact(get_home_shard(inode), query, false));
   }
 
   void apply_step(ShardId shard, const Step& step) {
@@ -111,7 +112,7 @@ class PlanningCluster : public PlanInputs {
   ManualScheduler scheduler_;
   std::deque<TestShard> shards_;
   std::uint64_t allocated_number_ = 100;
-  std::string fact_;
+  AnyFact fact_;
 };
 
 }  // namespace fieldlock

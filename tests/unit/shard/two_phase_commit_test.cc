@@ -4,6 +4,7 @@
 #include "server/namespace/step_applier.h"
 #include "server/shard/read_service.h"
 #include "server/transaction/coordinator.h"
+#include "server/transaction/ownership_conditions.h"
 #include "server/transaction/participant.h"
 #include "unit/locking/test_server.h"
 #include "unit/shard/test_shard.h"
@@ -11,12 +12,24 @@
 namespace fieldlock {
 namespace {
 
+class FakeOwnershipCache final : public OwnershipCache {
+ public:
+  std::optional<OwnershipGroup> find_ownership(InodeId /*directory*/) override { return ownership; }
+  std::optional<OwnershipGroup> find_ownership_lower_bound(InodeId /*directory*/) override {
+    return std::nullopt;
+  }
+  Task<> fetch_ownership(InodeId /*directory*/) override { co_return; }
+
+  std::optional<OwnershipGroup> ownership;
+};
+
 class TwoPhaseCommitTest : public testing::Test {
  protected:
   /// Asks to add a fragment to `directory`, which is not idempotent.
-  Vote prepare(const TransactionId& transaction) {
+  Vote prepare(const TransactionId& transaction, const std::vector<OwnershipCondition>& conditions = {}) {
     const PreparedWork work{0, {{part_key, LockMode::exclusive}}, {ExtendPartStep{directory, {HashRange{}}}}};
-    const StartedTask vote{participant.handle(PrepareRequest{.transaction = transaction, .work = work})};
+    const StartedTask vote{participant.handle(
+        PrepareRequest{.transaction = transaction, .work = work, .conditions = conditions})};
     shard.commit();
     return vote.get_result().vote;
   }
@@ -48,6 +61,20 @@ class TwoPhaseCommitTest : public testing::Test {
     }
   }
 
+  /// Answers each sent `Request` with `reply`, and returns their number.
+  template <class Request>
+  std::size_t answer_requests(const typename Request::Result& reply) {
+    const Peer self = server.mesh.get_self();
+    std::size_t request_count = 0;
+    for (const ShardRequest& request : server.take_messages<ShardRequest>()) {
+      if (!std::holds_alternative<Request>(request.body)) continue;
+      ++request_count;
+      router.receive(self, {request.request_id, self.incarnation, reply});
+    }
+    server.scheduler.advance();
+    return request_count;
+  }
+
   Decision ask_decision(const TransactionId& transaction) {
     return StartedTask{coordinator.handle(DecisionRequest{transaction})}.get_result();
   }
@@ -60,10 +87,12 @@ class TwoPhaseCommitTest : public testing::Test {
   Router router{server.context};
   GrantTable grants{server.context, ShardId{0}, shard.log, 100};
   WriteBarrier barrier{server.context, shard.space, grants};
-  Participant participant{server.context, router, shard.space, barrier};
+  FakeOwnershipCache cache;
+  Participant participant{server.context, router, shard.space, barrier, cache};
   Coordinator coordinator{server.context, router, shard.space};
   Gatherer gatherer{server.context, router, shard.space,
-                    std::bind_front(&Participant::list_prepared_contributors, &participant)};
+                    std::bind_front(&Participant::list_prepared_contributors, &participant),
+                    std::bind_front(&Participant::wait_for_acknowledged_changes, &participant)};
 };
 
 TEST_F(TwoPhaseCommitTest, ReadsThatNeedADirectoryWaitForThePreparedRemovalOfAFile) {
@@ -83,7 +112,7 @@ TEST_F(TwoPhaseCommitTest, ReadsThatNeedADirectoryWaitForThePreparedRemovalOfAFi
   const StartedTask lookup{reads.handle({}, ShardRead{file, "name"})};
   const StartedTask listing{reads.handle(ShardList{file})};
   shard.commit();
-  finish({id, Decision::commit});
+  finish({{id}, Decision::commit});
   EXPECT_EQ(std::get<ShardLayoutResult>(layout.get_result()).status, Status::stale);
   EXPECT_EQ(std::get<ShardReadResult>(lookup.get_result()).status, Status::stale);
   EXPECT_EQ(std::get<ListPage>(listing.get_result()).status, Status::stale);
@@ -122,8 +151,8 @@ TEST_F(TwoPhaseCommitTest, RepeatedRequestsApplyOnce) {
   EXPECT_EQ(prepare(id), Vote::prepared);
   EXPECT_EQ(prepare(id), Vote::prepared);
   EXPECT_EQ(get_fragment_count(), 0);
-  finish({id, Decision::commit});
-  finish({id, Decision::commit});
+  finish({{id}, Decision::commit});
+  finish({{id}, Decision::commit});
   EXPECT_EQ(get_fragment_count(), 1);
   EXPECT_TRUE(participant.is_idle() && shard.locks.is_empty());
 }
@@ -132,7 +161,7 @@ TEST_F(TwoPhaseCommitTest, APreparedLockConflictsUntilItsAbort) {
   const TransactionId other_id{ShardId{2}, Term{1}, 1};
   EXPECT_EQ(prepare(id), Vote::prepared);
   EXPECT_EQ(prepare(other_id), Vote::conflict);
-  finish({id, Decision::abort});
+  finish({{id}, Decision::abort});
   EXPECT_EQ(get_fragment_count(), 0);
   EXPECT_EQ(prepare(other_id), Vote::prepared);
 }
@@ -151,14 +180,14 @@ TEST_F(TwoPhaseCommitTest, ALinkPreparesAfterTheLinksThatWerePreparedWhenItArriv
   EXPECT_EQ(first.get_result().vote, Vote::prepared);
   EXPECT_EQ(repeated.get_result().vote, Vote::prepared);
   EXPECT_FALSE(second.is_finished());
-  finish({id, Decision::abort});
+  finish({{id}, Decision::abort});
   shard.commit();
   EXPECT_EQ(second.get_result().vote, Vote::prepared);
 }
 
 TEST_F(TwoPhaseCommitTest, ALeaderWithoutALeaseDoesNotAcknowledgeAnUnknownCommit) {
   shard.log.has_lease = false;
-  const StartedTask reply{participant.handle(FinishRequest{id, Decision::commit})};
+  const StartedTask reply{participant.handle(FinishRequest{{id}, Decision::commit})};
   shard.commit();
   EXPECT_FALSE(reply.is_finished());
   shard.log.has_lease = true;
@@ -168,9 +197,9 @@ TEST_F(TwoPhaseCommitTest, ALeaderWithoutALeaseDoesNotAcknowledgeAnUnknownCommit
 
 TEST_F(TwoPhaseCommitTest, APrepareThatARestoredCommitOvertookIsRefused) {
   EXPECT_EQ(prepare(id), Vote::prepared);
-  finish({id, Decision::commit, true});
+  finish({{id}, Decision::commit, true});
   EXPECT_EQ(prepare(id), Vote::conflict);
-  finish({id, Decision::commit, true});
+  finish({{id}, Decision::commit, true});
   EXPECT_EQ(get_fragment_count(), 1);
   EXPECT_EQ(prepare({id.coordinator, Term{2}, 1}), Vote::prepared);
 }
@@ -187,7 +216,10 @@ TEST_F(TwoPhaseCommitTest, ARestoredCommitIsDeliveredOnlyWithTheEndOfItsTerm) {
 TEST_F(TwoPhaseCommitTest, OnlyATransactionThatCannotCommitIsPresumedAborted) {
   const TransactionId aborted_id = coordinator.begin();
   const TransactionId committed_id = coordinator.begin();
+  EXPECT_EQ(ask_decision(aborted_id), Decision::pending);
+  shard.log.has_lease = false;
   EXPECT_EQ(ask_decision(aborted_id), Decision::undecided);
+  shard.log.has_lease = true;
   coordinator.abort(aborted_id);
   EXPECT_EQ(ask_decision(aborted_id), Decision::abort);
   EXPECT_EQ(ask_decision({ShardId{0}, Term{1}, committed_id.number}), Decision::abort);
@@ -197,6 +229,86 @@ TEST_F(TwoPhaseCommitTest, OnlyATransactionThatCannotCommitIsPresumedAborted) {
   EXPECT_EQ(ask_decision(committed_id), Decision::undecided);
   shard.commit();
   EXPECT_EQ(ask_decision(committed_id), Decision::commit);
+}
+
+TEST_F(TwoPhaseCommitTest, AResolutionIsAnsweredAfterItsCommitAndEndsTheTerm) {
+  const TransactionId missing_id{id.coordinator, id.term, id.number + 1};
+  EXPECT_EQ(prepare(id), Vote::prepared);
+  const StartedTask found{participant.handle(ResolveRequest{id})};
+  const StartedTask missing{participant.handle(ResolveRequest{missing_id})};
+  EXPECT_FALSE(found.is_finished() || missing.is_finished());
+  shard.commit();
+  EXPECT_EQ(found.get_result().vote, Vote::prepared);
+  EXPECT_EQ(missing.get_result().vote, Vote::conflict);
+  finish({{id}, Decision::commit});
+  EXPECT_EQ(prepare(missing_id), Vote::conflict);
+  EXPECT_EQ(prepare({id.coordinator, Term{2}, 1}), Vote::prepared);
+}
+
+TEST_F(TwoPhaseCommitTest, ASuccessorRevealsTheOutcomeOfAStagedTransactionOnlyAfterACommit) {
+  for (const ShardId shard_id : {ShardId{0}, ShardId{1}})
+    router.update_leader(shard_id, ServerId{0}, Term{1});
+  for (const Vote vote : {Vote::prepared, Vote::conflict}) {
+    const TransactionId staged_id{ShardId{0}, Term{1}, std::to_underlying(vote)};
+    coordinator.restore_staged(staged_id, {ShardId{1}});
+    EXPECT_EQ(answer_requests<ResolveRequest>({vote}), 1);
+    EXPECT_EQ(ask_decision(staged_id), Decision::undecided);
+    EXPECT_EQ(answer_requests<FinishRequest>({}), 0);
+    shard.commit();
+    const std::vector<ShardRequest> requests = server.take_messages<ShardRequest>();
+    ASSERT_EQ(requests.size(), 2);
+    for (const ShardRequest& request : requests)
+      EXPECT_EQ(std::get<FinishRequest>(request.body).decision,
+                vote == Vote::prepared ? Decision::commit : Decision::abort);
+  }
+}
+
+TEST_F(TwoPhaseCommitTest, AParticipantRepeatsThePermissionCheckOfAStagedTransaction) {
+  const std::vector conditions{
+      make_ownership_condition(make_inode_id(ShardId{1}, ShardId{1}, 5), {1, 2, 0777}, {.uid = 3, .gid = 2})};
+  EXPECT_EQ(prepare(id, conditions), Vote::unverified);
+  for (const OwnershipGroup& ownership :
+       std::vector<OwnershipGroup>{{1, 2, 0757}, {1, 2, 0767}, {1, 2, 01777}, {3, 2, 0777}, {1, 4, 0777}}) {
+    cache.ownership = ownership;
+    EXPECT_EQ(prepare(id, conditions), Vote::unverified);
+  }
+  cache.ownership = {1, 2, 0030};
+  EXPECT_EQ(prepare(id, conditions), Vote::prepared);
+}
+
+TEST_F(TwoPhaseCommitTest, AContributorWaitsOnlyForTransactionsThatMayBeAcknowledged) {
+  router.update_leader(id.coordinator, ServerId{0}, Term{1});
+  const StartedTask vote{participant.handle(
+      PrepareRequest{.transaction = id, .work = {0, {}, {PutEntryStep{directory, "name"}}}})};
+  const StartedTask before_vote{gatherer.handle(ContributionRead{directory})};
+  EXPECT_TRUE(before_vote.is_finished());
+  shard.commit();
+  EXPECT_TRUE(StartedTask{gatherer.handle(ContributionRead{InodeId{10}})}.is_finished());
+  for (const Decision decision :
+       {Decision::pending, Decision::abort, Decision::undecided, Decision::commit}) {
+    const StartedTask after_vote{gatherer.handle(ContributionRead{directory})};
+    server.scheduler.advance(TransactionOptions{}.gather_inquiry_delay);
+    EXPECT_FALSE(after_vote.is_finished());
+    EXPECT_EQ(answer_requests<DecisionRequest>(decision), 1);
+    EXPECT_EQ(after_vote.is_finished(), decision == Decision::pending || decision == Decision::abort);
+  }
+}
+
+TEST_F(TwoPhaseCommitTest, OnlyALoadedCoordinatorDefersTheDeliveryOfCommits) {
+  router.update_leader(ShardId{1}, ServerId{0}, Term{1});
+  coordinator.commit(coordinator.begin(), {ShardId{1}}, true);
+  shard.commit();
+  EXPECT_EQ(answer_requests<FinishRequest>({}), 1);
+  const TransactionOptions options;
+  for (std::size_t index = 0; index < options.min_batched_transaction_count; ++index)
+    std::ignore = coordinator.begin();
+  for (int index = 0; index < 3; ++index) {
+    coordinator.commit(coordinator.begin(), {ShardId{1}}, true);
+    shard.commit();
+  }
+  EXPECT_EQ(answer_requests<FinishRequest>({}), 0);
+  server.scheduler.advance(options.max_delivery_delay);
+  EXPECT_EQ(std::get<FinishRequest>(server.take_messages<ShardRequest>().at(0).body).transactions.size(), 3);
 }
 
 }  // namespace

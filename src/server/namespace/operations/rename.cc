@@ -78,22 +78,26 @@ Status plan_operation(MutationPlanner& planner, const RenameOperation& operation
   }
   const auto destination = planner.look_up(operation.destination);
   if (!destination) return destination.error();
-  const EntryRow& moved = *source->entry;
-  if (operation.no_replace && destination->entry) return Status::exists;
+  return plan_rename(planner, operation, *source, *source->entry, *destination);
+}
 
-  const bool changes_parent = source->target->inode != destination->target->inode;
+Status plan_rename(MutationPlanner& planner, const RenameOperation& operation, const NameSlot& source,
+                   const EntryRow& moved, const NameSlot& destination) {
+  if (operation.no_replace && destination.entry) return Status::exists;
+
+  const bool changes_parent = source.target->inode != destination.target->inode;
   Status status =
-      changes_parent ? check_ancestry(planner.get_planner(), *source, moved, *destination) : Status::ok;
+      changes_parent ? check_ancestry(planner.get_planner(), source, moved, destination) : Status::ok;
   if (status != Status::ok) return status;
   if (operation.must_be_directory && moved.type != FileType::directory) return Status::not_directory;
-  if (destination->entry && destination->entry->inode == moved.inode) return Status::ok;
-  status = check_permissions(planner, *source, moved, *destination);
-  if (status == Status::ok && destination->entry) status = planner.remove_link(*destination->entry);
+  if (destination.entry && destination.entry->inode == moved.inode) return Status::ok;
+  status = check_permissions(planner, source, moved, destination);
+  if (status == Status::ok && destination.entry) status = planner.remove_link(*destination.entry);
   if (status != Status::ok) return status;
 
-  move_link(planner, moved, *destination, changes_parent);
-  planner.erase_entry(*source, changes_parent);
-  planner.put_entry(*destination, moved, changes_parent);
+  move_link(planner, moved, destination, changes_parent);
+  planner.erase_entry(source, changes_parent);
+  planner.put_entry(destination, moved, changes_parent);
   return Status::ok;
 }
 

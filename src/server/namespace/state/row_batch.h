@@ -75,6 +75,7 @@ class RowBatch {
   /// Returns the entry that must commit before anything read here is revealed.
   [[nodiscard]] LogIndex get_required_index() const { return required_index_; }
 
+  [[nodiscard]] bool has_writes() const { return !writes_.empty() || !unread_writes_.empty(); }
   void discard_writes() {
     writes_.clear();
     unread_writes_.clear();

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <cstddef>
+
+#include "common/base/clock.h"
+
+namespace fieldlock {
+
+struct TransactionOptions {
+  /// A transaction with more participants prepares and decides in two rounds.
+  std::size_t max_staged_participant_count = 64;
+  /// How long a participant waits for the ownership of a directory that its server has not cached.
+  Duration ownership_fetch_timeout = 50ms;
+  /// With this many running transactions, a coordinator delivers the commits of renames to absent names in
+  /// batches, each after at most max_delivery_delay.
+  std::size_t min_batched_transaction_count = 6;
+  Duration max_delivery_delay = 4ms;
+  /// A delivered decision is erased in the log entry of the next transaction, or else after this time.
+  Duration max_erasure_delay = 200ms;
+  /// A gather that has waited this long for a prepared transaction asks whether it may be acknowledged.
+  Duration gather_inquiry_delay = 5ms;
+  /// Renames onto one name that commit together. With 0, every rename commits alone.
+  std::size_t max_batch_rename_count = 256;
+  /// If a recall takes longer, delegated renames continue alone, so that each waits only for its own keys.
+  Duration batch_recall_timeout = 75ms;
+  /// For this long after a name was found contended, renames onto it join a batch without an attempt alone.
+  Duration contention_duration = 250ms;
+};
+
+}  // namespace fieldlock
