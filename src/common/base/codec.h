@@ -7,10 +7,12 @@
 
 #include <algorithm>
 #include <array>
+#include <bit>
 #include <boost/pfr/core.hpp>
 #include <chrono>
 #include <concepts>
 #include <cstdint>
+#include <cstring>
 #include <limits>
 #include <optional>
 #include <string>
@@ -178,7 +180,7 @@ class Decoder {
     } else if constexpr (is_instance<Value, std::optional>) {
       bool is_present = false;
       value.reset();
-      return read(is_present) && (!is_present || read(value.emplace(typename Value::value_type{})));
+      return read(is_present) && (!is_present || read_present(value));
     } else if constexpr (is_instance<Value, std::vector>) {
       return read_vector(value);
     } else if constexpr (is_instance<Value, std::variant>) {
@@ -232,7 +234,35 @@ class Decoder {
     return read_long_varint(value);
   }
 
+  /// Decodes the first eight bytes without a branch. The input must have max_varint_bytes.
+  bool read_varint_by_word(std::uint64_t& value) {
+    static_assert(std::endian::native == std::endian::little);
+    std::uint64_t word = 0;
+    std::memcpy(&word, input_.data(), sizeof(word));
+    const std::uint64_t end_bits = ~word & 0x8080'8080'8080'8080U;
+    word &= (end_bits - 1) ^ end_bits;
+    // Each step closes the gaps between pairs of bit groups.
+    word = (word & 0x007F'007F'007F'007FU) | ((word & 0x7F00'7F00'7F00'7F00U) >> 1U);
+    word = (word & 0x0000'3FFF'0000'3FFFU) | ((word & 0x3FFF'0000'3FFF'0000U) >> 2U);
+    word = (word & 0x0000'0000'0FFF'FFFFU) | ((word & 0x0FFF'FFFF'0000'0000U) >> 4U);
+    std::size_t byte_count = (std::countr_zero(end_bits) / 8) + 1;
+    if (end_bits == 0) {
+      const std::uint64_t ninth_byte = static_cast<std::uint8_t>(input_[8]);
+      word |= (ninth_byte & 0x7FU) << 56U;
+      if (ninth_byte >= 0x80U) {
+        const std::uint64_t tenth_byte = static_cast<std::uint8_t>(input_[byte_count++]);
+        if (tenth_byte >= 0x80U) return false;
+        word |= tenth_byte << 63U;
+      }
+    }
+    input_.remove_prefix(byte_count);
+    value = word;
+    return true;
+  }
+
   [[gnu::noinline]] bool read_long_varint(std::uint64_t& value) {
+    if (input_.size() >= max_varint_bytes) [[likely]]
+      return read_varint_by_word(value);
     // Locals stay in registers; `value` and input_ could alias the input.
     const std::string_view bytes = input_.substr(0, max_varint_bytes);
     std::uint64_t number = 0;
@@ -276,6 +306,16 @@ class Decoder {
     if (!read(raw)) return false;
     consume(std::move(raw));
     return true;
+  }
+
+  template <class Value>
+  bool read_present(std::optional<Value>& value) {
+    // The trait is false for a nested class if it was first evaluated inside the enclosing class.
+    if constexpr (std::is_constructible_v<Value>) {
+      return read(value.emplace());
+    } else {
+      return read(value.emplace(Value{}));
+    }
   }
 
   template <class Element>

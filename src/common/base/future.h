@@ -25,13 +25,15 @@ class Future {
     std::coroutine_handle<> waiter;
   };
 
+  template <class Returned>
   class Awaiter {  // NOLINT(cppcoreguidelines-special-member-functions)
    public:
     explicit Awaiter(boost::intrusive_ptr<State> state) : state_(std::move(state)) {}
     ~Awaiter() { state_->waiter = nullptr; }
     [[nodiscard]] bool await_ready() const { return state_->value.has_value(); }
     void await_suspend(std::coroutine_handle<> waiter) { state_->waiter = waiter; }
-    Value await_resume() { return std::move(*state_->value); }  // NOLINT(bugprone-unchecked-optional-access)
+    // NOLINTNEXTLINE(bugprone-unchecked-optional-access)
+    Returned await_resume() { return std::forward<Returned>(*state_->value); }
 
    private:
     boost::intrusive_ptr<State> state_;
@@ -41,7 +43,8 @@ class Future {
   explicit Future(Scheduler& scheduler) : state_(new State{scheduler}) {}
 
   /// The first call provides the value; later calls do nothing.
-  void set(Value value = {}) const {
+  void set(const Value& value) const { set(auto(value)); }
+  void set(Value&& value = {}) const {
     if (state_->value) return;
     state_->value.emplace(std::move(value));
     if (!state_->waiter) return;
@@ -53,7 +56,9 @@ class Future {
   [[nodiscard]] bool is_set() const { return state_->value.has_value(); }
   /// Returns whether no other copy exists, so that nothing can await the value.
   [[nodiscard]] bool is_abandoned() const { return state_->use_count() == 1; }
-  Awaiter operator co_await() const { return Awaiter{state_}; }
+  Awaiter<Value> operator co_await() const { return Awaiter<Value>{state_}; }
+  /// Awaiting the result yields a reference to the value, which is valid while this future exists.
+  [[nodiscard]] Awaiter<Value&> wait_in_place() const { return Awaiter<Value&>{state_}; }
 
  private:
   boost::intrusive_ptr<State> state_;

@@ -38,6 +38,23 @@ TEST(Codec, PreservesExtremeIntegers) {
   EXPECT_EQ(decode<std::uint64_t>(encode(UINT64_MAX)), UINT64_MAX);
 }
 
+// Near the end of its input, the decoder reads by byte instead of by word.
+TEST(Codec, DecodesVarintsOfEveryLengthBeforeAnySuffix) {
+  for (unsigned shift = 0; shift < 64; ++shift) {
+    for (const std::uint64_t value : {UINT64_MAX >> shift, 1UL << shift, 0x9E37'79B9'7F4A'7C15UL >> shift}) {
+      for (const std::string& suffix : {std::string{}, std::string(12, '\0'), std::string(12, '\xff')}) {
+        const std::string input = encode(value) + suffix;
+        Decoder decoder{input};
+        std::uint64_t decoded = 0;
+        ASSERT_TRUE(decoder.read(decoded));
+        EXPECT_EQ(decoded, value);
+        EXPECT_EQ(decoder.get_remainder(), suffix);
+      }
+    }
+  }
+  EXPECT_FALSE(decode<std::uint64_t>(std::string(max_varint_bytes, '\x80') + '\1'));
+}
+
 TEST(Codec, RejectsOutOfRangeValues) {
   EXPECT_FALSE(decode<std::uint8_t>(encode(256U)));
   EXPECT_FALSE(decode<FileType>(encode(3U)));
