@@ -72,7 +72,7 @@ void abandon_copy(Exchange& exchange) {
 
 bool CallTable::start(Exchange& exchange, CallContext& call, std::coroutine_handle<> waiter) {
   call.is_cached = false;
-  exchange.result.reset();
+  exchange.result = nullptr;
   if (is_aborting_ || call.deadline <= context_.get_time()) return false;
   exchange.call.call_id = ++last_call_id_;
   exchange.deadline = call.deadline;
@@ -176,7 +176,7 @@ bool CallTable::handle_result(CallResult& result) {
   if (const auto* read = std::get_if<ReadCall>(&exchange->call.body)) {
     cache_.insert(*read, std::get<ReadResult>(result.body), context_.get_time());
   }
-  exchange->result = std::move(result.body);
+  exchange->result = &result.body;
   complete(*exchange);
   send_paced_calls();
   return true;
@@ -197,8 +197,13 @@ void CallTable::complete(Exchange& exchange) {
     Exchange* follower = find_exchange(follower_id);
     if (follower == nullptr) continue;
     follower->leader_id = 0;
-    follower->result = exchange.result;
-    follower->result ? complete(*follower) : send_if_ready(*follower);
+    if (exchange.result == nullptr) {
+      send_if_ready(*follower);
+      continue;
+    }
+    ResultBody copy = *exchange.result;
+    follower->result = &copy;
+    complete(*follower);
   }
   exchange.waiter.resume();
 }

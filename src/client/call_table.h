@@ -35,8 +35,9 @@ struct Exchange {
   Call call;
   bool is_shareable = false;  ///< A read whose answer can also serve equal reads.
   bool is_delayed = false;    ///< The first send waits for a backoff.
-  /// Empty after a timeout. A Mutation then has is_resent set if a copy may have reached an authority.
-  std::optional<ResultBody> result;
+  /// Valid until the waiting task suspends again. It is null after a timeout; a Mutation then has is_resent
+  /// set if a copy may have reached an authority.
+  ResultBody* result = nullptr;
 
   // The rest belongs to CallTable.
   TimePoint deadline;
@@ -65,7 +66,7 @@ class CallTable final : private ChannelObserver {
     bool await_suspend(std::coroutine_handle<> waiter) { return table.start(exchange, call, waiter); }
   };
 
-  /// Awaiting the result sends exchange.call and fills exchange.result. The waiting task may be destroyed
+  /// Awaiting the result sends exchange.call and sets exchange.result. The waiting task may be destroyed
   /// only together with the table.
   [[nodiscard]] Awaiter perform(Exchange& exchange, CallContext& call) { return {{}, *this, exchange, call}; }
 

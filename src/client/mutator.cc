@@ -69,7 +69,7 @@ Task<Result<AnyReply>> Mutator::run(const AnyRequest& request, MutationPlan& pla
     if (!result) {
       if (!mutation.is_resent) co_return make_error(result.error());
       Result<AnyReply> unknown = make_unknown_error(request, std::move(mutation), std::move(pending));
-      if (exchange.result) unknown.error().message = expired_result_message;
+      if (exchange.result != nullptr) unknown.error().message = expired_result_message;
       co_return unknown;
     }
     const bool is_unlock = std::holds_alternative<UnlockOperation>(mutation.operation);
@@ -96,7 +96,7 @@ Task<OrStatus<MutationResult>> Mutator::submit(Exchange& exchange, bool follow, 
     if (!mutation.is_resent) assign_sequence(mutation);
     co_await calls_.perform(exchange, call);
     if (lock != nullptr) locks_.release_reservation();
-    const auto* result = exchange.result ? &std::get<MutationResult>(*exchange.result) : nullptr;
+    const auto* result = exchange.result != nullptr ? &std::get<MutationResult>(*exchange.result) : nullptr;
     const bool is_unknown = result != nullptr && result->outcome == MutationOutcome::unknown;
     // The session server resends too.
     if (is_unknown) mutation.is_resent = true;

@@ -54,12 +54,13 @@ OrStatus<AnyReply> make_reply(const Locate& /*locate*/, ResultBody& body) {
 
 }  // namespace
 
-Task<Status> Reader::finish_walk(PathWalk& walk, CallContext& call) {
+Reader::WalkAwaiter::WalkAwaiter(Reader& reader, PathWalk& walk, CallContext& call) {
   if (call.is_reserving_names()) walk.bypass_cache();
-  // The rare reads have their own coroutine, which keeps this frame small.
-  if (const std::optional<Status> status = walk.advance(cache_, &prefix_, context_.get_time()))
-    co_return *status;
-  co_return co_await read_remaining_steps(walk, call);
+  if (const auto status = walk.advance(reader.cache_, &reader.prefix_, reader.context_.get_time())) {
+    status_ = *status;
+  } else {
+    reads_.emplace(reader.read_remaining_steps(walk, call));
+  }
 }
 
 Task<Status> Reader::read_remaining_steps(PathWalk& walk, CallContext& call) {
@@ -69,7 +70,7 @@ Task<Status> Reader::read_remaining_steps(PathWalk& walk, CallContext& call) {
     exchange.is_shareable = walk.is_reading_ancestor() && !call.is_reserving_names();
     co_await calls_.perform(exchange, call);
     if (read.reserves_name) call.reserving_call_ids.push_back(exchange.call.call_id);
-    if (!exchange.result) co_return Status::retry;
+    if (exchange.result == nullptr) co_return Status::retry;
     auto& answer = std::get<ReadResult>(*exchange.result);
     if (answer.get_last_status() == Status::stale) calls_.record_stale_inode(call);
     if (call.is_reserving_names()) walk.bypass_cache();
@@ -108,7 +109,7 @@ Task<Result<AnyReply>> Reader::run_query(const Request& request, CallContext& ca
     if (!body) co_return std::unexpected(std::move(body.error()));
     Exchange exchange{.call = {.body = std::move(*body)}};
     co_await calls_.perform(exchange, call);
-    if (!exchange.result) co_return make_error(Status::retry);
+    if (exchange.result == nullptr) co_return make_error(Status::retry);
     OrStatus<AnyReply> reply = make_reply(request, *exchange.result);
     if (reply) co_return std::move(*reply);
     if (reply.error() != Status::stale || binding->inode == location.base)

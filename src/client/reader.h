@@ -1,5 +1,8 @@
 #pragma once
 
+#include <coroutine>
+#include <optional>
+
 #include "client/call_table.h"
 #include "client/errors.h"
 #include "client/path_walk.h"
@@ -13,8 +16,23 @@ class Reader {
   Reader(SessionContext& context, const GrantCache& cache, CallTable& calls)
       : context_(context), cache_(cache), calls_(calls) {}
 
-  /// Runs `walk` to its end. A timeout gives Status::retry.
-  Task<Status> finish_walk(PathWalk& walk, CallContext& call);
+  /// Allocates a coroutine frame only if the walk needs a read.
+  class [[nodiscard]] WalkAwaiter {
+   public:
+    WalkAwaiter(Reader& reader, PathWalk& walk, CallContext& call);
+    [[nodiscard]] bool await_ready() const { return !reads_; }
+    std::coroutine_handle<> await_suspend(std::coroutine_handle<> waiter) {
+      return reads_ ? reads_->await_suspend(waiter) : waiter;
+    }
+    Status await_resume() { return reads_ ? reads_->await_resume() : status_; }
+
+   private:
+    Status status_ = Status::ok;
+    std::optional<Task<Status>> reads_;
+  };
+
+  /// Runs `walk` to its end; await the result at once. A timeout gives Status::retry.
+  WalkAwaiter finish_walk(PathWalk& walk, CallContext& call) { return {*this, walk, call}; }
   Task<OrStatus<Binding>> find_binding(const Location& location, bool follow, CallContext& call);
 
   /// `request` is not a mutation.
