@@ -68,7 +68,7 @@ void CallExecutor::dispatch_call(CallPosition position, CallBody& body) {
       body);
 }
 
-void CallExecutor::forward_mutation(CallPosition call, Mutation mutation) {
+void CallExecutor::forward_mutation(CallPosition call, Mutation&& mutation) {
   const Router::Address address = get_address(mutation.target);
   call->request_id = router_.send(
       address, ShardMutation{std::move(mutation)},
@@ -85,31 +85,37 @@ void CallExecutor::forward_mutation(CallPosition call, Mutation mutation) {
 void CallExecutor::grant_lookup(Session& session, NameRead& found, auto& result) {
   result.status = found.inode.status;
   result.is_name_granted = cache_.grant_to_client(session, found.cached);
-  if (result.status == Status::ok) result.value = grant_value(session, std::move(found.inode));
+  if (result.status == Status::ok) result.value = std::move(grant_value(session, found.inode));
 }
 
 Task<> CallExecutor::run_read(CallPosition call, ReadCall read) {
   ReadRunner::Values values;
   co_await reads_.read_values(*call, call->call_id, read, values);
-  auto& [directory, found] = values;
   std::vector<NameRead> further_lookups;
-  if (!read.further_steps.empty()) co_await read_further_steps(*call, read, found.inode, further_lookups);
+  if (!read.further_steps.empty())
+    co_await read_further_steps(*call, read, values.found.inode, further_lookups);
+  send_read_result(call, read, values, further_lookups);
+}
+
+void CallExecutor::send_read_result(CallPosition call, const ReadCall& read, ReadRunner::Values& values,
+                                    std::vector<NameRead>& further_lookups) {
+  auto& [directory, found] = values;
   InodeRead& last = (further_lookups.empty() ? found : further_lookups.back()).inode;
   monitor_.end_call(call->trace, last.status);
-  // Nothing may suspend between the grants and the result that carries them.
   Session* session = calls_.end_call(call);
-  if (session == nullptr) co_return;
+  if (session == nullptr) return;
   if (!session->principal.is_unrestricted()) hide_xattrs(session->principal, last);
   const std::size_t byte_count = reads_.count_reply_bytes(last.value);
-  ReadResult result;
-  if (read.with_directory_ownership && directory.value.attributes.ownership) {
-    result.directory = grant_value(*session, std::move(directory));
+  ResultBody body;
+  auto& result = std::get<ReadResult>(body);
+  if (read.with_directory_ownership && directory && directory->value.attributes.ownership) {
+    result.directory = std::move(grant_value(*session, *directory));
   }
   grant_lookup(*session, found, result);
   result.further_results.reserve(further_lookups.size());
   for (NameRead& lookup : further_lookups)
     grant_lookup(*session, lookup, result.further_results.emplace_back());
-  calls_.deliver_result(*session, *call, std::move(result));
+  calls_.deliver_result(*session, *call, std::move(body));
   if (byte_count != 0) reads_.get_budget().record_reply(*session, byte_count);
 }
 
@@ -155,11 +161,11 @@ Task<> CallExecutor::run_content_call(CallPosition call, ContentCall request) {
   calls_.send_result(call, co_await contents_.forward_call(std::move(request)));
 }
 
-InodeValue CallExecutor::grant_value(Session& session, InodeRead read) {
+InodeValue& CallExecutor::grant_value(Session& session, InodeRead& read) {
   for (const CachedValueReference& cached : read.cached_groups) {
     if (cache_.grant_to_client(session, cached)) read.value.granted = read.value.granted | cached->key.group;
   }
-  return std::move(read.value);
+  return read.value;
 }
 
 }  // namespace fieldlock

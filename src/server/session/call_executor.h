@@ -32,8 +32,11 @@ class CallExecutor {
   Task<> run_after_epoch_check(CallPosition call, CallBody body);
   Task<> run_after_ancestor_check(CallPosition call, Credentials user, CallBody body);
   void dispatch_call(CallPosition position, CallBody& body);
-  void forward_mutation(CallPosition call, Mutation mutation);
+  void forward_mutation(CallPosition call, Mutation&& mutation);
   Task<> run_read(CallPosition call, ReadCall read);
+  /// Grants the values and sends them, with no suspension in between.
+  void send_read_result(CallPosition call, const ReadCall& read, ReadRunner::Values& values,
+                        std::vector<NameRead>& further_lookups);
   /// Looks up the further steps of `read`, starting in `first`, and appends to `lookups`.
   Task<> read_further_steps(const ActiveCall& call, ReadCall& read, const InodeRead& first,
                             std::vector<NameRead>& lookups);
@@ -43,7 +46,7 @@ class CallExecutor {
   Task<> run_content_call(CallPosition call, ContentCall request);
 
   /// Returns the value of `read`, with a grant on each group whose cached value is still grantable.
-  InodeValue grant_value(Session& session, InodeRead read);
+  InodeValue& grant_value(Session& session, InodeRead& read);
   /// Fills `result`, a ReadResult or a PathStepResult, with `found` and its grants.
   void grant_lookup(Session& session, NameRead& found, auto& result);
 

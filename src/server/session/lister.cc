@@ -127,7 +127,9 @@ Task<> Lister::complete_attributes(const ListCall& call, std::span<DirectoryEntr
     }
     // A rename may have bound the name to another inode.
     const Target target{call.directory, entry->name};
-    const NameRead read = co_await reader_.read_name(target, {call.groups});
+    const Selection selection{call.groups};
+    NameRead read;
+    co_await reader_.read_name(target, selection, read);
     entry->attributes = read.inode.value.attributes;
     if (read.inode.status != Status::ok) entry->name.clear();
   }

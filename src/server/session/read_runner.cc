@@ -24,13 +24,16 @@ Task<> ReadRunner::read_values(const AdmissionTicket& call, std::uint64_t call_i
   std::unique_ptr<ReplyBudget::Reservation> memory;
   while (true) {
     if (read.target.name.empty()) {
-      found.inode = co_await reader_.read_inode(read.target.inode, read.selection);
+      co_await reader_.read_inode(read.target.inode, read.selection, found.inode);
     } else {
-      directory = co_await reader_.read_directory(read.target.inode, read.credentials, execute_access);
-      found.inode.status = directory.status;
-      if (directory.status != Status::ok) co_return;
+      if (read.with_directory_ownership ||
+          !reader_.has_cached_access(read.target.inode, read.credentials, execute_access)) {
+        directory = co_await read_directory(read);
+        found.inode.status = directory->status;
+        if (directory->status != Status::ok) co_return;
+      }
       if (read.reserves_name) name = reader_.make_reservation(read.target);
-      found = co_await reader_.read_name(read.target, read.selection, name.get());
+      co_await reader_.read_name(read.target, read.selection, found, name.get());
     }
     const std::size_t byte_count =
         memory ? 0 : count_missing_bytes(call.connection, read.selection, found.inode);
@@ -49,6 +52,11 @@ Task<> ReadRunner::read_values(const AdmissionTicket& call, std::uint64_t call_i
   reserved_names_[key] = {std::move(name), {context_.scheduler, reserved_name_lifetime, [this, key] {
                                               reserved_names_.erase(key);
                                             }}};
+}
+
+Task<std::unique_ptr<InodeRead>> ReadRunner::read_directory(const ReadCall& read) {
+  co_return std::make_unique<InodeRead>(
+      co_await reader_.read_directory(read.target.inode, read.credentials, execute_access));
 }
 
 std::size_t ReadRunner::count_missing_bytes(ConnectionId connection, const Selection& selection,

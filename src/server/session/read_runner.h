@@ -15,7 +15,7 @@ class ReadRunner {
  public:
   /// What a ReadCall has read. Status::retry: it was refused.
   struct Values {
-    InodeRead directory;
+    std::unique_ptr<InodeRead> directory;  ///< May be null, unless the call requests its ownership.
     NameRead found;
   };
 
@@ -47,6 +47,8 @@ class ReadRunner {
     Timer timeout;
   };
 
+  /// Few lookups need it, so it has its own coroutine frame.
+  Task<std::unique_ptr<InodeRead>> read_directory(const ReadCall& read);
   /// Returns how much memory must be reserved before `found` is read again, or 0 if it can be sent.
   [[nodiscard]] std::size_t count_missing_bytes(ConnectionId connection, const Selection& selection,
                                                 const InodeRead& found) const;

@@ -25,7 +25,14 @@ Selection narrow_selection(Selection selection, Groups groups) {
   return selection;
 }
 
-void merge_fetch(InodeRead& read, FetchResult fetched) {
+Groups get_missing_groups(const InodeRead& read, const Selection& selection, bool is_known) {
+  const Attributes& attributes = read.value.attributes;
+  return (selection.groups & (is_known ? get_applicable_groups(attributes.type) : Groups::all)) -
+         attributes.get_groups();
+}
+
+/// Moves from `fetched`.
+void merge_fetch(InodeRead& read, FetchResult& fetched) {
   read.status = fetched.result.status;
   if (read.status != Status::ok) return;
   std::optional<InodeValue>& value = fetched.result.value;
@@ -57,11 +64,10 @@ Reader::Reader(ServerContext context, Router& router, ServerCache& cache, GrantH
       ownership_reads_(context.scheduler, SharedReads<Status>::Sharing::current,
                        [this](InodeId inode) { return request_ownership(inode); }) {}
 
-Task<InodeRead> Reader::read_inode(InodeId inode, Selection selection) {
-  InodeRead read;
+Task<> Reader::read_inode(InodeId inode, const Selection& selection, InodeRead& read) {
   const bool is_known = read_cached_groups(inode, selection, read);
-  co_await complete_read(inode, selection, is_known, read);
-  co_return read;
+  if (!is_known || get_missing_groups(read, selection, true) != Groups::none)
+    co_await complete_read(inode, selection, is_known, read);
 }
 
 std::unique_ptr<ReservedName> Reader::make_reservation(const Target& target) {
@@ -70,15 +76,28 @@ std::unique_ptr<ReservedName> Reader::make_reservation(const Target& target) {
   return std::make_unique<ReservedName>(router_, address, ++reservation_count_);
 }
 
-Task<NameRead> Reader::read_name(const Target& target, Selection selection, const ReservedName* reservation) {
+Task<> Reader::read_name(const Target& target, const Selection& selection, NameRead& read,
+                         const ReservedName* reservation) {
   const std::uint64_t name_hash = hash_name(context_.cluster_map.name_hash_seed, target.inode, target.name);
-  CachedValueReference cached = cache_.find(GrantKey::for_name(target.inode, name_hash));
-  if (cached && (cached->name != target.name || reservation != nullptr)) cached = nullptr;
+  read.cached = cache_.find(GrantKey::for_name(target.inode, name_hash));
+  if (read.cached && (read.cached->name != target.name || reservation != nullptr)) read.cached = nullptr;
+  InodeRead& inode = read.inode;
   std::unique_ptr<ReservedName> own_reservation;
   for (bool is_retry = false;; is_retry = true) {
-    NameRead read = co_await try_read_name(target, selection, std::exchange(cached, nullptr),
-                                           reservation != nullptr ? reservation->get_id() : 0);
-    if (read.inode.status != Status::retry) co_return read;
+    bool is_known = false;
+    if (read.cached) {
+      is_known = read_binding(read.cached->binding, selection, inode);
+    } else {
+      const auto lookup = holder_.fetch(target, narrow_selection(selection, Groups::simple),
+                                        reservation != nullptr ? reservation->get_id() : 0);
+      is_known = accept_lookup(co_await lookup.wait_in_place(), selection, read);
+    }
+    if (inode.status != Status::ok) co_return;
+    if (!is_known || get_missing_groups(inode, selection, true) != Groups::none)
+      co_await complete_read(inode.value.attributes.inode, selection, is_known, inode);
+    if (inode.status != Status::stale) co_return;
+    // The inode no longer exists, and the name may have been bound to another.
+    read = {};
     context_.counters.record("session.inode_vanished_after_lookup");
     if (is_retry) co_await sleep_for(context_.scheduler, lookup_backoff);
     // The inode of a reserved name vanishes only if the reservation times out, or a failover or split ends
@@ -88,35 +107,32 @@ Task<NameRead> Reader::read_name(const Target& target, Selection selection, cons
   }
 }
 
-/// Returns Status::retry if the name's inode no longer exists: the name may have been bound to another.
-Task<NameRead> Reader::try_read_name(const Target& target, const Selection& selection,
-                                     CachedValueReference cached, std::uint64_t reservation_id) {
-  NameRead read{{}, std::move(cached)};
-  std::optional<Binding> binding;
-  bool is_known = false;
-  if (read.cached) {
-    binding = read.cached->binding;
-  } else {
-    FetchResult fetched =
-        co_await holder_.fetch(target, narrow_selection(selection, Groups::simple), reservation_id);
-    read.cached = fetched.cached_name;
-    read.inode.status = fetched.result.status;
-    if (read.inode.status != Status::ok) co_return read;
-    binding = fetched.result.binding;
-    is_known = fetched.result.value.has_value();
-    if (is_known) merge_fetch(read.inode, std::move(fetched));
-  }
+bool Reader::read_binding(const std::optional<Binding>& binding, const Selection& selection,
+                          InodeRead& read) {
   if (!binding) {
-    read.inode.status = Status::not_found;
-    co_return read;
+    read.status = Status::not_found;
+    return false;
   }
-  if (!is_known) {
-    read.inode.value.attributes = {binding->inode, binding->type};
-    is_known = read_cached_groups(binding->inode, selection, read.inode) || !has_link_target(binding->type);
-  }
-  co_await complete_read(binding->inode, selection, is_known, read.inode);
-  if (read.inode.status == Status::stale) read.inode.status = Status::retry;
-  co_return read;
+  read.value.attributes.inode = binding->inode;
+  read.value.attributes.type = binding->type;
+  return read_cached_groups(binding->inode, selection, read) || !has_link_target(binding->type);
+}
+
+bool Reader::accept_lookup(FetchResult& fetched, const Selection& selection, NameRead& read) {
+  read.cached = std::move(fetched.cached_name);
+  read.inode.status = fetched.result.status;
+  if (read.inode.status != Status::ok) return false;
+  if (!fetched.result.value) return read_binding(fetched.result.binding, selection, read.inode);
+  merge_fetch(read.inode, fetched);
+  return true;
+}
+
+bool Reader::has_cached_access(InodeId directory, const Credentials& credentials, std::uint32_t access_mask) {
+  const CachedValueReference cached = cache_.find(GrantKey::for_group(directory, Groups::ownership));
+  if (!cached) return false;
+  const Attributes& attributes = cached->value.attributes;
+  return attributes.type == FileType::directory && attributes.ownership &&
+         has_access(credentials, FileType::directory, *attributes.ownership, access_mask);
 }
 
 Task<InodeRead> Reader::read_directory(InodeId directory, const Credentials& credentials,
@@ -163,10 +179,11 @@ Task<Status> Reader::request_ownership(InodeId directory) {
 }
 
 bool Reader::read_cached_groups(InodeId inode, const Selection& selection, InodeRead& read) {
-  CachedGroups cached_groups = cache_.find_groups(inode);
   bool is_known = false;
-  for (std::size_t index = 0; index < cached_groups.size(); ++index) {
-    CachedValueReference& cached = cached_groups.at(index);
+  for (std::size_t index = 0; index < simple_groups.size(); ++index) {
+    const Groups group = simple_groups.at(index);
+    if (is_known && !has_any(selection.groups, group)) continue;
+    CachedValueReference cached = cache_.find(GrantKey::for_group(inode, group));
     if (!cached) continue;
     is_known = true;
     const bool is_used = is_usable(*cached, selection);
@@ -187,21 +204,19 @@ bool Reader::is_usable(const CachedValue& cached, const Selection& selection) co
 }
 
 Task<> Reader::complete_read(InodeId inode, const Selection& selection, bool is_known, InodeRead& read) {
-  const Attributes& attributes = read.value.attributes;
-  const auto get_missing_groups = [&] {
-    return (selection.groups & (is_known ? get_applicable_groups(attributes.type) : Groups::all)) -
-           attributes.get_groups();
-  };
-  const Groups missing_groups = get_missing_groups();
+  const Groups missing_groups = get_missing_groups(read, selection, is_known);
   if (has_any(missing_groups, Groups::simple) || (!is_known && missing_groups == Groups::none)) {
-    const Target target{inode};
-    merge_fetch(read,
-                co_await holder_.fetch(target, narrow_selection(selection, missing_groups & Groups::simple)));
+    const auto fetch = holder_.fetch({inode}, narrow_selection(selection, missing_groups & Groups::simple));
+    merge_fetch(read, co_await fetch.wait_in_place());
     is_known = true;
   }
-  if (read.status == Status::ok && has_any(get_missing_groups(), Groups::dirstat)) {
-    merge_fetch(read, {co_await dirstat_reads_.read(inode)});
-  }
+  if (read.status == Status::ok && has_any(get_missing_groups(read, selection, is_known), Groups::dirstat))
+    co_await add_statistics(inode, read);
+}
+
+Task<> Reader::add_statistics(InodeId directory, InodeRead& read) {
+  FetchResult fetched{co_await dirstat_reads_.read(directory)};
+  merge_fetch(read, fetched);
 }
 
 }  // namespace fieldlock

@@ -28,15 +28,19 @@ class Reader final : public OwnershipCache {
  public:
   Reader(ServerContext context, Router& router, ServerCache& cache, GrantHolder& holder);
 
-  Task<InodeRead> read_inode(InodeId inode, Selection selection);
-  /// Checks no permission. The lookup makes `reservation`, if there is one. It and `target` must outlive the
-  /// task.
-  Task<NameRead> read_name(const Target& target, Selection selection,
-                           const ReservedName* reservation = nullptr);
+  // The next two fill `read`, which must have its default value. Their arguments must outlive the task.
+
+  Task<> read_inode(InodeId inode, const Selection& selection, InodeRead& read);
+  /// Checks no permission. The lookup makes `reservation`, if there is one.
+  Task<> read_name(const Target& target, const Selection& selection, NameRead& read,
+                   const ReservedName* reservation = nullptr);
   [[nodiscard]] std::unique_ptr<ReservedName> make_reservation(const Target& target);
   /// Reads the ownership of `directory` and checks `access_mask`. `credentials` must outlive the task.
   Task<InodeRead> read_directory(InodeId directory, const Credentials& credentials,
                                  std::uint32_t access_mask);
+  /// Returns whether a cached value shows that read_directory would succeed.
+  [[nodiscard]] bool has_cached_access(InodeId directory, const Credentials& credentials,
+                                       std::uint32_t access_mask);
   Task<TotalsResult> read_totals(InodeId directory) { return totals_reads_.read(directory); }
 
   [[nodiscard]] std::optional<OwnershipGroup> find_ownership(InodeId directory) override;
@@ -49,8 +53,11 @@ class Reader final : public OwnershipCache {
   [[nodiscard]] bool is_usable(const CachedValue& cached, const Selection& selection) const;
   /// Adds the groups of `selection` that `read` lacks. Without `is_known`, it reads at least the type.
   Task<> complete_read(InodeId inode, const Selection& selection, bool is_known, InodeRead& read);
-  Task<NameRead> try_read_name(const Target& target, const Selection& selection, CachedValueReference cached,
-                               std::uint64_t reservation_id);
+  Task<> add_statistics(InodeId directory, InodeRead& read);
+  /// Fills `read` with `binding` and the cached groups of its inode. Returns as read_cached_groups does.
+  bool read_binding(const std::optional<Binding>& binding, const Selection& selection, InodeRead& read);
+  /// Moves the answer to a lookup into `read`. Returns as read_cached_groups does.
+  bool accept_lookup(FetchResult& fetched, const Selection& selection, NameRead& read);
 
   template <class Request>
   Task<typename Request::Result> call_home_shard(InodeId inode, Request request) {

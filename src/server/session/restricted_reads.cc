@@ -43,7 +43,9 @@ std::vector<InodeId> list_addressed_inodes(const CallBody& body) {
 
 Task<Status> check_inode_ancestors(Reader& reader, const Credentials& user, InodeId start) {
   for (InodeId inode = start; inode != root_inode;) {
-    const InodeRead read = co_await reader.read_inode(inode, {Groups::link});
+    const Selection selection{Groups::link};
+    InodeRead read;
+    co_await reader.read_inode(inode, selection, read);
     if (read.status != Status::ok && inode == start) co_return read.status;
     const std::optional<LinkGroup>& link = read.value.attributes.link;
     // A read shows only the oldest link, and the user may reach the file through another.

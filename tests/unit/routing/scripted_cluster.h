@@ -121,7 +121,7 @@ class ScriptedCluster {
         case Channel::shard_request:
           return handle(ShardRequest{}, [&](auto& message) { handle_request({receiver, message}); });
         case Channel::shard_reply:
-          return handle(ShardReply{}, [&](auto& message) { router_->receive(sender, message); });
+          return handle(ShardReply{}, [&](auto& message) { router_->receive(sender, std::move(message)); });
         case Channel::holder:
           return handle(HolderMessage{}, [&](auto& message) { on_holder_message(sender, message); });
         case Channel::issuer:

@@ -3,15 +3,10 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <array>
-#include <memory>
 
-#include "common/protocol/grant_key.h"
+#include "server/locking/holder/cached_value.h"
 
 namespace fieldlock {
-
-struct CachedValue;
-/// Identifies the cached value that a value came from, also after that cached value is erased.
-using CachedValueReference = std::shared_ptr<CachedValue>;
 
 /// A hash map in partitions, so that a rehash pauses the event loop only for one partition's entries.
 class CacheIndex {

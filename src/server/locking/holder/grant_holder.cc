@@ -46,15 +46,15 @@ Router::Pending<FetchResult> GrantHolder::fetch(const Target& target, Selection 
     address = NameAddress{target.inode, name_key.name_hash};
   }
   const Future<FetchResult> future{context_.scheduler};
-  const std::uint64_t id =
-      router_.send(address,
-                   ShardRead{target.inode, target.name, std::move(selection), context_.scheduler.get_time(),
-                             reservation_id},
-                   [this, future, name_key, name = target.name](ShardId shard, ShardReplyBody body) mutable {
-                     FetchResult fetched{std::get<ShardReadResult>(std::move(body))};
-                     record_grants(shard, name_key, std::move(name), fetched);
-                     future.set(std::move(fetched));
-                   });
+  const std::uint64_t id = router_.send(
+      address,
+      ShardRead{target.inode, target.name, std::move(selection), context_.scheduler.get_time(),
+                reservation_id},
+      [this, future, name_key, name = target.name](ShardId shard, ShardReplyBody&& body) mutable {
+        FetchResult fetched{std::get<ShardReadResult>(std::move(body))};
+        record_grants(shard, name_key, std::move(name), fetched);
+        future.set(std::move(fetched));
+      });
   return {router_, id, future};
 }
 
@@ -133,7 +133,9 @@ CachedValueReference GrantHolder::record_name(ShardId shard, const GrantKey& key
     // Of two names with one hash, only the first is cached.
     return cached->name == name ? cached : nullptr;
   }
-  cached = std::make_shared<CachedValue>(CachedValue{key, std::move(name), binding});
+  cached = make_cached_value(key);
+  cached->name = std::move(name);
+  cached->binding = binding;
   cache_.insert(shard, cached);
   return cached;
 }
@@ -144,9 +146,10 @@ CachedValueReference GrantHolder::record_group(ShardId shard, const InodeValue& 
   // A valid cached value has the same value, because a write would have recalled it.
   CachedValueReference cached = cache_.find(key);
   if (!cached) {
-    cached = std::make_shared<CachedValue>();
-    cached->key = key;
-    cached->value = {{value.attributes.inode, value.attributes.type}, value.link_target};
+    cached = make_cached_value(key);
+    cached->value.link_target = value.link_target;
+    cached->value.attributes.inode = value.attributes.inode;
+    cached->value.attributes.type = value.attributes.type;
     cached->value.attributes.copy_groups(value.attributes, group);
     cache_.insert(shard, cached);
   }

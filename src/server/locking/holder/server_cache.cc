@@ -12,6 +12,9 @@ constexpr Duration sweep_interval = 200us;
 constexpr int ending_lease_divisor = 3;
 /// A set is idle after this many lease durations without a use.
 constexpr int max_unused_lease_count = 2;
+/// A use does not move a cached value that is in the newest 1 / recent_use_divisor of the eviction order,
+/// because a move writes to three other cached values.
+constexpr std::size_t recent_use_divisor = 4;
 
 }  // namespace
 
@@ -27,13 +30,6 @@ CachedValueReference ServerCache::find(const GrantKey& key) {
   if (!cached || !is_valid(*cached)) return nullptr;
   mark_used(*cached);
   return cached;
-}
-
-CachedGroups ServerCache::find_groups(InodeId inode) {
-  CachedGroups groups;
-  for (std::size_t index = 0; index < groups.size(); ++index)
-    groups.at(index) = find(GrantKey::for_group(inode, simple_groups.at(index)));
-  return groups;
 }
 
 void ServerCache::insert(ShardId shard, const CachedValueReference& cached) {
@@ -60,8 +56,9 @@ void ServerCache::recall(ShardId shard, const Recall& recall) {
     cached.retained_since = context_.scheduler.get_time();
   } else if (recall.kept_permissions && is_leased(cached) && cached.value.attributes.ownership) {
     context_.counters.record("session.replica_narrowed");
-    const auto bound = std::make_shared<CachedValue>(
-        CachedValue{.key = recall.key, .value = cached.value, .is_lower_bound = true});
+    const CachedValueReference bound = make_cached_value(recall.key);
+    bound->is_lower_bound = true;
+    bound->value = cached.value;
     bound->value.attributes.ownership->mode &=
         static_cast<std::uint16_t>(*recall.kept_permissions | ~access_bits);
     insert(shard, bound);
@@ -176,6 +173,11 @@ bool ServerCache::is_lease_ending(const CachedValueSet& set) const {
 
 void ServerCache::mark_used(CachedValue& cached) {
   cached.set->last_use_time = context_.scheduler.get_time();
+  if (cached.eviction_hook.is_linked() &&
+      last_eviction_sequence_ - cached.eviction_sequence < index_.get_size() / recent_use_divisor) {
+    return;
+  }
+  cached.eviction_sequence = ++last_eviction_sequence_;
   cached.eviction_hook.unlink();
   eviction_order_.push_back(cached);
 }

@@ -15,25 +15,6 @@
 
 namespace fieldlock {
 
-struct CachedValueSet;
-
-/// The value of one key, held under a grant from its authority. The value never changes: a later one is
-/// another CachedValue.
-struct CachedValue {
-  GrantKey key;
-  std::string name;                ///< Of a name key.
-  std::optional<Binding> binding;  ///< Of a name key whose name is present.
-  InodeValue value;                ///< Of a group key, with that group only.
-  /// Set while a recall forbids client grants.
-  std::optional<TimePoint> retained_since;
-  /// `value` is no version of the key, and serves only to permit access. See OwnershipCache.
-  bool is_lower_bound = false;
-  std::vector<ClientGrant> client_grants;  ///< Sorted by connection.
-  CachedValueSet* set = nullptr;           ///< Null once the cached value is erased.
-  ListHook set_hook;
-  ListHook eviction_hook;
-};
-
 /// In the order of simple_groups.
 using CachedGroups = std::array<CachedValueReference, simple_groups.size()>;
 
@@ -58,7 +39,6 @@ class ServerCache {
   /// Returns the cached value of `key` if its lease is valid.
   [[nodiscard]] CachedValueReference find(const GrantKey& key);
   [[nodiscard]] std::optional<OwnershipGroup> find_lower_bound(InodeId directory) const;
-  [[nodiscard]] CachedGroups find_groups(InodeId inode);
   /// Adds `cached` under the current lease of `shard`, in place of any other cached value of its key.
   void insert(ShardId shard, const CachedValueReference& cached);
   /// Revokes the client grants on the key, and erases, retains or narrows its cached value.
@@ -103,6 +83,7 @@ class ServerCache {
   std::vector<std::unique_ptr<CachedValueSet>> sets_;  ///< By shard.
   std::deque<std::unique_ptr<CachedValueSet>> discarded_sets_;
   IntrusiveList<CachedValue, &CachedValue::eviction_hook> eviction_order_;
+  std::uint64_t last_eviction_sequence_ = 0;
   std::size_t client_grant_count_ = 0;
   Timer sweep_timer_;
 };

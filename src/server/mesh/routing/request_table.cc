@@ -4,7 +4,7 @@
 
 namespace fieldlock {
 
-RoutedRequest& RequestTable::add(RequestAddress address, ShardRequestBody body, ReplyCallback on_reply) {
+RoutedRequest& RequestTable::add(RequestAddress address, ShardRequestBody&& body, ReplyCallback on_reply) {
   if (free_slots_.empty()) {
     check(slots_.size() + 1 < id_step, "admission control keeps the request count below 2^24");
     free_slots_.push_back(slots_.emplace_back(std::make_unique<RoutedRequest>()).get());

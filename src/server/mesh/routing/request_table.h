@@ -17,14 +17,13 @@ struct NameAddress {
   std::uint64_t name_hash = 0;
 };
 using RequestAddress = std::variant<ShardId, NameAddress>;
-using ReplyCallback = std::move_only_function<void(ShardId shard, ShardReplyBody body)>;
+using ReplyCallback = std::move_only_function<void(ShardId shard, ShardReplyBody&& body)>;
 
 /// A request that awaits its reply. Each copy that is sent has its own ShardRequest::request_id.
 struct RoutedRequest {
   ListHook hook;
   std::uint64_t id = 0;                 ///< Precedes the ids of all copies.
   std::uint64_t first_accepted_id = 0;  ///< Replies to earlier copies are ignored.
-  ShardRequest message;                 ///< The latest copy.
   RequestAddress address;
   ReplyCallback on_reply;  ///< Empty in a free slot.
   TimePoint sent_time;
@@ -32,6 +31,7 @@ struct RoutedRequest {
   std::uint64_t copy_number = 0;   ///< The position of the latest copy among all that the router sent.
   bool is_in_flight = false;       ///< The latest copy is unanswered.
   bool may_have_executed = false;  ///< Some copy other than the one in flight may have been executed.
+  ShardRequest message;  ///< The latest copy. It is last, so that the other members share cache lines.
 
   /// Moves this request to the end of `list`.
   template <class List>
@@ -54,7 +54,7 @@ class RequestTable {
     return static_cast<std::int64_t>(id - other_id) > 0;
   }
 
-  RoutedRequest& add(RequestAddress address, ShardRequestBody body, ReplyCallback on_reply);
+  RoutedRequest& add(RequestAddress address, ShardRequestBody&& body, ReplyCallback on_reply);
   /// Frees the slot and returns the request's callback.
   ReplyCallback remove(RoutedRequest& request);
 

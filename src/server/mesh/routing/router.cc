@@ -30,7 +30,7 @@ Router::Router(ServerContext context)
   }
 }
 
-std::uint64_t Router::send(Address address, ShardRequestBody body, ReplyCallback on_reply,
+std::uint64_t Router::send(Address address, ShardRequestBody&& body, ReplyCallback on_reply,
                            TimePoint deadline) {
   RoutedRequest& request = requests_.add(address, std::move(body), std::move(on_reply));
   request.deadline = deadline;
@@ -133,7 +133,7 @@ void Router::send_copy(RoutedRequest& request, ShardRoute& route) {
   context_.mesh.send(route.leader, Channel::shard_request, request.message);
 }
 
-void Router::receive(Peer sender, ShardReply reply) {
+void Router::receive(Peer sender, ShardReply&& reply) {
   if (reply.incarnation != context_.mesh.get_self().incarnation) return;
   const auto* hint = std::get_if<NotLeader>(&reply.body);
   if (hint != nullptr && reply.request_id % RequestTable::id_step == RequestTable::reserved_slot_index) {

@@ -36,7 +36,7 @@ class Router {
   explicit Router(ServerContext context);
 
   /// Returns an id for cancel. After `deadline` no copy is sent, and the request lasts until it is cancelled.
-  std::uint64_t send(Address address, ShardRequestBody body, ReplyCallback on_reply,
+  std::uint64_t send(Address address, ShardRequestBody&& body, ReplyCallback on_reply,
                      TimePoint deadline = TimePoint::max());
   /// Sends a request whose reply nobody awaits. It is resent like any other, for a limited time.
   void send_notification(ShardId shard, ShardRequestBody body);
@@ -59,6 +59,7 @@ class Router {
       if (router_ != nullptr && !result_.is_set()) router_->cancel(id_);
     }
     auto operator co_await() const { return result_.operator co_await(); }
+    [[nodiscard]] auto wait_in_place() const { return result_.wait_in_place(); }
 
    private:
     Router* router_;
@@ -71,9 +72,10 @@ class Router {
   Pending<typename Request::Result> call(Address address, Request request) {
     using Result = typename Request::Result;
     const Future<Result> result{context_.scheduler};
-    const std::uint64_t id = send(
-        address, std::move(request),
-        [result](ShardId /*shard*/, ShardReplyBody body) { result.set(std::get<Result>(std::move(body))); });
+    const std::uint64_t id =
+        send(address, std::move(request), [result](ShardId /*shard*/, ShardReplyBody&& body) {
+          result.set(std::get<Result>(std::move(body)));
+        });
     return {*this, id, result};
   }
 
@@ -94,7 +96,7 @@ class Router {
     return last_unreachable_time_ > context_.scheduler.get_time() - LeaderReachability::unreachable_timeout;
   }
 
-  void receive(Peer sender, ShardReply reply);
+  void receive(Peer sender, ShardReply&& reply);
 
  private:
   struct ShardRoute {
