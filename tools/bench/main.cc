@@ -16,6 +16,14 @@
 #include "common/json/terminal_escape.h"
 #include "common/net/descriptor.h"
 
+/// jemalloc's settings. The state of files is read in random order, so the heap uses huge pages. Thread
+/// caches hold the coroutine frames of a burst of results.
+extern "C" const char* malloc_conf;
+// NOLINTNEXTLINE(*-non-const-global-variables)
+const char* malloc_conf =
+    "thp:always,narenas:8,dirty_decay_ms:120000,"
+    "tcache_nslots_small_min:512,tcache_nslots_small_max:1024,tcache_gc_incr_bytes:8388608";
+
 namespace fieldlock::bench {
 namespace {
 
