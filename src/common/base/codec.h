@@ -28,6 +28,9 @@ namespace fieldlock {
 inline constexpr std::size_t max_varint_bytes = 10;
 
 namespace codec_detail {
+static_assert(std::endian::native == std::endian::little);
+inline constexpr std::uint64_t continuation_bits = 0x8080'8080'8080'8080U;
+
 template <class Value, template <class...> class Template>
 inline constexpr bool is_instance = false;
 template <template <class...> class Template, class... Arguments>
@@ -53,13 +56,26 @@ struct SizeBound {
 struct WritePosition {
   char* next = nullptr;
   [[nodiscard]] WritePosition put(std::uint64_t number) const {
-    char* end = next;
-    for (; number >= 0x80U; number >>= 7U) *end++ = static_cast<char>(number | 0x80U);
-    *end++ = static_cast<char>(number);
-    return {end};
+    if (number >= 0x80U) return put_long_varint(next, number);
+    *next = static_cast<char>(number);
+    return {next + 1};
   }
   [[nodiscard]] WritePosition put(std::string_view bytes) const {
-    return {std::ranges::copy(bytes, next).out};
+    // std::ranges::copy of libstdc++ 12 does not call memcpy for a const source.
+    return {next + bytes.copy(next, bytes.size())};
+  }
+
+  /// Encodes the first eight bytes without a branch. It may write to all max_varint_bytes at `bytes`.
+  [[gnu::noinline]] static WritePosition put_long_varint(char* bytes, std::uint64_t number) {
+    // Each step opens gaps in the middle of the bit groups.
+    std::uint64_t word = (number & 0x0FFF'FFFFU) | ((number << 4U) & 0x0FFF'FFFF'0000'0000U);
+    word = (word & 0x0000'3FFF'0000'3FFFU) | ((word << 2U) & 0x3FFF'0000'3FFF'0000U);
+    word = (word & 0x007F'007F'007F'007FU) | ((word << 1U) & 0x7F00'7F00'7F00'7F00U) | continuation_bits;
+    std::memcpy(bytes, &word, sizeof(word));
+    bytes[sizeof(word)] = static_cast<char>(number >> 56U);
+    const auto last_index = static_cast<unsigned>(std::bit_width(number) - 1) / 7;
+    bytes[last_index] = static_cast<char>(number >> (7 * last_index));
+    return {bytes + last_index + 1};
   }
 };
 
@@ -167,7 +183,13 @@ class Decoder {
       return read_enum(value);
     } else if constexpr (std::integral<Value>) {
       return read_integer(value);
-    } else if constexpr (std::same_as<Value, std::string> || std::same_as<Value, std::string_view>) {
+    } else if constexpr (std::same_as<Value, std::string>) {
+      // An assignment would take a general path that allows overlap.
+      value.clear();
+      return read_converted<Length>([&](Length length) {
+        if (length.byte_count != 0) value.append(take(length.byte_count));
+      });
+    } else if constexpr (std::same_as<Value, std::string_view>) {
       return read_converted<Length>([&](Length length) { value = take(length.byte_count); });
     } else if constexpr (std::same_as<Value, SharedBytes>) {
       return read_converted<std::string>([&](std::string bytes) { value = share_bytes(std::move(bytes)); });
@@ -236,10 +258,9 @@ class Decoder {
 
   /// Decodes the first eight bytes without a branch. The input must have max_varint_bytes.
   bool read_varint_by_word(std::uint64_t& value) {
-    static_assert(std::endian::native == std::endian::little);
     std::uint64_t word = 0;
     std::memcpy(&word, input_.data(), sizeof(word));
-    const std::uint64_t end_bits = ~word & 0x8080'8080'8080'8080U;
+    const std::uint64_t end_bits = ~word & codec_detail::continuation_bits;
     word &= (end_bits - 1) ^ end_bits;
     // Each step closes the gaps between pairs of bit groups.
     word = (word & 0x007F'007F'007F'007FU) | ((word & 0x7F00'7F00'7F00'7F00U) >> 1U);

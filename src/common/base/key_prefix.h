@@ -1,6 +1,5 @@
 #pragma once
 
-#include <algorithm>
 #include <array>
 #include <boost/endian/conversion.hpp>
 #include <compare>
@@ -14,7 +13,7 @@ namespace fieldlock {
 struct KeyPrefix {
   explicit KeyPrefix(std::string_view key) {
     std::array<unsigned char, 2 * sizeof(std::uint64_t)> bytes{};
-    std::ranges::copy(key.substr(0, bytes.size()), bytes.begin());
+    key.copy(reinterpret_cast<char*>(bytes.data()), bytes.size());
     high = boost::endian::load_big_u64(bytes.data());
     low = boost::endian::load_big_u64(&bytes[sizeof(high)]);
   }

@@ -38,6 +38,13 @@ TEST(Codec, PreservesExtremeIntegers) {
   EXPECT_EQ(decode<std::uint64_t>(encode(UINT64_MAX)), UINT64_MAX);
 }
 
+TEST(Codec, EncodesVarintsInSevenBitGroups) {
+  EXPECT_EQ(encode(127U), "\x7f");
+  EXPECT_EQ(encode(300U), "\xac\x02");
+  EXPECT_EQ(encode(1UL << 56U), std::string(8, '\x80') + '\1');
+  EXPECT_EQ(encode(UINT64_MAX), std::string(9, '\xff') + '\1');
+}
+
 // Near the end of its input, the decoder reads by byte instead of by word.
 TEST(Codec, DecodesVarintsOfEveryLengthBeforeAnySuffix) {
   for (unsigned shift = 0; shift < 64; ++shift) {
@@ -57,7 +64,7 @@ TEST(Codec, DecodesVarintsOfEveryLengthBeforeAnySuffix) {
 
 TEST(Codec, RejectsOutOfRangeValues) {
   EXPECT_FALSE(decode<std::uint8_t>(encode(256U)));
-  EXPECT_FALSE(decode<FileType>(encode(3U)));
+  EXPECT_FALSE(decode<FileType>(encode(std::to_underlying(FileType::last) + 1U)));
   EXPECT_FALSE(decode<ClientMessage>(encode(99U)));
   EXPECT_FALSE(decode<std::vector<std::string>>(encode(UINT64_MAX)));
 }
