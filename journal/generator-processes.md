@@ -50,3 +50,16 @@ calls:
 | None (uncertainty p50 1.7 ms) | 1,556 | passed | 9 s |
 | 10 ms | 2,235 | passed | 13 s |
 | 50 ms | 5,202 | passed | 19 s |
+
+## A cleaner in several processes
+
+The oldest file of a directory is known only to the process that created it, and the processes exchange nothing during a run. So each
+unlinks its own files, the preloaded ones included, and treats the others' preloaded files as possibly removed until the recount. That
+weakens the lower bound on the directory's count by those files. Running the whole cleaner in process 0 would have kept the bound, but
+that process would run out of files of its own after the preload.
+
+## Recovery after a burst
+
+A p99 for each 100 ms is noise for a group with 500 calls a second, and a p99 over the rest of the run alone gets easier as the run gets longer. The
+recovery time is therefore the first step of 100 ms from which the limits hold both over one second and over the rest. Histograms for each step would
+be about 24 KB each, so the processes learn the limits before the start and only count late calls.
