@@ -10,9 +10,11 @@
 #include <csignal>
 #include <cstdint>
 #include <fstream>
+#include <span>
 #include <string>
 #include <string_view>
 #include <thread>
+#include <utility>
 
 #include "common/base/clock.h"
 #include "common/net/descriptor.h"
@@ -48,6 +50,19 @@ SystemCall read_system_call(pid_t thread_id) {
   }
 }
 
+/// Returns the result of pread. The descriptor stays open, because a caller's requests tend to follow each
+/// other. It fails once its thread has exited, also if the id is reused.
+ssize_t read_stack(pid_t thread_id, std::span<char> buffer) {
+  thread_local pid_t open_thread_id = 0;
+  thread_local Descriptor file;
+  const auto read_file = [&] { return ::pread(file.get(), buffer.data(), buffer.size(), 0); };
+  if (std::exchange(open_thread_id, thread_id) == thread_id) {
+    if (const ssize_t byte_count = read_file(); byte_count >= 0) return byte_count;
+  }
+  file = Descriptor{::open(fmt::format("/proc/{}/stack", thread_id).c_str(), O_RDONLY | O_CLOEXEC)};
+  return read_file();
+}
+
 }  // namespace
 
 bool is_own_thread(pid_t thread_id) { return ::tgkill(::getpid(), thread_id, 0) == 0; }
@@ -67,13 +82,11 @@ bool has_fatal_signal(pid_t thread_id) {
 }
 
 bool is_in_permission_check(pid_t thread_id) {
-  const Descriptor file{::open(fmt::format("/proc/{}/stack", thread_id).c_str(), O_RDONLY | O_CLOEXEC)};
-  if (!file.is_open()) return false;
   std::array<char, 4096> buffer;
   const TimePoint deadline = BootClock::now() + max_stack_wait;
   while (true) {
     const bool is_last_attempt = BootClock::now() >= deadline;
-    const ssize_t byte_count = ::pread(file.get(), buffer.data(), buffer.size(), 0);
+    const ssize_t byte_count = read_stack(thread_id, buffer);
     if (byte_count < 0) return false;
     const std::string_view stack{buffer.data(), static_cast<std::size_t>(byte_count)};
     if (stack.contains(" fuse_getattr") || stack.contains(" vfs_getattr")) return false;
