@@ -1,5 +1,7 @@
 // P4 at the depth of the longest path. All durations are simulated.
 
+#include <array>
+
 #include "simulation/slow_cluster.h"
 
 namespace fieldlock::simulation {
@@ -9,8 +11,8 @@ class DeepTree : public testing::Test {
  public:
   static constexpr std::uint64_t depth = 2048;
 
-  /// Builds the chain from the bottom up, so that no change has passed through it and no ancestor is cached.
-  /// One level in 8 has fragments on several servers.
+  /// Builds the chain from the bottom up, so that no change has passed through it and, as after an upgrade,
+  /// it has no skip pointer and no cached ancestor. One level in 8 has fragments on several servers.
   explicit DeepTree(const TotalsOptions& options = {}) : cluster(1, options) {
     cluster.start_servers();
     for (std::uint64_t level = 0; level < depth; ++level) {
@@ -49,11 +51,14 @@ TEST_F(DeepTree, EveryAncestorBecomesExactAlsoAfterAPowerLoss) {
   for (std::uint64_t level = 0; level < depth; ++level)
     ASSERT_EQ(cluster.execute_call(Totals{directories[level]}).totals, (RecursiveTotals{4, level, 0}));
 
-  // No change is pending now, so only the stored sample can shorten the next search for ancestors.
+  // No change is pending now, so no ancestor is cached. The skip pointers make a scan unnecessary.
   for (ServerProcess& server : cluster.servers) server.crash(true);
   cluster.start_servers();
+  const std::uint64_t scan_count = cluster.probe_counts["rollup.scan_started"];
+  EXPECT_GT(scan_count, 0);
   create_file(4);
   expect_exact_totals(5, 2s);
+  EXPECT_EQ(cluster.probe_counts["rollup.scan_started"], scan_count);
 }
 
 TEST_F(DeepTree, TotalsTrailByAtMostOneSecondUnderLoad) {
@@ -107,6 +112,25 @@ TEST_F(DeepTree, TotalsBecomeExactAfterMovesOutdateTheCachedAncestors) {
   cluster.execute_call(Rename{fmt::format("/{}", depth - 1), {directories.front(), "d"}});
   create_file(1, depth / 2);
   expect_exact_totals(2, 2s);
+}
+
+TEST(DeepTrees, TotalsBecomeExactAfterOtherTreesHaveEvictedTheCachedAncestors) {
+  // A serial search at this depth would take 3 s.
+  constexpr std::uint64_t depth = 700;
+  SlowCluster cluster{1, {.max_cached_parent_count = 1000}};
+  cluster.start_servers();
+  std::array deepest{root_inode, root_inode};
+  for (std::size_t tree = 0; tree < deepest.size(); ++tree) {
+    for (std::uint64_t level = 0; level < depth; ++level)
+      deepest.at(tree) = cluster.execute_call(Mkdir{{deepest.at(tree), std::to_string(tree)}}).inode;
+  }
+  cluster.world.run_for(5s);
+  for (std::uint64_t file_count = 1; file_count <= 4; ++file_count) {
+    cluster.execute_call(Create{{deepest.at(file_count % 2), fmt::format("file{}", file_count)}});
+    cluster.world.run_for(2s);
+    EXPECT_EQ(cluster.execute_call(Totals{"/"}).totals,
+              (RecursiveTotals{file_count, 2 * depth, 0}));
+  }
 }
 
 class TreeDeeperThanARollup : public DeepTree {

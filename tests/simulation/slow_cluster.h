@@ -4,7 +4,9 @@
 
 #include <algorithm>
 #include <deque>
+#include <map>
 #include <optional>
+#include <string>
 
 #include "simulation/client_process.h"
 #include "simulation/server_process.h"
@@ -26,6 +28,8 @@ class SlowCluster {  // NOLINT(cppcoreguidelines-special-member-functions)
       options.server = static_cast<ServerId>(index);
       servers.emplace_back(world, network, random.draw_seed(), options,
                            SimulatedDiskOptions{.min_latency = 2ms, .max_latency = 4ms});
+      servers.back().set_probe_observer(
+          [this](ServerProcess& /*server*/, std::string_view probe) { ++probe_counts[std::string{probe}]; });
     }
     for (std::uint32_t index = 0; index < server_count; ++index) {
       ClientProcess& client = clients_.emplace_back(
@@ -65,6 +69,7 @@ class SlowCluster {  // NOLINT(cppcoreguidelines-special-member-functions)
     return *result ? std::get<typename Request::Reply>(**result) : typename Request::Reply{};
   }
 
+  std::map<std::string, std::uint64_t> probe_counts;
   World world{false};
   Random random;
   Network network;

@@ -3,6 +3,7 @@
 // A rollup updates the recursive totals of all levels of a deep tree in parallel. See docs/totals.md.
 
 #include <cstdint>
+#include <optional>
 #include <vector>
 
 #include "common/protocol/totals.h"
@@ -13,12 +14,10 @@ namespace fieldlock {
 /// Its authority coordinates all rollups, one at a time.
 inline constexpr ShardId rollup_shard = get_home_shard(root_inode);
 
-/// Tells the coordinator about a directory of a deep tree.
+/// Requests a rollup of the ancestors of `directory`.
 struct RollupNotice {
   using Result = Completion;
   InodeId directory{};
-  /// False if the directory has only gained a large subtree, so that it is a candidate for the sample.
-  bool needs_rollup = false;
 };
 
 /// The steps of a rollup, in order. Each starts when the previous one has ended for all directories.
@@ -26,18 +25,23 @@ enum class RollupStep : std::uint8_t {
   suspend,  ///< Suspends the regular reports, and returns the totals once the parent's home has them.
   read,     ///< Returns the totals. It needs no rollup.
   predict,  ///< Reports the given totals, unless the suspension has ended.
-  resume,
-  last = resume,
+  resume,   ///< Also stores the given skip pointers.
+  /// Not part of a rollup. Returns a page of the sampled directories after the given one that have at least
+  /// its subdirectory count on this shard.
+  scan,
+  last = scan,
 };
 
 struct DirectoryTotals {
   InodeId directory{};
   Counts counts;
-  InodeId parent{};  ///< Only in a result. Zero if the directory is removed or its report was deferred.
+  InodeId parent{};        ///< Only in a result. Zero if the directory is removed or its report was deferred.
+  InodeId skip_pointer{};  ///< Zero, or the nearest sampled ancestor of a sampled directory.
 };
 
 struct RollupResult {
   std::vector<DirectoryTotals> directories;  ///< Empty after `predict` and `resume`.
+  std::optional<InodeId> scan_position;      ///< The directory after which an incomplete scan continues.
 };
 
 /// One step for directories with one home shard.

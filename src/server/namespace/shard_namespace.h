@@ -9,6 +9,7 @@
 #include "common/protocol/cluster_map.h"
 #include "server/locking/lock_table.h"
 #include "server/locking/writer_recalls.h"
+#include "server/namespace/placement_options.h"
 #include "server/namespace/result_sources.h"
 #include "server/namespace/state/shard_state.h"
 
@@ -68,6 +69,7 @@ struct ShardNamespace {
   absl::flat_hash_map<std::pair<ClientId, std::uint64_t>, Delegation*> delegations;
   /// Of new directories.
   NameHashVersion name_hash_version = NameHashVersion::stem;
+  PlacementOptions placement;
   /// Of this server. New layouts assume that every server has as many.
   std::uint32_t shard_loop_count = 1;
   /// Counts the fragments that have left this shard.

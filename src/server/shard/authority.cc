@@ -29,7 +29,8 @@ Authority::Authority(const AuthorityEnvironment& environment, ShardId shard, Sha
     : context_(environment.context),
       state_(context_.scheduler, environment.store, shard, log,
              {get_max_cached_bytes(environment.options, context_.cluster_map),
-              make_key(RowKind::entry) + make_key(RowKind::removal), std::string{recovered_row_kinds}}),
+              make_key(RowKind::entry) + make_key(RowKind::part) + make_key(RowKind::removal),
+              std::string{recovered_row_kinds}}),
       locks_(context_.scheduler),
       space_{.cluster_map = context_.cluster_map,
              .shard = shard,
@@ -37,6 +38,7 @@ Authority::Authority(const AuthorityEnvironment& environment, ShardId shard, Sha
              .locks = locks_,
              .result_options = environment.options.results,
              .name_hash_version = environment.options.name_hash_version,
+             .placement = environment.options.placement,
              .shard_loop_count = environment.options.shard_loop_count,
              .on_part_changed = [this](const PartChange& change) { handle_part_change(change); }},
       grants_(context_, shard, log, environment.options.max_granted_key_count),
@@ -59,7 +61,7 @@ Authority::Authority(const AuthorityEnvironment& environment, ShardId shard, Sha
       balancer_(transactions_, grants_, environment.options),
       reporter_(context_, environment.router, space_, environment.options.totals,
                 std::bind_front(&FragmentBalancer::consider_merge, &balancer_)),
-      rollup_coordinator_(context_, environment.router, state_, environment.options.totals),
+      rollup_coordinator_(context_, environment.router, environment.options.totals),
       reads_(context_, environment.options, space_, grants_, issuer_, gatherer_),
       results_(context_, environment.router, space_, environment.options),
       mutations_(transactions_, results_, environment.options.max_mutation_count),
@@ -132,8 +134,6 @@ void Authority::restore_row(const KeyValue& row) {
     case RowKind::result_sources:
       return space_.result_sources.restore_sources(parse_inode_key(row.key),
                                                    decode_row<std::vector<ResultSource>>(row.value));
-    case RowKind::sampled_directory:
-      return rollup_coordinator_.restore_sample_row(parse_inode_key(row.key));
     case RowKind::unreported:
       return reporter_.start_reporting(parse_inode_key(row.key));
     default:

@@ -5,6 +5,7 @@
 
 #include "common/base/clock.h"
 #include "common/base/ids.h"
+#include "server/namespace/placement_options.h"
 #include "server/namespace/result_options.h"
 #include "server/totals/totals_options.h"
 #include "server/transaction/transaction_options.h"
@@ -51,6 +52,7 @@ struct AuthorityOptions {
   Duration merge_delay = 3s;
   /// Recovery and expiry yield to other work after this many rows.
   std::size_t slice_row_count = 1024;
+  PlacementOptions placement;
   ResultOptions results;
   TotalsOptions totals;
   TransactionOptions transactions;

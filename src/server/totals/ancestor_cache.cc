@@ -2,27 +2,17 @@
 
 #include <xxhash.h>
 
-#include "server/namespace/rows.h"
-#include "server/namespace/state/row_batch.h"
+#include <utility>
 
 namespace fieldlock {
 namespace {
 
-/// The stored sample has at most one row for each slot, so a smaller count would leak rows.
-constexpr std::uint64_t sample_slot_count = 4096;
-/// A search that is still incomplete after this many levels starts those from the sample.
-constexpr std::size_t max_serial_level_count = 32;
-constexpr std::size_t max_sampled_level_count = 256;
-constexpr Duration min_sample_search_interval = 500ms;
-
-std::uint64_t hash_directory(InodeId directory) { return XXH3_64bits(&directory, sizeof(directory)); }
-
-std::uint64_t get_sample_slot(InodeId directory) { return hash_directory(directory) % sample_slot_count; }
+constexpr std::size_t max_segment_level_count = 256;
 
 }  // namespace
 
-bool is_sample_candidate(InodeId directory, std::uint32_t sample_interval) {
-  return hash_directory(directory) / sample_slot_count % sample_interval == 0;
+bool is_sampled(InodeId directory, std::uint32_t sample_interval) {
+  return XXH3_64bits(&directory, sizeof(directory)) % sample_interval == 0;
 }
 
 std::optional<InodeId> AncestorCache::find_parent(InodeId directory) const {
@@ -31,54 +21,81 @@ std::optional<InodeId> AncestorCache::find_parent(InodeId directory) const {
 }
 
 bool AncestorCache::store_parent(InodeId directory, InodeId parent) {
-  add_to_sample(directory);
   if (parents_.size() >= options_.max_cached_parent_count) parents_.clear();
   return std::exchange(parents_[directory], parent) != parent;
 }
 
 Task<> AncestorCache::load_ancestors(InodeId directory) {
-  for (std::size_t count = 0; count < options_.max_rollup_directory_count; count += max_serial_level_count) {
-    const std::optional<InodeId> ancestor = co_await load_segment(directory, max_serial_level_count);
-    if (!ancestor) break;
-    directory = *ancestor;
-    start_sample_searches();
+  // An eviction during the search would discard a part of its result.
+  if (search_count_++ == 0 && parents_.size() > options_.max_cached_parent_count / 2) parents_.clear();
+  std::optional<std::int64_t> scan_threshold;
+  std::size_t serial_read_count = 0;  // Since a skip pointer was last followed.
+  bool trusts_cache = false;
+  for (std::size_t level = 0; level < options_.max_rollup_directory_count && directory != root_inode;
+       ++level) {
+    const std::optional<InodeId> cached_parent = find_parent(directory);
+    if (cached_parent && trusts_cache) {
+      directory = *cached_parent;
+      continue;
+    }
+    const std::uint64_t pointer_count = followed_pointer_count_;
+    const auto [totals, is_new] = co_await load_parent(directory);
+    if (totals.parent == InodeId{} || (level == 0 && !is_new)) break;
+    trusts_cache = !cached_parent || !is_new;
+    directory = totals.parent;
+    serial_read_count = pointer_count == followed_pointer_count_ ? serial_read_count + 1 : 0;
+    if (serial_read_count < options_.max_serial_read_count) continue;
+    serial_read_count = 0;
+    if (scan_threshold) scan_thresholds_.extract(*scan_threshold);
+    scan_threshold = *scan_thresholds_.insert(totals.counts.subdirectory_count);
+    start_scans();
+  }
+  if (scan_threshold) scan_thresholds_.extract(*scan_threshold);
+  --search_count_;
+}
+
+auto AncestorCache::load_parent(InodeId directory) -> Task<ParentRead> {
+  RollupRequest request{.step = RollupStep::read, .directories = {{directory}}};
+  const RollupResult result = co_await router_.call(get_home_shard(directory), std::move(request));
+  const DirectoryTotals& totals = result.directories.at(0);
+  const bool is_new = totals.parent != InodeId{} && store_parent(directory, totals.parent);
+  if (is_new && totals.skip_pointer != InodeId{}) {
+    ++followed_pointer_count_;
+    segment_searches_.spawn(load_segment(totals.skip_pointer));
+  }
+  co_return ParentRead{totals, is_new};
+}
+
+Task<> AncestorCache::load_segment(InodeId directory) {
+  for (std::size_t count = 0;
+       count < max_segment_level_count && directory != root_inode && search_count_ != 0; ++count) {
+    const ParentRead read = co_await load_parent(directory);
+    if (!read.is_new) break;
+    directory = read.totals.parent;
+  }
+  if (segment_searches_.get_task_count() <= (options_.max_segment_search_count + 1) / 2)
+    blocked_scans_.notify_all();
+}
+
+void AncestorCache::start_scans() {
+  if (scans_.get_task_count() != 0) return;
+  context_.counters.record("rollup.scan_started");
+  for (std::uint32_t index = 0; index < context_.cluster_map.shard_count; ++index)
+    scans_.spawn(scan_shard(static_cast<ShardId>(index)));
+}
+
+Task<> AncestorCache::scan_shard(ShardId shard) {
+  for (std::optional<InodeId> position = InodeId{}; position && !scan_thresholds_.empty();) {
+    RollupRequest request{.step = RollupStep::scan,
+                          .directories = {{*position, {.subdirectory_count = *scan_thresholds_.begin()}}}};
+    const RollupResult result = co_await router_.call(shard, std::move(request));
+    for (const DirectoryTotals& candidate : result.directories) {
+      while (segment_searches_.get_task_count() >= options_.max_segment_search_count)
+        co_await blocked_scans_.wait(context_.scheduler);
+      segment_searches_.spawn(load_segment(candidate.directory));
+    }
+    position = result.scan_position;
   }
 }
-
-Task<std::optional<InodeId>> AncestorCache::load_segment(InodeId directory, std::size_t max_count) {
-  for (std::size_t count = 0; count < max_count; ++count) {
-    RollupRequest request{.step = RollupStep::read, .directories = {{directory}}};
-    const RollupResult result = co_await router_.call(get_home_shard(directory), std::move(request));
-    const InodeId parent = result.directories.at(0).parent;
-    if (parent == InodeId{} || !store_parent(directory, parent) || parent == root_inode)
-      co_return std::nullopt;
-    directory = parent;
-  }
-  co_return directory;
-}
-
-Task<> AncestorCache::load_sampled_segment(InodeId directory) {
-  co_await load_segment(directory, max_sampled_level_count);
-}
-
-void AncestorCache::start_sample_searches() {
-  const TimePoint now = context_.scheduler.get_time();
-  if (sample_searches_.get_task_count() != 0 || now < next_sample_search_time_) return;
-  next_sample_search_time_ = now + min_sample_search_interval;
-  context_.counters.record("rollup.sample_searched");
-  for (const auto& [slot, directory] : sample_) sample_searches_.spawn(load_sampled_segment(directory));
-}
-
-void AncestorCache::add_to_sample(InodeId directory) {
-  if (!is_sample_candidate(directory, options_.sample_interval)) return;
-  const InodeId replaced = std::exchange(sample_[get_sample_slot(directory)], directory);
-  if (replaced == directory) return;
-  RowBatch rows{state_};
-  if (replaced != InodeId{}) rows.erase(make_key(RowKind::sampled_directory, replaced));
-  rows.put(make_key(RowKind::sampled_directory, directory), std::monostate{});
-  rows.apply();
-}
-
-void AncestorCache::restore_sample_row(InodeId directory) { sample_[get_sample_slot(directory)] = directory; }
 
 }  // namespace fieldlock

@@ -2,52 +2,57 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include <map>
+#include <cstdint>
 #include <optional>
+#include <set>
 
 #include "server/mesh/routing/router.h"
-#include "server/namespace/state/shard_state.h"
 #include "server/totals/totals_options.h"
 
 namespace fieldlock {
 
-/// Returns whether `directory` is one of the pseudo-random 1 in `sample_interval` that a sample may contain.
-[[nodiscard]] bool is_sample_candidate(InodeId directory, std::uint32_t sample_interval);
+/// Returns whether `directory` is one of a pseudo-random 1 in `sample_interval`.
+[[nodiscard]] bool is_sampled(InodeId directory, std::uint32_t sample_interval);
 
 /// The parents of directories in deep trees. They may be stale; a rollup verifies them.
 ///
-/// A search for ancestors takes one round trip for each level. A bounded sample of the directories is
-/// therefore journaled, and a long search starts others from all of them, which find the segments of a path
-/// in parallel.
+/// A search for ancestors takes one round trip for each level. So it starts segment searches further up,
+/// which run in parallel. Their start points are the skip pointers that rollups store in sampled directories,
+/// or else the results of a scan of all shards. A wrong start point costs only time.
 class AncestorCache {
  public:
-  AncestorCache(ServerContext context, Router& router, ShardState& state, const TotalsOptions& options)
-      : context_(context), router_(router), state_(state), options_(options) {}
+  AncestorCache(ServerContext context, Router& router, const TotalsOptions& options)
+      : context_(context), router_(router), options_(options) {}
 
   [[nodiscard]] std::optional<InodeId> find_parent(InodeId directory) const;
   /// Returns false if that parent was cached already.
   bool store_parent(InodeId directory, InodeId parent);
-  /// Loads ancestors of `directory` until one is cached correctly, or until they would fill a rollup.
+  /// Loads the ancestors of `directory` that are not cached, or as many as fill a rollup.
   Task<> load_ancestors(InodeId directory);
 
-  /// If `directory` is a candidate, it replaces the directory in its slot of the sample.
-  void add_to_sample(InodeId directory);
-  void restore_sample_row(InodeId directory);
-
  private:
-  /// Loads up to `max_count` ancestors. Returns the last of them, unless the search is complete.
-  Task<std::optional<InodeId>> load_segment(InodeId directory, std::size_t max_count);
-  Task<> load_sampled_segment(InodeId directory);
-  void start_sample_searches();
+  struct ParentRead {
+    DirectoryTotals totals;
+    bool is_new = false;  ///< The directory exists, and its parent was not cached correctly.
+  };
+
+  /// Stores the parent of `directory`. If that is new, it starts a segment search at the skip pointer.
+  Task<ParentRead> load_parent(InodeId directory);
+  Task<> load_segment(InodeId directory);
+  void start_scans();
+  Task<> scan_shard(ShardId shard);
 
   ServerContext context_;
   Router& router_;
-  ShardState& state_;
   TotalsOptions options_;
   absl::flat_hash_map<InodeId, InodeId> parents_;
-  std::map<std::uint64_t, InodeId> sample_;  ///< By slot.
-  TimePoint next_sample_search_time_ = TimePoint::min();
-  TaskScope sample_searches_;
+  std::size_t search_count_ = 0;
+  std::uint64_t followed_pointer_count_ = 0;
+  /// For each search that needs the scans, a lower bound of the subdirectories of its remaining ancestors.
+  std::multiset<std::int64_t> scan_thresholds_;
+  WaitQueue blocked_scans_;
+  TaskScope segment_searches_;
+  TaskScope scans_;
 };
 
 }  // namespace fieldlock

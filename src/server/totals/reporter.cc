@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "server/namespace/queries.h"
-#include "server/totals/ancestor_cache.h"
 #include "server/totals/directory_sums.h"
 
 namespace fieldlock {
@@ -26,7 +25,8 @@ ReportOutcome account_contribution(Workspace& workspace, const ContributionRepor
 }  // namespace
 
 void Reporter::start_reporting(InodeId directory) {
-  if (reporting_.try_emplace(directory).second) tasks_.spawn(run_reports(directory));
+  const auto [position, is_new] = reporting_.try_emplace(directory);
+  if (is_new) tasks_.spawn(run_reports(directory, position->second));
 }
 
 void Reporter::suspend_reports(InodeId directory, std::uint64_t rollup_id) {
@@ -58,7 +58,14 @@ Router::Pending<ReportOutcome> Reporter::send_report(const ContributionReport& r
   return router_.call(get_home_shard(report.directory), report);
 }
 
-Task<> Reporter::run_reports(InodeId directory) {
+void Reporter::stamp_report(NextReport& next, auto& report) const {
+  const TimePoint now = context_.scheduler.get_time();
+  report.hop_count = std::exchange(next.hop_count, 0);
+  report.age = now - std::exchange(next.oldest_change_time, now);
+}
+
+Task<> Reporter::run_reports(InodeId directory, NextReport& next) {
+  next.oldest_change_time = context_.scheduler.get_time();
   const bool is_home = get_home_shard(directory) == space_.shard;
   co_await sleep_for(context_.scheduler, Duration{});
   Workspace workspace{space_};
@@ -68,23 +75,35 @@ Task<> Reporter::run_reports(InodeId directory) {
     if (!part || !part->is_unreported) break;
     std::uint64_t part_version = part->contribution.version;
     ReportOutcome outcome{};
+    bool has_sent_totals = false;
     if (is_home) {
-      outcome = co_await report_totals(workspace, directory, *part, part_version);
+      outcome = co_await report_totals(workspace, directory, *part, part_version, has_sent_totals);
     } else {
-      const ContributionReport report{directory, space_.shard, part->contribution,
-                                      std::exchange(reporting_.at(directory), 0)};
+      ContributionReport report{directory, space_.shard, part->contribution};
+      stamp_report(next, report);
       co_await space_.state.wait_for_commit(workspace.get_required_index());
       outcome = co_await send_report(report);
     }
     co_await record_outcome(directory, part_version, outcome);
     co_await sleep_for(context_.scheduler,
                        is_home ? options_.totals_report_pause : options_.contribution_report_pause);
+    if (has_sent_totals && outcome == ReportOutcome::accounted) co_await wait_for_more_changes(next);
   }
   reporting_.erase(directory);
 }
 
+Task<> Reporter::wait_for_more_changes(NextReport& next) {
+  const auto get_end_time = [&] { return next.oldest_change_time + options_.max_coalescing_delay; };
+  while (context_.scheduler.get_time() < get_end_time()) {
+    const Future<>& pause_end = next.pause_end.emplace(context_.scheduler);
+    const Timer timer{context_.scheduler, get_end_time(), [pause_end] { pause_end.set(); }};
+    co_await pause_end;
+  }
+  next.pause_end.reset();
+}
+
 Task<ReportOutcome> Reporter::report_totals(Workspace& workspace, InodeId directory, const PartRow& part,
-                                            std::uint64_t& part_version) {
+                                            std::uint64_t& part_version, bool& is_sent) {
   TotalsReport report;
   const std::optional<DirectoryRow> row = co_await compute_with_rows(workspace, [&](Workspace& rows) {
     std::optional<DirectoryRow> contributions = read_contributions(rows, directory);
@@ -96,10 +115,20 @@ Task<ReportOutcome> Reporter::report_totals(Workspace& workspace, InodeId direct
     co_await suspension->second.waiters.wait(context_.scheduler);
     co_return ReportOutcome::deferred;
   }
-  report.hop_count = std::exchange(reporting_.at(directory), 0);
+  stamp_report(reporting_.at(directory), report);
   part_version = row->contributors.front().accounted.version;
   on_directory_changed_(directory, *row, part);
   if (directory == root_inode) co_return ReportOutcome::accounted;
+  if (get_home_shard(report.parent) == space_.shard) {
+    // The version, its entry and the end of the unreported state are in one log, so they commit in that
+    // order.
+    Workspace parent_workspace{space_};
+    if (const std::optional<ReportOutcome> outcome = co_await apply_report(parent_workspace, report)) {
+      if (outcome == ReportOutcome::accounted) context_.counters.record("report.accounted_locally");
+      co_return *outcome;
+    }
+  }
+  is_sent = true;
   co_await space_.state.wait_for_commit(workspace.get_required_index());
   co_return co_await send_report(std::move(report));
 }
@@ -137,7 +166,7 @@ Task<ReportOutcome> Reporter::handle(ContributionReport report) {
   }
   workspace.commit();
   context_.counters.record("report.contribution_accounted");
-  raise_hop_count(report.directory, report.hop_count + 1);
+  record_cause(report.directory, report.hop_count, report.age);
   co_await wait_until_durable(report.is_urgent);
   // A deposed leader could take a directory that it has never seen for a removed one.
   if (outcome == ReportOutcome::directory_removed) co_await space_.state.wait_until_readable(0);
@@ -171,21 +200,31 @@ std::optional<ReportOutcome> Reporter::account(Workspace& workspace, const Total
   return ReportOutcome::accounted;
 }
 
-Task<std::optional<ReportOutcome>> Reporter::handle(TotalsReport report) {
-  Workspace workspace{space_};
+Task<std::optional<ReportOutcome>> Reporter::apply_report(Workspace& workspace, const TotalsReport& report) {
   Counts change;
   const auto outcome =
       co_await compute_with_rows(workspace, [&](Workspace& rows) { return account(rows, report, change); });
   if (outcome != ReportOutcome::accounted) co_return outcome;
   workspace.commit();
-  context_.counters.record("report.totals_accounted");
-  if (!report.is_urgent && change != Counts{}) track_depth(report, change);
-  std::optional<PartRow> part = workspace.read_part(report.parent);
+  if (report.is_urgent) co_return outcome;
+  if (change != Counts{}) {
+    report.hop_count + 1 < options_.max_hop_count ? record_cause(report.parent, report.hop_count, report.age)
+                                                  : tasks_.spawn(send_notice({report.directory}));
+  }
   // Reports count as load, so that a directory with many hot subdirectories splits over the servers.
-  if (part && !report.is_urgent) {
+  if (std::optional<PartRow> part = workspace.read_part(report.parent)) {
     if (const auto* fragment = part->find_fragment(space_.hash_name(report.parent, report.name)))
       space_.on_part_changed({report.parent, false, *fragment, true});
   }
+  co_return outcome;
+}
+
+Task<std::optional<ReportOutcome>> Reporter::handle(TotalsReport report) {
+  Workspace workspace{space_};
+  const std::optional<ReportOutcome> outcome = co_await apply_report(workspace, report);
+  if (outcome != ReportOutcome::accounted) co_return outcome;
+  context_.counters.record("report.totals_accounted");
+  const std::optional<PartRow> part = report.is_urgent ? workspace.read_part(report.parent) : std::nullopt;
   co_await wait_until_durable(report.is_urgent);
   if (!report.is_urgent || !part || get_home_shard(report.parent) == space_.shard) co_return outcome;
   co_return co_await send_report(ContributionReport{.directory = report.parent,
@@ -199,22 +238,19 @@ Future<> Reporter::wait_until_durable(bool is_urgent) {
   return is_urgent ? space_.state.wait_for_commit(index) : space_.state.wait_for_commit_lazily(index);
 }
 
-void Reporter::track_depth(const TotalsReport& report, const Counts& change) {
-  const bool needs_rollup = report.hop_count + 1 >= options_.max_hop_count;
-  if (!needs_rollup) raise_hop_count(report.parent, report.hop_count + 1);
-  // Renames can build a deep tree from the bottom up, without any long chain of reports.
-  const bool extends_sample = std::cmp_greater_equal(change.subdirectory_count, options_.max_hop_count) &&
-                              is_sample_candidate(report.directory, options_.sample_interval);
-  if (needs_rollup || extends_sample) tasks_.spawn(send_notice({report.directory, needs_rollup}));
-}
-
-void Reporter::raise_hop_count(InodeId directory, std::uint32_t hop_count) {
+void Reporter::record_cause(InodeId directory, std::uint32_t hop_count, Duration age) {
   const auto position = reporting_.find(directory);
-  if (position != reporting_.end()) position->second = std::max(position->second, hop_count);
+  if (position == reporting_.end()) return;
+  NextReport& next = position->second;
+  next.hop_count = std::max(next.hop_count, hop_count + 1);
+  const TimePoint change_time = context_.scheduler.get_time() - age;
+  if (change_time >= next.oldest_change_time) return;
+  next.oldest_change_time = change_time;
+  if (next.pause_end) next.pause_end->set();
 }
 
 Task<> Reporter::send_notice(RollupNotice notice) {
-  const auto [position, is_new] = notices_in_flight_.emplace(notice.directory, notice.needs_rollup);
+  const auto [position, is_new] = notices_in_flight_.insert(notice.directory);
   if (!is_new) co_return;
   co_await router_.call(rollup_shard, notice);
   notices_in_flight_.erase(position);

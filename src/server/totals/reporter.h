@@ -32,6 +32,7 @@ class Reporter {
   /// Reports the part of `directory` until it is no longer unreported. It starts after the current change.
   void start_reporting(InodeId directory);
   [[nodiscard]] bool is_idle() const { return reporting_.empty(); }
+  [[nodiscard]] const TotalsOptions& get_options() const { return options_; }
 
   /// Holds back the regular reports of `directory` until resume_reports or the suspension timeout.
   void suspend_reports(InodeId directory, std::uint64_t rollup_id);
@@ -52,19 +53,30 @@ class Reporter {
     Timer timeout;
   };
 
-  Task<> run_reports(InodeId directory);
+  /// What the next report of a directory inherits from the changes that it adds.
+  struct NextReport {
+    std::uint32_t hop_count = 0;
+    TimePoint oldest_change_time;
+    std::optional<Future<>> pause_end;  ///< Present during wait_for_more_changes.
+  };
+
+  Task<> run_reports(InodeId directory, NextReport& next);
+  Task<> wait_for_more_changes(NextReport& next);
+  /// Moves the hop count and the age of `next` into `report`.
+  void stamp_report(NextReport& next, auto& report) const;
   Router::Pending<ReportOutcome> send_report(const ContributionReport& report);
+  /// Sets `is_sent` unless this shard stores the entry of `directory`.
   Task<ReportOutcome> report_totals(Workspace& workspace, InodeId directory, const PartRow& part,
-                                    std::uint64_t& part_version);
+                                    std::uint64_t& part_version, bool& is_sent);
+  /// Accounts `report` without waiting for a commit. Yields nothing if this shard does not own the name.
+  Task<std::optional<ReportOutcome>> apply_report(Workspace& workspace, const TotalsReport& report);
   Task<> record_outcome(InodeId directory, std::uint64_t part_version, ReportOutcome outcome);
   /// Sets `change` to the difference from the previous report.
   std::optional<ReportOutcome> account(Workspace& workspace, const TotalsReport& report, Counts& change);
   Future<> wait_until_durable(bool is_urgent);
 
-  /// Passes the hop count of `report`, which has changed its parent by `change`, on or notifies the
-  /// coordinator.
-  void track_depth(const TotalsReport& report, const Counts& change);
-  void raise_hop_count(InodeId directory, std::uint32_t hop_count);
+  /// Records that a report with `hop_count` and `age` has changed the part of `directory`.
+  void record_cause(InodeId directory, std::uint32_t hop_count, Duration age);
   Task<> send_notice(RollupNotice notice);
 
   ServerContext context_;
@@ -72,9 +84,9 @@ class Reporter {
   ShardNamespace& space_;
   TotalsOptions options_;
   DirectoryHandler on_directory_changed_;
-  std::map<InodeId, std::uint32_t> reporting_;  ///< With the hop count of the next report.
+  std::map<InodeId, NextReport> reporting_;
   std::map<InodeId, Suspension> suspensions_;
-  std::set<std::pair<InodeId, bool>> notices_in_flight_;
+  std::set<InodeId> notices_in_flight_;
   TaskScope tasks_;
 };
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <iterator>
 #include <map>
+#include <span>
 
 namespace fieldlock {
 namespace {
@@ -51,8 +52,7 @@ std::vector<DirectoryTotals> predict_totals(const std::vector<DirectoryTotals>& 
 }  // namespace
 
 Completion RollupCoordinator::handle(const RollupNotice& notice) {
-  ancestors_.add_to_sample(notice.directory);
-  if (notice.needs_rollup) request_rollup(notice.directory);
+  request_rollup(notice.directory);
   return {};
 }
 
@@ -75,7 +75,9 @@ Task<> RollupCoordinator::run_rollups() {
       const auto last = std::ranges::next(first, max_count, pass.directories.rend());
       co_await run_rollup(pass, Directories(std::exchange(first, last), last));
     }
-    co_await sleep_for(context_.scheduler, options_.rollup_pause);
+    co_await sleep_for(
+        context_.scheduler,
+        std::max(options_.rollup_pause, std::ssize(pass.directories) * options_.rollup_pause_per_directory));
   }
   is_running_ = false;
 }
@@ -85,11 +87,18 @@ RollupCoordinator::Pass RollupCoordinator::take_requests() {
   for (InodeId directory : std::exchange(queue_, {})) {
     requested_.erase(directory);
     const std::ptrdiff_t previous_count = std::ssize(pass.directories);
-    while (directory != root_inode && pass.members.insert(directory).second) {
+    while (directory != root_inode && pass.members.try_emplace(directory).second) {
       pass.directories.push_back({directory});
       directory = ancestors_.find_parent(directory).value_or(root_inode);
     }
     std::reverse(pass.directories.begin() + previous_count, pass.directories.end());
+    const auto parent = pass.members.find(directory);
+    InodeId sampled_ancestor = parent != pass.members.end() ? parent->second : InodeId{};
+    for (DirectoryTotals& totals : std::span{pass.directories}.subspan(previous_count)) {
+      if (is_sampled(totals.directory, options_.sample_interval))
+        totals.skip_pointer = std::exchange(sampled_ancestor, totals.directory);
+      pass.members[totals.directory] = sampled_ancestor;
+    }
   }
   return pass;
 }

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <absl/container/flat_hash_set.h>
+#include <absl/container/flat_hash_map.h>
 
 #include <set>
 #include <vector>
@@ -14,11 +14,10 @@ namespace fieldlock {
 /// reports one stays unreported, so its next regular report replaces a wrong one.
 class RollupCoordinator {
  public:
-  RollupCoordinator(ServerContext context, Router& router, ShardState& state, const TotalsOptions& options)
-      : context_(context), router_(router), options_(options), ancestors_(context, router, state, options) {}
+  RollupCoordinator(ServerContext context, Router& router, const TotalsOptions& options)
+      : context_(context), router_(router), options_(options), ancestors_(context, router, options) {}
 
   Completion handle(const RollupNotice& notice);
-  void restore_sample_row(InodeId directory) { ancestors_.restore_sample_row(directory); }
   [[nodiscard]] bool is_idle() const { return tasks_.get_task_count() == 0; }
 
  private:
@@ -28,7 +27,8 @@ class RollupCoordinator {
   /// up, so each directory takes part once, however many requests lie below it.
   struct Pass {
     Directories directories;  ///< Each follows its parent.
-    absl::flat_hash_set<InodeId> members;
+    /// With the nearest sampled directory at or above each, or zero.
+    absl::flat_hash_map<InodeId, InodeId> members;
   };
 
   void request_rollup(InodeId directory);

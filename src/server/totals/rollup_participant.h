@@ -16,6 +16,8 @@ class RollupParticipant {
   Task<> read_totals(InodeId directory, bool sends_report, Future<DirectoryTotals> result);
   Task<> report_prediction(std::uint64_t rollup_id, DirectoryTotals prediction,
                            Future<DirectoryTotals> result);
+  Task<> store_skip_pointer(InodeId directory, InodeId skip_pointer);
+  Task<RollupResult> scan_directories(InodeId position, std::int64_t min_subdirectory_count);
 
   Scheduler& scheduler_;
   ShardNamespace& space_;

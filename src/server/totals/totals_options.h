@@ -11,9 +11,14 @@ struct TotalsOptions {
   /// The pauses after a report. An idle directory reports at once; these bound the commits of a hot one.
   Duration contribution_report_pause = 50ms;
   Duration totals_report_pause = 20ms;
+  /// A directory whose entry is on another shard pauses until its oldest unreported change has this age. The
+  /// age includes the levels below, so all these pauses together add at most this much to the lag.
+  Duration max_coalescing_delay = 200ms;
   /// A change that has passed through this many reports in a row requests a rollup.
   std::uint32_t max_hop_count = 16;
-  Duration rollup_pause = 100ms;
+  /// The pause after a pass of rollups is the longer of these, which bounds their share of the servers' time.
+  Duration rollup_pause = 200ms;
+  Duration rollup_pause_per_directory = 50us;
   std::size_t max_rollup_directory_count = 8192;
   /// Directories in one RollupRequest, which bounds the work that a shard does without yielding.
   std::size_t max_batch_directory_count = 256;
@@ -22,6 +27,10 @@ struct TotalsOptions {
   std::size_t max_cached_parent_count = 400'000;
   /// One in this many directories of deep trees is a start point of parallel searches for ancestors.
   std::uint32_t sample_interval = 16;
+  /// A search for ancestors starts a scan of all shards after this many reads without a skip pointer.
+  std::size_t max_serial_read_count = 64;
+  std::size_t scan_page_row_count = 2048;
+  std::size_t max_segment_search_count = 512;  ///< A scan waits while this many run.
 };
 
 }  // namespace fieldlock

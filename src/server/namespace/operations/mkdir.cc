@@ -9,7 +9,28 @@
 namespace fieldlock {
 namespace {
 
-ShardId choose_home_shard(const ClusterMap& cluster_map, ShardId parent_shard, std::uint64_t number) {
+/// On its parent's shard, a directory needs no transaction to be created, no second read to be looked up, and
+/// no message to report its totals. Any answer is correct, so the rows are read without locks.
+bool fits_on_parent_shard(Workspace& workspace, InodeId parent) {
+  const ShardNamespace& space = workspace.get_namespace();
+  const auto is_local = [&](InodeId directory) {
+    return directory != root_inode && get_home_shard(directory) == space.shard;
+  };
+  if (!is_local(parent)) return false;
+  const auto part = workspace.read_untracked<PartRow>(make_key(RowKind::part, parent));
+  if (!part || part->contribution.direct.subdirectory_count >= space.placement.max_subdirectory_count)
+    return false;
+  InodeId ancestor = parent;
+  for (std::uint32_t level_count = 2; level_count <= space.placement.max_level_count; ++level_count) {
+    const auto row = workspace.read_untracked<InodeRow>(make_key(RowKind::inode, ancestor));
+    if (!row) return false;
+    ancestor = row->link.parent;
+    if (!is_local(ancestor)) return true;
+  }
+  return false;
+}
+
+ShardId choose_random_shard(const ClusterMap& cluster_map, ShardId parent_shard, std::uint64_t number) {
   const std::uint64_t hash = XXH3_64bits_withSeed(&number, sizeof(number), std::to_underlying(parent_shard));
   return static_cast<ShardId>(hash % cluster_map.shard_count);
 }
@@ -43,7 +64,11 @@ Status plan_operation(MutationPlanner& planner, const MkdirOperation& operation)
   if (operation.server_count > plan.get_cluster_map().server_count) return Status::invalid_argument;
 
   const std::uint64_t number = plan.get_inputs().get_allocated_number();
-  const ShardId home = choose_home_shard(plan.get_cluster_map(), plan.get_shard(), number);
+  // A directory with an explicit layout is expected to be hot.
+  const bool has_layout = operation.fragment_count != 0 || operation.server_count != 0;
+  const ShardId home = !has_layout && fits_on_parent_shard(plan.get_workspace(), slot->target->inode)
+                           ? plan.get_shard()
+                           : choose_random_shard(plan.get_cluster_map(), plan.get_shard(), number);
   const InodeId directory =
       make_inode_id(home, plan.get_shard(), number, plan.get_workspace().get_namespace().name_hash_version);
   Layout layout = make_layout(plan.get_workspace().get_namespace(), home, operation);
