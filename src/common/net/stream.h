@@ -6,6 +6,7 @@
 
 #include "common/net/connection.h"
 #include "common/net/framing.h"
+#include "common/net/socket_reader.h"
 #include "common/net/tls_session.h"
 
 namespace fieldlock {
@@ -67,6 +68,7 @@ class Connection::Stream final : public Watcher {
   TlsSession tls_;
   FrameReader frame_reader_;
   Descriptor socket_;
+  SocketReader socket_reader_;
   State state_ = State::connecting;
   Timer timer_;
   std::uint32_t events_ = 0;

@@ -159,6 +159,7 @@ void Connection::Stream::close_socket() {
   state_ = State::closed;
   timer_.cancel();
   if (socket_.is_open()) loop_.remove_watcher(socket_.get());
+  socket_reader_.discard_retained_byte(socket_);
   socket_ = Descriptor{};
   std::string{}.swap(plaintext_);
   std::string{}.swap(unsent_ciphertext_);

@@ -25,13 +25,13 @@ void Connection::Stream::read_input(std::uint32_t events) {
   if (events == EPOLLOUT) return;
   LoopBuffers& buffers = loop_.get_buffers();
   char* destination = &buffers.received[buffers.received_byte_count];
-  const ssize_t byte_count = recv(socket_.get(), destination, LoopBuffers::max_receive_bytes, 0);
-  if (byte_count > 0) {
-    received_ciphertext_ = {destination, static_cast<std::size_t>(byte_count)};
-    buffers.received_byte_count += byte_count;
-    received_byte_count_ += byte_count;
-  } else if (byte_count == 0 || errno != EAGAIN) {
-    end_error_number_ = byte_count == 0 ? 0 : errno;
+  const auto input = socket_reader_.read(socket_, {destination, LoopBuffers::max_receive_bytes});
+  if (!input) {
+    end_error_number_ = input.error();
+  } else if (!input->empty()) {
+    received_ciphertext_ = *input;
+    buffers.received_byte_count += input->end() - destination;
+    received_byte_count_ += input->size();
   }
 }
 
