@@ -13,6 +13,9 @@ constexpr Duration lease_retention = 31s;
 constexpr Duration max_request_epoch_age = 2min;
 /// Well below max_client_frame_bytes, even with the largest call on top.
 constexpr std::size_t frame_flush_bytes = std::size_t{256} * 1024;
+/// With fewer calls in flight, a delayed frame would seldom gain another message.
+constexpr std::size_t min_batched_call_count = 4;
+constexpr Duration max_frame_interval = 4ms;
 /// These bounds keep failover fast with a long lease, and rare with a short one.
 constexpr Duration max_renewal_interval = 500ms;
 constexpr Duration min_silence_timeout = 400ms;
@@ -27,7 +30,7 @@ template <class Message>
 void Channel::queue_message(const Message& message) {
   if (frame_.empty()) context_.get_transport().request_flush();
   append_message(frame_, message);
-  if (frame_.size() >= frame_flush_bytes) flush();
+  if (frame_.size() >= frame_flush_bytes) send_frame();
 }
 
 void Channel::request_server() {
@@ -57,6 +60,7 @@ void Channel::send(const Call& call) {
   if (!unanswered_renewal_time_ && timer_deadline_ > now + max_renewal_interval) {
     set_timer(now + max_renewal_interval);
   }
+  ++unanswered_call_count_;
   queue_message(call);
 }
 
@@ -68,6 +72,14 @@ void Channel::send_release(const ResultRelease& release) {
 
 void Channel::flush() {
   if (frame_.empty()) return;
+  const TimePoint send_time = last_frame_time_ + frame_interval_;
+  if (unanswered_call_count_ < min_batched_call_count || send_time <= context_.get_time())
+    return send_frame();
+  if (!frame_timer_.is_pending()) frame_timer_ = {context_.get_scheduler(), send_time, [this] { flush(); }};
+}
+
+void Channel::send_frame() {
+  last_frame_time_ = context_.get_time();
   context_.get_transport().send(*server_, frame_);
   frame_.clear();
   ++frame_number_;
@@ -79,7 +91,7 @@ void Channel::close() {
   if (!server_) return;
   cache_.reset();
   append_message(frame_, Goodbye{});
-  flush();
+  send_frame();
   context_.get_transport().close(*server_);
   forget_server();
 }
@@ -132,6 +144,7 @@ void Channel::dispatch(ServerMessage& message) {
   std::visit(
       Overloaded{
           [&](CallResult& result) {
+            if (unanswered_call_count_ > 0) --unanswered_call_count_;
             if (!observer_.handle_result(result)) fail_over("result does not match its call");
           },
           [&](LeaseUpdate& update) {
@@ -173,6 +186,10 @@ void Channel::update_lease(const LeaseUpdate& update) {
   }
   if (unanswered_renewal_time_) {
     if (update.sent_time < *unanswered_renewal_time_) return;
+    // One slow renewal is a stall, not the round trip of the link.
+    const Duration round_trip = now - *unanswered_renewal_time_;
+    frame_interval_ = std::min({round_trip / 2, last_round_trip_ / 2, max_frame_interval});
+    last_round_trip_ = round_trip;
     unanswered_renewal_time_.reset();
     silent_server_count_ = 0;
   }
@@ -201,6 +218,7 @@ void Channel::fail_over(std::string_view reason, bool is_disconnected) {
 void Channel::forget_server() {
   cache_.reset();
   server_.reset();
+  unanswered_call_count_ = 0;
   unanswered_renewal_time_.reset();
   isolation_time_.reset();
   timer_.cancel();

@@ -49,6 +49,7 @@ class Channel {
   void send(const ReleaseName& release);
   /// Does nothing without a server.
   void send_release(const ResultRelease& release);
+  /// Sends the queued messages. With several calls in flight, frames are half a round trip apart.
   void flush();
   /// Drops all grants, says Goodbye and closes all connections.
   void close();
@@ -59,6 +60,7 @@ class Channel {
  private:
   template <class Message>
   void queue_message(const Message& message);
+  void send_frame();
   void open(ServerId server, const Welcome& welcome, TimePoint renewal_time);
   void dispatch(ServerMessage& message);
   void update_lease(const LeaseUpdate& update);
@@ -82,6 +84,11 @@ class Channel {
   std::optional<ServerId> server_;
   std::string frame_;
   std::uint64_t frame_number_ = 0;
+  std::size_t unanswered_call_count_ = 0;
+  Duration last_round_trip_{};  ///< Of a renewal.
+  Duration frame_interval_{};
+  TimePoint last_frame_time_ = TimePoint::min();
+  Timer frame_timer_;
   std::uint32_t request_epoch_ = 0;
   TimePoint request_epoch_time_;
   bool is_awaiting_epoch_ = false;

@@ -85,6 +85,9 @@ Configuration draw_configuration(Random& random) {
     result.spare_server_count = random.draw_between(1, 4);
     result.fault_duration *= 2;
   }
+  // The simulated round trips and loads alone would seldom delay a frame.
+  if (random.draw_percent(25)) node.rounds.min_interval = 3ms;
+  node.replication.pipeline.are_all_followers_eager = random.draw_percent(40);
   // A rate near that of the workload makes servers switch between direct and relayed frames.
   if (node.cluster_map.is_large() || random.draw_percent(25)) {
     node.relay = {.min_server_count = 3,

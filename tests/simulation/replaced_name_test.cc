@@ -29,7 +29,7 @@ void check_during_replacement(FileType type, const std::vector<AnyRequest>& requ
       writer.run_after(0s, [=, &writer] { repeat_replacement(writer, type, index); });
     }
     scenario.run_for(200ms);
-    for (std::size_t index = 0; index < 10 * requests.size(); ++index) {
+    for (std::size_t index = 0; index < std::max(10 * requests.size(), 60UZ); ++index) {
       SCOPED_TRACE(fmt::format("seed {}, request {}", seed, index % requests.size()));
       const std::uint64_t server_retry_count =
           scenario.get_probe_count("session.inode_vanished_after_lookup");

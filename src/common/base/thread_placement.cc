@@ -22,8 +22,6 @@ constexpr int background_niceness = 5;
 /// 0 while placement is off.
 std::atomic<std::size_t> host_event_loop_count = 0;
 
-thread_local bool is_placed_event_loop = false;
-
 const std::vector<int>& get_usable_cores() {
   static const std::vector<int> cores = [] {
     std::vector<int> found;
@@ -90,8 +88,6 @@ void avoid_server_cores() {
                   get_core_range(ThreadRole::journal, core_count, 0).begin});
 }
 
-bool has_core_of_its_own() { return is_placed_event_loop; }
-
 void pause_within_realtime_budget() {
   // A thread inherits its scheduling class, so it may be real-time without having been placed.
   thread_local RealtimeBudget budget{sched_getscheduler(0) == SCHED_RR ? read_max_realtime_share() : 1};
@@ -111,7 +107,6 @@ void place_thread(ThreadRole role) {
   // anywhere.
   const bool is_confined =
       confine_thread(get_core_range(role, get_usable_core_count(), host_event_loop_count));
-  is_placed_event_loop = is_confined && role == ThreadRole::event_loop;
   set_realtime(is_confined && role < ThreadRole::worker);
 }
 

@@ -42,9 +42,6 @@ bool enable_thread_placement(std::size_t event_loop_count);
 /// thread.
 void avoid_server_cores();
 
-/// Returns whether the calling thread is a placed event loop of a server.
-[[nodiscard]] bool has_core_of_its_own();
-
 /// An event loop calls this in each iteration. It sleeps briefly if the thread has real-time priority and
 /// would otherwise exceed its RealtimeBudget.
 void pause_within_realtime_budget();

@@ -105,11 +105,6 @@ void EventLoop::run_iteration() {
 Duration EventLoop::prepare_sleep() {
   const Duration timeout = std::min(scheduler_.get_next_deadline() - BootClock::now(), max_sleep_duration);
   if (timeout <= 0s || !throttled_actions_.empty()) return 0s;
-  if (has_core_of_its_own() && pacer_.should_spin(BootClock::now())) {
-    // The loops of another cluster on this host may share the core.
-    std::this_thread::yield();
-    return 0s;
-  }
   const std::scoped_lock lock{mutex_};
   needs_wake_ = posted_actions_.empty();
   return needs_wake_ ? timeout : 0s;

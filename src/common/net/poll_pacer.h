@@ -13,17 +13,12 @@ class PollPacer {
  public:
   /// Returns how long to sleep before the next poll, without watching for input.
   [[nodiscard]] Duration get_delay(TimePoint time) const;
-  /// Returns whether to poll without sleeping. With steady input below the pacing rate, the next event comes
-  /// sooner than an idle core wakes up.
-  [[nodiscard]] bool should_spin(TimePoint time) const;
   void record_poll(TimePoint time, std::size_t event_count);
 
  private:
   TimePoint last_poll_time_;
   TimePoint window_start_;
   std::size_t window_event_count_ = 0;
-  TimePoint spin_end_;
-  bool has_steady_input_ = false;
   bool is_pacing_ = false;
 };
 

@@ -17,12 +17,14 @@ constexpr int round_trip_count_per_reply = 6;
 }  // namespace
 
 Mesh::Mesh(Scheduler& scheduler, Transport& transport, Peer self, std::uint32_t server_count,
-           RelayRoutes* relays, Detours* detours)
+           RelayRoutes* relays, Detours* detours, const RoundOptions& options)
     : MeshEndpoint(scheduler, self, server_count),
       transport_(transport),
       relays_(relays),
       detours_(detours),
-      peers_(server_count) {
+      peers_(server_count),
+      options_(options),
+      round_trips_(server_count) {
   schedule_epoch_advance();
 }
 
@@ -51,6 +53,7 @@ std::string& Mesh::prepare_outbox(ServerId server, Duration max_delay) {
 void Mesh::send_frame(ServerId server) {
   PeerState& peer = peers_[std::to_underlying(server)];
   if (peer.outbox.empty()) return;  // It was relayed.
+  round_trips_.append_trailer(server, scheduler_.get_time(), peer.outbox);
   if (detours_ != nullptr) {
     detours_->send_frame(server, peer.outbox);
   } else {
@@ -61,11 +64,8 @@ void Mesh::send_frame(ServerId server) {
 }
 
 void Mesh::flush() {
-  if (!is_round_due()) return schedule_flush(next_round_time_);
-  if (relays_ != nullptr) {
-    prepare_relayed_frames();
-    shared_->reply_allowance.store(round_trip_count_per_reply * relays_->get_round_trip());
-  }
+  if (!is_round_due()) return round_clock_.request_round();
+  if (relays_ != nullptr) prepare_relayed_frames();
   TimePoint next_deadline = TimePoint::max();
   const std::size_t sent_count = std::erase_if(pending_servers_, [&](ServerId server) {
     PeerState& peer = peers_[std::to_underlying(server)];
@@ -77,16 +77,17 @@ void Mesh::flush() {
     peer.send_deadline = TimePoint::max();
     return true;
   });
-  if (sent_count > 0 && relays_ != nullptr && relays_->is_relaying())
-    next_round_time_ = scheduler_.get_time() + relays_->get_round_interval();
-  if (!pending_servers_.empty()) schedule_flush(next_deadline);
+  if (sent_count > 0) end_round();
+  if (!pending_servers_.empty()) round_clock_.request_round(next_deadline);
 }
 
-// The timer only wakes the host, which flushes after every run of the scheduler.
-void Mesh::schedule_flush(TimePoint time) {
-  if (deferral_timer_.is_pending() && deferral_deadline_ <= time) return;
-  deferral_deadline_ = time;
-  deferral_timer_ = {scheduler_, time, [] {}};
+void Mesh::end_round() {
+  const bool is_relaying = relays_ != nullptr && relays_->is_relaying();
+  const Duration round_trip = round_trips_.get_median();
+  const Duration interval = options_.get_interval(round_trip, is_relaying);
+  round_clock_.record_round(interval);
+  shared_->round_interval.store(interval);
+  shared_->reply_allowance.store(is_relaying ? round_trip_count_per_reply * (round_trip + interval / 2) : 0s);
 }
 
 bool Mesh::accept_header(ServerId server, const FrameHeader& header) {
@@ -119,11 +120,16 @@ bool Mesh::receive(ServerId server, std::string_view frame, const Handler& handl
 }
 
 bool Mesh::receive_frame(ServerId server, std::string_view frame, Path path, const Handler& handler) {
-  Decoder decoder{frame};
+  // A relayed frame is part of another, whose trailer measures the link.
+  const std::size_t trailer_bytes = path == Path::relayed ? 0 : RoundTripMeter::trailer_bytes;
+  if (frame.size() < trailer_bytes) return false;
+  Decoder decoder{frame.substr(0, frame.size() - trailer_bytes)};
   FrameHeader header;
   if (std::to_underlying(server) >= peers_.size() || server == self_.server || !decoder.read(header))
     return false;
   if (!accept_header(server, header)) return true;
+  if (path == Path::direct)
+    round_trips_.record_trailer(server, scheduler_.get_time(), frame.substr(frame.size() - trailer_bytes));
   if (detours_ != nullptr) detours_->record_received_frame(server, path == Path::direct);
   if (header.request_epoch > get_request_epoch()) {
     raise_request_epoch(header.request_epoch);

@@ -13,6 +13,7 @@
 #include "server/mesh/detours.h"
 #include "server/mesh/mesh_endpoint.h"
 #include "server/mesh/relay_routes.h"
+#include "server/mesh/round_trip_meter.h"
 
 namespace fieldlock {
 
@@ -28,7 +29,7 @@ class Transport {  // NOLINT(cppcoreguidelines-special-member-functions)
   virtual void close_client(ConnectionId connection) = 0;
 };
 
-/// Coalesces the messages to each other server, from all loops, into one frame per flush. Frames are
+/// Coalesces the messages to each other server, from all loops, into one frame per round. Frames are
 /// numbered, and a receiver drops any frame that is not newer than the last, so messages from one incarnation
 /// can be lost but never duplicated or reordered. A frame keeps its number through relays and detours, so
 /// that also holds when a route changes.
@@ -36,7 +37,7 @@ class Mesh : public MeshEndpoint {
  public:
   /// Without `relays` and `detours`, all frames go directly.
   Mesh(Scheduler& scheduler, Transport& transport, Peer self, std::uint32_t server_count,
-       RelayRoutes* relays = nullptr, Detours* detours = nullptr);
+       RelayRoutes* relays = nullptr, Detours* detours = nullptr, const RoundOptions& options = {});
 
   /// See RelayRoutes::configure and Detours::set_members.
   void configure_relays(const ClusterMap& cluster_map, const std::set<ServerId>& neighbors);
@@ -49,8 +50,6 @@ class Mesh : public MeshEndpoint {
 
   /// Sends the frames that are due, if a round is due.
   void flush();
-  /// A relaying server of a large cluster sends its frames in rounds. Otherwise a round is always due.
-  [[nodiscard]] bool is_round_due() const { return scheduler_.get_time() >= next_round_time_; }
 
   /// Returns the number of messages sent to other servers.
   [[nodiscard]] std::uint64_t get_sent_message_count() const { return sent_message_count_; }
@@ -89,7 +88,7 @@ class Mesh : public MeshEndpoint {
   bool accept_header(ServerId server, const FrameHeader& header);
   bool receive_frame(ServerId server, std::string_view frame, Path path, const Handler& handler);
   bool dispatch(Peer sender, Decoder& decoder, Path path, const Handler& handler);
-  void schedule_flush(TimePoint time);
+  void end_round();
   void schedule_epoch_advance();
 
   void send_relay_message(ServerId server, const RelayMessage& message);
@@ -106,9 +105,8 @@ class Mesh : public MeshEndpoint {
   std::vector<ServerId> pending_servers_;  ///< Other servers whose outbox is not empty.
   Timer epoch_timer_;
   std::uint64_t sent_message_count_ = 0;
-  TimePoint next_round_time_ = TimePoint::min();
-  TimePoint deferral_deadline_;  ///< Of deferral_timer_.
-  Timer deferral_timer_;
+  RoundOptions options_;
+  RoundTripMeter round_trips_;
 };
 
 }  // namespace fieldlock

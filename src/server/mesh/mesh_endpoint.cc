@@ -202,6 +202,14 @@ void MeshEndpoint::deliver_batch(Batch& batch, const Handler& handler) {
 
 void MeshEndpoint::flush_to_loops() {
   constexpr std::size_t max_reserved_bytes = std::size_t{64} << 10U;
+  // The rounds of different loops have no common phase, so a proposal waits for both. Those of a shard loop
+  // are therefore shorter.
+  constexpr int shard_round_count_per_round = 2;
+  if (!is_round_due()) {
+    round_clock_.request_round();
+  } else if (self_.loop != peer_loop && !outgoing_batches_[std::to_underlying(peer_loop)].actions.empty()) {
+    round_clock_.record_round(get_round_interval() / shard_round_count_per_round);
+  }
   for (std::size_t index = 0; index < outgoing_batches_.size(); ++index) {
     Batch& outgoing = outgoing_batches_[index];
     const std::size_t byte_count = outgoing.records.size();

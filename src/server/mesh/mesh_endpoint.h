@@ -11,6 +11,7 @@
 #include "common/base/codec.h"
 #include "common/base/scheduler.h"
 #include "server/mesh/endpoint.h"
+#include "server/mesh/round_clock.h"
 
 namespace fieldlock {
 
@@ -85,6 +86,10 @@ class MeshEndpoint {
   bool deliver_local(const Handler& handler);
   /// Passes one batch to each other loop that has pending messages or actions.
   void flush_to_loops();
+  /// Returns whether this loop may propose entries now, and the peer loop send frames to servers.
+  [[nodiscard]] bool is_round_due() const { return round_clock_.is_round_due(); }
+  /// Returns the time between the frames of a loaded link.
+  [[nodiscard]] Duration get_round_interval() const { return shared_->round_interval.load(); }
 
   [[nodiscard]] Peer get_self() const { return self_; }
   [[nodiscard]] const LoopLayout& get_layout() const { return shared_->layout; }
@@ -148,6 +153,7 @@ class MeshEndpoint {
     std::vector<MeshEndpoint*> endpoints;  ///< By LoopId.
     std::vector<LinkSummary> links;        ///< By ServerId.
     Published<Duration> reply_allowance{};
+    Published<Duration> round_interval{};
     std::atomic<std::uint32_t> request_epoch = 1;
   };
 
@@ -181,6 +187,7 @@ class MeshEndpoint {
   void deliver_batch(Batch& batch, const Handler& handler);
 
   Scheduler& scheduler_;
+  RoundClock round_clock_{scheduler_};
   Peer self_;
   std::shared_ptr<SharedState> shared_;
   std::vector<Batch> outgoing_batches_;  ///< By LoopId.

@@ -12,10 +12,6 @@ namespace {
 constexpr int link_timeout_count_per_lease = 6;
 constexpr int probe_count_per_link_timeout = 4;
 constexpr Duration load_window = 200ms;
-/// Also limits the effect of one stalled peer on the average.
-constexpr Duration max_round_trip = 60ms;
-constexpr int round_trip_smoothing_count = 32;
-constexpr Duration max_round_interval = 20ms;
 
 }  // namespace
 
@@ -56,11 +52,6 @@ void RelayRoutes::update_load() {
   if (std::exchange(is_relaying_, is_relaying) != is_relaying)
     counters_.record(is_relaying ? "mesh.relaying_started" : "mesh.relaying_stopped");
   window_start_ = scheduler_.get_time();
-}
-
-// The round trip includes half an interval of waiting, so the interval settles at the network's round trip.
-Duration RelayRoutes::get_round_interval() const {
-  return std::min(get_round_trip() * 2 / 3, max_round_interval);
 }
 
 std::optional<ServerId> RelayRoutes::select_relay(ServerId destination) {
@@ -124,9 +115,6 @@ void RelayRoutes::handle_status(ServerId sender, LinkStatus status) {
   peer.unanswered_since.reset();
   if (!status.silent_servers.empty() && peer.silent_servers.empty()) counters_.record("mesh.silent_link");
   peer.silent_servers = std::move(status.silent_servers);
-  const TimePoint now = scheduler_.get_time();
-  const Duration sample = now - std::max(status.probe_time, now - max_round_trip);
-  round_trip_ += (sample - round_trip_) / round_trip_smoothing_count;
 }
 
 }  // namespace fieldlock

@@ -22,7 +22,7 @@ struct RelayOptions {
   bool exempts_neighbors = true;
 };
 
-/// Decides whether a frame goes directly or through a relay, and how often a relaying server sends frames.
+/// Decides whether a frame goes directly or through a relay.
 /// Without relays, a server's messages would spread over all other servers, and few would share a frame.
 /// docs/scale.md describes the rules. This class sends nothing itself.
 class RelayRoutes {
@@ -39,11 +39,6 @@ class RelayRoutes {
   [[nodiscard]] bool is_relaying() const { return is_relaying_; }
   /// Must be called before the routes of a flush are selected.
   void update_load();
-  /// Returns the smoothed round trip of a link, with the waits for rounds; zero unless the server is
-  /// relaying.
-  [[nodiscard]] Duration get_round_trip() const { return is_relaying_ ? round_trip_ : Duration{}; }
-  /// Returns how long to collect messages after a round of frames.
-  [[nodiscard]] Duration get_round_interval() const;
 
   /// Returns the relay for the next frame to `destination`, or nothing if it goes directly.
   [[nodiscard]] std::optional<ServerId> select_relay(ServerId destination);
@@ -78,7 +73,6 @@ class RelayRoutes {
   std::vector<PeerState> peers_{max_server_count};
   std::set<ServerId> probed_servers_;  ///< Since the last change of membership.
   std::vector<ServerId> due_probes_;
-  Duration round_trip_{};
   bool is_relaying_ = false;
   TimePoint window_start_;
   std::uint64_t window_message_count_ = 0;

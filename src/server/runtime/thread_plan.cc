@@ -19,14 +19,14 @@ bool is_loopback(const std::string& host) {
   return host.starts_with("127.") || host == "::1" || host == "localhost";
 }
 
+}  // namespace
+
 std::uint32_t count_local_servers(const ServerConfig& config) {
   const std::string& host = config.peer_addresses.at(std::to_underlying(config.server)).host;
   return std::ranges::count_if(config.peer_addresses, [&](const Address& address) {
     return address.host == host || (is_loopback(address.host) && is_loopback(host));
   });
 }
-
-}  // namespace
 
 LoopOptions plan_loops(const ServerConfig& config, double cpu_capacity) {
   // The journal, the store and the kernel get the rest. The host of several servers also runs their clients.

@@ -7,6 +7,9 @@
 
 namespace fieldlock {
 
+/// Returns how many servers of `config` run on this host, this one included.
+[[nodiscard]] std::uint32_t count_local_servers(const ServerConfig& config);
+
 /// Returns the loop counts of `config`, and defaults for those that it does not set. `cpu_capacity` is that
 /// of read_cpu_capacity. journal/event-loops.md has the measurements.
 [[nodiscard]] LoopOptions plan_loops(const ServerConfig& config, double cpu_capacity);

@@ -62,7 +62,9 @@ Session* ActiveCallTable::end_call(CallPosition call) {
 
 void ActiveCallTable::deliver_result(Session& session, const ActiveCall& call, ResultBody&& result) {
   const ServerMessage message{CallResult{call.call_id, std::move(result)}};
-  call.is_flooding ? flood_results_.send(session, message) : sessions_.send(session, message);
+  // The small window of a flood would otherwise cause a frame in each direction for each call.
+  constexpr Duration flood_frame_interval = 5ms;
+  sessions_.send(session, message, call.is_flooding ? flood_frame_interval : 0s);
 }
 
 void ActiveCallTable::send_result(CallPosition call, ResultBody result) {

@@ -6,8 +6,8 @@
 
 #include "server/session/admission.h"
 #include "server/session/call_monitor.h"
-#include "server/session/result_batcher.h"
 #include "server/session/session_server.h"
+#include "server/session/session_table.h"
 
 namespace fieldlock {
 
@@ -75,7 +75,6 @@ class ActiveCallTable {  // NOLINT(cppcoreguidelines-special-member-functions)
   absl::node_hash_map<std::uint32_t, UserLoad> users_;  ///< By uid.
   std::list<ActiveCall> calls_;
   std::list<ActiveCall> finished_calls_;
-  ResultBatcher flood_results_{context_.scheduler, sessions_};
 };
 
 }  // namespace fieldlock

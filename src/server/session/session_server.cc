@@ -18,7 +18,7 @@ class SessionServer::Components {
              const SessionServerOptions& options)
       : context_(context),
         administration_(administration),
-        sessions_(transport),
+        sessions_(context, transport),
         result_releaser_(context.scheduler, router),
         balancer_(context, sessions_, options.balancer,
                   std::bind_front(&Administration::is_hot_leader, &administration)),

@@ -35,15 +35,11 @@ std::vector<ConnectionId> SessionTable::find_revoked_sessions(const Membership& 
   return connections;
 }
 
-void SessionTable::send(Session& session, const ServerMessage& message) {
+void SessionTable::send(Session& session, const ServerMessage& message, Duration min_frame_interval) {
   if (session.is_closed) return;
-  send_deferred(session, message);
-  queue_flush(session);
-}
-
-void SessionTable::send_deferred(Session& session, const ServerMessage& message) {
   append_revoke(session);
   append_message(session, message);
+  queue_flush(session, min_frame_interval);
 }
 
 std::uint64_t SessionTable::add_revoked_key(Session& session, const GrantKey& key) {
@@ -52,8 +48,18 @@ std::uint64_t SessionTable::add_revoked_key(Session& session, const GrantKey& ke
   return session.sent_revoke_sequence + 1;
 }
 
-void SessionTable::queue_flush(Session& session) {
-  if (!std::exchange(session.is_flush_queued, true)) flush_queue_.push_back(session.connection);
+void SessionTable::queue_flush(Session& session, Duration min_frame_interval) {
+  if (session.is_flush_queued) return;
+  if (session.call_count >= min_batched_call_count)
+    min_frame_interval = std::max(min_frame_interval, context_.mesh.get_round_interval());
+  const auto add_to_queue = [this, &session] {
+    if (!std::exchange(session.is_flush_queued, true)) flush_queue_.push_back(session.connection);
+  };
+  const TimePoint flush_time = session.last_frame_time + min_frame_interval;
+  if (flush_time <= context_.scheduler.get_time()) return add_to_queue();
+  if (flush_time >= session.flush_time) return;
+  session.flush_time = flush_time;
+  session.flush_timer = {context_.scheduler, flush_time, add_to_queue};
 }
 
 void SessionTable::flush() {
@@ -87,6 +93,9 @@ void SessionTable::send_frame(Session& session) {
   if (!session.outbox.empty() && !session.is_closed)
     transport_.send_to_client(session.connection, session.outbox);
   session.outbox.clear();
+  session.last_frame_time = context_.scheduler.get_time();
+  session.flush_time = TimePoint::max();
+  session.flush_timer.cancel();
   if (session.outbox.capacity() > max_idle_outbox_capacity_bytes) session.outbox.shrink_to_fit();
 }
 

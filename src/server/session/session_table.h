@@ -12,6 +12,7 @@
 #include "common/protocol/client_messages.h"
 #include "server/locking/holder/client_channel.h"
 #include "server/mesh/mesh.h"
+#include "server/mesh/server_context.h"
 #include "server/session/transit_delay.h"
 
 namespace fieldlock {
@@ -35,7 +36,9 @@ struct Session : LeasedClient {
 
   std::string outbox;
   bool is_flush_queued = false;
-  bool has_delayed_results = false;  ///< It waits in the ResultBatcher.
+  TimePoint last_frame_time = TimePoint::min();
+  TimePoint flush_time = TimePoint::max();  ///< Of flush_timer.
+  Timer flush_timer;
   std::uint64_t sent_revoke_sequence = 0;
   std::vector<GrantKey> unsent_revoked_keys;  ///< The keys of the next Revoke.
 
@@ -49,7 +52,10 @@ struct Session : LeasedClient {
 /// The sessions and their outgoing frames. A closed session stays until its grants are released.
 class SessionTable {
  public:
-  explicit SessionTable(Transport& transport) : transport_(transport) {}
+  /// A session with this many calls in flight gets one frame per round interval, since more results follow.
+  static constexpr std::size_t min_batched_call_count = 4;
+
+  SessionTable(ServerContext context, Transport& transport) : context_(context), transport_(transport) {}
 
   [[nodiscard]] Session* find(ConnectionId connection);
   Session& find_or_add(ConnectionId connection);
@@ -59,14 +65,13 @@ class SessionTable {
   /// In no particular order.
   [[nodiscard]] const auto& get_all() const { return sessions_; }
 
-  /// Queues `message` behind the keys that were revoked so far.
-  void send(Session& session, const ServerMessage& message);
-  /// Like send, but `message` waits for another message or for queue_flush.
-  void send_deferred(Session& session, const ServerMessage& message);
+  /// Queues `message` behind the keys that were revoked so far. By itself, it causes no frame until
+  /// `min_frame_interval` after the previous one.
+  void send(Session& session, const ServerMessage& message, Duration min_frame_interval = {});
   /// Adds `key` to the next Revoke and returns its sequence. It leaves with any frame, but causes none.
   std::uint64_t add_revoked_key(Session& session, const GrantKey& key);
-  /// Makes the next flush send a frame to `session`.
-  void queue_flush(Session& session);
+  /// Makes a flush send a frame to `session`: the next flush, unless the previous frame is too recent.
+  void queue_flush(Session& session, Duration min_frame_interval = {});
   void flush();
 
   /// Sends the queued messages and closes the connection.
@@ -77,6 +82,7 @@ class SessionTable {
   void append_revoke(Session& session);
   void send_frame(Session& session);
 
+  ServerContext context_;
   Transport& transport_;
   absl::node_hash_map<ConnectionId, Session> sessions_;
   std::vector<ConnectionId> flush_queue_;

@@ -204,13 +204,63 @@ TEST_F(RelayTest, ADirectFrameThatOvertakesRelayedOnesCausesALossAndNoReordering
 
 TEST_F(RelayTest, TheIntervalOfRoundsFollowsTheRoundTripUpToALimit) {
   start_servers();
-  for (const auto& [new_latency, expected_count] : {std::pair{6ms, 125}, std::pair{50ms, 50}}) {
+  for (const auto& [new_latency, expected_count] : {std::pair{6ms, 83}, std::pair{50ms, 50}}) {
     latency = new_latency;
     run_for(10s);
     frame_counts.clear();
     run_for(1s);
     EXPECT_NEAR(frame_counts[Link(0, first_relay)], expected_count, 15);
   }
+}
+
+/// Server 1 answers each message of server 0.
+class RoundTest : public RelayTest {
+ public:
+  RoundTest() { start_servers(2); }
+
+  /// Returns the frames that server 0 sent.
+  std::size_t run_calls(Duration duration, std::size_t max_in_flight_count) {
+    frame_counts.clear();
+    for (; duration > 0s; duration -= step_duration) {
+      run_for(step_duration, {1},
+              sent_counts[1] - servers[0].messages[1].size() < max_in_flight_count ? 1 : 0);
+      for (const std::uint64_t message : std::exchange(servers[1].messages[0], {}))
+        servers[1].mesh.send(ServerId{0}, Channel::holder, message);
+      servers[1].mesh.flush();
+    }
+    return frame_counts[Link(0, 1)];
+  }
+};
+
+TEST_F(RoundTest, ALoadedLinkSendsAtTwoThirdsOfItsRoundTripUpToALimit) {
+  for (const auto& [new_latency, interval] : {std::pair{3ms, 4ms}, {30ms, 6ms}, {3ms, 4ms}}) {
+    latency = new_latency;
+    run_calls(2s, 1000);
+    EXPECT_NEAR(run_calls(1200ms, 1000), 1200ms / interval, 1);
+    EXPECT_NEAR(servers[0].mesh.get_round_interval() / 1us, interval / 1us, 1);
+    run_calls(100ms, 0);
+    EXPECT_EQ(servers[0].messages[1].size(), sent_counts[1]);
+  }
+}
+
+TEST_F(RoundTest, OneCallInFlightWaitsForNoRound) {
+  latency = 3ms;
+  run_calls(1s, 1000);
+  run_calls(100ms, 0);
+  // A call starts one step after the previous reply.
+  EXPECT_EQ(run_calls(100 * (2 * latency + step_duration), 1), 100U);
+}
+
+TEST(RoundClock, AllowsABurstAndThenWakesItsLoopAtTheNextRound) {
+  Scheduler scheduler;
+  RoundClock clock{scheduler};
+  int round_count = 0;
+  for (; clock.is_round_due(); ++round_count) clock.record_round(2ms);
+  EXPECT_EQ(round_count, RoundClock::burst_round_count);
+  clock.request_round(scheduler.get_time() + 10ms);
+  EXPECT_EQ(scheduler.get_next_deadline(), scheduler.get_time() + 10ms);
+  clock.request_round();
+  EXPECT_EQ(scheduler.get_next_deadline(), scheduler.get_time() + 2ms);
 }
 
 TEST_F(RelayTest, RejectsAFalseOriginAnUnknownDestinationAndNesting) {

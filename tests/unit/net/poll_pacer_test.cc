@@ -20,18 +20,5 @@ TEST(PollPacer, DelaysPollsOnlyWhileInputIsFrequent) {
   EXPECT_EQ(poll_repeatedly(pacer, time, 1), 0s);
 }
 
-TEST(PollPacerSpinTest, SpinsBrieflyAndOnlyWithSteadyInput) {
-  const auto spins_after = [](Duration event_interval, Duration idle_duration) {
-    PollPacer pacer;
-    TimePoint time;
-    for (int count = 0; count < 1000; ++count) pacer.record_poll(time += event_interval, 1);
-    return pacer.should_spin(time + idle_duration);
-  };
-  EXPECT_TRUE(spins_after(250us, 100us));
-  EXPECT_FALSE(spins_after(250us, 1ms));
-  EXPECT_FALSE(spins_after(2ms, 100us));
-  EXPECT_FALSE(spins_after(10us, 100us));
-}
-
 }  // namespace
 }  // namespace fieldlock

@@ -227,8 +227,10 @@ TEST_F(AdmissionTest, AFloodsResultsAreDelayedAndNoOthers) {
   answer_requests(3);
   EXPECT_EQ(clients[client].get_all<CallResult>().size(), 1U);
   EXPECT_TRUE(clients[marked_client].get_all<CallResult>().empty());
-  advance_time(1ms);
+  const std::size_t frame_count = clients[marked_client].frame_count;
+  advance_time(5ms);
   EXPECT_EQ(clients[marked_client].get_all<CallResult>().size(), 2U);
+  EXPECT_EQ(clients[marked_client].frame_count, frame_count + 1);
 }
 
 TEST_F(AdmissionTest, OneUserCannotFillTheServersLimit) {

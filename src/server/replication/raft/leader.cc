@@ -187,6 +187,7 @@ void Leader::select_eager_followers() {
   std::size_t free_slot_count = std::clamp<std::size_t>(
       idle_count + (ranking.is_hot_leader(state_.self) ? 0 : 1), state_.get_quorum_size(),
       state_.get_quorum_size() + context_.pipeline.spare_eager_follower_count);
+  if (context_.pipeline.are_all_followers_eager) free_slot_count = followers_.size() + 1;
   is_eager_ = std::cmp_less(better_count, free_slot_count);
   if (is_eager_) --free_slot_count;
   for (FollowerProgress& follower : followers_) {

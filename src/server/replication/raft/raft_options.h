@@ -38,9 +38,12 @@ struct RaftTiming {
 /// How a leader pipelines entries.
 struct PipelineOptions {
   /// With this many uncommitted entries, further changes accumulate into the next one.
-  std::size_t max_in_flight_entry_count = 6;
+  std::size_t max_in_flight_entry_count = 16;
   /// Followers that get entries at once although a quorum does not need them. They hide a slow sync.
   std::size_t spare_eager_follower_count = 1;
+  /// A commit then waits for the fastest majority. It costs more syncs, so it suits servers with their own
+  /// disks.
+  bool are_all_followers_eager = false;
   std::size_t max_message_bytes = std::size_t{512} << 10U;
   /// Of one follower in one group.
   std::size_t max_unacknowledged_bytes = std::size_t{2} << 20U;

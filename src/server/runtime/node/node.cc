@@ -44,7 +44,7 @@ class Node::Components : public LeadershipListener, public Administration, priva
         relays(hosts.front().scheduler, counters, options.server, options.relay),
         detours(hosts.front().scheduler, *this, counters, options.server, options.detour),
         mesh(hosts.front().scheduler, *this, {options.server, Incarnation{random() | 1U}}, max_server_count,
-             &relays, &detours),
+             &relays, &detours, options.rounds),
         context{options.cluster_map, hosts.front().scheduler, mesh, counters, random},
         store(storage.store),
         loops(create_loops(hosts)),
@@ -203,9 +203,8 @@ class Node::Components : public LeadershipListener, public Administration, priva
     MeshEndpoint& endpoint = loop.get_context().mesh;
     const Mesh::Handler& handler = handlers[std::to_underlying(id)];
     const bool is_peer_loop = id == peer_loop;
-    // Proposals and frames to clients wait for the mesh's round too. Syncs do not: a commit would take
-    // longer.
-    const bool is_round_due = !is_peer_loop || mesh.is_round_due();
+    // Proposals wait for a round, so that a frame has few entries. Syncs do not: a commit would take longer.
+    const bool is_round_due = endpoint.is_round_due();
     // Each step can make work for the others, all without I/O.
     for (bool has_work = true; has_work;) {
       scheduler.run_ready();
@@ -215,10 +214,10 @@ class Node::Components : public LeadershipListener, public Administration, priva
         if (is_round_due && !maintenance.is_pausing_writes()) authorities.flush_proposals();
         maintenance.flush();
         replicator.flush();
-      } else {
+      } else if (is_round_due) {
         loop.get_authorities().flush();
       }
-      if (is_round_due) loop.get_sessions().flush();
+      loop.get_sessions().flush();
       has_work = endpoint.deliver_local(handler) || scheduler.get_next_deadline() <= scheduler.get_time();
     }
     if (is_peer_loop) authorities.publish_progress();

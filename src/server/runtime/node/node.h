@@ -25,6 +25,7 @@ struct NodeOptions {
   std::uint64_t random_seed = 0;  ///< Must differ at each start: it determines the incarnation.
   std::string build_version;
   LoopOptions loops;
+  RoundOptions rounds;
   RelayOptions relay;
   DetourOptions detour;
   ReplicationOptions replication;

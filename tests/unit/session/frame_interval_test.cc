@@ -1,0 +1,59 @@
+#include "unit/session/session_fixture.h"
+
+namespace fieldlock {
+namespace {
+
+class FrameIntervalTest : public SessionFixture {
+ protected:
+  /// Frames take 1.5 ms each way until the server has measured the round trip.
+  void SetUp() override {
+    while (get_context().mesh.get_round_interval() == 0s) {
+      for (const ServerId sender : {ServerId{0}, ServerId{1}}) {
+        const ServerId receiver = sender == ServerId{0} ? ServerId{1} : ServerId{0};
+        get_mesh(sender).send(receiver, Channel::shard_reply, ShardReply{});
+        get_mesh(sender).flush();
+        scheduler.set_time(get_time() + 1500us, 0);
+        settle();
+      }
+    }
+    connect(client);
+    advance_time(interval);
+  }
+
+  std::size_t count_results() { return clients[client].get_all<CallResult>().size(); }
+
+  void start_chmods(std::uint64_t count) {
+    for (std::uint64_t sequence = 1; sequence <= count; ++sequence) {
+      start_call(client, Mutation{.client = ClientId{1},
+                                  .sequence = sequence,
+                                  .epoch = 1,
+                                  .target = {file},
+                                  .operation = ChmodOperation{0600}});
+    }
+    advance_time(interval);
+  }
+
+  static constexpr Duration interval = 2ms;
+};
+
+TEST_F(FrameIntervalTest, ASessionWithFewCallsGetsEachResultAtOnce) {
+  start_chmods(4);
+  for (std::size_t count = 1; count <= 4; ++count) {
+    answer_request(MutationResult{});
+    EXPECT_EQ(count_results(), count);
+  }
+}
+
+TEST_F(FrameIntervalTest, ASessionWithManyCallsGetsOneFramePerInterval) {
+  start_chmods(7);
+  const std::size_t frame_count = clients[client].frame_count;
+  for (int count = 0; count < 3; ++count) answer_request(MutationResult{});
+  advance_time(interval - 1us);
+  EXPECT_EQ(count_results(), 1U);
+  advance_time(1us);
+  EXPECT_EQ(count_results(), 3U);
+  EXPECT_EQ(clients[client].frame_count, frame_count + 2);
+}
+
+}  // namespace
+}  // namespace fieldlock
