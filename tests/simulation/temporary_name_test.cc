@@ -16,7 +16,7 @@ namespace {
 class TemporaryNameTest : public testing::Test, public DirectedCluster {
  protected:
   void start_cluster(std::uint32_t server_count, std::uint32_t fragment_count) {
-    options.cluster_map = {server_count, server_count, 1};
+    options.cluster_map = {server_count, server_count * std::max(options.loops.shard_loop_count, 1U), 1};
     ASSERT_TRUE(start_servers());
     add_client();
     directory = call(Mkdir{"/d", 0777, fragment_count}).inode;
@@ -56,8 +56,8 @@ class TemporaryNameTest : public testing::Test, public DirectedCluster {
   void expect_one_stem_to_spread() {
     create_files("out.tmp.", 1000);
     const std::map<ShardId, std::size_t> inode_counts = create_files("out.tmp.", 1000);
-    EXPECT_EQ(inode_counts.size(), servers.size());
-    for (const auto& [shard, inode_count] : inode_counts) EXPECT_LT(inode_count, 1400 / servers.size());
+    EXPECT_EQ(inode_counts.size(), options.cluster_map.shard_count);
+    for (const auto& [shard, inode_count] : inode_counts) EXPECT_LT(inode_count, 1400 / inode_counts.size());
     EXPECT_LT(call(Locate{"/d"}).fragment_servers.size(), 48);
     EXPECT_EQ(list_names(), names);
   }
@@ -98,6 +98,13 @@ TEST_F(TemporaryNameTest, OneStemSpreadsOverAllServersAndMergesAgain) {
   world.run_for(20s);
   EXPECT_EQ(call(Locate{"/d"}).fragment_servers.size(), 1);
   call(Rmdir{"/d"});
+}
+
+TEST_F(TemporaryNameTest, OneStemSpreadsOverTheLoopsOfEachServer) {
+  options.authority.stem_split_name_count = 16;
+  options.loops.shard_loop_count = 2;
+  start_cluster(3, 4);
+  expect_one_stem_to_spread();
 }
 
 TEST_F(TemporaryNameTest, OneStemSpreadsFromAFragmentThatIsTooLargeToMove) {

@@ -113,7 +113,7 @@ Task<> FragmentBalancer::spread_stem(InodeId directory, std::uint64_t stem_hash)
     const std::optional<PartRow> part =
         co_await compute_with_rows(workspace, [&](Workspace& rows) { return rows.read_part(directory); });
     if (!part || std::ranges::count_if(part->fragments, is_in_stem_range) >= max_stem_fragment_count) break;
-    const auto fragment = find_stem_fragment_to_split(environment_.context.cluster_map, *part, stem_hash);
+    const auto fragment = find_stem_fragment_to_split(environment_.space, *part, stem_hash);
     if (!fragment) break;
     // The other names of the directory stay where they are, once they are spread over the servers.
     FragmentMove::Kind kind = FragmentMove::Kind::local_split;

@@ -65,8 +65,8 @@ std::optional<ShardId> FragmentMove::change_layout(Layout& layout) const {
     if (kind_ == Kind::migration) return fragment->shard = destination;
     if (kind_ == Kind::split) destination = choose_split_destination(layout);
     if (kind_ == Kind::stem_split)
-      destination = choose_stem_destination(space_.cluster_map, get_home_shard(directory_), layout,
-                                            {moved_, space_.shard});
+      destination =
+          choose_stem_destination(space_, get_home_shard(directory_), layout, {moved_, space_.shard});
     fragment->range = get_half(fragment_, 0);
     layout.fragments.insert(fragment + 1, {moved_, destination});
     return destination;
