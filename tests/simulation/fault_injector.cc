@@ -1,5 +1,7 @@
 #include "simulation/fault_injector.h"
 
+#include "simulation/loop_configuration.h"
+
 #include <xxhash.h>
 
 #include <algorithm>
@@ -25,6 +27,8 @@ FaultInjector::FaultInjector(World& world, std::uint64_t seed, FaultTargets targ
               {"stalled_power_loss", 1, &FaultInjector::cut_power_after_stall},
               {"disk_replacement", 4, &FaultInjector::replace_disk},
               {"server_pause", 3, &FaultInjector::pause_server},
+              {"loop_pause", 4, &FaultInjector::pause_loop},
+              {"loop_count_change", 2, &FaultInjector::change_loop_counts},
               {"slow_cpu", 4, &FaultInjector::slow_down_server},
               {"disk_stall", 2, &FaultInjector::stall_disk},
               {"wall_clock_step", 1, &FaultInjector::step_wall_clock},
@@ -42,7 +46,9 @@ FaultInjector::FaultInjector(World& world, std::uint64_t seed, FaultTargets targ
   for (const Fault& fault : faults_) {
     weights_.push_back(fault.weight * (weights_.empty() ? 1U : random_.pick({0U, 1U, 1U, 4U})));
   }
+  const LoopOptions loops = draw_loop_options(random_);
   for (ServerProcess* server : targets_.servers) {
+    server->set_loop_options(loops);
     server->set_probe_observer(
         [this](ServerProcess& source, std::string_view probe) { handle_probe(source, probe); });
   }
@@ -154,6 +160,22 @@ void FaultInjector::pause_server() {
   const Duration duration = draw_outage();
   world_.trace("server {} pauses for {} ms", get_host(server.get_id()), duration / 1ms);
   server.pause(duration);
+}
+
+void FaultInjector::pause_loop() {
+  ServerProcess& server = draw_server();
+  if (!server.is_running()) return;
+  const std::size_t index = random_.draw_below(server.get_loop_count());
+  const Duration duration = draw_outage();
+  world_.trace("server {} pauses loop {} for {} ms", get_host(server.get_id()), index, duration / 1ms);
+  server.pause_loop(index, duration);
+}
+
+void FaultInjector::change_loop_counts() {
+  ServerProcess& server = draw_server();
+  server.set_loop_options(draw_loop_options(random_));
+  server.crash(random_.draw_percent(50));
+  restart_later(server);
 }
 
 void FaultInjector::slow_down_server() {

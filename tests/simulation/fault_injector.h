@@ -43,6 +43,8 @@ class FaultInjector {
   void cut_power_after_stall();
   void replace_disk();
   void pause_server();
+  void pause_loop();
+  void change_loop_counts();
   void slow_down_server();
   void stall_disk();
   void step_wall_clock();

@@ -18,7 +18,8 @@ ServerProcess::ServerProcess(World& world, Network& network, std::uint64_t seed,
 
 void ServerProcess::start() {
   if (is_running()) return;
-  get_world().trace("server {} starts", std::to_underlying(get_id()));
+  get_world().trace("server {} starts with {} session loops and {} shard loops", std::to_underlying(get_id()),
+                    options_.loops.session_loop_count, options_.loops.shard_loop_count);
   Scheduler& scheduler = start_loop();
   is_crash_requested_ = is_output_dropped_ = false;
   sent_traffic_ = {};

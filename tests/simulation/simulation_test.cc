@@ -49,7 +49,8 @@ TEST(Simulation, PromisesHoldUnderFaults) {
       result, {"fault.asymmetric_block", "fault.client_crash", "fault.client_cut_off", "fault.client_pause",
                "fault.disk_rolled_back", "fault.disk_wiped", "fault.frame_delayed", "fault.frame_duplicated",
                "fault.frame_lost", "fault.holder_isolation", "fault.stalled_power_loss", "fault.partition",
-               "fault.power_loss", "fault.server_pause"});
+               "fault.loop_count_change", "fault.loop_pause", "server.loop_stalled", "fault.power_loss",
+               "fault.server_pause"});
   expect_counters(result, {"crash_at.gather.", "crash_at.merge.", "crash_at.recall.", "crash_at.report.",
                            "crash_at.split.", "crash_at.txn."});
   expect_counters(result,
