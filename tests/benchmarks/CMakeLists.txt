@@ -1,8 +1,8 @@
 add_executable(fieldlock-cached-stat cached_stat.cc)
 target_link_libraries(fieldlock-cached-stat PRIVATE fieldlock_client)
 
-# It replaces operator new, as the sanitizers do.
+# It replaces operator new, as the sanitizers and the static jemalloc do.
 if(NOT FIELDLOCK_SANITIZERS)
   add_executable(fieldlock-call-cost call_cost.cc)
-  target_link_libraries(fieldlock-call-cost PRIVATE fieldlock_client fieldlock_node fieldlock_test_support)
+  target_link_libraries(fieldlock-call-cost PRIVATE fieldlock_client fieldlock_node fieldlock_test_support jemalloc)
 endif()

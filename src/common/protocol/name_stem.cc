@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <utility>
 
 namespace fieldlock {
 namespace {
@@ -32,6 +33,13 @@ NameParts split_name(std::string_view name) {
                                           : NameParts{name.substr(0, offset), name.substr(offset + 1)};
 }
 
+/// Every hash of a name calls it. Unlike a loop, the fold compiles to integer comparisons.
+bool is_temporary_extension(std::string_view extension) {
+  return [extension]<std::size_t... Indexes>(std::index_sequence<Indexes...> /*indexes*/) {
+    return ((extension == std::get<Indexes>(temporary_extensions)) || ...);
+  }(std::make_index_sequence<temporary_extensions.size()>{});
+}
+
 /// Matches a process id, a UUID or random characters, but no word.
 bool is_unique_token(std::string_view text) {
   return std::ranges::all_of(text, is_token_byte) && std::ranges::any_of(text, is_digit_or_upper_case);
@@ -52,7 +60,7 @@ std::string_view remove_last_marker(std::string_view name) {
     if (inner.extension.size() == 8 && std::ranges::all_of(inner.extension, is_hexadecimal))
       return inner.base;
   }
-  if (std::ranges::find(temporary_extensions, extension) != temporary_extensions.end()) return base;
+  if (is_temporary_extension(extension)) return base;
   if (extension.starts_with("tmp") && is_unique_token(extension)) return base;
   if (base.ends_with(".tmp") && is_unique_token(extension)) return base;
   return name;

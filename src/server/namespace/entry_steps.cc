@@ -17,7 +17,7 @@ void StepApplier::change_entry(InodeId directory, std::string_view name, const E
   const std::uint64_t name_hash = workspace_.get_namespace().hash_name(directory, name);
   std::string key = make_entry_key(directory, name_hash, name);
   const std::optional<EntryRow> old_entry = workspace_.read<EntryRow>(key);
-  auto part = workspace_.read_existing<PartRow>(make_key(RowKind::part, directory));
+  PartRow part = workspace_.read_part(directory).value_or(PartRow{});
   if (!workspace_.is_complete()) return;
   PartRow::OwnedFragment* fragment = part.find_fragment(name_hash);
   check(fragment != nullptr && (entry != nullptr || old_entry), "a locked name stays on its shard");

@@ -9,8 +9,10 @@
 #include "common/protocol/cluster_map.h"
 #include "server/locking/lock_table.h"
 #include "server/locking/writer_recalls.h"
+#include "server/namespace/name_hash_cache.h"
 #include "server/namespace/placement_options.h"
 #include "server/namespace/result_sources.h"
+#include "server/namespace/state/decoded_row_cache.h"
 #include "server/namespace/state/shard_state.h"
 
 namespace fieldlock {
@@ -78,6 +80,9 @@ struct ShardNamespace {
   bool may_have_removals = true;
   /// Runs in the middle of a change, so it must not write to the state.
   std::function<void(const PartChange&)> on_part_changed;
+  /// Every call on a name reads the part of its directory.
+  DecodedRowCache<PartRow> latest_part;
+  mutable NameHashCache name_hashes{cluster_map.name_hash_seed};
 
   [[nodiscard]] Delegation* find_delegation(ClientId client, std::uint64_t sequence) const {
     const auto position = delegations.find({client, sequence});
@@ -90,7 +95,7 @@ struct ShardNamespace {
   }
 
   [[nodiscard]] std::uint64_t hash_name(InodeId directory, std::string_view name) const {
-    return fieldlock::hash_name(cluster_map.name_hash_seed, directory, name);
+    return name_hashes.get_hash(directory, name);
   }
 };
 

@@ -1,11 +1,22 @@
 #include "server/namespace/workspace.h"
 
+#include <utility>
+
 namespace fieldlock {
 
+std::optional<PartRow> Workspace::read_part(InodeId directory) {
+  const RowValue bytes = read_bytes(make_key(RowKind::part, directory));
+  if (!bytes) return std::nullopt;
+  return space_->latest_part.decode_bytes(*bytes);
+}
+
 std::optional<PartRow::OwnedFragment> Workspace::find_fragment(InodeId directory, std::uint64_t name_hash) {
-  std::optional<PartRow> part = read_untracked<PartRow>(make_key(RowKind::part, directory));
-  const PartRow::OwnedFragment* fragment = part ? part->find_fragment(name_hash) : nullptr;
-  return fragment != nullptr ? std::optional{*fragment} : std::nullopt;
+  const RowValue bytes = read_untracked_bytes(make_key(RowKind::part, directory));
+  if (!bytes) return std::nullopt;
+  for (const PartRow::OwnedFragment& fragment : space_->latest_part.decode_bytes(*bytes).fragments) {
+    if (fragment.range.contains(name_hash)) return fragment;
+  }
+  return std::nullopt;
 }
 
 void Workspace::put_changed_part(InodeId directory, PartRow part,
@@ -13,7 +24,7 @@ void Workspace::put_changed_part(InodeId directory, PartRow part,
   ++part.contribution.version;
   const bool becomes_unreported = !std::exchange(part.is_unreported, true);
   if (becomes_unreported) insert(make_key(RowKind::unreported, directory), std::monostate{});
-  put_part(directory, part);
+  put_bytes(make_key(RowKind::part, directory), auto(space_->latest_part.encode_row(std::move(part))));
   part_changes_.push_back({directory, becomes_unreported, fragment});
 }
 

@@ -34,9 +34,7 @@ class Workspace : public RowBatch {
     put(make_key(RowKind::directory, directory), row);
   }
 
-  [[nodiscard]] std::optional<PartRow> read_part(InodeId directory) {
-    return read<PartRow>(make_key(RowKind::part, directory));
-  }
+  [[nodiscard]] std::optional<PartRow> read_part(InodeId directory);
   /// Returns the fragment of this shard that contains `name_hash`. A reader need not wait for the commit: the
   /// counters in the same row change constantly, and a fragment arrives only after its transaction is
   /// decided.

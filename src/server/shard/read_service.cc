@@ -28,8 +28,7 @@ void ReadService::evaluate_inode(Workspace& workspace, InodeId inode, const Sele
     evaluation.prepared_writer = space_.locks.find_prepared_writer(LockKey::for_group(inode, group), arrival);
   }
   if (!row) return;
-  InodeValue& value =
-      evaluation.result.value.emplace(InodeValue{row->select(inode, selection.groups), row->link_target});
+  InodeValue& value = evaluation.result.value.emplace(row->select(inode, selection.groups), row->link_target);
   if (row->content.writer != WriterId{} && value.attributes.size)
     value.attributes.size->content.is_recalled =
         space_.writer_recalls.is_recalled(inode, row->content.writer);
@@ -68,15 +67,21 @@ ReadService::Evaluation ReadService::evaluate(Workspace& workspace, const ShardR
     }
   }
   evaluation.required_index = workspace.get_required_index();
+  evaluation.has_all_rows = workspace.is_complete();
   return evaluation;
 }
 
-Task<ReadService::Evaluation> ReadService::evaluate_decided(const ShardRead& read) {
+ReadService::Evaluation ReadService::evaluate_now(const ShardRead& read) const {
+  Workspace workspace{space_};
+  return evaluate(workspace, read, space_.locks.get_prepare_sequence());
+}
+
+Task<> ReadService::evaluate_decided(const ShardRead& read, Evaluation& evaluation) {
   const LockTable::PrepareSequence arrival = space_.locks.get_prepare_sequence();
   std::optional<ByteSemaphore::Permit> permit;
   while (true) {
     Workspace workspace{space_};
-    Evaluation evaluation = evaluate(workspace, read, arrival);
+    evaluation = evaluate(workspace, read, arrival);
     if (!workspace.is_complete() && read.selection.with_xattrs && !permit) {
       co_await permit.emplace(read_memory_, max_xattr_total_bytes);
     } else if (!workspace.is_complete()) {
@@ -85,9 +90,18 @@ Task<ReadService::Evaluation> ReadService::evaluate_decided(const ShardRead& rea
       permit.reset();
       co_await evaluation.prepared_writer->wait_for_release();
     } else {
-      co_return evaluation;
+      co_return;
     }
   }
+}
+
+Task<bool> ReadService::is_latest(const ShardRead& read, const Evaluation& evaluation) {
+  Evaluation latest;
+  co_await evaluate_decided(read, latest);
+  co_return !latest.is_wrong_shard && space_.state.is_readable(latest.name_index) &&
+      latest.result.status == evaluation.result.status &&
+      latest.result.binding == evaluation.result.binding &&
+      (!evaluation.result.value || has_same_groups(latest.result.value, evaluation.result.value));
 }
 
 Task<ShardReplyBody> ReadService::handle(Peer sender, ShardRead read) {
@@ -96,12 +110,14 @@ Task<ShardReplyBody> ReadService::handle(Peer sender, ShardRead read) {
         sender, read.reservation_id,
         LockKey::for_name(read.inode, space_.shard, space_.hash_name(read.inode, read.name)));
   }
-  Evaluation evaluation = co_await evaluate_decided(read);
+  Evaluation evaluation = evaluate_now(read);
+  if (!evaluation.has_all_rows || evaluation.prepared_writer != nullptr)
+    co_await evaluate_decided(read, evaluation);
   if (const LogIndex index =
           read.sent_time ? issuer_.register_grants(sender.server, evaluation.name_key, evaluation.result) : 0;
       !space_.state.is_committed(index)) {
     co_await space_.state.wait_for_commit(index);
-    evaluation = co_await evaluate_decided(read);
+    co_await evaluate_decided(read, evaluation);
   }
   if (evaluation.is_wrong_shard) co_return WrongShard{};
 
@@ -111,28 +127,21 @@ Task<ShardReplyBody> ReadService::handle(Peer sender, ShardRead read) {
     if (has_any(read.selection.groups, Groups::dirstat)) {
       statistics = co_await gatherer_.read_statistics(directory);
       if (!statistics) co_return ShardReadResult{Status::stale};
-      evaluation = co_await evaluate_decided(read);
+      co_await evaluate_decided(read, evaluation);
     } else if (const GrantKey key = GrantKey::for_group(directory, Groups::ownership);
                read.sent_time && read.name.empty() && value->attributes.ownership &&
                grants_.is_write_imminent(key)) {
       // Without a cached value, every create in the directory would become a transaction with this shard.
       co_await grants_.wait_for_imminent_write(key);
-      evaluation = co_await evaluate_decided(read);
+      co_await evaluate_decided(read, evaluation);
     }
   }
 
   bool is_current = space_.state.is_readable(evaluation.required_index);
   if (!is_current) {
     co_await space_.state.wait_until_readable(evaluation.required_index);
-    if (read.sent_time) {
-      // The committed value may be granted only if it is still the latest one.
-      const Evaluation latest = co_await evaluate_decided(read);
-      is_current =
-          !latest.is_wrong_shard && space_.state.is_readable(latest.name_index) &&
-          latest.result.status == evaluation.result.status &&
-          latest.result.binding == evaluation.result.binding &&
-          (!evaluation.result.value || has_same_groups(latest.result.value, evaluation.result.value));
-    }
+    // The committed value may be granted only if it is still the latest one.
+    if (read.sent_time) is_current = co_await is_latest(read, evaluation);
   }
   if (is_current && read.sent_time)
     issuer_.add_grants(sender, *read.sent_time, evaluation.name_key, evaluation.result);

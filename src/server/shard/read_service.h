@@ -47,13 +47,18 @@ class ReadService {
     LogIndex name_index = 0;  ///< The entry that the binding depends on.
     LogIndex required_index = 0;
     LockOwner* prepared_writer = nullptr;
+    bool has_all_rows = false;
   };
 
   Evaluation evaluate(Workspace& workspace, const ShardRead& read, LockTable::PrepareSequence arrival) const;
+  /// Evaluates `read` on the rows that are in memory, without a coroutine frame.
+  [[nodiscard]] Evaluation evaluate_now(const ShardRead& read) const;
   void evaluate_inode(Workspace& workspace, InodeId inode, const Selection& selection,
                       LockTable::PrepareSequence arrival, Evaluation& evaluation) const;
-  /// Evaluates `read` once no earlier transaction is undecided on its keys.
-  Task<Evaluation> evaluate_decided(const ShardRead& read);
+  /// Replaces `evaluation` once no earlier transaction is undecided on the keys of `read`.
+  Task<> evaluate_decided(const ShardRead& read, Evaluation& evaluation);
+  /// Returns whether `evaluation` still has the latest values, and those are readable.
+  Task<bool> is_latest(const ShardRead& read, const Evaluation& evaluation);
   /// Yields what `compute` does, or the error that says why `directory` is none.
   template <class Result, class Computation>
   Task<ShardReplyBody> read_directory(InodeId directory, Computation compute);

@@ -23,6 +23,22 @@ constexpr std::size_t min_saving_divisor = 8;
 /// No LZ4 block expands further, so a short malformed payload cannot allocate much memory.
 constexpr std::size_t max_lz4_ratio = 255;
 
+std::size_t count_common_prefix_bytes(std::string_view left, std::string_view right) {
+  constexpr std::size_t word_bytes = sizeof(std::uint64_t);
+  const std::size_t max_count = std::min(left.size(), right.size());
+  std::size_t count = 0;
+  while (count + word_bytes <= max_count && std::memcmp(&left[count], &right[count], word_bytes) == 0)
+    count += word_bytes;
+  while (count < max_count && left[count] == right[count]) ++count;
+  return count;
+}
+
+/// Equals append_encoded, without its intermediate copy.
+void append_bytes(std::string& output, std::string_view bytes) {
+  append_varint(output, bytes.size());
+  output.append(bytes);
+}
+
 /// Returns the LZ4 payload of `body`, or nothing if it saves too little.
 std::optional<std::string> compress_body(std::string_view body) {
   if (body.size() < min_compressed_byte_count || body.size() > LZ4_MAX_INPUT_SIZE) return std::nullopt;
@@ -55,11 +71,10 @@ bool decompress_body(Decoder& decoder, std::string& body) {
 
 void ChangeBatchBuilder::add(const Change& change) {
   if (buffer_.empty()) append_encoded(buffer_, Encoding::plain);
-  const auto prefix_size =
-      static_cast<std::size_t>(std::ranges::mismatch(change.key, previous_key_).in1 - change.key.begin());
+  const std::size_t prefix_size = count_common_prefix_bytes(change.key, previous_key_);
   append_varint(buffer_, (prefix_size << kind_bit_count) | std::to_underlying(change.kind));
-  append_encoded(buffer_, change.key.substr(prefix_size));
-  if (change.kind != ChangeKind::erase) append_encoded(buffer_, change.value);
+  append_bytes(buffer_, change.key.substr(prefix_size));
+  if (change.kind != ChangeKind::erase) append_bytes(buffer_, change.value);
   previous_key_.assign(change.key);
 }
 

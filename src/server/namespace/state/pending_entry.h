@@ -5,6 +5,7 @@
 #include "common/base/bytes.h"
 #include "common/base/key_prefix.h"
 #include "server/namespace/state/row_log.h"
+#include "server/storage/change_batch.h"
 
 namespace fieldlock {
 
@@ -32,6 +33,7 @@ class PendingEntry {
 
   std::vector<Write> writes_;
   RowLog copies_{RowLog::max_chunk_bytes / 4};
+  ChangeBatchBuilder builder_;  ///< Keeps its buffers between small entries.
   std::size_t byte_count_ = 0;
 };
 

@@ -47,20 +47,28 @@ class RowBatch {
   /// For a value that stays right if the entry that wrote it never commits.
   template <class Row>
   [[nodiscard]] std::optional<Row> read_untracked(std::string_view key) {
-    const LogIndex required_index = required_index_;
-    std::optional<Row> row = read<Row>(key);
-    required_index_ = required_index;
-    return row;
+    return read_untracked_bytes(key).transform(decode_row<Row>);
   }
+  [[nodiscard]] RowValue read_untracked_bytes(std::string_view key) {
+    const LogIndex required_index = required_index_;
+    const RowValue bytes = read_bytes(key);
+    required_index_ = required_index;
+    return bytes;
+  }
+  /// Like read, without decoding. The bytes are valid until the next write.
+  [[nodiscard]] RowValue read_bytes(std::string_view key);
 
   template <class Row>
   void put(std::string key, const Row& row) {
-    writes_.push_back({std::move(key), encode(row), false});
+    put_bytes(std::move(key), encode(row));
+  }
+  void put_bytes(std::string&& key, std::string&& bytes) {
+    writes_.emplace_back(std::move(key), std::move(bytes), false);
   }
   /// A put of a key that is known to be absent.
   template <class Row>
   void insert(std::string key, const Row& row) {
-    writes_.push_back({std::move(key), encode(row), true});
+    writes_.emplace_back(std::move(key), encode(row), true);
   }
   void erase(std::string key) { writes_.push_back({std::move(key), std::nullopt, false}); }
 
@@ -89,8 +97,6 @@ class RowBatch {
     std::optional<std::string> value;
     bool is_new = false;
   };
-
-  std::optional<std::string_view> read_bytes(std::string_view key);
 
   ShardState* state_;
   absl::InlinedVector<Write, 6> writes_;

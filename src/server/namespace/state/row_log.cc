@@ -10,7 +10,7 @@ namespace fieldlock {
 
 bool CachedRow::try_overwrite(RowValue value) {
   if (!has_value_ || !value || value->size() != value_size_) return false;
-  std::ranges::copy(*value, get_bytes() + key_size_);
+  value->copy(get_bytes() + key_size_, value_size_);
   return true;
 }
 
@@ -38,7 +38,8 @@ RowLog::Position RowLog::append(std::string_view key, RowValue value, LogIndex i
   row.value_size_ = value_bytes.size();
   row.key_size_ = key.size();
   row.has_value_ = value.has_value();
-  std::ranges::copy(value_bytes, std::ranges::copy(key, row.get_bytes()).out);
+  key.copy(row.get_bytes(), key.size());
+  value_bytes.copy(row.get_bytes() + key.size(), value_bytes.size());
   return ((first_chunk_number_ + chunks_.size() - 1) * max_chunk_bytes) + offset;
 }
 
