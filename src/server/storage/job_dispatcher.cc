@@ -26,7 +26,7 @@ class JobDispatcher::RevocablePoster {
 JobDispatcher::JobDispatcher(CompletionPoster poster)
     : poster_(std::make_shared<RevocablePoster>(std::move(poster))) {}
 
-JobDispatcher::~JobDispatcher() { poster_->revoke(); }
+void JobDispatcher::revoke_poster() { poster_->revoke(); }
 
 void JobDispatcher::post(Action callback) { poster_->post(register_callback(std::move(callback))); }
 

@@ -16,13 +16,11 @@ namespace fieldlock {
 /// and destroying the dispatcher destroys the pending ones without running them.
 class JobDispatcher {
  public:
-  /// `poster` is not called once the dispatcher is destroyed, so its event loop may end before the pools.
+  /// `poster` must remain callable until the pools that run the jobs have stopped, or until revoke_poster.
   explicit JobDispatcher(CompletionPoster poster);
-  JobDispatcher(const JobDispatcher&) = delete;
-  JobDispatcher& operator=(const JobDispatcher&) = delete;
-  JobDispatcher(JobDispatcher&&) = delete;
-  JobDispatcher& operator=(JobDispatcher&&) = delete;
-  ~JobDispatcher();
+
+  /// No job posts its callback after this call, so the event loop may end before the pools.
+  void revoke_poster();
 
   /// Calls `on_done` with the result of `job`, if it has one.
   template <class Job, class Callback>

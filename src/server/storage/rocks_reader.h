@@ -10,11 +10,12 @@
 namespace fieldlock {
 
 /// One event loop's reads of a RocksStore. Destroying it cancels its pending callbacks.
-class RocksReader final : public StoreReader {
+class RocksReader final : public StoreReader {  // NOLINT(cppcoreguidelines-special-member-functions)
  public:
   RocksReader(const RocksDatabase& database, RangeFilters& filters, WorkerPool& read_threads,
               CompletionPoster poster)
       : database_(database), filters_(filters), read_threads_(read_threads), dispatcher_(std::move(poster)) {}
+  ~RocksReader() override { dispatcher_.revoke_poster(); }
 
   [[nodiscard]] Lookup try_get(ShardId shard, std::string_view key, std::string& value) override;
   void get(ShardId shard, std::vector<std::string> keys,
