@@ -42,7 +42,7 @@ class SharedReads {
 
  private:
   /// With one, a caller would wait for two round trips even at a low rate.
-  static constexpr std::size_t max_next_request_count = 3;
+  static constexpr std::size_t max_next_request_count = 8;
 
   /// Owned by the callers.
   struct Batch {  // NOLINT(cppcoreguidelines-special-member-functions)

@@ -30,7 +30,8 @@ class FrameIntervalTest : public SessionFixture {
                                   .target = {file},
                                   .operation = ChmodOperation{0600}});
     }
-    advance_time(interval);
+    // No frame between the servers may wait for a round.
+    advance_time(2 * RoundClock::burst_round_count * interval);
   }
 
   static constexpr Duration interval = 2ms;

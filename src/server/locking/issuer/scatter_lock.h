@@ -19,6 +19,7 @@ enum class ScatterLockState : std::uint8_t {
   gathering_with_readers,  ///< Readers arrived after the gather started, and wait for the next one.
 };
 
+/// `gather_finished` also occurs when the latest gather has run for so long that the next one may overlap it.
 enum class ScatterLockEvent : std::uint8_t { reader_arrived, gather_finished };
 
 struct ScatterLockTransition {

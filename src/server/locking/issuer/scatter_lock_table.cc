@@ -4,27 +4,41 @@
 
 namespace fieldlock {
 
-bool ScatterLockTable::apply_event(ScatterLock& lock, ScatterLockEvent event) {
+void ScatterLockTable::apply_event(InodeId directory, ScatterLockEvent event) {
+  ScatterLock& lock = locks_.at(directory);
   const ScatterLockTransition step = get_transition(lock.state, event);
   lock.state = step.next;
-  return step.starts_gather;
+  if (event == ScatterLockEvent::gather_finished) lock.overlap_timer.cancel();
+  if (step.starts_gather) {
+    ++lock.gather_count;
+    tasks_.spawn(run_gather(directory));
+  } else if (lock.gather_count == 0) {
+    locks_.erase(directory);
+  }
 }
 
 Future<std::optional<DirstatGroup>> ScatterLockTable::read_statistics(InodeId directory) {
   ScatterLock& lock = locks_[directory];
   Future<std::optional<DirstatGroup>> statistics = lock.next_readers.emplace_back(scheduler_);
-  if (apply_event(lock, ScatterLockEvent::reader_arrived)) tasks_.spawn(run_gathers(directory));
+  apply_event(directory, ScatterLockEvent::reader_arrived);
   return statistics;
 }
 
-Task<> ScatterLockTable::run_gathers(InodeId directory) {
+Task<> ScatterLockTable::run_gather(InodeId directory) {
   ScatterLock& lock = locks_.at(directory);
-  for (bool is_due = true; is_due; is_due = apply_event(lock, ScatterLockEvent::gather_finished)) {
-    const auto readers = std::exchange(lock.next_readers, {});
-    const std::optional<DirstatGroup> statistics = co_await gather_(directory);
-    for (const auto& reader : readers) reader.set(statistics);
+  const auto readers = std::exchange(lock.next_readers, {});
+  if (lock.gather_count < max_gather_count) {
+    lock.overlap_timer = {scheduler_, lock.gather_count * overlap_delay,
+                          [this, directory] { apply_event(directory, ScatterLockEvent::gather_finished); }};
   }
-  locks_.erase(directory);
+  const std::optional<DirstatGroup> statistics = co_await gather_(directory);
+  for (const auto& reader : readers) reader.set(statistics);
+  --lock.gather_count;
+  if (lock.state == ScatterLockState::scattered) {
+    if (lock.gather_count == 0) locks_.erase(directory);
+  } else if (lock.gather_count == 0 || !lock.overlap_timer.is_pending()) {
+    apply_event(directory, ScatterLockEvent::gather_finished);
+  }
 }
 
 }  // namespace fieldlock
