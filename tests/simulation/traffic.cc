@@ -18,7 +18,7 @@ constexpr Duration timeout = 60s;
 class TrafficMeasurement {
  public:
   explicit TrafficMeasurement(const TrafficOptions& options) : options_(options) {
-    NodeOptions node;
+    NodeOptions node{.loops = options.loops};
     node.cluster_map = {options.server_count, options.server_count * shard_count_per_server, 1};
     for (std::uint32_t index = 0; index < options.server_count; ++index) {
       node.server = static_cast<ServerId>(index);
@@ -47,7 +47,8 @@ class TrafficMeasurement {
  private:
   void start_clients() {
     std::uint32_t directory_count = 0;
-    for (const ServerProcess& server : servers_) {
+    while (clients_.size() < last_paths_.size()) {
+      const ServerProcess& server = servers_[clients_.size() % servers_.size()];
       ClientProcess& client = clients_.emplace_back(
           world_, network_, history_, random_.draw_seed(),
           SessionCoreOptions{.server_count = options_.server_count, .first_server = server.get_id()});
@@ -59,7 +60,7 @@ class TrafficMeasurement {
         });
       });
     }
-    check(world_.run_until([&] { return directory_count == options_.server_count; }, timeout),
+    check(world_.run_until([&] { return directory_count == clients_.size(); }, timeout),
           "every mkdir finishes");
     for (std::size_t index = 0; index < clients_.size(); ++index) schedule_call(index);
   }
@@ -119,7 +120,8 @@ class TrafficMeasurement {
   History history_;
   std::deque<ServerProcess> servers_;
   std::deque<ClientProcess> clients_;
-  std::vector<std::string> last_paths_{options_.server_count};  ///< Each client's latest file.
+  /// Each client's latest file.
+  std::vector<std::string> last_paths_{std::size_t{options_.server_count} * options_.client_count_per_server};
   std::uint64_t call_count_ = 0;
   TrafficPhase phase_;
 };

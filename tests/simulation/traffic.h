@@ -4,15 +4,18 @@
 #include <vector>
 
 #include "common/base/clock.h"
+#include "server/runtime/node/loop_options.h"
 
 namespace fieldlock::simulation {
 
-/// A cluster with failure_tolerance 1 and four shards for each server. Each server has one client, which
+/// A cluster with failure_tolerance 1 and four shards for each server. Each client
 /// alternately creates and stats files by absolute path, in directories that are spread over all shards.
 struct TrafficOptions {
   std::uint32_t server_count = 16;
   std::uint32_t calls_per_second = 20;  ///< Of each client.
   std::uint32_t directory_count_per_client = 16;
+  std::uint32_t client_count_per_server = 1;
+  LoopOptions loops;
 };
 
 /// What one server sent to other servers, per second.

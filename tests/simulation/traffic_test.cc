@@ -21,5 +21,17 @@ TEST(Traffic, AnIdleServerSendsNoMoreInALargerCluster) {
   }
 }
 
+TEST(Traffic, FurtherLoopsAddFewFrames) {
+  TrafficOptions options{.server_count = 8, .client_count_per_server = 3};
+  const std::vector<TrafficPhase> one_loop = measure_traffic(options);
+  options.loops = {.session_loop_count = 3, .shard_loop_count = 2};
+  const std::vector<TrafficPhase> six_loops = measure_traffic(options);
+  for (std::size_t index = 0; index < one_loop.size(); ++index) {
+    SCOPED_TRACE(one_loop[index].name);
+    EXPECT_EQ(six_loops[index].failed_call_count, 0);
+    EXPECT_LT(six_loops[index].mean.frames, 1.15 * one_loop[index].mean.frames);
+  }
+}
+
 }  // namespace
 }  // namespace fieldlock::simulation

@@ -1,6 +1,11 @@
 #include "common/config/server_config.h"
 
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+#include <sched.h>
 #include <xxhash.h>
+
+#include <set>
 
 #include "common/config/config_reader.h"
 #include "common/config/files.h"
@@ -29,6 +34,8 @@ checkpoint_mib = {}
 # Threads that serve clients, and that run the shards that the server leads. With 0, the main thread does that
 # work. Without a key, the count follows the host's cores.
 {}
+{}
+# Those threads and the main thread run on these CPUs, and the journal and the store on the rest.
 {}
 # Event loops and the journal get real-time priority on cores of their own, if the host has enough.
 realtime_threads = {}
@@ -82,6 +89,28 @@ std::string format_loop_count_line(std::string_view key, std::optional<std::uint
   return fmt::format("{}{} = {}", count ? "" : "# ", key, count.value_or(2));
 }
 
+std::vector<unsigned> read_cpu_list(ConfigReader& reader, std::string_view key) {
+  std::set<unsigned> cpus;
+  const std::string text = reader.read_string(key);
+  for (const absl::string_view range : absl::StrSplit(text, ',')) {
+    const std::vector<absl::string_view> bounds = absl::StrSplit(range, absl::MaxSplits('-', 1));
+    unsigned first = 0;
+    unsigned last = 0;
+    if (!absl::SimpleAtoi(bounds.front(), &first) || !absl::SimpleAtoi(bounds.back(), &last) ||
+        first > last || last >= CPU_SETSIZE) {
+      reader.reject_value(key,
+                          fmt::format(R"(must be a list of CPUs below {}, such as "0-3,8")", CPU_SETSIZE));
+      return {};
+    }
+    for (unsigned cpu = first; cpu <= last; ++cpu) cpus.insert(cpu);
+  }
+  return {cpus.begin(), cpus.end()};
+}
+
+std::string format_loop_cpus_line(const std::vector<unsigned>& cpus) {
+  return cpus.empty() ? R"(# loop_cpus = "0-4")" : fmt::format(R"(loop_cpus = "{}")", fmt::join(cpus, ","));
+}
+
 }  // namespace
 
 OrError<ServerConfig> read_server_config(const std::filesystem::path& path) {
@@ -106,6 +135,7 @@ OrError<ServerConfig> read_server_config(const std::filesystem::path& path) {
   config.checkpoint_mib = reader.read_integer("checkpoint_mib", 4, 1024, config.checkpoint_mib);
   config.session_loop_count = read_loop_count(reader, "session_loops");
   config.shard_loop_count = read_loop_count(reader, "shard_loops");
+  if (reader.has_key("loop_cpus")) config.loop_cpus = read_cpu_list(reader, "loop_cpus");
   config.uses_realtime_threads = reader.read_boolean("realtime_threads", config.uses_realtime_threads);
   config.cluster_id = reader.read_string("cluster.id");
   config.cluster_map = read_cluster_map(reader, server_count);
@@ -119,16 +149,17 @@ OrError<ServerConfig> read_server_config(const std::filesystem::path& path) {
 
 OrError<> write_server_config(const std::filesystem::path& path, const ServerConfig& config) {
   const ClusterMap& map = config.cluster_map;
-  const std::string text = fmt::format(
-      file_layout, std::to_underlying(config.server), format_toml_string(config.data_directory),
-      format_address(config.client_listen_address), format_address(config.peer_listen_address),
-      format_metrics_line(config.metrics_listen_address), config.slow_operation_ms,
-      config.content_retention_ms, config.cache_mib, config.row_cache_mib, config.checkpoint_mib,
-      format_loop_count_line("session_loops", config.session_loop_count),
-      format_loop_count_line("shard_loops", config.shard_loop_count), config.uses_realtime_threads,
-      format_toml_addresses(config.peer_addresses), format_toml_string(config.cluster_id), map.server_count,
-      map.shard_count, map.failure_tolerance, map.lease_duration / 1ms, map.name_hash_seed,
-      format_racks_line(map), format_toml_credentials(config.credentials));
+  const std::string text =
+      fmt::format(file_layout, std::to_underlying(config.server), format_toml_string(config.data_directory),
+                  format_address(config.client_listen_address), format_address(config.peer_listen_address),
+                  format_metrics_line(config.metrics_listen_address), config.slow_operation_ms,
+                  config.content_retention_ms, config.cache_mib, config.row_cache_mib, config.checkpoint_mib,
+                  format_loop_count_line("session_loops", config.session_loop_count),
+                  format_loop_count_line("shard_loops", config.shard_loop_count),
+                  format_loop_cpus_line(config.loop_cpus), config.uses_realtime_threads,
+                  format_toml_addresses(config.peer_addresses), format_toml_string(config.cluster_id),
+                  map.server_count, map.shard_count, map.failure_tolerance, map.lease_duration / 1ms,
+                  map.name_hash_seed, format_racks_line(map), format_toml_credentials(config.credentials));
   return replace_file(path, text, private_file_mode);
 }
 

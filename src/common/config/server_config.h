@@ -31,6 +31,7 @@ struct ServerConfig {
   /// Without a value, the count follows the host's cores.
   std::optional<std::uint32_t> session_loop_count;
   std::optional<std::uint32_t> shard_loop_count;
+  std::vector<unsigned> loop_cpus;    ///< Ascending. If there are any, they are reserved for the event loops.
   bool uses_realtime_threads = true;  ///< See base/thread_placement.h.
   std::string cluster_id;             ///< Random, chosen when the cluster is created.
   ClusterMap cluster_map;  ///< As the cluster was created; read_current_map adds the later changes.

@@ -64,6 +64,14 @@ std::vector<unsigned> list_allowed_cpus() {
   return cpus;
 }
 
+void set_allowed_cpus(const std::vector<unsigned>& cpus) {
+  if (cpus.empty()) return;
+  cpu_set_t set{};
+  for (const unsigned cpu : cpus) CPU_SET(cpu, &set);
+  // It fails only if all of `cpus` have left the process's cpuset, and the thread then keeps its CPUs.
+  sched_setaffinity(0, sizeof(set), &set);
+}
+
 double read_cpu_capacity(const std::vector<unsigned>& cpus, const std::filesystem::path& root) {
   return std::min(count_cores(cpus, root), read_process_quota(root));
 }

@@ -95,6 +95,7 @@ OrError<> run_node(const ServerConfig& config, const StoredMap& stored_map, cons
   // The node counts its wait after a restart from this time, and opening the storage may have taken long.
   loop.get_scheduler().set_time(BootClock::now(), read_wall_time_ns());
   const bool is_rebuilding = storage->is_rebuilding;
+  set_allowed_cpus(config.loop_cpus);
   NodeHost host{loop, config, loop_options, stored_map, tls, std::move(sockets), std::move(*storage)};
   DiskSupervisor supervisor{loop.get_scheduler(), data_directory, is_rebuilding,
                             [&host] { return host.get_status(); }};
@@ -119,6 +120,8 @@ OrError<> run_server(const std::filesystem::path& config_path) {
   if (!config) return std::unexpected(config.error());
   const auto tls = create_server_tls_context(*config);
   if (!tls) return make_failure("{}: {}", config_path.string(), tls.error());
+  if (const auto cpus = check_loop_cpus(*config); !cpus)
+    return make_failure("{}: {}", config_path.string(), cpus.error());
 
   // The order of these steps lets each usual mistake fail before a file is created.
   const std::filesystem::path directory = std::filesystem::absolute(config_path).parent_path();

@@ -6,6 +6,7 @@
 #include <bit>
 
 #include "common/base/thread_placement.h"
+#include "server/runtime/cpu_capacity.h"
 #include "server/runtime/log.h"
 
 namespace fieldlock {
@@ -19,7 +20,20 @@ bool is_loopback(const std::string& host) {
   return host.starts_with("127.") || host == "::1" || host == "localhost";
 }
 
+std::vector<unsigned> subtract_cpus(const std::vector<unsigned>& cpus,
+                                    const std::vector<unsigned>& excluded) {
+  std::vector<unsigned> remaining;
+  std::ranges::set_difference(cpus, excluded, std::back_inserter(remaining));
+  return remaining;
+}
+
 }  // namespace
+
+OrError<> check_loop_cpus(const ServerConfig& config) {
+  const std::vector<unsigned> unavailable = subtract_cpus(config.loop_cpus, list_allowed_cpus());
+  if (unavailable.empty()) return {};
+  return make_failure("loop_cpus includes CPU {}, which this process may not use", unavailable.front());
+}
 
 std::uint32_t count_local_servers(const ServerConfig& config) {
   const std::string& host = config.peer_addresses.at(std::to_underlying(config.server)).host;
@@ -32,7 +46,9 @@ LoopOptions plan_loops(const ServerConfig& config, double cpu_capacity) {
   // The journal, the store and the kernel get the rest. The host of several servers also runs their clients.
   const std::uint32_t server_count = count_local_servers(config);
   const double loop_share = server_count == 1 ? 0.75 : 0.5 / server_count;
-  const std::uint32_t extra_count = std::max(static_cast<std::uint32_t>(cpu_capacity * loop_share), 1U) - 1;
+  const double loop_count =
+      config.loop_cpus.empty() ? cpu_capacity * loop_share : static_cast<double>(config.loop_cpus.size());
+  const std::uint32_t extra_count = std::max(static_cast<std::uint32_t>(loop_count), 1U) - 1;
 
   // A power of two divides the fragments of a hot directory evenly.
   const std::uint32_t led_shard_count = config.cluster_map.shard_count / config.cluster_map.server_count;
@@ -54,6 +70,8 @@ std::string get_loop_name(const LoopOptions& loops, LoopId loop) {
 void set_up_thread_placement(const ServerConfig& config, const LoopOptions& loops) {
   log_info(fmt::format("running a peer loop, {} session loops and {} shard loops", loops.session_loop_count,
                        loops.shard_loop_count));
+  if (!config.loop_cpus.empty())
+    return set_allowed_cpus(subtract_cpus(list_allowed_cpus(), config.loop_cpus));
   if (!config.uses_realtime_threads) return;
   const std::size_t loop_count = std::size_t{count_local_servers(config)} * loops.get_loop_count();
   log_info(

@@ -1,5 +1,8 @@
+#include <sched.h>
+
 #include "cli/cluster/cluster_files.h"
 #include "cluster/monitoring/monitoring_fixture.h"
+#include "common/config/files.h"
 #include "common/config/server_config.h"
 
 namespace fieldlock {
@@ -9,10 +12,12 @@ class LoopsTest : public MonitoringTest {
  protected:
   LoopsTest() : MonitoringTest({}) {}
 
-  void restart_with_loops(std::uint32_t server, std::uint32_t loop_count) const {
+  void restart_with_loops(std::uint32_t server, std::uint32_t loop_count,
+                          std::vector<unsigned> loop_cpus = {}) const {
     const std::filesystem::path path = get_server_config_path(cluster.get_server_directory(server));
     ServerConfig config = take_value(read_server_config(path));
     config.session_loop_count = config.shard_loop_count = loop_count;
+    config.loop_cpus = std::move(loop_cpus);
     take_value(write_server_config(path, config));
     cluster.kill_server(server);
     cluster.start_all_servers();
@@ -43,6 +48,20 @@ TEST_F(LoopsTest, ReportsIncludeEverySessionForAnyLoopCount) {
               session_count);
     EXPECT_EQ(read_metric(2, R"(fieldlock_thread_cpu_seconds_total{loop="session-2"})") > 0, loop_count == 3);
   }
+}
+
+TEST_F(LoopsTest, LoopsRunOnTheConfiguredCpus) {
+  const auto cpu = static_cast<unsigned>(sched_getcpu());
+  restart_with_loops(2, 1, {cpu});
+  std::vector<std::string> confined_threads;
+  for (const auto& task :
+       std::filesystem::directory_iterator{fmt::format("/proc/{}/task", cluster.get_server_pid(2))}) {
+    if (read_file(task.path() / "status").value_or("").contains(fmt::format("Cpus_allowed_list:\t{}\n", cpu)))
+      confined_threads.push_back(read_file(task.path() / "comm").value_or(""));
+  }
+  EXPECT_THAT(confined_threads, testing::IsSupersetOf({"fieldlockd\n", "session-0\n", "shard-0\n"}));
+  EXPECT_THAT([&] { restart_with_loops(2, 1, {CPU_SETSIZE - 1}); },
+              testing::ThrowsMessage<std::runtime_error>(HasSubstr("loop_cpus includes CPU 1023")));
 }
 
 }  // namespace

@@ -84,6 +84,17 @@ TEST_F(ConfigTest, NamesABadValue) {
   EXPECT_THAT(get_error("shard_count = [0-9]+", "shard_count = 4097"), HasSubstr("from 1 to 4096"));
 }
 
+TEST_F(ConfigTest, ReadsLoopCountsAndCpuLists) {
+  server_config.session_loop_count = 0;
+  server_config.shard_loop_count = 4;
+  server_config.loop_cpus = {1, 2, 3, 8};
+  EXPECT_EQ(read_edited_config("1,2,3,8", "8, 1-3,2"), server_config);
+  EXPECT_THAT(get_error("shard_loops = 4", "shard_loops = 32"),
+              HasSubstr("shard_loops must be an integer from 0 to 31"));
+  for (const char* value : {"", "3-1", "1,", "-1", "1-2-3", "a", "0-4294967295"})
+    EXPECT_THAT(get_error("1,2,3,8", value), HasSubstr("loop_cpus must be a")) << value;
+}
+
 TEST_F(ConfigTest, ReportsAnUnreadableFile) {
   EXPECT_THAT(read_client_config(path).error(), HasSubstr("config.toml: No such file"));
   EXPECT_THAT(read_client_config(directory.get_path()).error(), HasSubstr("Is a directory"));
