@@ -96,7 +96,7 @@ struct ClusterStatus {
 
 /// One session: a connection, a lease and a grant cache. It connects on first use, and resends and fails over
 /// by itself until a call's timeout. All methods are thread-safe. The destructor completes unfinished calls
-/// with `retry` or `unknown`, and releases the session's grants and explicit locks.
+/// with `retry` or `unknown`, and releases the session's grants and locks.
 class Client {
  public:
   class Session;
@@ -139,6 +139,8 @@ class Client {
   [[nodiscard]] Credentials get_effective_credentials(Credentials credentials) const;
 
  private:
+  friend class FileLocks;
+
   template <class Reply>
   static Result<Reply> narrow(Result<AnyReply> result) {
     if (!result) return std::unexpected(std::move(result.error()));

@@ -39,7 +39,8 @@ typedef enum fieldlock_status {
   FIELDLOCK_ENOLCK,
   FIELDLOCK_RETRY,      ///< Nothing happened and nothing will.
   FIELDLOCK_UNKNOWN,    ///< The mutation applies wholly or not at all. See fieldlock_take_pending.
-  FIELDLOCK_LOCK_LOST,  ///< An explicit lock that fences this write is gone. Nothing happened.
+  FIELDLOCK_LOCK_LOST,  ///< A file lock, or an explicit lock that fences this write, is gone.
+  FIELDLOCK_EDEADLK,
 } fieldlock_status;
 
 /// The bits of a `groups` parameter.
@@ -118,6 +119,23 @@ typedef struct fieldlock_totals {
   uint64_t byte_count;
 } fieldlock_totals;
 
+typedef enum fieldlock_file_lock_mode {
+  FIELDLOCK_MODE_UNLOCKED,
+  FIELDLOCK_MODE_SHARED,
+  FIELDLOCK_MODE_EXCLUSIVE
+} fieldlock_file_lock_mode;
+
+/// A lock of fcntl or flock on the mounts. file_locks.h defines its semantics.
+typedef struct fieldlock_file_lock {
+  uint64_t inode;
+  uint32_t mode;  ///< A fieldlock_file_lock_mode.
+  uint64_t start;
+  uint64_t length;  ///< 0: every offset from `start` on.
+  bool is_flock;    ///< Needs a `start` and a `length` of 0.
+  uint64_t owner;   ///< Locks conflict unless they have the same session and owner.
+  uint32_t pid;     ///< For reports. 0: this process.
+} fieldlock_file_lock;
+
 /// Receives bytes, without a terminating NUL. If they exceed `capacity`, the call sets only `size` and gives
 /// FIELDLOCK_ERANGE.
 typedef struct fieldlock_buffer {
@@ -155,6 +173,10 @@ void fieldlock_free_pending(fieldlock_pending* pending);
 
 fieldlock_status fieldlock_create(fieldlock_client* client, fieldlock_location location, uint32_t mode,
                                   uint64_t* inode, const fieldlock_options* options);
+/// Creates a FIFO, a socket, a device or an empty file. `device_number` is 0 except for a device.
+fieldlock_status fieldlock_mknod(fieldlock_client* client, fieldlock_location location,
+                                 fieldlock_file_type type, uint32_t mode, uint64_t device_number,
+                                 uint64_t* inode, const fieldlock_options* options);
 /// `fragment_count` and `server_count` may be 0 for the default layout.
 fieldlock_status fieldlock_mkdir(fieldlock_client* client, fieldlock_location location, uint32_t mode,
                                  uint32_t fragment_count, uint32_t server_count, uint64_t* inode,
@@ -215,6 +237,18 @@ fieldlock_status fieldlock_lock(fieldlock_client* client, fieldlock_location loc
                                 uint32_t flags, uint64_t* token, const fieldlock_options* options);
 fieldlock_status fieldlock_unlock(fieldlock_client* client, fieldlock_location location, uint32_t groups,
                                   const fieldlock_options* options);
+
+/// Locks, converts or unlocks a range. A conflict gives FIELDLOCK_EBUSY; with `should_wait`, at the timeout.
+fieldlock_status fieldlock_set_file_lock(fieldlock_client* client, fieldlock_file_lock lock, bool should_wait,
+                                         const fieldlock_options* options);
+/// `conflict` receives a lock of another owner, or FIELDLOCK_MODE_UNLOCKED.
+fieldlock_status fieldlock_find_file_lock_conflict(fieldlock_client* client, fieldlock_file_lock lock,
+                                                   fieldlock_file_lock* conflict,
+                                                   const fieldlock_options* options);
+/// `duration_ms` receives how long the owner's locks in the file are certain to last, from the start of the
+/// call.
+fieldlock_status fieldlock_confirm_file_locks(fieldlock_client* client, fieldlock_file_lock lock,
+                                              uint64_t* duration_ms, const fieldlock_options* options);
 
 // NOLINTEND(modernize-use-using,modernize-redundant-void-arg,readability-identifier-naming)
 

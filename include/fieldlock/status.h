@@ -31,8 +31,9 @@ enum class Status : std::uint8_t {
   no_locks,          ///< ENOLCK
   retry,             ///< Nothing happened and nothing will.
   unknown,           ///< The timeout passed. The request applies wholly or not at all, possibly later.
-  lock_lost,         ///< An explicit lock that fences this write is gone. Nothing happened.
-  last = lock_lost,
+  lock_lost,         ///< A file lock, or an explicit lock that fences this write, is gone.
+  deadlock,          ///< EDEADLK
+  last = deadlock,
 };
 
 /// Returns "ok", an errno name such as "ENOENT", "retry", "unknown" or "lock_lost".

@@ -1,11 +1,18 @@
 #include <cstdlib>
+#include <optional>
+#include <ranges>
 
 #include "cli/monitoring_commands.h"
 #include "cli/terminal_text.h"
+#include "common/json/terminal_escape.h"
 #include "common/protocol/inspection_text.h"
+#include "fieldlock/file_locks.h"
 
 namespace fieldlock::cli {
 namespace {
+
+/// The other locks are reported without a quorum, so the file locks must not delay them for long.
+constexpr std::chrono::milliseconds file_lock_timeout{5000};
 
 struct LocksArguments {
   Location location;
@@ -78,6 +85,66 @@ std::string format_lock(const LockReport& lock, std::size_t max_holder_count) {
   return text;
 }
 
+std::string_view get_kind_name(const FileLock& lock) {
+  return lock.kind == FileLockKind::flock ? "flock" : "fcntl";
+}
+
+void write_file_lock(JsonWriter& writer, const FileLockEntry& entry) {
+  writer.write("kind", get_kind_name(entry.lock));
+  writer.write("is_exclusive", entry.lock.mode == FileLockMode::exclusive);
+  writer.write("start", entry.lock.start);
+  writer.write("length", entry.lock.length);
+  writer.write("owner_pid", entry.lock.pid);
+  write_client(writer, entry.client);
+}
+
+void write_file_locks(JsonWriter& writer, const FileLockReport& report) {
+  writer.write_key("file_locks");
+  writer.begin_object();
+  writer.write("holder_count", report.holder_count);
+  writer.write("waiter_count", report.waiter_count);
+  write_objects(writer, "holders", report.holders, write_file_lock);
+  write_objects(writer, "waiters", report.waiters, [](JsonWriter& waiter_writer, const FileLockEntry& entry) {
+    write_file_lock(waiter_writer, entry);
+    waiter_writer.write("wait_ms", entry.wait_ms);
+  });
+  writer.end_object();
+}
+
+std::string describe_file_lock(const FileLockEntry& entry) {
+  const FileLock& lock = entry.lock;
+  std::string text = fmt::format("{} {}", lock.mode == FileLockMode::exclusive ? "exclusive" : "shared",
+                                 get_kind_name(lock));
+  if (lock.kind == FileLockKind::range) {
+    text += fmt::format(" lock of bytes {} to {}", lock.start,
+                        lock.length == 0 ? "the end" : std::to_string(lock.start + lock.length - 1));
+  }
+  return fmt::format("{}, pid {} through {}", text, lock.pid, describe_client(entry.client));
+}
+
+std::string format_file_locks(const FileLockReport& report, std::size_t max_entry_count) {
+  if (report.holder_count + report.waiter_count == 0) return "";
+  std::string text =
+      fmt::format("file locks: {} held, {} awaited\n", report.holder_count, report.waiter_count);
+  for (const FileLockEntry& holder : report.holders | std::views::take(max_entry_count))
+    text += fmt::format("  holder: {}\n", describe_file_lock(holder));
+  for (const FileLockEntry& waiter : report.waiters | std::views::take(max_entry_count))
+    text += fmt::format("  waiter: {}, for {} ms\n", describe_file_lock(waiter), waiter.wait_ms);
+  return text;
+}
+
+/// Returns nothing for any inode but a regular file.
+std::optional<FileLockReport> read_file_locks(const Cluster& cluster, const LockSelection& selection) {
+  if ((selection.groups & Groups::size) == Groups::none) return std::nullopt;
+  Client client = get_value_or_throw(cluster.open_session());
+  Result<FileLockReport> report =
+      FileLocks{client}.list_locks(selection.inode, {.timeout = file_lock_timeout});
+  if (report) return std::move(*report);
+  if (report.error().status == Status::retry)
+    print_diagnostic("fieldlock", "the file's shard did not report its file locks");
+  return std::nullopt;
+}
+
 int run_locks(const LocksArguments& arguments, const Invocation& invocation) {
   const Cluster cluster = invocation.open_cluster();
   CallOptions options = invocation.get_call_options();
@@ -85,14 +152,19 @@ int run_locks(const LocksArguments& arguments, const Invocation& invocation) {
   options.credentials = {};
   const LockSelection selection = resolve_path(cluster, arguments.location.path, options);
   const auto locks = get_value_or_throw(cluster.inspect_locks(selection));
+  const std::optional<FileLockReport> file_locks = read_file_locks(cluster, selection);
   print_report(
       invocation, locks.silent_servers,
-      [&](JsonWriter& writer) { write_objects(writer, "locks", locks.value, write_lock); },
+      [&](JsonWriter& writer) {
+        write_objects(writer, "locks", locks.value, write_lock);
+        if (file_locks) write_file_locks(writer, *file_locks);
+      },
       [&] {
         std::string text = selection.groups == Groups::none
                                ? "The name is absent.\n"
                                : fmt::format("inode {}\n", std::to_underlying(selection.inode));
         for (const LockReport& lock : locks.value) text += format_lock(lock, arguments.max_holder_count);
+        if (file_locks) text += format_file_locks(*file_locks, arguments.max_holder_count);
         return text;
       });
   return EXIT_SUCCESS;

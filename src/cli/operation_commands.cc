@@ -1,5 +1,7 @@
 // The subcommands that make one call on one path. Those that also work on trees are in tree_commands.cc.
 
+#include <sys/sysmacros.h>
+
 #include <algorithm>
 #include <cstdio>
 #include <iterator>
@@ -8,6 +10,7 @@
 
 #include "cli/command_line.h"
 #include "common/json/call_json.h"
+#include "common/json/enum_names.h"
 
 namespace fieldlock::cli {
 namespace {
@@ -85,12 +88,33 @@ void add_time_option(const Command& command, const std::string& name, TimeUpdate
                      });
 }
 
+/// Linux has 12 bits for the major number and 20 for the minor.
+std::uint64_t parse_device_number(std::string_view text) {
+  const std::size_t colon_index = text.find(':');
+  const std::string_view minor_text =
+      colon_index == std::string_view::npos ? "" : text.substr(colon_index + 1);
+  return makedev(parse_integer("MAJOR of --device", text.substr(0, colon_index), 0, (1 << 12) - 1),
+                 parse_integer("MINOR of --device", minor_text, 0, (1 << 20) - 1));
+}
+
+void define_create(const Command& command, Create& request) {
+  define_path(command, request);
+  command.add_mode("-m,--mode", request.mode, "Permission bits (default: 644)");
+  const std::string type_names = "file, fifo, socket, character_device or block_device";
+  command.add_parsed("--type", "TYPE", type_names + " (default: file)",
+                     [type_names, &request](const auto& text) {
+                       const std::optional<FileType> type = parse_enum_name<FileType>(text);
+                       if (!type || type == FileType::directory || type == FileType::symlink)
+                         throw CLI::ValidationError{"--type", "must be " + type_names};
+                       request.type = *type;
+                     });
+  command.add_parsed("--device", "MAJOR:MINOR", "Number of a device (default: 0:0)",
+                     [&request](const auto& text) { request.device_number = parse_device_number(text); });
+}
+
 void add_name_operations(CommandLine& command_line) {
-  add_operation<Create>(command_line, "Create an empty file; fails if the name exists",
-                        "--mode 600 /out/a.bam", [](const Command& command, Create& request) {
-                          define_path(command, request);
-                          command.add_mode("-m,--mode", request.mode, "Permission bits (default: 644)");
-                        });
+  add_operation<Create>(command_line, "Create an empty or special file; fails if the name exists",
+                        "--mode 600 /out/a.bam", define_create);
   add_operation<Symlink>(command_line, "Create a symbolic link", "run1/a.bam /out/latest",
                          [](const Command& command, Symlink& request) {
                            command.add_text("TARGET", request.target, "Content of the link");

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "client/argument_errors.h"
+#include "client/file_lock_client.h"
 #include "client/mutator.h"
 #include "common/base/check.h"
 
@@ -92,13 +93,18 @@ struct SessionCore::State {
 
   void release_locks() {
     const std::vector<client::ExplicitLocks::Entry> locks = mutator.get_locks().get_entries();
-    // The extra count stands for this function, so that closing also finishes without locks.
+    // The extra count stands for the file locks.
     remaining_release_count = locks.size() + 1;
     for (const auto& lock : locks) {
       tasks.spawn(run_call(Unlock{lock.fence.inode, lock.fence.groups},
                            start_call(lock.credentials, unlock_timeout),
                            [this](const Result<AnyReply>& /*result*/) { finish_release(); }));
     }
+    tasks.spawn(release_file_locks());
+  }
+
+  Task<> release_file_locks() {
+    co_await file_locks.close(unlock_timeout);
     finish_release();
   }
 
@@ -115,6 +121,7 @@ struct SessionCore::State {
   client::CallTable calls;
   client::Reader reader;
   client::Mutator mutator;
+  client::FileLockClient file_locks{context, calls};
   bool is_closed = false;
   std::string_view rejection;  ///< Set during reject_calls.
   std::size_t remaining_release_count = 0;
@@ -164,6 +171,7 @@ void SessionCore::handle_disconnect(ServerId server, std::string_view reason) {
 void SessionCore::reject_calls(std::string_view reason) {
   state_->calls.get_channel().close();
   state_->rejection = reason;
+  state_->file_locks.handle_rejection();
   state_->calls.abort_all();
   state_->rejection = {};
 }
@@ -176,6 +184,8 @@ void SessionCore::close(Action on_closed) {
   state_->calls.abort_all();
   state_->release_locks();
 }
+
+client::FileLockClient& SessionCore::get_file_locks() { return state_->file_locks; }
 
 ClientId SessionCore::get_client_id() const { return state_->context.get_client_id(); }
 

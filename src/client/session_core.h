@@ -15,6 +15,7 @@
 namespace fieldlock {
 
 namespace client {
+class FileLockClient;
 class GrantCache;
 class SelectionLimiter;
 }  // namespace client
@@ -60,10 +61,11 @@ class SessionCore {
   /// Sends the pending messages as one frame.
   void flush();
 
-  /// Completes unfinished calls with `retry` or `unknown`, releases the explicit locks within a bounded time,
+  /// Completes unfinished calls with `retry` or `unknown`, releases the locks within a bounded time,
   /// sends Goodbye and closes the connection. Then it posts `on_closed`, which may destroy the core.
   void close(Action on_closed);
 
+  [[nodiscard]] client::FileLockClient& get_file_locks();
   [[nodiscard]] ClientId get_client_id() const;
   /// Returns the session server, if one is selected.
   [[nodiscard]] std::optional<ServerId> get_server() const;

@@ -5,6 +5,7 @@
 
 #include "common/protocol/permissions.h"
 #include "mount/file_system.h"
+#include "mount/lock_operations.h"
 #include "mount/orphan.h"
 
 namespace fieldlock::mount {
@@ -65,6 +66,7 @@ void handle_setattr(const Request& request, fuse_ino_t number, struct stat* valu
   const InodeId inode{number};
   const bool is_open_for_writing = info != nullptr && (fields & FUSE_SET_ATTR_SIZE) != 0 &&
                                    file_system.file_handles.get_handle(info->fh).mode.is_writable;
+  if (is_open_for_writing) check_file_locks(request, inode, *info);
   const AttributeChange change = make_change(inode, *values, fields, is_open_for_writing);
   try {
     request.reply_attributes(apply_change(request, inode, change));

@@ -24,6 +24,10 @@ auto check_io(auto return_value) {
 
 }  // namespace
 
+std::uint64_t Allocation::get_min_size() const {
+  return (mode & FALLOC_FL_KEEP_SIZE) != 0 ? 0 : offset + length;
+}
+
 auto ContentFile::find_metadata() const -> std::optional<Metadata> {
   struct statx status{};
   const int result =
@@ -41,6 +45,17 @@ auto ContentFile::read_metadata() const -> Metadata {
 
 void ContentFile::set_length(std::uint64_t length) const {
   check_io(::ftruncate(get_descriptor(), static_cast<off_t>(length)));
+}
+
+void ContentFile::allocate_range(const Allocation& allocation) const {
+  const std::uint64_t length = read_metadata().length;
+  if (::fallocate(get_descriptor(), allocation.mode, static_cast<off_t>(allocation.offset),
+                  static_cast<off_t>(allocation.length)) == 0) {
+    return;
+  }
+  const int error_number = errno;
+  if (read_metadata().length > length) set_length(length);
+  throw_errno(error_number == ESTALE ? EIO : error_number);
 }
 
 std::size_t ContentFile::read_bytes(std::span<char> buffer, std::uint64_t offset) const {

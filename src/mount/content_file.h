@@ -10,6 +10,16 @@
 
 namespace fieldlock::mount {
 
+/// The arguments of fallocate.
+struct Allocation {
+  int mode = 0;
+  std::uint64_t offset = 0;
+  std::uint64_t length = 0;
+
+  /// Returns the size that the file has at least afterwards.
+  [[nodiscard]] std::uint64_t get_min_size() const;
+};
+
 /// One generation of an inode's bytes. Methods are thread-safe and throw std::system_error.
 class ContentFile {
  public:
@@ -28,6 +38,8 @@ class ContentFile {
   [[nodiscard]] std::optional<Metadata> find_metadata() const;
   [[nodiscard]] Metadata read_metadata() const;
   void set_length(std::uint64_t length) const;
+  /// A failure leaves the length unchanged.
+  void allocate_range(const Allocation& allocation) const;
 
   /// Returns the count of bytes read, which is short only at the end of the file, or if another host has
   /// deleted the file.

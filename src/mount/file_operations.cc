@@ -7,6 +7,7 @@
 
 #include "common/protocol/permissions.h"
 #include "mount/file_system.h"
+#include "mount/lock_operations.h"
 
 namespace fieldlock::mount {
 namespace {
@@ -44,7 +45,7 @@ void reply_open_file(const Request& request, OpenFileTable::Reference file, fuse
   HandleTable<FileHandle>& handles = request.file_system.file_handles;
   const HandleMode mode = select_handle_mode(request.file_system, info.flags);
   info.fh = handles.add_handle(std::make_unique<FileHandle>(std::move(file), mode));
-  info.noflush = mode.is_writable ? 0 : 1;
+  info.noflush = 0;  // Closing any descriptor ends the process's POSIX locks on the file.
   info.direct_io = mode.uses_page_cache ? 0 : 1;
   const int result = entry != nullptr ? fuse_reply_create(request.handle, entry, &info)
                                       : fuse_reply_open(request.handle, &info);
@@ -108,12 +109,13 @@ void handle_create(const Request& request, fuse_ino_t directory, const char* nam
                              });
 }
 
-void handle_read(const Request& request, fuse_ino_t /*inode*/, std::size_t max_bytes, off_t offset,
+void handle_read(const Request& request, fuse_ino_t inode, std::size_t max_bytes, off_t offset,
                  fuse_file_info* info) {
   const auto buffer = std::make_unique_for_overwrite<char[]>(max_bytes);
   const std::size_t byte_count = get_handle(request, *info)
                                      .file->read_bytes({buffer.get(), max_bytes}, offset, is_cached_io(*info),
                                                        request.get_unchecked_options());
+  check_file_locks(request, InodeId{inode}, *info);
   fuse_reply_buf(request.handle, buffer.get(), byte_count);
 }
 
@@ -121,8 +123,9 @@ void handle_write(const Request& request, fuse_ino_t inode, const char* bytes, s
                   off_t offset, fuse_file_info* info) {
   FileHandle& handle = get_handle(request, *info);
   OpenFile& file = *handle.file;
+  const auto check_locks = [&] { check_file_locks(request, InodeId{inode}, *info); };
   if (info->writepage != 0) {
-    file.write_back_pages({bytes, byte_count}, offset);
+    file.write_back_pages({bytes, byte_count}, offset, check_locks);
     fuse_reply_write(request.handle, byte_count);
     return;
   }
@@ -137,7 +140,7 @@ void handle_write(const Request& request, fuse_ino_t inode, const char* bytes, s
   write.may_continue = write.is_append && appends.track_request(write);
   WriteResult result;
   try {
-    result = file.write_bytes(write);
+    result = file.write_bytes(write, check_locks);
     // For O_SYNC and O_DSYNC, the kernel sends an fsync request only after a cached write.
     if (!write.is_cached && (info->flags & O_DSYNC) != 0) file.sync_writes(handle.initial_error_count);
   } catch (const std::system_error&) {
@@ -154,38 +157,41 @@ void handle_write(const Request& request, fuse_ino_t inode, const char* bytes, s
   if (!write.is_cached) fuse_reply_write(request.handle, result.byte_count);
 }
 
-void handle_flush(const Request& request, fuse_ino_t /*inode*/, fuse_file_info* info) {
-  const FileHandle& handle = get_handle(request, *info);
-  handle.file->flush_writes(handle.initial_error_count);
+void handle_fallocate(const Request& request, fuse_ino_t inode, int mode, off_t offset, off_t length,
+                      fuse_file_info* info) {
+  if ((mode & ~(FALLOC_FL_KEEP_SIZE | FALLOC_FL_PUNCH_HOLE | FALLOC_FL_ZERO_RANGE)) != 0)
+    throw_errno(EOPNOTSUPP);
+  OpenFile& file = *get_handle(request, *info).file;
+  if (file.has_privileges_to_clear(request.get_unchecked_options()))
+    file.clear_privileges(request.get_caller_options());
+  file.allocate_range({mode, static_cast<std::uint64_t>(offset), static_cast<std::uint64_t>(length)},
+                      [&] { check_file_locks(request, InodeId{inode}, *info); });
   request.reply_ok();
 }
 
-void handle_fsync(const Request& request, fuse_ino_t /*inode*/, int /*is_data_only*/, fuse_file_info* info) {
+void handle_flush(const Request& request, fuse_ino_t inode, fuse_file_info* info) {
+  const FileHandle& handle = get_handle(request, *info);
+  try {
+    handle.file->flush_writes(handle.initial_error_count);
+  } catch (const std::system_error&) {
+    close_file_locks(request, InodeId{inode}, *info);
+    throw;
+  }
+  close_file_locks(request, InodeId{inode}, *info);
+  request.reply_ok();
+}
+
+void handle_fsync(const Request& request, fuse_ino_t inode, int /*is_data_only*/, fuse_file_info* info) {
   const FileHandle& handle = get_handle(request, *info);
   handle.file->sync_writes(handle.initial_error_count);
+  check_file_locks(request, InodeId{inode}, *info);
   request.reply_ok();
 }
 
-void handle_release(const Request& request, fuse_ino_t /*inode*/, fuse_file_info* info) {
+void handle_release(const Request& request, fuse_ino_t inode, fuse_file_info* info) {
+  release_file_locks(request, InodeId{inode}, *info);
   request.file_system.file_handles.take_handle(info->fh);
   request.reply_ok();
-}
-
-// Without these three handlers the kernel would grant locks that only this mount knows. Explicit locks cannot
-// back them, because a holder loses one after a lease if another session waits.
-
-void handle_getlk(const Request& request, fuse_ino_t /*inode*/, fuse_file_info* /*info*/,
-                  struct flock* /*lock*/) {
-  fuse_reply_err(request.handle, ENOLCK);
-}
-
-void handle_setlk(const Request& request, fuse_ino_t /*inode*/, fuse_file_info* /*info*/, struct flock* lock,
-                  int /*should_wait*/) {
-  fuse_reply_err(request.handle, lock->l_type == F_UNLCK ? 0 : ENOLCK);
-}
-
-void handle_flock(const Request& request, fuse_ino_t /*inode*/, fuse_file_info* /*info*/, int operation) {
-  fuse_reply_err(request.handle, (operation & LOCK_UN) != 0 ? 0 : ENOLCK);
 }
 
 }  // namespace
@@ -198,9 +204,7 @@ void add_file_operations(fuse_lowlevel_ops& operations) {
   operations.flush = dispatch_nonblocking<handle_flush>;
   operations.fsync = dispatch_blocking<handle_fsync>;
   operations.release = dispatch_nonblocking<handle_release>;
-  operations.getlk = dispatch_nonblocking<handle_getlk>;
-  operations.setlk = dispatch_nonblocking<handle_setlk>;
-  operations.flock = dispatch_nonblocking<handle_flock>;
+  operations.fallocate = dispatch_blocking<handle_fallocate>;
 }
 
 }  // namespace fieldlock::mount

@@ -16,6 +16,7 @@
 #include "mount/directory_stream.h"
 #include "mount/errors.h"
 #include "mount/handle_table.h"
+#include "mount/lock_owners.h"
 #include "mount/node_table.h"
 #include "mount/open_file_table.h"
 #include "mount/request_loop.h"
@@ -41,6 +42,7 @@ struct FileHandle {
 /// A session connects at its first call.
 struct Sessions {
   Client main;
+  Client locks;
   std::vector<Client> creators;
 };
 
@@ -55,6 +57,7 @@ struct FileSystem {
   FileSystem(Sessions sessions, ContentStore content_store, std::chrono::milliseconds timeout,
              std::filesystem::path mount_point)
       : client(std::move(sessions.main)),
+        lock_client(std::move(sessions.locks)),
         create_clients(std::move(sessions.creators)),
         store(std::move(content_store)),
         call_timeout(timeout),
@@ -74,12 +77,14 @@ struct FileSystem {
   std::atomic<std::size_t> prefetch_count =
       0;  ///< Calls in flight. It outlives `client`, which completes them.
   Client client;
+  Client lock_client;  ///< The renewals of file locks queue behind no other calls.
   std::vector<Client> create_clients;
   std::atomic<std::size_t> create_count = 0;
   const ContentStore store;
   const std::chrono::milliseconds call_timeout;
   OpenFileTable open_files{client, store};
   HandleTable<FileHandle> file_handles;
+  LockOwners lock_owners;
   ScanPredictor scans;
   HandleTable<DirectoryStream> directory_handles;
   /// The kernel permits shared mappings of files with direct I/O, as Linux does from version 6.6.

@@ -10,7 +10,9 @@
 #include <thread>
 
 #include "common/config/files.h"
+#include "fieldlock/file_locks.h"
 #include "mount/file_system.h"
+#include "mount/lock_operations.h"
 #include "mount/reclaimer.h"
 
 namespace fieldlock::mount {
@@ -55,7 +57,7 @@ ssize_t read_request(int descriptor, void* buffer, std::size_t max_bytes, void* 
 Sessions open_sessions(const Cluster& cluster) {
   // The default options cannot be invalid.
   const auto open_session = [&] { return cluster.open_session().value(); };
-  Sessions sessions{.main = open_session()};
+  Sessions sessions{.main = open_session(), .locks = open_session()};
   for (int index = 0; index < create_session_count; ++index) sessions.creators.push_back(open_session());
   return sessions;
 }
@@ -71,7 +73,8 @@ OrError<> serve_session(fuse_session* session, FileSystem& file_system,
   const std::jthread watcher{[&](const std::stop_token& stop_token) {
     file_system.dentry_updater.watch_working_directories(stop_token);
   }};
-  return file_system.loop.serve_session(session);
+  return file_system.loop.serve_session(session,
+                                        [&] { FileLocks{file_system.lock_client}.cancel_all_waits(); });
 }
 
 OrError<> serve_file_system(FileSystem& file_system, const std::filesystem::path& mount_point) {
@@ -81,6 +84,7 @@ OrError<> serve_file_system(FileSystem& file_system, const std::filesystem::path
   add_name_operations(operations);
   add_attribute_operations(operations);
   add_file_operations(operations);
+  add_lock_operations(operations);
 
   std::string program_name = "fieldlock";
   std::string mount_options = "-ofsname=fieldlock,subtype=fieldlock,nosuid,nodev,noatime";

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
 #include <sys/types.h>
 
 #include <atomic>
@@ -46,6 +47,9 @@ struct WriteRequest {
   pid_t caller_thread_id = 0;
 };
 
+/// Throws if the caller has lost a file lock.
+using LockCheck = absl::FunctionRef<void()>;
+
 struct WriteResult {
   std::size_t byte_count = 0;
   bool has_stale_pages = false;  ///< The page cache may differ from the file from the request's offset on.
@@ -79,12 +83,21 @@ class OpenFile {
   /// Returns whether a write by this caller must be preceded by clear_privileges.
   [[nodiscard]] bool has_privileges_to_clear(const CallOptions& options);
   void clear_privileges(const CallOptions& options);
-  [[nodiscard]] WriteResult write_bytes(const WriteRequest& request);
+  // The next three call `check_locks` once they hold the write lock. If this process is paused after that,
+  // the next writer abandons the generation that they change.
+  [[nodiscard]] WriteResult write_bytes(const WriteRequest& request, LockCheck check_locks);
+  void allocate_range(const Allocation& allocation, LockCheck check_locks);
   /// Writes the bytes that shared mappings have stored in whole pages. It never extends the file.
-  void write_back_pages(std::span<const char> bytes, std::uint64_t offset);
+  void write_back_pages(std::span<const char> bytes, std::uint64_t offset, LockCheck check_locks);
   // These two publish. They fail if any write was lost since add_handle returned `initial_error_count`.
   void flush_writes(std::uint64_t initial_error_count);
   void sync_writes(std::uint64_t initial_error_count);
+
+  // These serve the release and the acquisition of a file lock.
+  [[nodiscard]] bool may_have_dirty_pages();
+  void release_write_lock();
+  /// Makes later reads see what other mounts have written. After a failure, the next read repeats it.
+  void revalidate_contents(const CallOptions& options);
 
   /// Includes this mount's unpublished writes, and waits for the publication of another mount's.
   [[nodiscard]] Attributes read_attributes(const CallOptions& options);
@@ -110,6 +123,7 @@ class OpenFile {
   };
 
   [[nodiscard]] std::unique_lock<std::timed_mutex> lock_for_blocking();
+  [[nodiscard]] std::unique_lock<std::timed_mutex> lock_for_writing(LockCheck check_locks);
 
   // These need `mutex_`.
   [[nodiscard]] Attributes get_attributes();
@@ -141,6 +155,7 @@ class OpenFile {
   std::optional<std::uint64_t> local_size_;
   bool has_foreign_size_change_ = false;  ///< The kernel's size may be stale from then on.
   bool is_service_requested_ = false;
+  std::atomic<bool> needs_revalidation_ = false;
 };
 
 }  // namespace fieldlock::mount

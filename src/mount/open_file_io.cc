@@ -30,6 +30,10 @@ std::optional<std::size_t> OpenFile::ContentView::read_bytes(std::span<char> buf
 std::size_t OpenFile::read_bytes(std::span<char> buffer, std::uint64_t offset, bool is_cached,
                                  const CallOptions& options) {
   auto lock = lock_for_blocking();
+  if (needs_revalidation_) {
+    refresh_with_foreign_writes(options);
+    needs_revalidation_ = false;
+  }
   if (!is_cached) write_lock_.confirm_attributes(options);
   while (true) {
     const ContentView view = get_content_view();
@@ -53,10 +57,8 @@ std::size_t OpenFile::read_bytes(std::span<char> buffer, std::uint64_t offset, b
   }
 }
 
-WriteResult OpenFile::write_bytes(const WriteRequest& request) {
-  const auto lock = lock_for_blocking();
-  write_lock_.prepare_to_write();
-  if (file_.is_orphan()) orphan_contents_.detect_truncation();
+WriteResult OpenFile::write_bytes(const WriteRequest& request, LockCheck check_locks) {
+  const auto lock = lock_for_writing(check_locks);
   if (request.is_cached)
     page_images_.record_write(request.bytes, request.offset, std::bind_front(&OpenFile::read_page, this));
   const std::uint64_t offset = select_write_offset(request);
@@ -66,10 +68,16 @@ WriteResult OpenFile::write_bytes(const WriteRequest& request) {
   return {byte_count, request.is_cached ? offset != request.offset : cached_handle_count_ != 0};
 }
 
-void OpenFile::write_back_pages(std::span<const char> bytes, std::uint64_t offset) {
-  const auto lock = lock_for_blocking();
-  write_lock_.prepare_to_write();
-  if (file_.is_orphan()) orphan_contents_.detect_truncation();
+void OpenFile::allocate_range(const Allocation& allocation, LockCheck check_locks) {
+  const auto lock = lock_for_writing(check_locks);
+  std::ignore = file_.get_store().get_directory().get_descriptor();  // Throws if the directory is detached.
+  if (local_size_.value_or(0) != write_lock_.get_size_group().size) has_foreign_size_change_ = true;
+  file_.is_orphan() ? orphan_contents_.allocate_range(allocation) : write_lock_.allocate_range(allocation);
+  local_size_ = write_lock_.get_size_group().size;
+}
+
+void OpenFile::write_back_pages(std::span<const char> bytes, std::uint64_t offset, LockCheck check_locks) {
+  const auto lock = lock_for_writing(check_locks);
   std::vector<char> merged{bytes.begin(), bytes.end()};
   page_images_.merge_writeback(merged, offset, std::bind_front(&OpenFile::read_page, this));
   const std::uint64_t size = write_lock_.get_size_group().size;
@@ -99,6 +107,37 @@ void OpenFile::sync_writes(std::uint64_t initial_error_count) {
   // A close usually follows the first fsync, and then needs no commit.
   write_lock_.publish_writes(is_first_sync && !write_lock_.is_append_in_progress());
   check_error_count(initial_error_count);
+}
+
+bool OpenFile::may_have_dirty_pages() {
+  const auto lock = lock_for_blocking();
+  return mappable_handle_count_ != 0;
+}
+
+void OpenFile::release_write_lock() {
+  const auto lock = lock_for_blocking();
+  const bool should_release = !write_lock_.is_append_in_progress();
+  write_lock_.publish_writes(should_release);
+  if (should_release) write_lock_.start_release();
+}
+
+void OpenFile::revalidate_contents(const CallOptions& options) {
+  try {
+    const auto lock = lock_for_blocking();
+    refresh_with_foreign_writes(options);
+  } catch (const std::system_error&) {
+    needs_revalidation_ = true;
+  }
+}
+
+std::unique_lock<std::timed_mutex> OpenFile::lock_for_writing(LockCheck check_locks) {
+  // A caller that has lost its file lock must not take the write lock from the new holder.
+  check_locks();
+  auto lock = lock_for_blocking();
+  write_lock_.prepare_to_write();
+  check_locks();
+  if (file_.is_orphan()) orphan_contents_.detect_truncation();
+  return lock;
 }
 
 auto OpenFile::get_content_view() -> ContentView {

@@ -21,7 +21,20 @@ bool OrphanContents::detect_truncation() {
 }
 
 std::size_t OrphanContents::write_bytes(std::span<const char> bytes, std::uint64_t offset) {
-  SizeGroup& group = file_.get_size_group();
+  prepare_to_write();
+  const std::size_t byte_count = contents_->write_bytes(bytes, offset);
+  record_write(offset + byte_count);
+  return byte_count;
+}
+
+void OrphanContents::allocate_range(const Allocation& allocation) {
+  prepare_to_write();
+  contents_->allocate_range(allocation);
+  record_write(allocation.get_min_size());
+}
+
+void OrphanContents::prepare_to_write() {
+  const SizeGroup& group = file_.get_size_group();
   if (!contents_) {
     ContentFile shared =
         file_.get_store().open_file({file_.get_inode(), group.content.generation}, ContentAccess::write);
@@ -29,11 +42,13 @@ std::size_t OrphanContents::write_bytes(std::span<const char> bytes, std::uint64
   }
   if (!is_private_ && (!contents_ || contents_->read_metadata().length != group.written_size))
     make_private_copy(group.written_size);
-  const std::size_t byte_count = contents_->write_bytes(bytes, offset);
-  group.written_size = std::max(group.written_size, offset + byte_count);
+}
+
+void OrphanContents::record_write(std::uint64_t end_offset) {
+  SizeGroup& group = file_.get_size_group();
+  group.written_size = std::max(group.written_size, end_offset);
   group.size = std::max(group.size, group.written_size);
   group.mtime_ns = group.ctime_ns = read_wall_time_ns();
-  return byte_count;
 }
 
 void OrphanContents::truncate_contents(std::uint64_t size) {

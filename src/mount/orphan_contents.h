@@ -23,10 +23,13 @@ class OrphanContents {
   bool detect_truncation();
   /// Returns the count of bytes written.
   [[nodiscard]] std::size_t write_bytes(std::span<const char> bytes, std::uint64_t offset);
+  void allocate_range(const Allocation& allocation);
   /// Discards the bytes beyond `size`.
   void truncate_contents(std::uint64_t size);
 
  private:
+  void prepare_to_write();
+  void record_write(std::uint64_t end_offset);
   void make_private_copy(std::uint64_t length);
 
   PublishedFile& file_;

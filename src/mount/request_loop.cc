@@ -33,7 +33,7 @@ RequestLoop::RequestLoop()
     : max_reader_count_(std::clamp<std::size_t>(get_usable_core_count() / 4, 2, 8)),
       spin_duration_(get_usable_core_count() >= 8 ? 200us : 0us) {}
 
-OrError<> RequestLoop::serve_session(fuse_session* session) {
+OrError<> RequestLoop::serve_session(fuse_session* session, const std::function<void()>& cancel_waits) {
   session_ = session;
   wake_event_ = Descriptor{::eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)};
   if (!wake_event_.is_open() || ::fcntl(fuse_session_fd(session), F_SETFL, O_NONBLOCK) != 0)
@@ -45,6 +45,7 @@ OrError<> RequestLoop::serve_session(fuse_session* session) {
     complete_calls_of_killed_callers();
   }
   stop_threads();
+  cancel_waits();
   while (suspended_request_count_ != 0) {
     if (!try_run_completion()) std::this_thread::sleep_for(completion_poll_interval);
   }

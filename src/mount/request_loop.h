@@ -43,8 +43,9 @@ class RequestLoop {
 
   RequestLoop();
 
-  /// Returns once `session` has exited and every request has its reply.
-  [[nodiscard]] OrError<> serve_session(fuse_session* session);
+  /// Returns once `session` has exited and every request has its reply. `cancel_waits` follows the last
+  /// request, and must end the suspended ones that have no timeout.
+  [[nodiscard]] OrError<> serve_session(fuse_session* session, const std::function<void()>& cancel_waits);
 
   [[nodiscard]] fuse_session* get_session() const { return session_; }
 

@@ -119,14 +119,24 @@ void WriteLock::open_contents() {
 std::size_t WriteLock::write_bytes(std::span<const char> bytes, std::uint64_t offset) {
   if (offset + bytes.size() > max_file_size_bytes) throw_errno(EFBIG);
   const std::size_t byte_count = contents_->write_bytes(bytes, offset);
+  record_write(offset + byte_count, byte_count);
+  return byte_count;
+}
+
+void WriteLock::allocate_range(const Allocation& allocation) {
+  if (allocation.get_min_size() > max_file_size_bytes) throw_errno(EFBIG);
+  contents_->allocate_range(allocation);
+  record_write(allocation.get_min_size(), 0);
+}
+
+void WriteLock::record_write(std::uint64_t end_offset, std::size_t byte_count) {
   last_use_time_ = BootClock::now();
   if (!unpublished_) unpublished_ = UnpublishedWrites{last_use_time_};
-  unpublished_->end_offset = std::max(unpublished_->end_offset, offset + byte_count);
+  unpublished_->end_offset = std::max(unpublished_->end_offset, end_offset);
   unpublished_->mtime_ns = read_wall_time_ns();
   unflushed_bytes_ += byte_count;
   if (unflushed_bytes_ >= tuning_.max_unflushed_bytes) flush_writes();
   if (has_discarded_writes_) throw_errno(last_error_number_);
-  return byte_count;
 }
 
 bool WriteLock::truncate_file(SetSize request, bool should_acquire, const CallOptions& options) {

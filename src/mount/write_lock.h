@@ -42,6 +42,8 @@ class WriteLock {
   void prepare_to_write();
   /// Needs prepare_to_write. Returns the count of bytes written.
   [[nodiscard]] std::size_t write_bytes(std::span<const char> bytes, std::uint64_t offset);
+  /// Needs prepare_to_write, and counts as a write.
+  void allocate_range(const Allocation& allocation);
   /// Notes whether the kernel may still send a further part of the latest append.
   void set_append_incomplete(bool is_incomplete) { is_append_incomplete_ = is_incomplete; }
   [[nodiscard]] bool is_append_in_progress() const;
@@ -85,6 +87,7 @@ class WriteLock {
   bool send_acquisition(SetSize request, bool should_truncate, const CallOptions& options);
   void record_acquisition(WriterId writer);
   void open_contents();
+  void record_write(std::uint64_t end_offset, std::size_t byte_count);
   void send_publication(bool should_release);
   void send_release_async(WriterId writer, bool is_tail_valid);
   /// Follows a refresh that shows another holder, or none.

@@ -38,6 +38,10 @@ class ClientProcess final : public Process, public ClientEndpoint, private Clien
   void execute(AnyRequest request, const CallOptions& options, Continuation continuation);
   void resend(const HistoryRecord& unknown, std::chrono::milliseconds timeout, Continuation continuation);
 
+  /// Its calls must run in the loop, and are not recorded.
+  [[nodiscard]] client::FileLockClient& get_file_locks() { return core_->get_file_locks(); }
+  [[nodiscard]] TimePoint get_local_time() { return get_scheduler().get_time(); }
+  [[nodiscard]] std::uint64_t get_session() const { return session_; }
   [[nodiscard]] Network::Host get_host() const { return host_; }
   [[nodiscard]] std::optional<ServerId> get_server() const {
     return core_ ? core_->get_server() : std::nullopt;

@@ -4,6 +4,7 @@
 
 #include "simulation/configuration.h"
 #include "simulation/fault_injector.h"
+#include "simulation/file_lock_workload.h"
 #include "simulation/membership_changer.h"
 #include "simulation/tree_reader.h"
 
@@ -31,6 +32,8 @@ class Simulation {
         configuration_(draw_configuration(random_)),
         world_(options.is_tracing),
         network_(world_, random_.draw_seed(), configuration_.max_network_latency) {
+    Random lock_random{~options.seed};
+    configuration_.node.authority.file_locks = draw_file_lock_options(lock_random);
     const ClusterMap& map = configuration_.node.cluster_map;
     for (std::uint32_t id = 0; id < map.server_count + configuration_.spare_server_count; ++id) {
       NodeOptions node = configuration_.node;
@@ -40,6 +43,10 @@ class Simulation {
     for (std::uint32_t index = 0; index < configuration_.client_count; ++index) add_client();
     workload_.emplace(world_, random_.draw_seed(), get_pointers(clients_), map.server_count);
     if (configuration_.may_expire_results) workload_->allow_expired_results();
+    // Lock calls keep sessions busy, which hides the faults of idle ones. So most seeds have none.
+    const bool has_file_locks = lock_random.draw_percent(25);
+    file_locks_.emplace(world_, lock_random.draw_seed(),
+                        has_file_locks ? get_pointers(clients_) : std::vector<ClientProcess*>{});
     injector_.emplace(world_, random_.draw_seed(),
                       FaultTargets{network_, *workload_, get_pointers(servers_), get_pointers(clients_),
                                    map.failure_tolerance});
@@ -105,6 +112,7 @@ class Simulation {
     for (ServerProcess& server : servers_) server.start();
     workload_->start();
     if (!configuration_.has_startup_faults && !wait_for_setup()) return false;
+    file_locks_->start();
     if (options_.has_faults) injector_->start();
     if (configuration_.spare_server_count > 0) changer_->start();
     world_.run_for(configuration_.fault_duration);
@@ -121,9 +129,12 @@ class Simulation {
       return false;
     }
     workload_->finish();
-    const bool is_finished =
-        wait_until("all calls finish", [&] { return workload_->is_finished(); }, 4 * long_timeout);
+    file_locks_->finish();
+    const bool is_finished = wait_until(
+        "all calls finish", [&] { return workload_->is_finished() && file_locks_->is_finished(); },
+        4 * long_timeout);
     std::ranges::copy(workload_->get_failures(), std::back_inserter(result_.failures));
+    std::ranges::copy(file_locks_->get_failures(), std::back_inserter(result_.failures));
     if (!is_finished) return false;
     for (ClientProcess& client : clients_) client.close();
     return wait_until("all sessions close",
@@ -149,6 +160,7 @@ class Simulation {
   std::deque<ServerProcess> servers_;
   std::deque<ClientProcess> clients_;
   std::optional<Workload> workload_;
+  std::optional<FileLockWorkload> file_locks_;
   std::optional<FaultInjector> injector_;
   std::optional<MembershipChanger> changer_;
   std::optional<TreeReader> tree_reader_;

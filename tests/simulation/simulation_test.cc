@@ -56,6 +56,7 @@ TEST(Simulation, PromisesHoldUnderFaults) {
   expect_counters(result,
                   {"raft.recovery_election_won", "replication.checkpoint_finished", "replication.snapshot",
                    "merge.committed", "split.committed", "txn.ordered", "txn.prepared_aborted"});
+  expect_counters(result, {"file_lock.queued", "file_lock.result.lock_lost", "client.file_lock_undone"});
   expect_counters(result, {"split.local", "split.within_stem"});
   expect_counters(
       result, {"txn.committed_in_one_round", "txn.unstaged", "txn.ownership_unverified",

@@ -6,6 +6,7 @@ import errno
 import math
 import os
 from collections.abc import Callable, Iterable, Iterator
+from stat import S_IFIFO
 from typing import TypeVar
 
 from . import _native
@@ -73,6 +74,14 @@ class Client:
     def create(self, path: Location, mode: int = 0o644) -> int:
         """Create an empty file, exclusively, and return its inode number. No umask applies."""
         return self._call(_native.make_create(path, mode), path)
+
+    def mknod(self, path: Location, mode: int = 0o600, device: int = 0) -> int:
+        """Create a file, FIFO, socket or device, by the type bits of `mode`, and return its inode number."""
+        return self._call(_native.make_mknod(path, mode, device), path)
+
+    def mkfifo(self, path: Location, mode: int = 0o644) -> int:
+        """Create a FIFO and return its inode number."""
+        return self.mknod(path, mode | S_IFIFO)
 
     def mkdir(self, path: Location, mode: int = 0o755, *, fragment_count: int = 0, server_count: int = 0) -> int:
         """Create a directory and return its inode number. The counts set its initial layout."""
@@ -222,6 +231,25 @@ class Client:
         """Release an explicit lock that no with block holds, such as one that resend acquired."""
         self._call(_native.make_unlock(path, groups), path)
 
+    def flock(
+        self, path: Location, *, shared: bool = False, blocking: bool = True
+    ) -> contextlib.AbstractContextManager[Callable[[], float]]:
+        """Hold the lock of flock(2) on a file during a with block. Each block is an owner of its own.
+
+        A conflict raises BlockingIOError: at once, or with `blocking` at the timeout. The block gets a function
+        that returns the seconds for which the lock is certain to last. That function and the end of the block
+        raise LockLostError if the lock was lost.
+        """
+        return self._hold_file_lock(path, 0, 0, is_flock=True, shared=shared, blocking=blocking)
+
+    def lockf(
+        self, path: Location, length: int = 0, start: int = 0, *, shared: bool = False, blocking: bool = True
+    ) -> contextlib.AbstractContextManager[Callable[[], float]]:
+        """Like flock, for the byte-range lock of fcntl(2). A `length` of 0 covers every offset from `start` on."""
+        if min(length, start) < 0:
+            raise ValueError(f"length is {length} and start is {start}; neither may be negative")
+        return self._hold_file_lock(path, start, length, is_flock=False, shared=shared, blocking=blocking)
+
     def resend(self, error: UnknownOutcomeError) -> int | None:
         """Apply the mutation of `error` once, and return or raise its first result."""
         if error._failure is None:
@@ -252,6 +280,32 @@ class Client:
     def unlink_many(self, paths: Iterable[Location]) -> list[OSError | None]:
         """Remove names concurrently. Return None or the error of each path, in order."""
         return self._call_many(paths, _native.make_unlink)
+
+    @contextlib.contextmanager
+    def _hold_file_lock(
+        self, path: Location, start: int, length: int, *, is_flock: bool, shared: bool, blocking: bool
+    ) -> Iterator[Callable[[], float]]:
+        lock = _native.FileLock(self.stat(path, groups=Groups.NONE).st_ino, start, length, is_flock)
+
+        def set_mode(mode: _native.FileLockMode) -> None:
+            failure = self._session.set_file_lock(lock, mode, blocking, self._options)
+            if failure is not None and failure.status == "EBUSY":
+                raise BlockingIOError(errno.EAGAIN, f"{failure.message}: {path!r}")
+            if failure is not None:
+                raise make_error(failure, path)
+
+        def confirm_lock() -> float:
+            reply = self._session.confirm_file_locks(lock, self._options)
+            if isinstance(reply, _native.Failure):
+                raise make_error(reply, path)
+            return reply
+
+        try:
+            # An interrupted call may still acquire the lock.
+            set_mode(_native.FileLockMode.shared if shared else _native.FileLockMode.exclusive)
+            yield confirm_lock
+        finally:
+            set_mode(_native.FileLockMode.unlocked)
 
     def _make_options(self, timeout: float) -> _native.CallOptions:
         if not timeout > 0:

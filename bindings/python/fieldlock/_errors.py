@@ -22,13 +22,13 @@ class UnknownOutcomeError(TimeoutError):
 
 
 class LockLostError(OSError):
-    """An explicit lock that fences this write is gone. Nothing happened."""
+    """A file lock is gone, or an explicit lock that fences this write, which then did not happen."""
 
 
 _ERROR_TYPES: dict[str, tuple[type[OSError], str]] = {
     "retry": (RetryError, "The call had no effect"),
     "unknown": (UnknownOutcomeError, "The outcome of the mutation is unknown"),
-    "lock_lost": (LockLostError, "The explicit lock was lost"),
+    "lock_lost": (LockLostError, "The lock was lost"),
 }
 
 

@@ -80,6 +80,16 @@ void define_request(py::module_& module, const char* name) {
   });
 }
 
+Request make_mknod(py::handle path, std::uint32_t mode, std::uint64_t device_number) {
+  const FileType type = (mode & S_IFMT) == 0 ? FileType::file : get_file_type(mode);
+  if (type > FileType::last)
+    throw py::value_error{"mode is " + std::to_string(mode) + ", which has no valid file type"};
+  return {Create{.location = convert_location(path),
+                 .mode = mode & ~S_IFMT,
+                 .type = type,
+                 .device_number = is_device(type) ? device_number : 0}};
+}
+
 void define_requests(py::module_& module) {
   using std::string;
   using std::uint32_t;
@@ -89,6 +99,7 @@ void define_requests(py::module_& module) {
       .value("create", XattrCondition::create)
       .value("replace", XattrCondition::replace);
   define_request<Create, uint32_t>(module, "make_create");
+  module.def("make_mknod", make_mknod);
   define_request<Mkdir, uint32_t, uint32_t, uint32_t>(module, "make_mkdir");
   define_request<Symlink, string>(module, "make_symlink");
   define_request<Link, Location>(module, "make_link");
@@ -209,6 +220,36 @@ py::list execute_batch(const Session& session, const py::iterable& requests, con
   return make_list(results, convert_result);
 }
 
+py::object set_file_lock(const Session& session, FileLock lock, FileLockMode mode, bool should_wait,
+                         const CallOptions& options) {
+  lock.mode = mode;
+  Result<void> result = session.set_file_lock(lock, should_wait, options);
+  return result ? py::none{} : py::cast(std::move(result.error()));
+}
+
+py::object confirm_file_locks(const Session& session, const FileLock& lock, const CallOptions& options) {
+  auto duration = session.confirm_file_locks(lock, options);
+  return duration ? py::cast(std::chrono::duration<double>{*duration}.count())
+                  : py::cast(std::move(duration.error()));
+}
+
+void define_file_lock(py::module_& module) {
+  py::enum_<FileLockMode>{module, "FileLockMode"}
+      .value("unlocked", FileLockMode::unlocked)
+      .value("shared", FileLockMode::shared)
+      .value("exclusive", FileLockMode::exclusive);
+  // Each object is an owner of its own.
+  py::class_<FileLock>{module, "FileLock"}.def(
+      py::init([](std::uint64_t inode, std::uint64_t start, std::uint64_t length, bool is_flock) {
+        static std::uint64_t last_owner = 0;
+        return FileLock{.inode = InodeId{inode},
+                        .start = start,
+                        .length = length,
+                        .kind = is_flock ? FileLockKind::flock : FileLockKind::range,
+                        .owner = ++last_owner};
+      }));
+}
+
 void define_session(py::module_& module) {
   py::class_<Error>{module, "Failure"}
       .def_property_readonly("status", [](const Error& error) { return get_status_name(error.status); })
@@ -235,6 +276,8 @@ void define_session(py::module_& module) {
              Result<AnyReply> result = session.resend(error, options);
              return convert_result(result);
            })
+      .def("set_file_lock", set_file_lock)
+      .def("confirm_file_locks", confirm_file_locks)
       .def("close", &Session::close);
 }
 
@@ -246,5 +289,6 @@ PYBIND11_MODULE(_native, module) {  // NOLINT
   module.attr("version") = FIELDLOCK_VERSION;
   define_requests(module);
   define_stat_result(module);
+  define_file_lock(module);
   define_session(module);
 }

@@ -1,6 +1,7 @@
 #include "session.h"
 
 #include <condition_variable>
+#include <future>
 #include <mutex>
 #include <stdexcept>
 
@@ -101,6 +102,28 @@ Result<AnyReply> Session::resend(const Error& error, const CallOptions& options)
   const std::shared_ptr<Client> client = get_client();
   const GilRelease without_gil;
   return client->resend(error.pending, options.timeout);
+}
+
+Result<void> Session::set_file_lock(const FileLock& lock, bool should_wait,
+                                    const CallOptions& options) const {
+  std::promise<Result<void>> promise;
+  std::future<Result<void>> future = promise.get_future();
+  const std::uint64_t call_id = FileLocks{*get_client()}.set_lock_async(
+      lock, should_wait, options,
+      [promise = std::move(promise)](Result<void> result) mutable { promise.set_value(std::move(result)); });
+  while (PyErr_CheckSignals() == 0) {
+    const GilRelease without_gil;
+    if (future.wait_for(signal_check_interval) == std::future_status::ready) return future.get();
+  }
+  if (client_) FileLocks{*client_}.cancel_wait(call_id);
+  throw py::error_already_set{};
+}
+
+Result<std::chrono::nanoseconds> Session::confirm_file_locks(const FileLock& lock,
+                                                             const CallOptions& options) const {
+  const std::shared_ptr<Client> client = get_client();
+  const GilRelease without_gil;
+  return FileLocks{*client}.confirm_locks(lock, options);
 }
 
 void Session::close() {

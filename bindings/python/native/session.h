@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "common/net/process_lifetime.h"
-#include "fieldlock/client.h"
+#include "fieldlock/file_locks.h"
 
 namespace fieldlock::python {
 
@@ -25,6 +25,11 @@ class Session {
   [[nodiscard]] std::vector<Result<AnyReply>> execute_batch(std::vector<AnyRequest> requests,
                                                             const CallOptions& options) const;
   [[nodiscard]] Result<AnyReply> resend(const Error& error, const CallOptions& options) const;
+  /// If a signal handler raises an exception, the lock may still be acquired, before any later unlock.
+  [[nodiscard]] Result<void> set_file_lock(const FileLock& lock, bool should_wait,
+                                           const CallOptions& options) const;
+  [[nodiscard]] Result<std::chrono::nanoseconds> confirm_file_locks(const FileLock& lock,
+                                                                    const CallOptions& options) const;
   void close();
 
  private:

@@ -78,6 +78,17 @@ fieldlock_status fieldlock_create(fieldlock_client* client, fieldlock_location l
   return run_call(client, Create{convert_location(location), mode}, options, make_inode_writer(inode));
 }
 
+fieldlock_status fieldlock_mknod(fieldlock_client* client, fieldlock_location location,
+                                 fieldlock_file_type type, uint32_t mode, uint64_t device_number,
+                                 uint64_t* inode, const fieldlock_options* options) {
+  if (type > FIELDLOCK_BLOCK_DEVICE) return reject_argument("type is not a fieldlock_file_type");
+  const Create request{.location = convert_location(location),
+                       .mode = mode,
+                       .type = static_cast<FileType>(type),
+                       .device_number = device_number};
+  return run_call(client, request, options, make_inode_writer(inode));
+}
+
 fieldlock_status fieldlock_mkdir(fieldlock_client* client, fieldlock_location location, uint32_t mode,
                                  uint32_t fragment_count, uint32_t server_count, uint64_t* inode,
                                  const fieldlock_options* options) {

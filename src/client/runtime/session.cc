@@ -48,7 +48,7 @@ Client::Session::Session(std::shared_ptr<Cluster::Runtime> runtime, const Sessio
 // Posted actions run in order and shut_down is posted last, so they need not own the session.
 
 void Client::Session::execute(AnyRequest request, const CallOptions& options, Callback<AnyReply> callback) {
-  if (is_on_io_thread() && is_closing_) return reject_late_call(std::move(callback));
+  if (is_closing_on_this_thread()) return reject_late_call(std::move(callback));
   // A callback that repeats a rejected call would otherwise recurse without a bound.
   if (is_on_io_thread() && !is_rejected_by_all_servers()) {
     // The lease must be checked at a time after the call began, and the loop read the clock before.

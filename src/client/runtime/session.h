@@ -20,10 +20,17 @@ class Client::Session final : private ClientTransport {
   [[nodiscard]] const Principal& get_principal() const { return runtime_->get_principal(); }
   [[nodiscard]] bool is_inherited() const { return runtime_->is_inherited(); }
   [[nodiscard]] bool is_on_io_thread() const { return client::IoThread::get_current() == &thread_; }
+  /// Returns whether the caller is a callback that runs while the session closes.
+  [[nodiscard]] bool is_closing_on_this_thread() const { return is_on_io_thread() && is_closing_; }
 
   void execute(AnyRequest request, const CallOptions& options, Callback<AnyReply> callback);
   void resend(std::shared_ptr<PendingMutation> pending, std::chrono::milliseconds timeout,
               Callback<AnyReply> callback);
+  /// Runs `action(client::FileLockClient&)` on the I/O thread.
+  void post_to_file_locks(auto action) {
+    thread_.get_loop().post(
+        [this, action = std::move(action)]() mutable { action(core_->get_file_locks()); });
+  }
   /// `on_closed` runs on the I/O thread. From then on, any thread may destroy the session.
   void shut_down(Action on_closed);
 

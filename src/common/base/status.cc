@@ -39,6 +39,7 @@ constexpr auto status_rows = std::to_array<StatusRow>({
     {"retry", EAGAIN},
     {"unknown", ETIMEDOUT},
     {"lock_lost", ENOLCK},
+    {"EDEADLK", EDEADLK},
 });
 static_assert(status_rows.size() == std::to_underlying(Status::last) + 1);
 

@@ -1,3 +1,4 @@
+#include <concepts>
 #include <utility>
 #include <variant>
 
@@ -49,6 +50,14 @@ void read_field(JsonReader& reader, std::string_view key, bool /*is_required*/, 
   read_field(reader, key, !has_base, location.path);
 }
 
+/// Only the creation of a special file writes its `type` and `device_number`.
+template <class Request>
+bool is_written(const Request& request, std::string_view key) {
+  if constexpr (std::same_as<Request, Create>)
+    return request.type != FileType::file || (key != "type" && key != "device_number");
+  return true;
+}
+
 template <class Request>
 void check_ranges(const Request& request) {
   if constexpr (requires { request.mode; }) {
@@ -85,8 +94,10 @@ void write_request_members(JsonWriter& writer, const AnyRequest& request, LineFo
   writer.write("op", get_operation_name(request));
   std::visit(
       [&]<class Request>(const Request& typed) {
-        for_each_field<Request>(
-            [&](const auto& field) { write_field(writer, get_key(field.key, format), typed.*field.member); });
+        for_each_field<Request>([&](const auto& field) {
+          if (is_written(typed, field.key))
+            write_field(writer, get_key(field.key, format), typed.*field.member);
+        });
       },
       request);
 }

@@ -43,7 +43,9 @@ template <class Request>
 inline constexpr auto schema = nullptr;
 
 template <>
-inline constexpr auto schema<Create> = Schema{"create", Effect::mutation, allow("mode", &Create::mode)};
+inline constexpr auto schema<Create> =
+    Schema{"create", Effect::mutation, allow("mode", &Create::mode), allow("type", &Create::type),
+           allow("device_number", &Create::device_number)};
 template <>
 inline constexpr auto schema<Mkdir> =
     Schema{"mkdir", Effect::mutation, allow("mode", &Mkdir::mode), allow("fragments", &Mkdir::fragment_count),

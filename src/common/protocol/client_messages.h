@@ -12,6 +12,7 @@
 
 #include "common/base/clock.h"
 #include "common/protocol/content_calls.h"
+#include "common/protocol/file_lock_calls.h"
 #include "common/protocol/grant_key.h"
 #include "common/protocol/inspection_calls.h"
 #include "common/protocol/membership.h"
@@ -19,6 +20,9 @@
 #include "common/protocol/reads.h"
 
 namespace fieldlock {
+
+/// Servers keep this much of each string of a ClientProcess.
+inline constexpr std::size_t max_process_text_bytes = 64;
 
 /// The first message of a connection.
 struct Hello {
@@ -137,10 +141,11 @@ struct MaintenanceResult {
 };
 
 using CallBody =
-    std::variant<ReadCall, Mutation, ListCall, TotalsCall, LocateCall, StatusCall, DeclareLostCall,
-                 ChangeMembershipCall, InspectCall, MaintenanceCall, ContentCall>;
-using ResultBody = std::variant<ReadResult, MutationResult, ListPage, TotalsResult, LocateResult,
-                                StatusResult, InspectResult, MaintenanceResult, ContentResult>;
+    std::variant<ReadCall, Mutation, ListCall, TotalsCall, LocateCall, FileLockCall, StatusCall,
+                 DeclareLostCall, ChangeMembershipCall, InspectCall, MaintenanceCall, ContentCall>;
+using ResultBody =
+    std::variant<ReadResult, MutationResult, ListPage, TotalsResult, LocateResult, FileLockResult,
+                 StatusResult, InspectResult, MaintenanceResult, ContentResult>;
 
 /// The server answers once, unless `timeout` passes first; it then stops working on the call, silently.
 struct Call {

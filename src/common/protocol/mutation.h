@@ -66,6 +66,11 @@ struct ChownOperation {
 /// The files for which is_open_for_writing replaces the permission check: those whose owner the sender may
 /// be.
 enum class OpenFileScope : std::uint8_t { all_files, non_root_files, own_files, last = own_files };
+inline bool is_in_scope(OpenFileScope scope, const Credentials& credentials,
+                        const OwnershipGroup& ownership) {
+  return scope == OpenFileScope::all_files || ownership.uid == credentials.uid ||
+         (scope == OpenFileScope::non_root_files && ownership.uid != 0);
+}
 struct SetSizeOperation {
   std::uint64_t size = 0;
   bool is_open_for_writing = false;

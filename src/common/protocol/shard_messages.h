@@ -6,6 +6,7 @@
 #include <variant>
 
 #include "common/protocol/content_calls.h"
+#include "common/protocol/file_lock_calls.h"
 #include "common/protocol/mutation.h"
 #include "common/protocol/result_messages.h"
 #include "common/protocol/rollup_messages.h"
@@ -40,8 +41,8 @@ using ShardRequestBody =
     std::variant<ShardRead, ShardMutation, ShardList, ShardTotals, ShardLayout, RecallRequest, AcquireRequest,
                  PrepareRequest, FinishRequest, DecisionRequest, MergeRequest, ContributionReport,
                  TotalsReport, ContributionRead, ShardAttributes, CancelRequest, RollupNotice, RollupRequest,
-                 ReleaseNameRequest, ResultLookupRequest, ResultReleaseRequest, ContentCall, ResolveRequest,
-                 DelegatedRename>;
+                 ReleaseNameRequest, ResultLookupRequest, ResultReleaseRequest, ContentCall, FileLockCall,
+                 ResolveRequest, DelegatedRename>;
 
 /// The server does not serve the shard in the request's term.
 struct NotLeader {
@@ -56,7 +57,8 @@ struct WrongShard {};
 using ShardReplyBody =
     std::variant<NotLeader, WrongShard, ShardReadResult, MutationResult, ListPage, TotalsResult,
                  ShardLayoutResult, Completion, Facts, PrepareResult, Decision, ReportOutcome, Contribution,
-                 ShardAttributesResult, ResultLookupReply, RollupResult, ContentResult, DelegationResult>;
+                 ShardAttributesResult, ResultLookupReply, RollupResult, ContentResult, FileLockResult,
+                 DelegationResult>;
 
 /// Only the authority of exactly `term` executes it, so a delayed copy cannot reach a later authority.
 struct ShardRequest {

@@ -27,20 +27,22 @@ enum class RowKind : std::uint8_t {
   explicit_locks = 'X',  ///< inode: std::vector<ExplicitHold>
   layout = 'Y',          ///< directory: Layout
   // A new authority reads all rows of the following kinds. Nothing reads them later.
-  allocator = 'a',       ///< The first counter value that is not reserved.
-  ended_term = 'b',      ///< transaction with only a coordinator: the latest Term whose prepares are refused
-  decision = 'd',        ///< transaction: the participants of a commit that are not known to have applied it
-  expired_epoch = 'e',   ///< The latest request epoch whose results were dropped.
-  holder = 'h',          ///< server: nothing; present while the server may hold cached values of the shard
-  latest_epoch = 'l',    ///< The latest request epoch of a closed client's results.
-  restore = 'm',         ///< RestoreMarker; present while a restore loads the shard
-  absent_names = 'n',    ///< directory: nothing; present while absent names of it may be granted
-  prepared = 'p',        ///< transaction: PreparedRow
-  result = 'r',          ///< client, slot: sequence, ResultRow; client: SequenceSet, epoch
-  result_sources = 't',  ///< directory: std::vector<ResultSource>
-  unreported = 'u',      ///< directory: nothing; present while PartRow::is_unreported
+  allocator = 'a',        ///< The first counter value that is not reserved.
+  ended_term = 'b',       ///< transaction with only a coordinator: the latest Term whose prepares are refused
+  decision = 'd',         ///< transaction: the participants of a commit that are not known to have applied it
+  expired_epoch = 'e',    ///< The latest request epoch whose results were dropped.
+  file_lock_lease = 'f',  ///< encoded client: see FileLockService
+  file_lock = 'g',        ///< encoded file and owner: its pid and LockRanges
+  holder = 'h',           ///< server: nothing; present while the server may hold cached values of the shard
+  latest_epoch = 'l',     ///< The latest request epoch of a closed client's results.
+  restore = 'm',          ///< RestoreMarker; present while a restore loads the shard
+  absent_names = 'n',     ///< directory: nothing; present while absent names of it may be granted
+  prepared = 'p',         ///< transaction: PreparedRow
+  result = 'r',           ///< client, slot: sequence, ResultRow; client: SequenceSet, epoch
+  result_sources = 't',   ///< directory: std::vector<ResultSource>
+  unreported = 'u',       ///< directory: nothing; present while PartRow::is_unreported
 };
-inline constexpr std::string_view recovered_row_kinds = "abdehlmnprtu";
+inline constexpr std::string_view recovered_row_kinds = "abdefghlmnprtu";
 
 struct InodeRow {
   /// A SizeGroup without its ContentState.

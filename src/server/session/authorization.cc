@@ -6,6 +6,7 @@
 #include <cstring>
 
 #include "common/base/codec.h"
+#include "server/session/file_lock_checks.h"
 
 namespace fieldlock {
 namespace {
@@ -18,18 +19,20 @@ bool is_any_of(const CallBody& body) {
 void restrict_mutation(const Principal& principal, ClientId client, Mutation& mutation) {
   mutation.client = client;
   principal.restrict_credentials(mutation.credentials);
-  if (auto* set_size = std::get_if<SetSizeOperation>(&mutation.operation);
-      set_size != nullptr && !principal.is_unrestricted()) {
-    set_size->open_file_scope =
-        principal.role == Role::compute_node ? OpenFileScope::non_root_files : OpenFileScope::own_files;
-  }
+  if (auto* set_size = std::get_if<SetSizeOperation>(&mutation.operation))
+    set_size->open_file_scope = get_open_file_scope(principal);
 }
 
 }  // namespace
 
+OpenFileScope get_open_file_scope(const Principal& principal) {
+  if (principal.is_unrestricted()) return OpenFileScope::all_files;
+  return principal.role == Role::compute_node ? OpenFileScope::non_root_files : OpenFileScope::own_files;
+}
+
 bool is_call_permitted(const Principal& principal, const CallBody& body) {
   return principal.role == Role::admin ||
-         is_any_of<ReadCall, Mutation, ListCall, TotalsCall, LocateCall, ContentCall>(body);
+         is_any_of<ReadCall, Mutation, ListCall, TotalsCall, LocateCall, FileLockCall, ContentCall>(body);
 }
 
 ClientId bind_client_id(CertificateSerial serial, ClientId claimed_client) {
@@ -52,6 +55,8 @@ void restrict_call(const Principal& principal, ClientId client, CallBody& body) 
     return principal.restrict_credentials(read->credentials);
   }
   if (auto* list = std::get_if<ListCall>(&body)) principal.restrict_credentials(list->credentials);
+  if (auto* lock_call = std::get_if<FileLockCall>(&body))
+    restrict_file_lock_call(principal, client, *lock_call);
 }
 
 }  // namespace fieldlock

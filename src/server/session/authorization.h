@@ -14,6 +14,8 @@ namespace fieldlock {
 /// all servers, and the holder of another certificate cannot choose a claim that yields it.
 [[nodiscard]] ClientId bind_client_id(CertificateSerial serial, ClientId claimed_client);
 
+[[nodiscard]] OpenFileScope get_open_file_scope(const Principal& principal);
+
 /// Replaces what `body` asserts about its sender with `client`, and with what `principal` may assert.
 void restrict_call(const Principal& principal, ClientId client, CallBody& body);
 

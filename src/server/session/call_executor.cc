@@ -6,6 +6,7 @@
 #include "common/base/check.h"
 #include "common/base/overloaded.h"
 #include "server/session/call_validation.h"
+#include "server/session/file_lock_checks.h"
 #include "server/session/restricted_reads.h"
 
 namespace fieldlock {
@@ -24,6 +25,7 @@ ServerId CallExecutor::find_destination(const CallBody& body) {
             return NameAddress{list.directory, list.cursor.front().name_hash};
           },
           [](const TotalsCall& totals) -> Router::Address { return get_home_shard(totals.directory); },
+          [](const FileLockCall& call) -> Router::Address { return call.shard; },
           [](const auto& /*call*/) -> Router::Address { return ShardId{}; },
       },
       body);
@@ -47,6 +49,13 @@ Task<> CallExecutor::run_after_epoch_check(CallPosition call, CallBody body) {
 }
 
 Task<> CallExecutor::run_after_ancestor_check(CallPosition call, Credentials user, CallBody body) {
+  if (auto* lock_call = std::get_if<FileLockCall>(&body)) {
+    // A denial of the whole batch would also refuse its renewal and its releases.
+    for (const auto& [inode, access] : list_file_accesses(*lock_call)) {
+      const CallBody inode_call = LocateCall{inode};
+      access->is_reachable = co_await check_ancestors(reader_, user, inode_call) == Status::ok;
+    }
+  }
   const Status status = co_await check_ancestors(reader_, std::move(user), body);
   if (status != Status::ok) co_return calls_.send_result(call, make_denial(body, status));
   if (calls_.is_abandoned(*call)) co_return calls_.send_result(call, make_failure(body, Status::retry));
@@ -63,6 +72,7 @@ void CallExecutor::dispatch_call(CallPosition position, CallBody& body) {
           [&](TotalsCall& totals) { scope.spawn(run_totals(position, totals.directory)); },
           [&](LocateCall& locate) { scope.spawn(run_locate(position, locate.inode)); },
           [&](ContentCall& request) { scope.spawn(run_content_call(position, std::move(request))); },
+          [&](FileLockCall& request) { scope.spawn(run_file_lock_call(position, std::move(request))); },
           [](auto& /*call*/) { abort_with_message("administrative calls do not reach the call executor"); },
       },
       body);
@@ -155,6 +165,11 @@ Task<> CallExecutor::run_locate(CallPosition call, InodeId inode) {
     result.fragment_servers.push_back(router_.get_leader(fragment.shard));
   }
   calls_.send_result(call, std::move(result));
+}
+
+Task<> CallExecutor::run_file_lock_call(CallPosition call, FileLockCall request) {
+  const ShardId shard = request.shard;
+  calls_.send_result(call, co_await router_.call(shard, std::move(request)));
 }
 
 Task<> CallExecutor::run_content_call(CallPosition call, ContentCall request) {

@@ -7,6 +7,7 @@
 #include "common/protocol/validation.h"
 #include "fieldlock/limits.h"
 #include "server/session/content_router.h"
+#include "server/session/file_lock_checks.h"
 
 namespace fieldlock {
 namespace {
@@ -66,6 +67,7 @@ struct CallValidator {
 
   Status operator()(const TotalsCall& call) const { return validate_inode(call.directory); }
   Status operator()(const LocateCall& call) const { return validate_inode(call.inode); }
+  Status operator()(const FileLockCall& call) const { return validate_file_lock_call(call, cluster_map); }
   Status operator()(const StatusCall& /*call*/) const { return Status::ok; }
   Status operator()(const InspectCall& /*call*/) const { return Status::ok; }
   Status operator()(const ChangeMembershipCall& /*call*/) const { return Status::ok; }
@@ -100,6 +102,7 @@ ResultBody make_failure(const CallBody& body, Status status) {
                         [&](const ListCall& /*call*/) -> ResultBody { return ListPage{status}; },
                         [&](const TotalsCall& /*call*/) -> ResultBody { return TotalsResult{status}; },
                         [&](const LocateCall& /*call*/) -> ResultBody { return LocateResult{status}; },
+                        [&](const FileLockCall& /*call*/) -> ResultBody { return FileLockResult{status}; },
                         [&](const ContentCall& /*call*/) -> ResultBody { return ContentResult{status}; },
                         [](const auto& /*call*/) -> ResultBody {
                           abort_with_message("the result of an administrative call has no status");

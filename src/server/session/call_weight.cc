@@ -2,6 +2,8 @@
 
 #include <span>
 
+#include "common/base/codec.h"
+
 namespace fieldlock {
 namespace {
 
@@ -42,6 +44,8 @@ std::size_t get_call_weight(const CallBody& body) {
   } else if (const auto* list = std::get_if<ListCall>(&body)) {
     weight += list->limit / list_entry_count_per_call;
     for (const ListPosition& position : list->cursor) byte_count += position.name.size();
+  } else if (const auto* lock_call = std::get_if<FileLockCall>(&body)) {
+    byte_count += encode(*lock_call).size();
   }
   return weight + (byte_count / bytes_per_call);
 }

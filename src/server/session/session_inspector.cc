@@ -9,7 +9,6 @@
 namespace fieldlock {
 namespace {
 
-constexpr std::size_t max_process_text_bytes = 64;
 constexpr std::size_t max_evicted_client_count = 65'536;
 
 ClientDescription describe_client(const Session& session) {

@@ -66,6 +66,7 @@ Authority::Authority(const AuthorityEnvironment& environment, ShardId shard, Sha
       results_(context_, environment.router, space_, environment.options),
       mutations_(transactions_, results_, environment.options.max_mutation_count),
       contents_(context_.scheduler, space_, environment.options),
+      file_locks_(context_, space_, environment.options.file_locks),
       unanswered_(context_, environment.options.requester_silence_timeout) {
   tasks_.spawn(recover(environment.options.slice_row_count));
 }
@@ -84,6 +85,7 @@ Task<> Authority::recover(std::size_t slice_row_count) {
   if (space_.shard == get_home_shard(root_inode)) co_await create_root();
   is_serving_ = true;
   context_.counters.record("shard.authority_started");
+  file_locks_.start_expiry();
   grants_.get_leases().start_recovery(holders_.get_servers());
   co_await restore_rows(slicer, rows, "\xff");
   co_await results_.run_expiry();
@@ -115,6 +117,9 @@ void Authority::restore_row(const KeyValue& row) {
     case RowKind::decision:
       return coordinator_.restore(parse_transaction_key(row.key),
                                   decode_row<std::vector<ShardId>>(row.value));
+    case RowKind::file_lock_lease:
+    case RowKind::file_lock:
+      return file_locks_.restore_row(row);
     case RowKind::holder:
       return holders_.restore(row.key);
     case RowKind::absent_names:
@@ -206,6 +211,8 @@ Task<> Authority::serve(Requester requester, Request request) {
     reply = Completion{};
   } else if constexpr (OneOf<Request, ContentCall>) {
     reply = co_await contents_.handle(std::move(request));
+  } else if constexpr (OneOf<Request, FileLockCall>) {
+    reply = co_await file_locks_.handle(std::move(request));
   } else if constexpr (OneOf<Request, DecisionRequest>) {
     reply = co_await coordinator_.handle(request);
   } else if constexpr (OneOf<Request, ResultLookupRequest, ResultReleaseRequest>) {

@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "server/locking/issuer/file_lock_service.h"
 #include "server/shard/content_service.h"
 #include "server/shard/fragment_balancer.h"
 #include "server/shard/mutation_service.h"
@@ -82,6 +83,7 @@ class Authority {
   ResultService results_;
   MutationService mutations_;
   ContentService contents_;
+  FileLockService file_locks_;
   ShardInspector inspector_{context_, space_, grants_, barrier_, gatherer_};
   bool is_serving_ = false;
   bool is_restoring_ = false;

@@ -5,6 +5,7 @@
 
 #include "common/base/clock.h"
 #include "common/base/ids.h"
+#include "server/locking/file_lock_options.h"
 #include "server/namespace/placement_options.h"
 #include "server/namespace/result_options.h"
 #include "server/totals/totals_options.h"
@@ -54,6 +55,7 @@ struct AuthorityOptions {
   std::size_t slice_row_count = 1024;
   PlacementOptions placement;
   ResultOptions results;
+  FileLockOptions file_locks;
   TotalsOptions totals;
   TransactionOptions transactions;
   /// The contents of a removed inode are deleted when no mount has reported it open for this long.

@@ -63,6 +63,7 @@ TEST(CStatusTest, EnumeratorsMatchNames) {
       {FIELDLOCK_EOPNOTSUPP, "EOPNOTSUPP"},
       {FIELDLOCK_EFBIG, "EFBIG"},
       {FIELDLOCK_ENOLCK, "ENOLCK"},
+      {FIELDLOCK_EDEADLK, "EDEADLK"},
       {FIELDLOCK_RETRY, "retry"},
       {FIELDLOCK_UNKNOWN, "unknown"},
       {FIELDLOCK_LOCK_LOST, "lock_lost"}};
@@ -92,6 +93,31 @@ TEST_F(CApiTest, ChangesAttributes) {
   user.supplementary_gids = &gid;
   user.supplementary_gid_count = 1;
   EXPECT_EQ(fieldlock_access(client_, file, 4, &user), FIELDLOCK_OK);
+}
+
+TEST_F(CApiTest, LocksRangesOfAFile) {
+  fieldlock_file_lock held{
+      .inode = inode_, .mode = FIELDLOCK_MODE_SHARED, .start = 5, .length = 3, .owner = 1};
+  fieldlock_file_lock other{.inode = inode_, .mode = FIELDLOCK_MODE_EXCLUSIVE, .owner = 2};
+  ASSERT_EQ(fieldlock_set_file_lock(client_, held, false, nullptr), FIELDLOCK_OK);
+  EXPECT_EQ(fieldlock_set_file_lock(client_, other, false, nullptr), FIELDLOCK_EBUSY);
+  fieldlock_file_lock conflict{};
+  EXPECT_EQ(fieldlock_find_file_lock_conflict(client_, other, &conflict, nullptr), FIELDLOCK_OK);
+  EXPECT_THAT(conflict, testing::FieldsAre(inode_, FIELDLOCK_MODE_SHARED, 5, 3, false, 1, ::getpid()));
+  EXPECT_EQ(fieldlock_confirm_file_locks(client_, held, nullptr, nullptr), FIELDLOCK_OK);
+  held.mode = FIELDLOCK_MODE_UNLOCKED;
+  EXPECT_EQ(fieldlock_set_file_lock(client_, held, false, nullptr), FIELDLOCK_OK);
+  EXPECT_EQ(fieldlock_confirm_file_locks(client_, held, nullptr, nullptr), FIELDLOCK_ENOLCK);
+  EXPECT_EQ(fieldlock_set_file_lock(client_, other, true, nullptr), FIELDLOCK_OK);
+  other.mode = 256;
+  EXPECT_EQ(fieldlock_set_file_lock(client_, other, true, nullptr), FIELDLOCK_EINVAL);
+}
+
+TEST_F(CApiTest, CreatesSpecialFiles) {
+  const fieldlock_location node{.path = "/node"};
+  EXPECT_EQ(fieldlock_mknod(client_, node, FIELDLOCK_DIRECTORY, 0600, 0, nullptr, nullptr), FIELDLOCK_EINVAL);
+  EXPECT_EQ(fieldlock_mknod(client_, node, FIELDLOCK_FIFO, 0600, 0, nullptr, nullptr), FIELDLOCK_OK);
+  EXPECT_EQ(get_attributes(node).type, FIELDLOCK_FIFO);
 }
 
 TEST_F(CApiTest, ChangesNames) {

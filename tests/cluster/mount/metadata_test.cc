@@ -2,6 +2,7 @@
 #include <fcntl.h>
 #include <sys/file.h>
 #include <sys/statvfs.h>
+#include <sys/sysmacros.h>
 #include <sys/xattr.h>
 
 #include <array>
@@ -137,18 +138,27 @@ TEST_F(Mount, DirectoryOffsetsSurviveChanges) {
   EXPECT_EQ(entry_count, name_count + 1);
 }
 
-TEST_F(Mount, LocksAndAclsAreRefused) {
+TEST_F(Mount, AclsAreRefused) {
   const Descriptor file = open_path(first_->get_path("file"), O_RDWR | O_CREAT);
-  EXPECT_EQ(get_error_number(::flock(file.get(), LOCK_EX)), ENOLCK);
-  for (const int command : {F_SETLK, F_SETLKW, F_GETLK, F_OFD_SETLK}) {
-    struct flock lock{.l_type = F_WRLCK};
-    EXPECT_EQ(get_error_number(::fcntl(file.get(), command, &lock)), ENOLCK);
-  }
   // The version, then (tag and permissions, id) of the owner, user 1000, the group, the mask and others.
   const std::array<std::uint32_t, 11> acl{2,   0x60001, ~0U, 0x40002, 1000, 0x40004,
                                           ~0U, 0x40010, ~0U, 0x40020, ~0U};
   EXPECT_EQ(get_error_number(::fsetxattr(file.get(), "system.posix_acl_access", acl.data(), sizeof acl, 0)),
             EOPNOTSUPP);
+}
+
+TEST_F(Mount, ShowsTheSpecialFilesThatTheCommandCreates) {
+  EXPECT_EQ(
+      cluster_->run_cli({"create", "--type", "block_device", "--device", "259:70000", "/device"}).exit_code,
+      0);
+  const struct stat device = stat_path(first_->get_path("device"));
+  EXPECT_EQ(device.st_mode, S_IFBLK | 0644);
+  EXPECT_EQ(device.st_rdev, makedev(259, 70000));
+  EXPECT_EQ(cluster_->run_cli({"batch"}, R"({"op":"create","path":"/fifo","type":"fifo"})").exit_code, 0);
+  EXPECT_TRUE(S_ISFIFO(stat_path(first_->get_path("fifo")).st_mode));
+  EXPECT_TRUE(
+      cluster_->run_cli({"create", "--type", "directory", "/other"}).standard_error.contains("--type"));
+  EXPECT_TRUE(cluster_->run_cli({"create", "--device", "8", "/other"}).standard_error.contains("MINOR"));
 }
 
 // Pins a documented limit. If it fails, the kernel has started to forward these locks.

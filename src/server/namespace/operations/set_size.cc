@@ -139,10 +139,8 @@ Status plan_operation(MutationPlanner& planner, const SetSizeOperation& operatio
   if (row.type != FileType::file)
     return row.type == FileType::directory ? Status::is_directory : Status::invalid_argument;
   const Credentials& credentials = planner.get_credentials();
-  const bool is_in_scope =
-      operation.open_file_scope == OpenFileScope::all_files || row.ownership.uid == credentials.uid ||
-      (operation.open_file_scope == OpenFileScope::non_root_files && row.ownership.uid != 0);
-  if (!(operation.is_open_for_writing && is_in_scope) &&
+  if (!(operation.is_open_for_writing &&
+        is_in_scope(operation.open_file_scope, credentials, row.ownership)) &&
       !has_access(credentials, row.type, row.ownership, write_access)) {
     return Status::access_denied;
   }

@@ -1,0 +1,229 @@
+#include "client/lock_lease.h"
+
+#include <algorithm>
+#include <set>
+
+namespace fieldlock::client {
+namespace {
+
+constexpr Duration attempt_timeout = 2s;
+/// An aborted exchange ends at once, so attempts need a pause between them.
+constexpr Duration attempt_delay = 5ms;
+constexpr int renewals_per_lease = 5;
+/// A batch ends at this count of ranges and gids, which keeps it well below the size limit of a frame.
+constexpr std::size_t max_batch_item_count = 4096;
+
+}  // namespace
+
+Task<FileLockResult> send_file_lock_call(CallTable& calls, FileLockCall request, TimePoint deadline) {
+  CallContext call{.deadline = deadline};
+  Exchange exchange{.call = {.body = std::move(request)}};
+  co_await calls.perform(exchange, call);
+  if (!exchange.result) co_return FileLockResult{Status::retry};
+  co_return std::get<FileLockResult>(std::move(*exchange.result));
+}
+
+LockLease::LockLease(SessionContext& context, CallTable& calls, ShardId shard)
+    : context_(context), calls_(calls), shard_(shard), wake_(context.get_scheduler()) {
+  tasks_.spawn(run_batches());
+}
+
+void LockLease::submit_change(std::shared_ptr<Change> change) {
+  queued_changes_.push_back(std::move(change));
+  wake_.set();
+}
+
+void LockLease::abandon_change(Change& change) {
+  if (change.outcome.is_set()) return;
+  const bool is_unlock = change.lock.mode == FileLockMode::unlocked;
+  change.outcome.set({is_unlock || change.sent_ranges ? Status::unknown : Status::retry});
+  if (is_unlock) return;
+  if (!change.sent_ranges) {
+    std::erase_if(queued_changes_, [&](const auto& queued) { return queued.get() == &change; });
+  } else if (const LockRanges& held = get_hold(change.lock).ranges;
+             intersect_ranges(held, *change.sent_ranges) != held) {
+    // A downgrade cannot be undone, because another owner may share the range by then.
+    add_lost_ranges(get_owner_key(change.lock), held);
+  }
+}
+
+void LockLease::end_wait(std::uint64_t wait_id, bool is_granted) {
+  --wait_count_;
+  if (!is_granted) cancelled_wait_ids_.push_back(wait_id);
+  wake_.set();
+}
+
+std::expected<TimePoint, Status> LockLease::get_expiry_time(const FileLock& lock) const {
+  if (lost_ranges_.contains(get_owner_key(lock))) return std::unexpected(Status::lock_lost);
+  if (!holds_.contains(get_owner_key(lock))) return std::unexpected(Status::no_locks);
+  return expiry_time_;
+}
+
+void LockLease::release_all_locks() {
+  for (const auto& [key, hold] : holds_) submit_change(make_release(key, {}));
+}
+
+void LockLease::fail_lease(Status status) {
+  handle_lease_loss();
+  for (const auto& change : std::exchange(queued_changes_, {})) {
+    change->outcome.set({change->lock.mode == FileLockMode::unlocked ? clear_lost_ranges(*change) : status});
+  }
+}
+
+auto LockLease::get_hold(const FileLock& lock) const -> const Hold& {
+  static const Hold no_hold;
+  const auto hold = holds_.find(get_owner_key(lock));
+  return hold != holds_.end() ? hold->second : no_hold;
+}
+
+auto LockLease::make_release(const OwnerKey& key, LockRanges max_modes) const -> std::shared_ptr<Change> {
+  const auto& [file, owner] = key;
+  return std::make_shared<Change>(
+      Change{.lock = {.inode = file.inode, .mode = FileLockMode::unlocked, .kind = file.kind, .owner = owner},
+             .outcome = Future<FileLockOutcome>{context_.get_scheduler()},
+             .max_modes = std::move(max_modes)});
+}
+
+Task<> LockLease::run_batches() {
+  while (!is_stopped_) {
+    // An unused lease expires by itself, or the next one replaces it.
+    if (holds_.empty() && wait_count_ == 0 && cancelled_wait_ids_.empty()) id_ = {};
+    if (id_ == LockLeaseId{}) cancelled_wait_ids_.clear();
+    const bool is_renewal_due = id_ != LockLeaseId{} && context_.get_time() >= renewal_time_;
+    FileLockBatch batch = take_batch();
+    if (is_renewal_due || !batch.changes.empty() || !batch.cancelled_wait_ids.empty()) {
+      co_await send_batch(std::move(batch));
+      continue;
+    }
+    wake_ = Future<>{context_.get_scheduler()};
+    Timer timer;
+    if (id_ != LockLeaseId{}) timer = {context_.get_scheduler(), renewal_time_, [this] { wake_.set(); }};
+    co_await wake_;
+  }
+}
+
+Task<> LockLease::send_batch(FileLockBatch batch) {
+  const FileLockCall call{shard_, std::move(batch)};
+  is_sending_ = true;
+  while (is_sending_ && !is_stopped_) {
+    const TimePoint send_time = context_.get_time();
+    const FileLockResult result = co_await send_file_lock_call(calls_, call, send_time + attempt_timeout);
+    // After a pause of this process, an answer no longer shows that the locks are held.
+    const bool is_late = context_.get_time() - send_time > result.lease_duration / 2;
+    if (result.status == Status::retry || (result.status == Status::ok && is_late)) {
+      co_await sleep_for(context_.get_scheduler(), attempt_delay);
+    } else if (result.status == Status::lock_lost) {
+      handle_lease_loss();
+    } else if (result.status != Status::ok || result.outcomes.size() != sent_changes_.size()) {
+      fail_lease(result.status != Status::ok ? result.status : Status::invalid_argument);
+    } else {
+      is_sending_ = false;
+      id_ = result.lease;
+      expiry_time_ = send_time + subtract_drift(result.lease_duration);
+      renewal_time_ = send_time + (result.lease_duration / renewals_per_lease);
+      for (std::size_t index = 0; index < sent_changes_.size(); ++index)
+        apply_outcome(*sent_changes_[index], result.outcomes[index]);
+      sent_changes_.clear();
+    }
+  }
+}
+
+FileLockBatch LockLease::take_batch() {
+  FileLockBatch batch{.lease = id_, .sequence = ++last_sequence_};
+  while (!cancelled_wait_ids_.empty() && batch.cancelled_wait_ids.size() < max_file_lock_batch_size) {
+    batch.cancelled_wait_ids.push_back(cancelled_wait_ids_.back());
+    cancelled_wait_ids_.pop_back();
+  }
+  // An owner's second change depends on the outcome of its first.
+  std::set<OwnerKey> owners;
+  std::size_t item_count = 0;
+  while (!queued_changes_.empty() && batch.changes.size() < max_file_lock_batch_size &&
+         item_count < max_batch_item_count &&
+         !owners.contains(get_owner_key(queued_changes_.front()->lock))) {
+    std::shared_ptr<Change> change = std::move(queued_changes_.front());
+    queued_changes_.pop_front();
+    std::optional<FileLockChange> message = prepare_change(*change);
+    if (!message) continue;
+    owners.insert(get_owner_key(change->lock));
+    item_count += message->ranges.size() + change->credentials.supplementary_gids.size();
+    change->sent_ranges = message->ranges;
+    batch.changes.push_back(std::move(*message));
+    sent_changes_.push_back(std::move(change));
+  }
+  if (id_ == LockLeaseId{} && !batch.changes.empty()) batch.process = context_.get_transport().get_process();
+  return batch;
+}
+
+std::optional<FileLockChange> LockLease::prepare_change(Change& change) {
+  const FileLock& lock = change.lock;
+  const Hold& hold = get_hold(lock);
+  const bool is_unlock = lock.mode == FileLockMode::unlocked;
+  FileLockChange message{.file = {lock.inode, lock.kind},
+                         .owner = lock.owner,
+                         .pid = is_unlock ? hold.pid : lock.pid,
+                         .ranges = change.max_modes ? intersect_ranges(hold.ranges, *change.max_modes)
+                                                    : replace_range(hold.ranges, get_range(lock)),
+                         .wait_id = change.wait_id};
+  if (is_unlock && message.ranges == hold.ranges) {
+    change.outcome.set({clear_lost_ranges(change)});
+  } else if (!is_unlock && lost_ranges_.contains(get_owner_key(lock))) {
+    change.outcome.set({Status::lock_lost});
+  } else if (message.ranges.size() > max_file_lock_range_count) {
+    change.outcome.set({Status::no_locks});
+  } else {
+    if (!is_unlock) message.access = FileAccess{change.credentials, lock.is_open};
+    if (change.wait_id != 0) message.wait_duration = context_.get_time() - change.wait_start_time;
+    return message;
+  }
+  return std::nullopt;
+}
+
+void LockLease::apply_outcome(Change& change, FileLockOutcome outcome) {
+  LockRanges ranges = std::exchange(change.sent_ranges, std::nullopt).value_or(LockRanges{});
+  if (outcome.status == Status::ok) {
+    const OwnerKey key = get_owner_key(change.lock);
+    Hold& hold = holds_[key];
+    if (change.lock.mode == FileLockMode::unlocked) {
+      outcome.status = clear_lost_ranges(change);
+    } else {
+      hold.pid = change.lock.pid;
+      if (change.outcome.is_set()) {
+        context_.record("client.file_lock_undone");
+        queued_changes_.push_front(make_release(key, hold.ranges));
+      }
+    }
+    hold.ranges = std::move(ranges);
+    if (hold.ranges.empty()) holds_.erase(key);
+  }
+  change.outcome.set(outcome);
+}
+
+Status LockLease::clear_lost_ranges(const Change& change) {
+  const auto lost = lost_ranges_.find(get_owner_key(change.lock));
+  if (lost == lost_ranges_.end()) return Status::ok;
+  lost->second = change.max_modes ? intersect_ranges(lost->second, *change.max_modes)
+                                  : replace_range(lost->second, get_range(change.lock));
+  if (lost->second.empty()) lost_ranges_.erase(lost);
+  return Status::lock_lost;
+}
+
+void LockLease::add_lost_ranges(const OwnerKey& key, const LockRanges& ranges) {
+  LockRanges& lost = lost_ranges_[key];
+  lost = combine_ranges(lost, ranges,
+                        [](FileLockMode left, FileLockMode right) { return std::max(left, right); });
+}
+
+void LockLease::handle_lease_loss() {
+  if (!holds_.empty()) context_.record("client.file_locks_lost");
+  for (const auto& [key, hold] : std::exchange(holds_, {})) add_lost_ranges(key, hold.ranges);
+  id_ = {};
+  is_sending_ = false;
+  for (; !sent_changes_.empty(); sent_changes_.pop_back()) {
+    const std::shared_ptr<Change>& change = sent_changes_.back();
+    change->sent_ranges.reset();
+    if (change->lock.mode == FileLockMode::unlocked || !change->outcome.is_set())
+      queued_changes_.push_front(change);
+  }
+}
+
+}  // namespace fieldlock::client

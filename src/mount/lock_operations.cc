@@ -1,0 +1,261 @@
+#include "mount/lock_operations.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+
+#include <atomic>
+#include <future>
+#include <memory>
+#include <optional>
+#include <string>
+#include <system_error>
+#include <thread>
+#include <utility>
+
+#include "client/runtime/client_process.h"
+#include "fieldlock/file_locks.h"
+
+namespace fieldlock::mount {
+namespace {
+
+FileLocks get_locks(const Request& request) { return FileLocks{request.file_system.lock_client}; }
+
+OpenFile& get_file(const Request& request, std::uint64_t handle) {
+  return *request.file_system.file_handles.get_handle(handle).file;
+}
+
+/// Passes a callback to `start`, and waits for its result until the request must end.
+template <class Value, class Start>
+Result<Value> wait_for_result(Start start) {
+  std::promise<Result<Value>> promise;
+  std::future<Result<Value>> future = promise.get_future();
+  start(
+      [promise = std::move(promise)](Result<Value> result) mutable { promise.set_value(std::move(result)); });
+  if (poll_until_deadline(
+          [&](Duration duration) { return future.wait_for(duration) == std::future_status::ready; }))
+    return future.get();
+  return std::unexpected(Error{.status = Status::unknown});
+}
+
+int get_lock_errno(Status status) {
+  switch (status) {
+    case Status::busy:
+      return EAGAIN;
+    case Status::lock_lost:
+      return EIO;
+    // EAGAIN and EACCES would report a conflict.
+    case Status::retry:
+    case Status::unknown:
+    case Status::access_denied:
+      return ENOLCK;
+    default:
+      return get_errno(status);
+  }
+}
+
+/// The kernel first writes the dirty pages back.
+void invalidate_pages(const Request& request, InodeId inode) {
+  fuse_lowlevel_notify_inval_inode(request.file_system.loop.get_session(), std::to_underlying(inode), 0, 0);
+}
+
+/// Precedes the release of a range. It does not fail: the bytes are in the data directory before the
+/// publication is sent, and fsync and close report any loss.
+void publish_writes(const Request& request, InodeId inode, std::uint64_t handle) {
+  RequestLoop::prepare_to_block();
+  OpenFile& file = get_file(request, handle);
+  try {
+    if (file.may_have_dirty_pages()) invalidate_pages(request, inode);
+    file.release_write_lock();
+  } catch (const std::system_error&) {  // NOLINT(bugprone-empty-catch)
+  }
+}
+
+/// Follows an acquisition, and makes the previous holder's writes visible.
+void record_acquisition(const Request& request, const FileLock& lock, std::uint64_t handle) {
+  // A close by another thread may have removed the owner during the wait.
+  request.file_system.lock_owners.add_owner(lock, handle);
+  get_file(request, handle).revalidate_contents(request.get_unchecked_options());
+  invalidate_pages(request, lock.inode);
+}
+
+/// A call of set_lock for which a request waits without a thread.
+struct LockCall {
+  FileLocks locks;
+  FileLock lock;
+  std::uint64_t handle = 0;
+  bool should_wait = false;
+  std::atomic<std::uint64_t> id = 0;
+  std::atomic<bool> is_interrupted = false;
+};
+
+void interrupt_call(fuse_req_t /*handle*/, void* data) {
+  auto& call = *static_cast<LockCall*>(data);
+  call.is_interrupted = true;
+  call.locks.cancel_wait(call.id);
+}
+
+void finish_call(const Request& request, const LockCall& call, Status status) {
+  fuse_req_interrupt_func(request.handle, nullptr, nullptr);
+  const bool is_unlock = call.lock.mode == FileLockMode::unlocked;
+  // An unlock that timed out is still sent, before any later lock.
+  if (status == Status::ok || (is_unlock && status == Status::unknown)) {
+    if (!is_unlock) record_acquisition(request, call.lock, call.handle);
+    return request.reply_ok();
+  }
+  if (status != Status::busy)
+    request.file_system.lock_owners.set_confirmed_end_time(call.lock, TimePoint::min());
+  const bool is_cancelled =
+      status == Status::retry || status == Status::unknown || (status == Status::busy && call.should_wait);
+  if (is_cancelled) throw_errno(call.is_interrupted ? EINTR : ENOLCK);
+  throw_errno(get_lock_errno(status));
+}
+
+void set_lock(const Request& request, const FileLock& lock, std::uint64_t handle, bool should_wait) {
+  FileSystem& file_system = request.file_system;
+  while (file_system.lock_owners.is_release_expected(lock, handle)) {
+    RequestLoop::prepare_to_block();
+    std::this_thread::sleep_for(1ms);
+  }
+  // The upgrade of an flock releases it too.
+  if (file_system.lock_owners.has_owner(lock) &&
+      (lock.mode != FileLockMode::exclusive || lock.kind == FileLockKind::flock)) {
+    publish_writes(request, lock.inode, handle);
+  }
+  if (lock.mode != FileLockMode::unlocked) {
+    file_system.lock_owners.add_owner(lock, handle);
+  } else if (lock.start == 0 && lock.length == 0) {
+    file_system.lock_owners.remove_owner(lock);
+  }
+
+  CallOptions options = request.get_caller_options();
+  if (should_wait && lock.mode != FileLockMode::unlocked) options.timeout = std::chrono::milliseconds::max();
+  const auto call = std::make_shared<LockCall>(get_locks(request), lock, handle, should_wait);
+  fuse_req_interrupt_func(request.handle, interrupt_call, call.get());
+  file_system.loop.suspend_request();
+  call->id = call->locks.set_lock_async(
+      lock, should_wait, options,
+      [&file_system, call, kernel_request = request.handle](const Result<void>& result) {
+        file_system.loop.complete_request([&file_system, call, kernel_request, status = get_status(result)] {
+          // The timeout starts again after the wait.
+          Request{kernel_request, file_system}.run_handler(finish_call, *call, status);
+        });
+      });
+  if (call->is_interrupted) call->locks.cancel_wait(call->id);
+}
+
+FileLock convert_lock(fuse_ino_t inode, const fuse_file_info& info, const struct flock& range) {
+  FileLock lock{.inode = InodeId{inode},
+                .mode = range.l_type == F_WRLCK ? FileLockMode::exclusive : FileLockMode::shared,
+                .start = static_cast<std::uint64_t>(range.l_start),
+                .length = static_cast<std::uint64_t>(range.l_len),
+                .owner = info.lock_owner,
+                .pid = static_cast<std::uint32_t>(range.l_pid),
+                .is_open = true};
+  if (range.l_type == F_UNLCK) lock.mode = FileLockMode::unlocked;
+  return lock;
+}
+
+void handle_setlk(const Request& request, fuse_ino_t inode, fuse_file_info* info, struct flock* range,
+                  int should_wait) {
+  set_lock(request, convert_lock(inode, *info, *range), info->fh, should_wait != 0);
+}
+
+void handle_flock(const Request& request, fuse_ino_t inode, fuse_file_info* info, int operation) {
+  // The kernel's lock owner is an address, which it may reuse before this mount has seen the release.
+  FileLock lock{.inode = InodeId{inode},
+                .mode = (operation & LOCK_EX) != 0 ? FileLockMode::exclusive : FileLockMode::shared,
+                .kind = FileLockKind::flock,
+                .owner = info->fh,
+                .pid = static_cast<std::uint32_t>(request.deadline.caller_thread_id),
+                .is_open = true};
+  if ((operation & LOCK_UN) != 0) lock.mode = FileLockMode::unlocked;
+  set_lock(request, lock, info->fh, (operation & LOCK_NB) == 0);
+}
+
+void handle_getlk(const Request& request, fuse_ino_t inode, fuse_file_info* info, struct flock* range) {
+  const auto conflict = wait_for_result<std::optional<FileLockEntry>>([&](auto callback) {
+    get_locks(request).find_conflict_async(convert_lock(inode, *info, *range), request.get_caller_options(),
+                                           std::move(callback));
+  });
+  if (!conflict) throw_errno(get_lock_errno(conflict.error().status));
+  struct flock reply{.l_type = F_UNLCK};
+  if (const std::optional<FileLockEntry>& holder = *conflict) {
+    static const std::string local_host = client::read_client_process().host;
+    const bool is_local = holder->client.process && holder->client.process->host == local_host;
+    reply.l_type = holder->lock.mode == FileLockMode::exclusive ? F_WRLCK : F_RDLCK;
+    reply.l_start = static_cast<off_t>(holder->lock.start);
+    reply.l_len = static_cast<off_t>(holder->lock.length);
+    reply.l_pid = is_local ? static_cast<pid_t>(holder->lock.pid) : 0;
+  }
+  fuse_reply_lock(request.handle, &reply);
+}
+
+bool is_caller(const LockOwners::Owner& owner, const fuse_file_info& info) {
+  return owner.unlock.kind == FileLockKind::range && owner.unlock.owner == info.lock_owner;
+}
+
+}  // namespace
+
+void add_lock_operations(fuse_lowlevel_ops& operations) {
+  operations.getlk = dispatch_blocking<handle_getlk>;
+  operations.setlk = dispatch_nonblocking<handle_setlk>;
+  operations.flock = dispatch_nonblocking<handle_flock>;
+}
+
+void check_file_locks(const Request& request, InodeId inode, const fuse_file_info& info) {
+  LockOwners& owners = request.file_system.lock_owners;
+  for (const LockOwners::Owner& owner : owners.list_owners(inode)) {
+    const TimePoint start_time = BootClock::now();
+    if (start_time < owner.confirmed_end_time ||
+        !(info.writepage != 0 || owner.handles.contains(info.fh) || is_caller(owner, info))) {
+      continue;
+    }
+    const auto duration = wait_for_result<Duration>([&](auto callback) {
+      get_locks(request).confirm_locks_async(owner.unlock, request.get_unchecked_options(),
+                                             std::move(callback));
+    });
+    if (duration) {
+      owners.set_confirmed_end_time(owner.unlock, start_time + *duration);
+    } else if (!has_status(duration, Status::no_locks)) {
+      throw_errno(has_status(duration, Status::lock_lost) ? EIO : EAGAIN);
+    }
+  }
+}
+
+void close_file_locks(const Request& request, InodeId inode, const fuse_file_info& info) {
+  LockOwners& owners = request.file_system.lock_owners;
+  bool has_lost_lock = false;
+  for (const LockOwners::Owner& owner : owners.list_owners(inode)) {
+    Result<void> result;
+    if (is_caller(owner, info)) {
+      publish_writes(request, inode, info.fh);
+      owners.remove_owner(owner.unlock);
+      result = wait_for_result<void>([&](auto callback) {
+        get_locks(request).set_lock_async(owner.unlock, /*should_wait=*/false,
+                                          request.get_unchecked_options(), std::move(callback));
+      });
+    } else if (owner.handles.contains(info.fh)) {
+      // If this is the description's last close, it returns before the kernel sends the release.
+      result = wait_for_result<void>([&](auto callback) {
+        get_locks(request).announce_release_async(owner.unlock, request.get_unchecked_options(),
+                                                  std::move(callback));
+      });
+    }
+    has_lost_lock = has_lost_lock || has_status(result, Status::lock_lost);
+  }
+  if (has_lost_lock) throw_errno(EIO);
+}
+
+void release_file_locks(const Request& request, InodeId inode, const fuse_file_info& info) {
+  LockOwners& owners = request.file_system.lock_owners;
+  for (const LockOwners::Owner& owner : owners.list_owners(inode)) {
+    if (!owner.handles.contains(info.fh)) continue;
+    publish_writes(request, inode, info.fh);
+    owners.remove_handle(owner.unlock, info.fh, [&] {
+      get_locks(request).set_lock_async(owner.unlock, /*should_wait=*/false, {},
+                                        [](const Result<void>& /*result*/) {});
+    });
+  }
+}
+
+}  // namespace fieldlock::mount

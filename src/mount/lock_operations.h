@@ -1,0 +1,22 @@
+#pragma once
+
+// The requests on file locks, and what the other requests on a file do for them. docs/file-locks.md describes
+// the behaviour. These functions neither block nor call the cluster for a file without locks.
+
+#include "mount/file_system.h"
+
+namespace fieldlock::mount {
+
+void add_lock_operations(fuse_lowlevel_ops& operations);
+
+/// Throws EIO if a lock was lost that was taken through the handle of `info`, or by its lock owner. For a
+/// writeback, any lost lock of the file counts.
+void check_file_locks(const Request& request, InodeId inode, const fuse_file_info& info);
+
+/// Ends the locks of the closing process. Throws EIO if it had lost one, or if the handle has.
+void close_file_locks(const Request& request, InodeId inode, const fuse_file_info& info);
+
+/// Ends the locks of the released open file description.
+void release_file_locks(const Request& request, InodeId inode, const fuse_file_info& info);
+
+}  // namespace fieldlock::mount

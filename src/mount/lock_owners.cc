@@ -1,0 +1,68 @@
+#include "mount/lock_owners.h"
+
+#include "common/protocol/file_lock_calls.h"
+
+namespace fieldlock::mount {
+
+void LockOwners::add_owner(const FileLock& lock, std::uint64_t handle) {
+  const std::scoped_lock guard{mutex_};
+  Owner& owner = owners_[get_key(lock)];
+  owner.unlock = {
+      .inode = lock.inode, .mode = FileLockMode::unlocked, .kind = lock.kind, .owner = lock.owner};
+  owner.handles.insert(handle);
+  is_empty_ = false;
+}
+
+void LockOwners::remove_owner(const FileLock& lock) {
+  const std::scoped_lock guard{mutex_};
+  owners_.erase(get_key(lock));
+  is_empty_ = owners_.empty();
+}
+
+bool LockOwners::has_owner(const FileLock& lock) {
+  const std::scoped_lock guard{mutex_};
+  return owners_.contains(get_key(lock));
+}
+
+void LockOwners::remove_handle(const FileLock& lock, std::uint64_t handle,
+                               const std::function<void()>& unlock) {
+  const std::scoped_lock guard{mutex_};
+  const auto owner = owners_.find(get_key(lock));
+  if (owner == owners_.end() || owner->second.handles.erase(handle) == 0 || !owner->second.handles.empty())
+    return;
+  unlock();
+  owners_.erase(owner);
+  is_empty_ = owners_.empty();
+}
+
+void LockOwners::record_close(const FileLock& lock) {
+  const std::scoped_lock guard{mutex_};
+  if (const auto owner = owners_.find(get_key(lock)); owner != owners_.end())
+    owner->second.close_time = BootClock::now();
+}
+
+bool LockOwners::is_release_expected(const FileLock& lock, std::uint64_t handle) {
+  const std::scoped_lock guard{mutex_};
+  const auto owner = owners_.find(get_key(lock));
+  return owner != owners_.end() && !owner->second.handles.contains(handle) &&
+         owner->second.close_time > BootClock::now() - release_notice_duration;
+}
+
+void LockOwners::set_confirmed_end_time(const FileLock& lock, TimePoint time) {
+  const std::scoped_lock guard{mutex_};
+  if (const auto owner = owners_.find(get_key(lock)); owner != owners_.end())
+    owner->second.confirmed_end_time = time;
+}
+
+auto LockOwners::list_owners(InodeId inode) -> std::vector<Owner> {
+  std::vector<Owner> owners;
+  if (is_empty_) return owners;
+  const std::scoped_lock guard{mutex_};
+  for (auto owner = owners_.lower_bound(Key{inode, FileLockKind{}, 0});
+       owner != owners_.end() && owner->second.unlock.inode == inode; ++owner) {
+    owners.push_back(owner->second);
+  }
+  return owners;
+}
+
+}  // namespace fieldlock::mount

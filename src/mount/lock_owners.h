@@ -1,0 +1,54 @@
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <mutex>
+#include <set>
+#include <tuple>
+#include <vector>
+
+#include "common/base/clock.h"
+#include "fieldlock/file_lock_types.h"
+
+namespace fieldlock::mount {
+
+/// The owners on this mount that may hold file locks. Thread-safe.
+///
+/// FUSE reports no unlock for the locks of an open file description, and does not tell them from those of a
+/// process. But each close by a process names it and ends its locks. So an owner that remains at the release
+/// of the handles through which it locked is a description.
+class LockOwners {
+ public:
+  struct Owner {
+    FileLock unlock;  ///< Of the whole file.
+    std::set<std::uint64_t> handles;
+    TimePoint confirmed_end_time = TimePoint::min();  ///< Its locks cannot be lost before this time.
+    TimePoint close_time = TimePoint::min();          ///< Of the latest close of one of its handles.
+  };
+
+  // In these, the inode, kind and owner of `lock` select the owner.
+  void add_owner(const FileLock& lock, std::uint64_t handle);
+  void remove_owner(const FileLock& lock);
+  [[nodiscard]] bool has_owner(const FileLock& lock);
+  /// If that was the owner's last handle, removes the owner and calls `unlock` before it can be added again.
+  void remove_handle(const FileLock& lock, std::uint64_t handle, const std::function<void()>& unlock);
+  void record_close(const FileLock& lock);
+  /// Returns whether the owner may be a closed description, whose id the kernel has reused for `handle`.
+  [[nodiscard]] bool is_release_expected(const FileLock& lock, std::uint64_t handle);
+  void set_confirmed_end_time(const FileLock& lock, TimePoint time);
+
+  [[nodiscard]] std::vector<Owner> list_owners(InodeId inode);
+
+ private:
+  using Key = std::tuple<InodeId, FileLockKind, std::uint64_t>;
+
+  [[nodiscard]] static Key get_key(const FileLock& lock) { return {lock.inode, lock.kind, lock.owner}; }
+
+  std::mutex mutex_;
+  std::map<Key, Owner> owners_;
+  std::atomic<bool> is_empty_ = true;
+};
+
+}  // namespace fieldlock::mount

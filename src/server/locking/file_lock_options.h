@@ -1,0 +1,26 @@
+#pragma once
+
+#include <cstddef>
+
+#include "common/base/clock.h"
+
+namespace fieldlock {
+
+struct FileLockOptions {
+  /// A client's locks on a shard end after this long without a renewal, or after this many grant leases if
+  /// that is longer.
+  Duration min_lease_duration = 10s;
+  int min_grant_lease_count = 4;
+  /// Leases age in steps of this length.
+  Duration sweep_interval = 250ms;
+  /// A waiter that does not claim its turn within this time leaves the queue, until it asks again.
+  Duration offer_duration = 1s;
+  /// Later waiters may overtake a blocked one when it has waited this long, and at each doubling of that.
+  Duration first_overtaking_age = 10s;
+  Duration max_poll_duration = 4s;
+  // These two count held and awaited ranges on one shard. The second also counts leases.
+  std::size_t max_client_range_count = 65'536;
+  std::size_t max_range_count = 1'048'576;
+};
+
+}  // namespace fieldlock

@@ -1,0 +1,147 @@
+#include "server/locking/file_lock_table.h"
+
+#include <algorithm>
+#include <set>
+#include <utility>
+
+#include "server/locking/file_lock.h"
+
+namespace fieldlock {
+namespace {
+
+/// Returns a range of `other` that conflicts with `request`, or null.
+const LockRange* find_conflicting_range(const OwnedRanges& other, const OwnedRanges& request) {
+  if (other.owner == request.owner) return nullptr;
+  for (const LockRange& requested : request.ranges) {
+    for (auto range = std::ranges::upper_bound(other.ranges, requested.start, {}, &LockRange::end);
+         range != other.ranges.end() && range->start < requested.end; ++range) {
+      if (!is_compatible(range->mode, requested.mode)) return &*range;
+    }
+  }
+  return nullptr;
+}
+
+bool wakes_waiters(const LockRanges& held, const LockRanges& requested) {
+  const auto select_released = [](FileLockMode old_mode, FileLockMode new_mode) {
+    return get_transition(old_mode, new_mode).wakes_waiters ? old_mode : FileLockMode::unlocked;
+  };
+  return !combine_ranges(held, requested, select_released).empty();
+}
+
+}  // namespace
+
+LockRanges get_acquired_ranges(const LockRanges& held, const LockRanges& requested) {
+  return combine_ranges(held, requested, [](FileLockMode old_mode, FileLockMode new_mode) {
+    return get_transition(old_mode, new_mode).is_acquisition ? new_mode : FileLockMode::unlocked;
+  });
+}
+
+const LockRanges& FileLockTable::get_held_ranges(FileLockOwner owner) const {
+  static const LockRanges no_ranges;
+  const auto hold = holds_.find(owner);
+  return hold != holds_.end() ? hold->second.ranges : no_ranges;
+}
+
+auto FileLockTable::find_conflict(const OwnedRanges& request) const -> std::optional<Conflict> {
+  for (const auto& [owner, hold] : hold_index_.get_candidates(request)) {
+    if (const LockRange* range = find_conflicting_range(*hold, request)) return Conflict{hold, *range};
+  }
+  return std::nullopt;
+}
+
+bool FileLockTable::is_grantable(const OwnedRanges& request, std::optional<TimePoint> wait_start_time,
+                                 TimePoint now) const {
+  if (find_conflict(request)) return false;
+  for (const auto& [key, waiter] : offer_index_.get_candidates(request)) {
+    if (find_conflicting_range(*waiter, request) != nullptr) return false;
+  }
+  // An earlier waiter may be waiting for this owner.
+  if (!wait_start_time || holds_.contains(request.owner)) return true;
+  for (const auto& [key, waiter] : blocked_index_.get_candidates(request)) {
+    if (key.start_time >= *wait_start_time) break;
+    if (find_conflicting_range(*waiter, request) != nullptr &&
+        now < get_overtaking_time(key.start_time, *wait_start_time)) {
+      return false;
+    }
+  }
+  return true;
+}
+
+// A strict order would deadlock a reader that waits for a second reader behind a writer, which Linux permits.
+// The intervals double, so one of them outlasts the holders, and the writer does not starve either.
+TimePoint FileLockTable::get_overtaking_time(TimePoint earlier_start_time, TimePoint later_start_time) const {
+  Duration age = options_.first_overtaking_age;
+  while (earlier_start_time + age < later_start_time) age *= 2;
+  return earlier_start_time + age;
+}
+
+bool FileLockTable::would_deadlock(const OwnedRanges& request) const {
+  const auto own_hold = holds_.find(request.owner);
+  if (own_hold == holds_.end()) return false;
+  std::set<FileLockOwner> visited_owners{request.owner};
+  for (std::vector<const Hold*> blocking_holds{&own_hold->second}; !blocking_holds.empty();) {
+    const Hold& blocking_hold = *blocking_holds.back();
+    blocking_holds.pop_back();
+    for (const auto& [key, waiter] : blocked_index_.get_candidates(blocking_hold)) {
+      const auto hold = holds_.find(waiter->owner);
+      if (hold == holds_.end() || find_conflicting_range(blocking_hold, *waiter) == nullptr ||
+          !visited_owners.insert(waiter->owner).second) {
+        continue;
+      }
+      if (find_conflicting_range(hold->second, request) != nullptr) return true;
+      blocking_holds.push_back(&hold->second);
+    }
+  }
+  return false;
+}
+
+void FileLockTable::set_hold(OwnedRanges hold) {
+  const FileLockOwner owner = hold.owner;
+  if (wakes_waiters(get_held_ranges(owner), hold.ranges)) needs_offers_ = true;
+  hold_index_.remove_entry(owner);
+  holds_.erase(owner);
+  if (!hold.ranges.empty())
+    hold_index_.add_entry(owner, holds_.emplace(owner, Hold{std::move(hold)}).first->second);
+}
+
+void FileLockTable::record_release_notice(FileLockOwner owner, TimePoint end_time) {
+  if (const auto hold = holds_.find(owner); hold != holds_.end())
+    hold->second.release_notice_end_time = end_time;
+}
+
+void FileLockTable::add_waiter(const WaitKey& key, OwnedRanges request) {
+  blocked_index_.add_entry(key, waiters_.emplace(key, Waiter{std::move(request)}).first->second);
+}
+
+void FileLockTable::remove_waiter(const WaitKey& key, bool is_granted) {
+  blocked_index_.remove_entry(key);
+  offer_index_.remove_entry(key);
+  const auto node = waiters_.extract(key);
+  if (const auto& poll = node.mapped().poll) poll->set();
+  if (!is_granted) needs_offers_ = true;
+}
+
+void FileLockTable::set_poll(const WaitKey& key, const Future<>& poll) {
+  if (const auto previous_poll = std::exchange(waiters_.at(key).poll, poll)) previous_poll->set();
+}
+
+auto FileLockTable::list_expired_offers(TimePoint now) const -> std::vector<WaitKey> {
+  std::vector<WaitKey> keys;
+  for (const auto& [key, waiter] : waiters_) {
+    if (waiter.offer_time && now - *waiter.offer_time >= options_.offer_duration) keys.push_back(key);
+  }
+  return keys;
+}
+
+void FileLockTable::make_offers(TimePoint now) {
+  needs_offers_ = false;
+  for (auto& [key, waiter] : waiters_) {
+    if (waiter.offer_time || !is_grantable(waiter, key.start_time, now)) continue;
+    waiter.offer_time = now;
+    blocked_index_.remove_entry(key);
+    offer_index_.add_entry(key, waiter);
+    if (waiter.poll) waiter.poll->set();
+  }
+}
+
+}  // namespace fieldlock

@@ -1,0 +1,123 @@
+#pragma once
+
+#include <compare>
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "common/base/future.h"
+#include "common/base/ids.h"
+#include "common/protocol/lock_ranges.h"
+#include "server/locking/file_lock_options.h"
+
+namespace fieldlock {
+
+struct FileLockOwner {
+  ClientId client{};
+  std::uint64_t number = 0;
+  auto operator<=>(const FileLockOwner&) const = default;
+};
+
+/// The ranges that an owner holds, or that one of its calls waits for.
+struct OwnedRanges {
+  FileLockOwner owner;
+  std::uint32_t pid = 0;
+  LockRanges ranges;
+};
+
+/// Returns the parts of `requested` that are stronger than `held`.
+[[nodiscard]] LockRanges get_acquired_ranges(const LockRanges& held, const LockRanges& requested);
+
+/// The holders and waiters of one kind of lock on one file.
+///
+/// A waiter never becomes a holder here. When its turn comes it gets an offer, which conflicts like a lock
+/// until the waiter's client claims it. So a cancelled or dead waiter has nothing to release.
+class FileLockTable {
+ public:
+  struct Hold : OwnedRanges {
+    TimePoint release_notice_end_time = TimePoint::min();
+  };
+  /// Orders the queue.
+  struct WaitKey {
+    TimePoint start_time;
+    ClientId client{};
+    std::uint64_t wait_id = 0;
+    auto operator<=>(const WaitKey&) const = default;
+  };
+  struct Waiter : OwnedRanges {
+    std::optional<TimePoint> offer_time;
+    std::optional<Future<>> poll;  ///< Set at the offer, or when the waiter is removed.
+  };
+  struct Conflict {
+    const Hold* hold = nullptr;
+    LockRange range;
+  };
+
+  explicit FileLockTable(const FileLockOptions& options) : options_(options) {}
+
+  [[nodiscard]] const std::map<FileLockOwner, Hold>& get_holds() const { return holds_; }
+  [[nodiscard]] const std::map<WaitKey, Waiter>& get_waiters() const { return waiters_; }
+  [[nodiscard]] const LockRanges& get_held_ranges(FileLockOwner owner) const;
+
+  [[nodiscard]] std::optional<Conflict> find_conflict(const OwnedRanges& request) const;
+  /// Returns whether no lock and no offer conflicts with `request`. One that has waited since
+  /// `wait_start_time` also yields to earlier waiters.
+  [[nodiscard]] bool is_grantable(const OwnedRanges& request, std::optional<TimePoint> wait_start_time,
+                                  TimePoint now) const;
+  /// Returns whether a holder that blocks `request` waits for its owner, directly or through other holders.
+  [[nodiscard]] bool would_deadlock(const OwnedRanges& request) const;
+
+  /// Replaces the ranges of the owner.
+  void set_hold(OwnedRanges hold);
+  void record_release_notice(FileLockOwner owner, TimePoint end_time);
+
+  void add_waiter(const WaitKey& key, OwnedRanges request);
+  /// With `is_granted`, a hold takes over the waiter's ranges, so no other waiter can proceed.
+  void remove_waiter(const WaitKey& key, bool is_granted = false);
+  /// Completes the previous poll of the waiter.
+  void set_poll(const WaitKey& key, const Future<>& poll);
+  [[nodiscard]] std::vector<WaitKey> list_expired_offers(TimePoint now) const;
+
+  /// Returns whether a change since the last make_offers may let a waiter proceed.
+  [[nodiscard]] bool needs_offers() const { return needs_offers_; }
+  void make_offers(TimePoint now);
+
+ private:
+  /// Lets a shared request skip the entries that are only shared, of which a file may have thousands.
+  template <class Key, class Entry>
+  class ConflictIndex {
+   public:
+    void add_entry(const Key& key, const Entry& entry) {
+      all_entries_.emplace(key, &entry);
+      if (is_exclusive(entry)) exclusive_entries_.emplace(key, &entry);
+    }
+    void remove_entry(const Key& key) {
+      all_entries_.erase(key);
+      exclusive_entries_.erase(key);
+    }
+    [[nodiscard]] const std::map<Key, const Entry*>& get_candidates(const OwnedRanges& request) const {
+      return is_exclusive(request) ? all_entries_ : exclusive_entries_;
+    }
+
+   private:
+    static bool is_exclusive(const OwnedRanges& entry) {
+      return get_strongest_mode(entry.ranges) == FileLockMode::exclusive;
+    }
+
+    std::map<Key, const Entry*> all_entries_;
+    std::map<Key, const Entry*> exclusive_entries_;
+  };
+
+  [[nodiscard]] TimePoint get_overtaking_time(TimePoint earlier_start_time, TimePoint later_start_time) const;
+
+  const FileLockOptions& options_;
+  std::map<FileLockOwner, Hold> holds_;
+  std::map<WaitKey, Waiter> waiters_;
+  ConflictIndex<FileLockOwner, Hold> hold_index_;
+  ConflictIndex<WaitKey, Waiter> offer_index_;
+  ConflictIndex<WaitKey, Waiter> blocked_index_;
+  bool needs_offers_ = false;
+};
+
+}  // namespace fieldlock

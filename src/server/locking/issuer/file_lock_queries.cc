@@ -1,0 +1,113 @@
+// The requests of a FileLockService that journal nothing.
+
+#include "common/protocol/inspection_calls.h"
+#include "common/protocol/permissions.h"
+#include "server/locking/issuer/file_lock_service.h"
+#include "server/namespace/workspace.h"
+
+namespace fieldlock {
+namespace {
+
+constexpr std::size_t max_reported_entry_count = 1000;
+
+}  // namespace
+
+auto FileLockService::read_permission(LockedFile file, const FileAccess& access) -> Task<Permission> {
+  if (!access.is_reachable) co_return std::unexpected(Status::access_denied);
+  if (access.is_open && access.open_file_scope == OpenFileScope::all_files) co_return FileLockMode::exclusive;
+  Workspace workspace{space_};
+  const std::optional<InodeRow> row =
+      co_await compute_with_rows(workspace, [&](Workspace& rows) { return rows.read_inode(file.inode); });
+  co_await space_.state.wait_until_readable(workspace.get_required_index());
+  if (!row) co_return access.is_open ? Permission{FileLockMode::exclusive} : std::unexpected(Status::stale);
+  if (row->type != FileType::file)
+    co_return std::unexpected(row->type == FileType::directory ? Status::is_directory
+                                                               : Status::invalid_argument);
+  const auto is_permitted = [&](std::uint32_t mask) {
+    return has_access(access.credentials, row->type, row->ownership, mask);
+  };
+  if ((access.is_open && is_in_scope(access.open_file_scope, access.credentials, row->ownership)) ||
+      is_permitted(write_access)) {
+    co_return FileLockMode::exclusive;
+  }
+  if (!is_permitted(read_access)) co_return std::unexpected(Status::access_denied);
+  co_return file.kind == FileLockKind::flock ? FileLockMode::exclusive : FileLockMode::shared;
+}
+
+auto FileLockService::find_blocked_wait(ClientId client, std::uint64_t wait_id) const -> const Wait* {
+  const auto lease = leases_.find(client);
+  if (lease == leases_.end()) return nullptr;
+  const auto wait = lease->second.waits.find(wait_id);
+  if (wait == lease->second.waits.end()) return nullptr;
+  return tables_.at(wait->second.file).get_waiters().at(wait->second.key).offer_time ? nullptr
+                                                                                     : &wait->second;
+}
+
+Task<FileLockResult> FileLockService::handle_request(ClientId client, FileLockPoll poll) {
+  if (const Wait* wait = find_blocked_wait(client, poll.wait_id)) {
+    const Future<> end{context_.scheduler};
+    const Timer timer{context_.scheduler, options_.max_poll_duration, [end] { end.set(); }};
+    tables_.at(wait->file).set_poll(wait->key, end);
+    co_await end;
+  }
+  co_return FileLockResult{find_blocked_wait(client, poll.wait_id) != nullptr ? Status::busy : Status::ok};
+}
+
+Task<FileLockResult> FileLockService::handle_request(ClientId client, FileLockReleaseNotice notice) {
+  if (const auto table = tables_.find(notice.file); table != tables_.end()) {
+    table->second.record_release_notice({client, notice.owner},
+                                        context_.scheduler.get_time() + release_notice_duration);
+  }
+  co_return FileLockResult{};
+}
+
+Task<FileLockResult> FileLockService::handle_request(ClientId client, FileLockQuery query) {
+  const Permission permission = co_await read_permission(query.file, query.access);
+  if (!permission) co_return FileLockResult{permission.error()};
+  if (!query.range) co_return FileLockResult{.report = make_report(query.file.inode)};
+  FileLockResult result;
+  const auto table = tables_.find(query.file);
+  if (table == tables_.end()) co_return result;
+  if (const auto conflict = table->second.find_conflict({{client, query.owner}, 0, {*query.range}})) {
+    result.outcomes.push_back(
+        {Status::busy, context_.scheduler.get_time() < conflict->hold->release_notice_end_time});
+    result.report.holders.push_back(make_entry(query.file, *conflict->hold, conflict->range));
+  }
+  co_return result;
+}
+
+FileLockEntry FileLockService::make_entry(LockedFile file, const OwnedRanges& owned,
+                                          const LockRange& range) const {
+  const ClientProcess& process = leases_.at(owned.owner.client).row.process;
+  FileLock lock{.inode = file.inode,
+                .kind = file.kind,
+                .owner = owned.owner.number,
+                .pid = owned.pid != 0 ? owned.pid : process.pid};
+  set_range(lock, range);
+  return {lock, {std::to_underlying(owned.owner.client), process}};
+}
+
+FileLockReport FileLockService::make_report(InodeId inode) const {
+  FileLockReport report;
+  for (auto table = tables_.lower_bound({inode}); table != tables_.end() && table->first.inode == inode;
+       ++table) {
+    const auto add_entries = [&](std::vector<FileLockEntry>& entries, const OwnedRanges& owned,
+                                 Duration wait_duration) {
+      for (const LockRange& range : owned.ranges) {
+        if (entries.size() == max_reported_entry_count) break;
+        entries.emplace_back(make_entry(table->first, owned, range)).wait_ms = convert_to_ms(wait_duration);
+      }
+    };
+    for (const auto& [owner, hold] : table->second.get_holds()) {
+      report.holder_count += hold.ranges.size();
+      add_entries(report.holders, hold, {});
+    }
+    for (const auto& [key, waiter] : table->second.get_waiters()) {
+      report.waiter_count += waiter.ranges.size();
+      add_entries(report.waiters, waiter, context_.scheduler.get_time() - key.start_time);
+    }
+  }
+  return report;
+}
+
+}  // namespace fieldlock

@@ -1,0 +1,252 @@
+// The leases and changes of a FileLockService. file_lock_queries.cc has its other requests.
+
+#include "server/locking/issuer/file_lock_service.h"
+
+#include <algorithm>
+#include <string>
+#include <utility>
+
+#include "server/namespace/workspace.h"
+
+namespace fieldlock {
+namespace {
+
+/// Follows RowKind::file_lock in a key.
+struct HoldKey {
+  LockedFile file;
+  FileLockOwner owner;
+};
+struct HoldRow {
+  std::uint32_t pid = 0;
+  LockRanges ranges;
+};
+
+std::string make_lease_key(ClientId client) { return make_key(RowKind::file_lock_lease) + encode(client); }
+
+}  // namespace
+
+FileLockService::FileLockService(ServerContext context, ShardNamespace& space, const FileLockOptions& options)
+    : context_(context),
+      space_(space),
+      options_(options),
+      lease_duration_(std::max(options.min_lease_duration,
+                               options.min_grant_lease_count * context.cluster_map.lease_duration)) {}
+
+void FileLockService::restore_row(const KeyValue& row) {
+  const std::string_view key_suffix = std::string_view{row.key}.substr(1);
+  if (static_cast<RowKind>(row.key.front()) == RowKind::file_lock_lease) {
+    leases_[decode_row<ClientId>(key_suffix)].row = decode_row<LeaseRow>(row.value);
+    return;
+  }
+  const auto key = decode_row<HoldKey>(key_suffix);
+  auto hold = decode_row<HoldRow>(row.value);
+  set_hold(leases_.at(key.owner.client), key.file, {key.owner, hold.pid, std::move(hold.ranges)});
+  finish_changes();
+}
+
+Task<FileLockResult> FileLockService::handle(FileLockCall call) {
+  ++context_.counters.get("file_lock.calls");
+  Task<FileLockResult> task = std::visit(
+      [&](auto& request) { return handle_request(call.client, std::move(request)); }, call.request);
+  FileLockResult result = co_await task;
+  // A poll reveals nothing, so the next holder's change can share the commit of the release.
+  if (!std::holds_alternative<FileLockPoll>(call.request))
+    co_await space_.state.wait_until_readable(last_write_index_);
+  co_return result;
+}
+
+Task<FileLockResult> FileLockService::handle_request(ClientId client, FileLockBatch batch) {
+  std::vector<Permission> permissions;
+  for (const FileLockChange& change : batch.changes) {
+    permissions.emplace_back(FileLockMode::unlocked);
+    if (change.access) permissions.back() = co_await read_permission(change.file, *change.access);
+  }
+  if (!batch.changes.empty()) space_.state.begin_change();
+  Lease* lease = find_or_start_lease(client, batch);
+  if (lease == nullptr) co_return FileLockResult{Status::lock_lost};
+  lease->age = {};
+  for (const std::uint64_t wait_id : batch.cancelled_wait_ids) remove_wait(*lease, wait_id);
+  LeaseRow& row = lease->row;
+  if (!batch.changes.empty() && batch.sequence > row.sequence) {
+    row.sequence = batch.sequence;
+    row.outcomes.clear();
+    for (std::size_t index = 0; index < batch.changes.size(); ++index)
+      row.outcomes.push_back(apply_change(client, *lease, batch.changes[index], permissions[index]));
+    write_row(make_lease_key(client), encode(row));
+  }
+  finish_changes();
+  FileLockResult result{.lease = row.id, .lease_duration = row.duration};
+  if (batch.sequence == row.sequence) result.outcomes = row.outcomes;
+  co_return result;
+}
+
+auto FileLockService::find_or_start_lease(ClientId client, const FileLockBatch& batch) -> Lease* {
+  const auto position = leases_.find(client);
+  Lease* lease = position != leases_.end() ? &position->second : nullptr;
+  if (batch.lease != LockLeaseId{}) return lease != nullptr && lease->row.id == batch.lease ? lease : nullptr;
+  if (batch.changes.empty()) return nullptr;
+  if (lease != nullptr) {
+    if (batch.sequence <= lease->row.sequence) return lease;
+    end_lease(client);
+  }
+  schedule_sweep();
+  lease = &leases_[client];
+  lease->row = {LockLeaseId{space_.numbers.allocate()}, lease_duration_, batch.process};
+  return lease;
+}
+
+FileLockOutcome FileLockService::apply_change(ClientId client, Lease& lease, const FileLockChange& change,
+                                              const Permission& permission) {
+  const FileLockOwner owner{client, change.owner};
+  const LockRanges& held = modify_table(change.file).get_held_ranges(owner);
+  LockRanges acquired = get_acquired_ranges(held, change.ranges);
+  // A release that splits a range may exceed the limits by a factor of two, so that it rarely fails.
+  const std::size_t factor = acquired.empty() ? 2 : 1;
+  const std::size_t added_count =
+      std::max(acquired.size(), change.ranges.size() - std::min(change.ranges.size(), held.size()));
+  FileLockOutcome outcome;
+  if (get_strongest_mode(acquired) > permission.value_or(FileLockMode::unlocked)) {
+    outcome.status = permission ? Status::access_denied : permission.error();
+  } else if (added_count != 0 &&
+             (lease.range_count + added_count > factor * options_.max_client_range_count ||
+              range_count_ + leases_.size() + added_count > factor * options_.max_range_count)) {
+    outcome.status = Status::no_locks;
+  } else if (!acquired.empty()) {
+    outcome = request_ranges(lease, change, {owner, change.pid, std::move(acquired)});
+  }
+  if (outcome.status != Status::busy) remove_wait(lease, change.wait_id);
+  if (outcome.status == Status::ok) store_hold(lease, change.file, {owner, change.pid, change.ranges});
+  return outcome;
+}
+
+FileLockOutcome FileLockService::request_ranges(Lease& lease, const FileLockChange& change,
+                                                OwnedRanges request) {
+  const TimePoint now = context_.scheduler.get_time();
+  FileLockTable& table = modify_table(change.file);
+  if (table.needs_offers()) table.make_offers(now);
+  std::optional<TimePoint> start_time;
+  if (const auto wait = lease.waits.find(change.wait_id); wait != lease.waits.end()) {
+    const FileLockTable::Waiter& waiter = tables_.at(wait->second.file).get_waiters().at(wait->second.key);
+    const bool is_offered = waiter.offer_time && wait->second.file == change.file &&
+                            waiter.owner == request.owner && waiter.ranges == request.ranges;
+    start_time = wait->second.key.start_time;
+    remove_wait(lease, change.wait_id, is_offered);
+    if (is_offered) {
+      check(!table.find_conflict(request), "no lock conflicts with an offer");
+      return {};
+    }
+  } else if (change.wait_id != 0) {
+    start_time = now - std::clamp<Duration>(change.wait_duration, 0s, std::chrono::years{1});
+  }
+  if (table.is_grantable(request, start_time, now)) return {};
+  if (!start_time) {
+    const auto conflict = table.find_conflict(request);
+    return {Status::busy, conflict && now < conflict->hold->release_notice_end_time};
+  }
+  if (table.would_deadlock(request)) return {Status::deadlock};
+  context_.counters.record("file_lock.queued");
+  const FileLockTable::WaitKey key{*start_time, request.owner.client, change.wait_id};
+  lease.waits[change.wait_id] = {change.file, key};
+  count_ranges(lease, 0, request.ranges.size());
+  table.add_waiter(key, std::move(request));
+  return {Status::busy};
+}
+
+void FileLockService::set_hold(Lease& lease, LockedFile file, OwnedRanges hold) {
+  FileLockTable& table = modify_table(file);
+  count_ranges(lease, table.get_held_ranges(hold.owner).size(), hold.ranges.size());
+  if (hold.ranges.empty()) {
+    lease.holds.erase({file, hold.owner.number});
+  } else {
+    lease.holds.emplace(file, hold.owner.number);
+  }
+  table.set_hold(std::move(hold));
+}
+
+void FileLockService::store_hold(Lease& lease, LockedFile file, OwnedRanges hold) {
+  const std::string key = make_key(RowKind::file_lock) + encode(HoldKey{file, hold.owner});
+  if (hold.ranges.empty()) {
+    write_row(key, std::nullopt);
+  } else {
+    write_row(key, encode(HoldRow{hold.pid, hold.ranges}));
+  }
+  set_hold(lease, file, std::move(hold));
+}
+
+void FileLockService::remove_wait(Lease& lease, std::uint64_t wait_id, bool is_granted) {
+  const auto node = lease.waits.extract(wait_id);
+  if (!node) return;
+  FileLockTable& table = modify_table(node.mapped().file);
+  count_ranges(lease, table.get_waiters().at(node.mapped().key).ranges.size(), 0);
+  table.remove_waiter(node.mapped().key, is_granted);
+}
+
+void FileLockService::end_lease(ClientId client) {
+  Lease& lease = leases_.at(client);
+  if (!lease.holds.empty()) context_.counters.record("file_lock.lease_ended_with_locks");
+  while (!lease.waits.empty()) remove_wait(lease, lease.waits.begin()->first);
+  while (!lease.holds.empty()) {
+    const auto [file, owner] = *lease.holds.begin();
+    store_hold(lease, file, {.owner = {client, owner}});
+  }
+  write_row(make_lease_key(client), std::nullopt);
+  leases_.erase(client);
+}
+
+void FileLockService::count_ranges(Lease& lease, std::size_t old_count, std::size_t new_count) {
+  lease.range_count = lease.range_count - old_count + new_count;
+  range_count_ = range_count_ - old_count + new_count;
+}
+
+void FileLockService::write_row(std::string_view key, RowValue value) {
+  space_.state.write(key, value);
+  last_write_index_ = space_.state.get_latest_index();
+}
+
+FileLockTable& FileLockService::modify_table(LockedFile file) {
+  modified_files_.insert(file);
+  return tables_.try_emplace(file, options_).first->second;
+}
+
+void FileLockService::finish_changes() {
+  for (const LockedFile file : std::exchange(modified_files_, {})) {
+    FileLockTable& table = tables_.at(file);
+    if (table.needs_offers()) table.make_offers(context_.scheduler.get_time());
+    if (!table.get_waiters().empty()) {
+      awaited_files_.insert(file);
+      continue;
+    }
+    awaited_files_.erase(file);
+    if (table.get_holds().empty()) tables_.erase(file);
+  }
+}
+
+void FileLockService::schedule_sweep() {
+  if (!sweep_timer_.is_pending())
+    sweep_timer_ = {context_.scheduler, options_.sweep_interval, [this] { run_sweep(); }};
+}
+
+void FileLockService::run_sweep() {
+  const TimePoint now = context_.scheduler.get_time();
+  const bool can_serve = space_.state.is_readable(0);
+  for (auto next = leases_.begin(); can_serve && next != leases_.end();) {
+    auto& [client, lease] = *next++;
+    // The first sweep after a renewal may follow it at once, so it finds the age 0.
+    if (std::exchange(lease.age, lease.age + options_.sweep_interval) < add_drift(lease.row.duration))
+      continue;
+    space_.state.begin_change();
+    end_lease(client);
+  }
+  for (const LockedFile file : awaited_files_) {
+    FileLockTable& table = tables_.at(file);
+    for (const FileLockTable::WaitKey& key : table.list_expired_offers(now)) {
+      context_.counters.record("file_lock.offer_expired");
+      remove_wait(leases_.at(key.client), key.wait_id);
+    }
+    table.make_offers(now);
+  }
+  finish_changes();
+  if (!leases_.empty()) schedule_sweep();
+}
+
+}  // namespace fieldlock

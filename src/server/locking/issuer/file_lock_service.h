@@ -1,0 +1,105 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <expected>
+#include <map>
+#include <set>
+#include <string_view>
+#include <utility>
+#include <vector>
+
+#include "common/protocol/file_lock_calls.h"
+#include "server/locking/file_lock_table.h"
+#include "server/mesh/server_context.h"
+#include "server/namespace/shard_namespace.h"
+
+namespace fieldlock {
+
+/// The file locks of one shard. Leases and held ranges are journaled. Waiters are not: their clients queue
+/// them again at a new authority.
+///
+/// A lease ages only in sweeps at which this authority can serve, and a new authority starts its age again.
+/// So neither an election nor a paused server takes a lock from a healthy client.
+class FileLockService {
+ public:
+  FileLockService(ServerContext context, ShardNamespace& space, const FileLockOptions& options);
+
+  /// Takes the rows of RowKind::file_lock_lease, and then those of RowKind::file_lock.
+  void restore_row(const KeyValue& row);
+  /// Follows the last restore_row.
+  void start_expiry() {
+    if (!leases_.empty()) schedule_sweep();
+  }
+  Task<FileLockResult> handle(FileLockCall call);
+
+ private:
+  /// The value of RowKind::file_lock_lease.
+  struct LeaseRow {
+    LockLeaseId id{};
+    Duration duration{};  ///< The next authority may have other options.
+    ClientProcess process;
+    // The latest batch with changes.
+    std::uint64_t sequence = 0;
+    std::vector<FileLockOutcome> outcomes;
+  };
+  struct Wait {
+    LockedFile file;
+    FileLockTable::WaitKey key;
+  };
+  struct Lease {
+    LeaseRow row;
+    Duration age{};
+    std::set<std::pair<LockedFile, std::uint64_t>> holds;  ///< With the owner's number.
+    std::map<std::uint64_t, Wait> waits;
+    std::size_t range_count = 0;
+  };
+  /// The strongest mode that a caller may acquire.
+  using Permission = std::expected<FileLockMode, Status>;
+
+  Task<FileLockResult> handle_request(ClientId client, FileLockBatch batch);
+  Task<FileLockResult> handle_request(ClientId client, FileLockPoll poll);
+  Task<FileLockResult> handle_request(ClientId client, FileLockReleaseNotice notice);
+  Task<FileLockResult> handle_request(ClientId client, FileLockQuery query);
+  Task<Permission> read_permission(LockedFile file, const FileAccess& access);
+
+  /// Returns null if `batch` belongs to a lease that has ended.
+  Lease* find_or_start_lease(ClientId client, const FileLockBatch& batch);
+  FileLockOutcome apply_change(ClientId client, Lease& lease, const FileLockChange& change,
+                               const Permission& permission);
+  /// Decides on the acquired ranges `request`, and queues them if the change waits.
+  FileLockOutcome request_ranges(Lease& lease, const FileLockChange& change, OwnedRanges request);
+  void set_hold(Lease& lease, LockedFile file, OwnedRanges hold);
+  void store_hold(Lease& lease, LockedFile file, OwnedRanges hold);
+  void remove_wait(Lease& lease, std::uint64_t wait_id, bool is_granted = false);
+  void end_lease(ClientId client);
+  void count_ranges(Lease& lease, std::size_t old_count, std::size_t new_count);
+  void write_row(std::string_view key, RowValue value);
+
+  /// Returns the table of `file`, which finish_changes then visits.
+  FileLockTable& modify_table(LockedFile file);
+  /// Wakes the waiters of the modified tables, and drops the empty ones.
+  void finish_changes();
+  void schedule_sweep();
+  void run_sweep();
+
+  /// Returns null unless the wait is queued without an offer.
+  [[nodiscard]] const Wait* find_blocked_wait(ClientId client, std::uint64_t wait_id) const;
+  [[nodiscard]] FileLockEntry make_entry(LockedFile file, const OwnedRanges& owned,
+                                         const LockRange& range) const;
+  [[nodiscard]] FileLockReport make_report(InodeId inode) const;
+
+  ServerContext context_;
+  ShardNamespace& space_;
+  const FileLockOptions& options_;
+  Duration lease_duration_;
+  std::map<ClientId, Lease> leases_;
+  std::map<LockedFile, FileLockTable> tables_;
+  std::set<LockedFile> modified_files_;
+  std::set<LockedFile> awaited_files_;
+  std::size_t range_count_ = 0;
+  LogIndex last_write_index_ = 0;
+  Timer sweep_timer_;
+};
+
+}  // namespace fieldlock

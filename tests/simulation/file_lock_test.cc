@@ -1,0 +1,168 @@
+#include <gtest/gtest.h>
+
+#include <memory>
+#include <optional>
+
+#include "client/file_lock_client.h"
+#include "simulation/directed_cluster.h"
+
+namespace fieldlock::simulation {
+namespace {
+
+using enum FileLockMode;
+
+class FileLockScenario : public testing::Test {
+ protected:
+  /// Empty until the call ends.
+  using PendingStatus = std::shared_ptr<std::optional<Status>>;
+
+  void SetUp() override {
+    cluster_.options.cluster_map = {.server_count = 3, .shard_count = 3, .failure_tolerance = 1};
+    cluster_.options.authority.file_locks.max_client_range_count = 8;
+    ASSERT_TRUE(cluster_.start_servers());
+    for (int index = 0; index < 5; ++index) cluster_.add_client(static_cast<ServerId>(index % 3));
+    inode_ =
+        std::get<InodeReply>(cluster_.execute(cluster_.clients[0], Create{"/file"}).result.value()).inode;
+  }
+
+  PendingStatus start_call(std::size_t client_index, auto start) {
+    auto status = std::make_shared<std::optional<Status>>();
+    ClientProcess& client = cluster_.clients[client_index];
+    client.run_after(0s, [&client, status, start] {
+      start(client.get_file_locks(),
+            [status](auto result) { *status = result ? Status::ok : result.error().status; });
+    });
+    cluster_.world.run_for(100ms);
+    return status;
+  }
+  PendingStatus start_lock(std::size_t client_index, FileLock lock, bool should_wait = true,
+                           std::uint32_t uid = 0) {
+    lock.inode = inode_;
+    return start_call(client_index, [=, call_id = ++last_call_id_](auto& locks, auto callback) {
+      locks.set_lock(call_id, lock, should_wait, {{uid}, 1h}, callback);
+    });
+  }
+  std::optional<Status> wait_for_status(const PendingStatus& status, Duration timeout = 3s) {
+    cluster_.world.run_until([&] { return status->has_value(); }, timeout);
+    return *status;
+  }
+  std::optional<Status> try_lock(std::size_t client_index, const FileLock& lock, std::uint32_t uid = 0) {
+    return wait_for_status(start_lock(client_index, lock, /*should_wait=*/false, uid));
+  }
+  std::optional<Status> confirm_locks(std::size_t client_index) {
+    return wait_for_status(start_call(client_index, [this](auto& locks, auto callback) {
+      locks.confirm_locks({inode_}, TimePoint::min(), {}, callback);
+    }));
+  }
+  void restart_servers(Duration outage) {
+    for (ServerProcess& server : cluster_.servers) server.crash(true);
+    cluster_.world.run_for(outage);
+    for (ServerProcess& server : cluster_.servers) server.start();
+    ASSERT_TRUE(cluster_.wait_until_up());
+  }
+
+  DirectedCluster cluster_;
+  InodeId inode_{};
+  std::uint64_t last_call_id_ = 0;
+};
+
+TEST_F(FileLockScenario, AHolderKeepsItsLockThroughOutagesAndWaitersKeepTheirOrder) {
+  ASSERT_EQ(try_lock(0, {}), Status::ok);
+  std::vector<PendingStatus> waiters;
+  for (std::size_t index = 1; index < 5; ++index) {
+    waiters.push_back(start_lock(index, {}));
+    // The clients' clocks drift apart by up to 1% of this test's 180 s.
+    cluster_.world.run_for(2s);
+  }
+  for (ServerProcess& server : cluster_.servers) {
+    server.crash(true);
+    cluster_.world.run_for(15s);
+    server.start();
+    ASSERT_TRUE(cluster_.wait_until_up());
+  }
+  for (ServerProcess& server : cluster_.servers) server.pause(30s);
+  cluster_.world.run_for(45s);
+  restart_servers(60s);
+  cluster_.world.run_for(15s);
+  EXPECT_EQ(confirm_locks(0), Status::ok);
+  for (std::size_t index = 0; index < waiters.size(); ++index) {
+    EXPECT_EQ(*waiters[index], std::nullopt);
+    EXPECT_EQ(try_lock(index, {.mode = unlocked}), Status::ok);
+    ASSERT_EQ(*waiters[index], Status::ok) << "waiter " << index;
+  }
+}
+
+TEST_F(FileLockScenario, APausedHolderLosesItsLockAfterTheLease) {
+  ASSERT_EQ(try_lock(0, {}), Status::ok);
+  cluster_.clients[0].pause(12s);
+  const PendingStatus waiter = start_lock(1, {});
+  EXPECT_EQ(wait_for_status(waiter, 9700ms), std::nullopt);
+  EXPECT_EQ(wait_for_status(waiter, 1s), Status::ok);
+  EXPECT_EQ(confirm_locks(0), Status::lock_lost);
+  EXPECT_EQ(try_lock(1, {.mode = unlocked}), Status::ok);
+  EXPECT_EQ(try_lock(0, {}), Status::lock_lost);
+  EXPECT_EQ(try_lock(0, {.mode = unlocked}), Status::lock_lost);
+  EXPECT_EQ(try_lock(0, {}), Status::ok);
+}
+
+TEST_F(FileLockScenario, ClosingASessionReleasesItsLocks) {
+  ASSERT_EQ(try_lock(0, {}), Status::ok);
+  const PendingStatus closed_waiter = start_lock(1, {});
+  const PendingStatus waiter = start_lock(2, {});
+  cluster_.clients[1].close();
+  EXPECT_EQ(wait_for_status(closed_waiter), Status::busy);
+  cluster_.clients[0].close();
+  EXPECT_EQ(wait_for_status(waiter, 100ms), Status::ok);
+}
+
+TEST_F(FileLockScenario, CancelledAndDeadWaitersLeaveTheQueue) {
+  ASSERT_EQ(try_lock(0, {}), Status::ok);
+  const PendingStatus cancelled = start_lock(1, {});
+  start_call(1, [this](auto& locks, auto /*callback*/) { locks.cancel_wait(last_call_id_); });
+  EXPECT_EQ(*cancelled, Status::busy);
+  start_lock(2, {});
+  cluster_.clients[2].crash();
+  const PendingStatus waiter = start_lock(3, {});
+  ASSERT_EQ(try_lock(0, {.mode = unlocked}), Status::ok);
+  EXPECT_EQ(wait_for_status(waiter, 1300ms), Status::ok);
+}
+
+TEST_F(FileLockScenario, AReaderWaitsBehindAWriterButNotForever) {
+  ASSERT_EQ(try_lock(0, {.mode = shared}), Status::ok);
+  const PendingStatus writer = start_lock(1, {});
+  const PendingStatus overtaking_reader = start_lock(2, {.mode = shared});
+  EXPECT_EQ(wait_for_status(overtaking_reader, 9s), std::nullopt);
+  EXPECT_EQ(wait_for_status(overtaking_reader, 2s), Status::ok);
+  const PendingStatus later_reader = start_lock(3, {.mode = shared});
+  for (const std::size_t index : {0, 2}) ASSERT_EQ(try_lock(index, {.mode = unlocked}), Status::ok);
+  EXPECT_EQ(*writer, Status::ok);
+  EXPECT_EQ(*later_reader, std::nullopt);
+  ASSERT_EQ(try_lock(1, {.mode = shared}), Status::ok);
+  EXPECT_EQ(*later_reader, Status::ok);
+}
+
+TEST_F(FileLockScenario, ACycleOfThreeOwnersIsADeadlock) {
+  for (std::size_t index = 0; index < 3; ++index)
+    ASSERT_EQ(try_lock(index, {.start = index, .length = 1}), Status::ok);
+  const PendingStatus first = start_lock(0, {.start = 1, .length = 1});
+  const PendingStatus second = start_lock(1, {.start = 2, .length = 1});
+  EXPECT_EQ(*start_lock(2, {.start = 0, .length = 1}), Status::deadlock);
+  ASSERT_EQ(try_lock(2, {.mode = unlocked}), Status::ok);
+  EXPECT_EQ(*second, Status::ok);
+  EXPECT_EQ(*first, std::nullopt);
+}
+
+TEST_F(FileLockScenario, RefusesInvalidForbiddenAndExcessiveRanges) {
+  EXPECT_EQ(try_lock(0, {.start = 2, .length = lock_offset_end - 1}), Status::invalid_argument);
+  EXPECT_EQ(try_lock(0, {.length = 1, .kind = FileLockKind::flock}), Status::invalid_argument);
+  EXPECT_EQ(try_lock(0, {}, /*uid=*/1000), Status::access_denied);
+  for (std::uint64_t index = 0; index <= 8; ++index) {
+    EXPECT_EQ(try_lock(0, {.mode = shared, .start = 2 * index, .length = 1}, /*uid=*/1000),
+              index < 8 ? Status::ok : Status::no_locks);
+  }
+  EXPECT_EQ(try_lock(0, {.mode = unlocked}), Status::ok);
+  EXPECT_EQ(try_lock(0, {}), Status::ok);
+}
+
+}  // namespace
+}  // namespace fieldlock::simulation
