@@ -49,8 +49,10 @@ fragment to the part row that every create rewrites, and takes a bit from the 38
   once, as in `out.tmp.PID` to `out`, never splits, so its renames stay local.
 - **Size.** A split moves its entries in one log entry, so a fragment above 100,000 entries could not split. Now it splits in
   place, which only counts one half, until a piece is small enough to move. Splits down to depth 10 are always in place: moving would
-  unbalance the directory's other names. The count holds the part's lock, so the stall grows with the fragment. It was not measured on a large one.
+  unbalance the directory's other names. The count holds the part's lock, so the stall grows with the fragment. On a loaded machine, with 1.5 million
+  other names in four fragments, the 20,000 creates that included these splits took 1.2 s, and later ones 1.0 to 2.0 s.
 - **Shares.** A shard splits while it has over 9/8 of an even share. The first value, 5/4, left one of five servers unused.
+  A share is that of one shard loop, because an ordinary hot directory uses all loops of its servers.
 
 ## Results
 
