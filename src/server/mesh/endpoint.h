@@ -43,7 +43,7 @@ struct LoopLayout {
   }
 
   std::uint32_t loop_count = 1;
-  std::vector<LoopId> session_loops{peer_loop};  ///< Those that accept client connections.
+  std::vector<LoopId> session_loops{peer_loop};  ///< Those that accept client connections, ascending.
   std::vector<LoopId> shard_loops;               ///< By ShardId.
 };
 

@@ -226,6 +226,21 @@ TimePoint MeshEndpoint::get_last_receive_time(ServerId server) const {
   return server == self_.server ? scheduler_.get_time() : get_link(server).last_receive_time.load();
 }
 
+void MeshEndpoint::set_loop_delay(Duration delay) {
+  loop_delay_.store(delay);
+  if (self_.loop != peer_loop) return;
+  // A session loop delays only its own sessions, so session loops count once all of them are slow.
+  Duration min_session_delay = Duration::max();
+  for (const MeshEndpoint* endpoint : shared_->endpoints) {
+    if (std::ranges::binary_search(shared_->layout.session_loops, endpoint->self_.loop)) {
+      min_session_delay = std::min(min_session_delay, endpoint->get_loop_delay());
+    } else {
+      delay = std::max(delay, endpoint->get_loop_delay());
+    }
+  }
+  set_own_delay(std::max(delay, min_session_delay));
+}
+
 bool MeshEndpoint::is_superseded(Peer peer) const {
   const Incarnation latest = get_link(peer.server).incarnation.load();
   return latest != Incarnation{} && latest != peer.incarnation;

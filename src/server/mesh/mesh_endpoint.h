@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <atomic>
 #include <cstdint>
 #include <functional>
@@ -111,8 +112,15 @@ class MeshEndpoint {
   }
   /// Returns how much longer than over direct links a reply may take, because of relays and rounds.
   [[nodiscard]] Duration get_reply_allowance() const { return shared_->reply_allowance.load(); }
-  /// Returns how long input waits for the slowest loop of `server`, according to its latest frame.
-  [[nodiscard]] Duration get_delay(ServerId server) const { return get_link(server).delay.load(); }
+  /// Returns how long input waits for the loops of `server` that a call of this loop may pass, according to
+  /// that server's latest frame.
+  [[nodiscard]] Duration get_delay(ServerId server) const {
+    return std::max(get_link(server).delay.load(), server == self_.server ? get_loop_delay() : Duration{});
+  }
+  /// Returns how long input waits for this loop. Any loop may call it.
+  [[nodiscard]] Duration get_loop_delay() const { return loop_delay_.load(); }
+  /// On the peer loop, it also updates the delay that this server reports.
+  void set_loop_delay(Duration delay);
   void set_own_delay(Duration delay) { get_link(self_.server).delay.store(delay); }
 
   /// A coarse logical clock: the highest value that any server has reached. It advances about once a second.
@@ -122,7 +130,7 @@ class MeshEndpoint {
  private:
   friend class Mesh;
 
-  /// A value that the peer loop writes and all loops read. A loop that handles a message reads a value at
+  /// A value that one loop writes and all loops read. A loop that handles a message reads a value at
   /// least as new as that message's frame.
   template <class Value>
   class Published {
@@ -192,6 +200,7 @@ class MeshEndpoint {
   std::shared_ptr<SharedState> shared_;
   std::vector<Batch> outgoing_batches_;  ///< By LoopId.
   std::vector<Batch> incoming_batches_;
+  Published<Duration> loop_delay_{};
   Batch delivered_batch_;  ///< Keeps its buffer for the next batch from this loop to itself.
 };
 
