@@ -21,7 +21,7 @@ class ShardLoopsTest : public testing::Test {
     cluster.options.authority.split_changes_per_second = 20;
     cluster.options.authority.parallel_changes_per_second = 40;
     ASSERT_TRUE(cluster.start_servers());
-    cluster.add_client();
+    client = &cluster.add_client();
   }
 
   void TearDown() override {
@@ -31,15 +31,14 @@ class ShardLoopsTest : public testing::Test {
 
   template <class Request>
   Request::Reply execute_call(const Request& request) {
-    return std::get<typename Request::Reply>(
-        cluster.execute(cluster.clients.front(), request).result.value());
+    return std::get<typename Request::Reply>(cluster.execute(*client, request).result.value());
   }
 
   void create_files(int batch_count, int batch_size = 50) {
     for (int batch = 0; batch < batch_count; ++batch) {
       std::vector<AnyRequest> requests(batch_size);
       for (AnyRequest& request : requests) request = Create{"/d/" + std::to_string(file_count++)};
-      for (const HistoryRecord& record : cluster.execute_concurrently(cluster.clients.front(), requests))
+      for (const HistoryRecord& record : cluster.execute_concurrently(*client, requests))
         ASSERT_TRUE(record.result);
       cluster.world.run_for(50ms);
     }
@@ -49,8 +48,7 @@ class ShardLoopsTest : public testing::Test {
     std::vector<AnyRequest> requests{Stat{"/d"}};
     for (int index = 0; index < file_count; ++index)
       requests.emplace_back(Stat{"/d/" + std::to_string(index)});
-    for (const AnyRequest& request : requests)
-      ASSERT_TRUE(cluster.execute(cluster.clients.front(), request).result);
+    for (const AnyRequest& request : requests) ASSERT_TRUE(cluster.execute(*client, request).result);
   }
 
   /// Returns the stored layout's count of fragments on each loop of each server that has any.
@@ -76,6 +74,7 @@ class ShardLoopsTest : public testing::Test {
   }
 
   DirectedCluster cluster;
+  ClientProcess* client = nullptr;
   int file_count = 0;
 };
 
@@ -125,6 +124,71 @@ TEST_F(ShardLoopsTest, DirectoryOfSingleLoopServersMigratesOnlyWhenHotAndKeepsIt
   EXPECT_EQ(count_fragments_by_loop(directory), (std::multiset{2, 2, 2, 2, 2, 2, 2, 2}));
   EXPECT_EQ(execute_call(Locate{"/d"}).fragment_servers, expected_servers);
   expect_all_files();
+}
+
+/// A directory on 3 of 7 servers. The server of the client leads none of it.
+class LeaderBalanceTest : public ShardLoopsTest {
+ protected:
+  void create_directory(const LoopOptions& loops) {
+    cluster.options.replication.balance.min_load_bytes = 128;
+    start_cluster({7, 28, 3}, loops);
+    execute_call(Mkdir{"/d", 0777, 16, 3});
+    initial_leaders = list_leaders();
+    std::uint32_t session_server = 0;
+    while (initial_leaders.contains(session_server)) ++session_server;
+    client = &cluster.add_client(static_cast<ServerId>(session_server));
+  }
+
+  std::set<std::uint32_t> list_leaders() {
+    const auto servers = execute_call(Locate{"/d"}).fragment_servers;
+    return {servers.begin(), servers.end()};
+  }
+
+  void slow_down_server(std::uint32_t server) {
+    cluster.servers.at(server).set_cpu_cost({.per_iteration = 20ms});
+  }
+  std::uint64_t get_count(const char* name) { return cluster.world.get_counters().get(name); }
+
+  std::set<std::uint32_t> initial_leaders;
+};
+
+TEST_F(LeaderBalanceTest, HotShardsOfACrashedServerGoToSeveralIdleServers) {
+  create_directory(four_shard_loops);
+  create_files(10, 400);
+  cluster.servers.at(*initial_leaders.begin()).crash(true);
+  create_files(1, 400);
+  std::set<std::uint32_t> leaders = list_leaders();
+  for (const std::uint32_t server : initial_leaders) leaders.erase(server);
+  EXPECT_GE(leaders.size(), 2);
+}
+
+TEST_F(LeaderBalanceTest, HotShardsLeaveTheOnlySlowServerUntilTheLoadEnds) {
+  create_directory({.shard_loop_count = 2});
+  const std::uint64_t initial_transfer_count = get_count("raft.transfer_started");
+  const std::uint32_t slow_server = *initial_leaders.begin();
+  slow_down_server(slow_server);
+  create_files(150);
+  EXPECT_FALSE(list_leaders().contains(slow_server));
+  EXPECT_EQ(list_leaders().size(), 4);
+  EXPECT_EQ(get_count("replication.caches_warmed"), 2);
+  EXPECT_EQ(get_count("raft.transfer_started"), initial_transfer_count + 2);
+  cluster.world.run_for(12s);
+  create_files(1, 200);
+  EXPECT_EQ(list_leaders(), initial_leaders);
+}
+
+TEST_F(LeaderBalanceTest, NoShardMovesIfAllHotLeadersAreSlow) {
+  create_directory({.shard_loop_count = 2});
+  for (const std::uint32_t server : initial_leaders) slow_down_server(server);
+  create_files(80);
+  EXPECT_EQ(get_count("replication.caches_warmed"), 0);
+}
+
+TEST_F(LeaderBalanceTest, NoShardLeavesAServerWithoutShardLoops) {
+  create_directory({});
+  slow_down_server(*initial_leaders.begin());
+  create_files(80);
+  EXPECT_EQ(get_count("replication.caches_warmed"), 0);
 }
 
 }  // namespace

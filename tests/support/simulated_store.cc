@@ -233,6 +233,10 @@ std::unique_ptr<StoreReader> SimulatedStore::open_reader(CompletionPoster poster
   return std::make_unique<PostingReader>(*this, std::move(poster));
 }
 
+void SimulatedStore::prefetch_keys(ShardId /*shard*/, std::vector<std::string> /*keys*/, Action on_done) {
+  device_.submit(std::move(on_done));
+}
+
 void SimulatedStore::write_checkpoint(std::vector<ShardCheckpoint> checkpoints, Action on_durable) {
   check(!checkpoint_shards_, "at most one checkpoint is in flight");
   std::vector<ShardId>& shards = checkpoint_shards_.emplace();

@@ -68,11 +68,23 @@ struct SnapshotAcknowledgement {
   std::optional<std::uint64_t> resume_segment_index;
 };
 
+/// Asks a follower to prepare for a transfer of leadership. It is repeated until the WarmUpReply.
+struct WarmUpRequest {
+  ShardId shard{};
+  Term term{};
+  std::uint8_t move_count = 0;  ///< Since the shard left its preferred leader, with this move.
+  bool operator==(const WarmUpRequest&) const = default;
+};
+
+struct WarmUpReply {
+  WarmUpRequest request;
+};
+
 /// A sender has at most this many chunks of one snapshot unacknowledged.
 inline constexpr std::size_t snapshot_window_chunk_count = 4;
 
 using ReplicationMessage =
     std::variant<GroupMessage, ServerStatus, SnapshotChunk, SnapshotAcknowledgement, MembershipRequest,
-                 Membership, MembershipProofRequest, MembershipProof>;
+                 Membership, MembershipProofRequest, MembershipProof, WarmUpRequest, WarmUpReply>;
 
 }  // namespace fieldlock

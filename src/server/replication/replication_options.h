@@ -7,6 +7,20 @@
 
 namespace fieldlock {
 
+/// See LeaderBalancer.
+struct LeaderBalanceOptions {
+  /// A shard loop is too slow from this delay, if that is also delay_factor times the median of the other hot
+  /// leaders.
+  Duration min_delay = 2ms;
+  int delay_factor = 3;
+  Duration min_overload_duration = 2s;
+  /// A server that proposes less in a heartbeat interval has no hot shard.
+  std::size_t min_load_bytes = std::size_t{8} << 10U;
+  Duration warm_up_timeout = 5s;
+  /// A moved shard returns to its preferred leader this long after its load has ended.
+  Duration pin_duration = 10s;
+};
+
 struct ReplicationOptions {
   /// A checkpoint starts when the server's committed entries since the last one reach this size, or those
   /// of the shards that it leads a quarter of it.
@@ -20,6 +34,7 @@ struct ReplicationOptions {
   /// A checkpoint also starts this long after the last one, if anything was committed.
   Duration checkpoint_interval = 10s;
   PipelineOptions pipeline;
+  LeaderBalanceOptions balance;
 };
 
 }  // namespace fieldlock

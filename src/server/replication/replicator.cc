@@ -4,6 +4,7 @@
 
 #include "common/base/overloaded.h"
 #include "server/replication/checkpointer.h"
+#include "server/replication/leader_balancer.h"
 #include "server/replication/log_recovery.h"
 #include "server/replication/membership_coordinator.h"
 #include "server/replication/shard_replica.h"
@@ -38,6 +39,7 @@ class Replicator::Components {
         status_peers_(context, peers_, environment_.timing),
         checkpointer_(environment_, replicas_, storage.store),
         stall_policy_(context, checkpointer_, peers_, status_peers_),
+        balancer_(environment_, replicas_, peers_, checkpointer_, storage.store),
         snapshot_sender_(environment_, replicas_, peers_, storage.store),
         snapshot_receiver_(environment_, checkpointer_, storage.store),
         learner_(environment_, storage.membership_store,
@@ -74,6 +76,16 @@ class Replicator::Components {
                                  },
                                  [&](MembershipProof& proof) {
                                    handle_membership_proof(sender.server, proof);
+                                   return true;
+                                 },
+                                 [&](WarmUpRequest& request) {
+                                   ShardReplica* replica = find_replica(request.shard);
+                                   if (replica != nullptr)
+                                     balancer_.handle_request(sender.server, *replica, request);
+                                   return is_group(request.shard);
+                                 },
+                                 [&](WarmUpReply& reply) {
+                                   balancer_.handle_reply(sender.server, reply);
                                    return true;
                                  },
                                  [&](SnapshotChunk& chunk) {
@@ -265,6 +277,7 @@ class Replicator::Components {
     ++tick_count_;
     environment_.ranking.tick(self_);
     stall_policy_.tick();
+    balancer_.tick();
     update_disk_space();
     const bool must_give_up_leadership = is_journal_behind_followers() || is_disk_full();
     for (const auto& replica : replicas_) {
@@ -315,7 +328,8 @@ class Replicator::Components {
     const std::vector<ServerId>& voters = replica.get_state().configuration.voters;
     for (const ServerId voter : voters) {
       if (voter != self_ && peers_.can_lead(voter) && leader.is_caught_up(voter) &&
-          (must_give_up || voter == voters.front() || stall_policy_.try_reserve_transfer(voter))) {
+          (must_give_up || (voter == voters.front() && !balancer_.is_pinned(replica.get_shard())) ||
+           stall_policy_.try_reserve_transfer(voter))) {
         leader.prepare_transfer(voter);
         return;
       }
@@ -376,6 +390,7 @@ class Replicator::Components {
   StatusPeers status_peers_;
   Checkpointer checkpointer_;
   StoreStallPolicy stall_policy_;
+  LeaderBalancer balancer_;
   SnapshotSender snapshot_sender_;
   SnapshotReceiver snapshot_receiver_;
   MembershipLearner learner_;

@@ -105,6 +105,17 @@ std::unique_ptr<StoreReader> RocksStore::open_reader(CompletionPoster poster) {
                                        std::move(poster));
 }
 
+void RocksStore::prefetch_keys(ShardId shard, std::vector<std::string> keys, Action on_done) {
+  auto record_absent_keys = [&filters = state_->filters, shard, keys,
+                             on_done = std::move(on_done)](const auto& values) mutable {
+    for (std::size_t index = 0; index < keys.size(); ++index) {
+      if (!values[index]) filters.record_absent_key(shard, keys[index]);
+    }
+    on_done();
+  };
+  get(shard, std::move(keys), std::move(record_absent_keys));
+}
+
 void RocksStore::write_checkpoint(std::vector<ShardCheckpoint> checkpoints, Action on_durable) {
   auto shared = std::make_shared<std::vector<ShardCheckpoint>>(std::move(checkpoints));
   // `on_durable` compacts the logs. The last references to their payloads must outlast it, so that the

@@ -102,6 +102,9 @@ class Store : public StoreReader {
   /// The store must outlive the reader.
   [[nodiscard]] virtual std::unique_ptr<StoreReader> open_reader(CompletionPoster poster) = 0;
 
+  /// Fills the caches and filters as lookups of `keys` would.
+  virtual void prefetch_keys(ShardId shard, std::vector<std::string> keys, Action on_done) = 0;
+
   /// Durably applies the changes, each shard's atomically with its position. At most one is in flight.
   virtual void write_checkpoint(std::vector<ShardCheckpoint> checkpoints, Action on_durable) = 0;
 

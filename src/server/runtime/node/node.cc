@@ -105,6 +105,11 @@ class Node::Components : public LeadershipListener, public Administration, priva
 
   void on_progress(ShardId shard) override { authorities.handle_progress(shard); }
 
+  [[nodiscard]] std::optional<Duration> find_shard_loop_delay(ShardId shard) const override {
+    const LoopId loop = mesh.get_layout().get_shard_loop(shard);
+    return loop == peer_loop ? std::nullopt : std::optional{loops[std::to_underlying(loop)].get_delay()};
+  }
+
   void on_membership_learned(const Membership& membership) override {
     options.cluster_map.set_membership(membership);
     loops.front().get_sessions().close_revoked_sessions();

@@ -30,7 +30,7 @@ ServerLoop::ServerLoop(ServerContext context, const NodeOptions& options, const 
       store_reader_(context.mesh.get_self().loop == peer_loop ? nullptr : store.open_reader(host.post)),
       authorities_({context, router_, sessions_.get_ownership_cache(), store_reader_ ? *store_reader_ : store,
                     options.authority},
-                   std::move(callbacks)) {}
+                   std::move(callbacks), options.loops.backlog_batch_size) {}
 
 bool ServerLoop::receive(Peer sender, Channel channel, Decoder& decoder) {
   const auto pass_to_authority = [&](auto& message) { authorities_.receive(sender, message); };
