@@ -163,7 +163,9 @@ Task<Completion> FragmentBalancer::handle(MergeRequest request) {
 
 bool FragmentBalancer::is_nearly_empty(const DirectoryRow& row) const {
   const DirstatGroup statistics = sum_statistics(row);
-  return statistics.file_count + statistics.subdirectory_count < options_.merge_entry_count;
+  // The merge of a fragment that is too large to move would be retried forever.
+  return statistics.file_count + statistics.subdirectory_count <
+         std::min(options_.merge_entry_count, options_.max_moved_fragment_entry_count);
 }
 
 void FragmentBalancer::consider_merge(InodeId directory, const DirectoryRow& row, const PartRow& home_part) {
