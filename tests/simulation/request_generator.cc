@@ -59,12 +59,6 @@ void RequestGenerator::add_name_factories() {
     return Rename{draw_existing_file(), draw_file_path(), false,
                   random_.draw_percent(70) ? RecallPolicy::fail_if_slow : RecallPolicy::recall_only};
   });
-  // Concurrent renames onto one name commit in batches.
-  add_factory(random_.pick({0U, 0U, 40U}), [this]() -> AnyRequest {
-    if (random_.draw_percent(45)) return Create{draw_file_path(), draw_mode()};
-    return Rename{draw_existing_file(), "/hot/n0", false,
-                  random_.draw_percent(25) ? RecallPolicy::fail_if_slow : RecallPolicy::wait};
-  });
 }
 
 void RequestGenerator::add_inode_factories() {
@@ -132,6 +126,13 @@ AnyRequest RequestGenerator::make_polled_read() { return GetXattr{"/", "user.pol
 
 AnyRequest RequestGenerator::draw_polled_write() {
   return SetXattr{"/", "user.polled", std::to_string(++value_count_)};
+}
+
+Rename RequestGenerator::draw_replacement() {
+  const std::string source =
+      random_.draw_percent(25) ? draw_file_path() : fmt::format("/hot/r{}", random_.draw_below(64));
+  return {source, "/hot/n0", false,
+          random_.draw_percent(25) ? RecallPolicy::fail_if_slow : RecallPolicy::wait};
 }
 
 Lock RequestGenerator::draw_lock() {

@@ -24,6 +24,8 @@ class RequestGenerator {
   /// These two address an xattr of the root directory that no other request writes.
   [[nodiscard]] static AnyRequest make_polled_read();
   [[nodiscard]] AnyRequest draw_polled_write();
+  /// Returns a rename onto a name that is the same at each call.
+  [[nodiscard]] Rename draw_replacement();
   [[nodiscard]] Lock draw_lock();
   /// Returns a write to a group that `lock` covers.
   [[nodiscard]] AnyRequest draw_fenced_write(const Lock& lock);

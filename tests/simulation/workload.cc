@@ -46,6 +46,9 @@ Workload::Workload(World& world, std::uint64_t seed, std::vector<ClientProcess*>
     if (random_.draw_percent(60)) workers_.push_back({client, Role::cached_reader});
     if (has_lockers && random_.draw_percent(60)) workers_.push_back({client, Role::locker});
   }
+  for (std::uint32_t count = random_.pick({0U, 0U, 0U, 4U}); count != 0; --count)
+    workers_.push_back(
+        {clients_[random_.draw_below(clients_.size() - (has_polling_client ? 1 : 0))], Role::replacer});
 }
 
 void Workload::start() {
@@ -95,7 +98,7 @@ Duration Workload::draw_think_time(Role role) {
   if (role == Role::cached_reader || role == Role::polled_reader) return random_.draw_duration(0ms, 50ms);
   if (role == Role::polled_writer) return random_.draw_duration(300ms, 1500ms);
   if (role == Role::locker) return random_.draw_duration(0ms, 1500ms);
-  if (random_.draw_percent(65)) return random_.draw_duration(0ms, 2ms);
+  if (random_.draw_percent(role == Role::replacer ? 30 : 65)) return random_.draw_duration(0ms, 2ms);
   // All workers resume together, so that few calls give many races.
   return burst_interval_ - world_.get_time() % burst_interval_ + random_.draw_duration(0ms, 2ms);
 }
@@ -120,6 +123,7 @@ void Workload::run_step(Worker& worker) {
   if (worker.role == Role::polled_reader)
     return run_request(worker, RequestGenerator::make_polled_read(), {});
   if (worker.role == Role::polled_writer) return run_request(worker, generator_.draw_polled_write(), {});
+  if (worker.role == Role::replacer) return run_replacement(worker);
   if (worker.role != Role::locker) {
     AnyRequest request =
         worker.role == Role::mixed ? generator_.draw_request() : generator_.draw_cacheable_read();
@@ -139,6 +143,13 @@ void Workload::run_request(Worker& worker, AnyRequest request, const Credentials
     next_page.cursor = *page->cursor;
     run_request(worker, std::move(next_page), record.credentials);
   });
+}
+
+void Workload::run_replacement(Worker& worker) {
+  const Rename rename = generator_.draw_replacement();
+  const Credentials credentials = generator_.draw_credentials();
+  execute(worker, Create{rename.location}, credentials,
+          [=, this, &worker](const HistoryRecord& /*record*/) { run_request(worker, rename, credentials); });
 }
 
 void Workload::run_locked_writes(Worker& worker, const Lock& lock, std::uint64_t write_count) {

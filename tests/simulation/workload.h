@@ -29,7 +29,7 @@ class Workload {
   [[nodiscard]] const std::vector<std::string>& get_failures() const { return failures_; }
 
  private:
-  enum class Role : std::uint8_t { mixed, cached_reader, locker, polled_reader, polled_writer };
+  enum class Role : std::uint8_t { mixed, cached_reader, locker, polled_reader, polled_writer, replacer };
 
   struct Worker {
     ClientProcess* client = nullptr;
@@ -46,6 +46,8 @@ class Workload {
   void schedule_step(Worker& worker);
   void run_step(Worker& worker);
   void run_request(Worker& worker, AnyRequest request, const Credentials& credentials);
+  /// Creates a file and renames it onto the name that all replacers share.
+  void run_replacement(Worker& worker);
   void run_locked_writes(Worker& worker, const Lock& lock, std::uint64_t write_count);
   void resend_unknown_call(Worker& worker);
 
