@@ -166,6 +166,21 @@ TEST(RenameCommit, RenamesOntoOneNameShareCommits) {
   cluster.check_directory(1);
 }
 
+TEST(RenameCommit, StatsOfAReplacedNameNeitherWaitForRemovalsNorCauseRecalls) {
+  RenameCluster cluster;
+  ASSERT_NO_FATAL_FAILURE(cluster.start_cluster());
+  ClientProcess& reader = cluster.add_client();
+  cluster.add_writers(6, Destination::shared_name);
+  cluster.world.run_for(50ms);
+  constexpr std::size_t stat_count = 100;
+  for (std::size_t index = 0; index < stat_count; ++index)
+    ASSERT_TRUE(cluster.execute(reader, Stat{shared_target, Groups::simple}).result);
+  EXPECT_GT(cluster.get_probe_count("shard.read_before_removal"), stat_count / 4);
+  EXPECT_LT(cluster.get_probe_count("recall.sent"), stat_count / 4);
+  ASSERT_NO_FATAL_FAILURE(cluster.stop_writers());
+  cluster.check_directory(1);
+}
+
 TEST(RenameCommit, ARenameThatFailsLeavesItsBatch) {
   RenameCluster cluster;
   ASSERT_NO_FATAL_FAILURE(cluster.start_cluster());

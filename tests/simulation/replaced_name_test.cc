@@ -18,8 +18,10 @@ void repeat_replacement(ClientProcess& client, FileType type, int source_index) 
 }
 
 /// Checks that each of `requests` has `expected_status`, after a bounded number of retries.
+/// `race_probe` shows that a request has met a replacement.
 void check_during_replacement(FileType type, const std::vector<AnyRequest>& requests,
-                              Status expected_status = Status::ok) {
+                              Status expected_status = Status::ok,
+                              const char* race_probe = "shard.name_reserved") {
   for (std::uint64_t seed = 1; seed <= 2; ++seed) {
     Scenario scenario{seed, 3, 3};
     ClientProcess& client = scenario.add_client(0);
@@ -42,14 +44,15 @@ void check_during_replacement(FileType type, const std::vector<AnyRequest>& requ
       ASSERT_LE(scenario.get_probe_count("session.inode_vanished_after_lookup") - server_retry_count,
                 attempt_count);
     }
-    EXPECT_GT(scenario.get_probe_count("shard.name_reserved"), 0U);
+    EXPECT_GT(scenario.get_probe_count(race_probe), 0U);
     EXPECT_EQ(scenario.get_probe_count("shard.name_reservation_expired"), 0U);
   }
 }
 
 TEST(ReplacedNameScenario, StatLooksTheNameUpAtMostTwice) {
-  for (const FileType type : {FileType::file, FileType::directory})
-    check_during_replacement(type, {Stat{target, Groups::all}});
+  check_during_replacement(FileType::file, {Stat{target, Groups::all}}, Status::ok,
+                           "shard.read_before_removal");
+  check_during_replacement(FileType::directory, {Stat{target, Groups::all}});
 }
 
 TEST(ReplacedNameScenario, MutationsResolveThePathAtMostThreeTimes) {

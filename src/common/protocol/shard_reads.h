@@ -36,6 +36,9 @@ struct ShardRead {
   std::optional<TimePoint> sent_time;
   /// Unless 0, the authority first reserves `name` under this id of the sender. See NameReservations.
   std::uint64_t reservation_id = 0;
+  /// The same call has found a name that is bound to `inode`, a non-directory. It therefore precedes the
+  /// removal of the inode's last link, and need not wait for that.
+  bool follows_lookup = false;
 };
 
 /// Lists the rest of the fragment that contains position.name_hash, up to position.end_hash and without

@@ -122,6 +122,8 @@ class LockOwner {
   [[nodiscard]] Future<> wait_for_release() { return release_waiters_.wait(table_.scheduler_); }
 
   ClientId client{};  ///< For monitoring.
+  /// It is known to hold no lock of an earlier plan, so each lock stands for a change of its steps.
+  bool has_only_planned_locks = false;
 
  private:
   friend class LockTable;

@@ -94,7 +94,8 @@ Task<> Reader::read_name(const Target& target, const Selection& selection, NameR
     }
     if (inode.status != Status::ok) co_return;
     if (!is_known || get_missing_groups(inode, selection, true) != Groups::none)
-      co_await complete_read(inode.value.attributes.inode, selection, is_known, inode);
+      co_await complete_read(inode.value.attributes.inode, selection, is_known, inode,
+                             !read.cached && inode.value.attributes.type != FileType::directory);
     if (inode.status != Status::stale) co_return;
     // The inode no longer exists, and the name may have been bound to another.
     read = {};
@@ -203,10 +204,13 @@ bool Reader::is_usable(const CachedValue& cached, const Selection& selection) co
          context_.scheduler.get_time() < *cached.retained_since + 2 * context_.cluster_map.lease_duration;
 }
 
-Task<> Reader::complete_read(InodeId inode, const Selection& selection, bool is_known, InodeRead& read) {
+Task<> Reader::complete_read(InodeId inode, const Selection& selection, bool is_known, InodeRead& read,
+                             bool follows_lookup) {
   const Groups missing_groups = get_missing_groups(read, selection, is_known);
   if (has_any(missing_groups, Groups::simple) || (!is_known && missing_groups == Groups::none)) {
-    const auto fetch = holder_.fetch({inode}, narrow_selection(selection, missing_groups & Groups::simple));
+    Selection missing = narrow_selection(selection, missing_groups & Groups::simple);
+    const auto fetch = follows_lookup ? holder_.fetch_after_lookup(inode, std::move(missing))
+                                      : holder_.fetch({inode}, std::move(missing));
     merge_fetch(read, co_await fetch.wait_in_place());
     is_known = true;
   }

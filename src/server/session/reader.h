@@ -52,7 +52,9 @@ class Reader final : public OwnershipCache {
   bool read_cached_groups(InodeId inode, const Selection& selection, InodeRead& read);
   [[nodiscard]] bool is_usable(const CachedValue& cached, const Selection& selection) const;
   /// Adds the groups of `selection` that `read` lacks. Without `is_known`, it reads at least the type.
-  Task<> complete_read(InodeId inode, const Selection& selection, bool is_known, InodeRead& read);
+  /// `follows_lookup` selects GrantHolder::fetch_after_lookup.
+  Task<> complete_read(InodeId inode, const Selection& selection, bool is_known, InodeRead& read,
+                       bool follows_lookup = false);
   Task<> add_statistics(InodeId directory, InodeRead& read);
   /// Fills `read` with `binding` and the cached groups of its inode. Returns as read_cached_groups does.
   bool read_binding(const std::optional<Binding>& binding, const Selection& selection, InodeRead& read);

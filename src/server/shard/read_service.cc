@@ -15,6 +15,14 @@ bool has_same_groups(const std::optional<InodeValue>& left, const std::optional<
   return encode(left->attributes) == encode(right->attributes);
 }
 
+/// Returns whether the prepared `writer` removes the only link of the non-directory `inode`.
+bool is_removing_last_link(Workspace& workspace, InodeId inode, const LockOwner& writer) {
+  const std::optional<InodeRow> row = workspace.read_inode(inode);
+  // Every other write of a non-directory's ownership involves only its own shard.
+  return row && row->link.link_count == 1 && writer.has_only_planned_locks &&
+         writer.holds({LockKey::for_group(inode, Groups::ownership), LockMode::exclusive});
+}
+
 }  // namespace
 
 void ReadService::evaluate_inode(Workspace& workspace, InodeId inode, const Selection& selection,
@@ -43,6 +51,11 @@ ReadService::Evaluation ReadService::evaluate(Workspace& workspace, const ShardR
   if (read.name.empty()) {
     evaluate_inode(workspace, read.inode, read.selection, arrival, evaluation);
     if (!result.value) result.status = Status::stale;
+    if (read.follows_lookup && evaluation.prepared_writer != nullptr &&
+        is_removing_last_link(workspace, read.inode, *evaluation.prepared_writer)) {
+      context_.counters.record("shard.read_before_removal");
+      evaluation.prepared_writer = nullptr;
+    }
   } else if (const auto name = QueryEvaluator{workspace, nullptr}(NameQuery{read.inode, read.name});
              name.placement != Placement::here) {
     evaluation.is_wrong_shard = name.placement == Placement::elsewhere;

@@ -21,7 +21,8 @@ class ReadService {
  public:
   ReadService(ServerContext context, const AuthorityOptions& options, ShardNamespace& space,
               GrantTable& grants, GrantIssuer& issuer, Gatherer& gatherer)
-      : space_(space),
+      : context_(context),
+        space_(space),
         grants_(grants),
         issuer_(issuer),
         gatherer_(gatherer),
@@ -63,6 +64,7 @@ class ReadService {
   template <class Result, class Computation>
   Task<ShardReplyBody> read_directory(InodeId directory, Computation compute);
 
+  ServerContext context_;
   ShardNamespace& space_;
   GrantTable& grants_;
   GrantIssuer& issuer_;

@@ -53,6 +53,7 @@ void Participant::hold_prepared(const TransactionId& id, const std::shared_ptr<B
   for (const LockRequest& lock : work.locks)
     check(lock.key.shard == space_.shard, "a participant prepares only locks of its own shard");
   branch->predates_recovery = barrier_.is_recovering();
+  branch->locks.has_only_planned_locks = !branch->locks.holds_any();
   branch->locks.acquire_now(work.locks);
   branch->locks.mark_prepared();
   if (may_change_counts(work, std::nullopt)) counting_branches_.emplace(id, branch);

@@ -58,6 +58,17 @@ Router::Pending<FetchResult> GrantHolder::fetch(const Target& target, Selection 
   return {router_, id, future};
 }
 
+Router::Pending<FetchResult> GrantHolder::fetch_after_lookup(InodeId inode, Selection selection) {
+  const Future<FetchResult> future{context_.scheduler};
+  const std::uint64_t id =
+      router_.send(get_home_shard(inode),
+                   ShardRead{.inode = inode, .selection = std::move(selection), .follows_lookup = true},
+                   [future](ShardId /*shard*/, ShardReplyBody&& body) {
+                     future.set({std::get<ShardReadResult>(std::move(body))});
+                   });
+  return {router_, id, future};
+}
+
 void GrantHolder::receive(Peer sender, const HolderMessage& message) {
   if (std::to_underlying(message.shard) >= shards_.size()) return;
   ShardLease& state = shards_[std::to_underlying(message.shard)];

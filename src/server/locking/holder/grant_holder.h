@@ -27,6 +27,10 @@ class GrantHolder {
   Router::Pending<FetchResult> fetch(const Target& target, Selection selection,
                                      std::uint64_t reservation_id = 0);
 
+  /// Reads the non-directory `inode`, whose name the caller has looked up without getting a grant. It
+  /// requests none either: the name may be about to be replaced, which would have to recall it.
+  Router::Pending<FetchResult> fetch_after_lookup(InodeId inode, Selection selection);
+
   void receive(Peer sender, const HolderMessage& message);
 
   [[nodiscard]] ServerCache& get_cache() { return cache_; }
