@@ -27,6 +27,7 @@ Participant participants[2];
 
 bool is_permitted = true, has_read_after_chmod;
 bool is_gathering, must_include;
+bool has_old_snapshot;  /* Participant 0 has a snapshot of its last committed entry, without the transaction. */
 
 inline record_outcome(effect) {
   effect = true;
@@ -35,6 +36,7 @@ inline record_outcome(effect) {
 }
 
 inline commit_log(index) {
+  WHEN(index == 0, has_old_snapshot = !P.is_applied);
   P.is_durably_prepared = P.is_prepared; P.is_durably_applied = P.is_applied;
   P.has_voted_yes = P.has_voted_yes || P.owes_vote; P.owes_vote = false
 }
@@ -73,6 +75,9 @@ inline handle_finish(index, leader) {
     WHEN(leader != 0, P.is_barred = true);
     REQUIRE(applied_at_most_once, !(P.is_prepared && P.is_applied));
     WHEN(!P.is_prepared && !P.is_applied, record_outcome(has_abort_effect));
+#ifndef KEEP_SNAPSHOT
+    WHEN(index == 0, has_old_snapshot = false);
+#endif
     P.is_applied = true
   :: else -> WHEN(P.is_prepared && !P.is_applied, record_outcome(has_abort_effect))
   fi;
@@ -89,7 +94,7 @@ inline end_round(leader, state) {
 }
 
 inline end_gather() {
-  REQUIRE(gather_is_fresh, !must_include || participants[0].is_applied);
+  REQUIRE(gather_is_fresh, !must_include || (participants[0].is_applied && !has_old_snapshot));
   is_gathering = false; must_include = false
 }
 

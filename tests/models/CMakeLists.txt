@@ -61,6 +61,7 @@ add_broken_variants(parallel_commit outcome_is_unique
 add_model_test(parallel_commit permitted_at_commit CHMOD SKIP_PERMISSION_CHECK)
 add_model_test(parallel_commit gather_is_fresh GATHER PENDING_WITHOUT_LEASE)
 add_model_test(parallel_commit gather_is_fresh GATHER PENDING_UNTIL_DECISION)
+add_model_test(parallel_commit gather_is_fresh GATHER KEEP_SNAPSHOT)
 
 add_model_test(rename_batch verified)
 add_broken_variants(rename_batch applied_at_most_once IGNORE_STORED_RESULT STORE_RESULT_AT_DESTINATION)

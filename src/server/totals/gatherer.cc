@@ -6,30 +6,34 @@
 
 namespace fieldlock {
 
-std::optional<DirectoryRow> Gatherer::read_all_contributors(Workspace& workspace, InodeId directory) const {
-  std::optional<DirectoryRow> row = read_contributions(workspace, directory);
-  if (!row) return row;
-  for (const ShardId shard : list_prepared_contributors_(directory)) {
-    if (row->find_contributor(shard) != nullptr) continue;
-    context_.counters.record("gather.prepared_contributor");
-    row->contributors.push_back({shard});
+Task<StatisticsShare> Gatherer::read_local_share(InodeId directory) {
+  co_await wait_for_acknowledged_changes_(directory);
+  std::optional<StatisticsShare> share = snapshots_.find_snapshot(directory);
+  if (share) {
+    context_.counters.record("gather.snapshot_read");
+  } else {
+    share = co_await snapshots_.read_latest(directory);
   }
-  return row;
+  if (std::optional<DirectoryRow>& row = share->row) {
+    for (const ShardId shard : list_prepared_contributors_(directory)) {
+      if (row->find_contributor(shard) != nullptr) continue;
+      context_.counters.record("gather.prepared_contributor");
+      row->contributors.push_back({shard});
+    }
+  }
+  co_return std::move(*share);
 }
 
 Task<std::optional<DirstatGroup>> Gatherer::gather(InodeId directory) {
-  // An acknowledged transaction may still have to change the home part.
-  co_await wait_for_acknowledged_changes_(directory);
-  Workspace workspace{space_};
-  std::optional<DirectoryRow> row = co_await compute_with_rows(
-      workspace, [&](Workspace& rows) { return read_all_contributors(rows, directory); });
+  StatisticsShare share = co_await read_local_share(directory);
+  std::optional<DirectoryRow>& row = share.row;
   const std::span others =
       row ? std::span{row->contributors}.subspan(1) : std::span<DirectoryRow::Contributor>{};
   std::vector<Router::Pending<Contribution>> calls;
   for (const auto& contributor : others)
     calls.push_back(router_.call(contributor.shard, ContributionRead{directory}));
   if (!others.empty()) context_.counters.record("gather.started");
-  co_await space_.state.wait_until_readable(workspace.get_required_index());
+  co_await space_.state.wait_until_readable(share.index);
   for (std::size_t index = 0; index < others.size(); ++index) {
     others[index].accounted = co_await calls[index];
     context_.counters.record("gather.answer_received");
@@ -41,6 +45,7 @@ Task<std::optional<DirstatGroup>> Gatherer::gather(InodeId directory) {
     const LockKey key = LockKey::for_group(directory, Groups::dirstat);
     LockOwner* remover = space_.locks.find_prepared_writer(key, space_.locks.get_prepare_sequence());
     if (remover != nullptr && space_.locks.is_held_exclusively(key)) co_await remover->wait_for_release();
+    Workspace workspace{space_};
     const bool exists = co_await compute_with_rows(
         workspace, [&](Workspace& rows) { return rows.read_inode(directory).has_value(); });
     co_await space_.state.wait_until_readable(workspace.get_required_index());
@@ -51,12 +56,9 @@ Task<std::optional<DirstatGroup>> Gatherer::gather(InodeId directory) {
 
 Task<Contribution> Gatherer::handle(ContributionRead request) {
   context_.counters.record("gather.request_received");
-  co_await wait_for_acknowledged_changes_(request.directory);
-  Workspace workspace{space_};
-  const PartRow part = co_await compute_with_rows(
-      workspace, [&](Workspace& rows) { return rows.read_part(request.directory).value_or(PartRow{}); });
-  co_await space_.state.wait_until_readable(workspace.get_required_index());
-  co_return part.contribution;
+  const StatisticsShare share = co_await read_local_share(request.directory);
+  co_await space_.state.wait_until_readable(share.index);
+  co_return share.contribution;
 }
 
 }  // namespace fieldlock

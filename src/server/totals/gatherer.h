@@ -6,7 +6,7 @@
 
 #include "server/locking/issuer/scatter_lock_table.h"
 #include "server/mesh/routing/router.h"
-#include "server/namespace/workspace.h"
+#include "server/totals/statistics_snapshots.h"
 
 namespace fieldlock {
 
@@ -35,14 +35,16 @@ class Gatherer {
 
  private:
   Task<std::optional<DirstatGroup>> gather(InodeId directory);
-  /// Includes the contributors of prepared transactions, whose shards may already have acknowledged changes.
-  std::optional<DirectoryRow> read_all_contributors(Workspace& workspace, InodeId directory) const;
+  /// Includes every change of this shard that is acknowledged now. Its row includes the contributors of
+  /// prepared transactions, whose shards may already have acknowledged changes.
+  Task<StatisticsShare> read_local_share(InodeId directory);
 
   ServerContext context_;
   Router& router_;
   ShardNamespace& space_;
   ContributorLister list_prepared_contributors_;
   ChangeWaiter wait_for_acknowledged_changes_;
+  StatisticsSnapshots snapshots_{context_.scheduler, space_};
   ScatterLockTable locks_{context_.scheduler, std::bind_front(&Gatherer::gather, this)};
 };
 

@@ -274,8 +274,10 @@ Task<> Participant::finish(TransactionId id, Decision decision) {
       check(branch->locks.holds(lock), "a prepared branch holds its locks until it is applied or aborted");
     workspace.erase(make_key(RowKind::prepared, id));
     workspace.commit();
-    if (decision == Decision::commit)
+    if (decision == Decision::commit) {
       barrier_.record_writes(branch->locks.client, work->locks, branch->predates_recovery);
+      space_.on_committed_steps_applied(work->steps, work->time_ns);
+    }
     context_.counters.record(decision == Decision::commit ? "txn.applied" : "txn.prepared_aborted");
   }
   branch->is_finished = true;

@@ -294,6 +294,37 @@ TEST_F(TwoPhaseCommitTest, AContributorWaitsOnlyForTransactionsThatMayBeAcknowle
   }
 }
 
+TEST_F(TwoPhaseCommitTest, AContributorOmitsOnlyUncommittedChangesThatAreNotAcknowledged) {
+  const auto create_file = [&](const char* name) {
+    Workspace workspace{shard.space};
+    StepApplier{workspace, 1}(PutEntryStep{directory, name});
+    workspace.commit();
+  };
+  const auto apply_transaction = [&](std::uint64_t number, const PutEntryStep& step) {
+    const TransactionId transaction{id.coordinator, id.term, number};
+    participant.restore(transaction, {7, {}, {step}});
+    EXPECT_FALSE(
+        StartedTask{participant.handle(FinishRequest{{transaction}, Decision::commit})}.is_finished());
+  };
+  const auto read_contribution = [&] { return gatherer.handle(ContributionRead{directory}); };
+  ASSERT_EQ(prepare(id), Vote::prepared);
+  finish({{id}, Decision::commit});
+  create_file("a");
+  EXPECT_FALSE(StartedTask{read_contribution()}.is_finished());
+  shard.commit();
+  create_file("b");
+  shard.commit();
+  create_file("uncommitted");
+  EXPECT_EQ(StartedTask{read_contribution()}.get_result().direct.file_count, 2);
+  apply_transaction(2, {.directory = directory, .name = "renamed", .is_counted = false});
+  EXPECT_EQ(StartedTask{read_contribution()}.get_result().mtime_ns, 7);
+  apply_transaction(3, {directory, "linked"});
+  const StartedTask after_link{read_contribution()};
+  EXPECT_FALSE(after_link.is_finished());
+  shard.commit();
+  EXPECT_EQ(after_link.get_result().direct.file_count, 4);
+}
+
 TEST_F(TwoPhaseCommitTest, OnlyALoadedCoordinatorDefersTheDeliveryOfCommits) {
   router.update_leader(ShardId{1}, ServerId{0}, Term{1});
   coordinator.commit(coordinator.begin(), {ShardId{1}}, true);

@@ -175,6 +175,7 @@ void ShardState::propose() {
   is_proposal_due_ = false;
   proposal_timer_.cancel();
   log_.propose(pending_.finish());
+  if (proposal_observer_) proposal_observer_();
 }
 
 LogIndex ShardState::get_stored_index() const {

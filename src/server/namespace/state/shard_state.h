@@ -79,6 +79,8 @@ class ShardState {
   Task<> wait_until_readable(LogIndex index);
 
   [[nodiscard]] bool is_reading_store() const { return !guarded_indexes_.empty(); }
+  /// `observer` runs after each proposal, when the state is exactly that of the entry. It must not write.
+  void set_proposal_observer(std::function<void()> observer) { proposal_observer_ = std::move(observer); }
   void handle_progress();
   /// Proposes the pending entry if it is due, and evicts rows.
   void flush();
@@ -101,6 +103,7 @@ class ShardState {
   PendingEntry pending_;
   bool is_proposal_due_ = false;
   Timer proposal_timer_;
+  std::function<void()> proposal_observer_;
   absl::btree_map<LogIndex, WaitQueue> commit_waiters_;
   WaitQueue lease_waiters_;
 };
