@@ -14,8 +14,8 @@ namespace {
 constexpr std::uint32_t server_count = 3;
 constexpr CpuCost cpu_cost{.per_iteration = 50us, .per_received_byte = 2us};
 
-/// The parameter is the longest round trip, in ms.
-class SimulatedAdmission : public testing::TestWithParam<int> {
+/// The parameters are the longest round trip in ms, and the number of session loops and of shard loops.
+class SimulatedAdmission : public testing::TestWithParam<std::pair<int, std::uint32_t>> {
  protected:
   struct Outcomes {
     std::size_t ok_count = 0;
@@ -24,7 +24,7 @@ class SimulatedAdmission : public testing::TestWithParam<int> {
   };
 
   void SetUp() override {
-    NodeOptions options;
+    NodeOptions options{.loops = {GetParam().second, GetParam().second}};
     options.cluster_map = {server_count, 1, 1};
     for (std::uint32_t index = 0; index < server_count; ++index) {
       options.server = static_cast<ServerId>(index);
@@ -72,13 +72,15 @@ class SimulatedAdmission : public testing::TestWithParam<int> {
 
   Random random{1};
   World world{false};
-  Network network{world, random.draw_seed(), GetParam() * 500us};
+  Network network{world, random.draw_seed(), GetParam().first * 500us};
   History history;
   std::deque<ServerProcess> servers;
   std::deque<ClientProcess> clients;
 };
 
-INSTANTIATE_TEST_SUITE_P(RoundTrips, SimulatedAdmission, testing::Values(1, 5, 50));
+INSTANTIATE_TEST_SUITE_P(RoundTrips, SimulatedAdmission,
+                         testing::Values(std::pair{1, 0U}, std::pair{5, 0U}, std::pair{50, 0U},
+                                         std::pair{5, 2U}));
 
 TEST_P(SimulatedAdmission, QueuesNothingBelowTheCapacity) {
   Outcomes outcomes;
@@ -99,6 +101,24 @@ TEST_P(SimulatedAdmission, RefusesOnlyTheUserWhoFloods) {
   EXPECT_GT(flooder.ok_count, 3000U);
   EXPECT_GT(flooder.retry_count, flooder.unknown_count);
   EXPECT_EQ(light_user.ok_count, 100U);
+}
+
+using LoopAdmission = SimulatedAdmission;
+INSTANTIATE_TEST_SUITE_P(TwoLoops, LoopAdmission, testing::Values(std::pair{1, 2U}));
+
+TEST_P(LoopAdmission, ASlowSessionLoopLimitsOnlyItsOwnSessions) {
+  servers.front().set_cpu_cost({.per_iteration = 60ms, .loop = LoopId{1}});
+  world.run_for(1s);
+  Outcomes outcomes;
+  // Clients connect to the servers in turn, starting with server 1, and each server alternates between its
+  // loops.
+  for (std::uint32_t uid = 1; uid <= 2; ++uid) offer_creates(uid, 200, 1s, outcomes);
+  world.run_for(2s);
+  EXPECT_EQ(world.get_counters().get("session.overloaded_server"), 0U);
+  for (std::uint32_t uid = 3; uid <= 6; ++uid) offer_creates(uid, 200, 1s, outcomes);
+  world.run_for(3s);
+  EXPECT_GT(world.get_counters().get("session.overloaded_server"), 0U);
+  EXPECT_EQ(outcomes.ok_count, 1200U);
 }
 
 }  // namespace

@@ -113,6 +113,7 @@ void ServerProcess::flush() {
   const Duration work_duration = charge_work(work);
   work.last_iteration_duration =
       cpu_cost_.per_iteration + (cpu_cost_.per_received_byte * std::exchange(received_byte_count_, 0));
+  if (cpu_cost_.loop.value_or(loop) != loop) work.last_iteration_duration = {};
   pause_loop(get_current_loop_index(), work.last_iteration_duration + work_duration);
   if (work.last_iteration_duration != Duration{}) report_admission_counts(loop);
   sent_traffic_.message_count = node_->get_sent_message_count();

@@ -20,6 +20,7 @@ struct SentTraffic {
 struct CpuCost {
   Duration per_iteration{};
   Duration per_received_byte{};
+  std::optional<LoopId> loop;  ///< The only loop that has this cost.
 };
 
 /// The largest units of work of a server, over all its incarnations.

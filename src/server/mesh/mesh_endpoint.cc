@@ -1,5 +1,7 @@
 #include "server/mesh/mesh_endpoint.h"
 
+#include <array>
+#include <bit>
 #include <boost/endian/buffers.hpp>
 #include <cstring>
 
@@ -39,7 +41,8 @@ static_assert(alignof(RecordHeader) == 1, "no padding separates the envelope fro
 
 template <class Header>
 void append_header(std::string& buffer, const Header& header) {
-  buffer.append(static_cast<const char*>(static_cast<const void*>(&header)), sizeof(header));
+  const auto bytes = std::bit_cast<std::array<char, sizeof(Header)>>(header);
+  buffer.append(bytes.data(), bytes.size());
 }
 
 template <class Header>

@@ -62,11 +62,14 @@ Task<NodeMetrics> Inspector::gather_metrics(StatusResult status) {
     return LoopMetrics{loops_[index].sessions.get_metrics(), loops_[index].context.counters.get_histograms()};
   };
   LoopMetrics metrics = merge_metrics(co_await call_on_all_loops(context_, read_metrics));
+  Duration max_loop_delay{};
+  for (const InspectedLoop& loop : loops_)
+    max_loop_delay = std::max(max_loop_delay, loop.context.mesh.get_loop_delay());
   co_return {.status = std::move(status),
              .sessions = metrics.sessions,
              .replication = replicator_.get_metrics(),
              .histograms = std::move(metrics.histograms),
-             .max_loop_delay = context_.mesh.get_delay(context_.mesh.get_self().server)};
+             .max_loop_delay = max_loop_delay};
 }
 
 void Inspector::start_call(LoopId loop, Caller caller, InspectCall call) {

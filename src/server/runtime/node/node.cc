@@ -107,7 +107,7 @@ class Node::Components : public LeadershipListener, public Administration, priva
 
   [[nodiscard]] std::optional<Duration> find_shard_loop_delay(ShardId shard) const override {
     const LoopId loop = mesh.get_layout().get_shard_loop(shard);
-    return loop == peer_loop ? std::nullopt : std::optional{loops[std::to_underlying(loop)].get_delay()};
+    return loop == peer_loop ? std::nullopt : std::optional{mesh.get_sibling(loop).get_loop_delay()};
   }
 
   void on_membership_learned(const Membership& membership) override {
@@ -286,10 +286,6 @@ void Node::handle_client_disconnect(LoopId loop, ConnectionId connection) {
 
 void Node::record_iteration(LoopId loop, Duration iteration_duration) {
   components_->get_loop(loop).record_iteration(iteration_duration);
-  if (loop != peer_loop) return;
-  Duration max_delay{};
-  for (const ServerLoop& other : components_->loops) max_delay = std::max(max_delay, other.get_delay());
-  components_->mesh.set_own_delay(max_delay);
 }
 
 void Node::flush(LoopId loop) { components_->flush(loop); }

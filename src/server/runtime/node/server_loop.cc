@@ -52,8 +52,7 @@ bool ServerLoop::receive(Peer sender, Channel channel, Decoder& decoder) {
 
 void ServerLoop::record_iteration(Duration iteration_duration) {
   load_meter_.record_iteration(context_.scheduler.get_time(), iteration_duration);
-  if (get_delay() != load_meter_.get_delay())
-    delay_.store(load_meter_.get_delay(), std::memory_order_relaxed);
+  context_.mesh.set_loop_delay(load_meter_.get_delay());
 }
 
 }  // namespace fieldlock

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <atomic>
 #include <memory>
 
 #include "server/runtime/node/authority_host.h"
@@ -23,8 +22,6 @@ class ServerLoop {
   [[nodiscard]] bool receive(Peer sender, Channel channel, Decoder& decoder);
 
   void record_iteration(Duration iteration_duration);
-  /// Returns how long input waits for this loop. Thread-safe.
-  [[nodiscard]] Duration get_delay() const { return delay_.load(std::memory_order_relaxed); }
 
   [[nodiscard]] const ServerContext& get_context() const { return context_; }
   [[nodiscard]] LoopAdministration& get_administration() { return administration_; }
@@ -40,7 +37,6 @@ class ServerLoop {
   SessionServer sessions_;
   std::unique_ptr<StoreReader> store_reader_;  ///< Null on the peer loop, which uses the store itself.
   AuthorityHost authorities_;
-  std::atomic<Duration> delay_{};
 };
 
 /// Reads one message and passes it to `handle`. Returns false if it is malformed.
