@@ -18,7 +18,7 @@ struct TotalsOptions {
   std::uint32_t max_hop_count = 16;
   /// The pause after a pass of rollups is the longer of these, which bounds their share of the servers' time.
   Duration rollup_pause = 200ms;
-  Duration rollup_pause_per_directory = 50us;
+  Duration rollup_pause_per_directory = 100us;
   std::size_t max_rollup_directory_count = 8192;
   /// Directories in one RollupRequest, which bounds the work that a shard does without yielding.
   std::size_t max_batch_directory_count = 256;
