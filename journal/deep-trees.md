@@ -24,8 +24,7 @@ wrong count. Reports are suspended during a rollup only for speed: one between t
 upward, followed by a positive one. A single coordinator keeps two rollups from adding the same difference.
 
 Cost: a rollup journals two reports for each directory, however many changes it covers. Trees with fewer than 16 levels are
-unaffected. Since a change now passes about 16 reports before a rollup takes over, whatever the depth, the pauses in
-`TotalsOptions` can later grow to coalesce more. That was not tried.
+unaffected.
 
 ### Wrong guesses: trees larger than one rollup
 
@@ -38,8 +37,8 @@ unaffected. Since a change now passes about 16 reports before a rollup takes ove
 ### Finding the ancestors
 
 A path is a linked list across shards, so the first walk is serial. A chain made by `mkdir` fills the cache as it grows, but one built
-from the bottom by renames does not, and a new leader has none. A journaled sample gives the walk many start points.
-Skip pointers in each directory were rejected: they change a stored row, and a move outdates those of a whole subtree.
+from the bottom by renames does not, and a new leader has none. The first design (commit 32f28e4) journaled a sample of 4,096 directories at the
+coordinator as start points. Skip pointers were rejected then, on the wrong guess that a move outdates those of a whole subtree.
 
 `simulation_test --gtest_filter='DeepTree.*'`, depth 2,048, the latencies above, one seed, simulated time until the root is exact:
 
@@ -50,7 +49,20 @@ Skip pointers in each directory were rejected: they change a stored row, and a m
 | First change after a power loss | 31.2 s | 12.1 s | 1.5 s |
 
 Under load the root trailed by at most 0.5 s. With the coordinator crashed inside a rollup, it was exact after 2.8 s.
-The middle column still applies once to a tree that no server has sampled: after a restore or the upgrade.
+
+The middle column still applied to a tree that was absent from the sample: after a restore, the upgrade or an eviction.
+
+| Option for that | Verdict |
+|---|---|
+| Forward the search from shard to shard | Halves the time: 4.8 s with 16 servers, by arithmetic |
+| Walk the coordinator's own copies of the other shards | With `failure_tolerance` 1 it has 3 in 16, and none of the rows after a checkpoint |
+| Scan near the inode numbers of the path | Numbers sort by the allocating shard first, and renames destroy any locality |
+| **A pointer to the next sampled ancestor**, in the directory's row | Chosen. A move outdates only the pointers that cross it. It is erased and backed up with its directory, so nothing evicts it |
+| **A scan of the part rows** | Chosen for trees without pointers. Data of 0.1.0 holds only the linked list, so nothing but a scan can beat it |
+
+Both replaced the sample. In the same test, the first change without any stored hint takes 1.1 s (scan), and after a power loss 1.0 and 1.4 s
+(pointers). That namespace has only the 2,048 directories. The scan of a large one was not measured, and a deep tree that renames
+build there now needs it, where the sample had covered it.
 
 Three real servers on one machine with a load average of 60 to 70, one run: a create at depth 2,048 reached the root in
 0.06 to 0.16 s (ef3157b: 2.0 to 2.4 s), and at depth 20,480 in 0.6 to 1.3 s.

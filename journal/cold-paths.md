@@ -1,0 +1,66 @@
+# Cold paths and scattered writes
+
+## Problem
+
+`cold-tree` calls by full path over 100,000 directories of depth 10, from sessions that cache nothing. In 0.1.0 a client needed one round
+trip for each component. Every directory was on a random shard, so each level cost the session server two reads, each change
+one journaled report, and each mkdir a two-phase commit.
+
+## One call for a path
+
+A lookup carries the names that follow it, up to 128 in all. The session server runs the same step for each, with its search check, and makes all
+grants at the end, so a value that was recalled meanwhile is returned without one. The library keeps the rules for `.`, `..` and
+symlinks, at which a call ends. It applies the results without consulting its cache, so the steps of a path stay in order of time.
+
+Calls share a read only if all its names are equal. Sharing a prefix would let one locked file delay the stats of its neighbours.
+
+**A mutation still takes two round trips**: the path, and then the mutation. A result is stored on the shard of the target. If the
+session server resolved the path and then failed, the client would not know that shard, and after a rename of an ancestor its resend would
+apply a second time elsewhere. A safe design, not built: on such a resend, every shard either returns the result or journals that the
+sequence is void. That is a commit on all shards for each cold mutation in flight at a failover, and one unavailable shard blocks it.
+
+## Reports
+
+| Option | Verdict |
+|---|---|
+| Longer pauses alone | The lowest levels have more directories than a second has changes. Even one synchronized pass every 0.6 s at 20,000 changes/s leaves about 2.7 reports for each change, by arithmetic |
+| One message for the reports of many directories | The mesh and the log batch them already, so only the counter would fall |
+| **Keep small subtrees on one shard** | Chosen. It also makes mkdir one record, and a lookup one read |
+| **Pauses limited by a change's age** | Chosen for the remaining reports. The limit is for the whole path, so trees of 0.1.0 keep their lag bound |
+
+A subtree on one shard has at most 5 levels and 4 subdirectories in each directory, so 341 directories. Staying with a fixed probability was
+rejected, because such subtrees have no bound. The cost is balance: homes never move, so a few sibling directories
+share one shard until each is large or hot enough to split.
+
+`cold-tree --duration 6` at 10,000 jobs/s (4,000 changes/s), 16 servers on an idle machine with 32 cores, three alternating runs. Both sides resolve
+a path in one call. The second also has other work of that hour, among it the one-round commit.
+
+| | Before (2afee86) | After |
+|---|---|---|
+| Round trips for each call (40% are mutations) | 1.40 | 1.40 |
+| Journaled reports for each change | 5.77 to 5.80 | 0.66 to 0.67 |
+| Updates within a shard for each change | | 4.49 |
+| p50 of stat, ms | 1.9 to 2.2 | 0.67 to 0.70 |
+| p50 of create, ms | 4.1 to 5.2 | 2.3 to 2.4 |
+| p50 of mkdir, ms | 6.4 to 8.2 | 2.5 to 2.6 |
+| Totals exact after quiet, ms | 92 to 149 | 223 to 253 |
+
+The updates within a shard still write each level's rows; they save the message, the wait for a commit and the log entry of their own.
+The machine's CPU time for each job did not fall (1.65 and 1.69 ms), probably because the servers spin at this rate.
+
+The count depends on the rate. At 1,000 changes/s on three servers it fell from 6.19 to 1.09, in one run each. It also depends on the shape: this
+tree's leaves are the fifth level of their subtree, and a leaf that starts one always reports. The aim of 0.3 would need larger subtrees.
+
+## mkdir
+
+Medians in ms of one Python client that makes each directory and then two files in it, by path. Three servers, load average 100, one run each.
+
+| Tree | | mkdir | First create | Second create |
+|---|---|---|---|---|
+| The first 800 directories of `/usr/include` | Before | 3.12 | 2.15 | 1.41 |
+| | After | 1.23 | 1.28 | 0.95 |
+| 500 siblings | Before | 2.99 | 2.08 | 1.45 |
+| | After | 2.43 | 1.58 | 1.14 |
+
+So a mkdir among many siblings still costs two creates. The first create includes the lookup of the new name, which a grant in
+the result of mkdir would save.
