@@ -101,6 +101,11 @@ Configuration draw_configuration(Random& random) {
   shrink(random, totals.max_cached_parent_count, {3});
   shrink(random, totals.suspension_timeout, {5ms, 200ms});
   shrink(random, totals.sample_interval, {1});
+  shrink(random, totals.max_serial_read_count, {1});
+  shrink(random, totals.scan_page_row_count, {2});
+  shrink(random, totals.max_segment_search_count, {1});
+  shrink(random, totals.max_coalescing_delay, {0ms, 40ms});
+  shrink(random, node.authority.placement.max_level_count, {1});
   if (random.draw_percent(25)) node.authority.name_hash_version = NameHashVersion::whole_name;
   shrink(random, node.authority.stem_split_name_count, {2, 4});
   if (random.draw_percent(15)) node.authority.max_moved_fragment_entry_count = 6;

@@ -128,9 +128,23 @@ TEST(DeepTrees, TotalsBecomeExactAfterOtherTreesHaveEvictedTheCachedAncestors) {
   for (std::uint64_t file_count = 1; file_count <= 4; ++file_count) {
     cluster.execute_call(Create{{deepest.at(file_count % 2), fmt::format("file{}", file_count)}});
     cluster.world.run_for(2s);
-    EXPECT_EQ(cluster.execute_call(Totals{"/"}).totals,
-              (RecursiveTotals{file_count, 2 * depth, 0}));
+    EXPECT_EQ(cluster.execute_call(Totals{"/"}).totals, (RecursiveTotals{file_count, 2 * depth, 0}));
   }
+}
+
+TEST(DeepTrees, SearchesDoNotMultiplyWhileTheCacheKeepsBeingEvicted) {
+  constexpr std::uint64_t depth = 60;
+  SlowCluster cluster{1, {.max_cached_parent_count = 8, .sample_interval = 1, .max_segment_search_count = 2}};
+  cluster.start_servers();
+  InodeId deepest = root_inode;
+  for (std::uint64_t level = 0; level < depth; ++level)
+    deepest = cluster.execute_call(Mkdir{{deepest, "d"}}).inode;
+  cluster.world.run_for(5s);
+  const std::uint64_t message_count = cluster.servers.front().get_sent_traffic().message_count;
+  cluster.execute_call(Create{{deepest, "file"}});
+  cluster.world.run_for(5s);
+  EXPECT_EQ(cluster.execute_call(Totals{"/"}).totals, (RecursiveTotals{1, depth, 0}));
+  EXPECT_LT(cluster.servers.front().get_sent_traffic().message_count - message_count, 10'000);
 }
 
 class TreeDeeperThanARollup : public DeepTree {

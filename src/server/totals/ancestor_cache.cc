@@ -59,7 +59,9 @@ auto AncestorCache::load_parent(InodeId directory) -> Task<ParentRead> {
   const RollupResult result = co_await router_.call(get_home_shard(directory), std::move(request));
   const DirectoryTotals& totals = result.directories.at(0);
   const bool is_new = totals.parent != InodeId{} && store_parent(directory, totals.parent);
-  if (is_new && totals.skip_pointer != InodeId{}) {
+  // After an eviction every read is new again, so only the count keeps the searches from multiplying.
+  if (is_new && totals.skip_pointer != InodeId{} &&
+      segment_searches_.get_task_count() < 2 * options_.max_segment_search_count) {
     ++followed_pointer_count_;
     segment_searches_.spawn(load_segment(totals.skip_pointer));
   }

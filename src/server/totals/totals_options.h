@@ -30,7 +30,8 @@ struct TotalsOptions {
   /// A search for ancestors starts a scan of all shards after this many reads without a skip pointer.
   std::size_t max_serial_read_count = 64;
   std::size_t scan_page_row_count = 2048;
-  std::size_t max_segment_search_count = 512;  ///< A scan waits while this many run.
+  /// A scan waits while this many searches run. Skip pointers start as many again.
+  std::size_t max_segment_search_count = 512;
 };
 
 }  // namespace fieldlock
