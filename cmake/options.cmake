@@ -15,10 +15,11 @@ if(FIELDLOCK_SANITIZERS)
   add_compile_definitions(_GLIBCXX_ASSERTIONS)
 endif()
 
-# The objects of components hold both machine code and bitcode. Only the executables that link this target pay for
-# link-time optimization; tests and users of the installed library link the machine code.
+# The objects of components hold both machine code and bitcode. Only the binaries that link this target pay for
+# link-time optimization; tests link the machine code.
 add_library(link_time_optimization INTERFACE)
 if(CMAKE_BUILD_TYPE STREQUAL "Release" AND NOT FIELDLOCK_SANITIZERS)
   set(link_time_optimization_options -flto=thin -ffat-lto-objects)
-  target_link_options(link_time_optimization INTERFACE ${link_time_optimization_options} -O3)
+  # Clang passes --fat-lto-objects only to a linker named exactly lld. Without it, the linker ignores the bitcode.
+  target_link_options(link_time_optimization INTERFACE ${link_time_optimization_options} -O3 LINKER:--fat-lto-objects)
 endif()
