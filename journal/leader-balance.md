@@ -1,0 +1,40 @@
+# Moving hot shards off slow and crashed servers
+
+## Problem
+
+Machines of one cluster differed in speed by up to 2 times, and the slowest leader of a hot directory set its rate. A prototype
+that moved the shard halved the throughput ([separate-machines.md](separate-machines.md)): the target replayed its log with cold caches, took the whole
+backlog in one iteration, and sometimes lost its elections meanwhile.
+
+## What differs from the prototype
+
+| Cause of its failure | Now |
+|---|---|
+| The backlog stalled Raft | Only servers with shard loops take part, so Raft has its own thread |
+| The move took a server's whole share of the directory | It takes one loop's share |
+| A long replay | The transfer follows a checkpoint of the target |
+| Cold caches | The target first looks up the keys of the latest entries. Most are absent from its store, as they were on the leader, so this also builds the directory's range filter. The row cache starts empty |
+| The whole backlog at once | A new authority starts it in growing batches, after a crash too |
+
+The signal is a loop's delay. Utilization was rejected on paper: a loop with small batches is nearly always busy long before
+it is saturated, whereas the slow leader of that run had a delay of 36 ms against 3 ms.
+
+Delay cannot tell a slow machine from a shard that would overload any loop. So a shard moves twice at most while its load lasts.
+
+## Pacing at the authority
+
+Routers could release their parked requests slowly, but none knows the capacity or the number of other routers, and a window could
+deadlock, because a request in flight can wait for a parked one. The authority's iterations are the natural clock. Batches must grow, or a lasting overload would keep a queue that admission
+control does not see. Requests that wait for the recovery of grants still resume together.
+
+## After a crash
+
+No new mechanism was needed. The order of candidates is pseudo-random for each shard, with hot leaders last, so a server's several hot shards
+scatter. A server with one shard loop has one hot shard for each directory, which goes to one successor.
+
+## Evidence
+
+`LeaderBalanceTest` slows one of a directory's three simulated servers. Its two shards go to two idle servers with two transfers, and
+return after the load. Nothing moves if all three are slow. 600 random seeds with all faults offered 28 shards and violated no promise.
+
+The gain in throughput on machines of different speeds, and that of the warm-up or the pacing by itself, was not measured.

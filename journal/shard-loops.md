@@ -1,0 +1,52 @@
+# Authorities on shard loops
+
+## Problem
+
+Each server of a hot directory ran one hot shard on one thread. With the directory on 16 servers instead of 8, the cluster
+did 1.6 times as much, while the machines were half idle ([separate-machines.md](separate-machines.md)).
+
+## Where Raft runs
+
+| Option | Outcome |
+|---|---|
+| Each shard loop runs its shards' Raft groups | Not built. The journal, trimming, the ranking of followers and the status of peers are shared by all groups, so each would need a protocol between loops |
+| **Raft stays on the peer loop, and an authority gets a proxy of its log** | Two hops between threads for each entry, and none for each call. Raft is unchanged. The peer loop is a serial stage |
+
+A proxy's commit index, checkpoint index and contact time arrive late. That is harmless: each only grows, and a lower value
+only delays a reply or an eviction. A backup's pause needed nothing new either, because the peer loop can hold proposals back.
+
+The end of a term cannot arrive late, for two reasons.
+
+- A transfer overrides the voters' promises, so a proxy would still have a read lease beside the new leader.
+- The store can receive a later leader's changes, or be empty during the installation of a snapshot. The old authority would reveal none
+  of that without a lease, but rows that contradict its cache would fail its assertions.
+
+A handshake before each step-down would make Raft wait for a stalled shard loop. So each term has one atomic flag. The
+lease check reads it, and so does every store read, after it has its result. `replication_test` runs its random faults with up to
+150 ms between the loops. Without the flag in the lease check it fails at the first seed; with it, 400 seeds pass.
+
+The store's range filters were the only state that reads of several loops share. One mutex would put a contended cache line into every
+create, so they are striped by shard.
+
+## How many shards a directory uses
+
+The first plan gave every layout all four shards of each server, so that layouts would not depend on loop counts. That costs a
+server with one loop too much. The simulator ran 16 such servers with 15 copies, 64 fragments on 8 servers, 50,000 creates
+and 500 directory stats a second:
+
+| Shards on each server | Messages between servers for each create | Bytes | Frames |
+|---|---|---|---|
+| 1 | 9.0 | 1,676 | 5.1 |
+| 4 | 18.4 | 2,507 | 5.3 |
+
+A directory therefore uses one shard for each shard loop, and with at most one loop its layout is what it was.
+
+Existing directories migrate whole fragments, with the transaction of a split. They do so only under load, because a move
+blocks two parts and separates names from their inodes. The rate of changes is the trigger, not the loop's delay, so that a young
+directory spreads while its fragments are small. At 12,000 creates/s on each of 3 real servers, a directory stopped at three of four loops on the server that was sampled, as the threshold predicts.
+
+Two rules came from reading the other moves. The first fragment never migrates, because merges end there, beside the inode.
+Only the preferred leader migrates, because leaders with different loop counts would disagree.
+
+Fragments above 100,000 entries stay. Halving them in place until they fit would work, but all of a large directory's
+names would still be rewritten. The pause of a move near that size was not measured.
