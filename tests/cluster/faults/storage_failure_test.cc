@@ -89,6 +89,8 @@ class FullDiskTest : public StorageFailureTest {
   }
 
   void TearDown() override {
+    // A server aborts if its data directory is unmounted while it runs.
+    EXPECT_TRUE(stop_cluster(cluster.get_cluster_directory()));
     for (const std::uint32_t server : list_servers(0, server_count))
       ::umount2(get_data_directory(server).c_str(), MNT_DETACH);
   }
