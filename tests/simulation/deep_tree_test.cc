@@ -133,8 +133,8 @@ TEST(DeepTrees, TotalsBecomeExactAfterOtherTreesHaveEvictedTheCachedAncestors) {
 }
 
 TEST(DeepTrees, SearchesDoNotMultiplyWhileTheCacheKeepsBeingEvicted) {
-  constexpr std::uint64_t depth = 60;
-  SlowCluster cluster{1, {.max_cached_parent_count = 8, .sample_interval = 1, .max_segment_search_count = 2}};
+  constexpr std::uint64_t depth = 32;
+  SlowCluster cluster{1, {.max_cached_parent_count = 1, .sample_interval = 1, .max_segment_search_count = 2}};
   cluster.start_servers();
   InodeId deepest = root_inode;
   for (std::uint64_t level = 0; level < depth; ++level)

@@ -28,6 +28,9 @@ bool AncestorCache::store_parent(InodeId directory, InodeId parent) {
 Task<> AncestorCache::load_ancestors(InodeId directory) {
   // An eviction during the search would discard a part of its result.
   if (search_count_++ == 0 && parents_.size() > options_.max_cached_parent_count / 2) parents_.clear();
+  followed_pointer_limit_ = followed_pointer_count_ +
+                            (search_count_ * options_.max_rollup_directory_count / options_.sample_interval) +
+                            1;
   std::optional<std::int64_t> scan_threshold;
   std::size_t serial_read_count = 0;  // Since a skip pointer was last followed.
   bool trusts_cache = false;
@@ -59,8 +62,9 @@ auto AncestorCache::load_parent(InodeId directory) -> Task<ParentRead> {
   const RollupResult result = co_await router_.call(get_home_shard(directory), std::move(request));
   const DirectoryTotals& totals = result.directories.at(0);
   const bool is_new = totals.parent != InodeId{} && store_parent(directory, totals.parent);
-  // After an eviction every read is new again, so only the count keeps the searches from multiplying.
-  if (is_new && totals.skip_pointer != InodeId{} &&
+  // After an eviction every read is new again, and stale pointers can form a cycle. Only the two limits then
+  // end the searches.
+  if (is_new && totals.skip_pointer != InodeId{} && followed_pointer_count_ < followed_pointer_limit_ &&
       segment_searches_.get_task_count() < 2 * options_.max_segment_search_count) {
     ++followed_pointer_count_;
     segment_searches_.spawn(load_segment(totals.skip_pointer));

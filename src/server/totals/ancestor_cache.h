@@ -48,6 +48,7 @@ class AncestorCache {
   absl::flat_hash_map<InodeId, InodeId> parents_;
   std::size_t search_count_ = 0;
   std::uint64_t followed_pointer_count_ = 0;
+  std::uint64_t followed_pointer_limit_ = 0;  ///< Each search allows the pointers of one full rollup.
   /// For each search that needs the scans, a lower bound of the subdirectories of its remaining ancestors.
   std::multiset<std::int64_t> scan_thresholds_;
   WaitQueue blocked_scans_;
