@@ -133,18 +133,24 @@ TEST(DeepTrees, TotalsBecomeExactAfterOtherTreesHaveEvictedTheCachedAncestors) {
 }
 
 TEST(DeepTrees, SearchesDoNotMultiplyWhileTheCacheKeepsBeingEvicted) {
-  constexpr std::uint64_t depth = 32;
-  SlowCluster cluster{1, {.max_cached_parent_count = 1, .sample_interval = 1, .max_segment_search_count = 2}};
+  constexpr std::uint64_t depth = 64;
+  constexpr std::uint64_t tree_count = 16;
+  SlowCluster cluster{
+      1, {.max_cached_parent_count = 2 * depth, .sample_interval = 4, .max_segment_search_count = 2}};
   cluster.start_servers();
-  InodeId deepest = root_inode;
-  for (std::uint64_t level = 0; level < depth; ++level)
-    deepest = cluster.execute_call(Mkdir{{deepest, "d"}}).inode;
+  std::vector<InodeId> deepest(tree_count, root_inode);
+  for (std::size_t tree = 0; tree < tree_count; ++tree) {
+    for (std::uint64_t level = 0; level < depth; ++level)
+      deepest[tree] = cluster.execute_call(Mkdir{{deepest[tree], std::to_string(tree)}}).inode;
+  }
   cluster.world.run_for(5s);
   const std::uint64_t message_count = cluster.servers.front().get_sent_traffic().message_count;
-  cluster.execute_call(Create{{deepest, "file"}});
+  for (const InodeId directory : deepest) cluster.execute_call(Create{{directory, "file"}});
   cluster.world.run_for(5s);
-  EXPECT_EQ(cluster.execute_call(Totals{"/"}).totals, (RecursiveTotals{1, depth, 0}));
-  EXPECT_LT(cluster.servers.front().get_sent_traffic().message_count - message_count, 10'000);
+  EXPECT_EQ(cluster.execute_call(Totals{"/"}).totals, (RecursiveTotals{tree_count, tree_count * depth, 0}));
+  const std::uint64_t sent_count = cluster.servers.front().get_sent_traffic().message_count - message_count;
+  fmt::print("the coordinator's server sent {} messages\n", sent_count);
+  EXPECT_LT(sent_count, 20 * tree_count * depth);
 }
 
 class TreeDeeperThanARollup : public DeepTree {
