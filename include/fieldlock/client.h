@@ -178,6 +178,9 @@ class Cluster {
   /// grants still last until its lease expires.
   [[nodiscard]] Result<ClusterReport<std::vector<SessionReport>>> evict_client(
       std::uint64_t client, std::chrono::seconds duration) const;
+  /// The same for every present and later client whose ClientProcess has `host`.
+  [[nodiscard]] Result<ClusterReport<std::vector<SessionReport>>> evict_host(
+      const std::string& host, std::chrono::seconds duration) const;
   /// Blocks for `interval`, which is at most a minute.
   [[nodiscard]] Result<ClusterReport<Activity>> sample_activity(std::chrono::milliseconds interval) const;
   [[nodiscard]] Result<ClusterReport<std::vector<LockReport>>> inspect_locks(

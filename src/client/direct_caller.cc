@@ -14,7 +14,8 @@ Task<Result<ResultBody>> DirectCaller::call(ServerId server, CallBody body, Dura
   std::string frame;
   if (connected_servers_.insert(server).second) {
     transport_.connect(server);
-    append_message(frame, Hello{protocol_version, ClientId{draw_id()}, {}, transport_.get_required_epoch()});
+    append_message(frame, Hello{protocol_version, ClientId{draw_id()}, transport_.get_process(),
+                                transport_.get_required_epoch()});
   }
   append_message(frame, Call{.call_id = call_id, .timeout_ms = timeout_ms, .body = std::move(body)});
   transport_.send(server, frame);

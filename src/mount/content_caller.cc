@@ -28,7 +28,9 @@ ContentCaller::ContentCaller(const Cluster& cluster, Duration timeout)
     : cluster_(cluster),
       connections_(cluster),
       timeout_(timeout),
-      server_(Cluster::Runtime::get_shared(cluster)->select_server()) {}
+      server_(Cluster::Runtime::get_shared(cluster)->select_server()) {
+  connections_.identify_process();
+}
 
 Result<ContentResult> ContentCaller::send_call(const ContentCall& call) {
   const TimePoint deadline = BootClock::now() + timeout_;

@@ -123,6 +123,22 @@ Result<std::vector<ActivityRow<std::string>>> group_by_directory(Cluster::Runtim
   return directories;
 }
 
+Result<ClusterReport<std::vector<SessionReport>>> send_eviction(const Cluster& cluster,
+                                                                Cluster::Runtime& runtime, EvictQuery query,
+                                                                std::chrono::seconds duration) {
+  if (duration < 0s || duration > max_eviction_duration) {
+    return make_local_error(
+        Status::invalid_argument,
+        fmt::format("duration is {} s; it must be 0 to {} s", duration.count(), max_eviction_duration / 1s));
+  }
+  query.duration = duration;
+  const auto pages = ask_all_servers(cluster, runtime, query);
+  if (!pages) return std::unexpected(pages.error());
+  ClusterReport<std::vector<SessionReport>> sessions{.silent_servers = pages->silent_servers};
+  for (const auto& [server, page] : pages->value) append_elements(sessions.value, page.sessions);
+  return sessions;
+}
+
 }  // namespace
 
 Result<ClusterReport<std::vector<SessionReport>>> Cluster::list_sessions() const {
@@ -143,16 +159,16 @@ Result<ClusterReport<std::vector<SessionReport>>> Cluster::list_sessions() const
 
 Result<ClusterReport<std::vector<SessionReport>>> Cluster::evict_client(std::uint64_t client,
                                                                         std::chrono::seconds duration) const {
-  if (duration < 0s || duration > max_eviction_duration) {
-    return make_local_error(
-        Status::invalid_argument,
-        fmt::format("duration is {} s; it must be 0 to {} s", duration.count(), max_eviction_duration / 1s));
+  return send_eviction(*this, *runtime_, {.client = ClientId{client}}, duration);
+}
+
+Result<ClusterReport<std::vector<SessionReport>>> Cluster::evict_host(const std::string& host,
+                                                                      std::chrono::seconds duration) const {
+  if (host.empty() || host.size() > max_process_text_bytes) {
+    return make_local_error(Status::invalid_argument, fmt::format("host has {} bytes; it must have 1 to {}",
+                                                                  host.size(), max_process_text_bytes));
   }
-  const auto pages = ask_all_servers(*this, *runtime_, EvictQuery{ClientId{client}, duration});
-  if (!pages) return std::unexpected(pages.error());
-  ClusterReport<std::vector<SessionReport>> sessions{.silent_servers = pages->silent_servers};
-  for (const auto& [server, page] : pages->value) append_elements(sessions.value, page.sessions);
-  return sessions;
+  return send_eviction(*this, *runtime_, {.host = host}, duration);
 }
 
 Result<ClusterReport<Activity>> Cluster::sample_activity(std::chrono::milliseconds interval) const {

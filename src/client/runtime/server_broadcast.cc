@@ -102,7 +102,10 @@ Result<std::vector<ServerAnswer>> broadcast_call(Cluster::Runtime& runtime,
   if (runtime.is_inherited()) return Cluster::Runtime::make_inherited_error();
   timeout = std::clamp(timeout, 1ms, max_timeout);
   std::string frame;
-  append_message(frame, Hello{protocol_version, ClientId{read_random_seed() | 1U}, runtime.get_process()});
+  // Without a host, these calls also work on one that is evicted.
+  ClientProcess process = runtime.get_process();
+  process.host.clear();
+  append_message(frame, Hello{protocol_version, ClientId{read_random_seed() | 1U}, process});
   append_message(frame,
                  Call{.call_id = 1, .timeout_ms = static_cast<std::uint32_t>(timeout.count()), .body = body});
   EventLoop& loop = runtime.select_thread().get_loop();

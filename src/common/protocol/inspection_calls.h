@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <string>
 #include <variant>
 #include <vector>
 
@@ -32,6 +33,7 @@ struct EvictQuery {
   using Result = SessionPage;
   ClientId client{};
   Duration duration{};
+  std::string host;  ///< If `client` is 0, it selects every client whose process names this host.
 };
 
 struct ServerActivity {

@@ -40,10 +40,10 @@ void SessionInspector::send_result(Caller caller, InspectResult result) {
 
 std::optional<std::string> SessionInspector::register_client(Session& session,
                                                              const ClientProcess& process) const {
-  if (const Duration remaining = get_remaining_block(session); remaining > 0s)
-    return describe_eviction(remaining);
   const auto truncate = [](const std::string& text) { return text.substr(0, max_process_text_bytes); };
   session.process = {truncate(process.host), process.pid, truncate(process.user), truncate(process.program)};
+  if (const Duration remaining = get_remaining_block(session); remaining > 0s)
+    return describe_eviction(remaining);
   session.start_time = context_.scheduler.get_time();
   return std::nullopt;
 }
@@ -52,13 +52,15 @@ InspectResult SessionInspector::evict_client(const EvictQuery& query, Connection
   if (query.duration < 0s || query.duration > max_eviction_duration)
     return {.status = Status::invalid_argument};
   const TimePoint time = context_.scheduler.get_time();
-  eviction_ends_.erase(query.client);
+  eviction_ends_.erase({query.client, query.host});
   std::erase_if(eviction_ends_, [&](const auto& element) { return element.second <= time; });
   if (eviction_ends_.size() >= max_evicted_client_count) return {.status = Status::no_space};
-  eviction_ends_.emplace(query.client, time + query.duration);
+  eviction_ends_.emplace(std::pair{query.client, query.host}, time + query.duration);
   SessionPage page;
   for (const Session* selected : select_sessions(sessions_, [&](const Session& session) {
-         return session.client == query.client && session.connection != caller;
+         const bool is_selected =
+             query.host.empty() ? session.client == query.client : session.process.host == query.host;
+         return is_selected && session.connection != caller;
        })) {
     page.sessions.push_back(describe_session(*selected));
     page.sessions.back().is_connected = false;
@@ -78,16 +80,17 @@ void SessionInspector::close_evicted_session(Session& session, Duration remainin
 EvictionList SessionInspector::list_evictions() const {
   const TimePoint time = context_.scheduler.get_time();
   EvictionList list;
-  for (const auto& [client, end] : eviction_ends_) {
-    if (time < end) list.evictions.push_back({client, end - time});
+  for (const auto& [key, end] : eviction_ends_) {
+    if (time < end) list.evictions.push_back({key.first, end - time, key.second});
   }
   return list;
 }
 
 void SessionInspector::restore_evictions(const EvictionList& list) {
   const TimePoint time = context_.scheduler.get_time();
-  for (const auto& [client, duration] : list.evictions) {
-    if (eviction_ends_.size() < max_evicted_client_count) eviction_ends_.try_emplace(client, time + duration);
+  for (const auto& [client, duration, host] : list.evictions) {
+    if (eviction_ends_.size() < max_evicted_client_count)
+      eviction_ends_.try_emplace({client, host}, time + duration);
   }
   for (const Session* selected : select_sessions(
            sessions_, [&](const Session& session) { return get_remaining_block(session) > 0s; })) {
@@ -96,8 +99,13 @@ void SessionInspector::restore_evictions(const EvictionList& list) {
 }
 
 Duration SessionInspector::get_remaining_block(const Session& session) const {
-  const auto end = eviction_ends_.find(session.client.value_or(ClientId{}));
-  return end != eviction_ends_.end() ? end->second - context_.scheduler.get_time() : Duration{};
+  const auto get_remaining_time = [&](ClientId client, const std::string& host) {
+    const auto end = eviction_ends_.find({client, host});
+    return end != eviction_ends_.end() ? end->second - context_.scheduler.get_time() : Duration{};
+  };
+  // Administrative connections name no host, so an eviction can be ended from any host.
+  return std::max(get_remaining_time(session.client.value_or(ClientId{}), ""),
+                  session.process.host.empty() ? Duration{} : get_remaining_time({}, session.process.host));
 }
 
 SessionList SessionInspector::list_sessions(ConnectionId first, ConnectionId caller,

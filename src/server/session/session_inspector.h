@@ -2,6 +2,8 @@
 
 #include <functional>
 #include <map>
+#include <string>
+#include <utility>
 
 #include "common/protocol/inspection_messages.h"
 #include "server/locking/holder/server_cache.h"
@@ -72,7 +74,8 @@ class SessionInspector {
   ServerCache& cache_;
   CallMonitor& monitor_;
   CallHandler call_handler_;
-  std::map<ClientId, TimePoint> eviction_ends_;
+  /// By the client and the host of an EvictQuery.
+  std::map<std::pair<ClientId, std::string>, TimePoint> eviction_ends_;
 };
 
 }  // namespace fieldlock

@@ -57,6 +57,28 @@ TEST_F(SessionsTest, ARestartedServerStillRejectsAnEvictedClient) {
   EXPECT_THAT(reply.dump(), HasSubstr("evicted"));
 }
 
+TEST_F(SessionsTest, AHostIsEvictedWithItsLaterClientsAndAdmittedAgain) {
+  BatchProcess client{cluster.get_client_config_path()};
+  ASSERT_EQ(client.call({{"op", "create"}, {"path", "/a"}}).at("status"), "ok");
+  const std::string host = find_session(client.get_pid()).at("host");
+  std::ignore = run_text({"sessions", "--evict-host", "another-host"});
+  EXPECT_EQ(client.call({{"op", "create"}, {"path", "/b"}}).at("status"), "ok");
+
+  std::ignore = run_text({"sessions", "--evict-host", host});
+  BatchProcess later_client{cluster.get_client_config_path()};
+  for (BatchProcess* process : {&client, &later_client})
+    EXPECT_THAT(process->call({{"op", "create"}, {"path", "/c"}}).dump(), HasSubstr("evicted"));
+  std::ignore = run_text({"sessions", "--evict-host", host, "--block-seconds", "0"});
+  EXPECT_EQ(client.call({{"op", "create"}, {"path", "/c"}}).at("status"), "ok");
+}
+
+TEST_F(SessionsTest, GroupsTheSessionsOfAProcess) {
+  Client other = take_value(take_value(Cluster::open(cluster.get_client_config_path())).open_session());
+  for (Client* client : {&admin, &other}) take_value(client->stat("/"));
+  const json processes = run_json({"sessions", "--by-process"}).at("processes");
+  EXPECT_EQ(find_object(processes, "pid", ::getpid()).at("session_count"), 2);
+}
+
 TEST_F(SessionsTest, EvictionFailsIfAServerMissedIt) {
   EXPECT_THAT(cluster.run_cli({"sessions", "--evict", "12ab"}).standard_error,
               HasSubstr("16 hexadecimal digits"));
