@@ -172,7 +172,7 @@ void handle_fallocate(const Request& request, fuse_ino_t inode, int mode, off_t 
 void handle_flush(const Request& request, fuse_ino_t inode, fuse_file_info* info) {
   const FileHandle& handle = get_handle(request, *info);
   try {
-    handle.file->flush_writes(handle.initial_error_count);
+    if (handle.mode.is_writable) handle.file->flush_writes(handle.initial_error_count);
   } catch (const std::system_error&) {
     close_file_locks(request, InodeId{inode}, *info);
     throw;

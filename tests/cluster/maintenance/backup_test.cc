@@ -5,6 +5,7 @@
 #include "cluster/maintenance/maintenance_support.h"
 #include "common/base/codec.h"
 #include "common/base/ids.h"
+#include "fieldlock/file_locks.h"
 
 namespace fieldlock {
 namespace {
@@ -138,6 +139,8 @@ TEST_F(BackupTest, RestoresTemporaryNamesOfBothHashVersionsWithNewInodeNumbers) 
 
 TEST_F(BackupTest, RestoresEveryAttributeAndInodeNumberIntoALargerCluster) {
   create_tree();
+  const FileLock lock{take_value(client.stat("/wide/second")).attributes.inode};
+  ASSERT_TRUE(FileLocks{client}.set_lock(lock, /*should_wait=*/false));
   run_report(source, {"backup", backup_path});
   const TestCluster target{{.server_count = 4, .shard_count = 8}};
   Client early_client = target.open_session();
@@ -149,6 +152,7 @@ TEST_F(BackupTest, RestoresEveryAttributeAndInodeNumberIntoALargerCluster) {
   EXPECT_EQ(take_value(early_client.call(Stat{"/", Groups::ownership})).attributes.ownership->mode, 0711);
   wait_for_clean_tree(target);
   EXPECT_EQ(TreeCopy{target}.entries, TreeCopy{source}.entries);
+  EXPECT_EQ(take_value(FileLocks{early_client}.list_locks(lock.inode)).holder_count, 0);
 
   // New inodes must not take the numbers of restored ones.
   call_concurrently(early_client, 200,

@@ -1,0 +1,58 @@
+# File locks
+
+## Problem
+
+A mount answered `flock` and `fcntl` locks with `ENOLCK`, so SQLite and HDF5 could not open a file.
+[docs/file-locks.md](../docs/file-locks.md) has the result. Options without figures were rejected by reasoning, and not built.
+
+## Where a lock lives
+
+| Option | Outcome |
+|---|---|
+| Explicit locks | A waiter breaks one after a lease, but HDF5 holds its lock for hours. They also block other clients' writes of metadata |
+| In memory, reasserted after a change of leader, as grants are | No commit for a lock. But every election would stop all locking on the shard for a grace period, and an outage longer than that would take locks from healthy holders |
+| A mutation in the transaction engine | It gives deduplication, but adds an alternative to every visitor of the hot path, the history checker and the JSON schema. A mutation with the status `unknown` could also acquire a lock minutes later |
+| **Journaled rows with calls of their own** | A lock or an unlock is one commit. Nothing on the hot path reads them, and a lock outlives its inode without further code. The rows are of the kinds that a new authority reads and a backup skips |
+
+The grant lease of 1.5 s is too short: losing a grant costs a cache miss, but losing a lock fails a job. So there is one lock
+lease of 10 s for each session and shard. A renewal needs no commit. The lease ages in sweeps at which the authority can
+serve, not by its clock; otherwise a server that resumes from a pause would end every lease before it reads the queued renewals.
+
+A change states all ranges of its owner. That costs bytes in proportion to those ranges, which is why an owner has at most 4,096 in a
+file. In return the server never splits a range, and undoing an abandoned acquisition is one change that cannot fail.
+
+## Waiting
+
+Granting a lock to a waiter at the release would save a round trip. It would also need a release for each cancelled
+waiter, and a dead waiter would hold the lock for 10 s. An offer costs that round trip, and a dead waiter 1 s.
+
+Linux lets a reader pass a waiting writer. Strict arrival order would deadlock `flock -s FILE flock -s FILE true` whenever a
+writer arrives between the two. A fixed time limit for yielding starves the writer if readers hold longer than that limit.
+So readers pass at the writer's ages of 10 s, 20 s, 40 s and so on.
+
+## What FUSE does not say
+
+- It sends no unlock for an OFD lock, and does not mark one. Each close names its process, so an owner that is left at the release
+  of its handles is a description.
+- Read-only handles had `noflush`. Any close must end the process's POSIX locks, so each close of a read-only descriptor now costs
+  one more request to the mount, though no call to the cluster.
+- The release follows the return of `close`. A program that closes an HDF5 file on one node and opens it on another could
+  see its own lock. The flush cannot know whether it is the last. It now tells the authority that a release may follow, and a
+  conflicting call is repeated for up to 0.5 s.
+- An owner id is the address of a kernel object, which the next `open` may reuse before the mount has handled the release. An
+  `flock` therefore uses the handle as its owner, and an `fcntl` lock through a new handle waits for an announced release.
+
+## Failures
+
+- The simulator failed 42 of its first 400 seeds. The upgrade of an `flock` begins with an unlock, which cleared the state
+  "lost" although the program had not unlocked.
+- Waiters came back from an outage in another order. A poll that timed out sent the change again, with a time waited that was
+  out of date when a leader finally read it. Such a poll is now repeated instead. The test also expected too much: the order rests on
+  the clients' clocks, which the simulator lets drift by 1%, so its waiters now arrive 2 s apart instead of 0.1 s. A ticket from the
+  shard's allocator would make the order exact.
+- Read-only flushes at first published the writes of other descriptors, and could report their errors.
+
+## Not done
+
+An SQLite transaction makes several lock calls, and each is a commit. A mount could keep the locks of an uncontended
+file until they are recalled, as an NFSv4 delegation does. Deadlocks across files need a graph across shards.
