@@ -60,6 +60,7 @@ enum {
   FIELDLOCK_NO_REPLACE = 2,
   FIELDLOCK_MUST_REPLACE = 4,
   FIELDLOCK_SHARED = 8,
+  FIELDLOCK_EXCHANGE = 16,
 };
 
 #define FIELDLOCK_KEEP_ID UINT32_MAX
@@ -185,7 +186,7 @@ fieldlock_status fieldlock_symlink(fieldlock_client* client, fieldlock_location 
                                    uint64_t* inode, const fieldlock_options* options);
 fieldlock_status fieldlock_link(fieldlock_client* client, fieldlock_location location,
                                 fieldlock_location new_location, const fieldlock_options* options);
-/// Flags: FIELDLOCK_NO_REPLACE.
+/// Flags: FIELDLOCK_NO_REPLACE or FIELDLOCK_EXCHANGE.
 fieldlock_status fieldlock_rename(fieldlock_client* client, fieldlock_location location,
                                   fieldlock_location new_location, uint32_t flags,
                                   const fieldlock_options* options);

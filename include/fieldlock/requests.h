@@ -172,6 +172,7 @@ struct Rename {
   Location new_location;
   bool no_replace = false;
   RecallPolicy recall_policy = RecallPolicy::wait;
+  bool should_exchange = false;  ///< Swaps two existing names, as RENAME_EXCHANGE does.
 };
 /// Adds the name `new_location` to the inode at `location`. A symlink at `location` is not followed.
 struct Link {

@@ -130,6 +130,7 @@ void add_name_operations(CommandLine& command_line) {
                           define_path(command, request);
                           command.add_path("NEW_PATH", request.new_location, "New name");
                           command.add_flag("--no-replace", request.no_replace, "Fail if NEW_PATH exists");
+                          command.add_flag("--exchange", request.should_exchange, "Swap two existing names");
                         });
   add_operation<Unlink>(command_line, "Remove the name of a file or symlink", "/out/a.bam",
                         define_path<Unlink>);

@@ -25,6 +25,10 @@ std::string explain_request(const Mkdir& mkdir) {
                      mkdir.server_count);
 }
 
+std::string explain_request(const Create& /*create*/) {
+  return "type must not be a directory or a symlink, and device_number must be below 2^32";
+}
+
 std::string explain_request(const Access& access) {
   return fmt::format("mask is {}; it must be a sum of 4 (read), 2 (write) and 1 (execute)", access.mask);
 }
@@ -32,7 +36,9 @@ std::string explain_request(const Access& access) {
 std::string explain_request(const Symlink& /*symlink*/) { return "target contains a NUL byte"; }
 std::string explain_request(const Readlink& /*readlink*/) { return "path is not a symbolic link"; }
 std::string explain_request(const Rmdir& /*rmdir*/) { return "the last component of path is \".\""; }
-std::string explain_request(const Rename& /*rename*/) {
+std::string explain_request(const Rename& rename) {
+  if (rename.should_exchange)
+    return rename.no_replace ? "an exchange cannot have no_replace" : "one path is inside the other";
   return "new_path is inside the directory that is moved";
 }
 std::string explain_request(const SetSize& /*set_size*/) { return "path is not a regular file"; }

@@ -27,7 +27,9 @@ MutationPlan make_plan(const Unlink& unlink) { return {&unlink.location, UnlinkO
 MutationPlan make_plan(const Rmdir& rmdir) { return {&rmdir.location, RmdirOperation{}}; }
 MutationPlan make_plan(const Rename& rename) {
   return {&rename.location,
-          RenameOperation{.no_replace = rename.no_replace, .recall_policy = rename.recall_policy},
+          RenameOperation{.no_replace = rename.no_replace,
+                          .recall_policy = rename.recall_policy,
+                          .should_exchange = rename.should_exchange},
           &rename.new_location};
 }
 MutationPlan make_plan(const Chmod& chmod) {

@@ -86,6 +86,7 @@ Task<Status> MutationResolver::resolve_link(const MutationPlan& plan, Mutation& 
 Task<Status> MutationResolver::resolve_rename(const MutationPlan& plan, Mutation& mutation,
                                               CallContext& call) {
   auto& rename = std::get<RenameOperation>(mutation.operation);
+  if (rename.should_exchange && rename.no_replace) co_return Status::invalid_argument;
   // The second pass runs only if the error of the first one disappeared meanwhile.
   while (true) {
     auto source = co_await find_last_component(*plan.location, WalkGoal::parent, call);
@@ -94,7 +95,9 @@ Task<Status> MutationResolver::resolve_rename(const MutationPlan& plan, Mutation
     if (destination && is_entry_name(source->target.name) && is_entry_name(destination->target.name)) {
       mutation.target = std::move(source->target);
       rename.destination = std::move(destination->target);
-      rename.must_be_directory = source->has_trailing_slash || destination->has_trailing_slash;
+      rename.must_be_directory =
+          source->has_trailing_slash || (destination->has_trailing_slash && !rename.should_exchange);
+      rename.must_replace_directory = destination->has_trailing_slash && rename.should_exchange;
       co_return Status::ok;
     }
     const Status status = co_await find_rename_error(plan, rename.no_replace, call);

@@ -24,11 +24,12 @@ void DirectoryTable::remove_references(InodeId directory, std::uint64_t referenc
   entries_.erase(position);
 }
 
-void DirectoryTable::record_rename(const EntryName& name, const EntryName& new_name) {
-  record_removal(new_name);
+void DirectoryTable::record_rename(const EntryName& name, const EntryName& new_name, bool is_exchange) {
   const std::scoped_lock lock{mutex_};
-  const auto position = directories_by_latest_name_.find(name);
-  if (position != directories_by_latest_name_.end()) set_names(position->second, Names{new_name, new_name});
+  const auto moved = directories_by_latest_name_.extract(name);
+  if (const auto other = directories_by_latest_name_.extract(new_name))
+    set_names(other.mapped(), is_exchange ? std::optional{Names{name, name}} : std::nullopt);
+  if (moved) set_names(moved.mapped(), Names{new_name, new_name});
 }
 
 void DirectoryTable::record_removal(const EntryName& name) {

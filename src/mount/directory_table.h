@@ -32,7 +32,7 @@ class DirectoryTable {
   void remove_references(InodeId directory, std::uint64_t reference_count);
 
   /// These two follow a change through this mount, which the kernel applies to its cache.
-  void record_rename(const EntryName& name, const EntryName& new_name);
+  void record_rename(const EntryName& name, const EntryName& new_name, bool is_exchange);
   void record_removal(const EntryName& name);
 
   void clear_names(InodeId directory);

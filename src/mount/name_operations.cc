@@ -106,11 +106,12 @@ void handle_removal(const Request& request, fuse_ino_t directory, const char* na
 // call.
 void handle_rename(const Request& request, fuse_ino_t directory, const char* name, fuse_ino_t new_directory,
                    const char* new_name, unsigned flags) {
-  if (flags != 0 && flags != RENAME_NOREPLACE) throw_errno(EINVAL);
+  if (flags != 0 && flags != RENAME_NOREPLACE && flags != RENAME_EXCHANGE) throw_errno(EINVAL);
   FileSystem& file_system = request.file_system;
   const pid_t thread_id = request.deadline.caller_thread_id;
   Rename call{make_location(directory, name), make_location(new_directory, new_name),
               flags == RENAME_NOREPLACE};
+  call.should_exchange = flags == RENAME_EXCHANGE;
   const auto first_attempt = file_system.repeated_renames.take_value(thread_id);
   if (!first_attempt && thread_id != 0 && file_system.has_kernel_checks)
     call.recall_policy = RecallPolicy::fail_if_slow;
@@ -118,7 +119,7 @@ void handle_rename(const Request& request, fuse_ino_t directory, const char* nam
                             first_attempt->call.new_location.path == new_name;
   const DeadlineScope scope{is_same_call ? first_attempt->deadline : request.deadline};
 
-  retain_xattrs(request, call.new_location);
+  if (!call.should_exchange) retain_xattrs(request, call.new_location);
   const Result<EmptyReply> result = request.try_call_cluster(call, request.get_caller_options());
   if (has_status(result, Status::busy) && call.recall_policy == RecallPolicy::fail_if_slow) {
     file_system.deferred_renames.put_value(thread_id, {call, request.deadline});
@@ -126,7 +127,8 @@ void handle_rename(const Request& request, fuse_ino_t directory, const char* nam
   }
   if (has_status(result, Status::stale)) throw_errno(ENOENT);
   check_result(result);
-  file_system.directories.record_rename({InodeId{directory}, name}, {InodeId{new_directory}, new_name});
+  file_system.directories.record_rename({InodeId{directory}, name}, {InodeId{new_directory}, new_name},
+                                        call.should_exchange);
   request.reply_ok();
 }
 

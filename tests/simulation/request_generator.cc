@@ -59,6 +59,12 @@ void RequestGenerator::add_name_factories() {
     return Rename{draw_existing_file(), draw_file_path(), false,
                   random_.draw_percent(70) ? RecallPolicy::fail_if_slow : RecallPolicy::recall_only};
   });
+  add_factory(random_.pick({0U, 0U, 6U}), [this] {
+    const auto draw_name = [&] {
+      return random_.draw_percent(70) ? draw_existing_file() : draw_subdirectory_path();
+    };
+    return Rename{.location = draw_name(), .new_location = draw_name(), .should_exchange = true};
+  });
 }
 
 void RequestGenerator::add_inode_factories() {
@@ -161,7 +167,8 @@ void RequestGenerator::learn(const HistoryRecord& record) {
     (handles_.back() == InodeId{} ? handles_.back() : random_.pick_from(handles_)) = created->inode;
   } else if (const auto* link = std::get_if<Link>(&request)) {
     add_path(files_, link->new_location.path);
-  } else if (const auto* rename = std::get_if<Rename>(&request)) {
+  } else if (const auto* rename = std::get_if<Rename>(&request);
+             rename != nullptr && !rename->should_exchange) {
     move_paths(files_, path, rename->new_location.path);
     move_paths(directories_, path, rename->new_location.path);
   }

@@ -169,15 +169,28 @@ bool require_outside(Execution& execution, InodeId directory, InodeId ancestor, 
   return execution.require(is_outside, error);
 }
 
+bool require_detachable(Execution& execution, const Entry& from, const Entry& to, InodeId inode) {
+  if (!require_removable(execution, from.directory, inode)) return false;
+  return !is_directory(execution, inode) || from.directory == to.directory ||
+         (require_outside(execution, to.directory, inode, Status::invalid_argument) &&
+          execution.require(execution.has_permission(inode, write_access), Status::access_denied));
+}
+
+void exchange_names(Execution& execution, const Entry& first, const Entry& second, InodeId source,
+                    InodeId target) {
+  if (require_detachable(execution, first, second, source) &&
+      require_detachable(execution, second, first, target) && execution.expects_success() &&
+      change_link(execution, source, &first, &second) && change_link(execution, target, &second, &first)) {
+    bind_name(execution, first, target);
+    bind_name(execution, second, source);
+    execution.succeed();
+  }
+}
+
 bool require_movable(Execution& execution, const Entry& from, const Entry& to, InodeId source,
                      InodeId target) {
   const bool is_child = is_directory(execution, source);
-  if (!require_removable(execution, from.directory, source)) return false;
-  if (is_child && from.directory != to.directory &&
-      !(require_outside(execution, to.directory, source, Status::invalid_argument) &&
-        execution.require(execution.has_permission(source, write_access), Status::access_denied))) {
-    return false;
-  }
+  if (!require_detachable(execution, from, to, source)) return false;
   if (target == absent) return require_writable(execution, to.directory);
   const bool replaces_child = is_directory(execution, target);
   return require_removable(execution, to.directory, target) &&
@@ -224,7 +237,13 @@ void execute(Execution& execution, const Rename& request) {
   if (!execution.require_strictly(source != absent, Status::not_found)) return;
   const bool is_same_name = from->directory == to->directory && from->name == to->name;
   const InodeId target = is_same_name ? source : look_up(execution, *to);
-  const bool has_slash = from->has_trailing_slash || to->has_trailing_slash;
+  if (request.should_exchange &&
+      !(execution.require_strictly(target != absent, Status::not_found) &&
+        execution.require(!to->has_trailing_slash || is_directory(execution, target),
+                          Status::not_directory))) {
+    return;
+  }
+  const bool has_slash = from->has_trailing_slash || (to->has_trailing_slash && !request.should_exchange);
   if (!execution.require(!request.no_replace || target == absent, Status::exists) ||
       !execution.require(!has_slash || is_directory(execution, source), Status::not_directory)) {
     return;
@@ -233,6 +252,7 @@ void execute(Execution& execution, const Rename& request) {
     if (is_same_name || !is_directory(execution, source)) execution.succeed();
     return;
   }
+  if (request.should_exchange) return exchange_names(execution, *from, *to, source, target);
   if (require_movable(execution, *from, *to, source, target) && execution.expects_success() &&
       change_link(execution, source, &*from, &*to) &&
       (target == absent || change_link(execution, target, &*to, nullptr))) {

@@ -30,7 +30,8 @@ bool is_modeled(const Call& call) {
     if (const auto* readlink = std::get_if<Readlink>(call.request))
       return !readlink->location.path.contains('\0');
     const auto* rename = std::get_if<Rename>(call.request);
-    return rename != nullptr && !(rename->location.path + rename->new_location.path).contains('\0');
+    return rename != nullptr && !(rename->should_exchange && rename->no_replace) &&
+           !(rename->location.path + rename->new_location.path).contains('\0');
   }
   return std::ranges::count(statuses, call.status) != 0;
 }

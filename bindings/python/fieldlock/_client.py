@@ -110,9 +110,12 @@ class Client:
         """Add the name `new_path` to the inode at `path`. A symlink at `path` is not followed."""
         self._call(_native.make_link(path, new_path), path, new_path)
 
-    def rename(self, path: Location, new_path: Location, *, no_replace: bool = False) -> None:
-        """Move a name atomically. With `no_replace`, an existing `new_path` raises FileExistsError."""
-        self._call(_native.make_rename(path, new_path, no_replace), path, new_path)
+    def rename(self, path: Location, new_path: Location, *, no_replace: bool = False, exchange: bool = False) -> None:
+        """Move a name atomically. With `no_replace`, an existing `new_path` raises FileExistsError.
+
+        With `exchange`, the two names must exist, and are swapped.
+        """
+        self._call(_native.make_rename(path, new_path, no_replace, exchange), path, new_path)
 
     def unlink(self, path: Location) -> None:
         """Remove a name that is not a directory."""

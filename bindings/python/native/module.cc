@@ -103,7 +103,10 @@ void define_requests(py::module_& module) {
   define_request<Mkdir, uint32_t, uint32_t, uint32_t>(module, "make_mkdir");
   define_request<Symlink, string>(module, "make_symlink");
   define_request<Link, Location>(module, "make_link");
-  define_request<Rename, Location, bool>(module, "make_rename");
+  module.def("make_rename", [](py::handle path, py::handle new_path, bool no_replace, bool should_exchange) {
+    return Request{Rename{convert_location(path), convert_location(new_path), no_replace, RecallPolicy::wait,
+                          should_exchange}};
+  });
   define_request<Unlink>(module, "make_unlink");
   define_request<Rmdir>(module, "make_rmdir");
   define_request<Stat, Groups, bool>(module, "make_stat");

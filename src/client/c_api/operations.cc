@@ -110,8 +110,12 @@ fieldlock_status fieldlock_link(fieldlock_client* client, fieldlock_location loc
 fieldlock_status fieldlock_rename(fieldlock_client* client, fieldlock_location location,
                                   fieldlock_location new_location, uint32_t flags,
                                   const fieldlock_options* options) {
-  if (!check_flags(flags, FIELDLOCK_NO_REPLACE)) return FIELDLOCK_EINVAL;
-  return run_call(client, Rename{convert_location(location), convert_location(new_location), flags != 0},
+  if (!check_flags(flags, FIELDLOCK_NO_REPLACE | FIELDLOCK_EXCHANGE)) return FIELDLOCK_EINVAL;
+  return run_call(client,
+                  Rename{.location = convert_location(location),
+                         .new_location = convert_location(new_location),
+                         .no_replace = (flags & FIELDLOCK_NO_REPLACE) != 0,
+                         .should_exchange = (flags & FIELDLOCK_EXCHANGE) != 0},
                   options);
 }
 

@@ -50,11 +50,12 @@ void read_field(JsonReader& reader, std::string_view key, bool /*is_required*/, 
   read_field(reader, key, !has_base, location.path);
 }
 
-/// Only the creation of a special file writes its `type` and `device_number`.
+/// The keys of special files and exchanges are written only for those.
 template <class Request>
 bool is_written(const Request& request, std::string_view key) {
   if constexpr (std::same_as<Request, Create>)
     return request.type != FileType::file || (key != "type" && key != "device_number");
+  if constexpr (std::same_as<Request, Rename>) return request.should_exchange || key != "exchange";
   return true;
 }
 

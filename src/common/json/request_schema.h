@@ -92,7 +92,7 @@ inline constexpr auto schema<Readlink> = Schema{"readlink", Effect::read};
 template <>
 inline constexpr auto schema<Rename> =
     Schema{"rename", Effect::mutation, require("new_path", &Rename::new_location),
-           allow("no_replace", &Rename::no_replace)};
+           allow("no_replace", &Rename::no_replace), allow("exchange", &Rename::should_exchange)};
 template <>
 inline constexpr auto schema<Link> =
     Schema{"link", Effect::mutation, require("new_path", &Link::new_location)};

@@ -51,6 +51,9 @@ struct RenameOperation {
   bool no_replace = false;
   bool must_be_directory = false;  ///< One of the paths ended with a slash.
   RecallPolicy recall_policy = RecallPolicy::wait;
+  bool should_exchange = false;
+  /// In an exchange, the new path ended with a slash. `must_be_directory` is then about the old path only.
+  bool must_replace_directory = false;
 };
 
 // The target of these operations is an inode or a name. A name saves the lookup when it is bound to a

@@ -89,6 +89,7 @@ Status validate_mutation(const Mutation& mutation) {
     if (const Status status = validate_name(mutation.target.name); status != Status::ok) return status;
   }
   if (const auto* rename = std::get_if<RenameOperation>(&mutation.operation)) {
+    if (rename->should_exchange && rename->no_replace) return Status::invalid_argument;
     return validate_name(rename->destination.name);
   }
   return validate_operation(mutation.operation);

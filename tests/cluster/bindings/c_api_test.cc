@@ -113,11 +113,14 @@ TEST_F(CApiTest, LocksRangesOfAFile) {
   EXPECT_EQ(fieldlock_set_file_lock(client_, other, true, nullptr), FIELDLOCK_EINVAL);
 }
 
-TEST_F(CApiTest, CreatesSpecialFiles) {
+TEST_F(CApiTest, CreatesAndExchangesASpecialFile) {
   const fieldlock_location node{.path = "/node"};
   EXPECT_EQ(fieldlock_mknod(client_, node, FIELDLOCK_DIRECTORY, 0600, 0, nullptr, nullptr), FIELDLOCK_EINVAL);
   EXPECT_EQ(fieldlock_mknod(client_, node, FIELDLOCK_FIFO, 0600, 0, nullptr, nullptr), FIELDLOCK_OK);
   EXPECT_EQ(get_attributes(node).type, FIELDLOCK_FIFO);
+  EXPECT_EQ(fieldlock_rename(client_, node, file, FIELDLOCK_EXCHANGE, nullptr), FIELDLOCK_OK);
+  EXPECT_EQ(get_attributes(node).inode, inode_);
+  EXPECT_EQ(get_attributes(file).type, FIELDLOCK_FIFO);
 }
 
 TEST_F(CApiTest, ChangesNames) {

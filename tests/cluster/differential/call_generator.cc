@@ -130,6 +130,12 @@ AnyRequest CallGenerator::draw_removal() {
 }
 
 AnyRequest CallGenerator::draw_rename() {
+  if (draw_percent(25)) {
+    return Rename{.location = draw_existing_path(),
+                  .new_location = draw_existing_path(),
+                  .no_replace = draw_percent(3),
+                  .should_exchange = true};
+  }
   return Rename{draw_existing_path(), draw_percent(40) ? draw_existing_path() : draw_child_path(),
                 draw_percent(15)};
 }

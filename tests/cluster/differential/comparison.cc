@@ -137,17 +137,20 @@ class Comparison {
   }
 
   /// Renaming a non-directory onto its ancestor with a trailing slash is ENOTEMPTY, but ENOTDIR on older
-  /// kernels. Without the slash every kernel reports ENOTEMPTY, which identifies that case.
+  /// kernels. Without the slash every kernel reports ENOTEMPTY, which identifies that case. For an exchange,
+  /// the same holds for EINVAL.
   bool is_older_kernel_error(const AnyRequest& request, const Credentials& credentials,
                              std::string_view expected, std::string_view actual) {
-    if (!std::holds_alternative<Rename>(request) || expected != "ENOTDIR" || actual != "ENOTEMPTY")
+    if (!std::holds_alternative<Rename>(request) || expected != "ENOTDIR" ||
+        (actual != "ENOTEMPTY" && actual != "EINVAL"))
       return false;
     Rename rename = std::get<Rename>(request);
     for (std::string* path : {&rename.location.path, &rename.new_location.path}) {
       while (path->size() > 1 && path->ends_with('/')) path->pop_back();
     }
     const Result<AnyReply> result = kernel_->execute(rename, credentials);
-    return !result && result.error().status == Status::not_empty;
+    const Status status = rename.should_exchange ? Status::invalid_argument : Status::not_empty;
+    return !result && result.error().status == status && actual == get_status_name(status);
   }
 
   void audit_xattrs(const std::string& path) {

@@ -133,8 +133,9 @@ Result<AnyReply> run_call(const Readlink& request) {
   return ReadlinkReply{*target};
 }
 Result<AnyReply> run_call(const Rename& request) {
-  return convert_result(::renameat2(AT_FDCWD, get_path(request), AT_FDCWD, request.new_location.path.c_str(),
-                                    request.no_replace ? RENAME_NOREPLACE : 0));
+  return convert_result(::renameat2(
+      AT_FDCWD, get_path(request), AT_FDCWD, request.new_location.path.c_str(),
+      (request.no_replace ? RENAME_NOREPLACE : 0) | (request.should_exchange ? RENAME_EXCHANGE : 0)));
 }
 
 /// CAP_FOWNER lifts the check of fs.protected_hardlinks, which the library lacks, and no other check of link.

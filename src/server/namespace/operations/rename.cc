@@ -25,16 +25,27 @@ bool is_within(Planner& plan, InodeId directory, InodeId ancestor) {
   return directory == ancestor;
 }
 
+bool would_form_cycle(Planner& plan, const EntryRow& moved, const NameSlot& destination) {
+  if (moved.type != FileType::directory) return false;
+  const bool is_starving = plan.get_inputs().get_restart_count() >= max_shared_move_restart_count;
+  plan.lock(LockKey::for_directory_move(), is_starving ? LockMode::exclusive : LockMode::shared);
+  return is_within(plan, destination.target->inode, moved.inode);
+}
+
 Status check_ancestry(Planner& plan, const NameSlot& source, const EntryRow& moved,
                       const NameSlot& destination) {
-  if (moved.type == FileType::directory) {
-    const bool is_starving = plan.get_inputs().get_restart_count() >= max_shared_move_restart_count;
-    plan.lock(LockKey::for_directory_move(), is_starving ? LockMode::exclusive : LockMode::shared);
-    if (is_within(plan, destination.target->inode, moved.inode)) return Status::invalid_argument;
-  }
+  if (would_form_cycle(plan, moved, destination)) return Status::invalid_argument;
   const bool replaces_ancestor = destination.entry && destination.entry->type == FileType::directory &&
                                  is_within(plan, source.target->inode, destination.entry->inode);
   return replaces_ancestor ? Status::not_empty : Status::ok;
+}
+
+/// A directory that gets another parent must be writable, because its ".." changes.
+Status check_parent_change(MutationPlanner& planner, const EntryRow& moved) {
+  if (moved.type != FileType::directory || is_root(planner.get_credentials())) return Status::ok;
+  const OwnershipGroup ownership = planner.read_ownership(moved.inode).ownership;
+  return has_access(planner.get_credentials(), moved.type, ownership, write_access) ? Status::ok
+                                                                                    : Status::access_denied;
 }
 
 Status check_permissions(MutationPlanner& planner, const NameSlot& source, const EntryRow& moved,
@@ -44,14 +55,8 @@ Status check_permissions(MutationPlanner& planner, const NameSlot& source, const
   if (status != Status::ok) return status;
   status = destination.entry ? planner.check_removal(destination, is_directory)
                              : planner.check_insertion(destination);
-  if (status != Status::ok || !is_directory || source.target->inode == destination.target->inode ||
-      is_root(planner.get_credentials())) {
-    return status;
-  }
-  // The directory's ".." changes.
-  const OwnershipGroup ownership = planner.read_ownership(moved.inode).ownership;
-  return has_access(planner.get_credentials(), moved.type, ownership, write_access) ? Status::ok
-                                                                                    : Status::access_denied;
+  if (status != Status::ok || source.target->inode == destination.target->inode) return status;
+  return check_parent_change(planner, moved);
 }
 
 void move_link(MutationPlanner& planner, const EntryRow& moved, const NameSlot& destination,
@@ -67,6 +72,34 @@ void move_link(MutationPlanner& planner, const EntryRow& moved, const NameSlot& 
   planner.get_planner().add_step(shard, MoveLinkStep{moved.inode, moved.link_id, destination.target->inode});
 }
 
+Status plan_exchange(MutationPlanner& planner, const RenameOperation& operation, const NameSlot& source,
+                     const EntryRow& moved, const NameSlot& destination) {
+  if (!destination.entry) return Status::not_found;
+  const EntryRow& other = *destination.entry;
+  const bool is_directory = moved.type == FileType::directory;
+  const bool is_other_directory = other.type == FileType::directory;
+  const bool changes_parent = source.target->inode != destination.target->inode;
+  if (changes_parent && (would_form_cycle(planner.get_planner(), moved, destination) ||
+                         would_form_cycle(planner.get_planner(), other, source))) {
+    return Status::invalid_argument;
+  }
+  if ((operation.must_be_directory && !is_directory) ||
+      (operation.must_replace_directory && !is_other_directory))
+    return Status::not_directory;
+  if (other.inode == moved.inode) return Status::ok;
+  Status status = planner.check_removal(source, is_directory);
+  if (status == Status::ok) status = planner.check_removal(destination, is_other_directory);
+  if (status == Status::ok && changes_parent) status = check_parent_change(planner, moved);
+  if (status == Status::ok && changes_parent) status = check_parent_change(planner, other);
+  if (status != Status::ok) return status;
+
+  move_link(planner, moved, destination, changes_parent);
+  move_link(planner, other, source, changes_parent);
+  planner.put_entry(source, other);
+  planner.put_entry(destination, moved);
+  return Status::ok;
+}
+
 }  // namespace
 
 Status plan_operation(MutationPlanner& planner, const RenameOperation& operation) {
@@ -78,6 +111,8 @@ Status plan_operation(MutationPlanner& planner, const RenameOperation& operation
   }
   const auto destination = planner.look_up(operation.destination);
   if (!destination) return destination.error();
+  if (operation.should_exchange)
+    return plan_exchange(planner, operation, *source, *source->entry, *destination);
   return plan_rename(planner, operation, *source, *source->entry, *destination);
 }
 
