@@ -52,6 +52,19 @@ So readers pass at the writer's ages of 10 s, 20 s, 40 s and so on.
   shard's allocator would make the order exact.
 - Read-only flushes at first published the writes of other descriptors, and could report their errors.
 
+## Measurements
+
+Each is one run with 3 servers and 2 mounts on a 32-core machine with a load average near 100, so they show orders of magnitude only.
+
+| Case | Result |
+|---|---|
+| An uncontended `flock` and its unlock | 4.5 ms |
+| 3,000 waiters for an exclusive `flock`, each closing at once | 13.2 s, or 4.4 ms each |
+| 3,000 waiters for a shared one | 1.5 s |
+| An SQLite insert in the default journal mode | 69 ms |
+
+`fault_model/file_locks.py` with seeds 2 and 3, 120 s each, injected 26 faults. None of its 8,515 holds overlapped or missed a write.
+
 ## Not done
 
 An SQLite transaction makes several lock calls, and each is a commit. A mount could keep the locks of an uncontended

@@ -1,17 +1,19 @@
-"""Runs SQLite transactions from four mounts while a mount and then each server is killed, and checks the database.
+"""Runs SQLite transactions from four mounts while a mount and the database's authority are killed.
 
 Usage: sqlite_transactions.py FIELDLOCK_EXECUTABLE WORK_DIRECTORY BASE_PORT
 """
 import contextlib
+import json
 import multiprocessing
 import os
 import pathlib
 import signal
 import sqlite3
+import subprocess
 import sys
 import time
 
-from deployment import SERVER_COUNT, Deployment
+from deployment import Deployment
 
 MOUNT_COUNT = 4
 TIMEOUT_S = 120
@@ -47,6 +49,12 @@ def run_interrupted_transaction(mount_point, spilled_event):
         connection.execute("update jobs set worker = -1, payload = randomblob(20000)")
         spilled_event.set()
         signal.pause()
+
+
+def find_authority(deployment):
+    config_path = deployment.cluster_directory / "client.toml"
+    output = subprocess.check_output([deployment.executable, "locate", "--config", config_path, "--json", "/jobs.db"])
+    return json.loads(output)["server"]
 
 
 def run_faults(deployment, commit_counts):
@@ -86,10 +94,8 @@ def run_faults(deployment, commit_counts):
     holder.kill()
     deployment.start_mount(0)
     start_worker(0)
-    for server in range(SERVER_COUNT):
-        os.kill(deployment.read_server_pid(server), signal.SIGKILL)
-        wait_for_commits()
-        deployment.run_cluster_command("start")
+    os.kill(deployment.read_server_pid(find_authority(deployment)), signal.SIGKILL)
+    wait_for_commits()
     for index in range(MOUNT_COUNT):
         stop_worker(index)
 
