@@ -114,17 +114,20 @@ class WriteLockSimulation {  // NOLINT(cppcoreguidelines-special-member-function
     wait_for_tasks();
   }
 
-  Duration measure_call(std::size_t client_index, const AnyRequest& request) {
-    std::optional<Duration> duration;
+  HistoryRecord execute_call(std::size_t client_index, const AnyRequest& request) {
+    std::optional<HistoryRecord> result;
     ClientProcess& client = clients_.at(client_index);
     client.run_after(0s, [&] {
-      client.execute(request, {{}, long_timeout}, [&](const HistoryRecord& record) {
-        EXPECT_TRUE(record.result);
-        duration = Duration{record.end_ns - record.start_ns};
-      });
+      client.execute(request, {{}, long_timeout}, [&](const HistoryRecord& record) { result = record; });
     });
-    while (!duration) world_.run_for(1ms);
-    return *duration;
+    while (!result) world_.run_for(1ms);
+    return *result;
+  }
+
+  Duration measure_call(std::size_t client_index, const AnyRequest& request) {
+    const HistoryRecord record = execute_call(client_index, request);
+    EXPECT_TRUE(record.result);
+    return Duration{record.end_ns - record.start_ns};
   }
 
   void crash_client(std::size_t index) { clients_.at(index).crash(); }
@@ -288,6 +291,23 @@ TEST(WriteLock, ContentsStayCorrectUnderFaults) {
   }
   for (const char* event : {"closed", "lock_lost", "switched", "recovered", "truncated"})
     EXPECT_GT(event_counts[event], 0) << event;
+}
+
+TEST(WriteLock, ASizeIsRecoveredOnlyFromAValidTail) {
+  WriteLockSimulation simulation{1};
+  const WriterId writer{1};
+  const auto apply_step = [&](write_lock::Step step, std::uint64_t size) {
+    return simulation.execute_call(0, SetSize{.location = "/log", .size = size, .step = step}).result;
+  };
+  ASSERT_TRUE(apply_step(Acquire{writer}, 0));
+  for (const bool is_tail_valid : {false, true}) {
+    ASSERT_TRUE(apply_step(Publish{.writer = writer, .is_tail_valid = is_tail_valid}, 0));
+    const Result<AnyReply> reply = simulation.execute_call(0, Stat{"/log", Groups::size}).result;
+    ASSERT_TRUE(reply);
+    const SizeGroup group = std::get<StatReply>(*reply).attributes.size.value_or(SizeGroup{});
+    EXPECT_EQ(apply_step(RecoverSize{writer, group.content.generation, group.ctime_ns}, 5).has_value(),
+              is_tail_valid);
+  }
 }
 
 TEST(WriteLock, ADeadWriterDelaysATruncationByOneLease) {
