@@ -119,6 +119,8 @@ Configuration draw_configuration(Random& random) {
   shrink(random, transactions.gather_inquiry_delay, {0ms, 1ms});
   if (random.draw_percent(25)) transactions.max_batch_rename_count = random.pick({0U, 2U});
   shrink(random, transactions.batch_recall_timeout, {1ms, 20ms});
+  transactions.source_recall_timeout =
+      std::min(transactions.source_recall_timeout, transactions.batch_recall_timeout);
   shrink(random, transactions.contention_duration, {5ms, 10s});
   if (random.draw_percent(60)) {
     node.replication.balance = {.min_overload_duration = 200ms, .min_load_bytes = 1, .pin_duration = 2s};

@@ -32,6 +32,7 @@ class RenameCluster : public DirectedCluster {
   }
 
   void add_writers(std::size_t count, Destination destination) {
+    is_stopping_ = false;
     for (std::size_t index = 0; index < count; ++index) {
       ClientProcess& writer = add_client(static_cast<ServerId>(index % server_count));
       ++running_writer_count_;
@@ -105,11 +106,11 @@ TEST_P(CommitCrashTest, EachRenameAppliesOnce) {
   const auto [destination, crash_probe, trigger_probe] = GetParam();
   constexpr std::size_t writer_count = 6;
   constexpr std::size_t expected_crash_count = 4;
-  RenameCluster cluster;
-  ASSERT_NO_FATAL_FAILURE(cluster.start_cluster());
   std::size_t crash_count = 0;
   Duration next_crash_time{};
   Duration next_trigger_time{};
+  RenameCluster cluster;
+  ASSERT_NO_FATAL_FAILURE(cluster.start_cluster());
   const auto handle_probe = [&](ServerProcess& server, std::string_view probe) {
     if (crash_count == expected_crash_count || (probe != crash_probe && probe != trigger_probe)) return;
     Duration& next_time = probe == crash_probe ? next_crash_time : next_trigger_time;
@@ -179,6 +180,29 @@ TEST(RenameCommit, StatsOfAReplacedNameNeitherWaitForRemovalsNorCauseRecalls) {
   EXPECT_LT(cluster.get_probe_count("recall.sent"), stat_count / 4);
   ASSERT_NO_FATAL_FAILURE(cluster.stop_writers());
   cluster.check_directory(1);
+}
+
+TEST(RenameCommit, RenamesWaitForAHolderOfTheirDestinationTogether) {
+  for (const Duration pause_duration : {Duration{200ms}, Duration{10s}}) {
+    RenameCluster cluster;
+    cluster.options.authority.transactions.contention_duration = 1min;
+    ASSERT_NO_FATAL_FAILURE(cluster.start_cluster());
+    ClientProcess& holder = cluster.add_client();
+    cluster.add_writers(6, Destination::shared_name);
+    cluster.world.run_for(50ms);
+    ASSERT_NO_FATAL_FAILURE(cluster.stop_writers());
+    cluster.world.run_for(1s);
+    ASSERT_TRUE(cluster.execute(holder, Stat{shared_target, Groups::simple}).result);
+    holder.pause(pause_duration);
+    const std::size_t rename_count = cluster.rename_count;
+    cluster.add_writers(6, Destination::shared_name);
+    const Duration lease_duration = cluster.options.cluster_map.lease_duration;
+    EXPECT_TRUE(cluster.world.run_until([&] { return cluster.rename_count >= rename_count + 6; },
+                                        lease_duration + 200ms));
+    EXPECT_EQ(cluster.get_probe_count("rename.batch_timed_out") != 0, pause_duration > lease_duration);
+    ASSERT_NO_FATAL_FAILURE(cluster.stop_writers());
+    cluster.check_directory(1);
+  }
 }
 
 TEST(RenameCommit, ARenameThatFailsLeavesItsBatch) {

@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include <algorithm>
 #include <array>
 #include <vector>
 
@@ -126,7 +127,8 @@ Task<> RenameBatcher::run_batch(const Target& destination, std::deque<Member>& q
   Cancellation cancellation;
   Transaction transaction{environment_, batch, ClientId{}, cancellation};
   transaction.set_queued_locks(name_locks);
-  transaction.set_recall_timeout(environment_.options.batch_recall_timeout);
+  transaction.set_recall_timeout(
+      std::min(environment_.options.batch_recall_timeout, space.cluster_map.lease_duration / 2));
   if (!co_await transaction.run()) {
     counters.record("rename.batch_timed_out");
     for (const Member& member : batch.get_members()) member.reply.set({});

@@ -92,7 +92,7 @@ Task<std::optional<LogIndex>> RenameDelegator::delegate_rename(const Mutation& m
   if (!is_awaited()) co_return std::nullopt;
   // A rename that runs alone recalls all its keys at once, so that their leases do not add up.
   Cancellation slow_recall;
-  Timer timeout{scheduler, environment_.options.batch_recall_timeout, [&] { slow_recall.cancel(); }};
+  Timer timeout{scheduler, environment_.options.source_recall_timeout, [&] { slow_recall.cancel(); }};
   const std::optional<std::optional<EntryRow>> entry =
       co_await slow_recall.run_interruptibly(prepare_source(mutation));
   timeout.cancel();

@@ -21,8 +21,12 @@ struct TransactionOptions {
   Duration gather_inquiry_delay = 5ms;
   /// Renames onto one name that commit together. With 0, every rename commits alone.
   std::size_t max_batch_rename_count = 256;
-  /// If a recall takes longer, delegated renames continue alone, so that each waits only for its own keys.
-  Duration batch_recall_timeout = 75ms;
+  /// A rename runs alone if the recall of its source takes longer, so that its recalls overlap.
+  Duration source_recall_timeout = 75ms;
+  /// If a batch's recall takes longer than this or half a lease, its renames continue alone. So a batch,
+  /// whose renames may all be abandoned, breaks no explicit lock. A short timeout would dissolve batches
+  /// under load.
+  Duration batch_recall_timeout = 1s;
   /// For this long after a name was found contended, renames onto it join a batch without an attempt alone.
   Duration contention_duration = 250ms;
 };

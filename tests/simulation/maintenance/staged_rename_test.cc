@@ -21,6 +21,7 @@ void repeat_rename(ClientProcess& client, int& index, const bool& is_stopped) {
 TEST(StagedRenameTest, ABackupHoldsEveryRenameThatWasAcknowledgedBeforeTheEndOfItsPause) {
   int acknowledged_index = 0;
   bool is_stopped = false;
+  std::optional<int> min_index;
   Configuration configuration = OperatedCluster::make_configuration(3, 3);
   configuration.max_network_latency = 4ms;
   OperatedCluster source{1, configuration};
@@ -29,7 +30,6 @@ TEST(StagedRenameTest, ABackupHoldsEveryRenameThatWasAcknowledgedBeforeTheEndOfI
   ClientProcess& client = source.clients.front();
   client.run_after(0s, [&] { repeat_rename(client, acknowledged_index, is_stopped); });
   // No log grows during the pause, so what is acknowledged by its end is committed in the cut.
-  std::optional<int> min_index;
   for (ServerProcess& server : source.servers) {
     server.set_probe_observer([&](ServerProcess& /*server*/, std::string_view probe) {
       if (probe != "maintenance.pause_started") return;
