@@ -1,0 +1,44 @@
+# Renames onto one name
+
+## Problem
+
+Each rename held the name through an ordered acquisition and a two-phase commit. The replaced inode is on a third shard, where
+the previous rename may still be prepared, so the renames could not overlap.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Pass the name's lock on before the commit | An abort would cascade along a chain of coordinators. Not built |
+| Each source prepares, and the destination applies renames as local changes and removes replaced inodes later | A replaced inode would stay readable and granted after the acknowledgement. Not built |
+| **The destination's shard runs all waiters as one plan** | Chosen. The existing engine supplies ordering, recalls and recovery |
+
+A delegation journals nothing. What makes it safe is a fact, "this shard still awaits the mutation and has no result for it",
+which the source validates under the name's lock, and a step that stores the result there.
+
+A batch takes two rounds. Staging would answer one commit sooner, but the next batch must wait for the decision anyway, and a
+writer's next create would just miss it. So closed-loop writers form two groups that alternate, and the rate is about the
+number of writers for every four commits. Waiting briefly for the second group could nearly double that; it was not built.
+
+## Each change by itself
+
+Simulated time: 5 servers, 64 writers and 8 readers of the name, one run of 1 s. A create takes 3.2 to 4.0 ms.
+
+| Variant | Replacements/s | Rename p50, ms | Stat p50 / p99, ms | Messages for each |
+|---|---|---|---|---|
+| Alone, two rounds | 119 | 521 | 2.7 / 20.9 | 174 |
+| Alone, staged | 119 | 498 | 4.8 / 21.2 | 178 |
+| Batches | 3,286 | 15.8 | 1.5 / 15.5 | 15.5 |
+| And stats that precede the removal (a later build) | 4,066 | 12.4 | 4.7 / 7.3 | 12.9 |
+
+With batches alone, a reader met the prepared removal of its inode, waited, reserved the name, and was granted the next inode.
+49 of 153 attempts were then aborted for a recall. But a stat whose lookup found the inode is already ordered before
+the removal of its only link, and may return the last value. It also needs no grant on a file whose name it was not granted.
+Reservations fell from 416 a second to 1.
+
+## A wrong guess
+
+A batch was first dissolved when a recall took 75 ms, so that no rename would wait for another's holders. On a machine so
+overloaded that a create took 119 ms, that gave 4 replacements a second. Renames alone were too far apart for the name to stay
+ungranted, so every batch needed a recall and was dissolved again. The short timeout also bought nothing, because a batch starts all its
+recalls at once. It is now half a lease.
