@@ -94,6 +94,9 @@ struct Stat {
   Location location;
   Groups groups = Groups::all;
   bool follow = true;
+  /// The same stat will follow soon. The answer is then cached for a short time, even if the file is rarely
+  /// read.
+  bool is_prefetch = false;
 };
 struct Access {
   using Reply = AccessReply;

@@ -64,8 +64,10 @@ std::optional<InodeRead> plan_inode_read(const AnyRequest& request) {
   return std::visit(
       Overloaded{
           [](const Stat& stat) -> Plan {
-            return InodeRead{stat.location,
-                             {.follow = stat.follow, .selection = {stat.groups & Groups::all}}};
+            return InodeRead{
+                stat.location,
+                {.follow = stat.follow,
+                 .selection = {.groups = stat.groups & Groups::all, .is_prefetch = stat.is_prefetch}}};
           },
           [](const Access& access) { return plan_access(access); },
           [](const GetXattr& get) -> Plan {

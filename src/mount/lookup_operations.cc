@@ -123,9 +123,11 @@ void prefetch_attributes(const Request& request, InodeId directory, std::string_
   const CallOptions options = request.get_caller_options();
   file_system.prefetch_count += next_names.size();
   for (std::string& next_name : next_names) {
-    file_system.client.execute_async(
-        make_lookup_call({directory, std::move(next_name)}), options,
-        [&file_system](Result<AnyReply> /*result*/) { --file_system.prefetch_count; });
+    Stat call = make_lookup_call({directory, std::move(next_name)});
+    call.is_prefetch = true;
+    file_system.client.execute_async(std::move(call), options, [&file_system](Result<AnyReply> /*result*/) {
+      --file_system.prefetch_count;
+    });
   }
 }
 

@@ -86,7 +86,9 @@ void RequestGenerator::add_inode_factories() {
 
 void RequestGenerator::add_read_factories() {
   add_factory(10, [this] { return Stat{draw_inode(), draw_groups(Groups::all), random_.draw_percent(80)}; });
-  add_factory(4, [this] { return Stat{draw_file_path(), draw_groups(Groups::simple)}; });
+  add_factory(4, [this] {
+    return Stat{draw_file_path(), draw_groups(Groups::simple), true, random_.draw_percent(50)};
+  });
   add_factory(7, [this] { return Stat{draw_directory(), Groups::dirstat}; });
   add_factory(1, [this] { return Stat{draw_directory() + "/..", Groups::link}; });
   add_factory(1, [this] { return Access{draw_inode(), random_.pick({0U, 1U, 2U, 4U})}; });

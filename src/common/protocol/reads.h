@@ -21,6 +21,7 @@ struct Selection {
   std::string xattr_name;
   /// The session server has reserved memory for a large value or list of names, which is otherwise omitted.
   bool accepts_large_xattrs = false;
+  bool is_prefetch = false;  ///< See Stat.
 };
 
 struct XattrLookup {

@@ -209,8 +209,9 @@ Task<> Reader::complete_read(InodeId inode, const Selection& selection, bool is_
   const Groups missing_groups = get_missing_groups(read, selection, is_known);
   if (has_any(missing_groups, Groups::simple) || (!is_known && missing_groups == Groups::none)) {
     Selection missing = narrow_selection(selection, missing_groups & Groups::simple);
-    const auto fetch = follows_lookup ? holder_.fetch_after_lookup(inode, std::move(missing))
-                                      : holder_.fetch({inode}, std::move(missing));
+    const auto fetch = follows_lookup && !selection.is_prefetch
+                           ? holder_.fetch_after_lookup(inode, std::move(missing))
+                           : holder_.fetch({inode}, std::move(missing));
     merge_fetch(read, co_await fetch.wait_in_place());
     is_known = true;
   }

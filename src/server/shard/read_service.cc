@@ -157,7 +157,8 @@ Task<ShardReplyBody> ReadService::handle(Peer sender, ShardRead read) {
     if (read.sent_time) is_current = co_await is_latest(read, evaluation);
   }
   if (is_current && read.sent_time)
-    issuer_.add_grants(sender, *read.sent_time, evaluation.name_key, evaluation.result);
+    issuer_.add_grants(sender, *read.sent_time, read.selection.is_prefetch, evaluation.name_key,
+                       evaluation.result);
   if (evaluation.result.value) evaluation.result.value->attributes.dirstat = statistics;
   co_return std::move(evaluation.result);
 }

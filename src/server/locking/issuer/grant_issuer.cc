@@ -14,15 +14,15 @@ LogIndex GrantIssuer::register_grants(ServerId server, const std::optional<LockK
   return std::max(index, absent_names_.register_directory(name->inode));
 }
 
-void GrantIssuer::add_grants(Peer sender, TimePoint sent_time, const std::optional<LockKey>& name_key,
-                             ShardReadResult& result) {
+void GrantIssuer::add_grants(Peer sender, TimePoint sent_time, bool is_prefetch,
+                             const std::optional<LockKey>& name_key, ShardReadResult& result) {
   if ((!name_key && !result.value) || !holders_.may_grant_to(sender.server)) return;
   const bool is_absent_name = name_key && !result.binding;
   const auto is_directory = [](const auto& inode) { return inode.type == FileType::directory; };
   const bool is_on_path =
       result.binding ? is_directory(*result.binding) : result.value && is_directory(result.value->attributes);
   const std::optional<GrantKey> name = name_key ? name_key->get_grant_key() : std::nullopt;
-  if (!is_on_path) {
+  if (!is_on_path && !is_prefetch) {
     const Groups groups = result.value ? result.value->attributes.get_groups() : Groups::none;
     const GrantKey key = name ? *name : GrantKey::for_group(result.value->attributes.inode, groups);
     if (!admission_.admit(key, is_absent_name)) return;
@@ -36,7 +36,7 @@ void GrantIssuer::add_grants(Peer sender, TimePoint sent_time, const std::option
     // Under a name that is about to change, a grant on the inode would only have to be recalled too.
     if (locks_.has_writer(*name_key)) return;
     result.is_name_granted =
-        grants_.grant(*name, holder, GrantScope::clients, is_absent_name) != GrantScope::none;
+        grants_.grant(*name, holder, GrantScope::clients, is_absent_name, is_prefetch) != GrantScope::none;
   }
   if (!result.value) return;
   const Attributes& attributes = result.value->attributes;
@@ -45,7 +45,8 @@ void GrantIssuer::add_grants(Peer sender, TimePoint sent_time, const std::option
     if (locks_.has_writer(LockKey::for_group(attributes.inode, group))) continue;
     const bool is_useful_to_server = is_directory(attributes) && group == Groups::ownership;
     const GrantScope scope = grants_.grant(GrantKey::for_group(attributes.inode, group), holder,
-                                           is_useful_to_server ? GrantScope::server : GrantScope::clients);
+                                           is_useful_to_server ? GrantScope::server : GrantScope::clients,
+                                           /*is_absent_name=*/false, is_prefetch);
     if (scope != GrantScope::none) result.value->granted = result.value->granted | group;
     if (scope == GrantScope::server) result.retained_only = result.retained_only | group;
   }

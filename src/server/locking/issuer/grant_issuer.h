@@ -25,8 +25,9 @@ class GrantIssuer {
   /// Returns the index whose commit permits grants of `result` to `server`.
   [[nodiscard]] LogIndex register_grants(ServerId server, const std::optional<LockKey>& name_key,
                                          const ShardReadResult& result);
-  /// Adds a lease and grants to `result`, which must be committed and current.
-  void add_grants(Peer sender, TimePoint sent_time, const std::optional<LockKey>& name_key,
+  /// Adds a lease and grants to `result`, which must be committed and current. A prefetch bypasses the
+  /// admission policy.
+  void add_grants(Peer sender, TimePoint sent_time, bool is_prefetch, const std::optional<LockKey>& name_key,
                   ShardReadResult& result);
 
  private:

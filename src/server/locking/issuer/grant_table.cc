@@ -23,11 +23,11 @@ GrantTable::GrantTable(ServerContext context, ShardId shard, ShardLog& log, std:
       leases_(context, shard, log, *this),
       locks_(context, leases_, max_key_count, std::bind_front(&GrantTable::start_eviction, this)) {}
 
-GrantScope GrantTable::grant(const GrantKey& key, HolderId holder, GrantScope min_scope,
-                             bool is_absent_name) {
+GrantScope GrantTable::grant(const GrantKey& key, HolderId holder, GrantScope min_scope, bool is_absent_name,
+                             bool is_prefetch) {
   if (key.group == Groups::none && blocked_directories_.contains(key.inode)) return GrantScope::none;
   if (locks_.is_at_hard_limit() && !locks_.contains(key)) return GrantScope::none;
-  SimpleLock& lock = locks_.find_or_add(key);
+  SimpleLock& lock = locks_.find_or_add(key, is_prefetch);
   const GrantScope scope = get_grant_scope(lock.state);
   const bool is_being_dropped = lock.state == SimpleLockState::recalling && !lock.retains_values;
   if (scope < min_scope || is_being_dropped) return GrantScope::none;

@@ -25,7 +25,7 @@ class GrantTable : private HolderLeases::Listener {
 
   /// Grants `key` to `holder` if its state permits a scope of at least `min_scope`.
   [[nodiscard]] GrantScope grant(const GrantKey& key, HolderId holder, GrantScope min_scope,
-                                 bool is_absent_name = false);
+                                 bool is_absent_name = false, bool is_prefetch = false);
 
   /// Returns whether a grant on `key` may exist, so that it must not be written.
   [[nodiscard]] bool needs_recall(const GrantKey& key, PriorValue prior_value = PriorValue::unknown,

@@ -7,6 +7,8 @@ namespace fieldlock {
 namespace {
 
 constexpr Duration sweep_period = 100ms;
+/// While prefetched keys exceed their limit. A scan adds them faster than the normal sweep erases.
+constexpr Duration fast_sweep_period = 2ms;
 constexpr std::size_t sweep_key_count = 1024;
 /// A key with more holders is popular, and evicted only when the table is far over its limit.
 constexpr std::size_t max_unpopular_holder_count = 2;
@@ -18,11 +20,22 @@ void SimpleLock::apply_event(SimpleLockEvent event) {
   if (std::exchange(state, next_state) != next_state) state_waiters.notify_all();
 }
 
-SimpleLock& SimpleLockTable::find_or_add(const GrantKey& key) {
-  if (locks_.empty()) sweep_timer_ = {context_.scheduler, sweep_period, [this] { sweep(); }};
+void SimpleLockTable::schedule_sweep() {
+  const Duration period = prefetched_count_ > get_max_prefetched_count() ? fast_sweep_period : sweep_period;
+  sweep_timer_ = {context_.scheduler, period, [this] { sweep(); }};
+}
+
+SimpleLock& SimpleLockTable::find_or_add(const GrantKey& key, bool is_prefetch) {
+  if (locks_.empty()) schedule_sweep();
   const auto [position, is_new] = locks_.try_emplace(key);
   if (is_new) sweep_queue_.push_back(key);
   SimpleLock& lock = position->second;
+  const bool was_prefetched = std::exchange(lock.prefetch_sequence, 0) != 0;
+  if (was_prefetched) --prefetched_count_;
+  if (is_prefetch && (is_new || was_prefetched)) {
+    lock.prefetch_sequence = ++last_prefetch_sequence_;
+    ++prefetched_count_;
+  }
   refresh(lock);
   return lock;
 }
@@ -54,20 +67,25 @@ void SimpleLockTable::sweep() {
     }
     const bool is_idle = lock.state == SimpleLockState::shared;
     if (is_idle && lock.holdings.empty() && lock.last_write_time < time - frequent_write_interval) {
+      if (lock.prefetch_sequence != 0) --prefetched_count_;
       locks_.erase(position);
       continue;
     }
     const std::size_t max_kept_count =
         max_key_count_ + (lock.holdings.size() > max_unpopular_holder_count ? max_key_count_ / 8 : 0);
-    if (is_idle && locks_.size() - evicted_count_ > max_kept_count && !leases_.is_recovering()) {
-      lock.is_evicted = true;
-      ++evicted_count_;
+    const bool is_over_limit =
+        lock.prefetch_sequence != 0
+            ? last_prefetch_sequence_ - lock.prefetch_sequence >= get_max_prefetched_count()
+            : get_regular_key_count() > max_kept_count;
+    if (is_idle && is_over_limit && !leases_.is_recovering()) {
+      lock.is_evicted = lock.prefetch_sequence == 0;
+      if (lock.is_evicted) ++evicted_count_;
       context_.counters.record("recall.eviction");
       on_eviction_(position->first, lock);
     }
     sweep_queue_.push_back(position->first);
   }
-  if (!locks_.empty()) sweep_timer_ = {context_.scheduler, sweep_period, [this] { sweep(); }};
+  if (!locks_.empty()) schedule_sweep();
 }
 
 }  // namespace fieldlock

@@ -42,6 +42,7 @@ struct SimpleLock {
   absl::InlinedVector<Holding, 2> holdings;
   TimePoint state_end;  ///< In the states that time out.
   TimePoint last_write_time = TimePoint::min();
+  std::uint64_t prefetch_sequence = 0;  ///< 0 unless only prefetches have used the key.
   WaitQueue state_waiters;
 
   [[nodiscard]] bool is_recall_in_progress() const {
@@ -51,7 +52,7 @@ struct SimpleLock {
 };
 
 /// Stores the simple locks of one shard, and bounds their number: it erases unused ones, and evicts the
-/// oldest.
+/// oldest. Prefetched keys have their own quarter of `max_key_count`, so that a scan displaces no other key.
 class SimpleLockTable {
  public:
   /// Starts the recall of an evicted key. It must not add or erase a lock.
@@ -70,7 +71,7 @@ class SimpleLockTable {
     return position != self.locks_.end() ? &position->second : nullptr;
   }
   /// Returns the refreshed lock of `key`.
-  SimpleLock& find_or_add(const GrantKey& key);
+  SimpleLock& find_or_add(const GrantKey& key, bool is_prefetch = false);
   /// Drops expired holders, and applies a timeout that is due.
   void refresh(SimpleLock& lock) const;
 
@@ -78,12 +79,17 @@ class SimpleLockTable {
   /// Returns all keys, in the order of the sweep.
   [[nodiscard]] const std::deque<GrantKey>& get_keys() const { return sweep_queue_; }
   [[nodiscard]] bool is_nearly_full() const {
-    return locks_.size() - evicted_count_ > max_key_count_ - (max_key_count_ / 4);
+    return get_regular_key_count() > max_key_count_ - (max_key_count_ / 4);
   }
   /// Returns whether evictions are so far behind that no further key may be granted.
   [[nodiscard]] bool is_at_hard_limit() const { return locks_.size() >= 2 * max_key_count_; }
 
  private:
+  [[nodiscard]] std::size_t get_regular_key_count() const {
+    return locks_.size() - evicted_count_ - prefetched_count_;
+  }
+  [[nodiscard]] std::size_t get_max_prefetched_count() const { return max_key_count_ / 4; }
+  void schedule_sweep();
   /// Visits the next keys, erases the unused ones, and evicts while the table is over its limit.
   void sweep();
 
@@ -94,6 +100,8 @@ class SimpleLockTable {
   absl::node_hash_map<GrantKey, SimpleLock> locks_;
   std::deque<GrantKey> sweep_queue_;  ///< Every key of locks_.
   std::size_t evicted_count_ = 0;     ///< Keys that stay in locks_ only until the sweep visits them again.
+  std::size_t prefetched_count_ = 0;
+  std::uint64_t last_prefetch_sequence_ = 0;
   Timer sweep_timer_;
 };
 
