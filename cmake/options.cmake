@@ -23,3 +23,16 @@ if(CMAKE_BUILD_TYPE STREQUAL "Release" AND NOT FIELDLOCK_SANITIZERS)
   # Clang passes --fat-lto-objects only to a linker named exactly lld. Without it, the linker ignores the bitcode.
   target_link_options(link_time_optimization INTERFACE ${link_time_optimization_options} -O3 LINKER:--fat-lto-objects)
 endif()
+
+# Profile-guided optimization. scripts/update-profile records the profile. A function that has changed since then is
+# compiled without one.
+set(profile_path ${PROJECT_SOURCE_DIR}/cmake/release.profdata)
+# The profile identifies a local function by its file's name, without the directory of the checkout.
+set(profile_name_option "SHELL:-mllvm -static-func-full-module-prefix=false")
+if(CMAKE_BUILD_TYPE STREQUAL "Instrumented")
+  set(profile_options -fprofile-generate ${profile_name_option})
+  add_link_options(-fprofile-generate)
+elseif(CMAKE_BUILD_TYPE STREQUAL "Release" AND NOT FIELDLOCK_SANITIZERS)
+  set(profile_options -fprofile-use=${profile_path} ${profile_name_option} -Wno-backend-plugin)
+  set(profile_dependencies ${profile_path})
+endif()

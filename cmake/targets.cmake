@@ -42,6 +42,12 @@ function(add_component name)
   export_component_headers(fieldlock_${name})
   target_link_libraries(fieldlock_${name} PUBLIC ${ARGN})
   target_compile_options(fieldlock_${name} PRIVATE ${link_time_optimization_options})
+  # The training run covers only these directories.
+  file(RELATIVE_PATH directory ${PROJECT_SOURCE_DIR} ${CMAKE_CURRENT_SOURCE_DIR})
+  if(directory MATCHES "^(src/(client|common|server)|tools/bench)")
+    target_compile_options(fieldlock_${name} PRIVATE ${profile_options})
+    set_property(SOURCE ${sources} APPEND PROPERTY OBJECT_DEPENDS ${profile_dependencies})
+  endif()
 endfunction()
 
 # Defines the GoogleTest executable NAME from the *_test.cc files in the current directory. ARGN lists its

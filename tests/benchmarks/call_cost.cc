@@ -68,9 +68,9 @@ class CallBenchmark final : private Transport, private ClientTransport {
   }
 
   void run_calls(std::vector<AnyRequest> requests, const CallOptions& options) {
-    std::size_t remaining_count = requests.size();
-    client_cost_.measure_work([&] { start_calls(requests, options, remaining_count); });
-    while (remaining_count != 0) run_step();
+    remaining_call_count_ = requests.size();
+    client_cost_.measure_work([&] { start_calls(requests, options); });
+    while (remaining_call_count_ != 0) run_step();
   }
 
   [[gnu::noinline]] void measure_operation(std::string_view name, const RequestFactory& make_request) {
@@ -96,12 +96,11 @@ class CallBenchmark final : private Transport, private ClientTransport {
   void send(ServerId /*server*/, std::string_view frame) override { server_input_ += frame; }
   void close(ServerId /*server*/) override { abort_with_message("the session stays open"); }
 
-  [[gnu::noinline]] void start_calls(std::vector<AnyRequest>& requests, const CallOptions& options,
-                                     std::size_t& remaining_count) {
+  [[gnu::noinline]] void start_calls(std::vector<AnyRequest>& requests, const CallOptions& options) {
     for (AnyRequest& request : requests) {
       session_.execute(std::move(request), options, [&](const Result<AnyReply>& result) {
         check(result.has_value(), "every call succeeds");
-        --remaining_count;
+        --remaining_call_count_;
       });
     }
   }
@@ -134,6 +133,7 @@ class CallBenchmark final : private Transport, private ClientTransport {
   Scheduler disk_scheduler_;  ///< Of the store, whose checkpoints a real server writes on another thread.
   std::string client_input_;
   std::string server_input_;
+  std::size_t remaining_call_count_ = 0;
   Cost client_cost_;
   Cost server_cost_;
   SimulatedDisk disk_;

@@ -1,0 +1,81 @@
+# The CPU work of a call
+
+## Problem
+
+At saturation on one 32-core machine, all 16 event loops and all 6 I/O threads of the generator were full. The fixes of
+faults after ef3157b had also cost about a tenth. Two alternating pairs of
+`RUNS=1 PRELOAD=500000 scripts/measure-headline hot-directory:120000:7`, with `perf record` for 3 s of each run:
+
+| Commit | Files/s | CPU for each file, µs |
+|---|---|---|
+| ef3157b | 85,100; 86,100 | 307; 289 |
+| 7c020b8, with the fixes | 74,800; 78,700 | 325; 314 |
+
+A third pair had 9,800 and 21,500 while the host took most cores. The loss was not bisected.
+
+Of the machine's time on 7c020b8, the loops used 32% in user space and 14% in the kernel, the I/O threads 13% and 4%, and
+checkpoints 5%. Only `memmove` and the kernel's wake-up had over 1% each among the functions of the servers. The top entries of the I/O threads were the first
+accesses to a suspended call: its exchange and its four coroutine frames.
+
+## Method
+
+The virtual machine has no instruction counter, and it was oversubscribed four times. `fieldlock-call-cost` therefore runs one `Node`
+and one `SessionCore` on one thread, with 64 calls in flight and a simulated disk. Its allocations and instructions repeat exactly.
+
+    cmake --build --preset release --target fieldlock-call-cost
+    build/release/bin/fieldlock-call-cost
+
+Instructions come from callgrind, with `--zero-before` and `--dump-after` on `measure_operation`: the inclusive counts of
+`run_server`, and of `run_client` and `start_calls`. Valgrind was given a copy without debug information. All builds below have `-O2`,
+jemalloc and stem hashing, and neither [link-time nor profile-guided optimization](compiler-optimization.md).
+
+## What each change gained
+
+Instructions for each call, library / server. The rename stays on one shard, and the stat misses both caches.
+
+| Cumulative | create | set_size | rename | stat |
+|---|---|---|---|---|
+| Before | 8,900 / 38,400 | 9,000 / 36,200 | 10,300 / 60,000 | 10,200 / 33,700 |
+| Frames and copies (ca9ec98 to 97a2fb4) | 7,100 / 36,800 | 7,300 / 34,200 | 8,400 / 57,700 | 8,000 / 24,700 |
+| Codec, names and parts (1c2db1e, 9df21e9) | 7,200 / 31,900 | 7,100 / 30,300 | 8,400 / 47,600 | 8,000 / 21,900 |
+| Time before, ns; the best of 12 alternating runs | 776 / 4,148 | 802 / 3,707 | 888 / 6,163 | 828 / 3,594 |
+| Time after | 582 / 3,626 | 602 / 3,271 | 700 / 5,499 | 632 / 2,382 |
+| Allocations before | 8.4 / 18.7 | 7.4 / 16.6 | 11.4 / 28.7 | 6.2 / 21.2 |
+| Allocations after | 6.4 / 16.6 | 5.4 / 14.5 | 8.4 / 25.6 | 4.2 / 14.2 |
+
+The changes within a row were not measured apart, and none was measured alone on a cluster.
+
+- **Frames.** A spawned task had a second frame that only owned it. A walk on cached grants, a directory's search check
+  and a read that needs no wait now have none.
+- **Copies.** A stat moved its value through seven frames of the session server, and the library copied each result into the
+  cold frame of its call. The server now fills one value in place, and the call reads the decoded message.
+- **Cached values.** A stat looked up four groups of the directory to read one, and each lookup relinked the value in
+  the eviction order and changed an atomic count. A value in the newest quarter now stays where it is.
+- **Names and parts.** An authority remembers its last two name hashes and its last decoded part. Both are found by their bytes,
+  so nothing invalidates them. Passing a resolved name through queries and steps was the alternative, but those are stored types.
+- **`std::ranges::copy`** of libstdc++ 12 did not become `memcpy` for strings. It was half of `RowLog::append`.
+- **The generator** got the server's allocator settings. Refills and flushes of thread caches had been 4% of its I/O threads; the gain was not measured.
+
+## Wrong guesses, and what was left
+
+| Idea | Result |
+|---|---|
+| A create makes about 40 allocations | 19 in the server |
+| Pools of frames and rows | Not built. `malloc`, `free` and their slow paths are about 2,400 of a create's 39,000 instructions, and jemalloc's thread cache already is such a pool. With glibc's allocator, which the library's users may have, they were 7,000 |
+| Varints by word instead of by byte | Kept, for their lack of branches, but no gain was shown: encoding still takes 2,000 instructions of a create, because numbers of two or three bytes pay the full price. A path for two bytes is the next step |
+| The string in `Selection` slows cached stats | Through the shared library, the best batch took 66 ns by handle and 137 by path on ef3157b, and 66 and 116 with that string and stems. The clock is a fifth of both |
+| One record for a call | Not built. The session server's two records and the authority's two are on different loops, and each container takes under 1% of the instructions |
+| Checkpoints | Unchanged, apart from the codec. They take about 1.9 µs for each file and copy, with no function above an eighth of that |
+
+## The distance to the limit
+
+[docs/roofline.md](../docs/roofline.md#one-call) estimates 2,600 cycles for the server's logic of a create, against 9,400 measured
+with warm caches, or 6,700 with the profile. The rest is generality: a plan with sorted locks, steps as variants, rows that are encoded before they are
+buffered, and messages that are variants of all requests. A special path for local creates could remove perhaps half, but would state
+the rules of a create twice.
+
+It would also gain little. All calls of a published file take about 12 µs in this benchmark, and the machine spends about 200 µs on a file at
+saturation. Followers, TCP and TLS explain only a part. The same functions are several times slower in a real loop, which runs a few calls between
+system calls and finds code and data out of its caches. That is inferred, since no counter of misses exists here; it
+fits the gain of the compiler's optimizations. The next steps are larger batches for each iteration, a prefetch of the row
+index for all requests of a frame, and a smaller `InodeValue`. OpenSSL 3.0 also looks up parameters by name for each record, in about 1% of the machine's time.
