@@ -38,7 +38,7 @@ class FileLockScenario : public testing::Test {
   PendingStatus start_lock(std::size_t client_index, FileLock lock, bool should_wait = true,
                            std::uint32_t uid = 0) {
     lock.inode = inode_;
-    return start_call(client_index, [=, call_id = ++last_call_id_](auto& locks, auto callback) {
+    return start_call(client_index, [=, call_id = ++last_call_id_](auto& locks, const auto& callback) {
       locks.set_lock(call_id, lock, should_wait, {{uid}, 1h}, callback);
     });
   }
@@ -50,7 +50,7 @@ class FileLockScenario : public testing::Test {
     return wait_for_status(start_lock(client_index, lock, /*should_wait=*/false, uid));
   }
   std::optional<Status> confirm_locks(std::size_t client_index) {
-    return wait_for_status(start_call(client_index, [this](auto& locks, auto callback) {
+    return wait_for_status(start_call(client_index, [this](auto& locks, const auto& callback) {
       locks.confirm_locks({inode_}, TimePoint::min(), {}, callback);
     }));
   }
@@ -118,7 +118,7 @@ TEST_F(FileLockScenario, ClosingASessionReleasesItsLocks) {
 TEST_F(FileLockScenario, CancelledAndDeadWaitersLeaveTheQueue) {
   ASSERT_EQ(try_lock(0, {}), Status::ok);
   const PendingStatus cancelled = start_lock(1, {});
-  start_call(1, [this](auto& locks, auto /*callback*/) { locks.cancel_wait(last_call_id_); });
+  start_call(1, [this](auto& locks, const auto& /*callback*/) { locks.cancel_wait(last_call_id_); });
   EXPECT_EQ(*cancelled, Status::busy);
   start_lock(2, {});
   cluster_.clients[2].crash();
