@@ -37,4 +37,12 @@ scatter. A server with one shard loop has one hot shard for each directory, whic
 `LeaderBalanceTest` slows one of a directory's three simulated servers. Its two shards go to two idle servers with two transfers, and
 return after the load. Nothing moves if all three are slow. 600 random seeds with all faults offered 28 shards and violated no promise.
 
+Six real servers with two shard loops ran `create-saturation` on one machine, beside other work at a load average of about 100. A build
+without the delay thresholds forced moves. In three runs, 11 moves stopped their shard for 56 to 218 ms, most of it
+between the election and the end of recovery, and the rate did not fall as it had with the prototype.
+
+With the real thresholds and one server's shard loops confined to one CPU, one of five runs moved a shard, judging by the threads' CPU times. In
+that run the p99 then reached 2 and 4 s for two seconds, and the rate was about 300,000 creates/s afterwards, against 360,000 before. The cause was not found; a run
+without a move also had a p99 of 2 s.
+
 The gain in throughput on machines of different speeds, and that of the warm-up or the pacing by itself, was not measured.

@@ -50,3 +50,16 @@ Only the preferred leader migrates, because leaders with different loop counts w
 
 Fragments above 100,000 entries stay. Halving them in place until they fit would work, but all of a large directory's
 names would still be rewritten. The pause of a move near that size was not measured.
+
+## Where the time goes
+
+`create-saturation` with 40 workers for each session, on 3 local servers with 3 session loops. The machine ran other work at a
+load average of about 90, so the rates say nothing about scaling. These are one server's CPU microseconds for each create of the cluster, from one run each:
+
+| Shard loops | Each shard loop | Peer loop | Each session loop | Checkpoint thread |
+|---|---|---|---|---|
+| 1 | 4.05 | 1.84 | 1.6 to 1.7 | 1.83 |
+| 4 | 1.05 to 1.24 | 1.53 | 1.2 | 1.05 |
+
+The authorities' work divides evenly, and grows by 11%. With four loops the peer loop is the busiest thread, which projects a gain of
+at most 2.6 times. On one machine of 32 cores, the three servers and the generator together may run out of cores first.
