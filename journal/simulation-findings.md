@@ -61,3 +61,14 @@ learner that fell far behind during another group's long copy would become a vot
 | Their calls, and the longest wait under overlapping faults | 6.7 million; 25 s | 7.0 million; 17 s |
 
 All undecided rounds were of the workload `conflicts`.
+
+## Snapshots stayed at their minimum rate (seed 552)
+
+On a051d10, a change from 3 to 6 servers did not complete within 30 s of the last fault. The first suspect was the several
+session loops, but the trace showed steady progress: the leader sent one chunk about every 200 ms, which is the throttle's minimum.
+The throttle adopted a new baseline latency only after 50 slow periods in a row. One fast period reset that count and raised the
+budget by an eighth, while one slow period halved it. So a latency that varied around the threshold kept the minimum indefinitely.
+
+The count is now reset only when the budget has recovered to its initial value. On the same commit with only this change, the seed
+converges 13.6 s after the last fault. Never resetting the count was rejected: the slow periods that the transfers themselves cause
+would then raise the baseline repeatedly.

@@ -18,7 +18,6 @@ class SnapshotThrottle {
   void refill(std::optional<Duration> commit_latency, bool has_transfers) {
     const bool is_slow =
         has_transfers && commit_latency && *commit_latency > 2 * baseline_latency_ + latency_tolerance;
-    if (!is_slow) slow_period_count_ = 0;
     if (!has_transfers) {
       if (commit_latency)
         baseline_latency_ += (*commit_latency - baseline_latency_) / baseline_smoothing_divisor;
@@ -29,6 +28,8 @@ class SnapshotThrottle {
     } else if (!has_budget()) {
       period_chunk_count_ *= commit_latency ? 1.125 : 2;
     }
+    // An occasional fast period leaves the budget near its minimum, so it does not reset the count.
+    if (!is_slow && period_chunk_count_ >= initial_chunk_count) slow_period_count_ = 0;
     available_chunk_count_ = std::min(available_chunk_count_, 0.0) + period_chunk_count_;
   }
 
@@ -54,7 +55,7 @@ class SnapshotThrottle {
   static constexpr Duration latency_tolerance = 3ms;
 
   Duration baseline_latency_ = 2ms;
-  std::size_t slow_period_count_ = 0;  ///< Consecutive periods with transfers and slow commits.
+  std::size_t slow_period_count_ = 0;  ///< Periods with slow commits since the budget last recovered.
   std::array<Duration, max_slow_period_count> slow_latencies_{};  ///< Of those periods.
   double period_chunk_count_ = initial_chunk_count;
   double available_chunk_count_ = initial_chunk_count;

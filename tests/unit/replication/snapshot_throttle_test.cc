@@ -43,5 +43,24 @@ TEST(SnapshotThrottle, AdoptsTheMedianLatencyThatPersistsAtTheMinimumBudget) {
   EXPECT_EQ(count_chunks(throttle, 100ms, 20), 10);
 }
 
+TEST(SnapshotThrottle, AdoptsALatencyThatPersistsBetweenOccasionalFastPeriods) {
+  SnapshotThrottle throttle;
+  for (int round = 0; round < 10; ++round) {
+    count_chunks(throttle, 30ms, 5);
+    count_chunks(throttle, 2ms, 1);
+  }
+  EXPECT_GT(count_chunks(throttle, 30ms, 40), 100);
+}
+
+TEST(SnapshotThrottle, KeepsItsBaselineIfTheBudgetRecoversBetweenSlowPeriods) {
+  SnapshotThrottle throttle;
+  for (int round = 0; round < 20; ++round) {
+    count_chunks(throttle, 30ms, 5);
+    count_chunks(throttle, 2ms, 15);
+  }
+  count_chunks(throttle, 30ms, 20);
+  EXPECT_EQ(count_chunks(throttle, 30ms, 20), 10);
+}
+
 }  // namespace
 }  // namespace fieldlock
