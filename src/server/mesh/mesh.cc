@@ -39,8 +39,9 @@ std::string& Mesh::prepare_outbox(ServerId server, Duration max_delay) {
   PeerState& peer = peers_.at(std::to_underlying(server));
   if (peer.outbox.size() >= max_outbox_bytes && !relay_frame(server)) send_frame(server);
   if (peer.outbox.empty()) {
-    append_encoded(peer.outbox, FrameHeader{self_.incarnation, ++peer.sent_frame_count, peer.gap_count,
-                                            get_request_epoch(), get_delay(self_.server)});
+    append_encoded(peer.outbox,
+                   FrameHeader{self_.incarnation, ++peer.sent_frame_count, peer.gap_count,
+                               get_request_epoch(), get_delay(self_.server), get_round_trip(self_.server)});
     if (detours_ != nullptr) detours_->record_sent_frame(server);
   }
   if (peer.send_deadline == TimePoint::max()) pending_servers_.push_back(server);
@@ -86,6 +87,7 @@ void Mesh::end_round() {
   const Duration round_trip = round_trips_.get_median();
   const Duration interval = options_.get_interval(round_trip, is_relaying);
   round_clock_.record_round(interval);
+  if (round_trip > 0s) set_own_round_trip(round_trip);
   shared_->round_interval.store(interval);
   shared_->reply_allowance.store(is_relaying ? round_trip_count_per_reply * (round_trip + interval / 2) : 0s);
 }
@@ -108,6 +110,7 @@ bool Mesh::accept_header(ServerId server, const FrameHeader& header) {
   link.incarnation.store(header.incarnation);
   link.last_receive_time.store(scheduler_.get_time());
   link.delay.store(header.delay);
+  link.round_trip.store(header.round_trip);
   return true;
 }
 

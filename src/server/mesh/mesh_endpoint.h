@@ -121,6 +121,9 @@ class MeshEndpoint {
   [[nodiscard]] Duration get_loop_delay() const { return loop_delay_.load(); }
   /// On the peer loop, it also updates the delay that this server reports.
   void set_loop_delay(Duration delay);
+  /// Returns the median round trip of the links of `server`, according to its latest frame.
+  [[nodiscard]] Duration get_round_trip(ServerId server) const { return get_link(server).round_trip.load(); }
+  void set_own_round_trip(Duration round_trip) { get_link(self_.server).round_trip.store(round_trip); }
   void set_own_delay(Duration delay) { get_link(self_.server).delay.store(delay); }
 
   /// A coarse logical clock: the highest value that any server has reached. It advances about once a second.
@@ -151,6 +154,7 @@ class MeshEndpoint {
     Published<Incarnation> incarnation{};  ///< Of the latest frame; zero before the first.
     Published<std::uint64_t> loss_generation{};
     Published<Duration> delay{};
+    Published<Duration> round_trip{};
   };
 
   /// What the endpoints of one server share. Only the atomic members change while loops run.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstdint>
 #include <functional>
 #include <vector>
 
@@ -17,8 +18,9 @@ struct BalancerOptions {
   Duration min_session_age = 100ms;
 };
 
-/// Moves sessions from a server with a long event-loop delay to servers with a much shorter one. The leaders
-/// of a hot directory then spend their thread on its shards. See journal/session-balancing.md.
+/// Moves sessions from a server with a long event-loop delay or round trip to servers with a much shorter
+/// one. The leaders of a hot directory then spend their threads on its shards, and a slow machine delays few
+/// calls. See journal/session-balancing.md and journal/link-batching.md.
 class SessionBalancer {
  public:
   SessionBalancer(ServerContext context, SessionTable& sessions, const BalancerOptions& options,
@@ -42,7 +44,9 @@ class SessionBalancer {
   BalancerOptions options_;
   std::function<bool(ServerId)> is_hot_leader_;
   TimePoint period_end_ = TimePoint::min();
-  std::vector<Duration> mean_delays_;  ///< Indexed by ServerId.
+  std::uint64_t period_count_ = 0;
+  std::vector<Duration> mean_delays_;     ///< Indexed by ServerId.
+  std::vector<Duration> mean_latencies_;  ///< Indexed by ServerId: what its links and loops add to a call.
   std::vector<ServerId> targets_;
   std::size_t remaining_redirect_count_ = 0;
 };

@@ -36,6 +36,21 @@ TEST_F(BalancerTest, HotLeaderRedirectsAtShortDelayUnlessPeerIsOneToo) {
   EXPECT_EQ(run_calls(500us, 400us, 500ms).size(), 1U);
 }
 
+TEST_F(BalancerTest, RedirectsOnlyToAMuchShorterRoundTrip) {
+  get_context().mesh.set_own_round_trip(10ms);
+  get_mesh(ServerId{1}).set_own_round_trip(8ms);
+  EXPECT_TRUE(run_calls(100us, 100us, 1s).empty());
+  get_mesh(ServerId{1}).set_own_round_trip(4ms);
+  EXPECT_EQ(run_calls(100us, 100us, 900ms).size(), 1U);
+}
+
+TEST_F(BalancerTest, HotLeaderKeepsSessionsIfThePeersRoundTripOutweighsTheDelay) {
+  hot_leaders = {ServerId{0}};
+  get_context().mesh.set_own_round_trip(4ms);
+  get_mesh(ServerId{1}).set_own_round_trip(8ms);
+  EXPECT_TRUE(run_calls(500us, 100us, 1s).empty());
+}
+
 TEST_F(BalancerTest, KeepsNewSession) { EXPECT_TRUE(run_calls(20ms, 100us, 90ms).empty()); }
 
 }  // namespace
