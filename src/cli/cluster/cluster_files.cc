@@ -179,6 +179,9 @@ OrError<ClusterConfigs> create_cluster_configs(const std::vector<std::string>& h
       .authority = {base_port, settings.failure_tolerance, authority.get_own_credentials()}};
   for (std::size_t index = 0; index < hosts.size(); ++index) {
     config.server = static_cast<ServerId>(index);
+    // A server with a host of its own gains nothing, and would delay the threads that carry its packets. See
+    // journal/link-batching.md.
+    config.uses_realtime_threads = std::ranges::count(hosts, hosts[index]) > 1;
     assign_identity(config, (*client_addresses)[index], authority);
     configs.servers.push_back(config);
   }
