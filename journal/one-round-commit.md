@@ -68,4 +68,5 @@ The variants differ only in `TransactionOptions`, and ran alternately for 6 s.
 The CPU time is the same within the noise: the staged row costs about what the second run of the plan and the deliveries save.
 
 `rename-storm` on 16 servers, 10 s each and one after the other: 4,188 renames/s and a longest wait of 1,260 ms, against 3,895
-and 1,321 ms for 0.1.0. Two later runs, while other work took most of the machine, made 684 renames/s and waited up to 3.7 s.
+and 1,321 ms for 0.1.0. While other work took most of the machine, both missed the limit of 2 s: in alternating runs, 1,113 and
+993 renames/s with waits of up to 3.9 s, against 495 and 225 with up to 10.5 s.

@@ -42,3 +42,20 @@ A batch was first dissolved when a recall took 75 ms, so that no rename would wa
 overloaded that a create took 119 ms, that gave 4 replacements a second. Renames alone were too far apart for the name to stay
 ungranted, so every batch needed a recall and was dissolved again. The short timeout also bought nothing, because a batch starts all its
 recalls at once. It is now half a lease.
+
+Slow servers showed three more costs: the 250 ms for which a name counts as contended ended between two batches, the resulting tries
+sent a batch into ordered acquisition, and readers were granted the name during a decision's commit. That time now grows with the latency, a batch
+tries six times, and it keeps the name locked. With 40 ms for each step of a simulated server, the three together cut the attempts in 10 s from 84 to 35,
+and raised the renames in 15 s from 144 to 193.
+
+## Real processes
+
+The writers and readers of `replace-storm` alone, on 16 servers, alternately for 6 s. Other work kept the load average near 90, and a create took 12 ms.
+
+| | Replacements/s | Stat p99, ms |
+|---|---|---|
+| Two rounds, no batches | 53, 59 | 75, 66 |
+| Batches | 1,254, 1,172 | 34, 41 |
+
+Beside the main job that machine was overloaded: creates took 75 and 140 ms at the median and 340 and 500 at p99, and there were 42 and 15
+replacements a second. A batch waits for its slowest shard, and repeats when a member's session moves. No run on a quiet machine is recorded here.

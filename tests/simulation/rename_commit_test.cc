@@ -19,9 +19,9 @@ enum class Destination : std::uint8_t { new_name, own_name, shared_name };
 /// Writers that each create a file in "/d" and rename it, repeatedly.
 class RenameCluster : public DirectedCluster {
  public:
-  void start_cluster() {
+  void start_cluster(Duration lease_duration = 600ms) {
     options.cluster_map = {server_count, server_count, (server_count - 1) / 2};
-    options.cluster_map.lease_duration = 600ms;
+    options.cluster_map.lease_duration = lease_duration;
     ASSERT_TRUE(start_servers());
     ASSERT_TRUE(execute(add_client(), Mkdir{"/d", 0777, 16, server_count}).result);
   }
@@ -203,6 +203,24 @@ TEST(RenameCommit, RenamesWaitForAHolderOfTheirDestinationTogether) {
     ASSERT_NO_FATAL_FAILURE(cluster.stop_writers());
     cluster.check_directory(1);
   }
+}
+
+TEST(RenameCommit, RenamesOnSlowServersJoinBatchesWithFewConflicts) {
+  RenameCluster cluster;
+  ASSERT_NO_FATAL_FAILURE(cluster.start_cluster(ClusterMap{}.lease_duration));
+  ClientProcess& reader = cluster.add_client();
+  for (ServerProcess& server : cluster.servers) server.set_cpu_cost({.per_iteration = 40ms});
+  cluster.add_writers(12, Destination::shared_name);
+  cluster.world.run_for(5s);
+  const std::uint64_t conflict_count = cluster.get_probe_count("txn.ordered");
+  const std::uint64_t batch_count = cluster.get_probe_count("rename.batch_committed");
+  for (const Duration end = cluster.world.get_time() + 10s; cluster.world.get_time() < end;)
+    cluster.execute(reader, Stat{shared_target, Groups::simple});
+  // Only a shard that had no source in the last batches tries a rename alone.
+  EXPECT_LT(cluster.get_probe_count("txn.ordered"), conflict_count + 20);
+  EXPECT_GT(cluster.get_probe_count("rename.batch_committed"), batch_count + 10);
+  ASSERT_NO_FATAL_FAILURE(cluster.stop_writers());
+  cluster.check_directory(1);
 }
 
 TEST(RenameCommit, ARenameThatFailsLeavesItsBatch) {

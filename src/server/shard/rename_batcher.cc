@@ -137,6 +137,12 @@ Task<> RenameBatcher::run_batch(const Target& destination, std::deque<Member>& q
   }
   if (batch.get_members().empty()) co_return;
   counters.record("rename.batch_proposed");
+  // While the name has a writer, readers get no grants that the next batch would have to recall.
+  LockOwner next_writer{space.locks};
+  TaskScope acquisition;
+  if (batch.get_members().size() + queue.size() > 1)
+    acquisition.spawn(
+        next_writer.acquire_in_order(name_locks.back(), environment_.context.scheduler.get_time()));
   // The next batch needs the inode that this one bound last, so its requests must follow this decision.
   co_await space.state.wait_for_commit(space.state.get_latest_index());
   counters.record(batch.get_members().size() > 1 ? "rename.batch_committed" : "rename.committed_alone");

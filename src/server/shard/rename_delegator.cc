@@ -2,6 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include <algorithm>
 #include <vector>
 
 #include "server/namespace/queries.h"
@@ -70,13 +71,16 @@ Task<bool> RenameDelegator::call_batcher(const Mutation& mutation, EntryRow entr
   const ShardId shard = environment_.router.resolve_address(
       NameAddress{directory, environment_.space.hash_name(directory, name)});
   environment_.context.counters.record("rename.delegated");
+  const TimePoint start_time = environment_.context.scheduler.get_time();
   const DelegationResult result =
       co_await environment_.router.call(shard, DelegatedRename{mutation, environment_.space.shard, entry});
   if (result.is_contended) {
     if (contention_ends_.size() >= max_contended_name_count) contention_ends_.clear();
-    last_contention_end_ =
-        environment_.context.scheduler.get_time() + environment_.options.contention_duration;
-    contention_ends_[{directory, name}] = last_contention_end_;
+    // The next renames arrive later on a slow cluster, where an attempt alone also delays a batch for longer.
+    const TimePoint time = environment_.context.scheduler.get_time();
+    const TimePoint end = time + environment_.options.contention_duration + 2 * (time - start_time);
+    contention_ends_[{directory, name}] = end;
+    last_contention_end_ = std::max(last_contention_end_, end);
   }
   co_return result.is_committed;
 }

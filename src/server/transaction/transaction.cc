@@ -12,6 +12,9 @@ namespace {
 constexpr std::size_t max_try_count = 4;
 /// The tries of a replacing rename: one with guessed facts, and one with the corrected ones.
 constexpr std::size_t uncontended_try_count = 2;
+/// A batch holds its name, so it conflicts mostly with tries that are about to abort. Its ordered acquisition
+/// takes two round trips for each shard.
+constexpr std::size_t max_queued_try_count = 6;
 
 template <class Range>
 std::vector<LockRequest> to_vector(const Range& locks) {
@@ -78,13 +81,18 @@ Task<std::optional<LogIndex>> Transaction::run(Contention contention) {
     } else if (acquisition_ == Acquisition::ordered) {
       environment_.context.counters.record("txn.restarted");
       inputs_.count_restart();
-    } else if (vote == Vote::conflict ||
-               attempt_count >= (contention == Contention::stop ? uncontended_try_count : max_try_count)) {
+    } else if (!may_try_again(vote, attempt_count, contention)) {
       environment_.context.counters.record("txn.ordered");
       acquisition_ = Acquisition::ordered;
       if (contention == Contention::stop) co_return std::nullopt;
     }
   }
+}
+
+bool Transaction::may_try_again(Vote vote, std::size_t attempt_count, Contention contention) const {
+  if (!queued_locks_.empty()) return attempt_count < max_queued_try_count;
+  return vote != Vote::conflict &&
+         attempt_count < (contention == Contention::stop ? uncontended_try_count : max_try_count);
 }
 
 bool Transaction::run_plan() {

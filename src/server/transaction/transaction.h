@@ -77,6 +77,8 @@ class Transaction {
     std::vector<LockRequest> locks;
   };
 
+  /// Returns whether another try follows the refused attempt number `attempt_count`.
+  [[nodiscard]] bool may_try_again(Vote vote, std::size_t attempt_count, Contention contention) const;
   /// Runs the operation once. Returns whether it had all inputs.
   bool run_plan();
   Task<> fetch_missing();

@@ -27,7 +27,8 @@ struct TransactionOptions {
   /// whose renames may all be abandoned, breaks no explicit lock. A short timeout would dissolve batches
   /// under load.
   Duration batch_recall_timeout = 1s;
-  /// For this long after a name was found contended, renames onto it join a batch without an attempt alone.
+  /// For at least this long after a name was found contended, renames onto it join a batch without an attempt
+  /// alone.
   Duration contention_duration = 250ms;
 };
 
