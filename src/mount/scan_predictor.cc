@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <iterator>
-#include <utility>
 
 namespace fieldlock::mount {
 
@@ -24,8 +23,8 @@ void ScanPredictor::add_entries(InodeId directory, std::span<const DirectoryEntr
 }
 
 template <std::size_t Order>
-void ScanPredictor::predict_names(const Listing& listing, const Entry* previous, const Entry& current,
-                                  std::vector<std::string>& names) const {
+void ScanPredictor::update_run_length(const Listing& listing, const Entry* previous,
+                                      const Entry& current) const {
   const auto& entries = listing.entries.get<Order>();
   const auto position = entries.iterator_to(current);
   auto expected = previous != nullptr ? std::next(entries.iterator_to(*previous)) : entries.begin();
@@ -34,13 +33,24 @@ void ScanPredictor::predict_names(const Listing& listing, const Entry* previous,
     ++expected;
   std::size_t& run_length = std::get<Order>(listing.run_lengths);
   run_length = expected == position ? run_length + 1 : 0;
+}
+
+template <std::size_t Order>
+void ScanPredictor::predict_names(const Listing& listing, const Entry& current,
+                                  std::vector<std::string>& names) const {
+  const auto& entries = listing.entries.get<Order>();
+  const std::size_t run_length = std::get<Order>(listing.run_lengths);
+  if (run_length < std::ranges::max(listing.run_lengths)) return;
   // The window is refilled in batches, which share frames.
   const std::size_t batch_size = std::max<std::size_t>(options_.min_window / 2, 1);
   if (run_length == 0 || (run_length - 1) % batch_size != 0) return;
   std::size_t window =
       std::min(options_.min_window + ((run_length - 1) * options_.window_growth), options_.max_window);
-  for (auto next = std::next(position); window != 0 && next != entries.end(); --window, ++next) {
-    if (!std::exchange(next->is_predicted, true)) names.push_back(next->name);
+  for (auto next = std::next(entries.iterator_to(current)); window != 0 && next != entries.end();
+       --window, ++next) {
+    if (listing.lookup_count < next->prediction_end) continue;
+    next->prediction_end = listing.lookup_count + (2 * options_.max_window);
+    names.push_back(next->name);
   }
 }
 
@@ -54,13 +64,16 @@ std::vector<std::string> ScanPredictor::record_lookup(InodeId directory, std::st
   auto& entries = listing->entries.get<name_order>();
   const auto current = entries.find(name);
   if (current == entries.end()) return {};
-  current->is_predicted = true;
+  ++listing->lookup_count;
   const auto previous_position = entries.find(listing->previous_name);
   const Entry* previous = previous_position != entries.end() ? &*previous_position : nullptr;
+  update_run_length<listing_order>(*listing, previous, *current);
+  update_run_length<inode_order>(*listing, previous, *current);
+  update_run_length<name_order>(*listing, previous, *current);
   std::vector<std::string> names;
-  predict_names<listing_order>(*listing, previous, *current, names);
-  predict_names<inode_order>(*listing, previous, *current, names);
-  predict_names<name_order>(*listing, previous, *current, names);
+  predict_names<listing_order>(*listing, *current, names);
+  predict_names<inode_order>(*listing, *current, names);
+  predict_names<name_order>(*listing, *current, names);
   if (previous != nullptr) {
     entries.erase(previous_position);
     --entry_count_;

@@ -39,7 +39,7 @@ class ScanPredictor {
   explicit ScanPredictor(const ScanPredictorOptions& options = {}) : options_(options) {}
 
   void add_entries(InodeId directory, std::span<const DirectoryEntry> entries, TimePoint now);
-  /// Returns the names whose lookups should follow that of `name`, and that no earlier call has returned.
+  /// Returns the names whose lookups should follow that of `name`, and that no recent call has returned.
   [[nodiscard]] std::vector<std::string> record_lookup(InodeId directory, std::string_view name,
                                                        TimePoint now);
 
@@ -47,7 +47,9 @@ class ScanPredictor {
   struct Entry {
     std::string name;
     InodeId inode{};
-    mutable bool is_predicted = false;
+    /// A prediction counts until Listing::lookup_count reaches this, because prefetched values are soon
+    /// evicted.
+    mutable std::size_t prediction_end = 0;
   };
   static constexpr std::size_t listing_order = 0;
   static constexpr std::size_t inode_order = 1;
@@ -65,6 +67,7 @@ class ScanPredictor {
     mutable TimePoint last_use_time;
     mutable Entries entries;  ///< That of `previous_name`, and those without a lookup.
     mutable std::string previous_name;
+    mutable std::size_t lookup_count = 0;
     mutable std::array<std::size_t, 3> run_lengths{};  ///< The latest lookups that followed each order.
   };
   /// The least recently used first.
@@ -75,8 +78,10 @@ class ScanPredictor {
 
   /// `previous` is null at the first lookup.
   template <std::size_t Order>
-  void predict_names(const Listing& listing, const Entry* previous, const Entry& current,
-                     std::vector<std::string>& names) const;
+  void update_run_length(const Listing& listing, const Entry* previous, const Entry& current) const;
+  /// Appends nothing if another order has a longer run.
+  template <std::size_t Order>
+  void predict_names(const Listing& listing, const Entry& current, std::vector<std::string>& names) const;
   void mark_used(const Listing& listing, TimePoint now);
   void evict_listings(TimePoint now);
 

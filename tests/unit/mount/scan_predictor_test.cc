@@ -3,8 +3,8 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <map>
 #include <random>
-#include <set>
 
 namespace fieldlock::mount {
 namespace {
@@ -19,14 +19,17 @@ class ScanPredictorTest : public testing::Test {
       entries.push_back({std::to_string(random()), {InodeId{random()}}});
   }
 
-  /// Looks up each of `visited` twice, and returns how many of them no earlier lookup had predicted.
+  /// Looks up each of `visited` twice, and returns how many of them none of the 1,000 lookups before had
+  /// predicted.
   std::size_t count_misses(ScanPredictor& predictor, std::span<const DirectoryEntry> visited,
                            TimePoint now = {}) {
     std::size_t miss_count = 0;
     for (const DirectoryEntry& entry : visited) {
-      if (!predicted.contains(entry.name)) ++miss_count;
-      for (const std::string& name : predictor.record_lookup(directory, entry.name, now))
-        EXPECT_TRUE(predicted.insert(name).second);
+      if (++lookup_count > eviction_counts[entry.name]) ++miss_count;
+      for (const std::string& name : predictor.record_lookup(directory, entry.name, now)) {
+        eviction_counts[name] = lookup_count + 1000;
+        ++prediction_count;
+      }
       EXPECT_TRUE(predictor.record_lookup(directory, entry.name, now).empty());
     }
     return miss_count;
@@ -34,7 +37,9 @@ class ScanPredictorTest : public testing::Test {
 
   std::mt19937_64 random{1};  // NOLINT(cert-msc32-c,cert-msc51-cpp)
   std::vector<DirectoryEntry> entries;
-  std::set<std::string> predicted;
+  std::map<std::string, std::size_t> eviction_counts;
+  std::size_t lookup_count = 0;
+  std::size_t prediction_count = 0;
 };
 
 TEST_F(ScanPredictorTest, PredictsLookupsBetweenThePagesOfAListing) {
@@ -65,12 +70,24 @@ TEST_F(ScanPredictorTest, PredictsLookupsOfEverySecondNameFromTheMiddle) {
   EXPECT_EQ(count_misses(predictor, visited), 2);
 }
 
+TEST_F(ScanPredictorTest, FollowsInodeNumbersThatPartlyAgreeWithTheNames) {
+  // The files were created in the order of their names, on four shards.
+  for (std::size_t index = 0; index < entry_count; ++index)
+    entries[index] = {std::to_string(entry_count + index), {InodeId{(random() % 4 * entry_count) + index}}};
+  std::ranges::shuffle(entries, random);
+  ScanPredictor predictor;
+  predictor.add_entries(directory, entries, {});
+  std::ranges::sort(entries, {}, [](const DirectoryEntry& entry) { return entry.attributes.inode; });
+  EXPECT_EQ(count_misses(predictor, entries), 1);
+  EXPECT_LT(prediction_count, entry_count + (entry_count / 10));
+}
+
 TEST_F(ScanPredictorTest, PredictsLittleForRandomLookups) {
   ScanPredictor predictor;
   predictor.add_entries(directory, entries, {});
   std::ranges::shuffle(entries, random);
   count_misses(predictor, std::span{entries}.first(500));
-  EXPECT_LT(predicted.size(), 100);
+  EXPECT_LT(prediction_count, 100);
 }
 
 TEST_F(ScanPredictorTest, EvictsListingsByAgeAndBySize) {
