@@ -17,7 +17,8 @@ class SocketReaderTest : public testing::Test {
   SocketReaderTest() {
     const Descriptor listener{socket(AF_INET, SOCK_STREAM, 0)};
     sockaddr_in address{.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
-    auto* generic_address = static_cast<sockaddr*>(static_cast<void*>(&address));
+    // NOLINTNEXTLINE(cppcoreguidelines-pro-type-reinterpret-cast)
+    auto* generic_address = reinterpret_cast<sockaddr*>(&address);
     socklen_t length = sizeof(address);
     const int enabled = 1;
     EXPECT_TRUE(bind(listener.get(), generic_address, length) == 0 && listen(listener.get(), 1) == 0 &&
