@@ -48,7 +48,7 @@ passes a slicer nor makes bytes is still free. A fifth of the seeds shrink the r
 ## A disk is current once its server is up
 
 The simulator had counted a replaced disk as current only when its server also knew the newest membership, which
-`docs/promises.md` does not require. The difference was a product fault: a server whose disk predates its own addition
+`docs/reference/promises.md` does not require. The difference was a product fault: a server whose disk predates its own addition
 belongs to no group in the membership that it knows, so "confirmed in all its groups" held at once. An operator who waited
 for `up` would then replace the next disk.
 

@@ -69,7 +69,7 @@ The changes within a row were not measured apart, and none was measured alone on
 
 ## The distance to the limit
 
-[docs/roofline.md](../docs/roofline.md#one-call) estimates 2,600 cycles for the server's logic of a create, against 9,400 measured
+[docs/design/roofline.md](../docs/design/roofline.md#one-call) estimates 2,600 cycles for the server's logic of a create, against 9,400 measured
 with warm caches, or 6,700 with the profile. The rest is generality: a plan with sorted locks, steps as variants, rows that are encoded before they are
 buffered, and messages that are variants of all requests. A special path for local creates could remove perhaps half, but would state
 the rules of a create twice.

@@ -3,7 +3,7 @@
 ## Problem
 
 A mount answered `flock` and `fcntl` locks with `ENOLCK`, so SQLite and HDF5 could not open a file.
-[docs/file-locks.md](../docs/file-locks.md) has the result. Options without figures were rejected by reasoning, and not built.
+[docs/reference/file-locks.md](../docs/reference/file-locks.md) has the result. Options without figures were rejected by reasoning, and not built.
 
 ## Where a lock lives
 

@@ -171,7 +171,7 @@ class Cluster {
   /// no quorum without them; the declaration then holds only if it can help another shard.
   [[nodiscard]] Result<void> declare_lost(const std::vector<std::uint32_t>& servers) const;
 
-  // The monitoring calls need an admin certificate, and no quorum. docs/monitoring.md describes them.
+  // The monitoring calls need an admin certificate, and no quorum. docs/guide/monitoring.md describes them.
 
   [[nodiscard]] Result<ClusterReport<std::vector<SessionReport>>> list_sessions() const;
   /// Closes and returns the sessions of `client`. The servers that answer reject it for `duration`. Its

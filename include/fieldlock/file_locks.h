@@ -10,8 +10,8 @@
 namespace fieldlock {
 
 /// The file locks of one session, which are those of flock and fcntl on the mounts. The session renews them
-/// in the background, and releases them when it closes. docs/file-locks.md describes them. All methods are
-/// thread-safe. The Client must outlive every call.
+/// in the background, and releases them when it closes. docs/reference/file-locks.md describes them. All
+/// methods are thread-safe. The Client must outlive every call.
 class FileLocks {
  public:
   explicit FileLocks(Client& client) : session_(client.session_.get()) {}

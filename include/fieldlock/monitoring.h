@@ -72,7 +72,7 @@ struct LockWaiter {
   std::vector<LockHolder> blockers;  ///< At most 16.
 };
 
-/// docs/lock-manager.md describes the states.
+/// docs/design/lock-manager.md describes the states.
 enum class LockState : std::uint8_t {
   unknown,  ///< The authority did not answer.
   recovering,

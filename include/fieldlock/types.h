@@ -97,7 +97,7 @@ struct XattrGroup {
 enum class WriterId : std::uint64_t {};
 
 /// What mounts record about the contents of a regular file. It keeps its default value while no mount writes
-/// the file and no truncation discards contents. docs/write-lock.md describes the protocol.
+/// the file and no truncation discards contents. docs/design/write-lock.md describes the protocol.
 struct ContentState {
   /// Selects the file of the content store, which must exist if SizeGroup::written_size is not 0.
   std::uint64_t generation = 0;

@@ -2,7 +2,8 @@
 
 // The steps by which a mount changes a file's size group. Each travels in a SetSize request, which supplies
 // `size` and the permission check. A step whose condition fails returns Status::lock_lost and changes
-// nothing. docs/write-lock.md describes the protocol. Programs that store no contents need none of this.
+// nothing. docs/design/write-lock.md describes the protocol. Programs that store no contents need none of
+// this.
 
 #include <cstdint>
 #include <optional>

@@ -55,7 +55,7 @@ std::string format_storage_warnings(const ClusterStatus& status) {
       std::ranges::count_if(status.servers, &ServerReport::is_rebuilding) > status.failure_tolerance) {
     text +=
         "A shard does not recover while most of its copies are damaged. See \"Damaged data\" in "
-        "operations.md.\n";
+        "guide/operations.md.\n";
   }
   return text;
 }

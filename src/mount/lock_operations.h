@@ -1,7 +1,7 @@
 #pragma once
 
-// The requests on file locks, and what the other requests on a file do for them. docs/file-locks.md describes
-// the behaviour. These functions neither block nor call the cluster for a file without locks.
+// The requests on file locks, and what the other requests on a file do for them. docs/reference/file-locks.md
+// describes the behaviour. These functions neither block nor call the cluster for a file without locks.
 
 #include "mount/file_system.h"
 

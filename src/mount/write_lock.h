@@ -13,8 +13,8 @@ namespace fieldlock::mount {
 
 [[nodiscard]] WriterId make_writer_id();
 
-/// This mount's side of one file's write lock, and the writes that it has not published. docs/write-lock.md
-/// describes the protocol. Not thread-safe. Methods throw std::system_error.
+/// This mount's side of one file's write lock, and the writes that it has not published.
+/// docs/design/write-lock.md describes the protocol. Not thread-safe. Methods throw std::system_error.
 class WriteLock {
  public:
   /// `request_service` is called when service_lock must be called from then on.

@@ -7,7 +7,7 @@
 
 namespace fieldlock::bench {
 
-/// Returns the result object that docs/benchmarks.md describes.
+/// Returns the result object that docs/reference/benchmarks.md describes.
 [[nodiscard]] nlohmann::ordered_json build_report(Workload workload, const RunResult& result);
 
 /// Returns the main figures of `report` as text for people.

@@ -1,6 +1,6 @@
 #pragma once
 
-// A workload file in memory. docs/benchmarks.md describes each key.
+// A workload file in memory. docs/reference/benchmarks.md describes each key.
 
 #include <algorithm>
 #include <array>

@@ -1,7 +1,7 @@
 #pragma once
 
 // A backup is a signature, a format version and checksummed records: a header, blocks and a trailer.
-// docs/maintenance.md describes the format.
+// docs/guide/maintenance.md describes the format.
 
 #include <array>
 #include <cstdint>

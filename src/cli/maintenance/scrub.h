@@ -15,7 +15,7 @@ struct ReplicaId {
 };
 
 struct ScrubProblem {
-  std::string kind;  ///< A stable identifier, listed in docs/maintenance.md.
+  std::string kind;  ///< A stable identifier, listed in docs/guide/maintenance.md.
   std::optional<InodeId> inode;
   std::optional<std::string> path;
   std::optional<ReplicaId> replica;

@@ -15,7 +15,7 @@ enum class CertificateSerial : std::uint64_t {};
 /// The uid and the gid that replace 0 when root is squashed.
 inline constexpr std::uint32_t anonymous_id = 65'534;
 
-/// docs/security.md states what each role may do.
+/// docs/guide/security.md states what each role may do.
 enum class Role : std::uint8_t { single_user, compute_node, admin, server, last = server };
 
 /// The holder of a certificate. The default value has the fewest rights.

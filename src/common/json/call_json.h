@@ -1,7 +1,7 @@
 #pragma once
 
-// The JSON forms of calls: the lines of `fieldlock batch` and of history files. docs/commands.md lists the
-// keys. Every append function writes exactly one line, with its newline, and is thread-safe.
+// The JSON forms of calls: the lines of `fieldlock batch` and of history files. docs/reference/commands.md
+// lists the keys. Every append function writes exactly one line, with its newline, and is thread-safe.
 
 #include <cstdint>
 #include <expected>

@@ -1,7 +1,7 @@
 #pragma once
 
 // The calls that keep the mounts' data directory consistent with the namespace. Each is idempotent.
-// docs/data-directory.md describes the protocol.
+// docs/guide/data-directory.md describes the protocol.
 
 #include <cstddef>
 #include <cstdint>

@@ -1,7 +1,7 @@
 #pragma once
 
 // The calls of file locks, which a session server forwards to one shard. Each is idempotent.
-// docs/file-locks.md describes the protocol.
+// docs/reference/file-locks.md describes the protocol.
 
 #include <compare>
 #include <cstddef>

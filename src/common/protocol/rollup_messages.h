@@ -1,6 +1,6 @@
 #pragma once
 
-// A rollup updates the recursive totals of all levels of a deep tree in parallel. See docs/totals.md.
+// A rollup updates the recursive totals of all levels of a deep tree in parallel. See docs/design/totals.md.
 
 #include <cstdint>
 #include <optional>

@@ -1,7 +1,7 @@
 #pragma once
 
 // Each end of a connection announces the version that it sends, and the other end accepts it or refuses the
-// connection. docs/upgrades.md has the rules for changing these numbers.
+// connection. docs/guide/upgrades.md has the rules for changing these numbers.
 
 #include <fmt/format.h>
 

@@ -1,7 +1,7 @@
 #pragma once
 
 // The requests behind scrub, backup and restore. Each travels in a MaintenanceCall, concerns only the server
-// that receives it, and is idempotent. docs/maintenance.md describes the protocol.
+// that receives it, and is idempotent. docs/guide/maintenance.md describes the protocol.
 
 #include <cstdint>
 #include <optional>

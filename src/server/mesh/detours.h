@@ -25,7 +25,8 @@ struct DetourOptions {
 
 /// Detects failed links to other servers, and sends their frames on a detour: a path through other servers.
 /// Like a link, a detour may lose, duplicate and reorder frames, so the mesh's sequence numbers cover both.
-/// A link that fails in one direction is avoided in both. docs/link-failures.md describes the protocol.
+/// A link that fails in one direction is avoided in both. docs/design/link-failures.md describes the
+/// protocol.
 class Detours {
  public:
   /// Returns false if `frame` is malformed.

@@ -24,7 +24,7 @@ struct RelayOptions {
 
 /// Decides whether a frame goes directly or through a relay.
 /// Without relays, a server's messages would spread over all other servers, and few would share a frame.
-/// docs/scale.md describes the rules. This class sends nothing itself.
+/// docs/design/scale.md describes the rules. This class sends nothing itself.
 class RelayRoutes {
  public:
   RelayRoutes(Scheduler& scheduler, Counters& counters, ServerId self, const RelayOptions& options);

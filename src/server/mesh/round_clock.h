@@ -6,7 +6,8 @@
 
 namespace fieldlock {
 
-/// How the interval of rounds follows the round trip between servers. docs/batching.md describes the policy.
+/// How the interval of rounds follows the round trip between servers. docs/design/batching.md describes the
+/// policy.
 struct RoundOptions {
   double round_trip_share = 2.0 / 3;
   Duration min_interval{};

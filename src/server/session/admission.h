@@ -11,8 +11,8 @@ namespace fieldlock {
 
 /// Keeps the queue of an overloaded server in the session servers, where it is served fairly. A server has a
 /// window only while it reports a delay, so neither round trips nor waits for locks limit a healthy cluster.
-/// Floods have a second window, which keeps the delay short for all other users. docs/overload.md describes
-/// the rules.
+/// Floods have a second window, which keeps the delay short for all other users. docs/design/overload.md
+/// describes the rules.
 class Admission {
  public:
   /// Starts a call that was queued, or refuses it. It may call release, and must not destroy `ticket`.

@@ -1,6 +1,6 @@
 #pragma once
 
-// What a certificate's role permits. See docs/security.md.
+// What a certificate's role permits. See docs/guide/security.md.
 
 #include "common/base/principal.h"
 #include "common/protocol/client_messages.h"

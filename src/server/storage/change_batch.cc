@@ -13,7 +13,7 @@
 namespace fieldlock {
 namespace {
 
-/// The first byte of a payload. docs/storage.md describes the format.
+/// The first byte of a payload. docs/design/storage.md describes the format.
 enum class Encoding : std::uint8_t { plain, lz4, last = lz4 };
 
 constexpr unsigned kind_bit_count = 2;

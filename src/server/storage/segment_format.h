@@ -1,6 +1,6 @@
 #pragma once
 
-// The bytes of a journal segment, as docs/storage.md describes them. No function here does I/O.
+// The bytes of a journal segment, as docs/design/storage.md describes them. No function here does I/O.
 
 #include <array>
 #include <cstdint>

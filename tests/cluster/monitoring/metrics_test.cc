@@ -69,7 +69,7 @@ TEST_F(MetricsTest, RefusesOtherRequests) {
 TEST_F(MetricsTest, TheManualAndTheAlertRulesNameExactlyTheExportedMetrics) {
   wait_for_readiness(0);
   const std::string metrics = fetch_path(0, "/metrics");
-  const std::string manual = read_source_file("docs/monitoring.md");
+  const std::string manual = read_source_file("docs/guide/monitoring.md");
   const std::string name_pattern = R"(\b((?:fieldlock|process)_[a-z_]+))";
   for (const std::string& name :
        list_matches(manual + read_source_file("examples/prometheus/alerts.yml"), name_pattern))

@@ -29,7 +29,7 @@ struct RecallOrigin {
 };
 
 /// Issues leases to clients, revokes keys from them, and tells authorities when no client can use a key.
-/// docs/lock-manager.md states the invariants.
+/// docs/design/lock-manager.md states the invariants.
 class ClientLeases {
  public:
   /// `get_server_lease_limit` returns the earliest end of a server lease that has client grants.

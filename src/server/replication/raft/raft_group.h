@@ -12,7 +12,7 @@
 namespace fieldlock {
 
 /// One voter of one Raft group: its role changes and its elections. It starts unconfirmed.
-/// docs/replication.md explains why the protocol is safe.
+/// docs/design/replication.md explains why the protocol is safe.
 class RaftGroup {  // NOLINT(cppcoreguidelines-special-member-functions)
  public:
   /// The whole log of `state` is durable.
