@@ -34,6 +34,11 @@ unaffected.
 - Now one pass covers the ancestors of all requests, bottom up: 0.95 s in that test. At depth 20,480 an `rmdir` takes 10 ms
   (3.8 ms at 2,048), and totals are exact 0.58 s after the last.
 
+With a fixed pause of 100 ms, rollups of a long chain ran nearly without a break during `rm -r`. The pause is now 100 µs for each directory of
+the pass and at least 200 ms, so rollups cover at most 10,000 directories a second. Three servers, load average 90 to 110, one run: `rm -r` takes
+3.9 ms for each level at depth 1,000 and 5.0 ms at 8,000, with 2.1 and 4.3 ms of server CPU time. Before, and before
+[directories stayed on their parent's shard](cold-paths.md), depth 1,000 took 7.6 ms with 4.8 ms of CPU time. The lag under load at depth 2,048 rose from 0.49 to 0.62 s.
+
 ### Finding the ancestors
 
 A path is a linked list across shards, so the first walk is serial. A chain made by `mkdir` fills the cache as it grows, but one built
@@ -63,6 +68,9 @@ The middle column still applied to a tree that was absent from the sample: after
 Both replaced the sample. In the same test, the first change without any stored hint takes 1.1 s (scan), and after a power loss 1.0 and 1.4 s
 (pointers). That namespace has only the 2,048 directories. The scan of a large one was not measured, and a deep tree that renames
 build there now needs it, where the sample had covered it.
+
+I assumed that a search ends because it meets a cached parent. With the simulator's tiny caches every read was new, so searches multiplied, and one followed
+a cycle of stale pointers forever. Both the concurrent searches and the pointers that each may follow are now limited.
 
 Three real servers on one machine with a load average of 60 to 70, one run: a create at depth 2,048 reached the root in
 0.06 to 0.16 s (ef3157b: 2.0 to 2.4 s), and at depth 20,480 in 0.6 to 1.3 s.
