@@ -39,6 +39,8 @@ checkpoint_mib = {}
 {}
 # Event loops and the journal get real-time priority on cores of their own, if the host has enough.
 realtime_threads = {}
+# Hands a hot shard to another server if this one is much slower than the other leaders. Each move pauses the shard.
+move_slow_leaders = {}
 
 # The peer address of each server, in order of server id. Servers that are added later need no entry.
 peer_addresses = {}
@@ -137,6 +139,7 @@ OrError<ServerConfig> read_server_config(const std::filesystem::path& path) {
   config.shard_loop_count = read_loop_count(reader, "shard_loops");
   if (reader.has_key("loop_cpus")) config.loop_cpus = read_cpu_list(reader, "loop_cpus");
   config.uses_realtime_threads = reader.read_boolean("realtime_threads", config.uses_realtime_threads);
+  config.moves_slow_leaders = reader.read_boolean("move_slow_leaders", config.moves_slow_leaders);
   config.cluster_id = reader.read_string("cluster.id");
   config.cluster_map = read_cluster_map(reader, server_count);
   config.credentials = reader.read_credentials();
@@ -149,17 +152,17 @@ OrError<ServerConfig> read_server_config(const std::filesystem::path& path) {
 
 OrError<> write_server_config(const std::filesystem::path& path, const ServerConfig& config) {
   const ClusterMap& map = config.cluster_map;
-  const std::string text =
-      fmt::format(file_layout, std::to_underlying(config.server), format_toml_string(config.data_directory),
-                  format_address(config.client_listen_address), format_address(config.peer_listen_address),
-                  format_metrics_line(config.metrics_listen_address), config.slow_operation_ms,
-                  config.content_retention_ms, config.cache_mib, config.row_cache_mib, config.checkpoint_mib,
-                  format_loop_count_line("session_loops", config.session_loop_count),
-                  format_loop_count_line("shard_loops", config.shard_loop_count),
-                  format_loop_cpus_line(config.loop_cpus), config.uses_realtime_threads,
-                  format_toml_addresses(config.peer_addresses), format_toml_string(config.cluster_id),
-                  map.server_count, map.shard_count, map.failure_tolerance, map.lease_duration / 1ms,
-                  map.name_hash_seed, format_racks_line(map), format_toml_credentials(config.credentials));
+  const std::string text = fmt::format(
+      file_layout, std::to_underlying(config.server), format_toml_string(config.data_directory),
+      format_address(config.client_listen_address), format_address(config.peer_listen_address),
+      format_metrics_line(config.metrics_listen_address), config.slow_operation_ms,
+      config.content_retention_ms, config.cache_mib, config.row_cache_mib, config.checkpoint_mib,
+      format_loop_count_line("session_loops", config.session_loop_count),
+      format_loop_count_line("shard_loops", config.shard_loop_count), format_loop_cpus_line(config.loop_cpus),
+      config.uses_realtime_threads, config.moves_slow_leaders, format_toml_addresses(config.peer_addresses),
+      format_toml_string(config.cluster_id), map.server_count, map.shard_count, map.failure_tolerance,
+      map.lease_duration / 1ms, map.name_hash_seed, format_racks_line(map),
+      format_toml_credentials(config.credentials));
   return replace_file(path, text, private_file_mode);
 }
 

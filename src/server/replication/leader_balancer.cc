@@ -36,7 +36,7 @@ void LeaderBalancer::tick() {
     mean_delays_[index] +=
         (context.mesh.get_delay(static_cast<ServerId>(index)) - mean_delays_[index]) / smoothing_divisor;
   update_pins();
-  update_move();
+  if (options_.is_enabled) update_move();
 }
 
 void LeaderBalancer::update_pins() {

@@ -9,6 +9,7 @@ namespace fieldlock {
 
 /// See LeaderBalancer.
 struct LeaderBalanceOptions {
+  bool is_enabled = true;  ///< In fieldlockd, ServerConfig::moves_slow_leaders.
   /// A shard loop is too slow from this delay, if that is also delay_factor times the median of the other hot
   /// leaders.
   Duration min_delay = 2ms;
