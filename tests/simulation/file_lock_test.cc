@@ -66,13 +66,20 @@ class FileLockScenario : public testing::Test {
   std::uint64_t last_call_id_ = 0;
 };
 
-TEST_F(FileLockScenario, AHolderKeepsItsLockThroughOutagesAndWaitersKeepTheirOrder) {
+class FileLockOutageScenario : public FileLockScenario, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(ClockDrift, FileLockOutageScenario, testing::Bool());
+
+TEST_P(FileLockOutageScenario, AHolderKeepsItsLockThroughOutagesAndWaitersKeepTheirOrder) {
+  const bool has_clock_drift = GetParam();
+  if (!has_clock_drift) {
+    for (ClientProcess& client : cluster_.clients) client.remove_clock_drift();
+  }
   ASSERT_EQ(try_lock(0, {}), Status::ok);
   std::vector<PendingStatus> waiters;
   for (std::size_t index = 1; index < 5; ++index) {
     waiters.push_back(start_lock(index, {}));
-    // The clients' clocks drift apart by up to 1% of this test's 180 s.
-    cluster_.world.run_for(2s);
+    // start_lock takes 100 ms. Drifting clocks diverge by up to 1% of this test's 180 s.
+    if (has_clock_drift) cluster_.world.run_for(2s);
   }
   for (ServerProcess& server : cluster_.servers) {
     server.crash(true);

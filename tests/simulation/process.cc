@@ -1,6 +1,7 @@
 #include "simulation/process.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace fieldlock::simulation {
 namespace {
@@ -41,6 +42,10 @@ void Process::deliver(Action input, std::size_t loop_index) {
   loops_.at(loop_index)->inputs.push_back(std::move(input));
   // The delay lets inputs form batches.
   wake_at(loop_index, world_.get_time() + random_.draw_duration(1us, 60us));
+}
+
+void Process::remove_clock_drift() {
+  clock_offset_ += world_.get_time() * std::exchange(drift_ppm_, 0) / million;
 }
 
 void Process::pause(Duration duration) { pause_end_ = std::max(pause_end_, world_.get_time() + duration); }

@@ -22,6 +22,8 @@ class Process {  // NOLINT(cppcoreguidelines-special-member-functions)
   void pause_loop(std::size_t loop_index, Duration duration);
   void resume();
   void step_wall_clock(Duration step) { wall_offset_ += step; }
+  /// The clock continues from its current time at the world's rate.
+  void remove_clock_drift();
 
   [[nodiscard]] bool is_running() const { return !loops_.empty(); }
   /// Returns 0 while it does not run.

@@ -19,7 +19,7 @@ TEST_P(MountFaults, ReadsAgreeWithTheModel) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, MountFaults, testing::Values(1, 2));
 
-TEST(SqliteOnMounts, KeepsEveryCommitThroughAKilledMountAndServer) {
+TEST(SqliteOnMounts, KeepsEveryCommitThroughAKilledMountAndServerFailures) {
   if (!can_mount_fuse()) GTEST_SKIP() << "needs /dev/fuse and the right to mount";
   const ClusterSandbox sandbox;
   const CommandResult result =

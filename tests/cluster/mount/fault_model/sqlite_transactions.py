@@ -1,4 +1,4 @@
-"""Runs SQLite transactions from four mounts while a mount and the database's authority are killed.
+"""Runs SQLite transactions from four mounts while a mount and then each server is killed, and checks the database.
 
 Usage: sqlite_transactions.py FIELDLOCK_EXECUTABLE WORK_DIRECTORY BASE_PORT
 """
@@ -13,7 +13,7 @@ import subprocess
 import sys
 import time
 
-from deployment import Deployment
+from deployment import SERVER_COUNT, Deployment
 
 MOUNT_COUNT = 4
 TIMEOUT_S = 120
@@ -94,8 +94,11 @@ def run_faults(deployment, commit_counts):
     holder.kill()
     deployment.start_mount(0)
     start_worker(0)
-    os.kill(deployment.read_server_pid(find_authority(deployment)), signal.SIGKILL)
-    wait_for_commits()
+    authority = find_authority(deployment)
+    for offset in range(SERVER_COUNT):
+        os.kill(deployment.read_server_pid((authority + offset) % SERVER_COUNT), signal.SIGKILL)
+        wait_for_commits()
+        deployment.run_cluster_command("start")
     for index in range(MOUNT_COUNT):
         stop_worker(index)
 
