@@ -47,6 +47,23 @@ when their answers end the wait. The scenario `Loops.ANewAuthorityWaitsForTheGra
 The last three rows are equal within the noise. With the default, the busiest peer, session and shard loops used 0.34, 0.6 and 0.74 cores in
 `hot-directory`, and 0.4, 0.93 and 0.4 in `stat-cold`. Stats are therefore limited by session loops, which is why they get the odd core.
 
+Three servers on one machine of 32 cores, without real-time priority; three alternating runs of 2 s, median (worst). "Before" is 407ebcd.
+The other rows are 7d2a1eb, which also has whole-path resolution and stems, and lacks the later work on the cost of a call.
+
+| Threads | `stat-cold` stats/s | `create-only` creates/s, overloaded | One uncached stat, p50 ms |
+|---|---:|---:|---:|
+| Before, one thread, 2 cores for each server | 330,000 (309,000) | 259,000 (252,000) | 0.24 (0.28) |
+| One loop, 2 cores for each server | 257,000 (238,000) | 203,000 (173,000) | 0.25 (0.25) |
+| Before, with two network threads | 380,000 (307,000) | 285,000 (266,000) | 0.44 (0.47) |
+| 2 session loops, 2 shard loops | 510,000 (498,000) | 539,000 (440,000) | 0.39 (0.44) |
+| 3, 1 | 605,000 (595,000) | 303,000 (277,000) | 0.39 (0.41) |
+| 3, 4 | 507,000 (469,000) | 638,000 (515,000) | 0.45 (0.46) |
+
+**One loop was 22% slower than before, which misses the goal, and the cause is not isolated.** Whole-path resolution is a suspect for stats,
+because these clients keep evicting their paths. The ranges of the creates overlap (173,000 to 269,000 against 252,000 to 274,000), and the
+host took CPU time from the new version's runs. Four shard loops gave 2.1 times the creates of one. They lowered the rate of stats, whose
+session loops were saturated.
+
 Frames between servers, for each server and second, in the simulator (8 servers, 3 clients each), before frames were sent in rounds:
 
 | Calls/s of each client | One loop | Six loops |
