@@ -129,3 +129,64 @@ a slow machine is slow on every thread. create p99 in alternating runs:
 A moved session still loses its cache. A writer refills it with one call, but a reader's misses show in the tail of stats.
 Keeping it was not built. The old server must go on revoking those grants, so the library would need two connections and two
 leases until they are unused.
+
+### Redirects by round trip
+
+With redirects by delay, the tunnels of the 8 other servers became the tail, which no loop's delay shows. Frames now also carry the
+sender's round trip. It vetoes a move to a slower server, and a much shorter one causes a move. Runs of 6 s at 100,000 files/s, with the tail capped at 25 ms:
+
+| Rule | create p99 | Bystanders' unlink p99 | Redirects/s | Runs within all limits |
+|---|---|---|---|---|
+| Delay alone | 56; 79 | 89; 120 | 12 | 1 of 2 |
+| With the veto | 51; 83 | 77; 101 | 3 to 12 | 0 of 2 |
+| With moves in every period | 47; 52 | 65; 69 | 167 to 419 | 2 of 2 |
+| In every 5th, ten minutes later | 63; 62 | 82; 76 | 167 to 238 | 1 of 2 |
+| **In every 16th**, alternating with that | 69; 63 | 84; 81 | 109 to 179 | 1 of 2 |
+
+At 50,000 the first and third rules gave 48 and 30 ms. The last was chosen for its fewer moves, but **sessions still never settle**: about 45
+move in a second at 50,000 files/s, and 110 to 210 at 100,000. Intervals of 45% and 90% of the round trip held all limits too, in one run each.
+
+## Results
+
+Commit fc6f8bc, apart from other changes of its last five minutes, built with `-O2` and without link-time optimization; default settings,
+2 million preloaded files, 20 s. The tails were 9.8 ms (the other two echoes: 18.0 and 18.7) and 22.9 ms (23.6 and 49.4).
+
+| Files/s | create; limit | Job p99 | stat p99 | Outside the limits |
+|---|---|---|---|---|
+| 50,056 | 21.9 / 36.2; 39.4 | 99 | 32 | The bystanders' unlink: 54 against 49 |
+| 49,910 | 24.0 / 41.2; 39.4 | 111 | 32 | create, and the bystanders' create (52) and unlink (65) |
+| 100,112 | 37.2 / 78.1; 78.7 | 200 | 81 | stat, the admins (150 against 119) and the bystanders (116 against 89) |
+| 99,968 | 40.4 / 121.6; 78.7 | 300 | 365 | Most |
+
+**None of these runs counts**, nor did two earlier ones of that size. Runs of 6 s with 200,000 files and the defaults of their time
+held every limit in 3 of 4 at 50,000 files/s, and in 4 of 8 at 100,000. The hosts took 0.36 to 0.52 cores from a server in the runs above, against about
+0.2 in the runs of half an hour before that recorded it. The median create at 50,000 also rose from 18 to 22 ms between the two; whether the hosts or the redirects by round trip did that was not
+separated.
+
+On earlier commits of the same hour, single runs of 4 s completed 179,000 of 180,000 offered files/s (95,000 on one thread), and 2.2 million
+uncached stats a second. At 100,000 files/s no loop is over 65% busy, so the limit is the tunnels' round trip.
+
+### One machine
+
+32 cores, 100,000 preloaded files, three runs of 3 s at 70,000 files/s, and of 1.5 s at 500:
+
+| Variant | create p99 at 70,000 | Cores beside the generator's at 500 | create at 500, median run |
+|---|---|---|---|
+| The commit before rounds | 21.1; 12.8; 10.3 | 14.0; 13.8; 13.2 | 1.9 / 2.9 |
+| **With all changes** | 16.6; 11.8; 9.5 | 6.1; 6.4; 6.0 | 2.0 / 3.1 |
+| No rounds | 12.8; 16.6; 14.7 | | |
+| No poll pacing | 11.5; 11.8; 12.3 | | |
+| Separate acknowledgements | 10.7; 11.3; 11.6 | | |
+| Rounds of 2 ms | | 5.1; 3.0; 13.7 | 6.9 / 9.2 |
+
+At 70,000 the variants are within the noise, and one run of the chosen one held all limits. Poll pacing may be removable, but that was not measured at
+saturation. The target of 4 cores would need rounds of 2 ms, which triple the latency at light load; the 13.7 is unexplained. One outstanding uncached
+stat has a p50 of 0.38 to 0.46 ms without spinning.
+
+## Not done
+
+- Keeping a moved session's cache, and damping the moves. Both would shorten the readers' tail at 100,000 files/s.
+- The bystanders' unlink still makes a fourth round trip, for the recall. The session server could release its grant in the forwarded call.
+- Large clusters and floods were not measured again. Relaying servers keep their interval of one round trip, but their frames to clients now follow
+  the rule for sessions.
+- The prototype with a clock for each link was not kept as a commit.
