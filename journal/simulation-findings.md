@@ -72,3 +72,12 @@ budget by an eighth, while one slow period halved it. So a latency that varied a
 The count is now reset only when the budget has recovered to its initial value. On the same commit with only this change, the seed
 converges 13.6 s after the last fault. Never resetting the count was rejected: the slow periods that the transfers themselves cause
 would then raise the baseline repeatedly.
+
+## A gather saw half of an exchange (seed 106738)
+
+Of seeds 100,001 to 108,000 on ac8c3af, this one had a violation. A file and a subdirectory of one directory exchanged their names
+across two shards, and a concurrent stat counted three subdirectories instead of two. Each shard had adjusted its own counters, and the
+gather read one shard before its steps and the other after them.
+
+An exchange within a directory now changes no counter, like a rename within it: both entries stay counted on their old shards. It uses
+the existing uncounted steps, two erasures and two insertions, so no stored format changes. `ExchangeScenario` fails without the fix.

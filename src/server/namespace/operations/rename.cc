@@ -95,8 +95,13 @@ Status plan_exchange(MutationPlanner& planner, const RenameOperation& operation,
 
   move_link(planner, moved, destination, changes_parent);
   move_link(planner, other, source, changes_parent);
-  planner.put_entry(source, other);
-  planner.put_entry(destination, moved);
+  if (!changes_parent) {
+    // Both entries stay counted on their old shards, because a gather can see one shard's steps alone.
+    planner.erase_entry(source, false);
+    planner.erase_entry(destination, false);
+  }
+  planner.put_entry(source, other, changes_parent);
+  planner.put_entry(destination, moved, changes_parent);
   return Status::ok;
 }
 
