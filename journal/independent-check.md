@@ -277,3 +277,100 @@ now detects. As a middle block, it fails an assertion of RocksDB. As the last bl
 | `totals.pml` | The earlier variants keep their steps |
 | The differential tests | Stricter: both exemptions of the mount are gone |
 | `BlockedRequestsDoNotStopOthers`, the import of a FIFO, `StartupTest`, `ShardStateTest`, `TwoPhaseCommitTest` | As strict; they follow the product |
+
+## Fourth check, of commit `e786d44`
+
+A model that wrote none of the code checked the one-round commit, batched renames, event loops, stems, path resolution, detours,
+the result table, the mount's write path and file locks. Its recorder and checker are new, and are kept outside the project. They use
+`fieldlock batch` and system calls on two mounts. **It found no violation** in 823,364 calls, of which 55,763 were resent after `unknown`.
+
+### Faults
+
+Five clusters ran for 4 minutes in all, each in its own network namespace, at a load average of about 100 on 32 cores. Three in ten
+mutations had timeouts of 1 to 300 ms. Except on the small disks, `fieldlock-bench` added 2,000 or 3,000 files a second, and exited with 0.
+
+| Servers | Session and shard loops | Faults |
+|---|---|---|
+| 16 | 2 and 2 | 14: 7 servers killed, paused, partitioned, or returned with old or empty disks; all killed, also with 7 empty disks; 14 cut links and a kill; damaged tables; short pauses; quick restarts; a killed mount; both directed faults |
+| 5 | 0 to 4 and 0 to 3, drawn at each start | 17: the same kinds, 8% packet loss, cuts of 100 to 300 ms, and a mount paused for 12 s |
+| 3, each on a tmpfs of 512 MiB | 2 and 2 | 6: one disk full; all full; all full and killed; a kill; a cut; a killed mount |
+| 3 | 3 and 3 | 6, half of them missing prepares |
+| 5 | 2 and 2 | None, for the time limits |
+
+Two faults are directed. For **missing prepares**, a server's links to f others are cut, and it is killed or paused within 300 ms.
+For **late prepares**, the links between a directory's fragments are cut, renames start, and a chmod that denies them is acknowledged
+before the links return. In every cluster one client was repeatedly cut off or paused. Each run ended with a listing of the
+whole tree, a SIGKILL of all servers, a second listing and a scrub. No server exited by itself, and every resend reached a definite result.
+
+The counters show at least 121,000 one-round commits and 1,900 rename batches. Successors resolved at least 216 staged transactions as
+committed and 108 as aborted.
+
+### Promises and counts
+
+| Promise | Check | Cases |
+|---|---|---|
+| P1, P5 | In both final listings a file has its expected name, inode and size. An abandoned rename leaves one name, and a refused create none | 175,788 |
+| P2 | Another session sees a rename, exchange or unlink at once | 91,680 |
+| P2 | Sizes and owners are linearizable | 53,727 |
+| P2, P5 | A file that keeps moving across shards is seen in one order | 93,240 |
+| P2, P5 | Renames of 20 sessions onto two names have one order that explains 16,688 reads. The source is absent once the target shows it, and the replaced inode is gone | 21,125 |
+| P2 | A create, rename or unlink in a hot directory follows a mode that was possible during the call | 57,863 |
+| P2 | No name changes after a denying chmod is acknowledged | 4,578 |
+| P2 | An ancestor's chmod or rename governs a new path of 11 components, cold or cached | 13,536; 17,208 |
+| P2, S2 | File and byte counts are exact after a change, constant under renames, and otherwise between the acknowledged and the started changes | 42,345 |
+| P2 | A paged listing has each lasting name once | 167 |
+| P3 | A cut-off or paused holder never reads the old value after the write | 6,261 |
+| P3 | No two increments under an explicit lock write the same value | 3,179 |
+| P4 | Totals equal a recount after 5 s of quiet, and after the last crash | 9,892 |
+| P5 | A mutation, resent or not, has its expected result | 280,409 |
+| S3 | Of opposing directory renames, or of four `no_replace` renames, exactly one succeeds | 1,276 |
+| Mount | A closed append is in the file once, and whole | 11,272 |
+| Mount | A replaced file is whole and current on the other mount; a scan shows the last chown | 9,601; 3,873 |
+| File locks | No two increments under `flock` or a POSIX lock write the same value | 4,984 |
+
+The paused mount lost no lock in that run. In a further one of 147,782 calls it lost four, each with `EIO`, and no increment was repeated.
+
+Without faults, a chown behind a cut-off or paused holder took at most 1.34 s, and totals 40 levels up trailed by at most 0.5 s. With
+faults that chown took at most 4.8 s. The longest call of the library, 8.0 s, was a replacing rename that was resent 10 times across a partition of 4.5 s.
+
+Earlier runs on `31ebce2`, `c71c994` and `d948e93`, of 2.2 million calls, found no violation either. **They missed a real one.** An exchange
+within one directory changed its counts for a moment, which `e786d44` fixes; the harness exchanged only across directories.
+The added check fails 7 times on `d948e93`, and passes on the last two clusters of the table.
+
+### Controls
+
+With falsified replies, all 28 checks fail. Three bugs were also planted in the participant of `c71c994`:
+
+| Planted bug | Violations |
+|---|---|
+| A missing prepare is reported as prepared | Thousands, and the servers abort |
+| A gather waits for no prepared transaction | 114 of 1,542 exact counts |
+| The directory's mode is not checked again | **None under random faults**, in two runs. Late prepares were added for it, and give 70 of 597 |
+
+### Not checked
+
+Power loss, clock drift, network delay (the kernel has no `netem`), peak load, S1's 5,000 holders, S3's hundreds of renames, a holder that
+renews without releasing, a quiet subtree beside a busy one, the dropping of queued requests, expired results, membership changes, shared
+mappings and byte ranges. The exact expiry of a lease shows only as a stale read.
+
+### Changed tests
+
+This covers `866e2b9` to `e786d44`, and two earlier changes.
+
+| Change | Finding |
+|---|---|
+| The simulated reader of `WriteLock` skips an invalid tail | Weaker. It matches the mount, but the suite then passed without the authority's own check of the tail. `ASizeIsRecoveredOnlyFromAValidTail` was added, and fails without it |
+| File lock waiters arrive 2 s apart instead of 0.1 s | Weaker. Clock drift justifies it, but it also hides any other error below 2 s. A variant with 0.1 s and no drift was added, and passes |
+| `SqliteOnMounts` killed only the authority, and restarted nothing | Weaker. It again kills and restarts each server, the authority first |
+| `TimedOutRenamesApplyOnlyWhenTheyAreResent` | As strict. All 8 sources must still exist. It resends the first rename that ended with `unknown`, and requires one |
+| `ReplacedNameScenario` | As strict: the same bounds on more requests. A stat of a file must now reach another counter, and mutations must still reserve the name |
+| `StoredResultsTest` | As strict: only a read before the fault changed |
+| `TwoPhaseCommitTest`, `parallel_commit.pml` | Stricter: `undecided` is still required without a lease, and cases were added |
+| `ControlledCluster` sets loop counts | The same assertions. These real-process fault tests no longer run servers with a single loop; the simulator does |
+| `FullDiskTest` | Stricter: its servers must stop at the end |
+| The simulator's faults, options and requests | As strict: no check or limit changed, and more counters are required. Two new faults dilute the others. Workers of their own replace the random renames onto one name |
+| `DeepTree`, `TemporaryNameTest`, `SimulatedAdmission`, `LockTableTest`, `CommitCrashTest`, `StagedRenameTest` | As strict or stricter |
+| The history checker and the differential test | As strict: their new exemptions apply only to exchanges |
+| `RelayTest`, `AdmissionTest`, `ReadTest`, `Codec` | Not fault tests. Their constants follow the product, and stay exact |
+| `ScanPredictorTest` | Not a fault test. It allows a repeated prediction, as the product now makes them, and one case bounds their count |
+| `PollPacerSpinTest`; the refusal of locks on a mount | Removed with that behaviour |
