@@ -33,3 +33,10 @@ second and shard, however many requests wait. A forwarded mutation costs 1.1 to 
 
 A name without a cached layout goes to its directory's home shard. Most directories have one fragment, which is
 there, so they need neither a fetch nor a cache entry. A fragmented directory pays one `WrongShard` per server.
+
+## A resend after an old loss
+
+On a healthy cluster, a rename through a mount kept the kernel's lock for a whole lease in 3 of 10 runs. Its copy was marked as resent, so
+it could not give up early. The router read the mesh's loss count only in its tick, which does not run without requests. The first request
+after a pause was therefore blamed for every loss since the previous one, such as those of the start. The first guess, an incomplete
+plan in the recall, was wrong; the counter `router.resent_after_loss` showed the cause. The router now also reads the count before each copy.

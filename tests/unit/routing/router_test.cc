@@ -100,6 +100,23 @@ TEST_F(RouterTest, AsksOtherVotersWhenTheLeaderIsSilent) {
   EXPECT_TRUE(is_resent(request));
 }
 
+TEST_F(RouterTest, DoesNotResendARequestThatWasSentAfterALoss) {
+  send_mutation();
+  const ReceivedRequest first = take_request();
+  answer(first, MutationResult{});
+  advance_time(1s);
+  // Two more frames, of which the first is lost, reach a router that has no request.
+  unreachable_receivers = {ServerId{0}};
+  answer(first, MutationResult{});
+  unreachable_receivers.clear();
+  answer(first, MutationResult{});
+  advance_time(1s);
+  send_mutation();
+  EXPECT_FALSE(is_resent(take_request()));
+  advance_time(1s);
+  EXPECT_TRUE(requests.empty());
+}
+
 TEST_F(RouterTest, NoticesTheLossOfAFinalRequest) {
   unreachable_receivers = {ServerId{1}};
   send_mutation();

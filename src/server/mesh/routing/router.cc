@@ -114,6 +114,8 @@ void Router::dispatch_all(RequestList& requests) {
 }
 
 void Router::send_copy(RoutedRequest& request, ShardRoute& route) {
+  // An idle router has no tick, and a loss before this copy must not make the copy suspect.
+  record_losses(route.leader);
   request.message.request_id += RequestTable::id_step;
   request.message.term = route.term;
   auto* body = std::get_if<ShardMutation>(&request.message.body);
@@ -232,10 +234,8 @@ void Router::run_tick() {
     cancel(notifications_.front().second);
     notifications_.pop_front();
   }
-  for (std::size_t index = 0; index < context_.cluster_map.server_count; ++index) {
-    const std::uint64_t generation = context_.mesh.get_loss_generation(static_cast<ServerId>(index));
-    if (generation != losses_[index].generation) losses_[index] = {generation, copy_count_};
-  }
+  for (std::size_t index = 0; index < context_.cluster_map.server_count; ++index)
+    record_losses(static_cast<ServerId>(index));
   dispatch_all(delayed_);
   for (std::size_t index = 0; index < routes_.size(); ++index) {
     ShardRoute& route = routes_[index];
@@ -257,6 +257,12 @@ bool Router::is_leader_suspect(const ShardRoute& route) const {
       context_.mesh.get_last_receive_time(route.leader) < time - context_.cluster_map.lease_duration;
   const Duration timeout = is_route_old ? tick_interval : silence_timeout;
   return route.in_flight.front().sent_time <= time - timeout - context_.mesh.get_reply_allowance();
+}
+
+void Router::record_losses(ServerId server) {
+  LossRecord& record = losses_[std::to_underlying(server)];
+  const std::uint64_t generation = context_.mesh.get_loss_generation(server);
+  if (generation != record.generation) record = {generation, copy_count_};
 }
 
 void Router::resend_lost_requests(ShardRoute& route) {

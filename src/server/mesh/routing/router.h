@@ -130,6 +130,7 @@ class Router {
   void run_tick();
   /// `route` has a request in flight.
   [[nodiscard]] bool is_leader_suspect(const ShardRoute& route) const;
+  void record_losses(ServerId server);
   void resend_lost_requests(ShardRoute& route);
   /// Returns the probe interval for a shard without a serving leader.
   [[nodiscard]] Duration get_search_interval() const;
