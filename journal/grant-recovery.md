@@ -32,7 +32,7 @@ a create anyway.
 | Before, ms | 1,499 | 1,491 | 1,383 | |
 | After, ms | 820 | 712 | 701 | 603 |
 
-On real processes the slowest create is 0.49 s; docs/design/scale.md has those figures. `set_size` and `rename` of a file that was
+On real processes the slowest create is 0.49 s; `figures-0.1-separate-machines.md` has those figures. `set_size` and `rename` of a file that was
 created just before the crash still wait for the lease, as do writes to older files.
 
 A wrong reading on the way: the first version of the measurement showed 0.5 to 0.8 s for the old code too. None of its

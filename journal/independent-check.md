@@ -217,7 +217,7 @@ the new P3 check. A planted bug, which acknowledges a recall when it is queued, 
 |---|---|
 | `check-package`, and `check-installation` after `scripts/install` from a clone | Both pass, with the wheel |
 | Fat LTO objects | No static library is installed. The examples build with GCC 12 against the shared one, and run. The package has 18.3 MB and the wheel 2.3 MB; the stripped `fieldlockd` has 16.3 MB, against 16.2 MB in the second check |
-| [Rolling upgrade](../docs/guide/upgrades.md#measured) to this commit with the version 0.1.1, and back | No failed call and no violation, in two runs of each mode. The first pair was starved of CPU, so it was measured again |
+| [Rolling upgrade](figures-0.1-one-machine.md#rolling-upgrade) to this commit with the version 0.1.1, and back | No failed call and no violation, in two runs of each mode. The first pair was starved of CPU, so it was measured again |
 | `PromtoolAcceptsTheMetricsAndTheRules`, with Debian's promtool 2.42 | Passes |
 | `run-tools` | **Failed** at `stress-ng:dirdeep`, after six programs had passed. The other five stressors and reclamation passed in a second run |
 

@@ -1,6 +1,6 @@
 # Billions of files
 
-`docs/guide/sizing.md` has the figures. This file has what went wrong on the way.
+[figures-0.1-storage.md](figures-0.1-storage.md) has the figures. This file has what went wrong on the way.
 
 ## The generator
 
@@ -54,7 +54,7 @@ disk's bandwidth, on a store too small to test the limit; a unit test does.
 The segments' boundaries are now planned when the snapshot opens, by bisecting the key space with RocksDB's size estimates,
 and four segments are built at once. Their chunks alternate on the wire and name their segment. Building whole segments
 ahead and sending them in order would have kept the protocol, but needs either hundreds of MiB for each transfer or
-thousands of small files. `docs/guide/sizing.md` has the result, 2.2 to 2.7 times the rate.
+thousands of small files. `figures-0.1-storage.md` has the result, 2.2 to 2.7 times the rate.
 
 - The reproduction confirmed the guess about inodes: with one thread for a shard, the rate fell from about 190 to about
   50 MB/s when the senders reached them.

@@ -6,7 +6,7 @@ The first plan was to drain every server before its restart. With 2 F + 1 server
 restart: draining one of three leaves a failure tolerance of 0, so each shard has one copy, while a restart leaves two.
 The command therefore drains only if the remaining servers keep F.
 
-Both modes ran with the command and machine of [the manual](../docs/guide/upgrades.md#measured). The second build had the
+Both modes ran with the command and machine of [the manual](figures-0.1-one-machine.md#rolling-upgrade). The second build had the
 version 0.1.1 and the commit "Prefer idle servers as eager followers", which changes Raft's behavior and no message.
 
 | Mode | Load | Up; back | Calls, with cache hits | Failed | Job p99 | Longest wait |

@@ -42,7 +42,7 @@ The 80% loss was not examined again. The probes are a likely part of it.
 
 ## Relays and rounds
 
-`docs/design/scale.md` has the rules and the final runs. One run each, of 8 to 15 s, in jobs/s per server; 5,300 is a median:
+`docs/design/scale.md` has the rules, and `figures-0.1-separate-machines.md` the final runs. One run each, of 8 to 15 s, in jobs/s per server; 5,300 is a median:
 
 | Variant | 64 servers | 256 servers |
 |---|---|---|

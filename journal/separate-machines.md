@@ -62,7 +62,7 @@ line; `/proc/PID/task/PID/schedstat` gave 50%.
 
 ## Throughput with 24 generator machines
 
-16 servers of 8 cores and 24 generators of 4; `docs/cluster-performance.md` had the resulting figures. They are from commit
+16 servers of 8 cores and 24 generators of 4; the manual had the resulting figures. They are from commit
 816c092, except these from 77a12a5: the main job's 45,846 and 76,207, `many-sessions` at 43,879 and 29,778, 604,000
 creates/s, 402,000 stats/s and the run with 20 million files. The fix of the grant table between the two showed no gain in
 runs of 10 s; the spread between runs is larger. All comparisons below are single runs of 5 or 6 s, with 2,000 sessions and
@@ -137,7 +137,7 @@ one run after it was no faster; there the slowest machine was at 96% and the oth
 
 ## After sessions learned to move
 
-16 servers of 8 cores and 24 generators of 4 again. `docs/cluster-performance.md` has the figures from commit 150393f. The
+16 servers of 8 cores and 24 generators of 4 again. `figures-0.1-separate-machines.md` has the figures from commit 150393f. The
 experiments below are on f00fd9f and patches of it. Before, the main job did 43,000 to 49,000 files/s at 50,000 offered, and
 65,000 to 87,000 for 5 s at 100,000 offered. A crash at 40,000 made calls wait 6 s.
 

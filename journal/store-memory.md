@@ -3,7 +3,7 @@
 ## Problem
 
 Servers with 112 million files each had 753 MiB resident, 7 bytes a file against a limit of 4, and a steady run rose from 344 to
-511 MiB. `docs/guide/sizing.md` has the current figures.
+511 MiB. [figures-0.1-storage.md](figures-0.1-storage.md) has the resulting figures.
 
 ## Method
 

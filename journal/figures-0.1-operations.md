@@ -1,26 +1,17 @@
-# Operation times
+# Figures of 0.1.0: operations, mounts and Python
 
-`fieldlock-time` times every operation through the C++ library, through `fieldlock batch`, and as one `fieldlock`
-process per call. It checks the status of every reply, and prints a Markdown table.
+The manual of 0.1.0 published these, from several commits. "This machine" and page names refer to that manual.
+[The current figures](../docs/performance.md) replace them.
 
-```
-cmake --build --preset release --target fieldlock-time
-fieldlock cluster start --directory DIR --servers 16
-build/release/bin/fieldlock-time --config DIR/client.toml
-```
+## Operation times
 
-A run takes about three minutes. `--inputs 'small|deep'` selects inputs, and `--entries` scales the large ones. The
-inputs stay under `--root` for later runs. After an interrupted run, remove that directory or choose another.
-
-## Figures
-
-These are from one run on the 16 servers of [performance.md](performance.md), **while other work kept the machine about 90%
+These are from one run on the 16 servers of performance.md, **while other work kept the machine about 90%
 utilized**, and 97% from `large-xattr` on. Differences below a factor of two are noise. The table omits some rows of the
 unusual inputs. `small` is a directory of 10 entries, and `large` one of 1,000,000.
 
 - A latency is the median of 24 calls (3 for the command) with one outstanding. A row for a subcommand is one run of it.
 - A throughput is that of 2,048 calls (256 for listings and the xattr inputs) from 128 sessions with one call outstanding
-  each, so latency limits it. [performance.md](performance.md) has the capacity of a cluster.
+  each, so latency limits it. performance.md has the capacity of a cluster.
 - A library latency below 0.01 ms is a cache hit.
 - A `list` call returns up to 1,000 entries. In `small`, the timed calls add their own names while they run.
 
@@ -86,10 +77,47 @@ unusual inputs. `small` is a directory of 10 entries, and `large` one of 1,000,0
 | | `rm -r` | | | 3,764 | | |
 | `start` | `batch` with 2,048 sessions | | | 2,626 | | |
 
-## What costs more
+## The mount
 
-- **The command** pays for a process, OpenSSL's initialization and a handshake in every call. Use `batch` in scripts.
-- **Depth.** A session's first walk of a path takes one round trip for 128 components, which its server reads one by one. A directory move locks every ancestor of
-  its destination, and a shard's first move to that destination also reads them one by one.
-- **Xattrs.** An uncached read transfers all xattrs of the inode, and a change stores all of them.
-- **Supplementary groups** are parsed from every line of `batch`.
+These are calls per second of 64 processes that each make one blocking call at a time: the median of three runs, with
+the worst in parentheses. They shared an otherwise idle 32-core AMD EPYC virtual machine with the 16 servers. 0.1.0 sent one
+request for each path component; a cached stat of 0.2.0 takes about twice as long.
+
+| Operation | Mount | Python | C++ |
+|---|---|---|---|
+| Create, one directory per process | 15,478 (13,642) | 19,234 (17,360) | 20,758 (18,180) |
+| Create, one shared directory | 337 (333) | 21,141 (20,041) | 21,970 (20,926) |
+| Stat, 100 files per process (cached) | 83,388 (78,084) | 6.6 (6.5) million | 90 (89) million |
+| Stat, new absent names in one directory | 54,089 (50,299) | 73,847 (69,724) | 74,439 (68,790) |
+
+While the host took 2.2 of the machine's cores, the first row was 8,878 (4,679), 10,471 (9,874) and 9,506 (9,060).
+
+```
+cmake --preset release -DFIELDLOCK_PYTHON=ON && cmake --build --preset release --target all rate_worker
+export PATH=$PWD/build/release/bin:$PATH PYTHONPATH=$PWD/build/release/python
+tests/cluster/mount/measure-rates CLIENT_TOML MOUNTPOINT --duration 1       # as root
+```
+
+## Python
+
+Calls per second of one thread in one directory: the median of three runs, with the worst in parentheses. The three
+servers ran on the same otherwise idle 32-core AMD EPYC virtual machine. mount.md has the rates of 64 processes.
+
+| Call | C++, blocking | Python, blocking | C++, 1,024 in flight | Python, batch |
+|---|---|---|---|---|
+| Create | 710 (530) | 710 (580) | 104,000 (88,000) | 116,000 (93,000) |
+| Stat, uncached | 1,500 (1,100) | 2,000 (1,700) | 92,000 (74,000) | 126,000 (71,000) |
+| Stat, cached | 4.0 (3.1) million | 331,000 (325,000) | 3.0 (2.6) million | 554,000 (347,000) |
+
+```
+cmake --preset release -DFIELDLOCK_PYTHON=ON
+cmake --build --preset release --target client_throughput fieldlock_python
+build/release/bin/client_throughput demo/client.toml
+PYTHONPATH=build/release/python /usr/bin/python3 experiments/client_throughput/measure.py demo/client.toml
+```
+
+## Monitoring
+
+Monitoring costs a server's event loop 22 ns per call. During a sample it costs 58 ns, or 174 ns if every call
+addresses another inode. These are the worst of three runs of `call_monitoring` (`ninja -C build/release
+call_monitoring`), in thread processor time on the loaded machine of performance.md.
