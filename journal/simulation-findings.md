@@ -81,3 +81,6 @@ gather read one shard before its steps and the other after them.
 
 An exchange within a directory now changes no counter, like a rename within it: both entries stay counted on their old shards. It uses
 the existing uncounted steps, two erasures and two insertions, so no stored format changes. `ExchangeScenario` fails without the fix.
+
+On e786d44, with both fixes, seeds 1 to 22,000 had 21,919 passes, 81 undecided histories and no failure. The undecided share is 0.37%,
+twice that of 5ced838; the cause of the rise was not investigated.
