@@ -46,3 +46,8 @@ that run the p99 then reached 2 and 4 s for two seconds, and the rate was about 
 without a move also had a p99 of 2 s.
 
 The gain in throughput on machines of different speeds, and that of the warm-up or the pacing by itself, was not measured.
+
+## On separate machines
+
+Commit afeef1d, 16 servers of 8 cores, `hot-directory` at 220,000 files/s for 8 s, in alternating runs. The create p99 was 277, 102 and 145 ms
+without `move_slow_leaders`, and 526, 148 and 315 ms with it. Both completed over 99% of that rate. No gain showed, so the option stays off.
