@@ -14,6 +14,7 @@ namespace {
 
 using nlohmann::json;
 
+constexpr const char* archive_path = FIXTURE_DIRECTORY "/0.1.0.tar.xz";
 constexpr std::uint32_t fixture_base_port = 9100;
 constexpr std::uint32_t fixture_server_count = 3;
 constexpr int load_directory_count = 6;
@@ -32,9 +33,8 @@ json normalize_reply(const json& reply, const json& expected) {
 class ReleasedData : public testing::Test {
  protected:
   ReleasedData() {
-    const CommandResult result = ChildProcess{
-        {"/bin/tar", "-xf", FIXTURE_DIRECTORY "/0.1.0.tar.xz", "-C",
-         fixture.get_path()}}.wait_for_exit();
+    const CommandResult result =
+        ChildProcess{{"/bin/tar", "-xf", archive_path, "-C", fixture.get_path()}}.wait_for_exit();
     if (result.exit_code != 0) throw std::runtime_error{result.standard_error};
     expected = json::parse(take_value(read_file(fixture.get_path() / "expected.json")));
   }

@@ -47,8 +47,8 @@ TEST(RestrictMode, GrantsNoUserMoreThanThePosixAcl) {
                                       {ACL_MASK, mask},
                                       {ACL_OTHER, other}});
     // Each class keeps what all its possible members had: the named user may be in either.
-    const std::uint32_t expected_group = (group & mask) & (user & mask);
-    const std::uint32_t expected_other = other & (user & mask) & (named_group & mask);
+    const std::uint32_t expected_group = group & user & mask;
+    const std::uint32_t expected_other = other & user & named_group & mask;
     ASSERT_EQ(restrict_mode(04600U | (mask << 3U) | other, acl),
               04600U | (expected_group << 3U) | expected_other)
         << bits;
