@@ -79,3 +79,10 @@ saturation. Followers, TCP and TLS explain only a part. The same functions are s
 system calls and finds code and data out of its caches. That is inferred, since no counter of misses exists here; it
 fits the gain of the compiler's optimizations. The next steps are larger batches for each iteration, a prefetch of the row
 index for all requests of a frame, and a smaller `InodeValue`. OpenSSL 3.0 also looks up parameters by name for each record, in about 1% of the machine's time.
+
+## Open: saturation with a large directory
+
+On afeef1d, `hot-directory:150000:8` on one machine completed 79,900 to 83,400 files/s with 2 million preloaded files, and 101,000 to 113,600 with
+100,000 files and random temporary names. [An earlier commit](compiler-optimization.md) had completed 120,400 to 132,400 in 6 s with 300,000. The work on
+speed had used the small preloads, and so missed this. The preload is the suspect, but it was not varied alone, and the cause is not profiled.
+That profile is the next step.

@@ -50,4 +50,4 @@ The gain in throughput on machines of different speeds, and that of the warm-up 
 ## On separate machines
 
 Commit afeef1d, 16 servers of 8 cores, `hot-directory` at 220,000 files/s for 8 s, in alternating runs. The create p99 was 277, 102 and 145 ms
-without `move_slow_leaders`, and 526, 148 and 315 ms with it. Both completed over 99% of that rate. No gain showed, so the option stays off.
+without `move_slow_leaders`, and 526, 148 and 315 ms with it. Both completed over 99% of that rate. The option made the p99 worse in all three pairs, so it stays off.
