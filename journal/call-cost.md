@@ -86,3 +86,13 @@ On afeef1d, `hot-directory:150000:8` on one machine completed 79,900 to 83,400 f
 100,000 files and random temporary names. [An earlier commit](compiler-optimization.md) had completed 120,400 to 132,400 in 6 s with 300,000. The work on
 speed had used the small preloads, and so missed this. The preload is the suspect, but it was not varied alone, and the cause is not profiled.
 That profile is the next step.
+
+## A check for a regression at 50,000 files/s
+
+The long tails of afeef1d at 70,000 files/s suggested a regression on one machine. `scripts/measure-headline hot-directory:50000:20` then ran
+alternately. The host was disturbed, so no run held the limits and the comparison is weak. It shows no regression.
+
+| Build | create p99, ms | Job p99, ms | Cores taken by the host |
+|---|---|---|---|
+| ef3157b | 146, 32, 167 | 199, 85, 214 | 2.7, 3.2, 1.7 |
+| afeef1d | 34, 18, 45 | 76, 42, 93 | 4.2, 2.3, 5.1 |
