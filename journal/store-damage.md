@@ -42,6 +42,22 @@ free, but would not cover a killed server.
 With `FIELDLOCK_FLIPS_PER_FILE=900 storage_test --gtest_filter='*EachReadIs*'`, 25,176 of 37,800 flips were reported as damage,
 and every answer was right. With the plain iterator and without the journal's `SEQUENCE`, 35 of the default 372 flips fail.
 
+## A valid block in the wrong place
+
+A block's checksum covers only its bytes. With one valid block copied over another of the same size, a scan ended early without an error (first or last
+block), or failed an assertion of RocksDB (middle block).
+
+| Option | Outcome |
+|---|---|
+| Check the order of a scan's keys | Misses a block of another table, and every lookup |
+| XOR each table with a stream that depends on a salt and the offset | No memory and no extra file. But RocksDB's own tools could no longer open a store. Not built |
+| Page checksums in a table property | The collector runs before the writer has flushed the data. Not built |
+| **Page checksums beside the table, computed at its first open** | Chosen. One place covers checkpoints, compactions, received segments and the tables of 0.1.0 |
+
+It costs 0.1% of the store in memory, and a block read copies and hashes one more page. The checksum file is not synced. So two gaps remain, both of which
+need a valid block of exactly the right size at a block boundary: before a table's first open (0.1.0's tables, a segment that waits in `received/`), and
+together with a power loss that drops the checksum file. All 12 placements of the test are now damage, for a lookup and for a scan.
+
 ## Rebuilding
 
 A server used to abort, and to start empty when something restarted it. It now executes itself again. That made an old hazard

@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 #include <rocksdb/file_system.h>
-#include <sys/uio.h>
 
 #include <cerrno>
 #include <filesystem>
@@ -13,7 +12,7 @@
 #include "server/storage/failure_handler.h"
 #include "server/storage/paced_writer.h"
 #include "server/storage/posix_file.h"
-#include "server/storage/table_metadata.h"
+#include "server/storage/table_file.h"
 
 namespace fieldlock {
 namespace {
@@ -42,12 +41,7 @@ rocksdb::IOStatus catch_io_status(Function function, bool is_read = false) {
 
 class NonblockingFile final : public rocksdb::FSRandomAccessFile {
  public:
-  explicit NonblockingFile(const std::string& path) : file_(path, O_RDONLY) {
-    // A lookup needs one block, and RocksDB reads ahead by itself in scans and compactions.
-    ::posix_fadvise(file_.get_descriptor(), 0, 0, POSIX_FADV_RANDOM);
-    if (path.ends_with(".sst") && !has_intact_table_metadata(file_))
-      throw std::system_error{EIO, std::generic_category(), "corrupt table metadata in " + path};
-  }
+  explicit NonblockingFile(const std::string& path) : file_(path) {}
 
   rocksdb::IOStatus Read(std::uint64_t offset, std::size_t byte_count, const rocksdb::IOOptions& /*options*/,
                          rocksdb::Slice* result, char* scratch,
@@ -59,10 +53,7 @@ class NonblockingFile final : public rocksdb::FSRandomAccessFile {
       if (!status.ok()) table_read_error = status;
       return status;
     }
-    const iovec buffer{.iov_base = scratch, .iov_len = byte_count};
-    const ssize_t read_count =
-        ::preadv2(file_.get_descriptor(), &buffer, 1, static_cast<off_t>(offset), RWF_NOWAIT);
-    if (std::cmp_not_equal(read_count, byte_count)) {
+    if (!file_.try_read_at(offset, {scratch, byte_count})) {
       // The blocking retry reports any real error.
       current_scope->record_miss();
       return rocksdb::IOStatus::IOError("the block is not in the page cache");
@@ -72,7 +63,7 @@ class NonblockingFile final : public rocksdb::FSRandomAccessFile {
   }
 
  private:
-  PosixFile file_;
+  TableFile file_;
 };
 
 class PacedFile final : public rocksdb::FSWritableFile {
@@ -148,7 +139,15 @@ class NonblockingFileSystem final : public rocksdb::FileSystemWrapper {
   rocksdb::IOStatus RenameFile(const std::string& source, const std::string& destination,
                                const rocksdb::IOOptions& /*options*/,
                                rocksdb::IODebugContext* /*context*/) override {
+    // An obsolete table is renamed before its gradual deletion.
+    PageChecksums::delete_stored_checksums(source);
     return catch_io_status([&] { rename_file(source, destination); });
+  }
+
+  rocksdb::IOStatus DeleteFile(const std::string& path, const rocksdb::IOOptions& options,
+                               rocksdb::IODebugContext* context) override {
+    PageChecksums::delete_stored_checksums(path);
+    return FileSystemWrapper::DeleteFile(path, options, context);
   }
 };
 

@@ -4,7 +4,6 @@
 
 #include <cstdint>
 #include <memory>
-#include <string_view>
 
 namespace rocksdb {
 class FileSystem;
@@ -12,8 +11,6 @@ class FileSystem;
 
 namespace fieldlock {
 
-/// Holds the tables that will be ingested. Any other new table is the output of a compaction.
-inline constexpr std::string_view staging_directory_name = "staging";
 /// A compaction fails if it would leave less space than this. Every other write waits for space.
 inline constexpr std::uint64_t compaction_min_available_bytes = std::uint64_t{8} << 20U;
 

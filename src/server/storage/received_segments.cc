@@ -9,13 +9,13 @@
 #include "common/base/check.h"
 #include "common/base/codec.h"
 #include "server/storage/segment_cursor.h"
+#include "server/storage/table_file.h"
 
 namespace fieldlock {
 namespace {
 
 namespace fs = std::filesystem;
 
-constexpr std::string_view directory_name = "received";
 constexpr std::chrono::hours max_segment_age{24};
 constexpr std::size_t verification_readahead_bytes = std::size_t{1} << 20U;
 
@@ -23,7 +23,7 @@ constexpr std::size_t verification_readahead_bytes = std::size_t{1} << 20U;
 
 ReceivedSegments::ReceivedSegments(RocksDatabase& database, ShardId shard, std::uint64_t snapshot_id)
     : database_(&database),
-      directory_(database.get_directory() / directory_name),
+      directory_(database.get_directory() / received_directory_name),
       name_prefix_(fmt::format("{}-{:016x}-", std::to_underlying(shard), snapshot_id)) {
   const std::string shard_prefix = name_prefix_.substr(0, name_prefix_.find('-') + 1);
   for (const fs::directory_entry& entry : fs::directory_iterator{directory_}) {
@@ -86,7 +86,7 @@ std::vector<std::string> ReceivedSegments::move_to_staging() {
 }
 
 void delete_abandoned_segments(const RocksDatabase& database) {
-  const fs::path directory = database.get_directory() / directory_name;
+  const fs::path directory = database.get_directory() / received_directory_name;
   fs::create_directory(directory);
   for (const fs::directory_entry& entry : fs::directory_iterator{directory}) {
     if (entry.last_write_time() + max_segment_age < fs::file_time_type::clock::now())

@@ -18,6 +18,7 @@
 #include "server/storage/rocks_tuning.h"
 #include "server/storage/storage_exception.h"
 #include "server/storage/store_keys.h"
+#include "server/storage/table_file.h"
 
 namespace fieldlock {
 namespace {

@@ -52,19 +52,20 @@ std::optional<std::string> read_metadata_block(const PosixFile& file, std::strin
 
 }  // namespace
 
-bool has_intact_table_metadata(const PosixFile& file) {
+std::optional<std::uint64_t> read_table_id(const PosixFile& file) {
   std::string footer(footer_size, '\0');
   const std::uint64_t file_size = file.get_size();
   if (file_size < footer_size || file.read_at(file_size - footer_size, footer) != footer_size ||
       footer.front() != rocksdb::kXXH3 ||
       load_integer<std::uint32_t>(footer, version_offset) != table_format_version ||
       load_integer<std::uint64_t>(footer, magic_offset) != table_magic)
-    return false;
+    return std::nullopt;
   const std::string metaindex = read_metadata_block(file, footer.substr(1)).value_or("");
   // The metaindex has no prefix compression, and a value follows its key.
   const std::size_t key_offset = metaindex.find(properties_key);
-  return key_offset != std::string::npos &&
-         read_metadata_block(file, metaindex.substr(key_offset + properties_key.size())).has_value();
+  if (key_offset == std::string::npos) return std::nullopt;
+  return read_metadata_block(file, metaindex.substr(key_offset + properties_key.size()))
+      .transform([](const std::string& block) { return XXH3_64bits(block.data(), block.size()); });
 }
 
 }  // namespace fieldlock

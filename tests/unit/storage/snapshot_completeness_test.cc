@@ -42,21 +42,76 @@ class SnapshotCompletenessTest : public StorageFixture {
   }
 };
 
-// A block's checksum does not cover its offset, so a misdirected block of next_shard ends a scan of shard.
-// Each value fills one block, and all have one size.
-TEST_F(SnapshotCompletenessTest, AScanThatEndsEarlyWithoutAnErrorIsDamage) {
-  const auto make_value = [](char byte) { return std::string(value_bytes, byte); };
-  {
+/// A table of five data blocks of one size. Three belong to shard, and two to next_shard.
+class MisdirectedBlockTest : public SnapshotCompletenessTest {
+ protected:
+  static std::string make_value(char byte) { return std::string(value_bytes, byte); }
+
+  void write_table() {
+    std::filesystem::remove_all(get_directory());
     RocksDatabase database{get_directory(), make_options()};
     write_checkpoints(
         database,
         {make_checkpoint(shard, 1, {{"a", make_value('a')}, {"b", make_value('b')}, {"c", make_value('c')}}),
          make_checkpoint(next_shard, 1, {{"d", make_value('d')}, {"e", make_value('e')}})});
   }
-  const std::filesystem::path table_path = list_files(".sst").at(0);
-  const std::string table = PosixFile{table_path, O_RDONLY}.read_all();
-  const std::size_t block_bytes = table.find(make_value('b')) - table.find(make_value('a'));
-  overwrite_file(table_path, 0, table.substr(3 * block_bytes, block_bytes));
+
+  void copy_block(std::size_t source_index, std::size_t target_index) {
+    const std::filesystem::path table_path = list_files(".sst").at(0);
+    const std::string table = PosixFile{table_path, O_RDONLY}.read_all();
+    const std::size_t block_bytes = table.find(make_value('b')) - table.find(make_value('a'));
+    overwrite_file(table_path, target_index * block_bytes,
+                   table.substr(source_index * block_bytes, block_bytes));
+  }
+};
+
+TEST_F(MisdirectedBlockTest, EveryReadOfAValidBlockAtAnotherOffsetIsDamage) {
+  const auto throws_damage =
+      testing::ThrowsMessage<StorageException>(testing::HasSubstr("page checksum mismatch"));
+  for (std::size_t target_index = 0; target_index < 3; ++target_index) {
+    for (std::size_t source_index = 0; source_index < 5; ++source_index) {
+      if (source_index == target_index) continue;
+      SCOPED_TRACE(testing::Message() << "block " << source_index << " over block " << target_index);
+      write_table();
+      const RocksDatabase database{get_directory(), make_options()};
+      copy_block(source_index, target_index);
+      const std::string key = make_data_key(shard, std::string(1, static_cast<char>('a' + target_index)));
+      std::string value;
+      EXPECT_EQ(database.try_get(key, value), Store::Lookup::needs_io);
+      EXPECT_THAT([&] { std::ignore = database.get(key); }, throws_damage);
+      const auto continue_scan = [](std::string_view /*key*/, std::string_view /*value*/) { return true; };
+      EXPECT_THAT([&] { database.scan(make_data_key(shard), make_shard_end_key(shard), continue_scan); },
+                  throws_damage);
+    }
+  }
+}
+
+// Opening reads the last 512 KiB of each table.
+TEST_F(MisdirectedBlockTest, PageChecksumsSurviveARestart) {
+  write_table();
+  copy_block(3, 2);
+  EXPECT_THAT([&] { RocksDatabase(get_directory(), make_options()); },
+              testing::ThrowsMessage<StorageException>(testing::HasSubstr("page checksum mismatch")));
+}
+
+TEST_F(MisdirectedBlockTest, AReplacedTableLeavesNoChecksumFile) {
+  write_table();
+  const std::filesystem::path checksum_path = list_files(".checksums").at(0);
+  {
+    RocksDatabase database{get_directory(), make_options()};
+    write_checkpoints(database, {make_checkpoint(shard, 2, {{"a", "new"}})});
+    ASSERT_TRUE(database.compact_all_tables());
+  }
+  const RocksDatabase database{get_directory(), make_options()};
+  EXPECT_FALSE(std::filesystem::exists(checksum_path));
+  EXPECT_EQ(list_files(".checksums").size(), list_files(".sst").size());
+}
+
+// A table of release 0.1.0 can have been damaged before it had page checksums.
+TEST_F(MisdirectedBlockTest, AScanThatEndsEarlyWithoutAnErrorIsDamage) {
+  write_table();
+  copy_block(3, 0);
+  for (const std::filesystem::path& path : list_files(".checksums")) std::filesystem::remove(path);
   {
     const RocksDatabase database{get_directory(), make_options()};
     const auto throws_damage =

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <optional>
+#include <span>
+#include <string_view>
+
+#include "server/storage/page_checksums.h"
+#include "server/storage/posix_file.h"
+
+namespace fieldlock {
+
+/// Hold the tables that will be ingested. Any other new table is the output of a compaction.
+inline constexpr std::string_view staging_directory_name = "staging";
+inline constexpr std::string_view received_directory_name = "received";
+
+/// A file that RocksDB reads at random offsets. Every read of a table that belongs to the store is verified.
+/// Methods throw std::system_error, with EIO for damage.
+class TableFile {
+ public:
+  explicit TableFile(const std::filesystem::path& path);
+
+  /// Blocks. Returns the count of bytes read, which is less than the size of `buffer` only at the file's end.
+  [[nodiscard]] std::size_t read_at(std::uint64_t offset, std::span<char> buffer) const;
+  /// Returns whether the page cache had intact data for all of `buffer`. Never blocks or throws.
+  [[nodiscard]] bool try_read_at(std::uint64_t offset, std::span<char> buffer) const;
+
+ private:
+  template <class Reader>
+  [[nodiscard]] std::optional<std::size_t> read_verified(std::uint64_t offset, std::span<char> buffer,
+                                                         Reader read_bytes) const;
+
+  std::filesystem::path path_;
+  PosixFile file_;
+  std::uint64_t size_;
+  std::optional<PageChecksums> checksums_;
+};
+
+}  // namespace fieldlock
