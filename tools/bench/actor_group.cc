@@ -31,7 +31,9 @@ ActorGroup::ActorGroup(const RunContext& context, const ActorSpec& spec, Service
       const std::size_t index = workers_.size();
       const Random random{context.workload.seed, (options.creator_index << 32U) | index};
       state.idle_workers.push_back(&workers_.emplace_back(
-          Worker{&state, {context, spec, options.creator_index, spec.first_worker_index + index, random}}));
+          Worker{&state,
+                 &state.session->get_worker_session(count),
+                 {context, spec, options.creator_index, spec.first_worker_index + index, random}}));
     }
   }
   run_in_parallel(sessions_.size(), [&](std::size_t index) {
@@ -130,15 +132,15 @@ bool ActorGroup::send_request(Worker& worker, AnyRequest request) {
   // because an I/O thread may already be running the worker's next call.
   thread_local Worker* sending_worker = nullptr;
   Worker* const outer_worker = std::exchange(sending_worker, &worker);
-  worker.session->session->execute_async(std::move(request), call_options_,
-                                         [this, &worker](const Result<AnyReply>& result) {
-                                           end_call(worker, result);
-                                           if (sending_worker == &worker) {
-                                             sending_worker = nullptr;
-                                           } else {
-                                             run_calls(worker);
-                                           }
-                                         });
+  worker.caller->execute_async(std::move(request), call_options_,
+                               [this, &worker](const Result<AnyReply>& result) {
+                                 end_call(worker, result);
+                                 if (sending_worker == &worker) {
+                                   sending_worker = nullptr;
+                                 } else {
+                                   run_calls(worker);
+                                 }
+                               });
   return std::exchange(sending_worker, outer_worker) == nullptr;
 }
 
@@ -146,7 +148,7 @@ void ActorGroup::run_dedicated_thread(Worker& worker) {
   while (begin_next_job(worker)) {
     bool has_called = false;
     while (std::optional<AnyRequest> request = worker.runner.begin_call()) {
-      end_call(worker, worker.session->session->execute(std::move(*request), call_options_));
+      end_call(worker, worker.caller->execute(std::move(*request), call_options_));
       has_called = true;
     }
     end_job(worker);

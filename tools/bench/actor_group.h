@@ -69,6 +69,7 @@ class ActorGroup {
 
   struct Worker {
     SessionState* session = nullptr;
+    Session* caller = nullptr;
     JobRunner runner;
     bool has_job = false;
     bool has_failed = false;

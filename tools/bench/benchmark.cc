@@ -156,6 +156,7 @@ class Run {
     Audit audit{context_, service_, options_.totals_deadline};
     if (Result<ClusterStatus> status = service_.get_status()) result_.status_after = std::move(*status);
     std::ranges::for_each(groups_, &ActorGroup::close_sessions);
+    check_contents();
     const std::vector<ResultMessage> messages = coordinator_.gather("result", ResultMessage{});
     const std::vector<TrackedDirectory*> directories = tree_.get_directories();
     for (std::size_t index = 0; index < directories.size() && !messages.empty(); ++index) {
@@ -174,7 +175,19 @@ class Run {
     for (const ResultMessage& message : messages) result_.merge(message.measurements);
   }
 
+  void check_contents() {
+    for (const auto& group : groups_) {
+      if (options_.mounts == nullptr || !group->get_spec().uses_system_calls) continue;
+      options_.report_progress("comparing contents");
+      for (const TrackedDirectory* directory : tree_.get_directories()) {
+        result_.compared_file_count +=
+            options_.mounts->check_contents(*directory, group->get_options().creator_index, verifier_);
+      }
+    }
+  }
+
   void send_result() {
+    check_contents();
     copy_check_results();
     ResultMessage message{static_cast<const Measurements&>(result_)};
     for (const TrackedDirectory* directory : tree_.get_directories())
@@ -227,7 +240,7 @@ class Run {
     const bool is_paced =
         actor.session_count > 0 && !actor.is_open_loop() && (options_.history != nullptr || lacks_cores);
     return std::make_unique<ActorGroup>(
-        context_, actor, service_,
+        context_, actor, actor.uses_system_calls && options_.mounts != nullptr ? *options_.mounts : service_,
         ActorGroup::Options{.creator_index = preload_creator_index + 1 + groups_.size(),
                             .is_paced = is_paced});
   }

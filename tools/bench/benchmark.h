@@ -10,6 +10,7 @@
 #include "bench/coordinator.h"
 #include "bench/history_service.h"
 #include "bench/measurements.h"
+#include "bench/mount_service.h"
 #include "bench/service.h"
 #include "bench/workload.h"
 
@@ -18,6 +19,8 @@ namespace fieldlock::bench {
 struct RunOptions {
   /// Records the calls on the run's tree. The messages between processes bypass it.
   HistoryService* history = nullptr;
+  /// Serves the group that has system_calls. Without it, that group calls the library like the others.
+  MountService* mounts = nullptr;
   CoordinatorOptions coordination;
   /// Absent: the idle round trip. That of process 0 applies to all.
   std::optional<Duration> network_tail = Duration::zero();

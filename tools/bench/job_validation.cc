@@ -104,6 +104,23 @@ std::string_view find_credentials_error(const ActorSpec& actor, const StepSpec& 
   return needs_root ? "needs uid = 0" : "";
 }
 
+// The set_size is the write and the close of the file that the create has opened.
+std::string_view find_system_call_error(const ActorSpec& actor, const JobSpec& job, std::size_t step_index) {
+  if (!actor.uses_system_calls) return {};
+  const StepSpec& step = job.steps[step_index];
+  if (step.operation == Metric::create) {
+    return step_index + 1 < job.steps.size() && job.steps[step_index + 1].operation == Metric::set_size
+               ? ""
+               : "needs a set_size as the next step, because of system_calls";
+  }
+  const bool follows_create = step_index > 0 && job.steps[step_index - 1].operation == Metric::create;
+  const bool is_supported =
+      step.operation == Metric::set_size
+          ? follows_create
+          : is_any_of(step.operation, {Metric::rename, Metric::unlink}) && !step.new_directory;
+  return is_supported && step.target == Target::current ? "" : "is not available with system_calls";
+}
+
 CurrentFile get_next_current_file(const StepSpec& step, CurrentFile current) {
   if (step.operation == Metric::create)
     return step.target == Target::temporary ? CurrentFile::temporary : CurrentFile::created;
@@ -125,7 +142,8 @@ std::optional<std::string> find_job_error(const Workload& workload, const ActorS
     for (const std::string_view error :
          {std::string_view{accepts_target(step.operation, step.target) ? "" : "is not a valid combination"},
           find_directory_error(workload, step), find_replacement_error(workload, job, index),
-          find_current_file_error(step, current), find_credentials_error(actor, step, current)}) {
+          find_current_file_error(step, current), find_credentials_error(actor, step, current),
+          find_system_call_error(actor, job, index)}) {
       if (error.empty()) continue;
       return fmt::format("has step {} ({} with target {:?}), which {}", index + 1,
                          get_metric_name(step.operation), target_names.at(std::to_underlying(step.target)),

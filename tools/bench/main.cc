@@ -35,6 +35,7 @@ struct Arguments {
   std::string workload_path;
   std::string history_path;
   std::string clock_address;
+  std::vector<std::string> mount_points;
   Overrides overrides;
   CoordinatorOptions coordination;
   double coordination_timeout_seconds = 600;
@@ -73,6 +74,9 @@ void add_options(CLI::App& app, Arguments& arguments) {
           std::vector<std::string>{temporary_names_choices.begin(), temporary_names_choices.end()}));
   app.add_option("--history", arguments.history_path,
                  "Write every call to this file; slows loops of cache hits");
+  app.add_option("--mounts", arguments.mount_points,
+                 "Mount points of the cluster, one for each session with system_calls in this process")
+      ->excludes("--history");
   app.add_flag("--normal-priority", arguments.has_normal_priority,
                "Beside servers on this host, do not use real-time priority or choose cores");
   app.add_option("--io-threads", arguments.io_thread_count, "I/O threads of the client library")
@@ -151,6 +155,21 @@ Result<Cluster> open_cluster(const Arguments& arguments) {
   return cluster;
 }
 
+/// Returns null if no group has system_calls.
+std::expected<std::unique_ptr<MountService>, std::string> start_workers(const Arguments& arguments,
+                                                                        const Workload& workload) {
+  const auto actor = std::ranges::find_if(workload.actors, &ActorSpec::uses_system_calls);
+  if (actor == workload.actors.end()) {
+    if (arguments.mount_points.empty()) return nullptr;
+    return std::unexpected("--mounts needs an actor group with system_calls");
+  }
+  try {
+    return std::make_unique<MountService>(arguments.mount_points, *actor);
+  } catch (const RunError& error) {
+    return std::unexpected(error.what());
+  }
+}
+
 int run_command(const Arguments& arguments) {
   const Process process = arguments.coordination.process;
   if (process.index >= process.count)
@@ -163,13 +182,15 @@ int run_command(const Arguments& arguments) {
 
   if (arguments.overrides.rate && std::ranges::none_of(workload->actors, &ActorSpec::rate_factor))
     fmt::print(stderr, "fieldlock-bench: --rate has no effect, because no actor group has a rate_factor\n");
-  raise_descriptor_limit();  // Each session needs a descriptor.
+  raise_descriptor_limit();                                 // Each session needs a descriptor.
+  const auto mounts = start_workers(arguments, *workload);  // It must precede all threads.
+  if (!mounts) return report_error(mounts.error());
   Result<Cluster> cluster = open_cluster(arguments);
   if (!cluster) return report_error(cluster.error().message);
   const std::unique_ptr<Service> service = make_cluster_service(std::move(*cluster));
 
   const bool has_history = !arguments.history_path.empty();
-  RunOptions options{.coordination = arguments.coordination};
+  RunOptions options{.mounts = mounts->get(), .coordination = arguments.coordination};
   if (arguments.is_across_machines) options.network_tail.reset();
   if (arguments.network_tail_ms) options.network_tail = convert_seconds(*arguments.network_tail_ms / 1000);
   options.coordination.fingerprint = compute_fingerprint(*text, *workload, has_history);

@@ -26,6 +26,7 @@ void Measurements::merge(const Measurements& other) {
   processes.insert(processes.end(), other.processes.begin(), other.processes.end());
   clock_uncertainties.merge(other.clock_uncertainties);
   checked_count += other.checked_count;
+  compared_file_count += other.compared_file_count;
   violation_count += other.violation_count;
   violations.insert(violations.end(), other.violations.begin(), other.violations.end());
   violations.resize(std::min(violations.size(), Verifier::max_message_count));

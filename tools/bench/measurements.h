@@ -41,6 +41,7 @@ struct Measurements {
   std::vector<ProcessUsage> processes;
   Histogram clock_uncertainties;  ///< One sample for each call in the history.
   std::uint64_t checked_count = 0;
+  std::uint64_t compared_file_count = 0;  ///< Files whose contents were read through a mount.
   std::uint64_t violation_count = 0;
   std::vector<std::string> violations;
 

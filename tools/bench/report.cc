@@ -168,6 +168,7 @@ Json describe_verification(const RunResult& result) {
   return {{"checked_count", result.checked_count},
           {"violation_count", result.violation_count},
           {"violations", result.violations},
+          {"compared_file_count", result.compared_file_count},
           {"recounted_entry_count", audit.entry_count},
           {"recounted_entries_per_second", divide(audit.entry_count, get_seconds(audit.listing_time))},
           {"time_to_exact_totals_ms",

@@ -33,6 +33,8 @@ class Session {
   virtual ~Session() = default;
   virtual void execute_async(AnyRequest request, const CallOptions& options, Callback<AnyReply> callback) = 0;
   [[nodiscard]] virtual Result<AnyReply> execute(AnyRequest request, const CallOptions& options) = 0;
+  /// Returns what makes the calls of one of the session's workers.
+  [[nodiscard]] virtual Session& get_worker_session(std::size_t /*worker_index*/) { return *this; }
 
   /// A blocking call for the set-up and the recount, which throws a RunError unless it succeeds.
   template <class Request>

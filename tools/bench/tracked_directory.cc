@@ -141,7 +141,9 @@ const InodeVersions& TrackedDirectory::find_file_versions(std::uint64_t index) c
 
 // Sizes differ between files, so that a reply about another file is detected.
 std::int64_t TrackedDirectory::get_first_size(std::uint64_t index) const {
-  return static_cast<std::int64_t>(4096 + ((index * 2'654'435'761U + options_.path.size()) % 100'000'007U));
+  const std::uint64_t size_count = options_.max_first_size_bytes - min_first_size_bytes + 1;
+  return static_cast<std::int64_t>(min_first_size_bytes +
+                                   ((index * 2'654'435'761U + options_.path.size()) % size_count));
 }
 
 std::uint64_t TrackedDirectory::reserve_size(std::uint64_t index, std::uint32_t version) {
@@ -168,7 +170,7 @@ Violation TrackedDirectory::check_file(std::uint64_t index, const FileSnapshot& 
   }
   if (!observed.ownership) return std::nullopt;
   return check_ownership(find_file_versions(index), before.floors, FileType::file,
-                         options_.creators.at(state.bits >> FileState::creator_shift), *observed.ownership);
+                         options_.creators.at(state.get_creator_index()), *observed.ownership);
 }
 
 Violation TrackedDirectory::check_size(std::uint64_t index, const FileSnapshot& before,

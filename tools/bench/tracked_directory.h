@@ -44,6 +44,7 @@ struct FileState {
   /// A rejected change counts as never started.
   [[nodiscard]] bool has_started(Change change) const { return (bits & get_started_flag(change)) != 0; }
   [[nodiscard]] bool has_applied(Change change) const { return (bits & get_applied_flag(change)) != 0; }
+  [[nodiscard]] std::size_t get_creator_index() const { return bits >> creator_shift; }
   [[nodiscard]] bool is_link() const { return (bits & link_flag) != 0; }
   [[nodiscard]] bool is_released() const { return (bits & released_flag) != 0; }
 
@@ -94,7 +95,8 @@ class TrackedDirectory {
     NameTemplate names;
     std::vector<Owner> creators;
     std::uint64_t retained_file_count = 0;  ///< claim_oldest_file skips the files below this index.
-    bool has_byte_bounds = true;            ///< False if hard links can move bytes between directories.
+    std::uint64_t max_first_size_bytes = default_max_first_size_bytes;
+    bool has_byte_bounds = true;  ///< False if hard links can move bytes between directories.
     bool has_lag_tracking = false;
     bool has_unlinks = false;
     bool has_mkdirs = false;
@@ -138,6 +140,7 @@ class TrackedDirectory {
   void end_mkdir(Outcome outcome) { subdirectories_.additions.end_change(1, outcome); }
   [[nodiscard]] InodeVersions& get_file_versions(std::uint64_t index);
   [[nodiscard]] InodeVersions& get_own_versions() { return own_versions_; }
+  [[nodiscard]] std::int64_t get_first_size(std::uint64_t index) const;
   /// Returns the size to write as `version`, and widens the byte bounds for a version above 0.
   [[nodiscard]] std::uint64_t reserve_size(std::uint64_t index, std::uint32_t version);
 
@@ -176,7 +179,6 @@ class TrackedDirectory {
   void defer_upper_bounds(std::uint64_t file_count, std::uint64_t byte_count) const;
   [[nodiscard]] Violation check_sum(std::string_view name, const BoundedSum& sum, BoundedSum::Snapshot before,
                                     std::uint64_t observed) const;
-  [[nodiscard]] std::int64_t get_first_size(std::uint64_t index) const;
   [[nodiscard]] Violation check_size(std::uint64_t index, const FileSnapshot& before,
                                      std::uint64_t size) const;
 

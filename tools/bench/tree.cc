@@ -92,6 +92,7 @@ TrackedDirectory::Options get_model_options(const Workload& workload, std::size_
   TrackedDirectory::Options options{.names = {spec.name_template, name_id, workload.temporary_names},
                                     .creators = {{default_uid, default_gid}},
                                     .retained_file_count = spec.retained_count,
+                                    .max_first_size_bytes = spec.max_first_size_bytes,
                                     .preload_count = spec.preload_count,
                                     .process = process};
   for (const ActorSpec& actor : workload.actors) {

@@ -45,6 +45,10 @@ struct PoolSpec {
   std::size_t origin = 0;  ///< Index of the directory in which the initial files are created.
 };
 
+/// The bounds of the size that a job gives to its new file.
+inline constexpr std::uint64_t min_first_size_bytes = 4096;
+inline constexpr std::uint64_t default_max_first_size_bytes = 100'004'102;
+
 struct DirectorySpec {
   std::string name;
   std::uint32_t depth = 3;
@@ -58,6 +62,7 @@ struct DirectorySpec {
   std::vector<std::uint32_t> server_ids;
   std::uint64_t preload_count = 0;  ///< For each copy.
   std::uint64_t retained_count = 0;
+  std::uint64_t max_first_size_bytes = default_max_first_size_bytes;
   std::string name_template;
   std::string replaced_name;  ///< Empty: none.
   std::optional<PoolSpec> pool;
@@ -124,6 +129,7 @@ struct ActorSpec {
   bool has_even_arrivals = false;
   std::optional<BurstSpec> burst;
   bool has_dedicated_threads = false;
+  bool uses_system_calls = false;  ///< A session is a mount, and a worker a process.
   Credentials credentials;
   std::vector<LatencyLimit> limits;
   std::vector<JobSpec> jobs;

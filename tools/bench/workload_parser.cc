@@ -84,6 +84,8 @@ DirectorySpec read_directory(TableReader& table, const Workload& workload, const
     directory.preload_count = overrides.preload_count.value_or(directory.preload_count);
   directory.retained_count =
       std::min(table.read_number<std::uint64_t>("retain", 0, 0, max_file_count), directory.preload_count);
+  directory.max_first_size_bytes = table.read_number<std::uint64_t>(
+      "max_size_bytes", default_max_first_size_bytes, min_first_size_bytes, default_max_first_size_bytes);
   directory.name_template = read_name_template(table);
   directory.replaced_name = table.read_text("replaced_name", "");
   if (directory.replaced_name.contains('/')) table.fail("replaced_name", "must not contain '/'");
@@ -197,7 +199,11 @@ ActorSpec read_actor(TableReader& table, const Workload& workload, const Overrid
   if (actor.get_worker_count() > max_worker_count)
     table.fail("workers", fmt::format("times sessions exceeds {}", max_worker_count));
   if (table.has_key("process")) actor.process_index = table.read_number<std::uint32_t>("process", 0, 0, 9999);
-  actor.cached_grant_count = table.read_number<std::uint64_t>("cached_grants", 65'536, 0, max_file_count);
+  actor.uses_system_calls = table.read_flag("system_calls");
+  if (actor.uses_system_calls && std::ranges::any_of(workload.actors, &ActorSpec::uses_system_calls))
+    table.fail("system_calls", "is allowed in only one group");
+  if (!actor.uses_system_calls)
+    actor.cached_grant_count = table.read_number<std::uint64_t>("cached_grants", 65'536, 0, max_file_count);
   actor.credentials.uid = table.read_number<std::uint32_t>("uid", default_uid, 0, first_versioned_uid - 1);
   actor.credentials.gid = table.read_number<std::uint32_t>("gid", default_gid, 0, first_versioned_uid - 1);
   actor.credentials.supplementary_gids = table.read_array<std::uint32_t>("supplementary_gids", "gids");

@@ -1,0 +1,235 @@
+#include "bench/mount_service.h"
+
+#include <sys/epoll.h>
+#include <sys/eventfd.h>
+#include <sys/stat.h>
+
+#include <array>
+#include <future>
+#include <latch>
+#include <mutex>
+#include <span>
+#include <utility>
+
+#include "bench/worker_process.h"
+#include "common/net/or_error.h"
+
+namespace fieldlock::bench {
+namespace {
+
+using Kind = WorkerCommand::Kind;
+
+Result<AnyReply> make_result(Kind kind, int error_number) {
+  if (error_number == 0) return kind == Kind::create ? AnyReply{InodeReply{}} : EmptyReply{};
+  // A mount answers EINTR to the lookup of a directory that timed out.
+  if (error_number == EINTR) error_number = EAGAIN;
+  // After a write or close that failed, the mount may still publish some of the bytes.
+  if (error_number == EAGAIN && kind == Kind::write_and_close) error_number = ETIMEDOUT;
+  Error error{.status = Status::not_supported, .message = describe_errno(error_number)};
+  for (auto value = std::to_underlying(Status::last); value > 0; --value) {
+    if (get_errno(Status{value}) == error_number) error.status = Status{value};
+  }
+  return std::unexpected(std::move(error));
+}
+
+Result<AnyReply> wait_for_reply(Session& session, AnyRequest request, const CallOptions& options) {
+  std::promise<Result<AnyReply>> promise;
+  std::future<Result<AnyReply>> future = promise.get_future();
+  session.execute_async(std::move(request), options,
+                        [promise = std::move(promise)](Result<AnyReply> result) mutable {
+                          promise.set_value(std::move(result));
+                        });
+  return future.get();
+}
+
+/// Returns the command that compares a file, with a path in the namespace, or nothing if its name or size is
+/// not certain.
+std::optional<WorkerCommand> make_comparison(const TrackedDirectory& directory, std::uint64_t index,
+                                             std::size_t creator_index) {
+  const FileState state = directory.get_file_state(index);
+  if (state.get_creator_index() != creator_index || !state.has_applied(Change::set_first_size) ||
+      state.has_started(Change::remove) ||
+      state.has_started(Change::publish) != state.has_applied(Change::publish)) {
+    return std::nullopt;
+  }
+  const NameForm first_form =
+      state.has_applied(Change::create_temporary) ? NameForm::temporary : NameForm::final;
+  WorkerCommand command{.kind = Kind::compare_contents,
+                        .size = static_cast<std::uint64_t>(directory.get_first_size(index))};
+  directory.write_file_path(command.pattern, {index, first_form});
+  directory.write_file_path(command.path,
+                            {index, state.has_applied(Change::publish) ? NameForm::final : first_form});
+  return command;
+}
+
+}  // namespace
+
+class MountService::WorkerSession final : public Session {
+ public:
+  using ErrorCallback = std::move_only_function<void(int)>;
+
+  WorkerSession(std::string mount_point, const Credentials& credentials)
+      : mount_point_(std::move(mount_point)), process_(credentials) {}
+
+  [[nodiscard]] const std::string& get_mount_point() const { return mount_point_; }
+  [[nodiscard]] int get_descriptor() const { return process_.get_descriptor(); }
+
+  void execute_async(AnyRequest request, const CallOptions& /*options*/,
+                     Callback<AnyReply> callback) override {
+    WorkerCommand command = make_command(request);
+    const Kind kind = command.kind;
+    start_command(std::move(command), [kind, callback = std::move(callback)](int error_number) mutable {
+      callback(make_result(kind, error_number));
+    });
+  }
+
+  Result<AnyReply> execute(AnyRequest request, const CallOptions& options) override {
+    return wait_for_reply(*this, std::move(request), options);
+  }
+
+  /// The paths of `command` are in the namespace. `callback` gets the errno.
+  void start_command(WorkerCommand command, ErrorCallback callback) {
+    std::unique_lock lock{mutex_};
+    if (has_exited_) {
+      lock.unlock();
+      return callback(ESRCH);
+    }
+    callback_ = std::move(callback);
+    lock.unlock();
+    command.path.insert(0, mount_point_);
+    command.new_path.insert(0, mount_point_);
+    process_.send_command(command);
+  }
+
+  /// Returns false if the process has exited.
+  bool finish_command() {
+    const int error_number = process_.receive_error_number();
+    std::unique_lock lock{mutex_};
+    has_exited_ = error_number == ESRCH;
+    ErrorCallback callback = std::exchange(callback_, nullptr);
+    lock.unlock();
+    if (callback) callback(error_number);
+    return error_number != ESRCH;
+  }
+
+ private:
+  /// find_job_error permits no other requests.
+  static WorkerCommand make_command(const AnyRequest& request) {
+    if (const auto* create = std::get_if<Create>(&request))
+      return {.kind = Kind::create, .path = create->location.path, .mode = create->mode};
+    if (const auto* write = std::get_if<SetSize>(&request))
+      return {.kind = Kind::write_and_close, .pattern = write->location.path, .size = write->size};
+    if (const auto* rename = std::get_if<Rename>(&request))
+      return {.kind = Kind::rename, .path = rename->location.path, .new_path = rename->new_location.path};
+    return {.kind = Kind::unlink, .path = std::get<Unlink>(request).location.path};
+  }
+
+  std::string mount_point_;
+  WorkerProcess process_;
+  std::mutex mutex_;
+  ErrorCallback callback_;
+  bool has_exited_ = false;
+};
+
+/// Its only call is the Stat with which a group connects its sessions.
+class MountService::MountSession final : public Session {
+ public:
+  explicit MountSession(std::span<const std::unique_ptr<WorkerSession>> workers) : workers_(workers) {}
+
+  void execute_async(AnyRequest request, const CallOptions& options, Callback<AnyReply> callback) override {
+    callback(execute(std::move(request), options));
+  }
+
+  Result<AnyReply> execute(AnyRequest request, const CallOptions& /*options*/) override {
+    const std::string path = workers_.front()->get_mount_point() + std::get<Stat>(request).location.path;
+    struct stat status{};
+    if (::stat(path.c_str(), &status) == 0) return StatReply{};
+    throw RunError{fmt::format("cannot stat {:?}: {}; each of --mounts must be a mount of the cluster", path,
+                               describe_errno())};
+  }
+
+  Session& get_worker_session(std::size_t worker_index) override { return *workers_[worker_index]; }
+
+ private:
+  std::span<const std::unique_ptr<WorkerSession>> workers_;
+};
+
+MountService::MountService(const std::vector<std::string>& mount_points, const ActorSpec& actor)
+    : workers_per_mount_(actor.workers_per_session),
+      poller_(::epoll_create1(EPOLL_CLOEXEC)),
+      stop_event_(::eventfd(0, EFD_CLOEXEC)) {
+  const auto watch_descriptor = [&](int descriptor, WorkerSession* worker) {
+    epoll_event event{.events = EPOLLIN, .data = {.ptr = worker}};
+    if (::epoll_ctl(poller_.get(), EPOLL_CTL_ADD, descriptor, &event) != 0)
+      throw RunError{fmt::format("cannot poll the worker processes: {}", describe_errno())};
+  };
+  watch_descriptor(stop_event_.get(), nullptr);
+  for (const std::string& mount_point : mount_points) {
+    for (std::size_t count = 0; count < workers_per_mount_; ++count) {
+      const auto& worker =
+          workers_.emplace_back(std::make_unique<WorkerSession>(mount_point, actor.credentials));
+      watch_descriptor(worker->get_descriptor(), worker.get());
+    }
+  }
+  reply_thread_ = std::thread{[this] { receive_replies(); }};
+}
+
+MountService::~MountService() {
+  ::eventfd_write(stop_event_.get(), 1);
+  reply_thread_.join();
+}
+
+std::unique_ptr<Session> MountService::open_session(const SessionOptions& /*options*/) {
+  const std::size_t first_index = session_count_++ * workers_per_mount_;
+  if (first_index >= workers_.size()) {
+    throw RunError{
+        fmt::format("--mounts has {} mount points, but this process runs more sessions of the group with "
+                    "system_calls",
+                    workers_.size() / workers_per_mount_)};
+  }
+  return std::make_unique<MountSession>(std::span{workers_}.subspan(first_index, workers_per_mount_));
+}
+
+Result<ClusterStatus> MountService::get_status() {
+  return std::unexpected(Error{.status = Status::not_supported});
+}
+
+std::uint64_t MountService::check_contents(const TrackedDirectory& directory, std::size_t creator_index,
+                                           Verifier& verifier) {
+  std::atomic<std::uint64_t> next_index = 0;
+  std::atomic<std::uint64_t> file_count = 0;
+  std::latch busy_workers{std::ssize(workers_)};
+  const std::function<void(WorkerSession&)> compare_next_file = [&](WorkerSession& worker) {
+    std::optional<WorkerCommand> command;
+    for (std::uint64_t index = 0; !command && (index = next_index++) < directory.get_index_limit();)
+      command = make_comparison(directory, index, creator_index);
+    if (!command) return busy_workers.count_down();
+    ++file_count;
+    worker.start_command(*command, [&, path = command->path](int error_number) {
+      Violation violation;
+      if (error_number != 0) violation = "the contents are unreadable: " + describe_errno(error_number);
+      if (error_number == EBADMSG) violation = "the contents differ from those that were written";
+      verifier.record(path, violation);
+      if (error_number == ESRCH) return busy_workers.count_down();
+      compare_next_file(worker);
+    });
+  };
+  for (const auto& worker : workers_) compare_next_file(*worker);
+  busy_workers.wait();
+  return file_count;
+}
+
+void MountService::receive_replies() {
+  std::array<epoll_event, 64> events{};
+  while (true) {
+    const int event_count = ::epoll_wait(poller_.get(), events.data(), events.size(), /*timeout=*/-1);
+    for (const epoll_event& event : std::span{events}.first(std::max(event_count, 0))) {
+      auto* worker = static_cast<WorkerSession*>(event.data.ptr);
+      if (worker == nullptr) return;
+      if (!worker->finish_command())
+        ::epoll_ctl(poller_.get(), EPOLL_CTL_DEL, worker->get_descriptor(), nullptr);
+    }
+  }
+}
+
+}  // namespace fieldlock::bench
