@@ -271,7 +271,7 @@ now detects. As a middle block, it fails an assertion of RocksDB. As the last bl
 | `PendingMutationHoldsFloorWhileItExists` | As strict: it expects the exact retained range |
 | The simulator's configuration | As strict: ranges were only added. Fewer seeds have one shard for each server |
 | Its fault injector, and that of `random_faults_test` | Stricter: a disk counts as current once its server is up, and links stay cut |
-| Expired results in a fifth of the seeds | **Weaker there, and left so:** any mutation may report an expired result. Allowing that only for the workload's resends failed 1 of 400 seeds, where the library itself resent across an election. A second application still fails the history check, and the other seeds allow nothing |
+| Expired results in a fifth of the seeds | **Weaker there, and [restored later](#expired-results-in-the-simulator):** any mutation may report an expired result. Allowing that only for the workload's resends failed 1 of 400 seeds, where the library itself resent across an election. A second application still fails the history check, and the other seeds allow nothing |
 | A simulated rename that its recall policy refused | Checked as `retry`, so it must have no effect |
 | The history checker | Stricter: an unchecked audit fails. The step limit and the allowance for undecided seeds are unchanged; one seed [exceeded that limit](history-checker.md#abandoned-renames) |
 | `totals.pml` | The earlier variants keep their steps |
@@ -374,3 +374,14 @@ This covers `866e2b9` to `e786d44`, and two earlier changes.
 | `RelayTest`, `AdmissionTest`, `ReadTest`, `Codec` | Not fault tests. Their constants follow the product, and stay exact |
 | `ScanPredictorTest` | Not a fault test. It allows a repeated prediction, as the product now makes them, and one case bounds their count |
 | `PollPacerSpinTest`; the refusal of locks on a mount | Removed with that behaviour |
+
+## Expired results in the simulator
+
+A fifth of the seeds had small limits for stored results, and accepted an expired result from any call, also on the healed
+cluster. That was weaker than 0.1.0, where every call there needed an answer. Every seed now has the default limits, and an
+expired result fails it in either phase.
+
+The small limits are an additional run, `--small-result-limits`, with its own test and counters. The earlier attempt at a narrow
+exemption asked who had resent the mutation, which says nothing: the library and the router resend too. The exemption now
+asks whether a limit was exceeded, from the mutation's request epoch and sequence number (`can_result_expire`). Each of the
+three limits is small alone in some seeds, so that one cannot hide a fault of another.

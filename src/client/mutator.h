@@ -21,6 +21,7 @@ class Mutator {
                              std::shared_ptr<PendingMutation> pending = nullptr);
 
   [[nodiscard]] const ExplicitLocks& get_locks() const { return locks_; }
+  [[nodiscard]] std::uint64_t get_last_sequence() const { return sequences_.get_last_sequence(); }
   /// Tells the servers that the session sends no further mutation. None may be in flight.
   void release_all_results();
 

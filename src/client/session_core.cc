@@ -187,6 +187,8 @@ void SessionCore::close(Action on_closed) {
 
 client::FileLockClient& SessionCore::get_file_locks() { return state_->file_locks; }
 
+std::uint64_t SessionCore::get_last_sequence() const { return state_->mutator.get_last_sequence(); }
+
 ClientId SessionCore::get_client_id() const { return state_->context.get_client_id(); }
 
 std::optional<ServerId> SessionCore::get_server() const { return state_->calls.get_channel().get_server(); }

@@ -67,6 +67,8 @@ class SessionCore {
 
   [[nodiscard]] client::FileLockClient& get_file_locks();
   [[nodiscard]] ClientId get_client_id() const;
+  /// Returns the sequence number of the latest mutation.
+  [[nodiscard]] std::uint64_t get_last_sequence() const;
   /// Returns the session server, if one is selected.
   [[nodiscard]] std::optional<ServerId> get_server() const;
   /// Other threads may read the cache under its reader lock.

@@ -41,13 +41,14 @@ struct Child {
   int error_descriptor = -1;
 };
 
-[[noreturn]] void run_child(const Child& child, bool has_faults) {
+[[noreturn]] void run_child(const Child& child, SimulationOptions options) {
   const rlimit cpu_limit{max_seed_cpu_seconds, max_seed_cpu_seconds + 1};
   const rlimit core_limit{0, 0};
   check(setrlimit(RLIMIT_CPU, &cpu_limit) == 0 && setrlimit(RLIMIT_CORE, &core_limit) == 0 &&
             dup2(child.error_descriptor, STDERR_FILENO) >= 0,
         "a child can set its limits and redirect standard error");
-  const SimulationResult result = run_simulation({.seed = child.seed, .has_faults = has_faults});
+  options.seed = child.seed;
+  const SimulationResult result = run_simulation(options);
   const history::Report& report = result.report;
   SeedSummary summary{result.failures,
                       report.call_count,
@@ -109,7 +110,7 @@ CampaignResult run_campaign(const CampaignOptions& options, const FailureObserve
       const pid_t pid = fork();
       check(pid >= 0 && child.summary_descriptor >= 0 && child.error_descriptor >= 0,
             "a child process can start");
-      if (pid == 0) run_child(child, options.has_faults);
+      if (pid == 0) run_child(child, options.simulation);
       children[pid] = child;
       continue;
     }

@@ -10,7 +10,7 @@ struct CampaignOptions {
   std::uint64_t first_seed = 1;
   std::uint64_t last_seed = 1;
   unsigned job_count = 1;
-  bool has_faults = true;
+  SimulationOptions simulation;  ///< Its seed is unused.
 };
 
 struct CampaignResult {

@@ -42,6 +42,7 @@ class ClientProcess final : public Process, public ClientEndpoint, private Clien
   [[nodiscard]] client::FileLockClient& get_file_locks() { return core_->get_file_locks(); }
   [[nodiscard]] TimePoint get_local_time() { return get_scheduler().get_time(); }
   [[nodiscard]] std::uint64_t get_session() const { return session_; }
+  [[nodiscard]] std::uint64_t get_last_sequence() const { return core_->get_last_sequence(); }
   [[nodiscard]] Network::Host get_host() const { return host_; }
   [[nodiscard]] std::optional<ServerId> get_server() const {
     return core_ ? core_->get_server() : std::nullopt;

@@ -43,14 +43,6 @@ Configuration draw_configuration(Random& random) {
   node.authority.merge_entry_count =
       std::min(node.authority.merge_entry_count, node.authority.split_entry_count - 1);
   shrink(random, node.authority.slice_row_count, {1, 3});
-  result.may_expire_results = random.draw_percent(20);
-  if (result.may_expire_results) {
-    ResultOptions& results = node.authority.results;
-    results.min_idle_epoch_count = 1;
-    shrink(random, results.retention_epoch_count, {2, 4});
-    shrink(random, results.max_row_count, {6, 12});
-    shrink(random, results.max_client_row_count, {3, 6});
-  }
   if (random.draw_percent(10)) node.authority.max_mutation_count = 3;
   if (random.draw_percent(40)) node.session.balancer = {.min_delay = 1us, .min_session_age = 1ms};
   shrink(random, node.session.holder.max_slice_revoke_count, {1, 4});

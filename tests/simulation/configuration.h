@@ -15,10 +15,10 @@ struct Configuration {
   std::size_t max_cached_grant_count = 0;
   Duration fault_duration{};
   bool has_startup_faults = false;
-  bool may_expire_results = false;  ///< A result can be erased before its mutation is resent.
 };
 
-/// Each threshold is either its default or so small that a short run crosses it.
+/// Each threshold is either its default or so small that a short run crosses it. The limits of stored results
+/// are always the defaults, under which no call may report an expired result.
 [[nodiscard]] Configuration draw_configuration(Random& random);
 
 [[nodiscard]] std::string describe_configuration(const Configuration& configuration);

@@ -116,9 +116,12 @@ int run_command(int argument_count, char** arguments) {
   app.add_flag("--trace", simulation.is_tracing, "Print every fault, probe and call")->needs(seed);
   app.add_option("--history", history_path, "Write the calls to this file")->needs(seed);
   app.add_flag("--no-faults", is_fault_free, "Run the same workloads without faults");
+  app.add_flag("--small-result-limits", simulation.has_small_result_limits,
+               "Expire and evict stored results within seconds");
   CLI11_PARSE(app, argument_count, arguments);
   if (sizes->count() != 0) return print_traffic(server_counts, traffic);
-  simulation.has_faults = campaign.has_faults = !is_fault_free;
+  simulation.has_faults = !is_fault_free;
+  campaign.simulation = simulation;
   if (seed->count() != 0) return run_one_seed(simulation, history_path);
   if (parse_seed_range(seed_range, campaign)) return run_seed_range(campaign);
   fmt::print(stderr, "--seeds: expected FIRST..LAST, not {}\n", seed_range);

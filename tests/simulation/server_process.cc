@@ -54,6 +54,7 @@ void ServerProcess::crash(bool is_power_loss) {
   if (!is_running()) return;
   get_world().trace("server {} crashes", std::to_underlying(get_id()));
   is_crash_requested_ = is_output_dropped_ = true;
+  max_request_epoch_ = get_max_request_epoch();
   node_.reset();
   membership_store_.reset();
   store_.reset();

@@ -54,6 +54,10 @@ class ServerProcess final : public Process, public ServerEndpoint, private Trans
   /// Returns the peaks since the previous call.
   WorkPeaks take_work_peaks() { return std::exchange(work_peaks_, {}); }
   [[nodiscard]] SentTraffic get_sent_traffic() const { return sent_traffic_; }
+  /// Returns the highest request epoch of all its incarnations.
+  [[nodiscard]] std::uint32_t get_max_request_epoch() const {
+    return std::max(max_request_epoch_, node_ ? node_->get_request_epoch() : 0);
+  }
   /// Returns the initial map while it does not run.
   [[nodiscard]] const ClusterMap& get_cluster_map() const {
     return node_ ? node_->get_cluster_map() : options_.cluster_map;
@@ -94,6 +98,7 @@ class ServerProcess final : public Process, public ServerEndpoint, private Trans
   std::set<ConnectionId> accepted_connections_;
   std::set<ConnectionId> closed_connections_;
   SentTraffic sent_traffic_;
+  std::uint32_t max_request_epoch_ = 0;  ///< Of the earlier incarnations.
   CpuCost cpu_cost_;
   std::int64_t received_byte_count_ = 0;  ///< In this iteration.
   std::int64_t sent_byte_count_ = 0;      ///< In this iteration.

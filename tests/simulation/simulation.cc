@@ -6,6 +6,7 @@
 #include "simulation/fault_injector.h"
 #include "simulation/file_lock_workload.h"
 #include "simulation/membership_changer.h"
+#include "simulation/result_limits.h"
 #include "simulation/tree_reader.h"
 
 namespace fieldlock::simulation {
@@ -34,6 +35,10 @@ class Simulation {
         network_(world_, random_.draw_seed(), configuration_.max_network_latency) {
     Random lock_random{~options.seed};
     configuration_.node.authority.file_locks = draw_file_lock_options(lock_random);
+    if (options.has_small_result_limits) {
+      Random limit_random{options.seed + (std::uint64_t{1} << 63U)};
+      configuration_.node.authority.results = draw_small_result_limits(limit_random);
+    }
     const ClusterMap& map = configuration_.node.cluster_map;
     for (std::uint32_t id = 0; id < map.server_count + configuration_.spare_server_count; ++id) {
       NodeOptions node = configuration_.node;
@@ -42,7 +47,8 @@ class Simulation {
     }
     for (std::uint32_t index = 0; index < configuration_.client_count; ++index) add_client();
     workload_.emplace(world_, random_.draw_seed(), get_pointers(clients_), map.server_count);
-    if (configuration_.may_expire_results) workload_->allow_expired_results();
+    if (options.has_small_result_limits)
+      workload_->set_expiry_predicate(std::bind_front(&Simulation::is_expiry_explained, this));
     // Lock calls keep sessions busy, which hides the faults of idle ones. So most seeds have none.
     const bool has_file_locks = lock_random.draw_percent(25);
     file_locks_.emplace(world_, lock_random.draw_seed(),
@@ -86,6 +92,13 @@ class Simulation {
         world_, network_, history_, random_.draw_seed(),
         SessionCoreOptions{.server_count = static_cast<std::uint32_t>(servers_.size()),
                            .max_cached_grant_count = configuration_.max_cached_grant_count});
+  }
+
+  [[nodiscard]] bool is_expiry_explained(const ClientProcess& client, const Mutation& mutation) const {
+    const std::uint32_t request_epoch =
+        std::ranges::max_element(servers_, {}, &ServerProcess::get_max_request_epoch)->get_max_request_epoch();
+    return can_result_expire(configuration_.node.authority.results, mutation, request_epoch,
+                             client.get_last_sequence());
   }
 
   bool wait_until(std::string_view expectation, const std::function<bool()>& is_done,

@@ -13,6 +13,8 @@ struct SimulationOptions {
   std::uint64_t seed = 0;
   bool is_tracing = false;  ///< Prints every fault, probe and call.
   bool has_faults = true;
+  /// Shards erase results within seconds. A call may report that only if can_result_expire holds.
+  bool has_small_result_limits = false;
 };
 
 struct SimulationResult {

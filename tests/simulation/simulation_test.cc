@@ -3,12 +3,13 @@
 #include <thread>
 
 #include "simulation/campaign.h"
+#include "simulation/result_limits.h"
 
 namespace fieldlock::simulation {
 namespace {
 
-CampaignResult run_seeds(std::uint64_t first_seed, std::uint64_t last_seed, bool has_faults = true) {
-  return run_campaign({first_seed, last_seed, std::max(1U, std::thread::hardware_concurrency()), has_faults});
+CampaignResult run_seeds(std::uint64_t first_seed, std::uint64_t last_seed, const SimulationOptions& options = {}) {
+  return run_campaign({first_seed, last_seed, std::max(1U, std::thread::hardware_concurrency()), options});
 }
 
 void expect_no_failure(const CampaignResult& result) {
@@ -36,7 +37,7 @@ TEST(Simulation, SeedReplaysItsRun) {
   EXPECT_NE(run_simulation({1}).digest, run_simulation({2}).digest);
 }
 
-TEST(Simulation, PromisesHoldWithoutFaults) { expect_no_failure(run_seeds(1001, 1050, false)); }
+TEST(Simulation, PromisesHoldWithoutFaults) { expect_no_failure(run_seeds(1001, 1050, {.has_faults = false})); }
 
 TEST(Simulation, PromisesHoldUnderFaults) {
   const CampaignResult result = run_seeds(1, 400);
@@ -67,11 +68,27 @@ TEST(Simulation, PromisesHoldUnderFaults) {
   expect_counters(result, {"mesh.relaying_started", "mesh.relaying_stopped", "mesh.silent_link"});
   expect_counters(
       result, {"fault.permanent_link_cut", "mesh.link_failed", "mesh.detour_lost", "mesh.link_recovered"});
-  expect_counters(result, {"results.released", "results.expired", "results.evicted", "results.table_full",
-                           "results.remote_lookup", "results.found_remotely", "results.sources_expired",
-                           "client.expired_result", "membership.verified"});
+  expect_counters(result, {"results.released", "results.remote_lookup", "results.found_remotely", "membership.verified"});
   expect_counters(result, {"session.replica_narrowed", "txn.denied_by_lower_bound"});
   expect_counters(result, {"session.overloaded_server", "session.queued_calls", "session.refused_calls"});
+}
+
+TEST(Simulation, PromisesHoldWithSmallResultLimits) {
+  const CampaignResult result = run_seeds(2001, 2120, {.has_small_result_limits = true});
+  expect_no_failure(result);
+  expect_counters(result, {"results.released", "results.expired", "results.evicted", "results.table_full",
+                           "results.remote_lookup", "results.sources_expired", "client.expired_result"});
+}
+
+TEST(Simulation, OnlyAnExceededLimitExplainsAnExpiredResult) {
+  const Mutation mutation{.sequence = 10, .epoch = 20};
+  EXPECT_FALSE(can_result_expire({}, mutation, 200, 1000));
+  EXPECT_FALSE(can_result_expire({.retention_epoch_count = 4}, mutation, 24, 1000));
+  EXPECT_TRUE(can_result_expire({.retention_epoch_count = 4}, mutation, 25, 10));
+  EXPECT_FALSE(can_result_expire({.max_row_count = 6, .min_idle_epoch_count = 1}, mutation, 20, 1000));
+  EXPECT_TRUE(can_result_expire({.max_row_count = 6, .min_idle_epoch_count = 1}, mutation, 21, 10));
+  EXPECT_FALSE(can_result_expire({.max_client_row_count = 3}, mutation, 200, 11));
+  EXPECT_TRUE(can_result_expire({.max_client_row_count = 3}, mutation, 20, 12));
 }
 
 }  // namespace

@@ -181,19 +181,27 @@ void Workload::execute(Worker& worker, AnyRequest request, const Credentials& cr
   worker.client->execute(std::move(request), options, track_result(worker, std::move(continuation)));
 }
 
+void Workload::add_failure(Worker& worker, std::string_view description, const HistoryRecord& record) {
+  std::string line;
+  append_history_record(line, record);
+  failures_.push_back(fmt::format("{}: {}", description, trim_line(line)));
+  worker.remaining_call_count = 0;
+}
+
 Workload::Continuation Workload::track_result(Worker& worker, Continuation continuation) {
   return [this, &worker, needs_answer = is_finishing_,
           continuation = std::move(continuation)](const HistoryRecord& record) mutable {
     generator_.learn(record);
     const Status status = get_status(record);
-    if (are_expired_results_allowed_ && status == Status::unknown &&
-        record.result.error().message == expired_result_message) {
-      world_.get_counters().record("client.expired_result");
+    if (status == Status::unknown && record.result.error().message == expired_result_message) {
+      if (is_expiry_explained_ &&
+          is_expiry_explained_(*worker.client, record.result.error().pending->mutation)) {
+        world_.get_counters().record("client.expired_result");
+      } else {
+        add_failure(worker, "a result expired within the limits of stored results", record);
+      }
     } else if (needs_answer && !has_answer(record)) {
-      std::string line;
-      append_history_record(line, record);
-      failures_.push_back(fmt::format("a call on the healed cluster got no answer: {}", trim_line(line)));
-      worker.remaining_call_count = 0;
+      add_failure(worker, "a call on the healed cluster got no answer", record);
     } else if (status == Status::unknown && !is_lock_request(record.request) &&
                !random_.draw_percent(abandon_percent_)) {
       worker.unknown_calls.push_back(record);

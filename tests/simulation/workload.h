@@ -1,5 +1,6 @@
 #pragma once
 
+#include "common/protocol/mutation.h"
 #include "simulation/client_process.h"
 #include "simulation/request_generator.h"
 
@@ -11,12 +12,15 @@ inline constexpr std::chrono::milliseconds long_timeout = 30s;
 /// Drives the clients. It knows nothing about faults, except that they end.
 class Workload {
  public:
+  /// Returns whether the servers may have erased the result of `mutation`.
+  using ExpiryPredicate = std::function<bool(const ClientProcess& client, const Mutation& mutation)>;
+
   Workload(World& world, std::uint64_t seed, std::vector<ClientProcess*> clients, std::uint32_t server_count);
 
   /// Builds the initial tree, and then starts the workers.
   void start();
-  /// Accepts that the servers answer a resend without its result, also on the healed cluster.
-  void allow_expired_results() { are_expired_results_allowed_ = true; }
+  /// Without a predicate, every call that reports an expired result is a failure.
+  void set_expiry_predicate(ExpiryPredicate predicate) { is_expiry_explained_ = std::move(predicate); }
   [[nodiscard]] bool is_started() const { return is_started_; }
 
   /// Replaces the session of client `index`, which gets no chance to clean up.
@@ -25,7 +29,7 @@ class Workload {
   /// Each worker resends its `unknown` mutations, makes a few more calls and stops. All must get an answer.
   void finish();
   [[nodiscard]] bool is_finished() const;
-  /// Returns the calls after `finish` that got no answer.
+  /// Returns the calls after `finish` that got no answer, and the unexplained expired results.
   [[nodiscard]] const std::vector<std::string>& get_failures() const { return failures_; }
 
  private:
@@ -53,6 +57,7 @@ class Workload {
 
   void execute(Worker& worker, AnyRequest request, const Credentials& credentials, Continuation continuation);
   Continuation track_result(Worker& worker, Continuation continuation);
+  void add_failure(Worker& worker, std::string_view description, const HistoryRecord& record);
   std::chrono::milliseconds draw_timeout();
   Duration draw_think_time(Role role);
 
@@ -65,7 +70,7 @@ class Workload {
   std::uint32_t abandon_percent_;
   std::deque<Worker> workers_;
   bool is_started_ = false;
-  bool are_expired_results_allowed_ = false;
+  ExpiryPredicate is_expiry_explained_;
   bool is_finishing_ = false;
   std::vector<std::string> failures_;
 };

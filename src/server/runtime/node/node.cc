@@ -296,6 +296,8 @@ const LoopLayout& Node::get_layout() const { return components_->mesh.get_layout
 
 std::uint64_t Node::get_sent_message_count() const { return components_->mesh.get_sent_message_count(); }
 
+std::uint32_t Node::get_request_epoch() const { return components_->mesh.get_request_epoch(); }
+
 bool Node::has_stalled_loop() const { return components_->watchdog.has_stalled_loop(); }
 
 StatusResult Node::get_status() { return components_->get_status(); }

@@ -73,6 +73,7 @@ class Node {
   [[nodiscard]] const LoopLayout& get_layout() const;
   /// Returns the number of messages sent to other servers.
   [[nodiscard]] std::uint64_t get_sent_message_count() const;
+  [[nodiscard]] std::uint32_t get_request_epoch() const;
   [[nodiscard]] bool has_stalled_loop() const;
   /// Returns the status without counters.
   [[nodiscard]] StatusResult get_status();
