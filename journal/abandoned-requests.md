@@ -61,3 +61,21 @@ after 30 s. The session server now closes a session that waits for a lock and ha
 | Close every silent session with calls | An overloaded client host would reconnect all of its sessions. Only a lock delays others after its call |
 | Answer `refused` and keep the connection | The copy may have been granted meanwhile |
 | Close silent lock waiters | Chosen. The library already resends after a disconnect |
+
+## Reads
+
+At first only mutations were dropped at the authority. A read stayed in the queue for read memory, behind a prepared
+transaction or in a name's lock queue, and was then executed for nobody. Behind a stalled store, each retry of a listing added one.
+
+The router now sends its `CancelRequest` for reads too, and the authority runs every read under the request's `Cancellation`, which
+adds no coroutine frame.
+
+| Question | Decision |
+|---|---|
+| A timeout in each read, as mutations have | No. Reads are shared between calls and pass through the cache, which has no deadline. A late read changes nothing, so the session server's sweep of 100 ms is exact enough |
+| The reply after a false alarm | `ReadDropped`, which the router resends. `NotLeader` would park every request of that shard until a probe returns |
+| A read that waits to reserve a name | Its reservation ends with it. It has no timeout until it is granted, so it would otherwise block writers for good |
+| A gather whose readers have all left | It does not start |
+
+In `AbandonedReadTest`, six listings behind a stalled store are dropped after a timeout, a killed client and a failed session server. File lock
+calls are not dropped: a batch waits only for one row, and a poll ends after 4 s.

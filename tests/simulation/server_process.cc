@@ -75,6 +75,10 @@ void ServerProcess::stall_disk(Duration duration) {
   });
 }
 
+void ServerProcess::stall_store(Duration duration) {
+  deliver([this, duration] { store_->get_device().stall(duration); });
+}
+
 void ServerProcess::request_membership_change(MembershipChange change) {
   deliver([this, change = std::move(change)] { node_->request_membership_change(change); });
 }

@@ -43,6 +43,8 @@ class ServerProcess final : public Process, public ServerEndpoint, private Trans
   /// Crashes at the end of the current step, for use inside a ProbeObserver. The step may still send frames.
   void request_crash(bool is_output_sent);
   void stall_disk(Duration duration);
+  /// Leaves the journal working.
+  void stall_store(Duration duration);
   void set_cpu_cost(CpuCost cost) { cpu_cost_ = cost; }
   /// Takes effect at the next start.
   void set_loop_options(const LoopOptions& loops) { options_.loops = loops; }

@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <variant>
 
+#include "common/base/one_of.h"
 #include "common/protocol/content_calls.h"
 #include "common/protocol/file_lock_calls.h"
 #include "common/protocol/mutation.h"
@@ -44,6 +45,20 @@ using ShardRequestBody =
                  ReleaseNameRequest, ResultLookupRequest, ResultReleaseRequest, ContentCall, FileLockCall,
                  ResolveRequest, DelegatedRename>;
 
+/// The authority may drop such a request at any wait, because nothing but its reply depends on it.
+template <class Request>
+concept DroppableRead = OneOf<Request, ShardRead, ShardList, ShardAttributes, ShardTotals, ShardLayout,
+                              ContributionRead, ResultLookupRequest>;
+
+/// Returns whether a CancelRequest can drop `body`.
+[[nodiscard]] inline bool is_cancellable(const ShardRequestBody& body) {
+  return std::visit(
+      []<class Request>(const Request& /*request*/) {
+        return DroppableRead<Request> || OneOf<Request, ShardMutation, RecallRequest>;
+      },
+      body);
+}
+
 /// The server does not serve the shard in the request's term.
 struct NotLeader {
   std::optional<ServerId> leader;  ///< The leader that it knows of, possibly itself.
@@ -54,11 +69,14 @@ struct NotLeader {
 /// The shard does not own the name's hash. The directory's home shard never says so for a removed directory.
 struct WrongShard {};
 
+/// The authority has dropped a read whose sender seemed to be gone. A sender that still awaits it resends it.
+struct ReadDropped {};
+
 using ShardReplyBody =
     std::variant<NotLeader, WrongShard, ShardReadResult, MutationResult, ListPage, TotalsResult,
                  ShardLayoutResult, Completion, Facts, PrepareResult, Decision, ReportOutcome, Contribution,
                  ShardAttributesResult, ResultLookupReply, RollupResult, ContentResult, FileLockResult,
-                 DelegationResult>;
+                 DelegationResult, ReadDropped>;
 
 /// Only the authority of exactly `term` executes it, so a delayed copy cannot reach a later authority.
 struct ShardRequest {

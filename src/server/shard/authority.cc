@@ -5,9 +5,6 @@
 namespace fieldlock {
 namespace {
 
-template <class Type, class... Candidates>
-concept OneOf = (std::same_as<Type, Candidates> || ...);
-
 template <class Request>
 TimePoint get_deadline(const Request& request, TimePoint now) {
   if constexpr (OneOf<Request, ShardMutation>) {
@@ -184,6 +181,19 @@ void Authority::receive(Peer sender, ShardRequest request) {
 }
 
 template <class Request>
+auto Authority::run_read(Peer sender, Request&& request) {
+  if constexpr (OneOf<Request, ShardRead>) {
+    return reads_.handle(sender, std::forward<Request>(request));
+  } else if constexpr (OneOf<Request, ContributionRead>) {
+    return gatherer_.handle(request);
+  } else if constexpr (OneOf<Request, ResultLookupRequest>) {
+    return results_.handle(request);
+  } else {
+    return reads_.handle(std::forward<Request>(request));
+  }
+}
+
+template <class Request>
 Task<> Authority::serve(Requester requester, Request request) {
   UnansweredRequests::Entry entry{requester,
                                   Cancellation{get_deadline(request, context_.scheduler.get_time())}};
@@ -191,10 +201,14 @@ Task<> Authority::serve(Requester requester, Request request) {
   bool is_urgent = false;
   if constexpr (OneOf<Request, ContributionReport, TotalsReport>) is_urgent = request.is_urgent;
   ShardReplyBody reply;
-  if constexpr (OneOf<Request, ShardRead>) {
-    reply = co_await reads_.handle(requester.peer, std::move(request));
-  } else if constexpr (OneOf<Request, ShardTotals, ShardLayout, ShardList, ShardAttributes>) {
-    reply = co_await reads_.handle(std::move(request));
+  if constexpr (DroppableRead<Request>) {
+    auto result = co_await entry.cancellation.run_interruptibly(run_read(requester.peer, std::move(request)));
+    if (result) {
+      reply = std::move(*result);
+    } else {
+      context_.counters.record("shard.read_dropped");
+      reply = ReadDropped{};
+    }
   } else if constexpr (OneOf<Request, ReleaseNameRequest>) {
     reads_.handle(requester.peer, request);
     reply = Completion{};
@@ -215,12 +229,10 @@ Task<> Authority::serve(Requester requester, Request request) {
     reply = co_await file_locks_.handle(std::move(request));
   } else if constexpr (OneOf<Request, DecisionRequest>) {
     reply = co_await coordinator_.handle(request);
-  } else if constexpr (OneOf<Request, ResultLookupRequest, ResultReleaseRequest>) {
+  } else if constexpr (OneOf<Request, ResultReleaseRequest>) {
     reply = co_await results_.handle(std::move(request));
   } else if constexpr (OneOf<Request, MergeRequest>) {
     reply = co_await balancer_.handle(request);
-  } else if constexpr (OneOf<Request, ContributionRead>) {
-    reply = co_await gatherer_.handle(request);
   } else if constexpr (OneOf<Request, ContributionReport>) {
     reply = co_await reporter_.handle(request);
   } else if constexpr (OneOf<Request, TotalsReport>) {

@@ -58,6 +58,9 @@ class Authority {
   Task<> expire_results();
   void handle_part_change(const PartChange& change);
 
+  /// Returns the task that answers a DroppableRead.
+  template <class Request>
+  auto run_read(Peer sender, Request&& request);
   template <class Request>
   Task<> serve(Requester requester, Request request);
   void send_reply(const Requester& requester, ShardReplyBody body, Urgency urgency);

@@ -1,5 +1,6 @@
 #include "server/locking/issuer/scatter_lock_table.h"
 
+#include <algorithm>
 #include <utility>
 
 namespace fieldlock {
@@ -31,8 +32,10 @@ Task<> ScatterLockTable::run_gather(InodeId directory) {
     lock.overlap_timer = {scheduler_, lock.gather_count * overlap_delay,
                           [this, directory] { apply_event(directory, ScatterLockEvent::gather_finished); }};
   }
-  const std::optional<DirstatGroup> statistics = co_await gather_(directory);
-  for (const auto& reader : readers) reader.set(statistics);
+  if (!std::ranges::all_of(readers, &Future<std::optional<DirstatGroup>>::is_abandoned)) {
+    const std::optional<DirstatGroup> statistics = co_await gather_(directory);
+    for (const auto& reader : readers) reader.set(statistics);
+  }
   --lock.gather_count;
   if (lock.state == ScatterLockState::scattered) {
     if (lock.gather_count == 0) locks_.erase(directory);

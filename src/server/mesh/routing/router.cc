@@ -49,9 +49,7 @@ void Router::cancel(std::uint64_t id) {
   RoutedRequest* request = requests_.find(id);
   if (request == nullptr) return;
   const ShardRequest& message = request->message;
-  const bool is_droppable = std::holds_alternative<ShardMutation>(message.body) ||
-                            std::holds_alternative<RecallRequest>(message.body);
-  if (is_droppable && (request->is_in_flight || request->may_have_executed))
+  if (is_cancellable(message.body) && (request->is_in_flight || request->may_have_executed))
     send_notification(message.shard, CancelRequest{message.request_id});
   requests_.remove(*request);
 }
@@ -145,7 +143,9 @@ void Router::receive(Peer sender, ShardReply&& reply) {
   RoutedRequest* request = requests_.find_by_copy(reply.request_id);
   if (request == nullptr) return;
   const bool is_wrong_shard = std::holds_alternative<WrongShard>(reply.body);
-  if (hint == nullptr && !is_wrong_shard && !(request->may_have_executed && is_refusal(reply.body))) {
+  const bool is_dropped = std::holds_alternative<ReadDropped>(reply.body);
+  if (hint == nullptr && !is_wrong_shard && !is_dropped &&
+      !(request->may_have_executed && is_refusal(reply.body))) {
     const ShardId shard = request->message.shard;
     requests_.remove (*request)(shard, std::move(reply.body));
     return;
@@ -156,7 +156,8 @@ void Router::receive(Peer sender, ShardReply&& reply) {
   } else if (is_wrong_shard) {
     handle_wrong_shard(*request);
   } else {
-    context_.counters.record("router.refused_after_ambiguous_copy");
+    context_.counters.record(is_dropped ? "router.dropped_read_resent"
+                                        : "router.refused_after_ambiguous_copy");
     request->move_to(delayed_);
   }
 }

@@ -40,8 +40,8 @@ class Router {
                      TimePoint deadline = TimePoint::max());
   /// Sends a request whose reply nobody awaits. It is resent like any other, for a limited time.
   void send_notification(ShardId shard, ShardRequestBody body);
-  /// Stops resending and drops the callback. An authority that has queued a mutation or a RecallRequest drops
-  /// it. Does nothing if the request has ended.
+  /// Stops resending and drops the callback. An authority that has queued the request drops it, if
+  /// is_cancellable holds. Does nothing if the request has ended.
   void cancel(std::uint64_t id);
 
   /// A request in flight. Await it once; destroying it cancels the request.
