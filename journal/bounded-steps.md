@@ -15,7 +15,9 @@ computed from the limits, not measured.
 | Expiry, and a floor that jumps | All results | Slices, with a wait for the commit after 16 |
 | Results in a split, merge or `rmdir` | All results | One triple for each shard |
 | A handover that 0.1.0 prepared | One frame | Installed in slices |
-| Concurrent splits, as after adding servers | 100,000 entries for each directory | 100,000 for each shard |
+| Concurrent splits, as after adding servers | 100,000 entries for each directory | 8 slices for each shard |
+| One fragment move | 100,000 entries, half of them in a split: 14 or 28 MB with the longest names | [Slices](#fragment-moves) of 2,048 entries |
+| The end of file lock leases | 1,048,576 locks in one sweep, as after the failure of a rack | 1,024 for each step. The first journals that the lease has ended, so that no successor renews the rest |
 | A fragment that is too large to split | Its names were recalled each second, for nothing | Not attempted |
 | Recall of a directory's names or absent names | 131,072 keys for each holder | 512 keys for each step |
 | Repetition of unanswered recalls | All of them, every 50 ms | 1,024 for each holder and check |
@@ -24,7 +26,6 @@ computed from the limits, not measured.
 
 | Where | Bound |
 |---|---|
-| One fragment move | Half of 100,000 entries: 14 MB with the longest names. It is the largest step left, and must become incremental before that limit is raised |
 | Decoding a prepared handover of 0.1.0 | One frame, once for each term until it is applied |
 | Reassertion | 131,072 keys for each shard, about 2 MB |
 | Absent names | 4,096 directories, 32 recalls at once |
@@ -34,16 +35,35 @@ computed from the limits, not measured.
 | Explicit locks | 256 for each session, 8,192 for each inode; not read at recovery |
 | `rmdir` | One part for each shard |
 | A log entry, an append | An entry closes at 2 MiB plus one change; a message takes no further entry at 512 KiB |
+| A batch of file locks; a report of them | About 4,096 ranges; 1,000 holders and 1,000 waiters |
+| The sweep of file lock leases; of unanswered requests | One visit for each session with a lock; for each request in flight |
+| Removal records; a listing page | 1,024 for each page; 4,096 |
 | Log replay | Yields between entries, after 2,048 changes |
 
 Not covered: an entry above the frame limit that 0.1.0 had already put in a leader's log. It needs a handover between two
 shards of one server, and could not be replicated by either version.
 
+## Fragment moves
+
+| Option | Verdict |
+|---|---|
+| Copy the entries ahead as unowned rows, switch the owner, then erase in slices | Rejected on paper. It needs journaled markers on both shards, a log of the changes during the copy, and rules for unowned rows in recovery, scrub and backup |
+| **A series of small, complete moves** | Chosen. A large fragment is halved in place, its last piece moves and merges with the pieces that have arrived |
+
+Every state between two slices is an ordinary layout, and each slice is the transaction that a split or merge already was. So no stored
+format, recovery rule or model changes; the flag for one merge became a count. A split at the usual 1,024 entries is still one transaction.
+
+In `FragmentMoveTest`, the moved half of 24,000 names of 255 bytes has 3.2 MB. The largest frame is now 0.83 MB, which is two log entries in one append.
+
+The costs: a move of N slices takes about 2 N transactions, and each moved slice outdates the cached layouts. A change of leader leaves
+the pieces where they are; those above the split depth continue to split, so a server keeps at most about one extra fragment's share.
+Halving counts the entries of one half while writers wait, in pages of 4,096. That is why the limit of 100,000 entries stays.
+
 ## The simulator
 
 It charged no time for work, so none of this could fail there. A step now occupies its server for 5 ns for each byte sent
 or received and 2 µs for each row that passes a `WorkSlicer`, and a frame above the limit aborts. Work that neither
-passes a slicer nor makes bytes is still free. A fifth of the seeds shrink the retention and the row limits of results.
+passes a slicer nor makes bytes is still free. `--small-result-limits` shrinks the retention and the row limits of results.
 
 ## A disk is current once its server is up
 

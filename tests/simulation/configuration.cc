@@ -101,6 +101,7 @@ Configuration draw_configuration(Random& random) {
   if (random.draw_percent(25)) node.authority.name_hash_version = NameHashVersion::whole_name;
   shrink(random, node.authority.stem_split_name_count, {2, 4});
   if (random.draw_percent(15)) node.authority.max_moved_fragment_entry_count = 6;
+  if (random.draw_percent(25)) node.authority.max_move_slice_entry_count = random.pick({2U, 4U});
   shrink(random, node.authority.parallel_changes_per_second, {2, 8});
   TransactionOptions& transactions = node.authority.transactions;
   if (random.draw_percent(15)) transactions.max_staged_participant_count = random.pick({0U, 1U});

@@ -19,6 +19,7 @@ class FileLockScenario : public testing::Test {
   void SetUp() override {
     cluster_.options.cluster_map = {.server_count = 3, .shard_count = 3, .failure_tolerance = 1};
     cluster_.options.authority.file_locks.max_client_range_count = 8;
+    cluster_.options.authority.file_locks.slice_lock_count = 1;
     ASSERT_TRUE(cluster_.start_servers());
     for (int index = 0; index < 5; ++index) cluster_.add_client(static_cast<ServerId>(index % 3));
     inode_ =
@@ -110,6 +111,29 @@ TEST_F(FileLockScenario, APausedHolderLosesItsLockAfterTheLease) {
   EXPECT_EQ(try_lock(0, {}), Status::lock_lost);
   EXPECT_EQ(try_lock(0, {.mode = unlocked}), Status::lock_lost);
   EXPECT_EQ(try_lock(0, {}), Status::ok);
+}
+
+TEST_F(FileLockScenario, ALeaseEndsInSlicesAndStaysEndedAtTheNextAuthority) {
+  ASSERT_EQ(try_lock(0, {.length = 1}), Status::ok);
+  for (std::uint64_t owner = 1; owner < 8; ++owner)
+    ASSERT_EQ(try_lock(0, {.start = owner, .length = 1, .owner = owner}), Status::ok);
+  // The slow loop replicates the first slices, and crashes before the last one.
+  ServerProcess* authority = nullptr;
+  for (ServerProcess& server : cluster_.servers) {
+    server.set_probe_observer([&](ServerProcess& observed, std::string_view probe) {
+      if (probe != "file_lock.lease_partly_erased" || authority != nullptr) return;
+      authority = &observed;
+      observed.set_cpu_cost({.per_iteration = 15ms});
+    });
+  }
+  cluster_.clients[0].pause(12s);
+  ASSERT_TRUE(cluster_.world.run_until([&] { return authority != nullptr; }, 11s));
+  cluster_.world.run_for(50ms);
+  authority->crash(false);
+  EXPECT_LT(cluster_.world.get_counters().get("file_lock.lease_partly_erased"), 7);
+  cluster_.world.run_for(2s);
+  EXPECT_EQ(confirm_locks(0), Status::lock_lost);
+  EXPECT_EQ(try_lock(1, {}), Status::ok);
 }
 
 TEST_F(FileLockScenario, ClosingASessionReleasesItsLocks) {

@@ -20,7 +20,8 @@ FileLockOptions draw_file_lock_options(Random& random) {
           .sweep_interval = random.pick<Duration>({20ms, 250ms}),
           .offer_duration = random.pick<Duration>({200ms, 1s}),
           .first_overtaking_age = random.pick<Duration>({50ms, 10s}),
-          .max_poll_duration = random.pick<Duration>({100ms, 4s})};
+          .max_poll_duration = random.pick<Duration>({100ms, 4s}),
+          .slice_lock_count = random.pick<std::size_t>({1, 1024})};
 }
 
 FileLockWorkload::FileLockWorkload(World& world, std::uint64_t seed,

@@ -96,7 +96,8 @@ class Simulation {
 
   [[nodiscard]] bool is_expiry_explained(const ClientProcess& client, const Mutation& mutation) const {
     const std::uint32_t request_epoch =
-        std::ranges::max_element(servers_, {}, &ServerProcess::get_max_request_epoch)->get_max_request_epoch();
+        std::ranges::max_element(servers_, {}, &ServerProcess::get_max_request_epoch)
+            ->get_max_request_epoch();
     return can_result_expire(configuration_.node.authority.results, mutation, request_epoch,
                              client.get_last_sequence());
   }

@@ -8,7 +8,8 @@
 namespace fieldlock::simulation {
 namespace {
 
-CampaignResult run_seeds(std::uint64_t first_seed, std::uint64_t last_seed, const SimulationOptions& options = {}) {
+CampaignResult run_seeds(std::uint64_t first_seed, std::uint64_t last_seed,
+                         const SimulationOptions& options = {}) {
   return run_campaign({first_seed, last_seed, std::max(1U, std::thread::hardware_concurrency()), options});
 }
 
@@ -37,7 +38,9 @@ TEST(Simulation, SeedReplaysItsRun) {
   EXPECT_NE(run_simulation({1}).digest, run_simulation({2}).digest);
 }
 
-TEST(Simulation, PromisesHoldWithoutFaults) { expect_no_failure(run_seeds(1001, 1050, {.has_faults = false})); }
+TEST(Simulation, PromisesHoldWithoutFaults) {
+  expect_no_failure(run_seeds(1001, 1050, {.has_faults = false}));
+}
 
 TEST(Simulation, PromisesHoldUnderFaults) {
   const CampaignResult result = run_seeds(1, 400);
@@ -58,7 +61,7 @@ TEST(Simulation, PromisesHoldUnderFaults) {
                   {"raft.recovery_election_won", "replication.checkpoint_finished", "replication.snapshot",
                    "merge.committed", "split.committed", "txn.ordered", "txn.prepared_aborted"});
   expect_counters(result, {"file_lock.queued", "file_lock.result.lock_lost", "client.file_lock_undone"});
-  expect_counters(result, {"split.local", "split.within_stem"});
+  expect_counters(result, {"split.local", "split.within_stem", "split.slice_proposed"});
   expect_counters(
       result, {"txn.committed_in_one_round", "txn.unstaged", "txn.ownership_unverified",
                "txn.resolved_as_committed", "txn.resolved_as_aborted", "gather.pending_transaction_skipped",
@@ -68,8 +71,10 @@ TEST(Simulation, PromisesHoldUnderFaults) {
   expect_counters(result, {"mesh.relaying_started", "mesh.relaying_stopped", "mesh.silent_link"});
   expect_counters(
       result, {"fault.permanent_link_cut", "mesh.link_failed", "mesh.detour_lost", "mesh.link_recovered"});
-  expect_counters(result, {"results.released", "results.remote_lookup", "results.found_remotely", "membership.verified"});
+  expect_counters(
+      result, {"results.released", "results.remote_lookup", "results.found_remotely", "membership.verified"});
   expect_counters(result, {"session.replica_narrowed", "txn.denied_by_lower_bound"});
+  expect_counters(result, {"shard.read_dropped"});
   expect_counters(result, {"session.overloaded_server", "session.queued_calls", "session.refused_calls"});
 }
 

@@ -11,6 +11,9 @@ namespace fieldlock {
 
 /// The name hashes whose first `depth` bits equal `prefix`.
 struct HashRange {
+  /// Keeps `prefix` within its type.
+  static constexpr std::uint8_t max_depth = 32;
+
   std::uint32_t prefix = 0;
   std::uint8_t depth = 0;
 
@@ -21,6 +24,13 @@ struct HashRange {
   [[nodiscard]] bool contains(std::uint64_t name_hash) const {
     return name_hash >> (name_hash_bit_count - depth) == prefix;
   }
+  /// `index` is 0 for the lower half and 1 for the upper.
+  [[nodiscard]] HashRange get_half(std::uint32_t index) const {
+    return {(prefix << 1U) | index, static_cast<std::uint8_t>(depth + 1)};
+  }
+  // These two need a depth above 0.
+  [[nodiscard]] HashRange get_sibling() const { return {prefix ^ 1U, depth}; }
+  [[nodiscard]] HashRange get_parent() const { return {prefix >> 1U, static_cast<std::uint8_t>(depth - 1)}; }
   bool operator==(const HashRange&) const = default;
 };
 

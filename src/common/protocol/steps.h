@@ -223,7 +223,7 @@ struct ExtendPartStep {
   InodeId directory{};
   std::vector<HashRange> ranges;
   std::vector<NamedEntry> entries;
-  bool merges_with_sibling = false;
+  std::uint8_t merge_count = 0;  ///< How often the last range then merges with its sibling.
   bool operator==(const ExtendPartStep&) const = default;
 };
 struct ErasePartStep {

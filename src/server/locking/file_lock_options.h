@@ -18,6 +18,8 @@ struct FileLockOptions {
   /// Later waiters may overtake a blocked one when it has waited this long, and at each doubling of that.
   Duration first_overtaking_age = 10s;
   Duration max_poll_duration = 4s;
+  /// Ending leases yield to other work after this many holds and waits.
+  std::size_t slice_lock_count = 1024;
   // These two count held and awaited ranges on one shard. The second also counts leases.
   std::size_t max_client_range_count = 65'536;
   std::size_t max_range_count = 1'048'576;

@@ -3,15 +3,15 @@
 namespace fieldlock {
 namespace {
 
-/// Replaces the last fragment of `part` and its sibling with their union.
-void merge_last_fragment(PartRow& part) {
-  const PartRow::OwnedFragment added = part.fragments.back();
-  part.fragments.pop_back();
-  const HashRange sibling_range{added.range.prefix ^ 1U, added.range.depth};
-  PartRow::OwnedFragment* sibling = part.find_fragment(sibling_range.get_begin());
-  check(sibling != nullptr && sibling->range == sibling_range, "a fragment merges on its sibling's shard");
-  sibling->range = {added.range.prefix >> 1U, static_cast<std::uint8_t>(added.range.depth - 1)};
-  sibling->entry_count += added.entry_count;
+/// Replaces the last fragment of `part` and its sibling with their union, and so on `merge_count` times.
+void merge_last_fragment(PartRow& part, int merge_count) {
+  for (auto merged = part.fragments.end() - 1; merge_count != 0; --merge_count) {
+    const PartRow::OwnedFragment added = *merged;
+    part.fragments.erase(merged);
+    merged = std::ranges::find(part.fragments, added.range.get_sibling(), &PartRow::OwnedFragment::range);
+    check(merged != part.fragments.end(), "a fragment merges on its sibling's shard");
+    *merged = {added.range.get_parent(), merged->entry_count + added.entry_count};
+  }
 }
 
 }  // namespace
@@ -51,7 +51,7 @@ void StepApplier::operator()(const ExtendPartStep& step) const {
   PartRow part = old_part.value_or(PartRow{});
   for (const HashRange& range : step.ranges) part.fragments.push_back({range, 0});
   part.fragments.back().entry_count = step.entries.size();
-  if (step.merges_with_sibling) merge_last_fragment(part);
+  merge_last_fragment(part, step.merge_count);
   for (const auto& [name, entry] : step.entries) {
     const std::uint64_t name_hash = workspace_.get_namespace().hash_name(step.directory, name);
     workspace_.defer_write(make_entry_key(step.directory, name_hash, name), encode(entry));

@@ -44,8 +44,10 @@ struct AuthorityOptions {
   std::uint64_t parallel_changes_per_second = 8000;
   /// The hashes of a stem spread over the servers when it has gained this many names on one shard.
   std::uint64_t stem_split_name_count = 4096;
-  /// The entries that a split moves are one log entry and one message. No part of a larger fragment moves.
+  /// No part of a larger fragment moves, because its writers wait while a split counts its entries.
   std::uint64_t max_moved_fragment_entry_count = 100'000;
+  /// A fragment moves in slices of at most this many entries. Each is one log entry and one message.
+  std::uint64_t max_move_slice_entry_count = 2048;
   /// Of new directories.
   NameHashVersion name_hash_version = NameHashVersion::stem;
   /// Fragments merge when their directory has had fewer entries than this, and no change, for merge_delay.

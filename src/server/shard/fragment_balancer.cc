@@ -13,6 +13,8 @@ namespace {
 
 /// Limits the fragments that stem splits add to a part, because each change of a name rewrites their list.
 constexpr std::ptrdiff_t max_stem_fragment_count = 128;
+/// The slices of different directories can fall into one iteration of the loop.
+constexpr std::uint64_t max_concurrent_slice_count = 8;
 constexpr Duration change_window = 1s;
 constexpr Duration declined_move_pause = 1s;
 
@@ -47,19 +49,29 @@ std::uint64_t FragmentBalancer::count_change(InodeId directory) {
   return ++change_counts_[directory];
 }
 
+std::uint64_t FragmentBalancer::get_slice_entry_count(const PartRow::OwnedFragment& fragment) const {
+  return std::min(fragment.entry_count, options_.max_move_slice_entry_count);
+}
+
+bool FragmentBalancer::can_start_move(const PartRow::OwnedFragment& fragment) const {
+  return fragment.entry_count <= options_.max_moved_fragment_entry_count &&
+         slice_entry_count_ + get_slice_entry_count(fragment) <=
+             max_concurrent_slice_count * options_.max_move_slice_entry_count;
+}
+
 void FragmentBalancer::consider_split(InodeId directory, const PartRow::OwnedFragment& fragment) {
   if (fragment.range.depth >= get_max_split_depth()) return consider_parallel_move(directory);
   const bool is_hot = count_change(directory) >= options_.split_changes_per_second;
   if (!is_hot && fragment.entry_count < options_.split_entry_count) return;
-  // All concurrent splits together do no more work than the largest one. A later change starts this one.
-  if (splitting_entry_count_ + fragment.entry_count > options_.max_moved_fragment_entry_count) return;
+  // A later change starts this split.
+  if (!can_start_move(fragment)) return;
   if (moving_.insert(directory).second) tasks_.spawn(split_fragment(directory, fragment));
 }
 
 Task<> FragmentBalancer::split_fragment(InodeId directory, PartRow::OwnedFragment fragment) {
-  splitting_entry_count_ += fragment.entry_count;
+  slice_entry_count_ += get_slice_entry_count(fragment);
   co_await move_fragment(FragmentMove::Kind::split, directory, fragment.range);
-  splitting_entry_count_ -= fragment.entry_count;
+  slice_entry_count_ -= get_slice_entry_count(fragment);
   moving_.erase(directory);
 }
 
@@ -83,13 +95,12 @@ Task<> FragmentBalancer::move_to_parallel_shard(InodeId directory) {
     const auto fragment = co_await compute_with_rows(workspace, [&](Workspace& rows) {
       return rows.find_fragment(directory, move->fragment.get_begin());
     });
-    if (fragment &&
-        splitting_entry_count_ + fragment->entry_count <= options_.max_moved_fragment_entry_count) {
+    if (fragment && can_start_move(*fragment)) {
       const auto kind = move->is_split ? FragmentMove::Kind::parallel_split : FragmentMove::Kind::migration;
-      splitting_entry_count_ += fragment->entry_count;
+      slice_entry_count_ += get_slice_entry_count(*fragment);
       if (co_await move_fragment(kind, directory, move->fragment))
         environment_.context.counters.record(move->is_split ? "split.parallel" : "split.migrated");
-      splitting_entry_count_ -= fragment->entry_count;
+      slice_entry_count_ -= get_slice_entry_count(*fragment);
     }
   }
   moving_.erase(directory);
@@ -133,24 +144,31 @@ Task<bool> FragmentBalancer::move_fragment(FragmentMove::Kind kind, InodeId dire
   const ServerContext& context = environment_.context;
   const bool is_split = kind != FragmentMove::Kind::merge;
   co_await sleep_for(context.scheduler, Duration{});
-  FragmentMove move{environment_.space, kind, directory, fragment, options_.max_moved_fragment_entry_count};
+  FragmentMove move{environment_.space, options_, kind, directory, fragment};
+  ShardState& state = environment_.space.state;
   {
     const GrantTable::NameGrantBlock block{grants_, directory};
     context.counters.record(is_split ? "split.started" : "merge.started");
     if (kind != FragmentMove::Kind::local_split)
       co_await grants_.recall_names(directory, move.get_moved_range());
-    co_await Transaction{environment_, move, ClientId{}, Transaction::Acquisition::ordered}.run();
+    while (true) {
+      co_await Transaction{environment_, move, ClientId{}, Transaction::Acquisition::ordered}.run();
+      if (!move.finish_slice()) break;
+      ++environment_.space.layout_change_count;
+      if (move.is_complete()) break;
+      context.counters.record(is_split ? "split.slice_proposed" : "merge.slice_proposed");
+      co_await state.wait_for_commit(state.get_latest_index());
+    }
   }
-  if (move.is_planned()) {
-    ++environment_.space.layout_change_count;
+  if (move.is_complete()) {
     context.counters.record(is_split ? "split.proposed" : "merge.proposed");
     change_counts_.erase(directory);
-    co_await environment_.space.state.wait_for_commit(environment_.space.state.get_latest_index());
+    co_await state.wait_for_commit(state.get_latest_index());
     context.counters.record(is_split ? "split.committed" : "merge.committed");
   } else {
     co_await sleep_for(context.scheduler, declined_move_pause);
   }
-  co_return move.is_planned();
+  co_return move.is_complete();
 }
 
 Task<Completion> FragmentBalancer::handle(MergeRequest request) {

@@ -33,13 +33,15 @@ class FragmentBalancer {
   [[nodiscard]] int get_max_split_depth() const;
   /// Returns the changes of `directory` in the current window, with this one.
   [[nodiscard]] std::uint64_t count_change(InodeId directory);
+  [[nodiscard]] std::uint64_t get_slice_entry_count(const PartRow::OwnedFragment& fragment) const;
+  [[nodiscard]] bool can_start_move(const PartRow::OwnedFragment& fragment) const;
   void consider_parallel_move(InodeId directory);
   [[nodiscard]] bool is_nearly_empty(const DirectoryRow& row) const;
   /// The caller of these has added `directory` to moving_, and the first three remove it.
   Task<> split_fragment(InodeId directory, PartRow::OwnedFragment fragment);
   Task<> spread_stem(InodeId directory, std::uint64_t stem_hash);
   Task<> move_to_parallel_shard(InodeId directory);
-  /// Yields whether the layout changed.
+  /// Yields whether the move is complete.
   Task<bool> move_fragment(FragmentMove::Kind kind, InodeId directory, HashRange fragment);
   Task<> merge_when_idle(InodeId directory);
 
@@ -47,7 +49,7 @@ class FragmentBalancer {
   GrantTable& grants_;
   AuthorityOptions options_;
   std::set<InodeId> moving_;
-  std::uint64_t splitting_entry_count_ = 0;
+  std::uint64_t slice_entry_count_ = 0;  ///< The sum of get_slice_entry_count over the running splits.
   absl::flat_hash_map<InodeId, std::uint64_t> change_counts_;  ///< Since change_window_start_.
   TimePoint change_window_start_;
   StemCounter stems_;

@@ -1,16 +1,13 @@
 #include "server/shard/fragment_move.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "server/shard/parallel_move.h"
 #include "server/shard/stem_range.h"
 
 namespace fieldlock {
 namespace {
-
-HashRange get_half(HashRange range, std::uint32_t half) {
-  return {(range.prefix << 1U) | half, static_cast<std::uint8_t>(range.depth + 1)};
-}
 
 Task<std::uint64_t> count_rows(ShardNamespace& space, std::string begin, std::string end) {
   constexpr std::size_t page_size = 4096;
@@ -25,14 +22,14 @@ Task<std::uint64_t> count_rows(ShardNamespace& space, std::string begin, std::st
 
 }  // namespace
 
-FragmentMove::FragmentMove(ShardNamespace& space, Kind kind, InodeId directory, HashRange fragment,
-                           std::uint64_t max_entry_count)
+FragmentMove::FragmentMove(ShardNamespace& space, const AuthorityOptions& options, Kind kind,
+                           InodeId directory, HashRange fragment)
     : space_(space),
+      options_(options),
       kind_(kind),
       directory_(directory),
       fragment_(fragment),
-      moved_(is_split() ? get_half(fragment, 1) : fragment),
-      max_entry_count_(max_entry_count) {}
+      moved_(is_split() ? fragment.get_half(1) : fragment) {}
 
 ShardId FragmentMove::choose_split_destination(const Layout& layout) const {
   const ClusterMap& cluster_map = space_.cluster_map;
@@ -52,45 +49,61 @@ ShardId FragmentMove::choose_split_destination(const Layout& layout) const {
   return best ? best->second : space_.shard;
 }
 
-std::optional<ShardId> FragmentMove::change_layout(Layout& layout) const {
+std::optional<ShardId> FragmentMove::choose_destination(const Layout& layout) const {
   const auto fragment = std::ranges::find(layout.fragments, Fragment{fragment_, space_.shard});
   if (fragment == layout.fragments.end()) return std::nullopt;
-  if (kind_ != Kind::merge) {
-    ShardId destination = space_.shard;
-    if (kind_ == Kind::parallel_split || kind_ == Kind::migration) {
+  switch (kind_) {
+    case Kind::split:
+      return choose_split_destination(layout);
+    case Kind::stem_split:
+      return choose_stem_destination(space_, get_home_shard(directory_), layout, {moved_, space_.shard});
+    case Kind::local_split:
+      return space_.shard;
+    case Kind::parallel_split:
+    case Kind::migration: {
       const auto move = find_parallel_move(space_.cluster_map, layout, space_.shard, space_.shard_loop_count);
       if (!move || move->fragment != fragment_ || move->is_split != is_split()) return std::nullopt;
-      destination = move->destination;
+      return move->destination;
     }
-    if (kind_ == Kind::migration) return fragment->shard = destination;
-    if (kind_ == Kind::split) destination = choose_split_destination(layout);
-    if (kind_ == Kind::stem_split)
-      destination =
-          choose_stem_destination(space_, get_home_shard(directory_), layout, {moved_, space_.shard});
-    fragment->range = get_half(fragment_, 0);
-    layout.fragments.insert(fragment + 1, {moved_, destination});
-    return destination;
+    case Kind::merge:
+      if (fragment_.depth <= layout.min_depth || fragment_.prefix % 2 == 0) return std::nullopt;
+      if ((fragment - 1)->range != fragment_.get_sibling()) return std::nullopt;
+      return (fragment - 1)->shard;
   }
-  if (fragment_.depth <= layout.min_depth || fragment_.prefix % 2 == 0) return std::nullopt;
-  Fragment& sibling = *(fragment - 1);
-  if (sibling.range.depth != fragment_.depth) return std::nullopt;
-  sibling.range = {fragment_.prefix >> 1U, static_cast<std::uint8_t>(fragment_.depth - 1)};
-  const ShardId destination = sibling.shard;
-  layout.fragments.erase(fragment);
-  return destination;
+  std::unreachable();
 }
 
-void FragmentMove::plan_departure(Workspace& workspace, ExtendPartStep& arrival) const {
+std::uint8_t FragmentMove::change_layout(Layout& layout, const Slice& slice) const {
+  std::vector<Fragment>& fragments = layout.fragments;
+  auto moved = fragments.begin() + (&layout.find_fragment(slice.range.get_begin()) - fragments.data());
+  if (slice.is_half) {
+    moved->range = slice.range.get_sibling();
+    moved = fragments.insert(moved + 1, {slice.range, space_.shard});
+  }
+  if (slice.is_local) return 0;
+  moved->shard = slice.destination;
+  const int min_depth = kind_ == Kind::merge ? moved_.depth - 1 : moved_.depth;
+  std::uint8_t merge_count = 0;
+  for (; moved->range.depth > min_depth; ++merge_count) {
+    const auto sibling = moved->range.prefix % 2 == 0 ? moved + 1 : moved - 1;
+    if (*sibling != Fragment{moved->range.get_sibling(), slice.destination}) break;
+    moved = fragments.erase(std::min(moved, sibling));
+    moved->range = moved->range.get_parent();
+  }
+  return merge_count;
+}
+
+void FragmentMove::plan_departure(Workspace& workspace, const Slice& slice, ExtendPartStep& arrival) const {
   auto part = workspace.read_existing<PartRow>(make_key(RowKind::part, directory_));
-  if (!workspace.is_complete() || !moved_entry_count_) return;
+  if (!workspace.is_complete() || !entry_count_) return;
   for (const auto& [key, value] : entries_) {
     arrival.entries.push_back({parse_entry_key(key).name, decode_row<EntryRow>(value)});
     workspace.defer_write(key, std::nullopt);
   }
-  PartRow::OwnedFragment* fragment = part.find_fragment(fragment_.get_begin());
-  if (is_split()) {
-    *fragment = {get_half(fragment_, 0), fragment->entry_count - *moved_entry_count_};
-    if (kind_ == Kind::local_split) part.fragments.push_back({moved_, *moved_entry_count_});
+  PartRow::OwnedFragment* fragment = part.find_fragment(slice.range.get_begin());
+  if (slice.is_half) {
+    *fragment = {slice.range.get_sibling(), fragment->entry_count - *entry_count_};
+    if (slice.is_local) part.fragments.push_back({slice.range, *entry_count_});
   } else {
     part.fragments.erase(part.fragments.begin() + (fragment - part.fragments.data()));
   }
@@ -98,21 +111,30 @@ void FragmentMove::plan_departure(Workspace& workspace, ExtendPartStep& arrival)
 }
 
 void FragmentMove::plan(Planner& planner) {
-  is_planned_ = false;
+  slice_.reset();
   const ShardId home = get_home_shard(directory_);
   planner.lock(LockKey::for_layout(directory_), LockMode::exclusive);
   Layout layout = planner.read(home, LayoutQuery{directory_});
-  const std::optional<ShardId> destination = change_layout(layout);
-  if (!destination) return;
+  const std::optional<ShardId> destination = destination_ ? destination_ : choose_destination(layout);
+  if (!destination || layout.fragments.empty()) return;
   planner.lock(LockKey::for_part(directory_, space_.shard), LockMode::exclusive);
-  const auto owned = planner.get_workspace().find_fragment(directory_, fragment_.get_begin());
-  if (!owned || owned->range != fragment_) return;
-  if (kind_ != Kind::local_split && owned->entry_count > max_entry_count_) return;
+  const auto owned = planner.get_workspace().find_fragment(directory_, remaining_end_ - 1);
+  if (!owned || layout.find_fragment(remaining_end_ - 1) != Fragment{owned->range, space_.shard}) return;
+  const bool is_first_half = owned->range.depth < moved_.depth;
+  // Between two slices, a merge can undo the first split.
+  if (is_first_half && destination_) return;
+  if (kind_ != Kind::local_split && owned->entry_count > options_.max_moved_fragment_entry_count) return;
 
+  const bool is_local =
+      is_in_place(*destination) ||
+      (owned->range.depth < HashRange::max_depth && owned->entry_count > options_.max_move_slice_entry_count);
+  const bool is_half = is_local || is_first_half;
+  const Slice& slice =
+      slice_.emplace(is_half ? owned->range.get_half(1) : owned->range, is_half, is_local, *destination);
   ExtendPartStep arrival{
-      .directory = directory_, .ranges = {moved_}, .merges_with_sibling = kind_ == Kind::merge};
-  plan_departure(planner.get_workspace(), arrival);
-  if (kind_ != Kind::local_split) {
+      .directory = directory_, .ranges = {slice.range}, .merge_count = change_layout(layout, slice)};
+  plan_departure(planner.get_workspace(), slice, arrival);
+  if (!is_local) {
     planner.lock(LockKey::for_part(directory_, *destination), LockMode::exclusive);
     planner.lock(LockKey::for_group(directory_, Groups::dirstat), LockMode::update);
     planner.add_step(*destination, std::move(arrival));
@@ -120,21 +142,29 @@ void FragmentMove::plan(Planner& planner) {
     planner.add_step(home, AddContributorStep{directory_, *destination});
   }
   planner.add_step(home, SetLayoutStep{directory_, std::move(layout)});
-  is_planned_ = true;
 }
 
 Task<bool> FragmentMove::read_under_locks() {
-  if (!is_planned_ || moved_entry_count_) co_return false;
-  const std::string begin = make_entry_key(directory_, moved_.get_begin(), {});
-  const std::string end = make_entry_key(directory_, moved_.get_end(), {});
-  if (kind_ == Kind::local_split) {
-    moved_entry_count_ = co_await count_rows(space_, begin, end);
+  if (!slice_ || entry_count_) co_return false;
+  const std::string begin = make_entry_key(directory_, slice_->range.get_begin(), {});
+  const std::string end = make_entry_key(directory_, slice_->range.get_end(), {});
+  entries_.clear();
+  if (slice_->is_local) {
+    entry_count_ = co_await count_rows(space_, begin, end);
     co_return true;
   }
   entries_ = co_await space_.state.scan_all(begin, end);
-  moved_entry_count_ = entries_.size();
+  entry_count_ = entries_.size();
   result_sources_ = space_.result_sources.list_for_move(directory_);
   co_return true;
+}
+
+bool FragmentMove::finish_slice() {
+  if (!slice_) return false;
+  destination_ = slice_->destination;
+  if (!slice_->is_local || is_in_place(slice_->destination)) remaining_end_ = slice_->range.get_begin();
+  forget_reads();
+  return true;
 }
 
 }  // namespace fieldlock

@@ -3,6 +3,7 @@
 #include <optional>
 #include <vector>
 
+#include "server/shard/authority_options.h"
 #include "server/transaction/transaction.h"
 
 namespace fieldlock {
@@ -10,6 +11,10 @@ namespace fieldlock {
 /// A split, a migration or a merge: moves the entries of one hash range to another shard. Inodes and counters
 /// stay where they are. The shard that gives the entries up coordinates, in ordered acquisition, and has
 /// recalled the grants on their names.
+///
+/// Each transaction runs one slice, from the end of the range downwards. It halves a fragment that is too
+/// large in place, or moves a small one, which joins those that have arrived. Every slice leaves a valid
+/// layout, so a move may stop after any of them.
 class FragmentMove : public Plannable {
  public:
   enum class Kind : std::uint8_t {
@@ -21,35 +26,50 @@ class FragmentMove : public Plannable {
     merge,           ///< The fragment joins its sibling.
   };
 
-  /// No entries move if `fragment` has over `max_entry_count`.
-  FragmentMove(ShardNamespace& space, Kind kind, InodeId directory, HashRange fragment,
-               std::uint64_t max_entry_count);
+  FragmentMove(ShardNamespace& space, const AuthorityOptions& options, Kind kind, InodeId directory,
+               HashRange fragment);
 
   [[nodiscard]] HashRange get_moved_range() const { return moved_; }
-  /// Returns whether the last plan moves the entries. It does not if the layout has changed meanwhile.
-  [[nodiscard]] bool is_planned() const { return is_planned_; }
+  /// Follows each transaction. Returns false if it has changed nothing, because the layout has changed
+  /// meanwhile or the fragment is too large.
+  [[nodiscard]] bool finish_slice();
+  [[nodiscard]] bool is_complete() const { return remaining_end_ <= moved_.get_begin(); }
 
   void plan(Planner& planner) override;
   Task<bool> read_under_locks() override;
-  void forget_reads() override { moved_entry_count_.reset(); }
+  void forget_reads() override { entry_count_.reset(); }
 
  private:
+  struct Slice {
+    HashRange range;  ///< A whole fragment, or the upper half of one.
+    bool is_half = false;
+    bool is_local = false;  ///< No entries move.
+    ShardId destination{};  ///< Of the whole move.
+  };
+
   [[nodiscard]] bool is_split() const { return kind_ != Kind::merge && kind_ != Kind::migration; }
-  /// Changes `layout` and returns the destination, or returns nothing if the move is no longer possible.
-  [[nodiscard]] std::optional<ShardId> change_layout(Layout& layout) const;
+  [[nodiscard]] bool is_in_place(ShardId destination) const {
+    return is_split() && destination == space_.shard;
+  }
+  /// Returns nothing if the move is not possible in `layout`.
+  [[nodiscard]] std::optional<ShardId> choose_destination(const Layout& layout) const;
   [[nodiscard]] ShardId choose_split_destination(const Layout& layout) const;
-  void plan_departure(Workspace& workspace, ExtendPartStep& arrival) const;
+  /// Returns the number of merges of `slice` at its destination.
+  std::uint8_t change_layout(Layout& layout, const Slice& slice) const;
+  void plan_departure(Workspace& workspace, const Slice& slice, ExtendPartStep& arrival) const;
 
   ShardNamespace& space_;
+  const AuthorityOptions& options_;
   Kind kind_;
   InodeId directory_;
   HashRange fragment_;
   HashRange moved_;
-  std::uint64_t max_entry_count_;
-  std::optional<std::uint64_t> moved_entry_count_;  ///< Set once moved_ has been read.
-  std::vector<KeyValue> entries_;                   ///< Those of moved_; none in a local split.
+  std::uint64_t remaining_end_ = moved_.get_end();  ///< The hashes of moved_ from here on have moved.
+  std::optional<ShardId> destination_;              ///< Set after the first slice.
+  std::optional<Slice> slice_;                      ///< Of the last plan.
+  std::optional<std::uint64_t> entry_count_;        ///< Set once slice_ has been read.
+  std::vector<KeyValue> entries_;                   ///< Those of slice_, unless it is local.
   std::vector<ResultSource> result_sources_;
-  bool is_planned_ = false;
 };
 
 }  // namespace fieldlock

@@ -11,8 +11,6 @@
 namespace fieldlock {
 namespace {
 
-/// Keeps a HashRange's prefix within its type.
-constexpr std::uint8_t max_split_depth = 31;
 /// A much smaller fragment than its shard's largest, as beside a split stem, is not worth a move.
 constexpr std::uint8_t max_depth_difference = 2;
 
@@ -46,7 +44,7 @@ std::optional<ParallelMove> find_parallel_move(const ClusterMap& cluster_map, co
         range.depth <= largest.depth + max_depth_difference)
       return ParallelMove{range, false, destination};
   }
-  if (get_hash_count(destination) != 0 || largest.depth > max_split_depth) return std::nullopt;
+  if (get_hash_count(destination) != 0 || largest.depth == HashRange::max_depth) return std::nullopt;
   return ParallelMove{largest, true, destination};
 }
 

@@ -61,6 +61,10 @@ Task<FileLockResult> FileLockService::handle_request(ClientId client, FileLockBa
     permissions.emplace_back(FileLockMode::unlocked);
     if (change.access) permissions.back() = co_await read_permission(change.file, *change.access);
   }
+  while (is_replacing_lease(client, batch)) {
+    std::size_t remaining_count = options_.slice_lock_count;
+    if (!end_lease(client, remaining_count)) co_await sleep_for(context_.scheduler, 1us);
+  }
   if (!batch.changes.empty()) space_.state.begin_change();
   Lease* lease = find_or_start_lease(client, batch);
   if (lease == nullptr) co_return FileLockResult{Status::lock_lost};
@@ -80,15 +84,18 @@ Task<FileLockResult> FileLockService::handle_request(ClientId client, FileLockBa
   co_return result;
 }
 
+bool FileLockService::is_replacing_lease(ClientId client, const FileLockBatch& batch) const {
+  if (batch.lease != LockLeaseId{} || batch.changes.empty()) return false;
+  const auto lease = leases_.find(client);
+  return lease != leases_.end() && batch.sequence > lease->second.row.sequence;
+}
+
 auto FileLockService::find_or_start_lease(ClientId client, const FileLockBatch& batch) -> Lease* {
   const auto position = leases_.find(client);
   Lease* lease = position != leases_.end() ? &position->second : nullptr;
   if (batch.lease != LockLeaseId{}) return lease != nullptr && lease->row.id == batch.lease ? lease : nullptr;
   if (batch.changes.empty()) return nullptr;
-  if (lease != nullptr) {
-    if (batch.sequence <= lease->row.sequence) return lease;
-    end_lease(client);
-  }
+  if (lease != nullptr) return lease->row.id != LockLeaseId{} ? lease : nullptr;
   schedule_sweep();
   lease = &leases_[client];
   lease->row = {LockLeaseId{space_.numbers.allocate()}, lease_duration_, batch.process};
@@ -181,16 +188,49 @@ void FileLockService::remove_wait(Lease& lease, std::uint64_t wait_id, bool is_g
   table.remove_waiter(node.mapped().key, is_granted);
 }
 
-void FileLockService::end_lease(ClientId client) {
+bool FileLockService::end_lease(ClientId client, std::size_t& remaining_count) {
+  space_.state.begin_change();
   Lease& lease = leases_.at(client);
-  if (!lease.holds.empty()) context_.counters.record("file_lock.lease_ended_with_locks");
-  while (!lease.waits.empty()) remove_wait(lease, lease.waits.begin()->first);
-  while (!lease.holds.empty()) {
-    const auto [file, owner] = *lease.holds.begin();
-    store_hold(lease, file, {.owner = {client, owner}});
+  if (std::exchange(lease.row.id, {}) != LockLeaseId{} && !lease.holds.empty())
+    context_.counters.record("file_lock.lease_ended_with_locks");
+  const std::size_t count = std::min(remaining_count, lease.waits.size() + lease.holds.size());
+  for (std::size_t index = 0; index < count; ++index) {
+    if (!lease.waits.empty()) {
+      remove_wait(lease, lease.waits.begin()->first);
+    } else {
+      const auto [file, owner] = *lease.holds.begin();
+      store_hold(lease, file, {.owner = {client, owner}});
+    }
   }
-  write_row(make_lease_key(client), std::nullopt);
-  leases_.erase(client);
+  remaining_count -= std::min(remaining_count, count + 1);
+  context_.counters.get("shard.background_rows") += count;
+  const bool is_erased = lease.waits.empty() && lease.holds.empty();
+  if (is_erased) {
+    write_row(make_lease_key(client), std::nullopt);
+    leases_.erase(client);
+  } else {
+    // Without its id, the next authority cannot renew a lease that has lost some of its locks.
+    write_row(make_lease_key(client), encode(lease.row));
+    context_.counters.record("file_lock.lease_partly_erased");
+  }
+  finish_changes();
+  return is_erased;
+}
+
+bool FileLockService::is_expired(const Lease& lease) const {
+  // The first sweep after a renewal may follow it at once.
+  return lease.row.id == LockLeaseId{} ||
+         lease.age - options_.sweep_interval >= add_drift(lease.row.duration);
+}
+
+void FileLockService::end_expired_leases() {
+  for (std::size_t remaining_count = options_.slice_lock_count;
+       remaining_count != 0 && !expired_clients_.empty();) {
+    const auto lease = leases_.find(expired_clients_.back());
+    if (lease == leases_.end() || !is_expired(lease->second) || end_lease(lease->first, remaining_count))
+      expired_clients_.pop_back();
+  }
+  if (!expired_clients_.empty()) expiry_timer_ = {context_.scheduler, 1us, [this] { end_expired_leases(); }};
 }
 
 void FileLockService::count_ranges(Lease& lease, std::size_t old_count, std::size_t new_count) {
@@ -228,14 +268,13 @@ void FileLockService::schedule_sweep() {
 
 void FileLockService::run_sweep() {
   const TimePoint now = context_.scheduler.get_time();
-  const bool can_serve = space_.state.is_readable(0);
-  for (auto next = leases_.begin(); can_serve && next != leases_.end();) {
-    auto& [client, lease] = *next++;
-    // The first sweep after a renewal may follow it at once, so it finds the age 0.
-    if (std::exchange(lease.age, lease.age + options_.sweep_interval) < add_drift(lease.row.duration))
-      continue;
-    space_.state.begin_change();
-    end_lease(client);
+  if (space_.state.is_readable(0)) {
+    expired_clients_.clear();
+    for (auto& [client, lease] : leases_) {
+      lease.age += options_.sweep_interval;
+      if (is_expired(lease)) expired_clients_.push_back(client);
+    }
+    end_expired_leases();
   }
   for (const LockedFile file : awaited_files_) {
     FileLockTable& table = tables_.at(file);

@@ -36,7 +36,7 @@ class FileLockService {
  private:
   /// The value of RowKind::file_lock_lease.
   struct LeaseRow {
-    LockLeaseId id{};
+    LockLeaseId id{};     ///< Zero if the lease has ended, and its remaining locks are being erased.
     Duration duration{};  ///< The next authority may have other options.
     ClientProcess process;
     // The latest batch with changes.
@@ -63,6 +63,8 @@ class FileLockService {
   Task<FileLockResult> handle_request(ClientId client, FileLockQuery query);
   Task<Permission> read_permission(LockedFile file, const FileAccess& access);
 
+  /// Returns whether `batch` starts a lease while the client has an earlier one.
+  [[nodiscard]] bool is_replacing_lease(ClientId client, const FileLockBatch& batch) const;
   /// Returns null if `batch` belongs to a lease that has ended.
   Lease* find_or_start_lease(ClientId client, const FileLockBatch& batch);
   FileLockOutcome apply_change(ClientId client, Lease& lease, const FileLockChange& change,
@@ -72,7 +74,11 @@ class FileLockService {
   void set_hold(Lease& lease, LockedFile file, OwnedRanges hold);
   void store_hold(Lease& lease, LockedFile file, OwnedRanges hold);
   void remove_wait(Lease& lease, std::uint64_t wait_id, bool is_granted = false);
-  void end_lease(ClientId client);
+  /// Erases up to `remaining_count` holds and waits, and subtracts them. Returns whether the lease is erased.
+  bool end_lease(ClientId client, std::size_t& remaining_count);
+  [[nodiscard]] bool is_expired(const Lease& lease) const;
+  /// Runs one slice, and schedules the next.
+  void end_expired_leases();
   void count_ranges(Lease& lease, std::size_t old_count, std::size_t new_count);
   void write_row(std::string_view key, RowValue value);
 
@@ -99,7 +105,9 @@ class FileLockService {
   std::set<LockedFile> awaited_files_;
   std::size_t range_count_ = 0;
   LogIndex last_write_index_ = 0;
+  std::vector<ClientId> expired_clients_;  ///< Found by the latest sweep, and not yet erased.
   Timer sweep_timer_;
+  Timer expiry_timer_;
 };
 
 }  // namespace fieldlock
