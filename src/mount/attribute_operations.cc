@@ -77,6 +77,8 @@ void handle_setattr(const Request& request, fuse_ino_t number, struct stat* valu
 }
 
 void handle_access(const Request& request, fuse_ino_t inode, int mask) {
+  // Without its own permission checks, the kernel sends this request for a chdir.
+  request.file_system.dentry_updater.record_chdir();
   const CallOptions options = request.get_caller_options();
   const Result<StatReply> reply = request.try_call_cluster(Stat{InodeId{inode}, Groups::ownership}, options);
   const auto orphan = has_status(reply, Status::stale)

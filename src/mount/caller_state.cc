@@ -81,17 +81,15 @@ bool has_fatal_signal(pid_t thread_id) {
   return (pending_mask & ~nonfatal_mask) != 0;
 }
 
-bool is_in_permission_check(pid_t thread_id) {
+CallSite read_call_site(pid_t thread_id) {
   std::array<char, 4096> buffer;
   const TimePoint deadline = BootClock::now() + max_stack_wait;
   while (true) {
     const bool is_last_attempt = BootClock::now() >= deadline;
     const ssize_t byte_count = read_stack(thread_id, buffer);
-    if (byte_count < 0) return false;
-    const std::string_view stack{buffer.data(), static_cast<std::size_t>(byte_count)};
-    if (stack.contains(" fuse_getattr") || stack.contains(" vfs_getattr")) return false;
-    if (stack.contains(" fuse_permission")) return true;
-    if (is_last_attempt) return false;
+    if (byte_count < 0) return CallSite::unknown;
+    const CallSite site = parse_call_site({buffer.data(), static_cast<std::size_t>(byte_count)});
+    if (site != CallSite::unknown || is_last_attempt) return site;
   }
 }
 

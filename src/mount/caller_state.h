@@ -6,6 +6,8 @@
 
 #include <cstddef>
 
+#include "mount/call_site.h"
+
 namespace fieldlock::mount {
 
 [[nodiscard]] bool is_own_thread(pid_t thread_id);
@@ -13,9 +15,8 @@ namespace fieldlock::mount {
 /// Returns whether a pending signal will terminate the thread when its system call returns.
 [[nodiscard]] bool has_fatal_signal(pid_t thread_id);
 
-/// Returns whether the thread's getattr request comes from a permission check, which uses only the mode and
-/// the owner. The request itself equals that of a stat, so this reads the thread's kernel stack.
-[[nodiscard]] bool is_in_permission_check(pid_t thread_id);
+/// Reads the kernel stack of a thread that has sent a getattr or a lookup.
+[[nodiscard]] CallSite read_call_site(pid_t thread_id);
 
 /// Returns the size argument of the thread's write or pwrite call, or 0 if it cannot tell.
 [[nodiscard]] std::size_t find_write_size(pid_t thread_id);

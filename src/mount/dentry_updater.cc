@@ -18,6 +18,10 @@ namespace fieldlock::mount {
 namespace {
 
 constexpr Duration watch_interval = 500ms;
+/// A scan of /proc costs 5 us for each process of the machine. So without a working directory on the mount,
+/// frequent scans end this long after the last chdir.
+constexpr Duration watch_duration = 3s;
+constexpr Duration idle_watch_interval = 60s;
 /// Short, because an unmount waits for the call.
 constexpr std::chrono::milliseconds watch_call_timeout = 2s;
 
@@ -47,10 +51,15 @@ void DentryUpdater::watch_working_directories(const std::stop_token& stop_token)
   std::mutex mutex;
   std::unique_lock lock{mutex};
   std::condition_variable_any stop_condition;
+  TimePoint scan_time = BootClock::now();
   while (!stop_condition.wait_for(lock, stop_token, watch_interval,
                                   [&] { return stop_token.stop_requested(); })) {
+    const TimePoint time = BootClock::now();
+    if (scan_time - last_use_time_.load() > watch_duration && time - scan_time < idle_watch_interval) continue;
+    scan_time = time;
     for (const auto& [working_directory, owner] : list_working_directories()) {
       if (stop_token.stop_requested()) return;
+      record_chdir();
       const CallOptions options = prefer_root_credentials({owner, watch_call_timeout});
       try {
         for (const auto& [directory, name] : list_cached_ancestors(working_directory)) {
@@ -61,6 +70,8 @@ void DentryUpdater::watch_working_directories(const std::stop_token& stop_token)
     }
   }
 }
+
+void DentryUpdater::record_chdir() { last_use_time_ = BootClock::now(); }
 
 CallOptions DentryUpdater::prefer_root_credentials(CallOptions options) const {
   if (is_root(client_.get_effective_credentials({}))) options.credentials = {};

@@ -1,11 +1,13 @@
 #pragma once
 
+#include <atomic>
 #include <filesystem>
 #include <map>
 #include <stop_token>
 #include <string>
 #include <vector>
 
+#include "common/base/clock.h"
 #include "fieldlock/client.h"
 #include "mount/directory_table.h"
 
@@ -26,6 +28,8 @@ class DentryUpdater {
   /// getcwd sends no request. So this loop updates the dentries of the processes' working directories and of
   /// their ancestors.
   void watch_working_directories(const std::stop_token& stop_token);
+  /// Notes that a process may be about to enter a directory of this mount.
+  void record_chdir();
 
  private:
   [[nodiscard]] CallOptions prefer_root_credentials(CallOptions options) const;
@@ -43,6 +47,7 @@ class DentryUpdater {
   Client& client_;
   DirectoryTable& directories_;
   const std::filesystem::path mount_point_;
+  std::atomic<TimePoint> last_use_time_{};  ///< When a working directory was last entered or seen.
 };
 
 }  // namespace fieldlock::mount

@@ -63,17 +63,21 @@ struct Creation {
   Create call;
   CallOptions options;
   fuse_file_info info;
-  TimePoint request_time = BootClock::now();
+  bool is_absence_assumed = false;  ///< The kernel's lookup was answered without a call.
+  TimePoint request_time;
 };
+
+void send_create(const Request& request, Creation creation);
 
 /// Opens a name that another client created after the kernel's lookup. ESTALE makes the kernel resolve the
 /// path again.
 void open_raced_name(const Request& request, const Creation& creation) {
   RequestLoop::prepare_to_block();
   FileSystem& file_system = request.file_system;
-  const auto& [call, options, info, request_time] = creation;
+  const auto& [call, options, info, is_absence_assumed, request_time] = creation;
   const Result<StatReply> found =
       request.try_call_cluster(Stat{call.location, Groups::simple, /*follow=*/false}, options);
+  if (has_status(found, Status::not_found) && !is_request_ending()) return send_create(request, creation);
   if (has_status(found, Status::not_found) || check_result(found).attributes.type != FileType::file)
     throw_errno(ESTALE);
   const InodeId inode = found->attributes.inode;
@@ -86,27 +90,44 @@ void open_raced_name(const Request& request, const Creation& creation) {
 }
 
 void open_created_file(const Request& request, const Creation& creation, const Result<InodeReply>& created) {
-  if (has_status(created, Status::exists) && (creation.info.flags & O_EXCL) == 0)
-    return open_raced_name(request, creation);
+  FileSystem& file_system = request.file_system;
+  const Location& location = creation.call.location;
+  if (has_status(created, Status::exists) && (creation.info.flags & O_EXCL) != 0) throw_errno(EEXIST);
+  if (!created) file_system.locked_lookups.record_failed_creation(location.base);
+  // The name may exist. The kernel then repeats the open with a true lookup, and checks what it finds.
+  if (!created && creation.is_absence_assumed && !is_timeout(get_errno(created.error().status)))
+    throw_errno(ESTALE);
+  if (has_status(created, Status::exists)) return open_raced_name(request, creation);
   if (has_status(created, Status::stale)) throw_errno(ENOENT);
   const Attributes attributes = request.make_new_attributes(check_result(created).inode, FileType::file,
-                                                            creation.call.mode, creation.call.location.base);
-  auto file = request.file_system.open_files.acquire_file(attributes.inode);
+                                                            creation.call.mode, location.base);
+  file_system.locked_lookups.record_creation(
+      request.deadline.caller_thread_id, {location.base, location.path}, attributes.inode,
+      file_system.nodes.access_node(location.base, [](Node& node) { return *node.attributes.ownership; }));
+  auto file = file_system.open_files.acquire_file(attributes.inode);
   file->open_created(creation.options, attributes, creation.call.writer, creation.request_time);
   const fuse_entry_param entry = request.make_entry({attributes});
   reply_open_file(request, std::move(file), creation.info, &entry);
 }
 
+void send_create(const Request& request, Creation creation) {
+  creation.request_time = BootClock::now();
+  ++request.file_system.pending_create_count;
+  request.call_cluster_async(creation.call, creation.options,
+                             [creation](const Request& completed, const Result<InodeReply>& created) {
+                               --completed.file_system.pending_create_count;
+                               open_created_file(completed, creation, created);
+                             });
+}
+
 void handle_create(const Request& request, fuse_ino_t directory, const char* name, mode_t mode,
                    fuse_file_info* info) {
   const WriterId writer = (get_access_mask(info->flags) & write_access) != 0 ? make_writer_id() : WriterId{};
-  const Creation creation{{.location = {InodeId{directory}, name}, .mode = mode, .writer = writer},
-                          request.get_caller_options(),
-                          *info};
-  request.call_cluster_async(creation.call, creation.options,
-                             [creation](const Request& completed, const Result<InodeReply>& created) {
-                               open_created_file(completed, creation, created);
-                             });
+  send_create(request,
+              {{.location = {InodeId{directory}, name}, .mode = mode, .writer = writer},
+               request.get_caller_options(),
+               *info,
+               request.file_system.locked_lookups.take_assumed_absence(request.deadline.caller_thread_id)});
 }
 
 void handle_read(const Request& request, fuse_ino_t inode, std::size_t max_bytes, off_t offset,

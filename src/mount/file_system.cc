@@ -14,8 +14,8 @@ namespace {
 
 static_assert(std::to_underlying(root_inode) == FUSE_ROOT_ID);
 
-/// With fewer calls in flight, a mount keeps to one connection.
-constexpr std::size_t min_spread_request_count = 8;
+/// With fewer creates in flight, a mount keeps to one connection. Each directory has one at most.
+constexpr std::size_t min_spread_create_count = 6;
 constexpr std::uint64_t sector_bytes = 512;
 /// Programs size their buffers by st_blksize, and each write is a request.
 constexpr blksize_t preferred_io_bytes = 128 * 1024;
@@ -66,7 +66,7 @@ bool FileSystem::serves_several_users() const {
 }
 
 Client& FileSystem::select_create_client() {
-  if (loop.get_suspended_request_count() < min_spread_request_count) return client;
+  if (pending_create_count < min_spread_create_count) return client;
   return create_clients[create_count++ % create_clients.size()];
 }
 
@@ -107,7 +107,7 @@ Attributes Request::make_new_attributes(InodeId inode, FileType type, std::uint3
 
 Attributes Request::include_open_file(const Attributes& attributes) const {
   const auto file = file_system.open_files.find_file(attributes.inode);
-  if (!file) return attributes;
+  if (!file || !file->is_in_use()) return attributes;
   file->seed_attributes(attributes);
   return file->read_entry_attributes(get_unchecked_options());
 }

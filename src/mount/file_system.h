@@ -17,6 +17,7 @@
 #include "mount/errors.h"
 #include "mount/handle_table.h"
 #include "mount/lock_owners.h"
+#include "mount/locked_lookups.h"
 #include "mount/node_table.h"
 #include "mount/open_file_table.h"
 #include "mount/request_loop.h"
@@ -69,7 +70,7 @@ struct FileSystem {
   [[nodiscard]] OpenFileTable::Reference acquire_file(InodeId inode);
   [[nodiscard]] bool serves_several_users() const;
 
-  /// A create needs no cache. So a loaded mount spreads its creates over further session servers, where they
+  /// A create needs no cache. So a mount with many in flight spreads them over further session servers, where they
   /// do not delay its lookups.
   [[nodiscard]] Client& select_create_client();
 
@@ -80,6 +81,7 @@ struct FileSystem {
   Client lock_client;  ///< The renewals of file locks queue behind no other calls.
   std::vector<Client> create_clients;
   std::atomic<std::size_t> create_count = 0;
+  std::atomic<std::size_t> pending_create_count = 0;
   const ContentStore store;
   const std::chrono::milliseconds call_timeout;
   OpenFileTable open_files{client, store};
@@ -99,6 +101,7 @@ struct FileSystem {
   /// Lookups read xattrs until this time, because a call has just lost a race with a removal.
   std::atomic<TimePoint> xattr_prefetch_end_time{};
   DirectoryTable directories;
+  LockedLookups locked_lookups;
   DentryUpdater dentry_updater;
   RetryTable<InodeId> moved_directories;
   RetryTable<DeferredRename> deferred_renames;
@@ -133,7 +136,16 @@ struct Request {
   /// `handler(const Request&, Result<Reply>)`.
   template <class Call, class Handler>
   void call_cluster_async(Call call, CallOptions options, Handler handler) const {
-    using Reply = Call::Reply;
+    options.timeout = deadline.get_remaining_time();
+    Client& client = std::same_as<Call, Create> ? file_system.select_create_client() : file_system.client;
+    wait_async<typename Call::Reply>(
+        [&](auto callback) { client.execute_async(std::move(call), options, std::move(callback)); },
+        std::move(handler));
+  }
+
+  /// The same for any call, whose callback it passes to `start`.
+  template <class Reply, class Start, class Handler>
+  void wait_async(Start start, Handler handler) const {
     RequestLoop& loop = file_system.loop;
     loop.suspend_request();
     auto suspended = std::make_shared<SuspendedCall>();
@@ -146,11 +158,7 @@ struct Request {
                                         : std::unexpected(std::move(result.error())));
           });
     };
-    options.timeout = deadline.get_remaining_time();
-    Client& client = std::same_as<Call, Create> ? file_system.select_create_client() : file_system.client;
-    client.execute_async(std::move(call), options, [suspended](Result<AnyReply> result) {
-      suspended->complete_call(std::move(result));
-    });
+    start([suspended](Result<AnyReply> result) { suspended->complete_call(std::move(result)); });
     loop.watch_call(std::move(suspended));
   }
 
@@ -176,6 +184,7 @@ struct Request {
 
   void reply_error(int error_number) const {
     if (BootClock::now() >= deadline.time) file_system.blocked_threads.record_threads();
+    if (error_number == ESTALE) file_system.locked_lookups.record_retry(deadline.caller_thread_id);
     fuse_reply_err(handle, error_number);
   }
   void reply_ok() const { fuse_reply_err(handle, 0); }

@@ -1,5 +1,7 @@
 // The requests with which the kernel resolves paths and checks permissions: lookup, getattr and forget.
 
+#include <unistd.h>
+
 #include <algorithm>
 #include <array>
 #include <span>
@@ -76,13 +78,11 @@ void look_up_name(const Request& request, const EntryName& name, const CallOptio
                              });
 }
 
-bool is_searchable_with_any_gids(Credentials credentials, const Attributes& directory) {
-  const auto is_searchable = [&] {
-    return has_access(credentials, directory.type, *directory.ownership, execute_access);
-  };
-  if (!is_searchable()) return false;
-  credentials.supplementary_gids = {directory.ownership->gid};
-  return is_searchable();
+bool has_access_with_any_gids(Credentials credentials, const OwnershipGroup& directory,
+                              std::uint32_t access_mask) {
+  if (!has_access(credentials, FileType::directory, directory, access_mask)) return false;
+  credentials.supplementary_gids = {directory.gid};
+  return has_access(credentials, FileType::directory, directory, access_mask);
 }
 
 /// The answer counts only if the directory still has `ownership`, for which the gids did not matter.
@@ -109,7 +109,7 @@ void start_lookup(const Request& request, const EntryName& name) {
   request.call_cluster_async(Stat{name.parent, Groups::ownership}, options,
                              [name, options](const Request& completed, const Result<StatReply>& reply) {
                                if (!reply) return reply_to_lookup(completed, name, reply);
-                               if (is_searchable_with_any_gids(options.credentials, reply->attributes))
+                               if (has_access_with_any_gids(options.credentials, *reply->attributes.ownership, execute_access))
                                  return look_up_without_gids(completed, name, *reply->attributes.ownership);
                                look_up_name(completed, name, completed.get_caller_options());
                              });
@@ -131,10 +131,72 @@ void prefetch_attributes(const Request& request, InodeId directory, std::string_
   }
 }
 
+/// These two modules check a create after the kernel's getattr, so a denial would be invisible here.
+bool has_label_security_module() {
+  static const bool has_module =
+      ::access("/sys/fs/selinux/enforce", F_OK) == 0 || ::access("/sys/fs/smackfs/load2", F_OK) == 0;
+  return has_module;
+}
+
+/// Returns whether the kernel's check of `directory` has certainly permitted the caller to create a name.
+/// Otherwise it would report that check's error for an absent name, and send no create request.
+bool has_passed_create_check(const Request& request, InodeId directory, const OwnershipGroup& ownership) {
+  const auto reported_ownership =
+      request.file_system.nodes.access_node(directory, [](Node& node) { return node.attributes.ownership; });
+  if (reported_ownership != ownership || has_label_security_module()) return false;
+  constexpr std::uint32_t access_mask = write_access | execute_access;
+  // Root may lack its capabilities.
+  const fuse_ctx& caller = *fuse_req_ctx(request.handle);
+  if (caller.uid == 0) {
+    const mode_t bits = ownership.uid == 0 ? S_IWUSR | S_IXUSR : S_IWGRP | S_IXGRP | S_IWOTH | S_IXOTH;
+    return (ownership.mode & bits) == bits;
+  }
+  return has_access_with_any_gids({caller.uid, caller.gid}, ownership, access_mask) ||
+         has_access(request.get_caller_options().credentials, FileType::directory, ownership, access_mask);
+}
+
+void start_early_lookup(const Request& request, std::shared_ptr<EarlyLookup> lookup) {
+  Client& client = request.file_system.client;
+  const CallOptions options = is_root(client.get_effective_credentials({}))
+                                  ? CallOptions{.timeout = request.file_system.call_timeout}
+                                  : request.get_caller_options();
+  Stat call = make_lookup_call(lookup->get_name());
+  client.execute_async(std::move(call), options, [lookup = std::move(lookup)](Result<AnyReply> result) {
+    lookup->set_result(std::move(result));
+  });
+}
+
+/// Returns false if the lookup needs a call of its own.
+bool try_answer_locked_lookup(const Request& request, const EntryName& name) {
+  LockedLookups& locked_lookups = request.file_system.locked_lookups;
+  const pid_t thread_id = request.deadline.caller_thread_id;
+  const LockedLookups::Lookup lookup = locked_lookups.record_lookup(thread_id, name);
+  if (lookup.early_lookup) {
+    request.wait_async<StatReply>(
+        [&](auto callback) { lookup.early_lookup->set_callback(std::move(callback)); },
+        [name](const Request& completed, const Result<StatReply>& reply) {
+          if (reply && reply->attributes.type == FileType::file) return reply_to_lookup(completed, name, reply);
+          start_lookup(completed, name);
+        });
+    return true;
+  }
+  if (lookup.role == LockedLookups::Role::new_name &&
+      has_passed_create_check(request, name.parent, lookup.ownership)) {
+    locked_lookups.record_assumed_absence(thread_id);
+  } else if (lookup.role != LockedLookups::Role::rename_target ||
+             read_call_site(thread_id) != CallSite::rename_lookup) {
+    return false;
+  }
+  request.reply_error(ENOENT);
+  return true;
+}
+
 void handle_lookup(const Request& request, fuse_ino_t directory, const char* name) {
   run_deferred_work(request);
+  const EntryName entry_name{InodeId{directory}, name};
+  if (try_answer_locked_lookup(request, entry_name)) return;
   prefetch_attributes(request, InodeId{directory}, name);
-  start_lookup(request, {InodeId{directory}, name});
+  start_lookup(request, entry_name);
 }
 
 /// The kernel permits root everything. A denial in the lookup that follows would drop the dentry.
@@ -169,8 +231,13 @@ void reply_to_getattr(const Request& request, InodeId inode, const Result<StatRe
 }
 
 void get_directory_attributes(const Request& request, InodeId directory) {
-  const bool is_permission_check =
-      request.file_system.has_kernel_checks && is_in_permission_check(request.deadline.caller_thread_id);
+  FileSystem& file_system = request.file_system;
+  const pid_t thread_id = request.deadline.caller_thread_id;
+  const CallSite site = file_system.has_kernel_checks ? read_call_site(thread_id) : CallSite::other;
+  if (site == CallSite::chdir_check || site == CallSite::unknown) file_system.dentry_updater.record_chdir();
+  if (auto lookup = file_system.locked_lookups.record_directory_getattr(thread_id, directory, site))
+    start_early_lookup(request, std::move(lookup));
+  const bool is_permission_check = mount::is_permission_check(site);
   request.call_cluster_async(
       Stat{directory, is_permission_check ? Groups::ownership | Groups::link : Groups::all},
       request.get_unchecked_options(), [=](const Request& completed, const Result<StatReply>& reply) {
@@ -190,8 +257,15 @@ void handle_getattr(const Request& request, fuse_ino_t number, fuse_file_info* /
       FileType::directory)
     return get_directory_attributes(request, inode);
   const CallOptions options = request.get_unchecked_options();
-  if (file_system.open_files.find_file(inode))
+  if (const auto file = file_system.open_files.find_file(inode)) {
+    // The open that has created a file asks for no access to it.
+    const pid_t thread_id = request.deadline.caller_thread_id;
+    if (file_system.locked_lookups.take_created_inode(thread_id, inode) &&
+        read_call_site(thread_id) == CallSite::open_check) {
+      return request.reply_attributes(file->get_known_attributes());
+    }
     return request.reply_attributes(file_system.acquire_file(inode)->read_attributes(options));
+  }
   request.call_cluster_async(Stat{inode, Groups::all}, options,
                              [inode](const Request& completed, const Result<StatReply>& reply) {
                                reply_to_getattr(completed, inode, reply);

@@ -101,6 +101,20 @@ void handle_removal(const Request& request, fuse_ino_t directory, const char* na
   request.reply_ok();
 }
 
+void finish_rename(const Request& request, const Rename& call, const Result<EmptyReply>& result) {
+  FileSystem& file_system = request.file_system;
+  if (has_status(result, Status::busy) && call.recall_policy == RecallPolicy::fail_if_slow) {
+    file_system.deferred_renames.put_value(request.deadline.caller_thread_id, {call, request.deadline});
+    throw_errno(ESTALE);
+  }
+  if (has_status(result, Status::stale)) throw_errno(ENOENT);
+  check_result(result);
+  file_system.directories.record_rename({call.location.base, call.location.path},
+                                        {call.new_location.base, call.new_location.path},
+                                        call.should_exchange);
+  request.reply_ok();
+}
+
 // The kernel holds the locks of both directories, and between two directories a lock of the whole mount. So a
 // rename that must wait fails with ESTALE, having changed nothing, and waits while the kernel repeats the
 // call.
@@ -117,19 +131,15 @@ void handle_rename(const Request& request, fuse_ino_t directory, const char* nam
     call.recall_policy = RecallPolicy::fail_if_slow;
   const bool is_same_call = first_attempt && first_attempt->call.location.path == name &&
                             first_attempt->call.new_location.path == new_name;
-  const DeadlineScope scope{is_same_call ? first_attempt->deadline : request.deadline};
+  Request attempt = request;
+  if (is_same_call) attempt.deadline = first_attempt->deadline;
+  const DeadlineScope scope{attempt.deadline};
 
-  if (!call.should_exchange) retain_xattrs(request, call.new_location);
-  const Result<EmptyReply> result = request.try_call_cluster(call, request.get_caller_options());
-  if (has_status(result, Status::busy) && call.recall_policy == RecallPolicy::fail_if_slow) {
-    file_system.deferred_renames.put_value(thread_id, {call, request.deadline});
-    throw_errno(ESTALE);
-  }
-  if (has_status(result, Status::stale)) throw_errno(ENOENT);
-  check_result(result);
-  file_system.directories.record_rename({InodeId{directory}, name}, {InodeId{new_directory}, new_name},
-                                        call.should_exchange);
-  request.reply_ok();
+  if (!call.should_exchange) retain_xattrs(attempt, call.new_location);
+  attempt.call_cluster_async(call, attempt.get_caller_options(),
+                             [call](const Request& completed, const Result<EmptyReply>& result) {
+                               finish_rename(completed, call, result);
+                             });
 }
 
 void handle_opendir(const Request& request, fuse_ino_t directory, fuse_file_info* info) {
@@ -188,7 +198,7 @@ void add_name_operations(fuse_lowlevel_ops& operations) {
   operations.link = dispatch_blocking<handle_link>;
   operations.unlink = dispatch_blocking<handle_removal<Unlink>>;
   operations.rmdir = dispatch_blocking<handle_removal<Rmdir>>;
-  operations.rename = dispatch_blocking<handle_rename>;
+  operations.rename = dispatch_nonblocking<handle_rename>;
   operations.opendir = dispatch_blocking<handle_opendir>;
   operations.readdir = dispatch_blocking<handle_readdir>;
   operations.releasedir = dispatch_blocking<handle_releasedir>;

@@ -59,6 +59,7 @@ void OpenFile::open_created(const CallOptions& options, const Attributes& attrib
 
 std::uint64_t OpenFile::add_handle(HandleMode mode) {
   const auto lock = lock_until_deadline(mutex_);
+  ++handle_count_;
   if (mode.is_writable) ++writable_handle_count_;
   if (mode.is_mappable_for_writing) ++mappable_handle_count_;
   if (mode.uses_page_cache) ++cached_handle_count_;
@@ -71,6 +72,7 @@ void OpenFile::remove_handle(HandleMode mode) {
     RequestLoop::prepare_to_block();
     lock.lock();
   }
+  --handle_count_;
   if (mode.uses_page_cache) --cached_handle_count_;
   if (mode.is_mappable_for_writing && --mappable_handle_count_ == 0) page_images_.clear_images();
   if (mode.is_writable && --writable_handle_count_ == 0) write_lock_.start_release();
@@ -86,6 +88,16 @@ Attributes OpenFile::read_entry_attributes(const CallOptions& options) {
   const auto lock = lock_for_blocking();
   write_lock_.refresh_attributes(options);
   return get_attributes();
+}
+
+Attributes OpenFile::get_known_attributes() {
+  const auto lock = lock_until_deadline(mutex_);
+  return get_attributes();
+}
+
+bool OpenFile::is_in_use() {
+  const auto lock = lock_until_deadline(mutex_);
+  return handle_count_ != 0 || write_lock_.is_held();
 }
 
 Attributes OpenFile::change_attributes(const AttributeChange& change, const CallOptions& options) {

@@ -103,6 +103,10 @@ class OpenFile {
   [[nodiscard]] Attributes read_attributes(const CallOptions& options);
   /// The same without that wait.
   [[nodiscard]] Attributes read_entry_attributes(const CallOptions& options);
+  /// The same without any call, so they may be out of date.
+  [[nodiscard]] Attributes get_known_attributes();
+  /// Returns whether it has a handle or the write lock. A closed file stays in its table for a while.
+  [[nodiscard]] bool is_in_use();
   /// Returns the attributes after `change`.
   Attributes change_attributes(const AttributeChange& change, const CallOptions& options);
   /// Frees the bytes that a truncation has left in the content file, if this mount may write it. Throws only
@@ -148,6 +152,7 @@ class OpenFile {
 
   std::optional<std::uint32_t> writer_uid_;  ///< Of the latest caller that opened the file for writing.
   int writable_handle_count_ = 0;
+  int handle_count_ = 0;
   int mappable_handle_count_ = 0;
   int cached_handle_count_ = 0;
   std::optional<std::uint64_t> synced_generation_;  ///< The name of its content file is durable.

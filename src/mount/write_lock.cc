@@ -28,6 +28,7 @@ void WriteLock::adopt_initial_lock(WriterId writer, TimePoint request_time) {
   if (content != ContentState{}) return;
   content = {.writer = writer, .is_tail_valid = true};
   confirmation_time_ = request_time;
+  first_poll_time_ = acquisition_time_ + tuning_.max_cached_poll_interval;
 }
 
 void WriteLock::record_acquisition(WriterId writer) {
@@ -290,6 +291,8 @@ std::optional<Duration> WriteLock::service_lock(bool is_open_for_writing) {
     cancelled_acquisition_.reset();
   if (is_held() && (state_ == State::releasing || !is_open_for_writing))
     send_publication(/*should_release=*/true);
+  if (const Duration delay = first_poll_time_ - BootClock::now(); is_held() && delay > 0s)
+    return std::max(delay, tuning_.min_poll_interval);
   if (is_held() || cancelled_acquisition_) refresh_attributes(options_);
 
   const TimePoint time = BootClock::now();

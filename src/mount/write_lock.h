@@ -109,6 +109,7 @@ class WriteLock {
   /// The start of the latest call that showed the lock as held and the size group as it is now.
   std::optional<TimePoint> confirmation_time_;
   bool is_confirmation_cached_ = false;
+  TimePoint first_poll_time_;  ///< Most new files are closed before then, and so need no call for a poll.
   std::optional<CancelledAcquisition> cancelled_acquisition_;
 
   std::optional<ContentFile> contents_;  ///< It has no truncated bytes beyond the written size.

@@ -1,0 +1,27 @@
+#pragma once
+
+#include <cstdint>
+#include <string_view>
+
+namespace fieldlock::mount {
+
+/// Why the kernel has sent a getattr or a lookup. The requests themselves do not show that.
+enum class CallSite : std::uint8_t {
+  unknown,
+  other,          ///< A stat, or a lookup other than the next.
+  rename_lookup,  ///< Of a name that has no dentry, in a rename without flags.
+  // The rest are permission checks, which use only the mode and the owner.
+  other_check,
+  chdir_check,
+  create_check,  ///< Of the directory, in an open with O_CREAT on a writable mount.
+  open_check,    ///< Of the file that an open has found or created.
+  rename_walk,   ///< Of a directory on either path of a rename.
+};
+
+[[nodiscard]] constexpr bool is_permission_check(CallSite site) { return site >= CallSite::other_check; }
+
+/// `stack` is the text of /proc/TID/stack. It is no stable interface, so each result that saves a call needs
+/// a positive match.
+[[nodiscard]] CallSite parse_call_site(std::string_view stack);
+
+}  // namespace fieldlock::mount
