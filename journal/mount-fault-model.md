@@ -34,8 +34,13 @@ Faults were then planted in the new code, one at a time. Violations in 30 s:
 | A replaced open file gives `ESTALE` | 27 | 26 |
 | The copy after a lost lock omits the unpublished tail, and the writer reports nothing | **0** | **0** |
 
-The last one, which is no fault of 0.1.0, also survived 90 s with 43 pauses. The likely reason is that readers publish a paused
-writer's tail before another writer copies the file. `models/write_lock.pml` and `MountWrites` cover lost locks.
+The last one, which is no fault of 0.1.0, also survived 90 s with 43 pauses. Every `open` publishes a paused
+writer's tail, also the open of the next writer. The fault needs a second descriptor that was opened before the write, and no other open
+for a whole lease, which seven busy files never give.
+
+So the run now ends with four directed takeovers on files of their own (`takeover.py`). The same model judges their reads. The planted
+fault gives 12 violations with each of the seeds 1 and 2: all three mounts miss the write in all four takeovers. They follow the random faults
+instead of joining their cycle, which would have displaced some of them.
 
 ## NFS
 

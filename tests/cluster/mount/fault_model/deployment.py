@@ -1,4 +1,5 @@
 """Three servers and three mounts, and the faults that are injected into them."""
+import contextlib
 import ctypes
 import os
 import signal
@@ -9,6 +10,15 @@ from history import Fault
 
 SERVER_COUNT = 3
 MNT_DETACH = 2
+
+
+@contextlib.contextmanager
+def pause_process(process_id):
+    os.kill(process_id, signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        os.kill(process_id, signal.SIGCONT)
 
 
 class Deployment:
@@ -62,9 +72,8 @@ class Deployment:
         start_time = time.monotonic()
         if kind.startswith("pause"):
             process_id = self.mount_processes[target].pid if kind == "pause_mount" else self.read_server_pid(target)
-            os.kill(process_id, signal.SIGSTOP)
-            time.sleep(duration_s)
-            os.kill(process_id, signal.SIGCONT)
+            with pause_process(process_id):
+                time.sleep(duration_s)
         elif kind == "kill_mount":
             assert self.stop_mount(target, signal.SIGKILL) == -signal.SIGKILL, f"mount {target} had exited"
             time.sleep(duration_s)

@@ -12,6 +12,7 @@ from pathlib import Path
 
 from deployment import Deployment
 from model import list_violations
+from takeover import run_takeover
 from workload import NAMES, Worker
 
 MOUNT_COUNT = 3
@@ -26,6 +27,8 @@ def parse_options():
     parser.add_argument("directory", type=Path, help="an empty directory; a failed run leaves history.pickle in it")
     parser.add_argument("--seed", type=int, default=1, help="selects the operations and faults, but not their timing")
     parser.add_argument("--duration", type=float, default=60, help="seconds; the first fifth has no fault")
+    parser.add_argument("--takeovers", type=int, default=4,
+                        help="write locks that are taken from a paused mount after the random faults")
     parser.add_argument("--base-port", type=int, default=7400)
     parser.add_argument("--lease-ms", type=int, default=1500)
     parser.add_argument("--faults", nargs="*", choices=sorted(set(FAULT_KINDS)), default=FAULT_KINDS)
@@ -35,7 +38,7 @@ def parse_options():
 
 
 def run_workload(deployment, options):
-    """Returns the operations, the faults, and the names whose final contents differ between the mounts."""
+    """Returns the operations, the faults, and the violations that the model does not cover."""
     directories = [path / "shared" for path in deployment.mount_points]
     workers = [Worker(options.seed, index, index % MOUNT_COUNT, directories[index % MOUNT_COUNT])
                for index in range(MOUNT_COUNT * (WORKERS_PER_MOUNT + 1))]
@@ -56,7 +59,12 @@ def run_workload(deployment, options):
     # A write whose close failed may still be published between two of these reads, so the comparison repeats.
     different_names = [name for name in NAMES
                        if all(len({auditor.read_file(name) for auditor in auditors}) > 1 for _ in range(3))]
-    return operations + [operation for auditor in auditors for operation in auditor.operations], faults, different_names
+    violations = [f"the mounts disagree about {name} at the end" for name in different_names]
+    takeovers = [run_takeover(deployment, auditors, index, generator) for index in range(options.takeovers)]
+    if takeovers and not any(is_kept for _, is_kept in takeovers):
+        violations.append("no write of a paused mount survived a takeover")
+    operations += [operation for auditor in auditors for operation in auditor.operations]
+    return operations, faults + [fault for fault, _ in takeovers], violations
 
 
 def main():
@@ -66,11 +74,10 @@ def main():
                             options.data_directories or [directory / "contents"] * MOUNT_COUNT)
     try:
         deployment.start(options.base_port, options.lease_ms)
-        operations, faults, different_names = run_workload(deployment, options)
+        operations, faults, violations = run_workload(deployment, options)
     finally:
         exit_codes = deployment.stop()
-    violations = list_violations(operations, faults)
-    violations += [f"the mounts disagree about {name} at the end" for name in different_names]
+    violations += list_violations(operations, faults)
     violations += [f"a mount exited with {exit_code}" for exit_code in exit_codes if exit_code]
     counts = collections.Counter(operation.error or operation.kind for operation in operations)
     if not any(operation.durable_time < math.inf and operation.name in NAMES and operation.write_id

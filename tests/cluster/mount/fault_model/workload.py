@@ -54,13 +54,13 @@ class RecordedFile:
             operation.settled_time = operation.durable_time = operation.end_time
         return operation, result
 
-    def write_cells(self):
+    def write_cells(self, min_offset=0):
         generator = self.worker.generator
         cell_count = generator.randint(1, generator.choice((8, 100, 700)))
         write_id = next(self.worker.ids)
         data = make_cells(write_id, 0, cell_count).tobytes()
         is_log = self.name.startswith("log")
-        offset = 0 if is_log else generator.randrange(MAX_OFFSET)
+        offset = 0 if is_log else min_offset + generator.randrange(MAX_OFFSET)
 
         def write_data():
             count = os.write(self.descriptor, data) if is_log else os.pwrite(self.descriptor, data, offset * CELL_BYTES)
