@@ -90,3 +90,19 @@ suppressed by name.
 With membership faults, `is_healthy` began to accept every drained or removed server. A drained server is reported as
 such even when it is dead, and the upgrade test no longer noticed a server that was never resumed. The check now needs
 every server up, except those whose state the caller names. A drained one must answer, and no change may be in progress.
+
+## File locks
+
+The campaign had no file locks, so only the simulator and a slow script on mounts checked them under faults. The workload `file-locks`
+records for each lock the interval that the library promised: from the grant to the latest confirmation's end, or to the start of a
+successful unlock. It is a workload of its own, because lock renewals keep sessions busy, which hides the faults of idle ones.
+
+| Planted fault, on 3 servers | Rounds that failed |
+|---|---|
+| None | 0 of 4; 2 locks were lost and reported |
+| A new authority restores the leases but not their locks | 2 of 2, in 20 s of faults each |
+| A lease expires after half its duration; faults of clients last 8 to 15 s in 60% of the cases | **0 of 2** |
+| The same; one long fault at a time, and a holder keeps its lock while renewals are overdue | 1 of 3, in 30 s each |
+
+The other faults last at most 4 s, and never end a lock lease of 10 s. In the first form, a cut-off holder unlocked before its lease ended, and
+long faults could cover all three clients at once. A round still has only about two long faults, and their client must hold a lock.

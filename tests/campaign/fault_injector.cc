@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "campaign/recorded_session.h"
+#include "server/locking/file_lock_options.h"
 
 namespace fieldlock::campaign {
 namespace {
@@ -138,7 +139,7 @@ FaultInjector::Hosts FaultInjector::pause_servers() {
 FaultInjector::Hosts FaultInjector::pause_client() {
   const auto index = static_cast<std::uint32_t>(random_.draw_below(clients_.size()));
   clients_[index]->send_signal(SIGSTOP);
-  schedule_repair(draw_fault_duration(), fmt::format("resume client {}", index),
+  schedule_repair(draw_client_fault_duration(), fmt::format("resume client {}", index),
                   [this, index] { clients_[index]->send_signal(SIGCONT); });
   return {index};
 }
@@ -165,7 +166,7 @@ FaultInjector::Hosts FaultInjector::partition_asymmetrically() {
 FaultInjector::Hosts FaultInjector::cut_off_client() {
   const auto index = static_cast<std::uint32_t>(random_.draw_below(clients_.size()));
   const Hosts client{first_client_host + index};
-  const Duration duration = draw_fault_duration();
+  const Duration duration = draw_client_fault_duration();
   const std::uint64_t variant = random_.draw_below(3);
   if (variant != 0) block_directions(client, list_servers_except({}), duration);
   if (variant != 1) block_directions(list_servers_except({}), client, duration);
@@ -252,6 +253,14 @@ FaultInjector::Hosts FaultInjector::draw_minority(Hosts hosts) {
 Duration FaultInjector::draw_fault_duration() {
   // The ranges end below an election timeout, near a lease, and beyond both.
   return random_.draw_duration(0s, random_.pick<Duration>({400ms, 2s, 4s}));
+}
+
+Duration FaultInjector::draw_client_fault_duration() {
+  if (BootClock::now() < next_long_client_fault_time_) return draw_fault_duration();
+  const Duration lease_duration = FileLockOptions{}.min_lease_duration;
+  const Duration duration = random_.draw_duration(lease_duration - 2s, lease_duration + 5s);
+  next_long_client_fault_time_ = BootClock::now() + duration;
+  return duration;
 }
 
 void FaultInjector::schedule_repair(Duration delay, std::string description, std::function<void()> repair) {

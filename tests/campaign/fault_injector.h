@@ -31,6 +31,8 @@ class FaultInjector {
   FaultInjector(ControlledCluster& cluster, std::vector<ChildProcess*> clients, std::uint64_t seed,
                 std::ostream& log, FaultCounts& counts);
 
+  /// Lets one pause or cut-off of a client at a time last for about a lock lease.
+  void enable_long_client_faults() { next_long_client_fault_time_ = BootClock::now(); }
   /// Injects faults from `fault_names` until `end_time`.
   void inject_faults(const std::vector<std::string>& fault_names, TimePoint end_time);
   /// Ends all faults, and waits until the membership is stable, all members are up and every shard serves.
@@ -84,6 +86,7 @@ class FaultInjector {
   Hosts draw_subset(Hosts hosts, std::size_t count);
   Hosts draw_minority(Hosts hosts);
   Duration draw_fault_duration();
+  Duration draw_client_fault_duration();
   void schedule_repair(Duration delay, std::string description, std::function<void()> repair);
   void run_repairs_due(TimePoint time);
   void log_event(std::string_view description);
@@ -98,6 +101,7 @@ class FaultInjector {
   ShardPlacement expected_target_;
   std::optional<PendingChange> pending_change_;
   bool has_dead_member_ = false;
+  TimePoint next_long_client_fault_time_ = TimePoint::max();
   std::set<std::uint32_t> removed_servers_;      ///< They stay in killed_servers_.
   std::set<std::uint32_t> unconfirmed_servers_;  ///< Killed, and not yet reported up.
   std::set<std::uint32_t> killed_servers_;

@@ -5,6 +5,7 @@
 #include <csignal>
 #include <fstream>
 
+#include "campaign/file_lock_clients.h"
 #include "campaign/random_clients.h"
 #include "campaign/round.h"
 #include "common/net/random_seed.h"
@@ -62,9 +63,11 @@ void add_campaign_options(CLI::App& app, CampaignOptions& options) {
 
 CLI::App* add_clients_command(CLI::App& app, RandomClientOptions& options) {
   CLI::App* command =
-      app.add_subcommand("clients", "One client process of the workload 'conflicts'")->group("");
+      app.add_subcommand("clients", "One client process of the workload 'conflicts' or 'file-locks'")
+          ->group("");
   command->add_option("--config", options.config_path)->required();
   command->add_option("--history", options.history_path)->required();
+  command->add_option("--workload", options.workload_name)->required();
   command->add_option("--seed", options.seed);
   command->add_option("--index", options.process_index);
   return command;
@@ -73,10 +76,14 @@ CLI::App* add_clients_command(CLI::App& app, RandomClientOptions& options) {
 std::string format_figures(const RoundResult& result) {
   std::uint64_t fault_count = 0;
   for (const auto& [name, count] : result.fault_counts) fault_count += count;
+  const std::string locks =
+      result.lock_hold_count == 0
+          ? ""
+          : fmt::format(" {} file locks held, {} lost,", result.lock_hold_count, result.lost_lock_count);
   return fmt::format(
-      "{} faults, {} calls checked, {} acknowledged mutations, longest wait {} ms, recovery {} ms",
-      fault_count, result.report.call_count, result.acknowledged_mutation_count, result.longest_wait / 1ms,
-      result.recovery_duration / 1ms);
+      "{} faults, {} calls checked, {} acknowledged mutations,{} longest wait {} ms, recovery {} ms",
+      fault_count, result.report.call_count, result.acknowledged_mutation_count, locks,
+      result.longest_wait / 1ms, result.recovery_duration / 1ms);
 }
 
 void report_evidence(const RoundOptions& round, const RoundResult& result, bool is_kept) {
@@ -140,7 +147,10 @@ int main(int argument_count, char** argument_values) {
   CLI11_PARSE(app, argument_count, argument_values);
   try {
     if (!clients_command->parsed()) return campaign::run_campaign(options);
-    return campaign::run_random_clients(client_options) ? EXIT_SUCCESS : EXIT_FAILURE;
+    const auto run_clients = client_options.workload_name == campaign::file_lock_workload_name
+                                 ? campaign::run_file_lock_clients
+                                 : campaign::run_random_clients;
+    return run_clients(client_options) ? EXIT_SUCCESS : EXIT_FAILURE;
   } catch (const std::exception& error) {
     fmt::print(stderr, "fieldlock-campaign: {}\n", error.what());
     return campaign::error_exit_code;

@@ -2,12 +2,14 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <string>
 
 namespace fieldlock::campaign {
 
 struct RandomClientOptions {
   std::filesystem::path config_path;
   std::filesystem::path history_path;
+  std::string workload_name;
   std::uint64_t seed = 0;
   std::uint32_t process_index = 0;  ///< Keeps the session ids of several processes distinct.
 };

@@ -4,6 +4,8 @@
 #include <deque>
 #include <thread>
 
+#include "campaign/file_lock_clients.h"
+#include "campaign/lock_holds.h"
 #include "campaign/recorded_session.h"
 #include "cli/cluster/cluster_files.h"
 #include "cluster/support/take_value.h"
@@ -13,6 +15,7 @@ namespace fieldlock::campaign {
 namespace {
 
 constexpr std::string_view random_workload_name = "conflicts";
+constexpr std::ptrdiff_t max_listed_overlap_count = 10;
 constexpr std::uint32_t random_client_count = 3;
 /// fieldlock-bench starts its recount when its load ends, so the load must outlast the recovery.
 constexpr std::uint32_t recovery_load_seconds = 10;
@@ -40,19 +43,22 @@ class Round {
 
   /// Returns the time at which the cluster had recovered.
   std::int64_t run_load_and_faults() {
-    const bool uses_bench = options_.workload_name != random_workload_name;
+    const bool uses_bench = get_embedded_workloads().contains(options_.workload_name);
+    const bool has_file_locks = options_.workload_name == file_lock_workload_name;
     if (uses_bench) start_bench();
     while (!uses_bench && clients_.size() < random_client_count) start_random_clients();
     std::vector<ChildProcess*> clients;
     for (ChildProcess& client : clients_) clients.push_back(&client);
     std::ofstream log{options_.directory / "faults.log"};
     FaultInjector injector{cluster_, clients, random_.draw_seed(), log, result_.fault_counts};
+    if (has_file_locks) injector.enable_long_client_faults();
     injector.inject_faults(options_.fault_names, BootClock::now() + (options_.fault_seconds * 1s));
     const TimePoint heal_time = BootClock::now();
     injector.heal_cluster();
     result_.recovery_duration = BootClock::now() - heal_time;
     const std::int64_t recovery_time_ns = read_history_time_ns();
     for (std::size_t index = 0; index < clients_.size(); ++index) wait_for_client(index);
+    if (has_file_locks) check_lock_holds();
     if (!uses_bench) audit_tree();
     scrub_cluster();
     injector.check_servers_running();
@@ -102,8 +108,8 @@ class Round {
   }
 
   void start_random_clients() {
-    ChildProcess& client = start_client(
-        {get_executable_path("fieldlock-campaign"), "clients", "--index", std::to_string(clients_.size())});
+    ChildProcess& client = start_client({get_executable_path("fieldlock-campaign"), "clients", "--workload",
+                                         options_.workload_name, "--index", std::to_string(clients_.size())});
     if (!client.read_line()) throw_start_failure(client);
   }
 
@@ -118,6 +124,17 @@ class Round {
     if (exit.exit_code == 0) return;
     result_.failures.push_back(
         fmt::format("a client exited with code {}; see {}", exit.exit_code, path.string()));
+  }
+
+  void check_lock_holds() {
+    std::vector<LockHold> holds;
+    for (const std::filesystem::path& path : history_paths_)
+      read_lock_holds(get_lock_holds_path(path), holds);
+    result_.lock_hold_count = holds.size();
+    result_.lost_lock_count = std::ranges::count_if(holds, &LockHold::is_lost);
+    const std::vector<std::string> overlaps = find_overlapping_holds(std::move(holds));
+    std::ranges::copy_n(overlaps.begin(), std::min(std::ssize(overlaps), max_listed_overlap_count),
+                        std::back_inserter(result_.failures));
   }
 
   void audit_tree() {
@@ -161,7 +178,7 @@ void check_records(const std::vector<HistoryRecord>& records, std::int64_t recov
 }  // namespace
 
 std::vector<std::string> list_workload_names() {
-  std::vector<std::string> names{std::string{random_workload_name}};
+  std::vector<std::string> names{std::string{random_workload_name}, std::string{file_lock_workload_name}};
   for (const auto& [name, text] : get_embedded_workloads()) names.push_back(name);
   return names;
 }
@@ -174,6 +191,8 @@ void RoundResult::add_counts(const RoundResult& other) {
   for (const auto& [name, count] : other.fault_counts) fault_counts[name] += count;
   report.add_counts(other.report);
   acknowledged_mutation_count += other.acknowledged_mutation_count;
+  lock_hold_count += other.lock_hold_count;
+  lost_lock_count += other.lost_lock_count;
   longest_wait = std::max(longest_wait, other.longest_wait);
   recovery_duration = std::max(recovery_duration, other.recovery_duration);
 }

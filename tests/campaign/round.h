@@ -5,6 +5,8 @@
 
 namespace fieldlock::campaign {
 
+inline constexpr std::string_view file_lock_workload_name = "file-locks";
+
 [[nodiscard]] std::vector<std::string> list_workload_names();
 
 struct RoundOptions {
@@ -23,6 +25,8 @@ struct RoundResult {
   FaultCounts fault_counts;
   history::Report report;
   std::uint64_t acknowledged_mutation_count = 0;
+  std::uint64_t lock_hold_count = 0;
+  std::uint64_t lost_lock_count = 0;
   Duration longest_wait{};
   Duration recovery_duration{};       ///< From the end of the faults until all servers are up.
   std::vector<std::string> failures;  ///< Those that `report` does not hold.

@@ -2,6 +2,7 @@
 
 #include <csignal>
 
+#include "campaign/lock_holds.h"
 #include "cli/cluster/cluster_files.h"
 #include "cli/cluster/server_process.h"
 #include "cluster/support/scenario.h"
@@ -41,6 +42,28 @@ TEST_F(CampaignTest, ConflictingCallsUnderRandomFaultsViolateNothing) {
   EXPECT_THAT(result.standard_output, HasSubstr(" undecided, 0 failed\n")) << result.standard_error;
   EXPECT_THAT(result.standard_output, ::testing::ContainsRegex("\ncache_hit +[1-9]"));
   EXPECT_EQ(result.exit_code == 0, result.standard_output.contains("rounds: 1 passed"));
+}
+
+TEST_F(CampaignTest, FileLocksUnderRandomFaultsNeverOverlap) {
+  const CommandResult result =
+      ChildProcess{make_command({"--workload", "file-locks", "--fault-seconds", "20"})}.wait_for_exit(500s);
+  EXPECT_EQ(result.exit_code, 0) << result.standard_output << result.standard_error;
+  EXPECT_THAT(result.standard_output, ::testing::ContainsRegex(" [1-9][0-9]+ file locks held"));
+}
+
+TEST(LockHolds, OnlyConflictingLocksAtOneTimeOverlap) {
+  const auto count_overlaps = [](const FileLock& lock, std::int64_t start_ns) {
+    const FileLock held{
+        .inode = InodeId{5}, .mode = FileLockMode::shared, .start = 4, .length = 2, .owner = 1};
+    return campaign::find_overlapping_holds({{lock, start_ns, 40}, {held, 10, 20}}).size();
+  };
+  EXPECT_EQ(count_overlaps({.inode = InodeId{5}, .start = 5}, 19), 1);
+  EXPECT_EQ(count_overlaps({.inode = InodeId{5}, .length = 5}, 0), 1);
+  EXPECT_EQ(count_overlaps({.inode = InodeId{5}}, 20), 0);
+  EXPECT_EQ(count_overlaps({.inode = InodeId{6}}, 15), 0);
+  EXPECT_EQ(count_overlaps({.inode = InodeId{5}, .start = 6}, 15), 0);
+  EXPECT_EQ(count_overlaps({.inode = InodeId{5}, .mode = FileLockMode::shared}, 15), 0);
+  EXPECT_EQ(count_overlaps({.inode = InodeId{5}, .kind = FileLockKind::flock}, 15), 0);
 }
 
 TEST_F(CampaignTest, ReplacingADeadServerPassesAndIsCounted) {
