@@ -25,6 +25,12 @@ namespace fieldlock {
 
 [[nodiscard]] Status validate_mutation(const Mutation& mutation);
 
+/// Returns whether `mutation` is the resend of a chained mutation whose directory the client has not learned.
+/// It is not executed: it finds the result of an earlier copy, or voids its sequence with Status::retry.
+[[nodiscard]] inline bool is_void_request(const Mutation& mutation) {
+  return mutation.is_resent && mutation.target.inode == InodeId{};
+}
+
 /// Accepts 1 to max_list_range_count ascending ranges that do not overlap.
 [[nodiscard]] bool is_valid_cursor(const ListCursor& cursor);
 

@@ -75,6 +75,12 @@ void LockTable::settle(const LockKey& key, Lock& lock) {
   if (!lock.holders.empty()) return;
   check(lock.waiters.empty(), "a lock without holders has no waiters");
   locks_.erase(key);
+  // Every call probes this table. With the capacity of its largest backlog, each probe would miss the CPU
+  // cache.
+  constexpr std::size_t max_sparse_capacity = 2048;
+  constexpr std::size_t max_slots_per_lock = 32;
+  if (locks_.capacity() > max_sparse_capacity && locks_.capacity() > max_slots_per_lock * locks_.size())
+    locks_.rehash(0);
 }
 
 bool LockOwner::holds(const LockRequest& request) const {

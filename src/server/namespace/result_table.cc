@@ -4,6 +4,7 @@
 #include <iterator>
 #include <utility>
 
+#include "common/base/memory_prefetch.h"
 #include "server/namespace/state/row_batch.h"
 
 namespace fieldlock {
@@ -82,11 +83,23 @@ std::optional<MutationResult> ResultTable::find_result(const ResultLookupRequest
     ClientResults& results = client->second;
     if (is_resent) results.may_have_copies = true;
     if (!results.sequences.contains(request.sequence)) return expired;
-    if (const auto row = results.rows.find(request.sequence); row != results.rows.end())
+    // A search would miss the CPU cache at each level, and most requests are a client's latest.
+    const bool is_latest = results.rows.empty() || results.rows.rbegin()->first < request.sequence;
+    if (const auto row = is_latest ? results.rows.end() : results.rows.find(request.sequence);
+        row != results.rows.end())
       return row->second.result;
   }
   if (request.epoch <= expired_epoch_) return expired;
   return std::nullopt;
+}
+
+void ResultTable::prefetch_results(ClientId client) const {
+  const auto position = clients_.find(client);
+  if (position == clients_.end() || position->second.rows.empty()) return;
+  // A new result follows the last one and replaces the first.
+  constexpr std::size_t node_bytes = 256;
+  prefetch_bytes(&*position->second.rows.begin(), node_bytes);
+  prefetch_bytes(&*position->second.rows.rbegin(), 2 * sizeof(ResultMap::value_type));
 }
 
 std::size_t ResultTable::get_equal_share() const {
@@ -138,11 +151,14 @@ void ResultTable::add_result(ClientId client, ClientResults& results, std::uint6
   const std::uint64_t slot = is_new_slot ? results.slot_count++ : replaced->second.slot;
   const std::uint64_t replaced_sequence = is_new_slot ? 0 : replaced->first;
   // The insertion comes first, because an empty map frees its node.
-  check(results.rows.try_emplace(sequence, slot, result).second, "a mutation is executed at most once");
+  const std::size_t old_count = results.rows.size();
+  results.rows.try_emplace(results.rows.end(), sequence, slot, result);
+  check(results.rows.size() > old_count, "a mutation is executed at most once");
   if (is_new_slot) {
     ++row_count_;
   } else {
-    results.rows.erase(replaced_sequence);
+    const auto first = results.rows.begin();
+    results.rows.erase(first->first == replaced_sequence ? first : results.rows.find(replaced_sequence));
   }
   value_buffer_.clear();
   append_encoded(value_buffer_, SlotValue{sequence, {results.sequences.floor, results.epoch, {}, result}});

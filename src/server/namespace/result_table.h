@@ -44,6 +44,10 @@ class ResultTable {
   /// Returns whether a new result of `client` fits within ResultOptions::max_row_count.
   [[nodiscard]] bool has_capacity(ClientId client) const;
 
+  /// The two stages that load the memory of find_result and record_result into the CPU cache.
+  void prefetch_client(ClientId client) const { clients_.prefetch(client); }
+  void prefetch_results(ClientId client) const;
+
   /// Adds to the current change of the state.
   void record_result(const Mutation& mutation, const MutationResult& result, std::uint32_t current_epoch);
   /// Adds a record of an InstallResultsStep to the current change of the state.

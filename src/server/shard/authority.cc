@@ -61,7 +61,7 @@ Authority::Authority(const AuthorityEnvironment& environment, ShardId shard, Sha
       rollup_coordinator_(context_, environment.router, environment.options.totals),
       reads_(context_, environment.options, space_, grants_, issuer_, gatherer_),
       results_(context_, environment.router, space_, environment.options),
-      mutations_(transactions_, results_, environment.options.max_mutation_count),
+      mutations_(transactions_, participant_, results_, environment.options.max_mutation_count),
       contents_(context_.scheduler, space_, environment.options),
       file_locks_(context_, space_, environment.options.file_locks),
       unanswered_(context_, environment.options.requester_silence_timeout) {
@@ -171,13 +171,20 @@ void Authority::handle_part_change(const PartChange& change) {
 }
 
 bool Authority::is_quiescent() const {
-  return is_serving_ && locks_.is_empty() && participant_.is_idle() && coordinator_.is_idle() &&
-         reporter_.is_idle() && rollup_coordinator_.is_idle() && balancer_.is_idle() && mutations_.is_idle();
+  return is_serving_ && requests_.get_requests().empty() && locks_.is_empty() && participant_.is_idle() &&
+         coordinator_.is_idle() && reporter_.is_idle() && rollup_coordinator_.is_idle() &&
+         balancer_.is_idle() && mutations_.is_idle();
 }
 
-void Authority::receive(Peer sender, ShardRequest request) {
-  std::visit([&](auto& body) { tasks_.spawn(serve({sender, request.request_id}, std::move(body))); },
-             request.body);
+void Authority::start_request(RequestBatcher::QueuedRequest& request) {
+  if (const auto* read = std::get_if<ShardRead>(&request.body)) {
+    ReadService::Evaluation evaluation = reads_.evaluate_now(*read);
+    if (reads_.try_finish(request.requester.peer, *read, evaluation)) {
+      return read_replies_.send_after_commit(evaluation.required_index, request.requester,
+                                             std::move(evaluation.result));
+    }
+  }
+  std::visit([&](auto& body) { tasks_.spawn(serve(request.requester, std::move(body))); }, request.body);
 }
 
 template <class Request>
@@ -213,7 +220,11 @@ Task<> Authority::serve(Requester requester, Request request) {
     reads_.handle(requester.peer, request);
     reply = Completion{};
   } else if constexpr (OneOf<Request, ShardMutation>) {
-    reply = co_await mutations_.handle(request, entry.cancellation);
+    const MutationService::Execution execution = co_await mutations_.handle(request, entry.cancellation);
+    if (execution.result)
+      co_return mutation_replies_.send_after_commit(execution.required_index, requester,
+                                                    auto(*execution.result));
+    reply = WrongShard{};
   } else if constexpr (OneOf<Request, DelegatedRename>) {
     reply = co_await mutations_.handle(std::move(request));
   } else if constexpr (OneOf<Request, RecallRequest>) {
@@ -252,15 +263,20 @@ Task<> Authority::serve(Requester requester, Request request) {
              is_background && !is_urgent ? Urgency::deferred : Urgency::immediate);
 }
 
-void Authority::send_reply(const Requester& requester, ShardReplyBody body, Urgency urgency) {
+void Authority::send_reply(const Requester& requester, ShardReplyBody&& body, Urgency urgency) {
   context_.mesh.send(requester.peer, Channel::shard_reply,
                      ShardReply{requester.request_id, requester.peer.incarnation, std::move(body)}, urgency);
 }
 
 void Authority::refuse_unanswered_requests() {
-  for (const UnansweredRequests::Entry& entry : unanswered_.get_all()) {
-    send_reply(entry.requester, NotLeader{.may_have_executed = true}, Urgency::immediate);
-  }
+  const auto refuse = [this](const auto& requests, bool may_have_executed) {
+    for (const auto& request : requests)
+      send_reply(request.requester, NotLeader{.may_have_executed = may_have_executed}, Urgency::immediate);
+  };
+  for (const auto& [index, replies] : mutation_replies_.get_replies()) refuse(replies, true);
+  for (const auto& [index, replies] : read_replies_.get_replies()) refuse(replies, true);
+  refuse(unanswered_.get_all(), true);
+  refuse(requests_.get_requests(), false);
 }
 
 }  // namespace fieldlock

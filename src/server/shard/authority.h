@@ -7,6 +7,8 @@
 #include "server/shard/fragment_balancer.h"
 #include "server/shard/mutation_service.h"
 #include "server/shard/read_service.h"
+#include "server/shard/reply_queue.h"
+#include "server/shard/request_batcher.h"
 #include "server/shard/shard_inspector.h"
 #include "server/shard/unanswered_requests.h"
 #include "server/totals/reporter.h"
@@ -38,7 +40,7 @@ class Authority {
   [[nodiscard]] bool is_quiescent() const;
 
   /// Requires is_serving and a request of this term.
-  void receive(Peer sender, ShardRequest request);
+  void receive(Peer sender, ShardRequest&& request) { requests_.add_request(sender, std::move(request)); }
   void receive(Peer sender, const IssuerMessage& message) { grants_.get_leases().receive(sender, message); }
   void handle_progress() { state_.handle_progress(); }
   void flush() { state_.flush(); }
@@ -61,9 +63,14 @@ class Authority {
   /// Returns the task that answers a DroppableRead.
   template <class Request>
   auto run_read(Peer sender, Request&& request);
+  void start_request(RequestBatcher::QueuedRequest& request);
   template <class Request>
   Task<> serve(Requester requester, Request request);
-  void send_reply(const Requester& requester, ShardReplyBody body, Urgency urgency);
+  void send_reply(const Requester& requester, ShardReplyBody&& body, Urgency urgency);
+  template <class Result>
+  void send_result(const Requester& requester, Result&& result) {
+    send_reply(requester, std::forward<Result>(result), Urgency::immediate);
+  }
 
   ServerContext context_;
   ShardState state_;
@@ -91,6 +98,12 @@ class Authority {
   bool is_serving_ = false;
   bool is_restoring_ = false;
   UnansweredRequests unanswered_;
+  RequestBatcher requests_{context_.scheduler, MemoryPrefetcher{space_, grants_.get_locks()},
+                           std::bind_front(&Authority::start_request, this)};
+  ReplyQueue<MutationResult> mutation_replies_{
+      state_, false, std::bind_front(&Authority::send_result<MutationResult>, this)};
+  ReplyQueue<ShardReadResult> read_replies_{state_, true,
+                                            std::bind_front(&Authority::send_result<ShardReadResult>, this)};
   TaskScope tasks_;
 };
 

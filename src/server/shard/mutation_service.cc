@@ -1,5 +1,6 @@
 #include "server/shard/mutation_service.h"
 
+#include "common/protocol/validation.h"
 #include "server/namespace/mutation_planner.h"
 #include "server/transaction/transaction.h"
 
@@ -25,7 +26,9 @@ class PlannableMutation : public Plannable {
     // Checked in every run: while this copy waited, another one may have been executed on another shard.
     result = result_search.find_result(planner.get_workspace().get_namespace(), mutation_);
     is_repeated = result.has_value();
-    if (!is_repeated && result_search.is_complete()) result = MutationPlanner{planner, mutation_}.plan();
+    if (is_repeated || !result_search.is_complete()) return;
+    result = is_void_request(mutation_) ? MutationResult{.status = Status::retry}
+                                        : MutationPlanner{planner, mutation_}.plan();
   }
 
   [[nodiscard]] std::optional<Outcome> get_outcome() const override {
@@ -48,6 +51,9 @@ Task<MutationService::Execution> MutationService::execute(const Mutation& mutati
   ShardState& state = environment_.space.state;
   if (const auto* link = std::get_if<LinkOperation>(&mutation.operation))
     co_await cancellation.run_interruptibly(environment_.space.locks.wait_for_older_links(link->inode));
+  // Another copy waits for a prepared one at the lock of its name, but a void request has no name.
+  if (is_void_request(mutation))
+    co_await cancellation.run_interruptibly(participant_.wait_for_result(mutation.client, mutation.sequence));
   PlannableMutation operation{mutation};
   const RecallPolicy recall_policy = get_recall_policy(mutation);
   if (recall_policy == RecallPolicy::recall_only) {
@@ -113,23 +119,20 @@ Task<> MutationService::wait_for_earlier_copies(MutationId id) {
   while (running_.contains(id)) co_await running_.at(id).wait(environment_.context.scheduler);
 }
 
-Task<ShardReplyBody> MutationService::handle(const ShardMutation& request, Cancellation& cancellation) {
+Task<MutationService::Execution> MutationService::handle(const ShardMutation& request,
+                                                         Cancellation& cancellation) {
   const Mutation& mutation = request.mutation;
   const MutationId id{mutation.client, mutation.sequence};
   if (running_.contains(id) && !co_await cancellation.run_interruptibly(wait_for_earlier_copies(id)))
-    co_return MutationResult{.outcome = MutationOutcome::refused};
-  if (running_.size() >= max_mutation_count_) co_return MutationResult{.outcome = MutationOutcome::refused};
+    co_return {MutationResult{.outcome = MutationOutcome::refused}};
+  if (running_.size() >= max_mutation_count_) co_return {MutationResult{.outcome = MutationOutcome::refused}};
 
   running_.try_emplace(id);
   const Execution execution = co_await execute(mutation, cancellation);
   running_.extract(id).mapped().notify_all();
-  if (!execution.result) co_return WrongShard{};
-  if (execution.is_journaled) {
-    co_await environment_.space.state.wait_for_commit(execution.required_index);
-  } else {
+  if (execution.result && !execution.is_journaled)
     co_await environment_.space.state.wait_until_readable(execution.required_index);
-  }
-  co_return *execution.result;
+  co_return execution;
 }
 
 }  // namespace fieldlock

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
+#include <absl/container/btree_map.h>
 
 #include <memory>
 #include <utility>
@@ -10,6 +10,7 @@
 #include "server/shard/rename_delegator.h"
 #include "server/shard/result_service.h"
 #include "server/transaction/cancellation.h"
+#include "server/transaction/participant.h"
 #include "server/transaction/transaction_environment.h"
 
 namespace fieldlock {
@@ -17,15 +18,23 @@ namespace fieldlock {
 /// Runs client mutations, each at most once.
 class MutationService {
  public:
-  MutationService(TransactionEnvironment& environment, ResultService& results, std::size_t max_mutation_count)
+  struct Execution {
+    std::optional<MutationResult> result;  ///< Absent on the wrong shard.
+    LogIndex required_index = 0;           ///< The result may be revealed once this entry has committed.
+    bool is_journaled = false;
+  };
+
+  MutationService(TransactionEnvironment& environment, Participant& participant, ResultService& results,
+                  std::size_t max_mutation_count)
       : environment_(environment),
+        participant_(participant),
         results_(results),
         max_mutation_count_(max_mutation_count),
         executed_count_(environment.context.counters.get("mutation.executed")) {}
 
   /// `request` must outlive the task. Its session server has checked it with validate_call; servers trust
   /// each other. A copy that `cancellation` drops is refused, and leaves no result.
-  Task<ShardReplyBody> handle(const ShardMutation& request, Cancellation& cancellation);
+  Task<Execution> handle(const ShardMutation& request, Cancellation& cancellation);
   [[nodiscard]] Future<DelegationResult> handle(DelegatedRename request) {
     return batcher_.handle(std::move(request));
   }
@@ -34,23 +43,20 @@ class MutationService {
  private:
   using MutationId = std::pair<ClientId, std::uint64_t>;
 
-  struct Execution {
-    std::optional<MutationResult> result;  ///< Absent on the wrong shard.
-    LogIndex required_index = 0;
-    bool is_journaled = false;
-  };
-
   /// A coroutine of its own, so that the next mutation reuses its large frame while that is in the CPU cache.
   Task<Execution> execute(const Mutation& mutation, Cancellation& cancellation);
   Task<> wait_for_earlier_copies(MutationId id);
 
   TransactionEnvironment& environment_;
+  Participant& participant_;
   ResultService& results_;
   std::size_t max_mutation_count_;
   std::uint64_t& executed_count_;
   RenameDelegator delegator_{environment_};
   RenameBatcher batcher_{environment_};
-  absl::flat_hash_map<MutationId, WaitQueue> running_;  ///< With the later copies that wait for each.
+  /// With the later copies that wait for each. A hash table would keep the size of the largest backlog, and
+  /// each access would miss the CPU cache.
+  absl::btree_map<MutationId, WaitQueue> running_;
 };
 
 }  // namespace fieldlock

@@ -117,15 +117,37 @@ Task<bool> ReadService::is_latest(const ShardRead& read, const Evaluation& evalu
       (!evaluation.result.value || has_same_groups(latest.result.value, evaluation.result.value));
 }
 
+bool ReadService::is_cooling(const InodeValue& value) const {
+  return std::ranges::any_of(simple_groups, [&](Groups group) {
+    if (!has_any(value.attributes.get_groups(), group)) return false;
+    const SimpleLock* lock = grants_.get_locks().find(GrantKey::for_group(value.attributes.inode, group));
+    return lock != nullptr && lock->state == SimpleLockState::cooling;
+  });
+}
+
+bool ReadService::try_finish(Peer sender, const ShardRead& read, Evaluation& evaluation) {
+  ShardReadResult& result = evaluation.result;
+  if (read.reservation_id != 0 || !evaluation.has_all_rows || evaluation.prepared_writer != nullptr ||
+      evaluation.is_wrong_shard || (result.value && result.value->attributes.type == FileType::directory))
+    return false;
+  // A grant after the commit needs a second evaluation, in vain if the value keeps changing.
+  if (!space_.state.is_readable(evaluation.required_index))
+    return result.value && !read.selection.with_xattrs && is_cooling(*result.value);
+  if (!read.sent_time) return true;
+  if (!space_.state.is_committed(issuer_.register_grants(sender.server, evaluation.name_key, result)))
+    return false;
+  issuer_.add_grants(sender, *read.sent_time, read.selection.is_prefetch, evaluation.name_key, result);
+  return true;
+}
+
 Task<ShardReplyBody> ReadService::handle(Peer sender, ShardRead read) {
   if (read.reservation_id != 0) {
     co_await reservations_.reserve_name(
         sender, read.reservation_id,
         LockKey::for_name(read.inode, space_.shard, space_.hash_name(read.inode, read.name)));
   }
-  Evaluation evaluation = evaluate_now(read);
-  if (!evaluation.has_all_rows || evaluation.prepared_writer != nullptr)
-    co_await evaluate_decided(read, evaluation);
+  Evaluation evaluation;
+  co_await evaluate_decided(read, evaluation);
   if (const LogIndex index =
           read.sent_time ? issuer_.register_grants(sender.server, evaluation.name_key, evaluation.result) : 0;
       !space_.state.is_committed(index)) {

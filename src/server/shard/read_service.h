@@ -19,6 +19,16 @@ namespace fieldlock {
 /// coordinators may have acknowledged them. A reply must be sent without suspension, to precede any recall.
 class ReadService {
  public:
+  struct Evaluation {
+    ShardReadResult result;
+    bool is_wrong_shard = false;
+    std::optional<LockKey> name_key;
+    LogIndex name_index = 0;  ///< The entry that the binding depends on.
+    LogIndex required_index = 0;
+    LockOwner* prepared_writer = nullptr;
+    bool has_all_rows = false;
+  };
+
   ReadService(ServerContext context, const AuthorityOptions& options, ShardNamespace& space,
               GrantTable& grants, GrantIssuer& issuer, Gatherer& gatherer)
       : context_(context),
@@ -30,6 +40,11 @@ class ReadService {
         read_memory_(context.scheduler, options.max_read_bytes),
         reservations_(context, space.locks, options.name_reservation_duration) {}
 
+  /// Evaluates `read` on the rows that are in memory, without a coroutine frame.
+  [[nodiscard]] Evaluation evaluate_now(const ShardRead& read) const;
+  /// Returns whether the result of `evaluation` answers `read` once its required index is readable. It adds
+  /// grants only if that is so already. Other reads need a task.
+  [[nodiscard]] bool try_finish(Peer sender, const ShardRead& read, Evaluation& evaluation);
   Task<ShardReplyBody> handle(Peer sender, ShardRead read);
   Task<ShardReplyBody> handle(ShardTotals read);
   Task<ShardReplyBody> handle(ShardLayout read);
@@ -41,23 +56,13 @@ class ReadService {
   }
 
  private:
-  struct Evaluation {
-    ShardReadResult result;
-    bool is_wrong_shard = false;
-    std::optional<LockKey> name_key;
-    LogIndex name_index = 0;  ///< The entry that the binding depends on.
-    LogIndex required_index = 0;
-    LockOwner* prepared_writer = nullptr;
-    bool has_all_rows = false;
-  };
-
   Evaluation evaluate(Workspace& workspace, const ShardRead& read, LockTable::PrepareSequence arrival) const;
-  /// Evaluates `read` on the rows that are in memory, without a coroutine frame.
-  [[nodiscard]] Evaluation evaluate_now(const ShardRead& read) const;
   void evaluate_inode(Workspace& workspace, InodeId inode, const Selection& selection,
                       LockTable::PrepareSequence arrival, Evaluation& evaluation) const;
   /// Replaces `evaluation` once no earlier transaction is undecided on the keys of `read`.
   Task<> evaluate_decided(const ShardRead& read, Evaluation& evaluation);
+  /// Returns whether a group of `value` is written too often for a grant.
+  [[nodiscard]] bool is_cooling(const InodeValue& value) const;
   /// Returns whether `evaluation` still has the latest values, and those are readable.
   Task<bool> is_latest(const ShardRead& read, const Evaluation& evaluation);
   /// Yields what `compute` does, or the error that says why `directory` is none.

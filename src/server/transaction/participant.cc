@@ -117,6 +117,21 @@ Task<> Participant::wait_for_acknowledged_changes(InodeId directory) {
   }
 }
 
+Task<> Participant::wait_for_result(ClientId client, std::uint64_t sequence) {
+  const auto is_result = [&](const Step& step) {
+    const auto* result = std::get_if<RecordResultStep>(&step);
+    return result != nullptr && result->client == client && result->sequence == sequence;
+  };
+  while (true) {
+    const auto branch = std::ranges::find_if(branches_, [&](const auto& element) {
+      return element.second->prepared && std::ranges::any_of(element.second->prepared->steps, is_result);
+    });
+    if (branch == branches_.end()) co_return;
+    context_.counters.record("txn.result_awaited");
+    co_await branch->second->locks.wait_for_release();
+  }
+}
+
 Task<Completion> Participant::handle(RecallRequest request) {
   co_await barrier_.clear(request.client, std::move(request.locks), request.mode);
   co_return Completion{};

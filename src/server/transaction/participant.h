@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/btree_map.h>
+
 #include <map>
 #include <memory>
 
@@ -35,6 +37,8 @@ class Participant {
   /// Ends when this shard has applied every transaction that may change its counts of `directory`, and may be
   /// acknowledged or visible elsewhere now.
   Task<> wait_for_acknowledged_changes(InodeId directory);
+  /// Ends when no prepared transaction would store a result of that mutation.
+  Task<> wait_for_result(ClientId client, std::uint64_t sequence);
 
   Task<Completion> handle(RecallRequest request);
   Task<Facts> handle(AcquireRequest request);
@@ -75,7 +79,7 @@ class Participant {
   WriteBarrier& barrier_;
   OwnershipCache& cache_;
   TransactionOptions options_;
-  std::map<TransactionId, std::shared_ptr<Branch>> branches_;
+  absl::btree_map<TransactionId, std::shared_ptr<Branch>> branches_;
   std::map<TransactionId, std::shared_ptr<Branch>> counting_branches_;  ///< Prepared, and may change counts.
   /// The latest term of each coordinator whose transactions a successor has resolved or delivered. A delayed
   /// PrepareRequest could otherwise prepare an applied transaction again, or commit an aborted one.

@@ -76,6 +76,8 @@ class SimpleLockTable {
   void refresh(SimpleLock& lock) const;
 
   [[nodiscard]] bool contains(const GrantKey& key) const { return locks_.contains(key); }
+  /// Starts to load the index of `key` into the CPU cache.
+  void prefetch_slot(const GrantKey& key) const { locks_.prefetch(key); }
   /// Returns all keys, in the order of the sweep.
   [[nodiscard]] const std::deque<GrantKey>& get_keys() const { return sweep_queue_; }
   [[nodiscard]] bool is_nearly_full() const {

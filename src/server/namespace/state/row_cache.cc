@@ -2,6 +2,8 @@
 
 #include <xxhash.h>
 
+#include "common/base/memory_prefetch.h"
+
 namespace fieldlock {
 namespace {
 
@@ -21,14 +23,17 @@ RowCache::RowCache(std::size_t max_log_bytes)
       written_(max_log_bytes / min_chunk_count),
       stored_(max_log_bytes / min_chunk_count) {}
 
-bool RowCache::KeyEqual::operator()(const Slot& slot, const Probe& probe) const {
-  return slot.key_hash == probe.key_hash && !probe.cache->get_log(slot).is_dropped(slot.position) &&
-         probe.cache->get_row(slot).get_key() == probe.key;
+bool RowCache::KeyEqual::operator()(const Slot& slot, const HashProbe& probe) const {
+  return slot.key_hash == probe.key_hash && !probe.cache->get_log(slot).is_dropped(slot.position);
 }
 
-RowCache::Probe RowCache::make_probe(std::string_view key) const {
-  return {this, key, XXH3_64bits(key.data(), key.size())};
+bool RowCache::KeyEqual::operator()(const Slot& slot, const Probe& probe) const {
+  return (*this)(slot, HashProbe{probe}) && probe.cache->get_row(slot).get_key() == probe.key;
 }
+
+std::uint64_t RowCache::hash_key(std::string_view key) { return XXH3_64bits(key.data(), key.size()); }
+
+RowCache::Probe RowCache::make_probe(std::string_view key) const { return {this, key, hash_key(key)}; }
 
 std::size_t RowCache::get_partition_index(const Probe& probe) {
   // A partition's table uses the low bits.
@@ -40,6 +45,22 @@ const CachedRow* RowCache::find(std::string_view key) const {
   const auto& slots = partitions_.at(get_partition_index(probe)).slots;
   const auto slot = slots.find(probe);
   return slot == slots.end() ? nullptr : &get_row(*slot);
+}
+
+void RowCache::prefetch_slot(std::uint64_t key_hash) const {
+  const HashProbe probe{{this, {}, key_hash}};
+  partitions_.at(get_partition_index(probe)).slots.prefetch(probe);
+}
+
+const CachedRow* RowCache::prefetch_row(std::uint64_t key_hash) const {
+  const HashProbe probe{{this, {}, key_hash}};
+  const auto& slots = partitions_.at(get_partition_index(probe)).slots;
+  const auto slot = slots.find(probe);
+  if (slot == slots.end()) return nullptr;
+  // The size of a typical entry. Reading the real size would wait for the miss.
+  constexpr std::size_t row_bytes = 112;
+  prefetch_bytes(&get_row(*slot), row_bytes);
+  return &get_row(*slot);
 }
 
 std::pair<const RowCache::Slot&, bool> RowCache::find_or_add_slot(std::string_view key) {

@@ -44,6 +44,11 @@ class RowCache {
   explicit RowCache(std::size_t max_log_bytes);
 
   [[nodiscard]] const CachedRow* find(std::string_view key) const;
+  [[nodiscard]] static std::uint64_t hash_key(std::string_view key);
+  /// The two stages that load the memory of a later find into the CPU cache. The second returns the row with
+  /// `key_hash`, if there is one.
+  void prefetch_slot(std::uint64_t key_hash) const;
+  const CachedRow* prefetch_row(std::uint64_t key_hash) const;  // NOLINT(modernize-use-nodiscard)
   /// Caches what the store holds, unless `key` is cached. Returns the cached row.
   const CachedRow& insert_stored(std::string_view key, RowValue value, TimePoint time);
   WriteResult write(std::string_view key, RowValue value, LogIndex index, TimePoint time);
@@ -68,6 +73,8 @@ class RowCache {
     std::string_view key;
     std::uint64_t key_hash = 0;
   };
+  /// Equals the slot of any key with its hash.
+  struct HashProbe : Probe {};
   struct KeyHash {
     using is_transparent = void;  // NOLINT(readability-identifier-naming)
     std::size_t operator()(const auto& key) const { return key.key_hash; }
@@ -77,6 +84,7 @@ class RowCache {
     using is_transparent = void;  // NOLINT(readability-identifier-naming)
     bool operator()(const Slot& left, const Slot& right) const { return &left == &right; }
     bool operator()(const Slot& slot, const Probe& probe) const;
+    bool operator()(const Slot& slot, const HashProbe& probe) const;
   };
   struct Partition {
     absl::flat_hash_set<Slot, KeyHash, KeyEqual> slots;

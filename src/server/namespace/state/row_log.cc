@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "common/base/check.h"
+#include "common/base/memory_prefetch.h"
 
 namespace fieldlock {
 
@@ -33,6 +34,11 @@ RowLog::Position RowLog::append(std::string_view key, RowValue value, LogIndex i
   const std::size_t offset = std::exchange(chunk.size, chunk.size + stored_size);
   chunk.last_index = index;
   chunk.last_append_time = time;
+  // A chunk is not in the CPU cache, and its rows are read right after they are written.
+  constexpr std::size_t prefetch_distance_bytes = 512;
+  if (chunk.size + prefetch_distance_bytes < chunk.capacity)
+    prefetch_bytes(&chunk.bytes[offset + prefetch_distance_bytes],
+                   std::min(stored_size, prefetch_distance_bytes));
   CachedRow& row = *new (&chunk.bytes[offset]) CachedRow;
   row.index_ = index;
   row.value_size_ = value_bytes.size();

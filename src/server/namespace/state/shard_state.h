@@ -46,6 +46,7 @@ class ShardState {
 
   /// Returns nullptr if the row must be loaded first. The pointer is valid until the next flush.
   [[nodiscard]] const CachedRow* find(std::string_view key);
+  [[nodiscard]] const RowCache& get_row_cache() const { return rows_; }
   Task<> load(std::vector<std::string> keys);
   /// Reads `keys` as they are when the task ends, on the store's threads, and caches nothing.
   Task<BulkRead> read_in_bulk(const std::vector<std::string>& keys);
