@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "client/path_walk.h"
+#include "common/base/memory_prefetch.h"
 #include "common/base/overloaded.h"
 
 namespace fieldlock::client {
@@ -16,6 +17,11 @@ constexpr Duration scan_interval_per_exchange = 10us;
 constexpr Duration max_scan_interval = 50ms;
 /// A move sends all calls again, and a flood would fill any server that it moves to.
 constexpr std::size_t max_moved_exchange_count = 256;
+/// A move drops all grants. Beyond this weight, a session moves only if it has made as many calls in its
+/// current window, because otherwise refilling its cache would be more load than the move takes off its
+/// server.
+constexpr std::size_t max_disposable_cache_weight = 1024;
+constexpr Duration rate_window = 5s;
 
 bool is_refusal(const ResultBody& body) {
   return std::visit(
@@ -36,6 +42,9 @@ bool is_valid_read_result(const ReadCall& read, const ReadResult& result) {
     if (!*previous || (*previous)->attributes.type != FileType::directory || !is_complete(step)) return false;
     previous = &step.value;
   }
+  if (result.starts_mutation && (read.chained_mutations.empty() || read.chained_mutations.front().is_resent ||
+                                 !find_last_directory(read, result)))
+    return false;
   return is_complete(result) && result.further_results.size() <= read.further_steps.size();
 }
 
@@ -61,9 +70,16 @@ bool is_equal_read(const ReadCall& left, const ReadCall& right) {
          (left.target.name.empty() || is_same_user(left.credentials, right.credentials));
 }
 
+/// Returns the mutation that `exchange` sends, alone or chained to a lookup, or null.
+Mutation* find_mutation(Exchange& exchange) {
+  auto* read = std::get_if<ReadCall>(&exchange.call.body);
+  if (read == nullptr) return std::get_if<Mutation>(&exchange.call.body);
+  return read->chained_mutations.empty() ? nullptr : &read->chained_mutations.front();
+}
+
 /// Records that the copy in flight, if any, will not be answered.
 void abandon_copy(Exchange& exchange) {
-  auto* mutation = std::get_if<Mutation>(&exchange.call.body);
+  Mutation* mutation = find_mutation(exchange);
   if (mutation != nullptr && exchange.frame_number) mutation->is_resent = true;
   exchange.frame_number.reset();
 }
@@ -73,13 +89,20 @@ void abandon_copy(Exchange& exchange) {
 bool CallTable::start(Exchange& exchange, CallContext& call, std::coroutine_handle<> waiter) {
   call.is_cached = false;
   exchange.result = nullptr;
-  if (is_aborting_ || call.deadline <= context_.get_time()) return false;
-  exchange.call.call_id = ++last_call_id_;
+  if (is_aborting_ || call.deadline <= context_.get_time()) {
+    abandon_copy(exchange);
+    return false;
+  }
+  if (context_.get_time() >= rate_window_end_) {
+    rate_window_end_ = context_.get_time() + rate_window;
+    rate_window_call_id_ = last_call_id_;
+  }
+  if (!exchange.frame_number) exchange.call.call_id = ++last_call_id_;
   exchange.deadline = call.deadline;
   exchange.stale_time = call.deadline - ((call.deadline - context_.get_time()) / 2);
   exchange.uid = call.credentials.uid;
   exchange.waiter = waiter;
-  exchanges_.emplace_hint(exchanges_.end(), last_call_id_, &exchange);
+  exchanges_.emplace_hint(exchanges_.end(), exchange.call.call_id, Entry{&exchange, waiter.address(), &call});
   request_wake(exchange.deadline);
   channel_.request_server();
   if (exchange.is_delayed) back_off(exchange);
@@ -87,6 +110,13 @@ bool CallTable::start(Exchange& exchange, CallContext& call, std::coroutine_hand
   pacer_.record_call(exchange.uid);
   send_if_ready(exchange);
   return true;
+}
+
+void CallTable::adopt_chained_mutation(Exchange& exchange, const Exchange& lookup) {
+  context_.record("client.chained_mutation");
+  exchange.call.call_id = lookup.call.call_id;
+  exchange.frame_number = channel_.get_frame_number();
+  channel_.expect_result();
 }
 
 // A read that left before `call` began may return a value older than a write acknowledged before `call`. In
@@ -111,7 +141,7 @@ void CallTable::send_if_ready(Exchange& exchange) {
       now >= exchange.deadline || !channel_.get_server() || is_aborting_ || exchange.is_paced) {
     return;
   }
-  if (std::holds_alternative<Mutation>(exchange.call.body) && !channel_.ensure_recent_epoch()) return;
+  if (find_mutation(exchange) != nullptr && !channel_.ensure_recent_epoch()) return;
   exchange.is_paced = !pacer_.request(exchange.uid, exchange.call.call_id, exchange.stale_time);
   exchange.is_paced ? request_wake(pacer_.get_wake_time()) : send(exchange);
 }
@@ -119,7 +149,7 @@ void CallTable::send_if_ready(Exchange& exchange) {
 void CallTable::send_paced_calls() {
   if (!pacer_.is_pacing()) return;
   while (const std::optional<std::uint64_t> call_id = pacer_.take_next(context_.get_time())) {
-    Exchange& exchange = *exchanges_.at(*call_id);
+    Exchange& exchange = *exchanges_.at(*call_id).exchange;
     exchange.is_paced = false;
     if (context_.get_time() < exchange.deadline) send(exchange);
   }
@@ -128,7 +158,7 @@ void CallTable::send_paced_calls() {
 
 void CallTable::send(Exchange& exchange) {
   const TimePoint now = context_.get_time();
-  if (auto* mutation = std::get_if<Mutation>(&exchange.call.body)) {
+  if (Mutation* mutation = find_mutation(exchange)) {
     if (mutation->is_resent) {
       context_.record("client.resent_mutation");
     } else {
@@ -139,6 +169,7 @@ void CallTable::send(Exchange& exchange) {
   exchange.call.sent_time = now;
   exchange.call.is_flooding = pacer_.is_flooding(exchange.uid);
   exchange.frame_number = channel_.get_frame_number();
+  context_.record("client.sent_call");
   channel_.send(exchange.call);
 }
 
@@ -149,23 +180,34 @@ void CallTable::back_off(Exchange& exchange) {
   request_wake(exchange.send_time);
 }
 
-bool CallTable::is_movable() const { return exchanges_.size() <= max_moved_exchange_count; }
+bool CallTable::is_movable() const {
+  const std::uint64_t call_count =
+      context_.get_time() < rate_window_end_ ? last_call_id_ - rate_window_call_id_ : 0;
+  return exchanges_.size() <= max_moved_exchange_count &&
+         cache_.get_weight() <= max_disposable_cache_weight + call_count;
+}
 
 void CallTable::handle_open() {
-  for (const auto& [call_id, exchange] : exchanges_) send_if_ready(*exchange);
+  for (const auto& [call_id, entry] : exchanges_) send_if_ready(*entry.exchange);
 }
 
 void CallTable::handle_loss() {
   pacer_.reset();
-  for (const auto& [call_id, exchange] : exchanges_) {
-    abandon_copy(*exchange);
-    exchange->is_paced = false;
+  for (const auto& [call_id, entry] : exchanges_) {
+    abandon_copy(*entry.exchange);
+    entry.exchange->is_paced = false;
   }
 }
 
 bool CallTable::handle_result(CallResult& result) {
-  Exchange* exchange = find_exchange(result.call_id);
-  if (exchange == nullptr) return true;
+  const auto position = exchanges_.find(result.call_id);
+  if (position == exchanges_.end()) return true;
+  const auto [exchange, waiter_frame, call] = position->second;
+  // The frames have left the CPU cache during the round trip. Their misses would otherwise follow each other.
+  constexpr std::size_t frame_margin_bytes = 256;
+  prefetch_bytes(exchange, sizeof(Exchange) + frame_margin_bytes);
+  prefetch_bytes(waiter_frame, frame_margin_bytes);
+  prefetch_bytes(call, frame_margin_bytes);
   if (!exchange->frame_number || !is_valid_result(exchange->call.body, result.body)) return false;
   exchange->frame_number.reset();
   if (is_refusal(result.body)) {
@@ -223,7 +265,7 @@ void CallTable::release_names(CallContext& call) {
 
 void CallTable::abort_all() {
   is_aborting_ = true;
-  while (!exchanges_.empty()) complete(*exchanges_.begin()->second);
+  while (!exchanges_.empty()) complete(*exchanges_.begin()->second.exchange);
   is_aborting_ = false;
 }
 
@@ -241,7 +283,8 @@ void CallTable::handle_timer() {
                                      max_scan_interval);
   TimePoint next_time = TimePoint::max();
   std::vector<std::uint64_t> expired_ids;
-  for (const auto& [call_id, exchange] : exchanges_) {
+  for (const auto& [call_id, entry] : exchanges_) {
+    Exchange* exchange = entry.exchange;
     if (exchange->deadline <= now) {
       expired_ids.push_back(call_id);
       continue;
@@ -259,7 +302,7 @@ void CallTable::handle_timer() {
 
 Exchange* CallTable::find_exchange(std::uint64_t call_id) {
   const auto position = exchanges_.find(call_id);
-  return position != exchanges_.end() ? position->second : nullptr;
+  return position != exchanges_.end() ? position->second.exchange : nullptr;
 }
 
 }  // namespace fieldlock::client

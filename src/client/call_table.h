@@ -70,6 +70,10 @@ class CallTable final : private ChannelObserver {
   /// only together with the table.
   [[nodiscard]] Awaiter perform(Exchange& exchange, CallContext& call) { return {{}, *this, exchange, call}; }
 
+  /// Makes the next perform of `exchange`, which must follow at once, await the mutation that `lookup` has
+  /// started.
+  void adopt_chained_mutation(Exchange& exchange, const Exchange& lookup);
+
   /// Precedes another resolution of a path whose inode had been removed.
   void record_stale_inode(CallContext& call);
   /// Must follow the last exchange of `call`.
@@ -82,6 +86,12 @@ class CallTable final : private ChannelObserver {
 
  private:
   using ReadKey = std::pair<InodeId, std::string>;
+  struct Entry {
+    Exchange* exchange = nullptr;
+    /// Addresses in the other coroutine frames that the result resumes.
+    const void* waiter_frame = nullptr;
+    const CallContext* call = nullptr;
+  };
 
   [[nodiscard]] bool has_calls() const override { return !exchanges_.empty(); }
   [[nodiscard]] bool is_movable() const override;
@@ -105,9 +115,11 @@ class CallTable final : private ChannelObserver {
   GrantCache& cache_;
   Channel channel_;
   SendPacer pacer_;
-  absl::btree_map<std::uint64_t, Exchange*> exchanges_;
+  absl::btree_map<std::uint64_t, Entry> exchanges_;
   absl::flat_hash_map<ReadKey, Exchange*> latest_shareable_reads_;
   std::uint64_t last_call_id_ = 0;
+  TimePoint rate_window_end_;
+  std::uint64_t rate_window_call_id_ = 0;  ///< last_call_id_ at the start of that window.
   bool is_aborting_ = false;
   TimePoint wake_time_ = TimePoint::max();
   TimePoint next_scan_time_;

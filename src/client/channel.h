@@ -35,6 +35,7 @@ class Channel {
       : context_(context), selector_(selector), cache_(cache), observer_(observer) {}
 
   [[nodiscard]] std::optional<ServerId> get_server() const { return server_; }
+  [[nodiscard]] bool is_moving() const { return server_ && selector_.is_running(); }
   [[nodiscard]] std::uint32_t get_request_epoch() const { return request_epoch_; }
   /// Returns the number of the frame that is not sent yet. It grows with each frame.
   [[nodiscard]] std::uint64_t get_frame_number() const { return frame_number_; }
@@ -46,6 +47,8 @@ class Channel {
   [[nodiscard]] bool ensure_recent_epoch();
   /// Needs a server.
   void send(const Call& call);
+  /// Records that the server has started a chained mutation.
+  void expect_result() { ++unanswered_call_count_; }
   void send(const ReleaseName& release);
   /// Does nothing without a server.
   void send_release(const ResultRelease& release);

@@ -40,6 +40,9 @@ class GrantCache {
   /// Changes whenever a directory's binding or ownership is dropped or replaced. No two caches share a value.
   [[nodiscard]] std::uint64_t get_directory_version() const { return directory_version_; }
 
+  /// Returns what counts toward the capacity.
+  [[nodiscard]] std::size_t get_weight() const { return weight_; }
+
   /// Records a read, so that the session keeps its lease.
   void mark_read() const {
     if (!was_read_.load(std::memory_order_relaxed)) was_read_.store(true, std::memory_order_relaxed);

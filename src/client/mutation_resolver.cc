@@ -17,6 +17,14 @@ bool is_entry_name(std::string_view name) {
   return !is_directory_reference(name) && name.size() <= max_name_bytes;
 }
 
+/// Returns the text after the last slash.
+std::string_view get_last_component(std::string_view path) { return path.substr(path.rfind('/') + 1); }
+
+bool is_entry_operation(const Operation& operation) {
+  return is_one_of<CreateOperation, MkdirOperation, SymlinkOperation, UnlinkOperation, RmdirOperation>(
+      operation);
+}
+
 Status get_directory_reference_error(const Operation& operation, std::string_view name) {
   if (is_one_of<UnlinkOperation>(operation)) return Status::is_directory;
   if (!is_one_of<RmdirOperation>(operation)) return Status::exists;
@@ -29,16 +37,37 @@ Status get_directory_reference_error(const Operation& operation, std::string_vie
 Task<Status> MutationResolver::resolve(const MutationPlan& plan, bool needs_inode, Mutation& mutation,
                                        CallContext& call) {
   const Operation& operation = mutation.operation;
-  if (is_one_of<CreateOperation, MkdirOperation, SymlinkOperation, UnlinkOperation, RmdirOperation>(
-          operation)) {
-    return resolve_name(*plan.location, mutation, call);
-  }
+  if (is_entry_operation(operation)) return resolve_name(*plan.location, mutation, call);
   if (is_one_of<LinkOperation>(operation)) return resolve_link(plan, mutation, call);
   if (is_one_of<RenameOperation>(operation)) return resolve_rename(plan, mutation, call);
   if (is_one_of<UnlockOperation>(operation)) return resolve_unlock(plan, mutation, call);
   // At the limit, only the inode tells whether a lock replaces another.
   const bool is_at_lock_limit = is_one_of<LockOperation>(operation) && locks_.is_full();
   return resolve_inode(plan, needs_inode || is_at_lock_limit, mutation, call);
+}
+
+std::optional<WalkGoal> MutationResolver::find_single_walk(const MutationPlan& plan,
+                                                           const Operation& operation) {
+  const std::string_view path = plan.location->path;
+  const std::string_view name = get_last_component(path);
+  if (!is_entry_name(name) || is_one_of<LinkOperation, LockOperation, UnlockOperation>(operation))
+    return std::nullopt;
+  const auto* rename = std::get_if<RenameOperation>(&operation);
+  if (rename == nullptr) return is_entry_operation(operation) ? WalkGoal::parent : WalkGoal::inode_or_name;
+  const std::string_view new_path = plan.other_location->path;
+  const std::string_view new_name = get_last_component(new_path);
+  const bool is_same_directory =
+      plan.location->base == plan.other_location->base &&
+      path.substr(0, path.size() - name.size()) == new_path.substr(0, new_path.size() - new_name.size());
+  const bool is_valid = is_entry_name(new_name) && !new_name.contains('\0') &&
+                        new_path.size() < max_path_bytes && !(rename->should_exchange && rename->no_replace);
+  return is_same_directory && is_valid ? std::optional{WalkGoal::parent} : std::nullopt;
+}
+
+void MutationResolver::set_target(const MutationPlan& plan, Target target, Mutation& mutation) {
+  if (auto* rename = std::get_if<RenameOperation>(&mutation.operation))
+    rename->destination = {target.inode, std::string{get_last_component(plan.other_location->path)}};
+  mutation.target = std::move(target);
 }
 
 auto MutationResolver::find_last_component(const Location& location, WalkGoal goal, CallContext& call)

@@ -16,6 +16,12 @@ class MutationResolver {
   /// operation on an inode is never addressed by name.
   Task<Status> resolve(const MutationPlan& plan, bool needs_inode, Mutation& mutation, CallContext& call);
 
+  /// Returns the goal of a walk along plan.location, if the mutation needs no other, and set_target alone
+  /// completes its resolution. Then the path ends in a plain name, and a rename stays in its directory.
+  [[nodiscard]] static std::optional<WalkGoal> find_single_walk(const MutationPlan& plan,
+                                                                const Operation& operation);
+  static void set_target(const MutationPlan& plan, Target target, Mutation& mutation);
+
  private:
   struct LastComponent {
     Target target;  ///< The name may be empty (for "/"), ".", ".." or too long.

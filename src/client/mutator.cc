@@ -10,6 +10,8 @@ namespace {
 /// With fewer concurrent mutations, a release would cost more than the results that it erases.
 constexpr std::uint64_t min_burst_size = 16;
 constexpr Duration release_delay = 1s;
+/// Each chained mutation whose lookup is unanswered when the connection fails costs a commit on every shard.
+constexpr std::size_t max_chained_lookup_count = 32;
 
 using InodePair = std::pair<InodeId, InodeId>;
 
@@ -57,11 +59,10 @@ Task<Result<AnyReply>> Mutator::run(const AnyRequest& request, MutationPlan& pla
   std::optional<InodePair> stale_inodes;
   for (bool needs_inode = false;;) {
     if (!mutation.is_resent) {
-      const Status status =
-          co_await resolver_.resolve(plan, needs_inode || call.is_reserving_names(), mutation, call);
+      const Status status = co_await resolve(plan, needs_inode || call.is_reserving_names(), exchange, call);
       if (status != Status::ok) co_return make_error(status);
       // Inode numbers are never reused, so the same addresses would be stale again.
-      if (stale_inodes == get_addressed_inodes(mutation)) {
+      if (!mutation.is_resent && !exchange.frame_number && stale_inodes == get_addressed_inodes(mutation)) {
         co_return make_error(addresses_handle(plan, *stale_inodes) ? Status::stale : Status::not_found);
       }
     }
@@ -79,11 +80,62 @@ Task<Result<AnyReply>> Mutator::run(const AnyRequest& request, MutationPlan& pla
       context_.record("client.stale_mutation");
       calls_.record_stale_inode(call);
       stale_inodes = get_addressed_inodes(mutation);
+    } else if (result->status == Status::retry) {
+      context_.record("client.voided_mutation");
     } else {
       co_return make_reply(plan, mutation, *result);
     }
     call.first_frame_number = calls_.get_channel().get_frame_number();
   }
+}
+
+Task<Status> Mutator::resolve(const MutationPlan& plan, bool needs_inode, Exchange& exchange,
+                              CallContext& call) {
+  auto& mutation = std::get<Mutation>(exchange.call.body);
+  const std::optional<WalkGoal> goal = MutationResolver::find_single_walk(plan, mutation.operation);
+  return goal && !needs_inode ? resolve_single_walk(plan, *goal, exchange, call)
+                              : resolver_.resolve(plan, needs_inode, mutation, call);
+}
+
+Task<Status> Mutator::resolve_single_walk(const MutationPlan& plan, WalkGoal goal, Exchange& exchange,
+                                          CallContext& call) {
+  PathWalk walk{*plan.location, call.credentials, {.goal = goal, .follow = plan.follow}};
+  std::optional<Status> status = reader_.advance_walk(walk, call);
+  if (!status) {
+    if (co_await chain_mutation(plan, walk, exchange, call)) co_return Status::ok;
+    status = co_await reader_.finish_walk(walk, call);
+  }
+  if (status == Status::ok)
+    MutationResolver::set_target(plan, {walk.get_inode(), std::string{walk.get_name()}},
+                                 std::get<Mutation>(exchange.call.body));
+  co_return *status;
+}
+
+Task<bool> Mutator::chain_mutation(const MutationPlan& plan, PathWalk& walk, Exchange& exchange,
+                                   CallContext& call) {
+  if (chained_lookup_count_ == max_chained_lookup_count || calls_.get_channel().is_moving()) co_return false;
+  Exchange lookup{.call = {.body = walk.make_read(false)}};
+  auto& read = std::get<ReadCall>(lookup.call.body);
+  const std::optional<std::string_view> name = walk.find_name_after(read);
+  if (!name) co_return false;
+  auto& mutation = std::get<Mutation>(exchange.call.body);
+  MutationResolver::set_target(plan, {InodeId{}, std::string{*name}}, mutation);
+  assign_sequence(mutation);
+  read.chained_mutations.push_back(std::move(mutation));
+  ++chained_lookup_count_;
+  co_await calls_.perform(lookup, call);
+  --chained_lookup_count_;
+  mutation = std::move(read.chained_mutations.front());
+  if (mutation.is_resent) co_return true;
+  auto* answer = lookup.result != nullptr ? &std::get<ReadResult>(*lookup.result) : nullptr;
+  if (answer != nullptr && answer->starts_mutation) {
+    set_directory(mutation, find_last_directory(read, *answer).value_or(InodeId{}));
+    calls_.adopt_chained_mutation(exchange, lookup);
+    co_return true;
+  }
+  sequences_.release(mutation.sequence);
+  if (answer != nullptr) reader_.accept_answer(walk, *answer, call);
+  co_return false;
 }
 
 Task<OrStatus<MutationResult>> Mutator::submit(Exchange& exchange, bool follow, CallContext& call) {
@@ -93,7 +145,7 @@ Task<OrStatus<MutationResult>> Mutator::submit(Exchange& exchange, bool follow, 
     if (lock != nullptr && !locks_.reserve(mutation.target, lock->groups)) {
       co_return std::unexpected(Status::no_locks);
     }
-    if (!mutation.is_resent) assign_sequence(mutation);
+    if (!mutation.is_resent && !exchange.frame_number) assign_sequence(mutation);
     co_await calls_.perform(exchange, call);
     if (lock != nullptr) locks_.release_reservation();
     const auto* result = exchange.result != nullptr ? &std::get<MutationResult>(*exchange.result) : nullptr;
@@ -106,6 +158,8 @@ Task<OrStatus<MutationResult>> Mutator::submit(Exchange& exchange, bool follow, 
     sequences_.release(mutation.sequence);
     mutation.is_resent = false;
     if (result == nullptr) co_return std::unexpected(Status::retry);
+    // The answer to a void request. The caller resolves the path again.
+    if (mutation.target.inode == InodeId{}) co_return *result;
     exchange.is_delayed = is_expired || result->status == Status::retry;
     if (exchange.is_delayed) continue;
     if (result->outcome == MutationOutcome::decided) co_return *result;

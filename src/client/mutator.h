@@ -14,7 +14,7 @@ namespace fieldlock::client {
 class Mutator {
  public:
   Mutator(SessionContext& context, CallTable& calls, Reader& reader)
-      : context_(context), calls_(calls), resolver_(reader, locks_) {}
+      : context_(context), calls_(calls), reader_(reader), resolver_(reader, locks_) {}
 
   /// `plan` points into `request`. With `pending`, the call starts by resending its mutation.
   Task<Result<AnyReply>> run(const AnyRequest& request, MutationPlan& plan, CallContext& call,
@@ -26,6 +26,14 @@ class Mutator {
   void release_all_results();
 
  private:
+  /// Like MutationResolver::resolve, but it may leave the mutation of `exchange` in flight, or as a void
+  /// request.
+  Task<Status> resolve(const MutationPlan& plan, bool needs_inode, Exchange& exchange, CallContext& call);
+  Task<Status> resolve_single_walk(const MutationPlan& plan, WalkGoal goal, Exchange& exchange,
+                                   CallContext& call);
+  /// Sends the mutation together with the read that `walk` needs, if that read can find its directory.
+  /// Returns whether the server may have started it. Otherwise `walk` continues.
+  Task<bool> chain_mutation(const MutationPlan& plan, PathWalk& walk, Exchange& exchange, CallContext& call);
   /// Returns a decided result, a redirection to a symlink that must be followed, or an error of the library.
   Task<OrStatus<MutationResult>> submit(Exchange& exchange, bool follow, CallContext& call);
   void assign_sequence(Mutation& mutation);
@@ -38,9 +46,11 @@ class Mutator {
 
   SessionContext& context_;
   CallTable& calls_;
+  Reader& reader_;
   ExplicitLocks locks_;
   MutationResolver resolver_;
   SequenceWindow sequences_;
+  std::size_t chained_lookup_count_ = 0;  ///< In flight.
   bool has_unknown_outcome_ = false;
   bool has_recent_burst_ = false;  ///< Since release_timer_ was set.
   Timer release_timer_;

@@ -220,6 +220,15 @@ std::vector<PathStep> PathWalk::list_further_steps() const {
   return steps;
 }
 
+std::optional<std::string_view> PathWalk::find_name_after(const ReadCall& read) const {
+  if (state_ != State::reading_name || is_last_) return std::nullopt;
+  std::size_t index = name_.size();
+  for (const PathStep& step : read.further_steps) index = skip_slashes(rest_, index) + step.name.size();
+  const std::string_view name = rest_.substr(skip_slashes(rest_, index));
+  if (name.contains('/') || is_special_name(name)) return std::nullopt;
+  return name;
+}
+
 void PathWalk::accept_answer(ReadResult& answer) {
   accept_value(answer.status, std::move(answer.value));
   // The server has checked search permission before each of these lookups.

@@ -64,6 +64,8 @@ class PathWalk {
   [[nodiscard]] ReadCall make_read(bool reserves_name) const;
   /// Returns whether the read concerns an ancestor, which other calls probably need too.
   [[nodiscard]] bool is_reading_ancestor() const { return is_reading_ancestor_; }
+  /// Returns the last component, if it is a plain name and `read`, from make_read, looks up all before it.
+  [[nodiscard]] std::optional<std::string_view> find_name_after(const ReadCall& read) const;
   void accept_answer(ReadResult& answer);
 
   // The results of a walk that ended with Status::ok. They are valid until the cache changes.

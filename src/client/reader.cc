@@ -55,12 +55,21 @@ OrStatus<AnyReply> make_reply(const Locate& /*locate*/, ResultBody& body) {
 }  // namespace
 
 Reader::WalkAwaiter::WalkAwaiter(Reader& reader, PathWalk& walk, CallContext& call) {
-  if (call.is_reserving_names()) walk.bypass_cache();
-  if (const auto status = walk.advance(reader.cache_, &reader.prefix_, reader.context_.get_time())) {
+  if (const auto status = reader.advance_walk(walk, call)) {
     status_ = *status;
   } else {
     reads_.emplace(reader.read_remaining_steps(walk, call));
   }
+}
+
+std::optional<Status> Reader::advance_walk(PathWalk& walk, const CallContext& call) {
+  if (call.is_reserving_names()) walk.bypass_cache();
+  return walk.advance(cache_, &prefix_, context_.get_time());
+}
+
+void Reader::accept_answer(PathWalk& walk, ReadResult& answer, CallContext& call) {
+  if (answer.get_last_status() == Status::stale) calls_.record_stale_inode(call);
+  walk.accept_answer(answer);
 }
 
 Task<Status> Reader::read_remaining_steps(PathWalk& walk, CallContext& call) {
@@ -71,12 +80,8 @@ Task<Status> Reader::read_remaining_steps(PathWalk& walk, CallContext& call) {
     co_await calls_.perform(exchange, call);
     if (read.reserves_name) call.reserving_call_ids.push_back(exchange.call.call_id);
     if (exchange.result == nullptr) co_return Status::retry;
-    auto& answer = std::get<ReadResult>(*exchange.result);
-    if (answer.get_last_status() == Status::stale) calls_.record_stale_inode(call);
-    if (call.is_reserving_names()) walk.bypass_cache();
-    walk.accept_answer(answer);
-    if (const std::optional<Status> status = walk.advance(cache_, &prefix_, context_.get_time()))
-      co_return *status;
+    accept_answer(walk, std::get<ReadResult>(*exchange.result), call);
+    if (const std::optional<Status> status = advance_walk(walk, call)) co_return *status;
   }
 }
 

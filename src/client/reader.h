@@ -33,6 +33,9 @@ class Reader {
 
   /// Runs `walk` to its end; await the result at once. A timeout gives Status::retry.
   WalkAwaiter finish_walk(PathWalk& walk, CallContext& call) { return {*this, walk, call}; }
+  /// Runs `walk` on the cache. Returns nothing if it needs a read.
+  [[nodiscard]] std::optional<Status> advance_walk(PathWalk& walk, const CallContext& call);
+  void accept_answer(PathWalk& walk, ReadResult& answer, CallContext& call);
   Task<OrStatus<Binding>> find_binding(const Location& location, bool follow, CallContext& call);
 
   /// `request` is not a mutation.

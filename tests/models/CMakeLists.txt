@@ -69,6 +69,10 @@ add_broken_variants(rename_batch refused_never_applies IGNORE_WITHDRAWAL WITHDRA
 add_broken_variants(rename_batch acknowledged_is_committed REPORT_BEFORE_DECISION)
 add_broken_variants(rename_batch replaced_inodes_are_removed PLAN_MEMBERS_INDEPENDENTLY)
 
+add_model_test(chained_mutation verified)
+add_broken_variants(chained_mutation applied_at_most_once
+  VOID_ON_PATH_SHARD VOLATILE_VOID VOID_WHILE_RUNNING VOID_WHILE_PREPARED)
+
 add_model_test(restart verified)
 add_broken_variants(restart one_leader_per_term
   VOTE_BEFORE_CONFIRMATION MAJORITY_RECOVERY CONFIRM_WITHOUT_QUORUM COUNT_REBUILDING_VOTES)

@@ -127,7 +127,9 @@ Json describe_server_work(const Workload& workload, const RunResult& result) {
     return get_counter_increase(result, name).value_or(0);
   };
   return {
-      {"round_trips_per_call", divide(*round_trip_count, call_count)},
+      // A chained mutation arrives in the message of its lookup.
+      {"round_trips_per_call",
+       divide(*round_trip_count - count_reports("session.chained_calls"), call_count)},
       {"changes_per_call", divide(change_count, call_count)},
       {"totals_reports_per_change",
        divide(count_reports("report.totals_accounted") + count_reports("report.contribution_accounted"),

@@ -55,6 +55,9 @@ struct ReadCall {
   /// The rest of a path. Every lookup but the last selects at most Groups::ownership, and none reserves a
   /// name.
   std::vector<PathStep> further_steps;
+  /// At most one. If the last lookup finds a directory, the server may start it with set_directory, as a call
+  /// with the same id. It never does if is_resent is set.
+  std::vector<Mutation> chained_mutations;
 };
 struct ReadResult {
   /// Status::stale: target.inode does not exist. Status::not_found: the name is absent.
@@ -64,11 +67,31 @@ struct ReadResult {
   std::optional<InodeValue> value;      ///< Present with Status::ok.
   /// For a prefix of the further steps. Each result but the last is a directory.
   std::vector<PathStepResult> further_results;
+  bool starts_mutation = false;  ///< The MutationResult of the chained mutation follows.
 
+  [[nodiscard]] const std::optional<InodeValue>& get_last_value() const {
+    return further_results.empty() ? value : further_results.back().value;
+  }
   [[nodiscard]] Status get_last_status() const {
     return further_results.empty() ? status : further_results.back().status;
   }
 };
+
+/// Returns the directory that all lookups of `read` have led to, if they have.
+[[nodiscard]] inline std::optional<InodeId> find_last_directory(const ReadCall& read,
+                                                                const ReadResult& result) {
+  const std::optional<InodeValue>& value = result.get_last_value();
+  if (result.further_results.size() != read.further_steps.size() || !value ||
+      value->attributes.type != FileType::directory)
+    return std::nullopt;
+  return value->attributes.inode;
+}
+
+/// Sets the directory of all names of a chained mutation.
+inline void set_directory(Mutation& mutation, InodeId directory) {
+  mutation.target.inode = directory;
+  if (auto* rename = std::get_if<RenameOperation>(&mutation.operation)) rename->destination.inode = directory;
+}
 
 /// Needs read permission, and search permission too if `groups` is not empty. Returns `limit` entries unless
 /// the directory ends. Answered with ListPage.

@@ -47,6 +47,7 @@ ClientId bind_client_id(CertificateSerial serial, ClientId claimed_client) {
 void restrict_call(const Principal& principal, ClientId client, CallBody& body) {
   if (auto* mutation = std::get_if<Mutation>(&body)) return restrict_mutation(principal, client, *mutation);
   if (auto* read = std::get_if<ReadCall>(&body)) {
+    for (Mutation& mutation : read->chained_mutations) restrict_mutation(principal, client, mutation);
     // hide_xattrs needs the ownership.
     Selection& selection =
         read->further_steps.empty() ? read->selection : read->further_steps.back().selection;

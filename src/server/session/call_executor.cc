@@ -5,8 +5,10 @@
 
 #include "common/base/check.h"
 #include "common/base/overloaded.h"
+#include "common/protocol/validation.h"
 #include "server/session/call_validation.h"
 #include "server/session/file_lock_checks.h"
+#include "server/session/mutation_voiding.h"
 #include "server/session/restricted_reads.h"
 
 namespace fieldlock {
@@ -79,6 +81,7 @@ void CallExecutor::dispatch_call(CallPosition position, CallBody& body) {
 }
 
 void CallExecutor::forward_mutation(CallPosition call, Mutation&& mutation) {
+  if (is_void_request(mutation)) return call->scope.spawn(run_void_request(call, std::move(mutation)));
   const Router::Address address = get_address(mutation.target);
   call->request_id = router_.send(
       address, ShardMutation{std::move(mutation)},
@@ -90,6 +93,16 @@ void CallExecutor::forward_mutation(CallPosition call, Mutation&& mutation) {
         calls_.send_result(call, result);
       },
       call->deadline);
+}
+
+Task<> CallExecutor::run_void_request(CallPosition call, Mutation mutation) {
+  context_.counters.record("session.void_requests");
+  const std::uint32_t shard_count = context_.cluster_map.shard_count;
+  const MutationResult result = co_await void_mutation(router_, shard_count, mutation);
+  Session* session = sessions_.find(call->connection);
+  for (std::uint32_t index = 0; session != nullptr && index < shard_count; ++index)
+    session->add_result_shard(static_cast<ShardId>(index));
+  calls_.send_result(call, result);
 }
 
 void CallExecutor::grant_lookup(Session& session, NameRead& found, auto& result) {
@@ -107,7 +120,7 @@ Task<> CallExecutor::run_read(CallPosition call, ReadCall read) {
   send_read_result(call, read, values, further_lookups);
 }
 
-void CallExecutor::send_read_result(CallPosition call, const ReadCall& read, ReadRunner::Values& values,
+void CallExecutor::send_read_result(CallPosition call, ReadCall& read, ReadRunner::Values& values,
                                     std::vector<NameRead>& further_lookups) {
   auto& [directory, found] = values;
   InodeRead& last = (further_lookups.empty() ? found : further_lookups.back()).inode;
@@ -125,8 +138,23 @@ void CallExecutor::send_read_result(CallPosition call, const ReadCall& read, Rea
   result.further_results.reserve(further_lookups.size());
   for (NameRead& lookup : further_lookups)
     grant_lookup(*session, lookup, result.further_results.emplace_back());
+  const bool may_start_mutation = !read.chained_mutations.empty() &&
+                                  !read.chained_mutations.front().is_resent &&
+                                  call->deadline - context_.scheduler.get_time() >= 1ms;
+  const std::optional<InodeId> parent = may_start_mutation ? find_last_directory(read, result) : std::nullopt;
+  result.starts_mutation = parent.has_value();
   calls_.deliver_result(*session, *call, std::move(body));
   if (byte_count != 0) reads_.get_budget().record_reply(*session, byte_count);
+  if (parent) start_chained_mutation(*session, *call, std::move(read.chained_mutations.front()), *parent);
+}
+
+void CallExecutor::start_chained_mutation(Session& session, const ActiveCall& lookup, Mutation&& mutation,
+                                          InodeId directory) {
+  ++chained_call_count_;
+  set_directory(mutation, directory);
+  const auto timeout =
+      std::chrono::ceil<std::chrono::milliseconds>(lookup.deadline - context_.scheduler.get_time());
+  start_call_(session, {lookup.call_id, static_cast<std::uint32_t>(timeout.count()), std::move(mutation)});
 }
 
 Task<> CallExecutor::read_further_steps(const ActiveCall& call, ReadCall& read, const InodeRead& first,

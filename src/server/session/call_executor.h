@@ -9,10 +9,13 @@ namespace fieldlock {
 /// Executes admitted calls: it answers each from the cache or forwards it, and ends it with its result.
 class CallExecutor {
  public:
+  /// Admits a chained mutation like any call of `session`.
+  using CallStarter = std::function<void(Session& session, Call call)>;
+
   /// It only stores `calls`, which may be constructed later.
   CallExecutor(ServerContext context, Router& router, SessionTable& sessions, ServerCache& cache,
                Reader& reader, ReadRunner& reads, CallMonitor& monitor, Admission& admission,
-               ActiveCallTable& calls)
+               ActiveCallTable& calls, CallStarter start_call)
       : context_(context),
         router_(router),
         sessions_(sessions),
@@ -21,7 +24,8 @@ class CallExecutor {
         reads_(reads),
         monitor_(monitor),
         admission_(admission),
-        calls_(calls) {}
+        calls_(calls),
+        start_call_(std::move(start_call)) {}
 
   /// Returns the server whose authority gets the first request of the call.
   [[nodiscard]] ServerId find_destination(const CallBody& body);
@@ -33,10 +37,13 @@ class CallExecutor {
   Task<> run_after_ancestor_check(CallPosition call, Credentials user, CallBody body);
   void dispatch_call(CallPosition position, CallBody& body);
   void forward_mutation(CallPosition call, Mutation&& mutation);
+  Task<> run_void_request(CallPosition call, Mutation mutation);
   Task<> run_read(CallPosition call, ReadCall read);
   /// Grants the values and sends them, with no suspension in between.
-  void send_read_result(CallPosition call, const ReadCall& read, ReadRunner::Values& values,
+  void send_read_result(CallPosition call, ReadCall& read, ReadRunner::Values& values,
                         std::vector<NameRead>& further_lookups);
+  void start_chained_mutation(Session& session, const ActiveCall& lookup, Mutation&& mutation,
+                              InodeId directory);
   /// Looks up the further steps of `read`, starting in `first`, and appends to `lookups`.
   Task<> read_further_steps(const ActiveCall& call, ReadCall& read, const InodeRead& first,
                             std::vector<NameRead>& lookups);
@@ -60,6 +67,8 @@ class CallExecutor {
   CallMonitor& monitor_;
   Admission& admission_;
   ActiveCallTable& calls_;
+  CallStarter start_call_;
+  std::uint64_t& chained_call_count_ = context_.counters.get("session.chained_calls");
   ContentRouter contents_{router_};
 };
 

@@ -35,7 +35,8 @@ CallRunner::CallRunner(ServerContext context, const SessionServerOptions& option
       reads_(context, options.replies, router, sessions, reader),
       refused_call_count_(context.counters.get("session.refused_calls")),
       admission_(context, options.admission.max_window, std::bind_front(&CallRunner::handle_admission, this)),
-      executor_(context, router, sessions, cache, reader, reads_, monitor_, admission_, calls_) {
+      executor_(context, router, sessions, cache, reader, reads_, monitor_, admission_, calls_,
+                std::bind_front(&CallRunner::start_call, this)) {
   schedule_sweep(sweep_interval);
 }
 

@@ -41,6 +41,10 @@ struct CallValidator {
     if (call.credentials.supplementary_gids.size() > max_supplementary_gid_count ||
         !is_valid_selection(call.selection) || !has_valid_steps(call))
       return Status::invalid_argument;
+    for (const Mutation& mutation : call.chained_mutations) {
+      if (call.chained_mutations.size() != 1 || mutation.target.name.empty()) return Status::invalid_argument;
+      if (const Status status = (*this)(mutation); status != Status::ok) return status;
+    }
     const Status status = call.target.name.empty() ? Status::ok : validate_name(call.target.name);
     return status == Status::ok ? validate_inode(call.target.inode) : status;
   }

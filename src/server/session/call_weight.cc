@@ -3,6 +3,7 @@
 #include <span>
 
 #include "common/base/codec.h"
+#include "common/protocol/validation.h"
 
 namespace fieldlock {
 namespace {
@@ -11,6 +12,8 @@ namespace {
 constexpr std::size_t list_entry_count_per_call = 16;
 /// A call counts as one more for this many bytes, which bounds the memory of queued calls.
 constexpr std::size_t bytes_per_call = 1024;
+/// A void request is a mutation on every shard.
+constexpr std::size_t void_request_weight = 64;
 
 std::size_t count_variable_bytes(const Mutation& mutation) {
   const std::size_t byte_count = std::span{mutation.fences}.size_bytes();
@@ -39,8 +42,12 @@ std::size_t get_call_weight(const CallBody& body) {
   std::size_t weight = 1;
   if (const auto* mutation = std::get_if<Mutation>(&body)) {
     byte_count += count_variable_bytes(*mutation);
+    if (is_void_request(*mutation)) weight = void_request_weight;
   } else if (const auto* read = std::get_if<ReadCall>(&body)) {
     for (const PathStep& step : read->further_steps) byte_count += sizeof(PathStepResult) + step.name.size();
+    for (const Mutation& chained : read->chained_mutations)
+      byte_count +=
+          count_variable_bytes(chained) + std::span{chained.credentials.supplementary_gids}.size_bytes();
   } else if (const auto* list = std::get_if<ListCall>(&body)) {
     weight += list->limit / list_entry_count_per_call;
     for (const ListPosition& position : list->cursor) byte_count += position.name.size();

@@ -25,6 +25,22 @@ TEST_F(RedirectTest, MovesAndDropsGrants) {
   EXPECT_GT(count_calls(Stat{"/a/b/file", Groups::simple}), 0U);
 }
 
+TEST_F(RedirectTest, SessionWithLargeCacheAndFewCallsStays) {
+  // Each file has two entries: its name and its inode.
+  for (int index = 0; index < 600; ++index) {
+    server.add_inode(root_inode, std::to_string(index), FileType::file);
+    run_stat("/" + std::to_string(index));
+  }
+  advance_time(5s);
+  redirect_to(target);
+  EXPECT_EQ(core->get_server(), origin);
+  EXPECT_EQ(count_calls(Stat{"/0", Groups::simple}), 0U);
+
+  for (int index = 0; index < 600; ++index) ASSERT_EQ(run_for_status(Chmod{"/0", 0644}), Status::ok);
+  redirect_to(target);
+  EXPECT_EQ(core->get_server(), target);
+}
+
 TEST_F(RedirectTest, ResendsMutationInFlight) {
   server.is_withholding_results = true;
   const Outcome outcome = start_call(Create{"/new"});
