@@ -73,9 +73,24 @@ void Process::wake_at(std::size_t loop_index, Duration time) {
   time = std::max({time, pause_end_, loop.pause_end});
   if (time >= loop.wake_time) return;
   loop.wake_time = time;
-  world_.schedule(time - world_.get_time(), [this, loop_index, time] {
-    if (loop_index < loops_.size() && loops_[loop_index]->wake_time == time) run_step(loop_index);
-  });
+  schedule_event(loop_index);
+}
+
+void Process::schedule_event(std::size_t loop_index) {
+  Loop& loop = *loops_[loop_index];
+  if (!loop.event_times.empty() && loop.event_times.back() <= loop.wake_time) return;
+  loop.event_times.push_back(loop.wake_time);
+  world_.schedule(loop.wake_time - world_.get_time(), [this, loop_index] { handle_event(loop_index); });
+}
+
+void Process::handle_event(std::size_t loop_index) {
+  // The event may belong to an earlier start of the process.
+  if (loop_index >= loops_.size()) return;
+  Loop& loop = *loops_[loop_index];
+  if (loop.event_times.empty() || loop.event_times.back() != world_.get_time()) return;
+  loop.event_times.pop_back();
+  if (loop.wake_time == world_.get_time()) return run_step(loop_index);
+  schedule_event(loop_index);
 }
 
 void Process::run_step(std::size_t loop_index) {
@@ -84,7 +99,9 @@ void Process::run_step(std::size_t loop_index) {
   if (world_.get_time() < std::max(pause_end_, loop.pause_end)) return wake_at(loop_index, world_.get_time());
   current_loop_index_ = loop_index;
   set_scheduler_time(loop.scheduler);
-  for (Action& input : std::exchange(loop.inputs, {})) input();
+  running_inputs_.swap(loop.inputs);
+  for (Action& input : running_inputs_) input();
+  running_inputs_.clear();
   flush();
   if (!is_running()) return;
   const Duration local_delay =

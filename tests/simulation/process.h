@@ -1,6 +1,5 @@
 #pragma once
 
-#include <deque>
 #include <memory>
 #include <vector>
 
@@ -47,13 +46,18 @@ class Process {  // NOLINT(cppcoreguidelines-special-member-functions)
  private:
   struct Loop {
     Scheduler scheduler;
-    std::deque<Action> inputs;
+    std::vector<Action> inputs;
     Duration pause_end{};
     Duration wake_time = Duration::max();
+    /// Of its events in the world, descending. An event for a timer thus outlasts the steps for earlier input.
+    std::vector<Duration> event_times;
   };
 
   void set_scheduler_time(Scheduler& scheduler);
   void wake_at(std::size_t loop_index, Duration time);
+  /// Ensures that the loop has an event at or before its wake_time.
+  void schedule_event(std::size_t loop_index);
+  void handle_event(std::size_t loop_index);
   void run_step(std::size_t loop_index);
 
   World& world_;
@@ -62,6 +66,7 @@ class Process {  // NOLINT(cppcoreguidelines-special-member-functions)
   Duration clock_offset_{};
   Duration wall_offset_;
   std::vector<std::unique_ptr<Loop>> loops_;
+  std::vector<Action> running_inputs_;  ///< A member, so that a step reuses its capacity.
   std::size_t current_loop_index_ = 0;
   Duration pause_end_{};  ///< Of all loops.
 };

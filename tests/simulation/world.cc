@@ -27,17 +27,26 @@ std::size_t Random::pick_weighted(const std::vector<std::uint32_t>& weights) {
 
 void World::schedule(Duration delay, Action action) {
   check(++event_count_ < max_event_count_, "a simulation ends within max_event_count events");
-  events_.push_back({time_ + delay, event_count_, std::move(action)});
+  if (free_action_indexes_.empty()) {
+    free_action_indexes_.push_back(actions_.size());
+    actions_.emplace_back();
+  }
+  const std::size_t index = free_action_indexes_.back();
+  free_action_indexes_.pop_back();
+  actions_[index] = std::move(action);
+  events_.push_back({time_ + delay, event_count_, index});
   std::ranges::push_heap(events_, is_later);
 }
 
 void World::run_events_until(Duration end) {
   while (!events_.empty() && events_.front().time <= end) {
     std::ranges::pop_heap(events_, is_later);
-    Event event = std::move(events_.back());
+    const Event event = events_.back();
     events_.pop_back();
     time_ = event.time;
-    event.action();
+    Action action = std::move(actions_[event.action_index]);
+    free_action_indexes_.push_back(event.action_index);
+    action();
   }
   time_ = end;
 }

@@ -70,10 +70,11 @@ class World {
   }
 
  private:
+  /// Its action is elsewhere, so that the heap moves only plain numbers.
   struct Event {
     Duration time{};
     std::uint64_t sequence = 0;
-    Action action;
+    std::size_t action_index = 0;
   };
 
   void run_events_until(Duration end);
@@ -85,6 +86,8 @@ class World {
   std::uint64_t event_count_ = 0;
   std::uint64_t digest_ = 0;
   std::vector<Event> events_;  ///< A heap.
+  std::vector<Action> actions_;
+  std::vector<std::size_t> free_action_indexes_;
   Counters counters_;
 };
 

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <numeric>
 #include <optional>
+#include <span>
 #include <utility>
 #include <vector>
 
@@ -35,7 +36,7 @@ class FollowerRanking {
   /// Returns the mean bytes that `server` proposes in a tick.
   [[nodiscard]] std::uint64_t get_load(ServerId server) const { return loads_[std::to_underlying(server)]; }
   /// Servers report their loads, because no server follows every leader.
-  void set_load(ServerId server, std::uint64_t load) { loads_[std::to_underlying(server)] = load; }
+  void set_load(ServerId server, std::uint64_t load) { loads_[mark_used(server)] = load; }
 
   /// Updates the load of `self`, and ranks the hot leaders last. Periodically it restores that order, which
   /// demotions after a stall of a shared disk would scramble for good.
@@ -43,20 +44,20 @@ class FollowerRanking {
     constexpr std::uint64_t min_hot_load = std::uint64_t{8} << 10U;
     constexpr std::uint64_t reset_tick_count = 5;
     set_load(self, std::midpoint(get_load(self), std::exchange(unreported_bytes_, 0)));
-    const std::uint64_t hot_load = std::max(min_hot_load, std::ranges::max(loads_) / 3);
+    const std::uint64_t hot_load = std::max(min_hot_load, std::ranges::max(std::span{loads_}.first(used_count_)) / 3);
     bool needs_reset = ++tick_count_ % reset_tick_count == 0;
-    for (std::size_t index = 0; index < loads_.size(); ++index) {
+    for (std::size_t index = 0; index < used_count_; ++index) {
       needs_reset = needs_reset || is_hot_leader_[index] != (loads_[index] >= hot_load);
       is_hot_leader_[index] = loads_[index] >= hot_load;
       // A server that has stopped reporting must not remain the busiest.
       if (index != std::to_underlying(self)) loads_[index] -= loads_[index] / 4;
     }
     if (!needs_reset) return;
-    for (std::size_t index = 0; index < ranks_.size(); ++index)
+    for (std::size_t index = 0; index < used_count_; ++index)
       ranks_[index] = is_hot_leader_[index] ? ranks_.size() + index : index;
     ++version_;
   }
-  void demote(ServerId server) { ranks_[std::to_underlying(server)] = ++version_; }
+  void demote(ServerId server) { ranks_[mark_used(server)] = ++version_; }
 
   /// Returns how long an entry may stay uncommitted before the lazy followers are asked to sync it.
   [[nodiscard]] Duration get_hedge_delay() const {
@@ -78,9 +79,17 @@ class FollowerRanking {
   }
 
  private:
+  /// Returns the index of `server`.
+  std::size_t mark_used(ServerId server) {
+    const std::size_t index = std::to_underlying(server);
+    used_count_ = std::max(used_count_, index + 1);
+    return index;
+  }
+
   std::vector<std::uint64_t> ranks_;
   std::vector<std::uint64_t> loads_;
   std::vector<bool> is_hot_leader_;
+  std::size_t used_count_ = 0;  ///< The servers from this index on have their initial rank and no load.
   std::uint64_t unreported_bytes_ = 0;
   std::uint64_t tick_count_ = 0;
   std::uint64_t version_;
