@@ -18,6 +18,13 @@ bool is_success(const MutationResult& result) {
   return result.outcome == MutationOutcome::decided && result.status == Status::ok;
 }
 
+/// Such a mutation has capacity of its own, because those that wait for its lock may have reached the limit.
+bool is_release(const Mutation& mutation) {
+  const auto* set_size = std::get_if<SetSizeOperation>(&mutation.operation);
+  return std::holds_alternative<UnlockOperation>(mutation.operation) ||
+         (set_size != nullptr && std::holds_alternative<write_lock::Publish>(set_size->step));
+}
+
 class PlannableMutation : public Plannable {
  public:
   explicit PlannableMutation(const Mutation& mutation) : mutation_(mutation) {}
@@ -125,7 +132,8 @@ Task<MutationService::Execution> MutationService::handle(const ShardMutation& re
   const MutationId id{mutation.client, mutation.sequence};
   if (running_.contains(id) && !co_await cancellation.run_interruptibly(wait_for_earlier_copies(id)))
     co_return {MutationResult{.outcome = MutationOutcome::refused}};
-  if (running_.size() >= max_mutation_count_) co_return {MutationResult{.outcome = MutationOutcome::refused}};
+  if (running_.size() >= max_mutation_count_ * (is_release(mutation) ? 2 : 1))
+    co_return {MutationResult{.outcome = MutationOutcome::refused}};
 
   running_.try_emplace(id);
   const Execution execution = co_await execute(mutation, cancellation);
