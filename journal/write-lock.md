@@ -59,6 +59,8 @@ I first guessed from a request's size alone whether an append continues. Every r
 unfinished, so each transfer waited for the limit and then tore a record: 3 of 3 transfers. With the call's size from
 `/proc/TID/syscall`, 0 of 221 did.
 
+[mount-appends.md](mount-appends.md) continues this for `writev`, AIO and `io_uring`.
+
 ## Cost
 
 Calls per second through mounts of three local servers: three alternating runs of 0.5 to 1 s each. The machine had a load average

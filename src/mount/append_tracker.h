@@ -1,28 +1,40 @@
 #pragma once
 
-#include <atomic>
+#include <sys/types.h>
+
 #include <cstddef>
+#include <cstdint>
+#include <mutex>
+#include <optional>
 
 #include "mount/open_file.h"
 
 namespace fieldlock::mount {
 
-/// Tells where the appends through one handle end, which the kernel's write requests do not show. The kernel
-/// sends the requests of one file one at a time.
+/// Tells where the appends through one handle start and end, which the kernel's write requests do not show.
+/// The kernel sends the requests of one file one at a time. Thread-safe.
 class AppendTracker {
  public:
-  /// Returns whether the caller's system call may continue after `write`.
-  [[nodiscard]] bool track_request(const WriteRequest& write);
-  /// A failed or short write ends its system call.
-  void end_system_call() {
-    remaining_bytes_ = 0;
-    is_size_unknown_ = false;
-  }
+  /// `has_byte_counter` says that the kernel counts each write call in the caller's /proc/TID/io.
+  [[nodiscard]] CallPart track_request(const WriteRequest& write, InodeId inode, bool has_byte_counter);
+  /// A short write ends its system call.
+  void end_call();
+  /// So does a failed one.
+  void record_failure(pid_t thread_id);
+  /// Returns whether a write of this thread has failed since the last call of this method.
+  [[nodiscard]] bool take_failure(pid_t thread_id);
 
  private:
-  std::atomic<std::size_t> remaining_bytes_ = 0;  ///< Of the current system call, if its size is known.
-  /// Only a short request then shows where the next system call starts.
-  std::atomic<bool> is_size_unknown_ = false;
+  /// Returns the bytes of the calls that the thread has started since its previous request, in any file.
+  [[nodiscard]] std::optional<std::uint64_t> count_started_bytes();
+
+  std::mutex mutex_;
+  pid_t thread_id_ = 0;  ///< Of the previous request, as are the next two.
+  std::optional<std::uint64_t> counter_value_;
+  /// The offset of the next request if it continues the call. Absent if the call has ended.
+  std::optional<std::uint64_t> next_offset_;
+  std::optional<std::uint64_t> remaining_bytes_;  ///< Of the call, if its size is known.
+  std::optional<pid_t> failed_thread_id_;
 };
 
 }  // namespace fieldlock::mount

@@ -4,6 +4,7 @@
 #include <limits>
 
 #include "common/protocol/permissions.h"
+#include "mount/caller_state.h"
 #include "mount/file_system.h"
 #include "mount/lock_operations.h"
 #include "mount/orphan.h"
@@ -60,16 +61,32 @@ Attributes apply_change(const Request& request, InodeId inode, const AttributeCh
   });
 }
 
+/// After an asynchronous write has failed, the kernel truncates the file to the size that it last saw. That
+/// would remove what other mounts have appended since. The kernel ignores the error.
+void refuse_write_rollback(const Request& request, FileHandle& handle) {
+  const pid_t thread_id = request.deadline.caller_thread_id;
+  if (handle.appends.take_failure(thread_id) && !is_in_ftruncate(thread_id)) throw_errno(ESTALE);
+}
+
 void handle_setattr(const Request& request, fuse_ino_t number, struct stat* values, int fields,
                     fuse_file_info* info) {
   FileSystem& file_system = request.file_system;
   const InodeId inode{number};
   const bool is_open_for_writing = info != nullptr && (fields & FUSE_SET_ATTR_SIZE) != 0 &&
                                    file_system.file_handles.get_handle(info->fh).mode.is_writable;
-  if (is_open_for_writing) check_file_locks(request, inode, *info);
+  if (is_open_for_writing) {
+    refuse_write_rollback(request, file_system.file_handles.get_handle(info->fh));
+    check_file_locks(request, inode, *info);
+  }
   const AttributeChange change = make_change(inode, *values, fields, is_open_for_writing);
   try {
-    request.reply_attributes(apply_change(request, inode, change));
+    const Attributes attributes = apply_change(request, inode, change);
+    if ((fields & FUSE_SET_ATTR_SIZE) != 0) {
+      file_system.nodes.access_node(inode, [&](Node& node) {
+        node.kernel_size.record_truncation(attributes.size->size, BootClock::now());
+      });
+    }
+    request.reply_attributes(attributes);
   } catch (const std::system_error& error) {
     // EAGAIN promises that nothing happened, but the call that timed out may have followed the change.
     throw_errno(error.code().value() == EAGAIN ? ETIMEDOUT : error.code().value());

@@ -2,19 +2,24 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <linux/aio_abi.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
 #include <unistd.h>
 
 #include <array>
+#include <bit>
+#include <charconv>
 #include <csignal>
 #include <cstdint>
 #include <fstream>
-#include <span>
+#include <sstream>
 #include <string>
 #include <string_view>
 #include <thread>
 #include <utility>
+#include <vector>
 
 #include "common/base/clock.h"
 #include "common/net/descriptor.h"
@@ -31,36 +36,121 @@ constexpr std::uint64_t make_signal_mask(auto... signal_numbers) {
   return ((std::uint64_t{1} << static_cast<unsigned>(signal_numbers - 1)) | ...);
 }
 
-struct SystemCall {
-  std::string number;
-  std::array<std::size_t, 6> arguments{};
+/// RWF_NOAPPEND, of Linux 6.9.
+constexpr std::uint64_t no_append_flag = 0x20;
 
-  [[nodiscard]] bool has_number(long expected) const { return number == std::to_string(expected); }
+/// A file in /proc/TID. Its descriptor stays open, because a caller's requests tend to follow each other. It
+/// fails once its thread has exited, also if the id is reused.
+class ThreadFile {
+ public:
+  explicit ThreadFile(std::string_view name) : name_(name) {}
+
+  /// The text is valid until the next call.
+  std::optional<std::string_view> read_text(pid_t thread_id) {
+    if (std::exchange(thread_id_, thread_id) == thread_id) {
+      if (const auto text = read_open_file()) return text;
+    }
+    const std::string path = fmt::format("/proc/{0}/task/{0}/{1}", thread_id, name_);
+    file_ = Descriptor{::open(path.c_str(), O_RDONLY | O_CLOEXEC)};
+    return read_open_file();
+  }
+
+ private:
+  std::optional<std::string_view> read_open_file() {
+    const ssize_t byte_count = ::pread(file_.get(), buffer_.data(), buffer_.size(), 0);
+    if (byte_count < 0) return std::nullopt;
+    return std::string_view{buffer_.data(), static_cast<std::size_t>(byte_count)};
+  }
+
+  std::string_view name_;
+  pid_t thread_id_ = 0;
+  Descriptor file_;
+  std::array<char, 4096> buffer_{};
 };
 
-SystemCall read_system_call(pid_t thread_id) {
-  const TimePoint deadline = BootClock::now() + max_sleep_wait;
-  while (true) {
-    std::ifstream file{fmt::format("/proc/{}/syscall", thread_id)};
-    SystemCall call;
-    file >> call.number >> std::hex;
-    for (std::size_t& argument : call.arguments) file >> argument;
-    if (call.number != "running" || BootClock::now() >= deadline) return call;
-    std::this_thread::sleep_for(max_stack_wait);
+struct SystemCall {
+  long number = -1;
+  std::array<std::uint64_t, 6> arguments{};
+};
+
+std::optional<SystemCall> read_system_call(pid_t thread_id) {
+  thread_local ThreadFile file{"syscall"};
+  const TimePoint start_time = BootClock::now();
+  std::optional<std::string_view> text;
+  while ((text = file.read_text(thread_id)) && text->starts_with("running")) {
+    const Duration wait = BootClock::now() - start_time;
+    if (wait >= max_sleep_wait) return std::nullopt;
+    if (wait >= max_stack_wait) std::this_thread::sleep_for(max_stack_wait);
   }
+  std::istringstream stream{std::string{text.value_or("")}};
+  SystemCall call;
+  stream >> call.number >> std::hex;
+  for (std::uint64_t& argument : call.arguments) stream >> argument;
+  std::uint64_t stack_pointer = 0;
+  stream >> stack_pointer;
+  // A worker of io_uring has a copy of its creator's registers, without the stack pointer.
+  if (stack_pointer == 0) return std::nullopt;
+  return call;
 }
 
-/// Returns the result of pread. The descriptor stays open, because a caller's requests tend to follow each
-/// other. It fails once its thread has exited, also if the id is reused.
-ssize_t read_stack(pid_t thread_id, std::span<char> buffer) {
-  thread_local pid_t open_thread_id = 0;
-  thread_local Descriptor file;
-  const auto read_file = [&] { return ::pread(file.get(), buffer.data(), buffer.size(), 0); };
-  if (std::exchange(open_thread_id, thread_id) == thread_id) {
-    if (const ssize_t byte_count = read_file(); byte_count >= 0) return byte_count;
+/// Copies an array from the thread's memory.
+template <class Item>
+std::optional<std::vector<Item>> read_array(pid_t thread_id, std::uint64_t address,
+                                            std::uint64_t item_count) {
+  constexpr std::uint64_t max_item_count = 65'536;
+  if (item_count > max_item_count) return std::nullopt;
+  std::vector<Item> items(item_count);
+  const iovec local{items.data(), items.size() * sizeof(Item)};
+  const iovec remote{std::bit_cast<void*>(address), local.iov_len};
+  if (std::cmp_not_equal(::process_vm_readv(thread_id, &local, 1, &remote, 1, 0), local.iov_len))
+    return std::nullopt;
+  return items;
+}
+
+std::optional<std::uint64_t> sum_buffer_sizes(pid_t thread_id, std::uint64_t address,
+                                              std::uint64_t buffer_count) {
+  const auto buffers = read_array<iovec>(thread_id, address, buffer_count);
+  if (!buffers) return std::nullopt;
+  std::uint64_t byte_count = 0;
+  for (const iovec& buffer : *buffers) byte_count += buffer.iov_len;
+  return byte_count;
+}
+
+std::optional<bool> parse_append_flags(std::uint64_t flags) {
+  if ((flags & (RWF_APPEND | no_append_flag)) == 0) return std::nullopt;
+  return (flags & RWF_APPEND) != 0;
+}
+
+/// It sends no request to any file system.
+bool is_descriptor_of(pid_t thread_id, std::uint64_t descriptor, InodeId inode) {
+  const std::string path = fmt::format("/proc/{}/fd/{}", thread_id, static_cast<int>(descriptor));
+  struct statx status{};
+  return ::statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC, STATX_INO, &status) == 0 &&
+         InodeId{status.stx_ino} == inode;
+}
+
+/// One io_submit can have several writes to `inode`. The result has only what they agree on.
+std::optional<WriteCall> find_submitted_write(pid_t thread_id, const SystemCall& call, InodeId inode) {
+  const auto addresses = read_array<std::uint64_t>(thread_id, call.arguments[2], call.arguments[1]);
+  if (!addresses) return std::nullopt;
+  std::optional<WriteCall> result;
+  for (const std::uint64_t address : *addresses) {
+    const auto blocks = read_array<iocb>(thread_id, address, 1);
+    if (!blocks) return std::nullopt;
+    const iocb& block = blocks->front();
+    const bool is_vectored = block.aio_lio_opcode == IOCB_CMD_PWRITEV;
+    if ((!is_vectored && block.aio_lio_opcode != IOCB_CMD_PWRITE) ||
+        !is_descriptor_of(thread_id, block.aio_fildes, inode)) {
+      continue;
+    }
+    WriteCall write{
+        is_vectored ? sum_buffer_sizes(thread_id, block.aio_buf, block.aio_nbytes) : block.aio_nbytes,
+        parse_append_flags(static_cast<std::uint32_t>(block.aio_rw_flags))};
+    if (result && result->is_append != write.is_append) return std::nullopt;
+    if (result && result->byte_count != write.byte_count) write.byte_count.reset();
+    result = write;
   }
-  file = Descriptor{::open(fmt::format("/proc/{}/stack", thread_id).c_str(), O_RDONLY | O_CLOEXEC)};
-  return read_file();
+  return result;
 }
 
 }  // namespace
@@ -82,25 +172,66 @@ bool has_fatal_signal(pid_t thread_id) {
 }
 
 CallSite read_call_site(pid_t thread_id) {
-  std::array<char, 4096> buffer;
+  thread_local ThreadFile file{"stack"};
   const TimePoint deadline = BootClock::now() + max_stack_wait;
   while (true) {
     const bool is_last_attempt = BootClock::now() >= deadline;
-    const ssize_t byte_count = read_stack(thread_id, buffer);
-    if (byte_count < 0) return CallSite::unknown;
-    const CallSite site = parse_call_site({buffer.data(), static_cast<std::size_t>(byte_count)});
+    const std::optional<std::string_view> stack = file.read_text(thread_id);
+    if (!stack) return CallSite::unknown;
+    const CallSite site = parse_call_site(*stack);
     if (site != CallSite::unknown || is_last_attempt) return site;
   }
 }
 
-std::size_t find_write_size(pid_t thread_id) {
-  const SystemCall call = read_system_call(thread_id);
-  return call.has_number(SYS_write) || call.has_number(SYS_pwrite64) ? call.arguments[2] : 0;
+std::optional<WriteCall> find_write_call(pid_t thread_id, InodeId inode) {
+  const std::optional<SystemCall> call = read_system_call(thread_id);
+  if (!call) return std::nullopt;
+  const auto& arguments = call->arguments;
+  WriteCall write;
+  std::uint64_t descriptor = arguments[0];
+  switch (call->number) {
+    case SYS_io_submit:
+      return find_submitted_write(thread_id, *call, inode);
+    case SYS_write:
+    case SYS_pwrite64:
+      write.byte_count = arguments[2];
+      break;
+    case SYS_pwritev2:
+      write.is_append = parse_append_flags(arguments[5]);
+      [[fallthrough]];
+    case SYS_writev:
+    case SYS_pwritev:
+      write.byte_count = sum_buffer_sizes(thread_id, arguments[1], arguments[2]);
+      break;
+    case SYS_splice:
+    case SYS_copy_file_range:
+      descriptor = arguments[2];
+      break;
+    case SYS_sendfile:
+      break;
+    default:
+      return std::nullopt;
+  }
+  // A thread can run a request of io_uring while it returns from any system call.
+  if (!is_descriptor_of(thread_id, descriptor, inode)) return std::nullopt;
+  return write;
 }
 
-bool has_append_argument(pid_t thread_id) {
-  const SystemCall call = read_system_call(thread_id);
-  return call.has_number(SYS_pwritev2) && (call.arguments[5] & RWF_APPEND) != 0;
+bool is_in_ftruncate(pid_t thread_id) {
+  const std::optional<SystemCall> call = read_system_call(thread_id);
+  return call && call->number == SYS_ftruncate;
+}
+
+std::optional<std::uint64_t> read_write_counter(pid_t thread_id) {
+  thread_local ThreadFile file{"io"};
+  constexpr std::string_view key = "\nwrite_bytes: ";
+  const std::string_view text = file.read_text(thread_id).value_or("");
+  const std::size_t index = text.find(key);
+  if (index == std::string_view::npos) return std::nullopt;
+  const std::string_view digits = text.substr(index + key.size());
+  std::uint64_t value = 0;
+  std::from_chars(digits.begin(), digits.end(), value);
+  return value;
 }
 
 }  // namespace fieldlock::mount

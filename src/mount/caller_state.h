@@ -1,10 +1,14 @@
 #pragma once
 
-// What /proc reports about a thread that waits for a reply. Each function returns false if it cannot tell.
+// What /proc reports about a thread that waits for a reply. A function that cannot tell returns false or
+// nothing.
 
 #include <sys/types.h>
 
-#include <cstddef>
+#include <cstdint>
+#include <optional>
+
+#include "fieldlock/types.h"
 
 #include "mount/call_site.h"
 
@@ -18,10 +22,19 @@ namespace fieldlock::mount {
 /// Reads the kernel stack of a thread that has sent a getattr or a lookup.
 [[nodiscard]] CallSite read_call_site(pid_t thread_id);
 
-/// Returns the size argument of the thread's write or pwrite call, or 0 if it cannot tell.
-[[nodiscard]] std::size_t find_write_size(pid_t thread_id);
+/// The arguments of a system call that a write request does not show.
+struct WriteCall {
+  std::optional<std::uint64_t> byte_count;
+  std::optional<bool> is_append;  ///< Set by RWF_APPEND or RWF_NOAPPEND.
+};
 
-/// Returns whether the thread calls pwritev2 with RWF_APPEND, which a write request does not show.
-[[nodiscard]] bool has_append_argument(pid_t thread_id);
+/// Returns the call with which the thread writes to `inode`. The arguments of io_uring cannot be read.
+[[nodiscard]] std::optional<WriteCall> find_write_call(pid_t thread_id, InodeId inode);
+
+/// Returns whether the thread is known to be in a call of ftruncate.
+[[nodiscard]] bool is_in_ftruncate(pid_t thread_id);
+
+/// Returns the thread's `write_bytes`. In Linux 6.12, FUSE adds the size of a write call at its start.
+[[nodiscard]] std::optional<std::uint64_t> read_write_counter(pid_t thread_id);
 
 }  // namespace fieldlock::mount

@@ -137,7 +137,14 @@ void handle_read(const Request& request, fuse_ino_t inode, std::size_t max_bytes
                                      .file->read_bytes({buffer.get(), max_bytes}, offset, is_cached_io(*info),
                                                        request.get_unchecked_options());
   check_file_locks(request, InodeId{inode}, *info);
+  if (is_cached_io(*info) && byte_count < max_bytes) request.report_size(InodeId{inode}, offset + byte_count);
   fuse_reply_buf(request.handle, buffer.get(), byte_count);
+}
+
+/// After a write or an allocation, the kernel raises its size of the file to `end_offset`.
+void record_kernel_write(const Request& request, fuse_ino_t inode, std::uint64_t end_offset) {
+  request.file_system.nodes.access_node(
+      InodeId{inode}, [&](Node& node) { node.kernel_size.record_write(end_offset, BootClock::now()); });
 }
 
 void handle_write(const Request& request, fuse_ino_t inode, const char* bytes, std::size_t byte_count,
@@ -150,25 +157,30 @@ void handle_write(const Request& request, fuse_ino_t inode, const char* bytes, s
     fuse_reply_write(request.handle, byte_count);
     return;
   }
-  if (file.has_privileges_to_clear(request.get_unchecked_options()))
-    file.clear_privileges(request.get_caller_options());
+  FileSystem& file_system = request.file_system;
   WriteRequest write{.bytes = {bytes, byte_count},
                      .offset = static_cast<std::uint64_t>(offset),
-                     .is_append = (info->flags & O_APPEND) != 0,
+                     .has_append_mode = (info->flags & O_APPEND) != 0,
+                     .may_be_append = file_system.nodes.access_node(
+                         InodeId{inode}, [&](Node& node) { return node.kernel_size.may_equal(offset); }),
                      .is_cached = is_cached_io(*info),
                      .caller_thread_id = request.deadline.caller_thread_id};
   AppendTracker& appends = handle.appends;
-  write.may_continue = write.is_append && appends.track_request(write);
+  if (write.may_be_append)
+    write.part = appends.track_request(write, InodeId{inode}, file_system.has_write_counters);
   WriteResult result;
   try {
+    if (file.has_privileges_to_clear(request.get_unchecked_options()))
+      file.clear_privileges(request.get_caller_options());
     result = file.write_bytes(write, check_locks);
     // For O_SYNC and O_DSYNC, the kernel sends an fsync request only after a cached write.
     if (!write.is_cached && (info->flags & O_DSYNC) != 0) file.sync_writes(handle.initial_error_count);
   } catch (const std::system_error&) {
-    appends.end_system_call();
+    appends.record_failure(write.caller_thread_id);
     throw;
   }
-  if (result.byte_count < byte_count) appends.end_system_call();
+  if (result.byte_count < byte_count) appends.end_call();
+  record_kernel_write(request, inode, offset + result.byte_count);
   // The kernel keeps a page of a cached write locked until the reply, and an invalidation waits for that
   // lock.
   if (write.is_cached) fuse_reply_write(request.handle, result.byte_count);
@@ -185,8 +197,9 @@ void handle_fallocate(const Request& request, fuse_ino_t inode, int mode, off_t 
   OpenFile& file = *get_handle(request, *info).file;
   if (file.has_privileges_to_clear(request.get_unchecked_options()))
     file.clear_privileges(request.get_caller_options());
-  file.allocate_range({mode, static_cast<std::uint64_t>(offset), static_cast<std::uint64_t>(length)},
-                      [&] { check_file_locks(request, InodeId{inode}, *info); });
+  const Allocation allocation{mode, static_cast<std::uint64_t>(offset), static_cast<std::uint64_t>(length)};
+  file.allocate_range(allocation, [&] { check_file_locks(request, InodeId{inode}, *info); });
+  record_kernel_write(request, inode, allocation.get_min_size());
   request.reply_ok();
 }
 

@@ -116,7 +116,15 @@ fuse_entry_param Request::make_entry(Node node) const {
   const fuse_entry_param entry{.ino = std::to_underlying(node.attributes.inode),
                                .attr = convert_attributes(node.attributes, node.device_number)};
   file_system.nodes.add_reference(std::move(node));
+  if (S_ISREG(entry.attr.st_mode)) report_size(InodeId{entry.ino}, entry.attr.st_size);
   return entry;
+}
+
+void Request::report_size(InodeId inode, std::uint64_t size) const {
+  const SizeReport report{size, deadline.caller_thread_id, start_time,
+                          file_system.open_files.is_open_for_writing(inode)};
+  file_system.nodes.access_node(
+      inode, [&](Node& node) { node.kernel_size.record_report(report, BootClock::now()); });
 }
 
 void Request::reply_entry(Node node) const {
@@ -126,6 +134,7 @@ void Request::reply_entry(Node node) const {
 
 void Request::reply_attributes(const Attributes& attributes) const {
   const struct stat status = convert_attributes(attributes, file_system.nodes.record_attributes(attributes));
+  if (S_ISREG(status.st_mode)) report_size(attributes.inode, status.st_size);
   fuse_reply_attr(handle, &status, /*attr_timeout=*/0);
 }
 

@@ -91,6 +91,8 @@ struct FileSystem {
   HandleTable<DirectoryStream> directory_handles;
   /// The kernel permits shared mappings of files with direct I/O, as Linux does from version 6.6.
   std::atomic<bool> can_map_direct_files = false;
+  /// The kernel counts the write calls on this mount in /proc/TID/io.
+  std::atomic<bool> has_write_counters = false;
 
   /// The kernel checks permissions (default_permissions). The cluster still checks every change.
   const bool has_kernel_checks = serves_several_users();
@@ -115,6 +117,7 @@ struct Request {
   RequestDeadline deadline{
       file_system.blocked_threads.take_start_time(fuse_req_ctx(handle)->pid) + file_system.call_timeout,
       fuse_req_ctx(handle)->pid};
+  TimePoint start_time = BootClock::now();
 
   /// Has the caller's uid, gid and supplementary gids.
   [[nodiscard]] CallOptions get_caller_options() const;
@@ -181,6 +184,9 @@ struct Request {
   /// Counts a reference of the kernel, so the result must be sent. Its timeouts are zero: the kernel caches
   /// neither the name nor the attributes.
   [[nodiscard]] fuse_entry_param make_entry(Node node) const;
+
+  /// Must precede each reply from which the kernel takes the size of a regular file.
+  void report_size(InodeId inode, std::uint64_t size) const;
 
   void reply_error(int error_number) const {
     if (BootClock::now() >= deadline.time) file_system.blocked_threads.record_threads();

@@ -22,6 +22,8 @@ constexpr int create_session_count = 3;
 /// FUSE_DIRECT_IO_ALLOW_MMAP, and the minor version of the protocol that introduced it.
 constexpr std::uint64_t direct_io_mapping_flag = std::uint64_t{1} << 36U;
 constexpr unsigned direct_io_mapping_version = 39;
+/// That of Linux 6.12, the earliest whose source was checked for task_io_account_write.
+constexpr unsigned write_counter_version = 41;
 
 /// libfuse sends the reply to INIT from the thread that ran negotiate_features.
 thread_local std::uint64_t added_init_flags = 0;
@@ -30,6 +32,10 @@ void negotiate_features(void* file_system, fuse_conn_info* connection) {
   // With the first two off, O_TRUNC and the clearing of setuid arrive as setattr requests. The third would
   // add a getattr to each read, which close-to-open consistency does not need.
   connection->want &= ~(FUSE_CAP_ATOMIC_O_TRUNC | FUSE_CAP_HANDLE_KILLPRIV | FUSE_CAP_AUTO_INVAL_DATA);
+  // The parts of one append would be in flight at once, and their caller could leave its system call.
+  connection->want &= ~FUSE_CAP_ASYNC_DIO;
+  static_cast<FileSystem*>(file_system)->has_write_counters =
+      connection->proto_minor >= write_counter_version;
   // Custom I/O has no splice functions here.
   connection->want &= ~FUSE_CAP_SPLICE_READ;
   if ((connection->want & FUSE_CAP_PARALLEL_DIROPS) != 0) added_init_flags |= FUSE_PARALLEL_DIROPS;

@@ -10,6 +10,7 @@
 
 #include "fieldlock/types.h"
 #include "mount/errors.h"
+#include "mount/kernel_size.h"
 
 namespace fieldlock::mount {
 
@@ -20,6 +21,7 @@ struct Node {
   std::uint64_t device_number = 0;
   std::string link_target;
   std::optional<std::vector<Xattr>> xattrs;  ///< Sorted by name. Absent if unknown.
+  KernelSize kernel_size;
 };
 
 /// The inodes that the kernel refers to. Thread-safe.

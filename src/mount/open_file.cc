@@ -34,7 +34,6 @@ OpenFile::~OpenFile() {
 void OpenFile::seed_attributes(const Attributes& attributes) {
   const auto lock = lock_until_deadline(mutex_);
   file_.seed_attributes(attributes, write_lock_.is_held() ? Groups::ownership : Groups::simple);
-  if (!local_size_) local_size_ = attributes.size->size;
 }
 
 void OpenFile::open_existing(const CallOptions& options, std::uint32_t access_mask) {
@@ -189,7 +188,6 @@ void OpenFile::refresh_with_foreign_writes(const CallOptions& options) {
 bool OpenFile::truncate_file(const SetSize& request, const CallOptions& options) {
   // The bytes below the new size include those of a dead writer.
   if (request.size != 0 || !file_.has_attributes()) refresh_with_foreign_writes(options);
-  local_size_ = request.size;
   // After O_TRUNC, a write is likely.
   return write_lock_.truncate_file(request, request.size == 0 && writable_handle_count_ != 0, options);
 }

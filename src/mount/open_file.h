@@ -37,14 +37,22 @@ struct HandleMode {
   bool uses_page_cache = false;  ///< In read calls. A mapping uses it in any case.
 };
 
+/// The position of a write request in its system call. The first two are false if it is unknown.
+struct CallPart {
+  bool is_first = false;
+  bool is_continuation = false;
+  bool may_continue = false;  ///< The next request may be a further part of the same append.
+};
+
 /// One write request of the kernel, other than a writeback.
 struct WriteRequest {
   std::span<const char> bytes;
-  std::uint64_t offset = 0;  ///< For an append, this is the size that the kernel last saw.
-  bool is_append = false;
-  bool is_cached = false;     ///< The kernel has also put the bytes into its page cache.
-  bool may_continue = false;  ///< The next request may be a further part of the same append.
+  std::uint64_t offset = 0;      ///< For an append, this is the size that the kernel last saw.
+  bool has_append_mode = false;  ///< O_APPEND. The request does not show RWF_APPEND or RWF_NOAPPEND.
+  bool may_be_append = false;    ///< `offset` may be the kernel's size of the file.
+  bool is_cached = false;        ///< The kernel has also put the bytes into its page cache.
   pid_t caller_thread_id = 0;
+  CallPart part;
 };
 
 /// Throws if the caller has lost a file lock.
@@ -75,6 +83,7 @@ class OpenFile {
   /// Returns the handle's argument for flush_writes and sync_writes.
   [[nodiscard]] std::uint64_t add_handle(HandleMode mode);
   void remove_handle(HandleMode mode);
+  [[nodiscard]] bool is_open_for_writing() const { return writable_handle_count_ != 0; }
 
   /// Returns the count of bytes read, which is short only at the end of the file. A read that `is_cached`
   /// fills the page cache, for which the kernel has asked for the size already.
@@ -127,13 +136,15 @@ class OpenFile {
   };
 
   [[nodiscard]] std::unique_lock<std::timed_mutex> lock_for_blocking();
-  [[nodiscard]] std::unique_lock<std::timed_mutex> lock_for_writing(LockCheck check_locks);
+  [[nodiscard]] std::unique_lock<std::timed_mutex> lock_for_writing(LockCheck check_locks,
+                                                                    bool is_new_call = false);
 
   // These need `mutex_`.
   [[nodiscard]] Attributes get_attributes();
   [[nodiscard]] ContentView get_content_view();
   void read_page(std::span<char> page, std::uint64_t offset);
-  // These two need WriteLock::prepare_to_write.
+  // These three need WriteLock::prepare_to_write.
+  [[nodiscard]] bool is_in_hole(const WriteRequest& request);
   [[nodiscard]] std::uint64_t select_write_offset(const WriteRequest& request);
   [[nodiscard]] std::size_t write_contents(std::span<const char> bytes, std::uint64_t offset);
   void refresh_with_foreign_writes(const CallOptions& options);
@@ -151,14 +162,13 @@ class OpenFile {
   PageImages page_images_;  ///< Kept while a handle is mappable for writing.
 
   std::optional<std::uint32_t> writer_uid_;  ///< Of the latest caller that opened the file for writing.
-  int writable_handle_count_ = 0;
+  std::atomic<int> writable_handle_count_ = 0;
   int handle_count_ = 0;
   int mappable_handle_count_ = 0;
   int cached_handle_count_ = 0;
   std::optional<std::uint64_t> synced_generation_;  ///< The name of its content file is durable.
-  /// The size that the kernel had at the first open, as changed by this mount's writes and truncations.
-  std::optional<std::uint64_t> local_size_;
-  bool has_foreign_size_change_ = false;  ///< The kernel's size may be stale from then on.
+  std::uint64_t write_end_offset_ = 0;              ///< Of the latest write request, in the file.
+  bool has_reported_refusal_ = false;
   bool is_service_requested_ = false;
   std::atomic<bool> needs_revalidation_ = false;
 };

@@ -1,11 +1,14 @@
 // The reads and writes of an OpenFile.
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <functional>
 #include <system_error>
 #include <tuple>
 #include <vector>
 
+#include "common/json/terminal_escape.h"
 #include "mount/caller_state.h"
 #include "mount/errors.h"
 #include "mount/open_file.h"
@@ -58,22 +61,22 @@ std::size_t OpenFile::read_bytes(std::span<char> buffer, std::uint64_t offset, b
 }
 
 WriteResult OpenFile::write_bytes(const WriteRequest& request, LockCheck check_locks) {
-  const auto lock = lock_for_writing(check_locks);
+  const auto lock = lock_for_writing(check_locks, request.part.is_first);
+  const std::uint64_t offset = select_write_offset(request);
+  // Another mount has appended since the previous part. The error makes the call return a short count.
+  if (request.part.is_continuation && offset != write_end_offset_) throw_errno(ESTALE);
   if (request.is_cached)
     page_images_.record_write(request.bytes, request.offset, std::bind_front(&OpenFile::read_page, this));
-  const std::uint64_t offset = select_write_offset(request);
   const std::size_t byte_count = write_contents(request.bytes, offset);
-  local_size_ = write_lock_.get_size_group().size;
-  write_lock_.set_append_incomplete(request.may_continue);
+  write_end_offset_ = offset + byte_count;
+  write_lock_.set_append_incomplete(request.part.may_continue);
   return {byte_count, request.is_cached ? offset != request.offset : cached_handle_count_ != 0};
 }
 
 void OpenFile::allocate_range(const Allocation& allocation, LockCheck check_locks) {
   const auto lock = lock_for_writing(check_locks);
   std::ignore = file_.get_store().get_directory().get_descriptor();  // Throws if the directory is detached.
-  if (local_size_.value_or(0) != write_lock_.get_size_group().size) has_foreign_size_change_ = true;
   file_.is_orphan() ? orphan_contents_.allocate_range(allocation) : write_lock_.allocate_range(allocation);
-  local_size_ = write_lock_.get_size_group().size;
 }
 
 void OpenFile::write_back_pages(std::span<const char> bytes, std::uint64_t offset, LockCheck check_locks) {
@@ -130,10 +133,11 @@ void OpenFile::revalidate_contents(const CallOptions& options) {
   }
 }
 
-std::unique_lock<std::timed_mutex> OpenFile::lock_for_writing(LockCheck check_locks) {
+std::unique_lock<std::timed_mutex> OpenFile::lock_for_writing(LockCheck check_locks, bool is_new_call) {
   // A caller that has lost its file lock must not take the write lock from the new holder.
   check_locks();
   auto lock = lock_for_blocking();
+  if (is_new_call) write_lock_.set_append_incomplete(false);
   write_lock_.prepare_to_write();
   check_locks();
   if (file_.is_orphan()) orphan_contents_.detect_truncation();
@@ -152,11 +156,30 @@ void OpenFile::read_page(std::span<char> page, std::uint64_t offset) {
   std::ranges::fill(page.subspan(*byte_count), '\0');
 }
 
+bool OpenFile::is_in_hole(const WriteRequest& request) {
+  const ContentView view = get_content_view();
+  const std::uint64_t end_offset = request.offset + request.bytes.size();
+  return end_offset <= view.group.size &&
+         (request.offset >= view.group.written_size ||
+          (view.contents && view.contents->is_hole(request.offset, end_offset)));
+}
+
 std::uint64_t OpenFile::select_write_offset(const WriteRequest& request) {
   const std::uint64_t size = write_lock_.get_size_group().size;
-  if (local_size_.value_or(0) != size) has_foreign_size_change_ = true;
-  if (request.is_append || request.offset == size) return size;
-  return has_foreign_size_change_ && has_append_argument(request.caller_thread_id) ? size : request.offset;
+  if (request.offset == size || (request.has_append_mode && request.may_be_append)) return size;
+  if (!request.has_append_mode && !request.may_be_append) return request.offset;
+  if (const std::optional<WriteCall> call = find_write_call(request.caller_thread_id, file_.get_inode()))
+    return call->is_append.value_or(request.has_append_mode) ? size : request.offset;
+  // Mounts that write disjoint ranges leave holes, which appenders do not.
+  if (!request.has_append_mode && is_in_hole(request)) return request.offset;
+  if (!std::exchange(has_reported_refusal_, true)) {
+    print_diagnostic(
+        "fieldlock",
+        fmt::format("refused a write at offset {} of inode {}, whose size is {}: it may "
+                    "be an append, and the arguments of thread {} cannot be read",
+                    request.offset, std::to_underlying(file_.get_inode()), size, request.caller_thread_id));
+  }
+  throw_errno(ESTALE);
 }
 
 std::size_t OpenFile::write_contents(std::span<const char> bytes, std::uint64_t offset) {

@@ -15,6 +15,12 @@ auto OpenFileTable::find_file(InodeId inode) -> Reference {
   return position == entries_.end() ? nullptr : add_reference(inode, position->second);
 }
 
+bool OpenFileTable::is_open_for_writing(InodeId inode) {
+  const std::scoped_lock lock{mutex_};
+  const auto position = entries_.find(inode);
+  return position != entries_.end() && position->second.file->is_open_for_writing();
+}
+
 auto OpenFileTable::add_reference(InodeId inode, Entry& entry) -> Reference {
   ++entry.reference_count;
   return {entry.file.get(), [this, inode](OpenFile* /*file*/) { release_file(inode); }};

@@ -28,6 +28,7 @@ class OpenFileTable {
   [[nodiscard]] Reference acquire_file(InodeId inode);
   /// Returns null if the file is not in use.
   [[nodiscard]] Reference find_file(InodeId inode);
+  [[nodiscard]] bool is_open_for_writing(InodeId inode);
   [[nodiscard]] std::vector<InodeId> list_inodes();
 
  private:

@@ -7,6 +7,7 @@
 #include <array>
 #include <csignal>
 #include <fstream>
+#include <sstream>
 #include <system_error>
 
 #include "cli/cluster/cluster_files.h"
@@ -53,7 +54,9 @@ TestMount::~TestMount() {
     send_signal(SIGCONT);
     const CommandResult result = stop_process(SIGTERM);
     EXPECT_EQ(result.exit_code, 0);
-    EXPECT_EQ(result.standard_error, "");
+    std::istringstream diagnostics{result.standard_error};
+    for (std::string line; std::getline(diagnostics, line);)
+      EXPECT_TRUE(allowed_line_prefix_ && line.starts_with(*allowed_line_prefix_)) << line;
   }
   if (is_mounted()) ::umount2(root_.c_str(), MNT_DETACH);
 }

@@ -26,10 +26,13 @@ class TestMount {
   [[nodiscard]] bool is_mounted() const;
   void send_signal(int signal_number) const { process_->send_signal(signal_number); }
   CommandResult stop_process(int signal_number);
+  /// The destructor otherwise expects that the process has written no diagnostic.
+  void allow_diagnostics(std::string line_prefix) { allowed_line_prefix_ = std::move(line_prefix); }
 
  private:
   std::filesystem::path root_;
   std::optional<ChildProcess> process_;
+  std::optional<std::string> allowed_line_prefix_;
 };
 
 /// A cluster with two mounts. It skips the test where this process cannot mount.
