@@ -267,7 +267,7 @@ class Run {
 
   void monitor_window(const Window& window) {
     // It takes the mutexes of the statistics, and an I/O thread must not wait for a preempted holder.
-    place_thread(ThreadRole::generator);
+    place_thread(ThreadRole::dispatcher);
     Series previous;
     for (TimePoint time = window.start + 1s; time <= window.end; time += 1s) {
       std::this_thread::sleep_for(time - BootClock::now());

@@ -45,7 +45,7 @@ std::vector<std::uint64_t> Dispatcher::wait_for_end() {
 }
 
 void Dispatcher::run_share(std::size_t share_index) {
-  place_thread(ThreadRole::generator);
+  place_thread(ThreadRole::dispatcher);
   struct Source {
     std::size_t group_index;
     double rate;

@@ -39,7 +39,7 @@ struct Arguments {
   Overrides overrides;
   CoordinatorOptions coordination;
   double coordination_timeout_seconds = 600;
-  std::uint32_t io_thread_count = std::clamp(get_usable_core_count() / 5, 1UZ, 16UZ);
+  std::uint32_t io_thread_count = std::clamp(get_usable_core_count() / 4, 1UZ, 16UZ);
   std::optional<double> network_tail_ms;
   bool is_across_machines = false;
   bool is_json = false;

@@ -53,13 +53,17 @@ bool confine_thread(CoreRange range) {
 CoreRange get_core_range(ThreadRole role, std::size_t core_count, std::size_t event_loop_count) {
   const std::size_t middle = core_count / 2;
   const std::size_t last_quarter = core_count - (core_count / 4);
+  const std::size_t last_eighth = core_count - std::max<std::size_t>(core_count / 8, 1);
   switch (role) {
     case ThreadRole::event_loop:
       return {0, middle};
     case ThreadRole::generator:
       return {middle, last_quarter};
+    case ThreadRole::dispatcher:
+      // It would wait for a whole iteration behind a generator's loop, because their priorities are equal.
+      return last_quarter < last_eighth ? CoreRange{last_quarter, last_eighth} : CoreRange{middle, last_quarter};
     case ThreadRole::journal:
-      return {core_count - std::max<std::size_t>(core_count / 8, 1), core_count};
+      return {last_eighth, core_count};
     case ThreadRole::background:
       return {middle, core_count};
     default:

@@ -16,6 +16,7 @@ constexpr std::size_t max_server_loop_count = 3;
 enum class ThreadRole : std::uint8_t {
   event_loop,  ///< Real-time priority, on the first half of the cores.
   generator,   ///< A load generator's event loop: real-time priority, on the third quarter.
+  dispatcher,  ///< A load generator's source of arrivals: real-time priority, on the seventh eighth.
   journal,     ///< Real-time priority, on the last eighth of the cores.
   worker,      ///< Normal priority, on the second half; on the last quarter if the loops fill their half.
   background,  ///< A lower priority, on the second half.

@@ -23,6 +23,15 @@ TEST(ThreadPlacementTest, RealtimeRolesGetDisjointCoresAndWorkersAvoidTheEventLo
   }
 }
 
+TEST(ThreadPlacementTest, DispatchersGetCoresBetweenThoseOfTheGeneratorAndTheJournals) {
+  for (std::size_t core_count = 8; core_count <= 256; ++core_count) {
+    const CoreRange range = get_core_range(ThreadRole::dispatcher, core_count, 1);
+    ASSERT_EQ(range.begin, get_core_range(ThreadRole::generator, core_count, 1).end) << core_count;
+    ASSERT_EQ(range.end, get_core_range(ThreadRole::journal, core_count, 1).begin) << core_count;
+    ASSERT_LT(range.begin, range.end) << core_count;
+  }
+}
+
 TEST(ThreadPlacementTest, StaysOffWhenTheLoopsNeedMoreThanHalfOfTheCores) {
   EXPECT_FALSE(enable_thread_placement((get_usable_core_count() / 2) + 1));
 }
