@@ -10,6 +10,7 @@
 #include "bench/history_service.h"
 #include "bench/report.h"
 #include "bench/resource_usage.h"
+#include "common/base/prefaulted_heap.h"
 #include "common/base/thread_placement.h"
 #include "common/config/client_config.h"
 #include "common/config/files.h"
@@ -21,7 +22,7 @@
 extern "C" const char* malloc_conf;
 // NOLINTNEXTLINE(*-non-const-global-variables)
 const char* malloc_conf =
-    "thp:always,narenas:8,dirty_decay_ms:120000,"
+    "thp:always,narenas:8,oversize_threshold:0,dirty_decay_ms:120000,"
     "tcache_nslots_small_min:512,tcache_nslots_small_max:1024,tcache_gc_incr_bytes:8388608";
 
 namespace fieldlock::bench {
@@ -147,8 +148,12 @@ int report_error(std::string_view message) {
 Result<Cluster> open_cluster(const Arguments& arguments) {
   const auto config = read_client_config(arguments.config_path);
   const bool is_beside_servers = config && is_local_cluster(*config);
-  if (is_beside_servers && !arguments.has_normal_priority && arguments.coordination.process.count == 1)
-    enable_thread_placement(config->servers.size());
+  if (is_beside_servers && !arguments.has_normal_priority && arguments.coordination.process.count == 1 &&
+      enable_thread_placement(config->servers.size())) {
+    // The caches of all reader sessions double within the same second.
+    constexpr std::size_t heap_lead_bytes = std::size_t{256} << 20U;
+    use_prefaulted_heap_in_all_threads(heap_lead_bytes);
+  }
   place_thread(ThreadRole::generator);
   Result<Cluster> cluster = Cluster::open(arguments.config_path, {arguments.io_thread_count});
   place_thread(ThreadRole::worker);

@@ -5,7 +5,7 @@
 #include "common/base/thread_placement.h"
 #include "common/net/random_seed.h"
 #include "server/runtime/build_version.h"
-#include "server/runtime/prefaulted_heap.h"
+#include "common/base/prefaulted_heap.h"
 #include "server/runtime/thread_plan.h"
 
 namespace fieldlock {

@@ -15,7 +15,7 @@
 #include "server/runtime/disk_supervisor.h"
 #include "server/runtime/metrics/metrics_service.h"
 #include "server/runtime/node_host.h"
-#include "server/runtime/prefaulted_heap.h"
+#include "common/base/prefaulted_heap.h"
 #include "server/runtime/server_credentials.h"
 #include "server/runtime/storage_recovery.h"
 #include "server/runtime/thread_plan.h"
