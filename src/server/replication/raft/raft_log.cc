@@ -3,6 +3,20 @@
 #include "common/base/check.h"
 
 namespace fieldlock {
+namespace {
+
+/// A checkpoint changes the reference counts of tens of thousands of payloads that have left the CPU's cache.
+/// Those atomic operations would wait for one cache miss after another.
+template <class SlotIterator>
+void prefetch_ahead(const SlotIterator& slot, const SlotIterator& end) {
+  constexpr std::ptrdiff_t prefetch_distance = 16;
+  if (end - slot <= 2 * prefetch_distance) return;
+  __builtin_prefetch(&slot[2 * prefetch_distance]);
+  // std::make_shared puts the reference counts right before the string.
+  __builtin_prefetch(reinterpret_cast<const char*>(slot[prefetch_distance].entry.payload.get()) - sizeof(long), 1);
+}
+
+}  // namespace
 
 const RaftLog::Slot& RaftLog::get_slot(LogIndex index) const {
   check(index > base_.index && index <= get_last_index(), "a requested log index is in memory");
@@ -27,9 +41,15 @@ std::size_t RaftLog::get_byte_count(LogIndex after, LogIndex through) const {
 }
 
 std::vector<SharedBytes> RaftLog::get_payloads(LogIndex after, LogIndex through) const {
+  check(after >= base_.index && after <= through && through <= get_last_index(),
+        "the requested payloads are in memory");
   std::vector<SharedBytes> payloads;
   payloads.reserve(through - after);
-  for (LogIndex index = after + 1; index <= through; ++index) payloads.push_back(get_entry(index).payload);
+  const auto end = entries_.begin() + static_cast<std::ptrdiff_t>(through - base_.index);
+  for (auto slot = end - static_cast<std::ptrdiff_t>(through - after); slot != end; ++slot) {
+    prefetch_ahead(slot, end);
+    payloads.push_back(slot->entry.payload);
+  }
   return payloads;
 }
 
@@ -51,7 +71,10 @@ void RaftLog::compact_through(LogIndex index) {
   if (index <= base_.index) return;
   const LogPosition base = get_position(index);
   base_offset_ = get_end_offset(index);
-  entries_.erase(entries_.begin(), entries_.begin() + static_cast<std::ptrdiff_t>(index - base_.index));
+  for (LogIndex count = index - base_.index; count > 0; --count) {
+    prefetch_ahead(entries_.begin(), entries_.end());
+    entries_.pop_front();
+  }
   base_ = base;
 }
 
