@@ -9,7 +9,8 @@ namespace fieldlock {
 /// nothing without jemalloc, or if the address space cannot be reserved.
 void use_prefaulted_heap();
 
-/// Does the same for all threads of the process, and stays `lead_bytes` ahead. Call it before any thread starts.
+/// Does the same for all threads of the process, and stays `lead_bytes` ahead. Call it before any thread
+/// starts.
 void use_prefaulted_heap_in_all_threads(std::size_t lead_bytes);
 
 }  // namespace fieldlock

@@ -61,7 +61,8 @@ CoreRange get_core_range(ThreadRole role, std::size_t core_count, std::size_t ev
       return {middle, last_quarter};
     case ThreadRole::dispatcher:
       // It would wait for a whole iteration behind a generator's loop, because their priorities are equal.
-      return last_quarter < last_eighth ? CoreRange{last_quarter, last_eighth} : CoreRange{middle, last_quarter};
+      return last_quarter < last_eighth ? CoreRange{last_quarter, last_eighth}
+                                        : CoreRange{middle, last_quarter};
     case ThreadRole::journal:
       return {last_eighth, core_count};
     case ThreadRole::background:

@@ -2,10 +2,10 @@
 
 #include <algorithm>
 
+#include "common/base/prefaulted_heap.h"
 #include "common/base/thread_placement.h"
 #include "common/net/random_seed.h"
 #include "server/runtime/build_version.h"
-#include "common/base/prefaulted_heap.h"
 #include "server/runtime/thread_plan.h"
 
 namespace fieldlock {
@@ -48,7 +48,7 @@ NodeHost::NodeHost(EventLoop& loop, const ServerConfig& config, const LoopOption
              .replication = {.checkpoint_bytes = std::size_t{config.checkpoint_mib} << 20U,
                              .pipeline = {.are_all_followers_eager = count_local_servers(config) == 1},
                              .balance = {.is_enabled = config.moves_slow_leaders}},
-             .authority = {.max_server_cached_bytes = std::size_t{config.row_cache_mib} << 20U,
+             .authority = {.max_cached_bytes = std::size_t{config.row_cache_mib} << 20U,
                            .content_retention = config.content_retention_ms * 1ms},
              .slow_operations = {config.slow_operation_ms * 1ms, log_warning}},
             list_loop_hosts(),

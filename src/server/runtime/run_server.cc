@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "common/base/check.h"
+#include "common/base/prefaulted_heap.h"
 #include "common/base/thread_placement.h"
 #include "common/config/files.h"
 #include "common/config/membership_file.h"
@@ -15,7 +16,6 @@
 #include "server/runtime/disk_supervisor.h"
 #include "server/runtime/metrics/metrics_service.h"
 #include "server/runtime/node_host.h"
-#include "common/base/prefaulted_heap.h"
 #include "server/runtime/server_credentials.h"
 #include "server/runtime/storage_recovery.h"
 #include "server/runtime/thread_plan.h"

@@ -13,21 +13,14 @@ TimePoint get_deadline(const Request& request, TimePoint now) {
   return TimePoint::max();
 }
 
-std::size_t get_max_cached_bytes(const AuthorityOptions& options, const ClusterMap& cluster_map) {
-  const std::size_t led_shard_count =
-      ((cluster_map.shard_count - 1) / cluster_map.get_active_server_count()) + 1;
-  // A shard caches read rows and written rows.
-  return std::min(options.max_cached_bytes, options.max_server_cached_bytes / (2 * led_shard_count));
-}
-
 }  // namespace
 
 Authority::Authority(const AuthorityEnvironment& environment, ShardId shard, ShardLog& log)
     : context_(environment.context),
       state_(context_.scheduler, environment.store, shard, log,
-             {get_max_cached_bytes(environment.options, context_.cluster_map),
+             {environment.options.max_cached_bytes / environment.options.shard_loop_count,
               make_key(RowKind::entry) + make_key(RowKind::part) + make_key(RowKind::removal),
-              std::string{recovered_row_kinds}}),
+              std::string{recovered_row_kinds}, environment.row_cache_usage}),
       locks_(context_.scheduler),
       space_{.cluster_map = context_.cluster_map,
              .shard = shard,

@@ -25,6 +25,7 @@ struct AuthorityEnvironment {
   OwnershipCache& cache;
   StoreReader& store;
   const AuthorityOptions& options;
+  std::shared_ptr<RowCacheUsage> row_cache_usage = std::make_shared<RowCacheUsage>();
 };
 
 /// The leader of one shard, for one term. Everything that it does not journal ends with it.

@@ -17,10 +17,8 @@ namespace fieldlock {
 struct AuthorityOptions {
   /// Keys with cached values. Above this, the oldest are recalled.
   std::size_t max_granted_key_count = 65'536;
-  /// Memory for rows that were read from the store, and as much again for checkpointed writes.
-  std::size_t max_cached_bytes = std::size_t{8} << 20U;
-  /// Lowers max_cached_bytes, so that the shards which a server normally leads stay within this total.
-  std::size_t max_server_cached_bytes = std::size_t{128} << 20U;
+  /// Memory for the cached rows of all shards that the server leads. Its shard loops divide it equally.
+  std::size_t max_cached_bytes = std::size_t{128} << 20U;
   /// A directory's absent names are not granted while its names on the shard change more often than this.
   std::uint32_t max_absent_grant_changes_per_second = 32;
   /// Mutations in progress. More are refused.

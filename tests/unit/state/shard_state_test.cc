@@ -2,6 +2,7 @@
 
 #include <map>
 #include <random>
+#include <ranges>
 
 #include "server/namespace/state/row_batch.h"
 #include "server/storage/change_batch.h"
@@ -126,6 +127,36 @@ TEST(ShardStateChunkTest, ReadsAndScansMatchAModelWhileChunksAreEvicted) {
     for (const auto& [key, value] : scan.get_result()) rows.emplace(key, value);
     ASSERT_TRUE(rows == expected) << "round " << round;
   }
+}
+
+TEST(RowCacheTest, ACacheUsesTheSharedMemoryUntilAnotherNeedsItsShare) {
+  constexpr std::size_t max_bytes = std::size_t{1} << 20U;
+  const auto usage = std::make_shared<RowCacheUsage>();
+  TimePoint time;
+  const auto fill_cache = [&](RowCache& cache) {
+    for (int number = 0; number < 4000; ++number) {
+      cache.insert_stored(std::to_string(number), std::string(1000, 'x'), time);
+      cache.evict(0, time += 1s);
+    }
+  };
+  const auto count_rows = [](const RowCache& cache) {
+    return std::ranges::count_if(std::views::iota(0, 4000),
+                                 [&](int number) { return cache.find(std::to_string(number)) != nullptr; });
+  };
+  RowCache first{max_bytes, usage};
+  std::optional<RowCache> second{std::in_place, max_bytes, usage};
+  fill_cache(first);
+  EXPECT_GT(count_rows(first), 1000);
+  EXPECT_LE(usage->byte_count, max_bytes);
+
+  fill_cache(*second);
+  first.evict(0, time);
+  EXPECT_GE(count_rows(*second), 250);
+  EXPECT_LE(usage->byte_count, max_bytes);
+
+  second.reset();
+  fill_cache(first);
+  EXPECT_GT(count_rows(first), 1000);
 }
 
 TEST_F(ShardStateTest, AWriteWithoutAWaiterIsProposedAfterADelay) {

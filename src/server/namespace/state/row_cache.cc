@@ -2,6 +2,8 @@
 
 #include <xxhash.h>
 
+#include <utility>
+
 #include "common/base/memory_prefetch.h"
 
 namespace fieldlock {
@@ -10,18 +12,23 @@ namespace {
 /// An operation that waits for the store restarts and reads its earlier rows again, so those must still be
 /// cached.
 constexpr Duration min_residence = 100ms;
-constexpr std::size_t min_chunk_count = 64;
+constexpr std::size_t min_chunk_count = 256;
 constexpr std::size_t min_sweep_size = 16;
-/// Erasing a chunk's rows from the order takes most of a millisecond. After this many chunks without a scan,
-/// the order is dropped instead, and the next scan rebuilds it.
-constexpr std::size_t max_unordered_chunk_count = 3;
 
 }  // namespace
 
-RowCache::RowCache(std::size_t max_log_bytes)
-    : max_log_bytes_(max_log_bytes),
-      written_(max_log_bytes / min_chunk_count),
-      stored_(max_log_bytes / min_chunk_count) {}
+RowCache::RowCache(std::size_t max_shared_bytes, std::shared_ptr<RowCacheUsage> usage)
+    : max_shared_bytes_(max_shared_bytes),
+      usage_(std::move(usage)),
+      written_(max_shared_bytes / min_chunk_count),
+      stored_(max_shared_bytes / min_chunk_count) {
+  ++usage_->cache_count;
+}
+
+RowCache::~RowCache() {
+  usage_->byte_count -= reported_byte_count_;
+  --usage_->cache_count;
+}
 
 bool RowCache::KeyEqual::operator()(const Slot& slot, const HashProbe& probe) const {
   return slot.key_hash == probe.key_hash && !probe.cache->get_log(slot).is_dropped(slot.position);
@@ -96,12 +103,9 @@ RowCache::WriteResult RowCache::write(std::string_view key, RowValue value, LogI
 }
 
 bool RowCache::order_rows(std::string_view prefixes, LogIndex stored_index, std::size_t max_row_count) {
-  unordered_chunk_count_ = 0;
-  if (const RowLog::Position stored_end = written_.find_end_of(stored_index); ordered_end_ < stored_end) {
-    // A skipped row may be the successor of an ordered one.
-    ordered_.clear();
-    ordered_end_ = stored_end;
-  }
+  // Few rows follow a recent checkpoint, so ordering them again costs less than erasing the stored ones.
+  if (const RowLog::Position stored_end = written_.find_end_of(stored_index); ordered_begin_ < stored_end)
+    restart_order(stored_end);
   for (std::size_t count = 0; count < max_row_count; ++count) {
     const CachedRow* row = written_.read_next(ordered_end_);
     if (row == nullptr) return true;
@@ -110,37 +114,38 @@ bool RowCache::order_rows(std::string_view prefixes, LogIndex stored_index, std:
   return false;
 }
 
-bool RowCache::needs_eviction(const RowLog& log, LogIndex stored_index, TimePoint time) const {
-  return log.get_byte_count() > max_log_bytes_ && log.get_oldest_chunk().last_index <= stored_index &&
-         time - log.get_oldest_chunk().last_append_time >= min_residence;
+void RowCache::restart_order(RowLog::Position begin) {
+  ordered_.clear();
+  ordered_begin_ = ordered_end_ = begin;
 }
 
-void RowCache::unorder_oldest_chunk() {
-  const RowLog::Position end = written_.get_begin() + RowLog::max_chunk_bytes;
-  if (ordered_end_ <= end) ordered_.clear();
-  if (ordered_.empty()) return;
-  if (++unordered_chunk_count_ > max_unordered_chunk_count) {
-    ordered_.clear();
-    ordered_end_ = 0;
-    return;
+void RowCache::update_usage() {
+  const std::size_t byte_count = written_.get_byte_count() + stored_.get_byte_count();
+  usage_->byte_count = usage_->byte_count - std::exchange(reported_byte_count_, byte_count) + byte_count;
+}
+
+RowLog* RowCache::find_evictable_log(LogIndex stored_index, TimePoint time) {
+  update_usage();
+  if (usage_->byte_count <= max_shared_bytes_) return nullptr;
+  const std::size_t min_log_bytes = max_shared_bytes_ / usage_->cache_count / 2;
+  const bool is_written_larger = written_.get_byte_count() > stored_.get_byte_count();
+  for (RowLog* log : {is_written_larger ? &written_ : &stored_, is_written_larger ? &stored_ : &written_}) {
+    if (log->get_byte_count() > min_log_bytes && log->get_oldest_chunk().last_index <= stored_index &&
+        time - log->get_oldest_chunk().last_append_time >= min_residence)
+      return log;
   }
-  for (RowLog::Position cursor = 0; cursor < end;) {
-    const CachedRow* row = written_.read_next(cursor);
-    if (row == nullptr || cursor > end) return;
-    const auto position = ordered_.find(OrderedRow{*row});
-    if (position != ordered_.end() && position->row == row) ordered_.erase(position);
-  }
+  return nullptr;
 }
 
 void RowCache::evict(LogIndex stored_index, TimePoint time) {
-  // A checkpoint makes many chunks evictable at once, and each may have ordered rows.
-  constexpr std::size_t max_written_chunk_count = 8;
-  while (needs_eviction(stored_, stored_index, time)) stored_.drop_oldest_chunk();
-  for (std::size_t count = 0; count < max_written_chunk_count && needs_eviction(written_, stored_index, time);
-       ++count) {
-    unorder_oldest_chunk();
-    written_.drop_oldest_chunk();
+  // A checkpoint can make thousands of chunks evictable at once.
+  constexpr std::size_t max_dropped_chunk_count = 128;
+  for (std::size_t count = 0; count < max_dropped_chunk_count; ++count) {
+    RowLog* log = find_evictable_log(stored_index, time);
+    if (log == nullptr) break;
+    log->drop_oldest_chunk();
   }
+  if (ordered_begin_ < written_.get_begin()) restart_order(written_.get_begin());
 }
 
 }  // namespace fieldlock

@@ -4,12 +4,19 @@
 #include <absl/container/flat_hash_set.h>
 
 #include <array>
+#include <memory>
 #include <string_view>
 
 #include "common/base/key_prefix.h"
 #include "server/namespace/state/row_log.h"
 
 namespace fieldlock {
+
+/// The memory that the caches of one event loop use together.
+struct RowCacheUsage {
+  std::size_t byte_count = 0;
+  std::size_t cache_count = 0;
+};
 
 /// The rows that a leader keeps in memory: logs of the written and of the read ones, under one hash index.
 /// Eviction drops chunks and leaves the index alone. A row's address is stable until it is evicted.
@@ -40,8 +47,14 @@ class RowCache {
     const CachedRow* old_row = nullptr;  ///< Null if the key was not cached.
   };
 
-  /// `max_log_bytes` bounds each of the two logs, except for rows that cannot be evicted yet.
-  explicit RowCache(std::size_t max_log_bytes);
+  /// `max_shared_bytes` bounds the caches that share `usage`, except for rows that cannot be evicted yet.
+  /// Each may keep an equal share, and may use what the others leave.
+  RowCache(std::size_t max_shared_bytes, std::shared_ptr<RowCacheUsage> usage);
+  RowCache(const RowCache&) = delete;
+  RowCache& operator=(const RowCache&) = delete;
+  RowCache(RowCache&&) = delete;
+  RowCache& operator=(RowCache&&) = delete;
+  ~RowCache();
 
   [[nodiscard]] const CachedRow* find(std::string_view key) const;
   [[nodiscard]] static std::uint64_t hash_key(std::string_view key);
@@ -56,7 +69,7 @@ class RowCache {
   /// Orders up to `max_row_count` of the rows written since the last call, if their first byte is in
   /// `prefixes`. It may omit rows with an index up to `stored_index`. Returns whether no row is left.
   bool order_rows(std::string_view prefixes, LogIndex stored_index, std::size_t max_row_count);
-  /// Is complete after order_rows returned true, until the next write.
+  /// Is complete after order_rows returned true, until the next write or eviction.
   [[nodiscard]] const OrderedRows& get_ordered() const { return ordered_; }
 
   /// Evicts the oldest rows with an index up to `stored_index`, down to the size limit.
@@ -99,16 +112,21 @@ class RowCache {
   [[nodiscard]] CachedRow& get_row(const Slot& slot) const { return get_log(slot).get_row(slot.position); }
   /// Returns the slot of `key`, and whether it is new. The caller then sets its position.
   std::pair<const Slot&, bool> find_or_add_slot(std::string_view key);
-  [[nodiscard]] bool needs_eviction(const RowLog& log, LogIndex stored_index, TimePoint time) const;
-  void unorder_oldest_chunk();
+  /// Returns the log whose oldest chunk should be dropped now, if any.
+  [[nodiscard]] RowLog* find_evictable_log(LogIndex stored_index, TimePoint time);
+  void update_usage();
+  void restart_order(RowLog::Position begin);
 
-  std::size_t max_log_bytes_;
+  std::size_t max_shared_bytes_;
+  std::shared_ptr<RowCacheUsage> usage_;
+  std::size_t reported_byte_count_ = 0;  ///< This cache's part of usage_.
   RowLog written_;
   RowLog stored_;
   std::array<Partition, partition_count> partitions_;
   OrderedRows ordered_;
-  RowLog::Position ordered_end_ = 0;       ///< In written_.
-  std::size_t unordered_chunk_count_ = 0;  ///< Since the latest order_rows.
+  // The part of written_ that ordered_ covers.
+  RowLog::Position ordered_begin_ = 0;
+  RowLog::Position ordered_end_ = 0;
 };
 
 }  // namespace fieldlock

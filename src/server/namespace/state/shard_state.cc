@@ -14,8 +14,10 @@ namespace {
 /// How long writes that nobody waits for stay pending.
 constexpr Duration max_proposal_delay = 20ms;
 constexpr std::size_t max_pending_bytes = std::size_t{2} << 20U;
-/// Replaying and ordering yield to other work after this many rows.
+/// Replaying yields to other work after this many rows.
 constexpr std::size_t slice_row_count = 2048;
+/// Ordering a row takes several cache misses.
+constexpr std::size_t first_ordered_row_count = 512;
 constexpr std::size_t scan_all_page_size = 4096;
 /// Chunks of one read run in parallel.
 constexpr std::ptrdiff_t bulk_read_chunk_size = 256;
@@ -40,7 +42,7 @@ ShardState::ShardState(Scheduler& scheduler, StoreReader& store, ShardId shard, 
       shard_(shard),
       log_(log),
       options_(std::move(options)),
-      rows_(options_.max_cached_bytes) {}
+      rows_(options_.max_cached_bytes, options_.cache_usage) {}
 
 Task<> ShardState::replay_log(std::string recovered_begin, std::function<Task<>(KeyValue)> visit) {
   const EvictionGuard guard{*this};
@@ -120,9 +122,9 @@ Task<ScanPage> ShardState::scan(std::string begin, std::string end, std::size_t 
   std::vector<KeyValue> stored = co_await read;
   if (log_.has_term_ended()) co_await std::suspend_always{};
   // The slices grow, so that they outpace any rate of writes.
-  for (std::size_t row_count = slice_row_count;
+  for (std::size_t row_count = first_ordered_row_count;
        !rows_.order_rows(options_.scanned_prefixes, get_stored_index(), row_count);
-       row_count += slice_row_count / 4) {
+       row_count += first_ordered_row_count / 16) {
     co_await sleep_for(scheduler_, 1us);
   }
 

@@ -33,9 +33,10 @@ struct BulkRead {
 class ShardState {
  public:
   struct Options {
-    std::size_t max_cached_bytes = 0;  ///< Of written rows, and again of rows read from the store.
+    std::size_t max_cached_bytes = 0;  ///< Of all states that share cache_usage.
     std::string scanned_prefixes;      ///< First bytes of the keys that scan may cover at any time.
     std::string unread_prefixes;       ///< First bytes of the keys that are read only after replay_log.
+    std::shared_ptr<RowCacheUsage> cache_usage = std::make_shared<RowCacheUsage>();
   };
 
   ShardState(Scheduler& scheduler, StoreReader& store, ShardId shard, ShardLog& log, Options options);

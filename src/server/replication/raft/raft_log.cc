@@ -13,7 +13,8 @@ void prefetch_ahead(const SlotIterator& slot, const SlotIterator& end) {
   if (end - slot <= 2 * prefetch_distance) return;
   __builtin_prefetch(&slot[2 * prefetch_distance]);
   // std::make_shared puts the reference counts right before the string.
-  __builtin_prefetch(reinterpret_cast<const char*>(slot[prefetch_distance].entry.payload.get()) - sizeof(long), 1);
+  __builtin_prefetch(
+      reinterpret_cast<const char*>(slot[prefetch_distance].entry.payload.get()) - sizeof(long), 1);
 }
 
 }  // namespace
