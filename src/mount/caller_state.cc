@@ -183,6 +183,23 @@ CallSite read_call_site(pid_t thread_id) {
   }
 }
 
+std::optional<ThreadState> read_thread_state(pid_t thread_id) {
+  thread_local ThreadFile file{"stat"};
+  constexpr int state_field_number = 3;
+  constexpr int core_field_number = 39;
+  const std::string_view text = file.read_text(thread_id).value_or("");
+  // The thread's name precedes the state, and may contain any character.
+  std::size_t index = text.rfind(") ");
+  if (index == std::string_view::npos) return std::nullopt;
+  index += 2;
+  ThreadState state{.is_runnable = text.substr(index).starts_with('R')};
+  for (int number = state_field_number; number < core_field_number; ++number)
+    index = text.find(' ', index) + 1;
+  const std::string_view digits = text.substr(index);
+  std::from_chars(digits.begin(), digits.end(), state.core_index);
+  return state;
+}
+
 std::optional<WriteCall> find_write_call(pid_t thread_id, InodeId inode) {
   const std::optional<SystemCall> call = read_system_call(thread_id);
   if (!call) return std::nullopt;

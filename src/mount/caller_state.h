@@ -22,6 +22,13 @@ namespace fieldlock::mount {
 /// Reads the kernel stack of a thread that has sent a getattr or a lookup.
 [[nodiscard]] CallSite read_call_site(pid_t thread_id);
 
+struct ThreadState {
+  bool is_runnable = false;
+  std::size_t core_index = 0;  ///< On which it last ran.
+};
+
+[[nodiscard]] std::optional<ThreadState> read_thread_state(pid_t thread_id);
+
 /// The arguments of a system call that a write request does not show.
 struct WriteCall {
   std::optional<std::uint64_t> byte_count;

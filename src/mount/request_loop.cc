@@ -1,6 +1,7 @@
 #include "mount/request_loop.h"
 
 #include <fcntl.h>
+#include <linux/fuse.h>
 #include <poll.h>
 #include <pthread.h>
 #include <sys/eventfd.h>
@@ -40,7 +41,7 @@ OrError<> RequestLoop::serve_session(fuse_session* session, const std::function<
     return make_failure("cannot prepare to poll /dev/fuse: {}", describe_errno());
   // libfuse's signal handler only sets a flag. The loop also repeats a failed start of a thread.
   while (fuse_session_exited(session_) == 0) {
-    if (reader_count_ == 0) add_reader();
+    ensure_reader();
     ::usleep(signal_poll_interval / 1us);
     complete_calls_of_killed_callers();
   }
@@ -57,7 +58,8 @@ void RequestLoop::prepare_to_block() {
   RequestLoop* loop = std::exchange(reading_loop, nullptr);
   if (loop == nullptr) return;
   std::unique_lock lock{loop->mutex_};
-  if (--loop->reader_count_ == 0) loop->activate_thread(std::move(lock));
+  // During a colocation, the supervisor notices if another request needs a reader.
+  if (--loop->reader_count_ == 0 && !loop->colocator_.is_active()) loop->activate_thread(std::move(lock));
 }
 
 void RequestLoop::complete_request(Completion completion) {
@@ -110,6 +112,10 @@ void RequestLoop::run_reader(fuse_buf& buffer) {
   while (fuse_session_exited(session_) == 0) {
     if (try_run_completion() || try_serve_request(buffer)) {
       if (reading_loop == nullptr && !try_resume_reading()) break;
+      if (colocator_.is_active()) {
+        if (!colocator_.is_this_thread_colocated() && try_remove_reader()) break;
+        consecutive_request_count = 0;
+      }
       // The threshold grows quickly, so that the bursts of completions after a commit add only a few readers.
       if (++consecutive_request_count >= std::max<std::size_t>(reader_count_ * reader_count_, 2)) {
         consecutive_request_count = 0;
@@ -120,8 +126,13 @@ void RequestLoop::run_reader(fuse_buf& buffer) {
     }
     consecutive_request_count = 0;
     // The spin has no yield: beside CPU-bound processes, that would delay each request by a time slice.
-    if (BootClock::now() - last_request_time < spin_duration_) continue;
-    if (try_remove_reader()) break;
+    // A colocated reader could keep its caller from running, unless that waits for the cluster.
+    const bool is_colocated = colocator_.is_this_thread_colocated();
+    if ((!colocator_.is_active() || (is_colocated && suspended_request_count_ != 0)) &&
+        BootClock::now() - last_request_time < spin_duration_) {
+      continue;
+    }
+    if (!is_colocated && try_remove_reader()) break;
     wait_for_input();
   }
   reading_loop = nullptr;
@@ -147,6 +158,7 @@ bool RequestLoop::try_run_completion() {
 bool RequestLoop::try_serve_request(fuse_buf& buffer) {
   const int result = fuse_session_receive_buf(session_, &buffer);
   if (result > 0) {
+    colocator_.record_request(static_cast<pid_t>(static_cast<const fuse_in_header*>(buffer.mem)->pid));
     fuse_session_process_buf(session_, &buffer);
   } else if (result != -EAGAIN && result != -EINTR) {
     if (result != 0) read_error_number_ = -result;
@@ -157,7 +169,7 @@ bool RequestLoop::try_serve_request(fuse_buf& buffer) {
 
 bool RequestLoop::try_resume_reading() {
   const std::scoped_lock lock{mutex_};
-  if (reader_count_ >= max_reader_count_) return false;
+  if (reader_count_ >= max_reader_count_ && !colocator_.is_this_thread_colocated()) return false;
   ++reader_count_;
   reading_loop = this;
   return true;
@@ -176,6 +188,15 @@ void RequestLoop::add_reader() {
   if (reader_count_ < max_reader_count_) activate_thread(std::move(lock));
 }
 
+void RequestLoop::ensure_reader() {
+  if (reader_count_ == 0) add_reader();
+}
+
+bool RequestLoop::has_input() const {
+  pollfd descriptor{.fd = fuse_session_fd(session_), .events = POLLIN};
+  return has_completions_ || ::poll(&descriptor, 1, /*timeout=*/0) != 0;
+}
+
 void RequestLoop::wait_for_input() {
   {
     const std::scoped_lock lock{mutex_};
@@ -192,6 +213,7 @@ void RequestLoop::wait_for_input() {
 }
 
 void RequestLoop::stop_threads() {
+  colocator_.stop_supervisor();
   {
     const std::scoped_lock lock{mutex_};
     is_stopped_ = true;

@@ -16,6 +16,7 @@
 #include "common/net/descriptor.h"
 #include "common/net/or_error.h"
 #include "fieldlock/client.h"
+#include "mount/reader_colocator.h"
 
 namespace fieldlock::mount {
 
@@ -74,6 +75,8 @@ class RequestLoop {
   /// Returns false if this thread is the last reader.
   [[nodiscard]] bool try_remove_reader();
   void add_reader();
+  void ensure_reader();
+  [[nodiscard]] bool has_input() const;
   void wait_for_input();
   void stop_threads();
   /// Wakes a pool thread or starts a new one. `lock` holds `mutex_`.
@@ -103,6 +106,7 @@ class RequestLoop {
   std::size_t idle_thread_count_ = 0;
   bool needs_wake_ = false;
   bool is_stopped_ = false;
+  ReaderColocator colocator_{[this] { return has_input(); }, [this] { ensure_reader(); }};
   std::vector<std::jthread> threads_;
 };
 

@@ -24,6 +24,7 @@ class TestMount {
   [[nodiscard]] const std::filesystem::path& get_root() const { return root_; }
   [[nodiscard]] std::string get_path(const std::string& name) const { return root_ / name; }
   [[nodiscard]] bool is_mounted() const;
+  [[nodiscard]] pid_t get_process_id() const { return process_->get_pid(); }
   void send_signal(int signal_number) const { process_->send_signal(signal_number); }
   CommandResult stop_process(int signal_number);
   /// The destructor otherwise expects that the process has written no diagnostic.
