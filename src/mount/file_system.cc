@@ -45,6 +45,7 @@ struct stat convert_attributes(const Attributes& attributes, std::uint64_t devic
   }
   if (const auto& group = attributes.dirstat) {
     status.st_size = static_cast<off_t>(group->file_count + group->subdirectory_count);
+    if (status.st_nlink != 0) status.st_nlink = 2 + group->subdirectory_count;
     status.st_mtim = convert_time(group->mtime_ns);
     status.st_atim = convert_time(group->atime_ns);
   }

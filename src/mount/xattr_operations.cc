@@ -18,6 +18,14 @@ constexpr Duration xattr_prefetch_duration = 10s;
 /// refusing it saves a call per write.
 constexpr std::string_view capability_xattr_name = "security.capability";
 
+/// SELinux labels a FUSE mount by its mount options. ls -l asks for this xattr of each file, by a second walk
+/// of its path, until one answer is EOPNOTSUPP.
+constexpr std::string_view selinux_xattr_name = "security.selinux";
+
+bool is_unsupported_xattr(std::string_view name) {
+  return name == capability_xattr_name || name == selinux_xattr_name;
+}
+
 struct TotalXattr {
   std::string_view name;
   std::uint64_t RecursiveTotals::* member;
@@ -102,7 +110,7 @@ void read_stored_xattr(const Request& request, const GetXattr& call, std::size_t
   reply_xattr_bytes(request, call_cluster_or_orphan(request, call).value, max_bytes);
 }
 
-/// ls -l asks for a "security." and a "system." xattr of every file. No gid affects the access to those, and
+/// Programs ask for "security." and "system." xattrs of every file. No gid affects the access to those, and
 /// the lookup has cached the xattr count. So an inode without xattrs needs no call and no further thread.
 void get_stored_xattr(const Request& request, const GetXattr& call, std::size_t max_bytes) {
   if (!call.name.starts_with("security.") && !call.name.starts_with("system."))
@@ -120,8 +128,8 @@ void get_stored_xattr(const Request& request, const GetXattr& call, std::size_t 
 }
 
 void handle_getxattr(const Request& request, fuse_ino_t inode, const char* name, std::size_t max_bytes) {
-  if (name == capability_xattr_name) {
-    fuse_reply_err(request.handle, ENODATA);
+  if (is_unsupported_xattr(name)) {
+    fuse_reply_err(request.handle, name == capability_xattr_name ? ENODATA : EOPNOTSUPP);
     return;
   }
   const auto* total = std::ranges::find(total_xattrs, name, &TotalXattr::name);
@@ -138,7 +146,7 @@ void handle_getxattr(const Request& request, fuse_ino_t inode, const char* name,
 void handle_listxattr(const Request& request, fuse_ino_t inode, std::size_t max_bytes) {
   std::string bytes;
   for (const std::string& name : call_cluster_or_orphan(request, ListXattr{InodeId{inode}}).names) {
-    if (name != capability_xattr_name) bytes.append(name).push_back('\0');
+    if (!is_unsupported_xattr(name)) bytes.append(name).push_back('\0');
   }
   reply_xattr_bytes(request, bytes, max_bytes);
 }
@@ -146,7 +154,7 @@ void handle_listxattr(const Request& request, fuse_ino_t inode, std::size_t max_
 // The cluster refuses "system." names, which include the POSIX ACLs.
 void handle_setxattr(const Request& request, fuse_ino_t inode, const char* name, const char* value,
                      std::size_t value_bytes, int flags) {
-  if (name == capability_xattr_name) throw_errno(EOPNOTSUPP);
+  if (is_unsupported_xattr(name)) throw_errno(EOPNOTSUPP);
   XattrCondition condition = XattrCondition::any;
   if (flags == XATTR_CREATE) {
     condition = XattrCondition::create;

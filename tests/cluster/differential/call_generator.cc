@@ -59,6 +59,13 @@ const KernelEntry& CallGenerator::draw_entry(std::optional<FileType> preferred_t
   return *entry;
 }
 
+FileType CallGenerator::draw_special_type() {
+  using enum FileType;
+  return draw_from({fifo, socket, character_device, block_device});
+}
+
+FileType CallGenerator::draw_file_type() { return draw_percent(30) ? draw_special_type() : FileType::file; }
+
 std::string CallGenerator::draw_name() {
   if (draw_percent(1)) return std::string(max_name_bytes + 1, 'n');  // NOLINT(*-braced-init-list)
   return draw_from<const char*>({"a", "b", "c", "d", "e", "f", "é \n", "\xff"});
@@ -106,15 +113,14 @@ TimeUpdate CallGenerator::draw_time_update() {
 // Braced initializers evaluate from left to right, so a seed gives the same calls with every compiler.
 
 AnyRequest CallGenerator::draw_creation() {
-  if (draw_percent(8)) {
-    using enum FileType;
+  if (draw_percent(15)) {
     return Create{.location = draw_child_path(),
                   .mode = draw_mode(false),
-                  .type = draw_from({fifo, socket, character_device, block_device}),
+                  .type = draw_special_type(),
                   .device_number = 1 + draw_below(1'000'000'000)};
   }
   if (draw_percent(30)) return Create{draw_child_path(), draw_mode(false)};
-  if (draw_percent(30)) return Link{draw_existing_path(FileType::file), draw_child_path()};
+  if (draw_percent(30)) return Link{draw_existing_path(draw_file_type()), draw_child_path()};
   if (draw_percent(35)) {
     return Symlink{draw_child_path(),
                    draw_percent(50) ? draw_existing_path()
@@ -126,7 +132,7 @@ AnyRequest CallGenerator::draw_creation() {
 
 AnyRequest CallGenerator::draw_removal() {
   if (draw_percent(50)) return Rmdir{draw_existing_path(FileType::directory)};
-  return Unlink{draw_existing_path(draw_from({FileType::file, FileType::symlink}))};
+  return Unlink{draw_existing_path(draw_from({draw_file_type(), FileType::symlink}))};
 }
 
 AnyRequest CallGenerator::draw_rename() {
@@ -146,13 +152,13 @@ AnyRequest CallGenerator::draw_attribute_change() {
     case 0:
       return Chmod{draw_existing_path(FileType::directory), draw_mode(true)};
     case 1:
-      return Chmod{draw_existing_path(FileType::file), draw_mode(false)};
+      return Chmod{draw_existing_path(draw_file_type()), draw_mode(false)};
     case 2:
       return Chown{draw_existing_path(), draw_from<Id>({{}, {}, {}, 0, 1000, 1001, 1002}),
                    draw_from<Id>({{}, 0, 100, 200, 300}), draw_percent(70)};
     case 3:
       // File systems disagree on whether a truncate to the same size sets the mtime, so sizes rarely repeat.
-      return SetSize{draw_existing_path(FileType::file), 1 + draw_below(1'000'000'000)};
+      return SetSize{draw_existing_path(draw_file_type()), 1 + draw_below(1'000'000'000)};
     default:
       return SetTimes{draw_existing_path(), draw_time_update(), draw_time_update(), draw_percent(70)};
   }

@@ -32,6 +32,8 @@ class CallGenerator {
   }
 
   const KernelEntry& draw_entry(std::optional<FileType> preferred_type);
+  FileType draw_special_type();
+  FileType draw_file_type();
   std::string draw_name();
   std::string draw_existing_path(std::optional<FileType> preferred_type = std::nullopt);
   std::string draw_child_path();

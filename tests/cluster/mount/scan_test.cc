@@ -1,11 +1,15 @@
 // Programs that visit all entries of a directory.
 
 #include <fmt/format.h>
+#include <sched.h>
 #include <sys/xattr.h>
 
+#include <algorithm>
+#include <atomic>
 #include <csignal>
 #include <filesystem>
 #include <span>
+#include <thread>
 #include <vector>
 
 #include "cluster/mount/mount_fixture.h"
@@ -44,6 +48,49 @@ TEST_F(Mount, PrefetchedAttributesShowEveryChangeAlsoAfterAPause) {
     EXPECT_EQ(::getxattr(first_->get_path(paths[3]).c_str(), "security.label", nullptr, 0), 4);
     EXPECT_EQ(get_error_number(::getxattr(first_->get_path(paths[4]).c_str(), "security.label", nullptr, 0)),
               ENODATA);
+  }
+}
+
+TEST_F(Mount, ADirectorysLinkCountIncludesItsSubdirectories) {
+  std::filesystem::create_directories(first_->get_path("parent/child"));
+  write_path(first_->get_path("parent/file"), "");
+  EXPECT_EQ(stat_path(second_->get_path("parent")).st_nlink, 3);
+  std::filesystem::rename(first_->get_path("parent/child"), first_->get_path("child"));
+  EXPECT_EQ(stat_path(second_->get_path("parent")).st_nlink, 2);
+  EXPECT_EQ(stat_path(second_->get_root()).st_nlink, 4);
+}
+
+TEST_F(Mount, SelinuxLabelsAreUnsupported) {
+  const std::string path = first_->get_root();
+  EXPECT_EQ(get_error_number(::getxattr(path.c_str(), "security.selinux", nullptr, 0)), EOPNOTSUPP);
+  EXPECT_EQ(get_error_number(::setxattr(path.c_str(), "security.selinux", "a", 1, 0)), EOPNOTSUPP);
+}
+
+/// Returns the threads of the process that have the policy SCHED_IDLE.
+std::size_t count_idle_policy_threads(pid_t process_id) {
+  return std::ranges::count_if(std::filesystem::directory_iterator{fmt::format("/proc/{}/task", process_id)},
+                               [](const std::filesystem::directory_entry& task) {
+                                 return ::sched_getscheduler(std::stoi(task.path().filename())) == SCHED_IDLE;
+                               });
+}
+
+TEST_F(Mount, AReaderOnTheCallersCoreYieldsToOtherCallers) {
+  if (std::thread::hardware_concurrency() < 2) GTEST_SKIP() << "needs two cores";
+  const std::string path = first_->get_path("file");
+  write_path(path, "text");
+  std::atomic<bool> is_computing = false;
+  std::jthread caller{[&](const std::stop_token& stop_token) {
+    while (!stop_token.stop_requested()) {
+      if (!is_computing) EXPECT_EQ(stat_path(path).st_size, 4);
+    }
+  }};
+  for (int round = 0; round < 3; ++round) {
+    is_computing = false;
+    ASSERT_TRUE(wait_until([&] { return count_idle_policy_threads(first_->get_process_id()) == 1; }));
+    // The caller now starves the reader.
+    is_computing = true;
+    write_path(first_->get_path("other"), "text");
+    ASSERT_TRUE(wait_until([&] { return count_idle_policy_threads(first_->get_process_id()) == 0; }));
   }
 }
 
