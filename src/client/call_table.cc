@@ -16,7 +16,7 @@ constexpr Duration min_scan_interval = 2ms;
 constexpr Duration scan_interval_per_exchange = 10us;
 constexpr Duration max_scan_interval = 50ms;
 /// A move sends all calls again, and a flood would fill any server that it moves to.
-constexpr std::size_t max_moved_exchange_count = 256;
+constexpr std::size_t max_moved_exchange_count = 1024;
 /// A move drops all grants. Beyond this weight, a session moves only if it has made as many calls in its
 /// current window, because otherwise refilling its cache would be more load than the move takes off its
 /// server.
@@ -102,7 +102,8 @@ bool CallTable::start(Exchange& exchange, CallContext& call, std::coroutine_hand
   exchange.stale_time = call.deadline - ((call.deadline - context_.get_time()) / 2);
   exchange.uid = call.credentials.uid;
   exchange.waiter = waiter;
-  exchanges_.emplace_hint(exchanges_.end(), exchange.call.call_id, Entry{&exchange, waiter.address(), &call});
+  exchanges_.emplace_hint(exchanges_.end(), exchange.call.call_id,
+                          Entry{&exchange, waiter.address(), exchange.walk, &call});
   request_wake(exchange.deadline);
   channel_.request_server();
   if (exchange.is_delayed) back_off(exchange);
@@ -202,12 +203,13 @@ void CallTable::handle_loss() {
 bool CallTable::handle_result(CallResult& result) {
   const auto position = exchanges_.find(result.call_id);
   if (position == exchanges_.end()) return true;
-  const auto [exchange, waiter_frame, call] = position->second;
+  const auto [exchange, waiter_frame, walk, call] = position->second;
   // The frames have left the CPU cache during the round trip. Their misses would otherwise follow each other.
   constexpr std::size_t frame_margin_bytes = 256;
   prefetch_bytes(exchange, sizeof(Exchange) + frame_margin_bytes);
   prefetch_bytes(waiter_frame, frame_margin_bytes);
-  prefetch_bytes(call, frame_margin_bytes);
+  prefetch_bytes(call, 2 * frame_margin_bytes);
+  if (walk != nullptr) prefetch_bytes(walk, sizeof(PathWalk));
   if (!exchange->frame_number || !is_valid_result(exchange->call.body, result.body)) return false;
   exchange->frame_number.reset();
   if (is_refusal(result.body)) {

@@ -30,6 +30,8 @@ struct CallContext {
   [[nodiscard]] bool is_reserving_names() const { return stale_count >= 2; }
 };
 
+class PathWalk;
+
 /// One protocol call, from its first send to its result or timeout.
 struct Exchange {
   Call call;
@@ -38,6 +40,7 @@ struct Exchange {
   /// Valid until the waiting task suspends again. It is null after a timeout; a Mutation then has is_resent
   /// set if a copy may have reached an authority.
   ResultBody* result = nullptr;
+  const PathWalk* walk = nullptr;  ///< That continues with the result, if there is one.
 
   // The rest belongs to CallTable.
   TimePoint deadline;
@@ -90,6 +93,7 @@ class CallTable final : private ChannelObserver {
     Exchange* exchange = nullptr;
     /// Addresses in the other coroutine frames that the result resumes.
     const void* waiter_frame = nullptr;
+    const PathWalk* walk = nullptr;
     const CallContext* call = nullptr;
   };
 

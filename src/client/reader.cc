@@ -74,7 +74,7 @@ void Reader::accept_answer(PathWalk& walk, ReadResult& answer, CallContext& call
 
 Task<Status> Reader::read_remaining_steps(PathWalk& walk, CallContext& call) {
   while (true) {
-    Exchange exchange{.call = {.body = walk.make_read(call.is_reserving_names())}};
+    Exchange exchange{.call = {.body = walk.make_read(call.is_reserving_names())}, .walk = &walk};
     const auto& read = std::get<ReadCall>(exchange.call.body);
     exchange.is_shareable = walk.is_reading_ancestor() && !call.is_reserving_names();
     co_await calls_.perform(exchange, call);

@@ -8,6 +8,7 @@
 #include "client/file_lock_client.h"
 #include "client/mutator.h"
 #include "common/base/check.h"
+#include "common/base/memory_prefetch.h"
 
 namespace fieldlock {
 
@@ -161,6 +162,8 @@ void SessionCore::resend(std::shared_ptr<PendingMutation> pending, std::chrono::
 }
 
 void SessionCore::receive(ServerId server, std::string_view frame) {
+  // A thread serves many sessions in turn, and a result and the next call use most of this state.
+  prefetch_bytes(state_.get(), sizeof(State));
   state_->calls.get_channel().receive(server, frame);
 }
 

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "bench/store_max.h"
+#include "common/base/memory_prefetch.h"
 
 namespace fieldlock::bench {
 namespace {
@@ -187,6 +188,7 @@ bool ActorGroup::begin_next_job(Worker& worker) {
 }
 
 void ActorGroup::end_call(Worker& worker, const Result<AnyReply>& result) {
+  prefetch_bytes(&worker, sizeof(worker));
   const TimePoint now = BootClock::now();
   const JobRunner::CallReport report = worker.runner.end_call(result, worker.call_start, now);
   statistics_.record(window_, {report.metric, report.completion, worker.call_start, now, report.entry_count});
