@@ -81,9 +81,9 @@ struct ShardNamespace {
   bool may_have_removals = true;
   /// Runs in the middle of a change, so it must not write to the state.
   std::function<void(const PartChange&)> on_part_changed;
-  /// Follows a change that applies `steps` of a committed transaction, which may be acknowledged before that
-  /// change is durable.
-  std::function<void(std::span<const Step> steps, std::int64_t time_ns)> on_committed_steps_applied;
+  /// Precedes the commit of `workspace`, which applies `steps` of a committed transaction. That may be
+  /// acknowledged before this change is durable.
+  std::function<void(Workspace& workspace, std::span<const Step> steps)> on_committed_steps;
   /// Every call on a name reads the part of its directory.
   DecodedRowCache<PartRow> latest_part;
   mutable NameHashCache name_hashes{cluster_map.name_hash_seed};

@@ -46,6 +46,7 @@ class Workspace : public RowBatch {
   void put_changed_part(InodeId directory, PartRow part, std::optional<PartRow::OwnedFragment> fragment = {});
   /// Returns what the last put_changed_part reports at the commit.
   [[nodiscard]] PartChange& get_last_part_change() { return part_changes_.back(); }
+  [[nodiscard]] std::span<const PartChange> get_part_changes() const { return part_changes_; }
   void erase_part(InodeId directory);
 
   [[nodiscard]] std::vector<Xattr> read_xattrs(InodeId inode, const InodeRow& row);

@@ -1,6 +1,7 @@
 #include "server/totals/gatherer.h"
 
 #include <algorithm>
+#include <map>
 
 #include "server/totals/directory_sums.h"
 
@@ -25,17 +26,25 @@ Task<StatisticsShare> Gatherer::read_local_share(InodeId directory) {
 }
 
 Task<std::optional<DirstatGroup>> Gatherer::gather(InodeId directory) {
+  std::map<ShardId, Router::Pending<Contribution>> calls;
+  const auto ask_contributors = [&](const std::optional<DirectoryRow>& row) {
+    if (!row) return;
+    for (const auto& contributor : std::span{row->contributors}.subspan(1)) {
+      if (!calls.contains(contributor.shard))
+        calls.emplace(contributor.shard, router_.call(contributor.shard, ContributionRead{directory}));
+    }
+  };
+  // The known contributors wait for their transactions while this shard waits for its own.
+  ask_contributors(Workspace{space_}.read_directory(directory));
   StatisticsShare share = co_await read_local_share(directory);
   std::optional<DirectoryRow>& row = share.row;
+  ask_contributors(row);
   const std::span others =
       row ? std::span{row->contributors}.subspan(1) : std::span<DirectoryRow::Contributor>{};
-  std::vector<Router::Pending<Contribution>> calls;
-  for (const auto& contributor : others)
-    calls.push_back(router_.call(contributor.shard, ContributionRead{directory}));
   if (!others.empty()) context_.counters.record("gather.started");
   co_await space_.state.wait_until_readable(share.index);
-  for (std::size_t index = 0; index < others.size(); ++index) {
-    others[index].accounted = co_await calls[index];
+  for (DirectoryRow::Contributor& contributor : others) {
+    contributor.accounted = co_await calls.at(contributor.shard);
     context_.counters.record("gather.answer_received");
   }
   if (!row) co_return std::nullopt;

@@ -21,22 +21,19 @@ StatisticsShare read_share(Workspace& workspace, InodeId directory) {
   return share;
 }
 
-/// Returns the directory if `steps` belong to a rename within it to an absent name, which changes only its
-/// mtime.
-std::optional<InodeId> find_renaming_directory(std::span<const Step> steps) {
-  std::optional<InodeId> directory;
-  for (const Step& step : steps) {
-    if (const auto* put = std::get_if<PutEntryStep>(&step);
-        put != nullptr && !put->is_counted && !put->is_replacement) {
-      directory = put->directory;
-    } else if (const auto* erase = std::get_if<EraseEntryStep>(&step);
-               erase != nullptr && !erase->is_counted) {
-      directory = erase->directory;
-    } else if (!std::holds_alternative<MoveLinkStep>(step)) {
-      return std::nullopt;
-    }
-  }
-  return directory;
+/// Returns whether `step` changes only the counts, bytes and mtime of existing parts.
+bool is_name_or_link_change(const Step& step) {
+  return std::holds_alternative<PutEntryStep>(step) || std::holds_alternative<EraseEntryStep>(step) ||
+         std::holds_alternative<MoveLinkStep>(step) || std::holds_alternative<RemoveLinkStep>(step) ||
+         std::holds_alternative<RecordResultStep>(step);
+}
+
+/// Returns whether `step` may move a size whose write has not committed. The removal of a last link has
+/// locked the size since its prepare, which has committed.
+bool may_move_uncommitted_size(Workspace& workspace, const Step& step) {
+  const auto* removal = std::get_if<RemoveLinkStep>(&step);
+  return removal != nullptr ? workspace.read_inode(removal->inode).has_value()
+                            : std::holds_alternative<MoveLinkStep>(step);
 }
 
 }  // namespace
@@ -44,7 +41,7 @@ std::optional<InodeId> find_renaming_directory(std::span<const Step> steps) {
 StatisticsSnapshots::StatisticsSnapshots(Scheduler& scheduler, ShardNamespace& space)
     : scheduler_(scheduler), space_(space) {
   space.state.set_proposal_observer([this] { take_snapshots(); });
-  space.on_committed_steps_applied = std::bind_front(&StatisticsSnapshots::account_committed_steps, this);
+  space.on_committed_steps = std::bind_front(&StatisticsSnapshots::account_committed_steps, this);
 }
 
 std::optional<StatisticsShare> StatisticsSnapshots::find_snapshot(InodeId directory) {
@@ -82,15 +79,28 @@ void StatisticsSnapshots::take_snapshots() {
   }
 }
 
-void StatisticsSnapshots::account_committed_steps(std::span<const Step> steps, std::int64_t time_ns) {
+void StatisticsSnapshots::account_committed_steps(Workspace& workspace, std::span<const Step> steps) {
   if (histories_.empty()) return;
-  const std::optional<InodeId> renaming_directory = find_renaming_directory(steps);
+  // Otherwise the commit of `workspace` could take snapshots that lack its changes.
+  space_.state.begin_change();
+  const bool is_accountable = std::ranges::all_of(steps, is_name_or_link_change);
   for (auto& [directory, history] : histories_) {
-    if (!renaming_directory) history.snapshots.clear();
-    if (directory != renaming_directory) continue;
+    if (!is_accountable) history.snapshots.clear();
+    if (history.snapshots.empty() ||
+        std::ranges::count(workspace.get_part_changes(), directory, &PartChange::directory) == 0)
+      continue;
+    const Contribution before = Workspace{space_}.read_part(directory).value_or(PartRow{}).contribution;
+    const Contribution after = workspace.read_part(directory).value_or(PartRow{}).contribution;
+    if (before.direct.bytes != after.direct.bytes &&
+        std::ranges::any_of(steps, std::bind_front(may_move_uncommitted_size, std::ref(workspace))))
+      history.snapshots.clear();
     for (auto& [contribution, row, index] : history.snapshots) {
-      contribution.mtime_ns = std::max(contribution.mtime_ns, time_ns);
-      contribution.mtime_version = contribution.version + 1;
+      contribution.direct.add(after.direct);
+      contribution.direct.add(before.direct, -1);
+      if (after.mtime_version != before.mtime_version) {
+        contribution.mtime_ns = std::max(contribution.mtime_ns, after.mtime_ns);
+        contribution.mtime_version = contribution.version + 1;
+      }
       if (row) row->contributors.front().accounted = contribution;
     }
   }

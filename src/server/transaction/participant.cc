@@ -288,11 +288,10 @@ Task<> Participant::finish(TransactionId id, Decision decision) {
     for (const LockRequest& lock : work->locks)
       check(branch->locks.holds(lock), "a prepared branch holds its locks until it is applied or aborted");
     workspace.erase(make_key(RowKind::prepared, id));
+    if (decision == Decision::commit) space_.on_committed_steps(workspace, work->steps);
     workspace.commit();
-    if (decision == Decision::commit) {
+    if (decision == Decision::commit)
       barrier_.record_writes(branch->locks.client, work->locks, branch->predates_recovery);
-      space_.on_committed_steps_applied(work->steps, work->time_ns);
-    }
     context_.counters.record(decision == Decision::commit ? "txn.applied" : "txn.prepared_aborted");
   }
   branch->is_finished = true;

@@ -291,8 +291,8 @@ bool Transaction::matches_prepared() {
 
 void Transaction::decide() {
   check(inputs_.is_complete(), "a transaction decides a plan that had all its inputs");
+  if (is_committed_) environment_.space.on_committed_steps(plan_.get_workspace(), plan_.get_local_steps());
   plan_.get_workspace().commit();
-  if (is_committed_) environment_.space.on_committed_steps_applied(plan_.get_local_steps(), time_ns_);
   std::vector<ShardId> participants;
   bool is_deferrable = acquisition_ == Acquisition::try_first;
   for (const auto& [shard, work] : plan_.get_remote_work()) {

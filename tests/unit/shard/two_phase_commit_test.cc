@@ -300,7 +300,7 @@ TEST_F(TwoPhaseCommitTest, AContributorOmitsOnlyUncommittedChangesThatAreNotAckn
     StepApplier{workspace, 1}(PutEntryStep{directory, name});
     workspace.commit();
   };
-  const auto apply_transaction = [&](std::uint64_t number, const PutEntryStep& step) {
+  const auto apply_transaction = [&](std::uint64_t number, const Step& step) {
     const TransactionId transaction{id.coordinator, id.term, number};
     participant.restore(transaction, {7, {}, {step}});
     EXPECT_FALSE(
@@ -316,13 +316,32 @@ TEST_F(TwoPhaseCommitTest, AContributorOmitsOnlyUncommittedChangesThatAreNotAckn
   shard.commit();
   create_file("uncommitted");
   EXPECT_EQ(StartedTask{read_contribution()}.get_result().direct.file_count, 2);
-  apply_transaction(2, {.directory = directory, .name = "renamed", .is_counted = false});
+  apply_transaction(2, PutEntryStep{.directory = directory, .name = "renamed", .is_counted = false});
   EXPECT_EQ(StartedTask{read_contribution()}.get_result().mtime_ns, 7);
-  apply_transaction(3, {directory, "linked"});
-  const StartedTask after_link{read_contribution()};
-  EXPECT_FALSE(after_link.is_finished());
+  apply_transaction(3, PutEntryStep{directory, "linked"});
+  EXPECT_EQ(StartedTask{read_contribution()}.get_result().direct.file_count, 3);
+
+  const auto add_inode = [&](InodeId inode, std::int64_t size) {
+    Workspace workspace{shard.space};
+    InodeRow row = make_inode(FileType::file, directory, {}, 0);
+    row.size.size = size;
+    workspace.put_inode(inode, row);
+    add_bytes(workspace, directory, size);
+    workspace.commit();
+  };
+  add_inode(InodeId{10}, 100);
+  add_inode(InodeId{11}, 20);
   shard.commit();
-  EXPECT_EQ(after_link.get_result().direct.file_count, 4);
+  add_inode(InodeId{12}, 3);
+  apply_transaction(4, RemoveLinkStep{InodeId{10}});
+  EXPECT_EQ(StartedTask{read_contribution()}.get_result().direct.bytes.get(), 20);
+  // A move does not lock the size, so it can take away bytes that no snapshot has.
+  apply_transaction(5, MoveLinkStep{.inode = InodeId{12}, .parent = root_inode});
+  const StartedTask after_move{read_contribution()};
+  EXPECT_FALSE(after_move.is_finished());
+  shard.commit();
+  EXPECT_EQ(after_move.get_result().direct.file_count, 4);
+  EXPECT_EQ(after_move.get_result().direct.bytes.get(), 20);
 }
 
 TEST_F(TwoPhaseCommitTest, OnlyALoadedCoordinatorDefersTheDeliveryOfCommits) {
