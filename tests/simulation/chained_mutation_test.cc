@@ -108,6 +108,31 @@ TEST_F(ChainedMutationTest, ResendOfAnUndeliveredMutationResolvesThePathAgain) {
   EXPECT_TRUE(has_path("/a/b/c/f"));
 }
 
+TEST_F(ChainedMutationTest, VoidWaitsForATransactionThatACrashedAuthorityHasStaged) {
+  bool is_armed = false;
+  for (ServerProcess& server : servers) {
+    server.set_probe_observer([&](ServerProcess& process, std::string_view probe) {
+      if (probe == "txn.prepare_sent" && std::exchange(is_armed, false)) process.request_crash(true);
+    });
+  }
+  for (int index = 0; index < 20; ++index) {
+    ClientProcess& client = add_connected_client();
+    network.block(0, client.get_host());
+    is_armed = true;
+    // A second execution would fail.
+    const HistoryRecord unknown =
+        execute_concurrently(client, {Mkdir{fmt::format("/a/b/c/{}", index), 0777, 2}}, 50ms).front();
+    network.reset_client_connections(client.get_host());
+    network.heal();
+    for (ServerProcess& server : servers) {
+      if (!server.is_running()) server.start();
+    }
+    EXPECT_EQ(get_status(resend(client, unknown)), Status::ok);
+    ASSERT_TRUE(wait_until_up());
+  }
+  EXPECT_GT(get_probe_count("txn.result_awaited"), 0);
+}
+
 TEST_F(ChainedMutationTest, DelayedFirstCopyDoesNotApplyAfterTheVoid) {
   // The session server resolves the path from its cache, and cannot reach the leaders of most fragments.
   run_uncached(Mkdir{"/a/wide", 0777, 4});

@@ -17,13 +17,25 @@ struct ShardReadResult {
   Status status = Status::ok;      ///< Status::not_found: the name is absent.
   std::optional<Binding> binding;  ///< Of a name that is present.
   bool is_name_granted = false;
-  /// For a name, present only if its inode is on the same shard and the selection needs no gather.
+  /// For a name, present only if its inode is on the same shard and the selection needs no gather, or if the
+  /// read was forwarded.
   std::optional<InodeValue> value;
   /// Granted groups that the holder must not grant to clients, because a recall is in progress. A later grant
   /// without this restriction lifts it.
   Groups retained_only = Groups::none;
   /// Present with any grant. The holder must record the grants before it handles the next message.
   std::optional<ServerLease> lease;
+  /// This is only a notice, without any other field. The result comes from the shard of the inode.
+  bool is_forwarded = false;
+};
+
+/// The lookup that a forwarded read of an inode completes.
+struct ReadOrigin {
+  ServerId server{};
+  Incarnation incarnation{};
+  std::uint8_t loop = 0;
+  std::uint64_t request_id = 0;
+  FileType type = FileType::file;  ///< Of the inode.
 };
 
 /// Reads an inode, or a name and its inode. Groups::dirstat waits for a gather that starts after the read.
@@ -39,6 +51,11 @@ struct ShardRead {
   /// The same call has found a name that is bound to `inode`, a non-directory. It therefore precedes the
   /// removal of the inode's last link, and need not wait for that.
   bool follows_lookup = false;
+  /// If the inode of `name` is on another shard, the authority may forward the read of it.
+  bool is_forwardable = false;
+  /// Set in a forwarded read. Its reply goes there as that of the lookup, with a value only if the inode
+  /// exists.
+  std::optional<ReadOrigin> origin;
 };
 
 /// Lists the rest of the fragment that contains position.name_hash, up to position.end_hash and without

@@ -2,6 +2,8 @@
 
 #include <type_traits>
 
+#include "server/shard/read_forwarding.h"
+
 namespace fieldlock {
 namespace {
 
@@ -17,6 +19,7 @@ TimePoint get_deadline(const Request& request, TimePoint now) {
 
 Authority::Authority(const AuthorityEnvironment& environment, ShardId shard, ShardLog& log)
     : context_(environment.context),
+      router_(environment.router),
       state_(context_.scheduler, environment.store, shard, log,
              {environment.options.max_cached_bytes / environment.options.shard_loop_count,
               make_key(RowKind::entry) + make_key(RowKind::part) + make_key(RowKind::removal),
@@ -169,13 +172,23 @@ bool Authority::is_quiescent() const {
          balancer_.is_idle() && mutations_.is_idle();
 }
 
+bool Authority::try_answer_read(const Requester& requester, const ShardRead& read) {
+  ReadService::Evaluation evaluation = reads_.evaluate_now(read);
+  if (!reads_.try_finish(requester.peer, read, evaluation)) return false;
+  if (state_.is_readable(evaluation.required_index) &&
+      forward_read(router_, requester, read, evaluation.result)) {
+    context_.counters.record("shard.read_forwarded");
+    send_reply(requester, ShardReadResult{.is_forwarded = true}, Urgency::deferred);
+  } else {
+    read_replies_.send_after_commit(evaluation.required_index, requester, std::move(evaluation.result));
+  }
+  return true;
+}
+
 void Authority::start_request(RequestBatcher::QueuedRequest& request) {
   if (const auto* read = std::get_if<ShardRead>(&request.body)) {
-    ReadService::Evaluation evaluation = reads_.evaluate_now(*read);
-    if (reads_.try_finish(request.requester.peer, *read, evaluation)) {
-      return read_replies_.send_after_commit(evaluation.required_index, request.requester,
-                                             std::move(evaluation.result));
-    }
+    if (read->origin) request.requester = get_requester(*read->origin);
+    if (try_answer_read(request.requester, *read)) return;
   }
   std::visit([&](auto& body) { tasks_.spawn(serve(request.requester, std::move(body))); }, request.body);
 }

@@ -64,6 +64,8 @@ class Authority {
   /// Returns the task that answers a DroppableRead.
   template <class Request>
   auto run_read(Peer sender, Request&& request);
+  /// Returns false if `read` needs a task.
+  [[nodiscard]] bool try_answer_read(const Requester& requester, const ShardRead& read);
   void start_request(RequestBatcher::QueuedRequest& request);
   template <class Request>
   Task<> serve(Requester requester, Request request);
@@ -74,6 +76,7 @@ class Authority {
   }
 
   ServerContext context_;
+  Router& router_;
   ShardState state_;
   LockTable locks_;
   ShardNamespace space_;

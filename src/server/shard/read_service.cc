@@ -50,7 +50,11 @@ ReadService::Evaluation ReadService::evaluate(Workspace& workspace, const ShardR
   ShardReadResult& result = evaluation.result;
   if (read.name.empty()) {
     evaluate_inode(workspace, read.inode, read.selection, arrival, evaluation);
-    if (!result.value) result.status = Status::stale;
+    if (read.origin) {
+      result.binding = {read.inode, read.origin->type};
+    } else if (!result.value) {
+      result.status = Status::stale;
+    }
     if (read.follows_lookup && evaluation.prepared_writer != nullptr &&
         is_removing_last_link(workspace, read.inode, *evaluation.prepared_writer)) {
       context_.counters.record("shard.read_before_removal");

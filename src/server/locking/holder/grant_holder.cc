@@ -49,7 +49,7 @@ Router::Pending<FetchResult> GrantHolder::fetch(const Target& target, Selection 
   const std::uint64_t id = router_.send(
       address,
       ShardRead{target.inode, target.name, std::move(selection), context_.scheduler.get_time(),
-                reservation_id},
+                reservation_id, false, /*is_forwardable=*/true},
       [this, future, name_key, name = target.name](ShardId shard, ShardReplyBody&& body) mutable {
         FetchResult fetched{std::get<ShardReadResult>(std::move(body))};
         record_grants(shard, name_key, std::move(name), fetched);

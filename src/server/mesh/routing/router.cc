@@ -20,6 +20,11 @@ bool is_refusal(const ShardReplyBody& body) {
          (result->outcome == MutationOutcome::refused || result->outcome == MutationOutcome::expired);
 }
 
+/// A NotLeader in reply to this id only updates the route of `shard`.
+std::uint64_t get_probe_id(ShardId shard) {
+  return (std::to_underlying(shard) * RequestTable::id_step) + RequestTable::reserved_slot_index;
+}
+
 }  // namespace
 
 Router::Router(ServerContext context)
@@ -43,6 +48,17 @@ void Router::send_notification(ShardId shard, ShardRequestBody body) {
   const std::uint64_t id =
       send(shard, std::move(body), [](ShardId /*shard*/, const ShardReplyBody& /*body*/) {});
   notifications_.emplace_back(context_.scheduler.get_time() + notification_timeout, id);
+}
+
+bool Router::forward_request(ShardId shard, ShardRequestBody&& body) {
+  const ShardRoute& route = get_route(shard);
+  if (!route.is_serving) {
+    probe_leader(shard, silence_timeout);
+    return false;
+  }
+  context_.mesh.send(route.leader, Channel::shard_request,
+                     ShardRequest{get_probe_id(shard), shard, route.term, std::move(body)});
+  return true;
 }
 
 void Router::cancel(std::uint64_t id) {
@@ -142,6 +158,10 @@ void Router::receive(Peer sender, ShardReply&& reply) {
   }
   RoutedRequest* request = requests_.find_by_copy(reply.request_id);
   if (request == nullptr) return;
+  if (const auto* read = std::get_if<ShardReadResult>(&reply.body); read != nullptr && read->is_forwarded) {
+    if (reply.request_id == request->message.request_id && request->is_in_flight) handle_forwarding(*request);
+    return;
+  }
   const bool is_wrong_shard = std::holds_alternative<WrongShard>(reply.body);
   const bool is_dropped = std::holds_alternative<ReadDropped>(reply.body);
   if (hint == nullptr && !is_wrong_shard && !is_dropped &&
@@ -160,6 +180,13 @@ void Router::receive(Peer sender, ShardReply&& reply) {
                                         : "router.refused_after_ambiguous_copy");
     request->move_to(delayed_);
   }
+}
+
+// This server cannot detect a loss between the two shards, so after a timeout it asks each of them itself.
+void Router::handle_forwarding(RoutedRequest& request) {
+  std::get<ShardRead>(request.message.body).is_forwardable = false;
+  request.sent_time = context_.scheduler.get_time();
+  request.move_to(forwarded_);
 }
 
 void Router::handle_not_leader(RoutedRequest& request, const NotLeader& hint) {
@@ -238,6 +265,12 @@ void Router::run_tick() {
   for (std::size_t index = 0; index < context_.cluster_map.server_count; ++index)
     record_losses(static_cast<ServerId>(index));
   dispatch_all(delayed_);
+  const TimePoint max_forwarding_time =
+      context_.scheduler.get_time() - silence_timeout - context_.mesh.get_reply_allowance();
+  while (!forwarded_.empty() && forwarded_.front().sent_time <= max_forwarding_time) {
+    context_.counters.record("router.forwarded_read_resent");
+    dispatch(forwarded_.front());
+  }
   for (std::size_t index = 0; index < routes_.size(); ++index) {
     ShardRoute& route = routes_[index];
     resend_lost_requests(route);
@@ -290,9 +323,7 @@ void Router::probe_leader(ShardId shard, Duration min_interval) {
   route.last_probe_time = context_.scheduler.get_time();
   route.reachability.record_probe(route.last_probe_time);
   // No authority has term 0, so the reply is always NotLeader with the server's hint.
-  const ShardRequest probe{
-      (std::to_underlying(shard) * RequestTable::id_step) + RequestTable::reserved_slot_index, shard, Term{},
-      ShardLayout{}};
+  const ShardRequest probe{get_probe_id(shard), shard, Term{}, ShardLayout{}};
   context_.mesh.send(route.leader, Channel::shard_request, probe);
   std::vector<ServerId> voters = context_.cluster_map.get_voters(shard);
   std::erase(voters, route.leader);

@@ -40,6 +40,9 @@ class Router {
                      TimePoint deadline = TimePoint::max());
   /// Sends a request whose reply nobody awaits. It is resent like any other, for a limited time.
   void send_notification(ShardId shard, ShardRequestBody body);
+  /// Sends one copy of a request that its authority answers to another server. Returns false, having sent
+  /// none, if no leader is known to serve `shard`.
+  [[nodiscard]] bool forward_request(ShardId shard, ShardRequestBody&& body);
   /// Stops resending and drops the callback. An authority that has queued the request drops it, if
   /// is_cancellable holds. Does nothing if the request has ended.
   void cancel(std::uint64_t id);
@@ -120,6 +123,7 @@ class Router {
   void dispatch_all(RequestList& requests);
   void send_copy(RoutedRequest& request, ShardRoute& route);
 
+  void handle_forwarding(RoutedRequest& request);
   void handle_not_leader(RoutedRequest& request, const NotLeader& hint);
   void handle_wrong_shard(RoutedRequest& request);
   void handle_layout(InodeId directory, const ShardLayoutResult& result);
@@ -142,7 +146,8 @@ class Router {
   std::vector<ShardRoute> routes_;
   std::vector<LossRecord> losses_;  ///< By server.
   absl::node_hash_map<InodeId, RequestList> layout_waiters_;
-  RequestList delayed_;                                            ///< Dispatched again at the next tick.
+  RequestList delayed_;    ///< Dispatched again at the next tick.
+  RequestList forwarded_;  ///< Reads that another shard will answer, oldest first.
   std::deque<std::pair<TimePoint, std::uint64_t>> notifications_;  ///< Their deadlines and ids, oldest first.
   std::uint64_t copy_count_ = 0;
   TimePoint last_unreachable_time_ = TimePoint::min();
