@@ -128,3 +128,34 @@ names stayed `unknown` for 20 s. Each could apply at any moment, so nearly any d
 A faster search did not help, because the ambiguity itself kept growing. The last three rules only remove explanations, so they
 make the check stricter. They go beyond the promises, so only the simulator uses them; `check-history` had not finished
 that history after 100 s. Seeds 1 to 400 then all passed; 4 had been undecided a few commits earlier.
+
+## Undecided seeds doubled
+
+0.37% of 22,000 seeds were undecided, against 0.18% in 0.1.0. Seeds 1 to 6,000 had 14. Printing the evaluations that hit a limit showed
+the cause: in most of them, renames of the new workers that replace `/hot/n0`, or exchanges. An open rename could combine any value that its source had
+held since its start with any value of its target, and with any set of links of either. And what it might have written stayed possible
+for good, because nothing supersedes a version whose writer has not ended.
+
+| Step, cumulative | Undecided of the 14 | Slowest, s of CPU |
+|---|---|---|
+| Before | 14 | 13.4 |
+| A successful mutation reads all that it updates at one instant | 10 | 10.9 |
+| That instant follows the last read of each replaced version; a revision withdraws what no execution writes any more | 4 | 8.0 |
+| An open mutation's version is written by the time that its sources expire, so later writes supersede it. A revision covers only the time since the last one | 2 | 4.1 |
+| A first check assumes that an `unknown` mutation applies within 200 ms or never | 1 | 1.1 |
+
+The first three only add constraints that atomicity implies. The last is a search order: a history that passes with fewer explanations passes
+with more, and a violation under the assumption leads to the next check, at 10 s and then without one.
+
+| Tried and dropped | Result |
+|---|---|
+| Discard sets of links that contradict a certain name, in each evaluation | 6 undecided instead of 4: it cost more steps than it saved |
+| Expire old versions of a name that a rename between two links of one file only reads | No change |
+| Keep explanations revisable for 300 ms | No change, and slower |
+
+The old and the new checker gave the same verdict on 600 histories, each with one successful mutation deleted; 512 were violated. Without the first
+checks, seeds 10,001 to 10,800 had no false violation.
+
+A generated history of 4,000 calls on nine names, 12 of them abandoned renames, took over 40 s and now takes 2.6 s. With 40 such renames, 20 of them within
+any 200 ms, it still takes over 12 s. Open renames can pass a file back and forth in the model, although each applies at most once. Excluding those cycles
+needs each version's set of writers, and is not built.

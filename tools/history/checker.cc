@@ -9,6 +9,8 @@
 namespace fieldlock::history {
 namespace {
 
+constexpr std::array<std::int64_t, 2> assumed_request_delays_ns{200'000'000, 10'000'000'000};
+
 /// Adds the results of one sweep to `report`.
 Report check_calls(const std::vector<Call>& calls, const CheckOptions& options, const SearchLimits& limits,
                    Report report) {
@@ -34,6 +36,19 @@ SearchLimits make_wide_limits(std::size_t call_count, const CheckOptions& option
           .max_execution_count = options.max_execution_count,
           .allows_incremental_search = false,
           .remaining_step_count = 60'000'000 + (1000 * call_count)};
+}
+
+Report run_sweeps(const std::vector<Call>& calls, const CheckOptions& options, bool stops_at_violation,
+                  const Report& report) {
+  const auto run_sweep = [&](SearchLimits limits) {
+    limits.stops_at_violation = stops_at_violation;
+    return check_calls(calls, options, limits, report);
+  };
+  Report first = run_sweep(make_default_limits(options));
+  if (first.get_verdict() != Verdict::undecided || first.is_step_limit_reached) return first;
+  // Wide limits decide more, but often exceed any affordable time.
+  Report second = run_sweep(make_wide_limits(calls.size(), options));
+  return second.get_verdict() != Verdict::undecided ? second : first;
 }
 
 }  // namespace
@@ -76,11 +91,20 @@ Report check_history(std::span<const HistoryRecord> records, const CheckOptions&
   Report report;
   const std::vector<Call> calls = collect_calls(records, report);
   report.call_count = calls.size();
-  Report first = check_calls(calls, options, make_default_limits(options), report);
-  if (first.get_verdict() != Verdict::undecided || first.is_step_limit_reached) return first;
-  // Wide limits decide more, but often exceed any affordable time.
-  Report second = check_calls(calls, options, make_wide_limits(calls.size(), options), report);
-  return second.get_verdict() != Verdict::undecided ? second : first;
+  const auto is_abandoned = [](const Call& call) {
+    return call.is_mutation() && call.status == Status::unknown;
+  };
+  // An abandoned mutation that may apply at any time makes each later call on its names ambiguous. Nearly
+  // all apply soon or never, and assuming that only removes explanations, so it can hide no violation.
+  for (const std::int64_t delay_ns : assumed_request_delays_ns) {
+    if (delay_ns >= options.max_request_delay_ns || std::ranges::none_of(calls, is_abandoned)) break;
+    CheckOptions strict_options = options;
+    strict_options.resolves_paths_during_calls = true;
+    strict_options.max_request_delay_ns = delay_ns;
+    Report strict = run_sweeps(calls, strict_options, /*stops_at_violation=*/true, report);
+    if (strict.get_verdict() != Verdict::violated) return strict;
+  }
+  return run_sweeps(calls, options, /*stops_at_violation=*/false, report);
 }
 
 std::string format_violation(const Violation& violation) {

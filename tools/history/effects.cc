@@ -12,15 +12,21 @@ std::vector<Version*> Effects::announce(const std::vector<Trace>& explanations, 
   for (const Trace& trace : explanations) {
     for (const Write& write : trace.writes) {
       std::vector<Version*>& bucket = get_bucket(write);
-      auto version = std::ranges::find_if(
-          bucket, [&](const Version* each) { return model_.is_same_value(each->value, write.value); });
+      // A version that has expired cannot stand for a later write of its value.
+      auto version = std::ranges::find_if(bucket, [&](const Version* each) {
+        return (each->is_live() || (each->expiry != min_time && each->first_end >= trace.max_update_time)) &&
+               model_.is_same_value(each->value, write.value);
+      });
       if (version == bucket.end()) {
         version =
             bucket.insert(version, &model_.add_version(*write.destination, write.value, index_, start_));
         (*version)->announce_time = now;
+        (*version)->first_end = min_time;
         versions_.push_back(*version);
+        live_versions_.push_back(*version);
         added.push_back(*version);
       }
+      (*version)->first_end = std::max((*version)->first_end, trace.max_update_time);
       std::vector<Links>& old_links = (*version)->old_links;
       if (!write.old_links.empty() && std::ranges::count(old_links, write.old_links) == 0) {
         old_links.push_back(write.old_links);
@@ -40,6 +46,24 @@ std::vector<Version*> Effects::announce(const std::vector<Trace>& explanations, 
 std::vector<Version*>& Effects::get_bucket(const Write& write) {
   const auto* links = std::get_if<Links>(&write.value);
   return buckets_[{write.destination, links != nullptr ? *links : Links{}}];
+}
+
+void Effects::revise_bounds(const std::vector<Trace>& explanations, Time now) {
+  std::erase_if(live_versions_, [](const Version* version) { return !version->is_live(); });
+  for (Version* version : live_versions_) version->first_end = version->closed_end;
+  for (const Trace& trace : explanations) {
+    for (const Write& write : trace.writes) {
+      for (Version* version : get_bucket(write)) {
+        if (!version->is_live() || !model_.is_same_value(version->value, write.value)) continue;
+        version->first_end = std::max(version->first_end, trace.max_update_time);
+        if (trace.max_update_time < now)
+          version->closed_end = std::max(version->closed_end, trace.max_update_time);
+      }
+    }
+  }
+  for (Version* version : live_versions_) {
+    if (version->first_end == min_time) version->owner->expire(*version, min_time, now);
+  }
 }
 
 void Effects::commit(const std::vector<Trace>& explanations, Time now) {

@@ -12,6 +12,11 @@ class Effects {
   /// Adds the writes and deltas of `explanations` as possible. Returns the new versions.
   std::vector<Version*> announce(const std::vector<Trace>& explanations, Time now);
 
+  /// `explanations` were announced, and cover the time since the previous revision. Bounds each version by
+  /// the last moment at which it can have been written, so that later writes supersede it although the
+  /// mutation is still open. Withdraws a version that has no such moment.
+  void revise_bounds(const std::vector<Trace>& explanations, Time now);
+
   /// The mutation has applied by `now`, as one of `explanations`, which were announced. Withdraws the other
   /// versions, and supersedes older versions of the registers that every explanation writes.
   void commit(const std::vector<Trace>& explanations, Time now);
@@ -33,6 +38,7 @@ class Effects {
   CallIndex index_;
   Time start_;
   std::vector<Version*> versions_;
+  std::vector<Version*> live_versions_;  ///< Those of versions_ that were live at the latest revision.
   /// Sets of links are too many for a linear search. Other values are not in the key, because two inodes
   /// become equal once both are untracked.
   std::map<std::pair<const Register*, Links>, std::vector<Version*>> buckets_;

@@ -14,6 +14,8 @@ bool Execution::advance() {
   choice_position_ = 0;
   read_position_ = 0;
   walk_results_.clear();
+  min_update_time_ = input_.update_start;
+  max_update_time_ = max_time;
   trace_ = {};
   if (choices_.empty()) return false;
   reads_.resize(choices_.back().read_count);
@@ -31,7 +33,15 @@ const Observation& Execution::choose_observation() {
   const Observation& observation = alternatives[choose(alternatives.size())];
   step_count_ += observation.versions.size();
   trace_.last_check = observation.check;
+  if (observation.is_update && expects_success()) narrow_update_time(observation);
   return trace_.observations.emplace_back(observation);
+}
+
+void Execution::narrow_update_time(const Observation& observation) {
+  const auto& versions = observation.versions;
+  min_update_time_ =
+      std::max(min_update_time_, std::ranges::min(versions, {}, &Version::announce_time)->announce_time);
+  max_update_time_ = std::min(max_update_time_, std::ranges::max(versions, {}, &Version::expiry)->expiry);
 }
 
 bool Execution::is_state_visited(std::initializer_list<std::uint64_t> state,
@@ -107,9 +117,14 @@ bool Execution::require_strictly(bool condition, Status error) {
 
 void Execution::succeed() {
   if (!expects_success()) return;
+  trace_.min_update_time = min_update_time_;
+  trace_.max_update_time = max_update_time_;
   const auto conflict = std::ranges::find_if(trace_.observations, [&](const Observation& observation) {
-    return observation.is_update && observation.is_consumed &&
-           trace_.find_write(observation.source) != nullptr;
+    if (!observation.is_update || trace_.find_write(observation.source) == nullptr) return false;
+    // A version is replaced no earlier than the last read that saw it.
+    trace_.min_update_time = std::max(
+        trace_.min_update_time, std::ranges::min(observation.versions, {}, &Version::last_start)->last_start);
+    return observation.is_consumed || trace_.min_update_time > max_update_time_;
   });
   trace_.is_explained = conflict == trace_.observations.end();
   if (trace_.is_explained) return;

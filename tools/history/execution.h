@@ -44,6 +44,9 @@ struct Trace {
   std::vector<Observation> observations;
   std::vector<Write> writes;
   std::vector<Delta> deltas;
+  // A successful mutation applies between these times.
+  Time min_update_time = min_time;
+  Time max_update_time = max_time;
   InodeId subject{};             ///< The inode that the call addressed.
   InodeId oversized_file{};      ///< A file that grows beyond max_tracked_size_bytes.
   std::optional<Check> counted;  ///< A check without a register that could have failed.
@@ -163,23 +166,25 @@ class Execution {
     };
     const bool is_during_call =
         input_.options.resolves_paths_during_calls && check == Check::path && !is_update;
-    Register& source =
-        visit_versions(key, is_update ? input_.update_start : get_start(), [&](Version& version) {
-          if (is_during_call && version.announce_time > input_.call.end) return;
-          // Most registers have one version, and need no table.
-          if (!alternatives.empty() && indexes.empty()) get_index(*alternatives.front().versions.front(), 0);
-          const std::size_t index = alternatives.empty() ? 0 : get_index(version, alternatives.size());
-          if (index == alternatives.size())
-            alternatives.push_back({version.owner, {}, get_start(), check, is_update, true});
-          alternatives[index].versions.push_back(&version);
-          alternatives[index].is_consumed &= version.is_consumed;
-        });
+    Register& source = visit_versions(key, is_update ? min_update_time_ : get_start(), [&](Version& version) {
+      if (is_update && version.announce_time > max_update_time_) return;
+      if (is_during_call && version.announce_time > input_.call.end) return;
+      // Most registers have one version, and need no table.
+      if (!alternatives.empty() && indexes.empty()) get_index(*alternatives.front().versions.front(), 0);
+      const std::size_t index = alternatives.empty() ? 0 : get_index(version, alternatives.size());
+      if (index == alternatives.size())
+        alternatives.push_back({version.owner, {}, get_start(), check, is_update, true});
+      alternatives[index].versions.push_back(&version);
+      alternatives[index].is_consumed &= version.is_consumed;
+    });
     if (alternatives.empty()) alternatives.push_back({&source, {}, get_start(), check});
     return alternatives;
   }
 
   /// Adds one alternative of the next read to the trace.
   const Observation& choose_observation();
+
+  void narrow_update_time(const Observation& observation);
 
   template <class Visitor>
   Register& visit_versions(const RegisterKey& key, Time since, Visitor visit) {
@@ -201,6 +206,9 @@ class Execution {
   absl::flat_hash_set<std::vector<std::uint64_t>> visited_states_;
   std::vector<std::uint64_t> walk_results_;
   std::map<InodeId, std::vector<InodeId>> possible_parents_;  ///< The same in all executions.
+  // A successful mutation applies at one instant, at which all that it updates is current. These bound it.
+  Time min_update_time_ = input_.update_start;
+  Time max_update_time_ = max_time;
   std::uint64_t step_count_ = 0;
   Trace trace_;
 };

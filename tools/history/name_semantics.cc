@@ -77,11 +77,12 @@ bool change_link(Execution& execution, InodeId inode, const Entry* from, const E
   if (to != nullptr) count_name(execution, to->directory, inode, 1);
   if (execution.get_model().has_untracked_links(inode)) return true;
   const RegisterKey key{inode, Field::links};
+  const bool is_child = is_directory(execution, inode);
+  const ParentLink from_link = from != nullptr ? make_link(execution, *from, inode) : ParentLink{};
+  const ParentLink to_link = to != nullptr ? make_link(execution, *to, inode) : ParentLink{};
   const auto keep_if_consistent = [&](const Links& links) {
-    const bool has_from =
-        from == nullptr || std::ranges::count(links, make_link(execution, *from, inode)) != 0;
-    const bool has_to = to != nullptr && !is_directory(execution, inode) &&
-                        std::ranges::count(links, make_link(execution, *to, inode)) != 0;
+    const bool has_from = from == nullptr || std::ranges::count(links, from_link) != 0;
+    const bool has_to = to != nullptr && !is_child && std::ranges::count(links, to_link) != 0;
     return has_from && !has_to ? links : Links{};
   };
   Links links = execution.observe<Links>(key, Check::field_group, true, keep_if_consistent).value_or(Links{});
@@ -89,11 +90,11 @@ bool change_link(Execution& execution, InodeId inode, const Entry* from, const E
   Links old_links = links;
   const InodeId old_holder = links.front().directory;
   if (from == nullptr) {
-    links.push_back(make_link(execution, *to, inode));
+    links.push_back(to_link);
   } else if (to == nullptr) {
-    std::erase(links, make_link(execution, *from, inode));
+    std::erase(links, from_link);
   } else {
-    std::ranges::replace(links, make_link(execution, *from, inode), make_link(execution, *to, inode));
+    std::ranges::replace(links, from_link, to_link);
   }
   if (links.empty() || links.front().directory != old_holder) {
     const Range size = get_size_range(execution, inode);

@@ -67,7 +67,7 @@ void Register::expire_underived(CallIndex writer, Time start, Time now) {
 
 void Register::expire(Version& version, Time expiry, Time now) {
   version.expiry = std::min(version.expiry, expiry);
-  if (version.retired_time != max_time) return;
+  if (!version.is_live()) return;
   version.retired_time = now;
   std::erase(live_, &version);
   retired_.push_back(&version);

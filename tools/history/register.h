@@ -61,6 +61,9 @@ struct Version {
   Time expiry = max_time;         ///< It was not current after this time.
   Time retired_time = max_time;   ///< When the sweep learned that it expires. Not less than `expiry`.
   Time announce_time = min_time;  ///< It was not current before this time.
+  Time closed_end = min_time;     ///< Of an open writer: the part of `first_end` that no revision lowers.
+
+  [[nodiscard]] bool is_live() const { return retired_time == max_time; }
 };
 
 /// The versions of one linearizable value. Version u precedes version v if u.first_end < v.last_start, and is

@@ -20,6 +20,7 @@ struct SearchLimits {
   std::size_t max_execution_count = 200'000;
   /// If false, the sweep stops where it would need an incremental search.
   bool allows_incremental_search = true;
+  bool stops_at_violation = false;
   /// Steps of Execution::take_step_count that all calls together may still take. The sweep stops at zero.
   std::uint64_t remaining_step_count = std::numeric_limits<std::uint64_t>::max();
 };

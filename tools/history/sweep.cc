@@ -69,6 +69,7 @@ void Sweep::run() {
     run_queues();
     close_overdue_mutations();
     expire_contradicted_links();
+    if (limits_.stops_at_violation && !report_.violations.empty()) is_stopped_ = true;
   }
   report_.is_step_limit_reached = limits_.remaining_step_count == 0;
   report_.get_counts(Check::name).undecided_count +=
@@ -101,7 +102,7 @@ ExecutionInput Sweep::make_input(CallIndex index, bool is_final) const {
 void Sweep::start_call(CallIndex index) {
   const Call& call = calls_[index];
   if (!call.is_mutation() || !call.may_have_applied()) return;
-  open_mutations_.emplace(index, OpenMutation{Effects{model_, index, call.start}});
+  open_mutations_.emplace(index, OpenMutation{Effects{model_, index, call.start}, call.start});
   announce_queue_.push_back(index);
 }
 
@@ -124,9 +125,12 @@ void Sweep::close_overdue_mutations() {
   while (!abandoned_mutations_.empty() &&
          now_ - calls_[abandoned_mutations_.front()].end > options_.max_request_delay_ns) {
     OpenMutation& mutation = open_mutations_.at(abandoned_mutations_.front());
+    if (!mutation.is_committed && !mutation.is_incremental)
+      revise_effects(abandoned_mutations_.front(), mutation);
     abandoned_mutations_.pop_front();
     mutation.is_overdue = true;
     mutation.effects.commit({}, now_);
+    run_queues();
   }
 }
 
@@ -192,6 +196,18 @@ void Sweep::announce(CallIndex index, OpenMutation& mutation, const Evaluation& 
   }
 }
 
+void Sweep::revise_effects(CallIndex index, OpenMutation& mutation) {
+  ExecutionInput input = make_input(index, false);
+  input.update_start = mutation.revision_time;
+  const Evaluation evaluation = evaluate(model_, input, limits_);
+  announce(index, mutation, evaluation);
+  if (!evaluation.is_complete) return;
+  mutation.effects.revise_bounds(evaluation.explanations, now_);
+  mutation.revision_time = now_;
+  for (const Trace& trace : evaluation.explanations)
+    mutation.min_update_time = std::min(mutation.min_update_time, trace.min_update_time);
+}
+
 void Sweep::switch_to_incremental_search(CallIndex index, OpenMutation& mutation) {
   if (!limits_.allows_incremental_search || limits_.remaining_step_count == 0) is_stopped_ = true;
   if (is_stopped_ || std::exchange(mutation.is_incremental, true)) return;
@@ -231,7 +247,7 @@ void Sweep::notify_subscribers(const Version& added) {
 
 bool Sweep::has_equivalent_version(const Version& added, CallIndex reader) const {
   bool is_found = false;
-  added.owner->visit_candidates(calls_[reader].start, [&](const Version& version) {
+  added.owner->visit_candidates(max_time, [&](const Version& version) {
     is_found = is_found || (version.writer != added.writer && version.writer != reader &&
                             !version.is_consumed && version.value == added.value);
   });
@@ -272,7 +288,9 @@ void Sweep::commit(CallIndex index, const Version* observed) {
   const auto position = open_mutations_.find(index);
   if (position == open_mutations_.end() || position->second.is_committed) return;
   OpenMutation& mutation = position->second;
-  Evaluation evaluation = evaluate(model_, make_input(index, true), limits_);
+  ExecutionInput input = make_input(index, true);
+  input.update_start = std::min(mutation.min_update_time, mutation.revision_time);
+  Evaluation evaluation = evaluate(model_, input, limits_);
   if (observed != nullptr && !model_.is_untracked(observed->owner->get_key())) {
     std::erase_if(evaluation.explanations, [&](const Trace& trace) {
       const Write* write = trace.find_write(observed->owner);
@@ -304,7 +322,7 @@ void Sweep::run_queues() {
     if (mutation.is_incremental) {
       announce_current_effects(index, mutation);
     } else {
-      announce(index, mutation, evaluate(model_, make_input(index, false), limits_));
+      revise_effects(index, mutation);
     }
   }
 }

@@ -8,9 +8,9 @@
 namespace fieldlock::history {
 
 /// Visits the starts and ends of all calls in time order. A mutation announces its possible effects when it
-/// starts, and again whenever a register that it read gains a version. When a call ends, some execution must
-/// explain its result. Until a search is truncated, the model contains the true state, so no violation is a
-/// false alarm.
+/// starts, and revises them whenever a register that it read gains a version. When a call ends, some
+/// execution must explain its result. Until a search is truncated, the model contains the true state, so no
+/// violation is a false alarm.
 class Sweep {
  public:
   Sweep(const std::vector<Call>& calls, const CheckOptions& options, const SearchLimits& limits,
@@ -39,6 +39,8 @@ class Sweep {
  private:
   struct OpenMutation {
     Effects effects;
+    Time revision_time = min_time;    ///< Its effects at all earlier moments are announced.
+    Time min_update_time = max_time;  ///< The earliest of those moments at which it can have applied.
     std::vector<Register*> subscriptions;
     bool is_committed = false;
     bool is_queued = false;
@@ -57,12 +59,14 @@ class Sweep {
   void attribute_refused_writes(CallIndex index);
 
   void announce(CallIndex index, OpenMutation& mutation, const Evaluation& evaluation);
+  /// Announces what an uncommitted mutation does if it has applied since its last revision, or applies now.
+  void revise_effects(CallIndex index, OpenMutation& mutation);
   void switch_to_incremental_search(CallIndex index, OpenMutation& mutation);
   /// Announces what the mutation does if it applies at this moment. Repeating that for each new version of
   /// its sources covers every moment. If even that has too many executions, the search is truncated.
   void announce_current_effects(CallIndex index, OpenMutation& mutation);
   void notify_subscribers(const Version& added);
-  /// Returns whether `reader` could already read the value of `added`, which then gives it no new execution.
+  /// Returns whether `reader` can already read the value of `added`, which then gives it no new execution.
   [[nodiscard]] bool has_equivalent_version(const Version& added, CallIndex reader) const;
   void limit_link_versions(const Register& links);
   void watch_links(Register& links);

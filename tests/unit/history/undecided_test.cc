@@ -65,6 +65,48 @@ TEST(MaxRequestDelay, AnAbandonedMutationDoesNotAffectALaterFile) {
   EXPECT_EQ(history.check({.max_request_delay_ns = 50}).get_verdict(), Verdict::violated);
 }
 
+TEST(AbandonedRename, CannotMoveAFileAfterItsRemoval) {
+  HistoryBuilder history;
+  history.add(1, 2, Rename{"/d/f", "/d/g"}, make_error(Status::unknown));
+  history.add(3, 4, Unlink{"/d/g"}, make_error(Status::not_found));
+  history.add(5, 6, Create{"/d/h"}, InodeReply{other_inode});
+  history.add(7, 8, Rename{"/d/h", "/d/f"});
+  history.add(9, 10, Create{"/d/i"}, InodeReply{InodeId{100}});
+  history.add(11, 12, Rename{"/d/i", "/d/g"});
+  EXPECT_EQ(history.with(20, 21, Stat{"/d/g"}, make_stat(other_inode)).check().get_verdict(), Verdict::passed);
+  EXPECT_EQ(history.with(20, 21, Stat{"/d/g"}, make_stat(file_inode)).check().get_verdict(), Verdict::violated);
+}
+
+TEST(AbandonedRename, MayApplyLaterThanTheAssumedDelays) {
+  constexpr std::int64_t minute_ns = 60'000'000'000;
+  HistoryBuilder history;
+  history.add(1, 2, Rename{"/d/x", "/d/g"}, make_error(Status::unknown));
+  history.add(minute_ns, minute_ns + 1, Stat{"/d/g"}, make_error(Status::not_found));
+  history.add(2 * minute_ns, (2 * minute_ns) + 1, Rename{"/d/f", "/d/x"});
+  history.add(3 * minute_ns, (3 * minute_ns) + 1, Stat{"/d/g"}, make_stat(file_inode));
+  EXPECT_EQ(history.check().get_verdict(), Verdict::passed);
+  EXPECT_EQ(history.check({.max_request_delay_ns = minute_ns / 2}).get_verdict(), Verdict::violated);
+}
+
+TEST(AbandonedRename, ManyOnFewNamesNeedFewSteps) {
+  constexpr std::int64_t call_interval_ns = 10'000'000;
+  HistoryBuilder history;
+  std::int64_t time = 0;
+  const auto add_call = [&](AnyRequest request, Result<AnyReply> result) {
+    time += call_interval_ns;
+    history.add(time, time + 1, std::move(request), std::move(result));
+  };
+  const auto get_path = [](int index) { return fmt::format("/d/{}", index % 7); };
+  for (int index = 0; index < 1000; ++index) {
+    if (index % 20 == 0) add_call(Rename{get_path(index), get_path((3 * index) + 1)}, make_error(Status::unknown));
+    const auto inode = static_cast<InodeId>(100 + index);
+    add_call(Create{"/d/new"}, InodeReply{inode});
+    add_call(Rename{"/d/new", get_path(index)}, EmptyReply{});
+    if (index % 5 == 0) add_call(Stat{get_path(index)}, make_stat(inode));
+  }
+  EXPECT_EQ(history.check({.max_step_count = 1'000'000}).get_verdict(), Verdict::passed);
+}
+
 TEST(TruncatedSearch, ContinuesAfterAnUnknownHandle) {
   const HistoryBuilder history = HistoryBuilder{}.with(10, 20, Chmod{InodeId{99}, 0});
   EXPECT_EQ(check_with_audit(history, 0666).get_verdict(), Verdict::undecided);
