@@ -17,7 +17,7 @@ namespace {
 constexpr std::size_t initial_run_length = 16;
 constexpr std::size_t max_run_length = 4096;
 constexpr std::size_t min_useful_request_count = 64;
-constexpr Duration max_mean_request_interval = 500us;
+constexpr Duration max_mean_request_interval = 1ms;
 /// A stalled reader delays another caller by twice this at most.
 constexpr Duration supervision_interval = 1ms;
 /// The reader may wait this long for the cluster or for the caller's next request.
