@@ -20,9 +20,9 @@ OpenFile::OpenFile(InodeId inode, FileEnvironment& environment)
     : environment_(environment),
       file_(inode, environment.client, environment.store),
       write_lock_(file_, environment.tuning,
-                  [this] {
+                  [this](Duration delay) {
                     if (!std::exchange(is_service_requested_, true))
-                      environment_.request_service(file_.get_inode());
+                      environment_.request_service(file_.get_inode(), delay);
                   }),
       page_images_(::getpagesize(), environment.available_page_image_bytes) {}
 

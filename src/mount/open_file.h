@@ -23,8 +23,8 @@ namespace fieldlock::mount {
 struct FileEnvironment {
   Client& client;
   const ContentStore& store;
-  /// Arranges calls of OpenFile::service_write_lock for a file that is in use.
-  std::function<void(InodeId)> request_service;
+  /// Arranges calls of OpenFile::service_write_lock for a file that is in use, first after the delay.
+  std::function<void(InodeId, Duration)> request_service;
   WriteLockOptions tuning;
   std::atomic<std::int64_t> available_page_image_bytes =
       static_cast<std::int64_t>(tuning.max_page_image_bytes);

@@ -20,7 +20,7 @@ class OpenFileTable {
   OpenFileTable(Client& client, const ContentStore& store)
       : environment_{client,
                      store,
-                     [this](InodeId inode) { monitor_.add_file(acquire_file(inode)); },
+                     [this](InodeId inode, Duration delay) { monitor_.add_file(acquire_file(inode), delay); },
                      {.lease_duration = store.get_directory().get_namespace().lease_duration}} {}
   OpenFileTable(const OpenFileTable&) = delete;
   OpenFileTable& operator=(const OpenFileTable&) = delete;

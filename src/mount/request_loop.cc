@@ -108,14 +108,18 @@ void RequestLoop::run_thread() {
 void RequestLoop::run_reader(fuse_buf& buffer) {
   reading_loop = this;
   std::size_t consecutive_request_count = 0;
+  std::uint32_t previous_caller_id = 0;
   TimePoint last_request_time = BootClock::now();
   while (fuse_session_exited(session_) == 0) {
-    if (try_run_completion() || try_serve_request(buffer)) {
+    if (const bool is_completion = try_run_completion(); is_completion || try_serve_request(buffer)) {
       if (reading_loop == nullptr && !try_resume_reading()) break;
       if (colocator_.is_active()) {
         if (!colocator_.is_this_thread_colocated() && try_remove_reader()) break;
         consecutive_request_count = 0;
       }
+      // On a busy machine a caller takes this thread's core and queues its next request, which is no backlog.
+      const std::uint32_t caller_id = is_completion ? 0 : static_cast<const fuse_in_header*>(buffer.mem)->pid;
+      if (std::exchange(previous_caller_id, caller_id) == caller_id && caller_id != 0) consecutive_request_count = 0;
       // The threshold grows quickly, so that the bursts of completions after a commit add only a few readers.
       if (++consecutive_request_count >= std::max<std::size_t>(reader_count_ * reader_count_, 2)) {
         consecutive_request_count = 0;

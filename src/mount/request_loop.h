@@ -56,7 +56,6 @@ class RequestLoop {
 
   /// Keeps serve_session from returning until a matching complete_request.
   void suspend_request() { ++suspended_request_count_; }
-  [[nodiscard]] std::size_t get_suspended_request_count() const { return suspended_request_count_; }
   /// Runs `completion` on a reader: at once if this thread is one. Never blocks otherwise.
   void complete_request(Completion completion);
   /// Completes `call` with Status::unknown if a signal kills its caller.

@@ -23,19 +23,20 @@ WriterId make_writer_id() {
 
 void WriteLock::adopt_initial_lock(WriterId writer, TimePoint request_time) {
   if (is_held()) return;
-  record_acquisition(writer);
+  // No other mount is waiting for a new file, and most are closed before this first poll.
+  record_acquisition(writer, tuning_.max_cached_poll_interval);
   ContentState& content = file_.get_size_group().content;
   if (content != ContentState{}) return;
   content = {.writer = writer, .is_tail_valid = true};
   confirmation_time_ = request_time;
-  first_poll_time_ = acquisition_time_ + tuning_.max_cached_poll_interval;
 }
 
-void WriteLock::record_acquisition(WriterId writer) {
+void WriteLock::record_acquisition(WriterId writer, Duration min_poll_interval) {
   state_ = State::locked;
   writer_ = writer;
   acquisition_time_ = last_use_time_ = BootClock::now();
-  request_service_();
+  min_poll_interval_ = min_poll_interval;
+  request_service_(std::max(min_poll_interval, tuning_.min_hold_duration));
 }
 
 SizeGroup WriteLock::get_size_group() const {
@@ -92,11 +93,12 @@ bool WriteLock::send_acquisition(SetSize request, bool should_truncate, const Ca
   const Status status = get_status(call_until_deadline(file_.get_client(), std::move(request), options));
   if (status == Status::unknown) {
     cancelled_acquisition_ = CancelledAcquisition{writer, BootClock::now() + tuning_.idle_timeout};
-    request_service_();
+    min_poll_interval_ = tuning_.min_poll_interval;
+    request_service_(tuning_.min_hold_duration);
   }
   if (!file_.accept_status(status)) return false;
   // Only a refresh shows whether the lock was granted, and the size that its previous holder left.
-  record_acquisition(writer);
+  record_acquisition(writer, tuning_.min_poll_interval);
   return true;
 }
 
@@ -291,8 +293,6 @@ std::optional<Duration> WriteLock::service_lock(bool is_open_for_writing) {
     cancelled_acquisition_.reset();
   if (is_held() && (state_ == State::releasing || !is_open_for_writing))
     send_publication(/*should_release=*/true);
-  if (const Duration delay = first_poll_time_ - BootClock::now(); is_held() && delay > 0s)
-    return std::max(delay, tuning_.min_poll_interval);
   if (is_held() || cancelled_acquisition_) refresh_attributes(options_);
 
   const TimePoint time = BootClock::now();
@@ -308,7 +308,7 @@ std::optional<Duration> WriteLock::service_lock(bool is_open_for_writing) {
     }
   }
   if (!is_held() && !cancelled_acquisition_) return std::nullopt;
-  return std::clamp((time - acquisition_time_) / 8, tuning_.min_poll_interval,
+  return std::clamp((time - acquisition_time_) / 8, min_poll_interval_,
                     is_confirmation_cached_ ? tuning_.max_cached_poll_interval : tuning_.max_poll_interval);
 }
 

@@ -17,8 +17,8 @@ namespace fieldlock::mount {
 /// docs/design/write-lock.md describes the protocol. Not thread-safe. Methods throw std::system_error.
 class WriteLock {
  public:
-  /// `request_service` is called when service_lock must be called from then on.
-  WriteLock(PublishedFile& file, const WriteLockOptions& tuning, std::function<void()> request_service)
+  /// `request_service` is called when service_lock must be called from then on, first after that delay.
+  WriteLock(PublishedFile& file, const WriteLockOptions& tuning, std::function<void(Duration)> request_service)
       : file_(file), tuning_(tuning), request_service_(std::move(request_service)) {}
 
   /// Steps of the lock use the credentials of the latest caller that opened the file for writing.
@@ -85,7 +85,7 @@ class WriteLock {
   };
 
   bool send_acquisition(SetSize request, bool should_truncate, const CallOptions& options);
-  void record_acquisition(WriterId writer);
+  void record_acquisition(WriterId writer, Duration min_poll_interval);
   void open_contents();
   void record_write(std::uint64_t end_offset, std::size_t byte_count);
   void send_publication(bool should_release);
@@ -99,17 +99,17 @@ class WriteLock {
 
   PublishedFile& file_;
   const WriteLockOptions& tuning_;
-  std::function<void()> request_service_;
+  std::function<void(Duration)> request_service_;
   CallOptions options_{.timeout = tuning_.background_timeout};
 
   State state_ = State::unlocked;
   WriterId writer_{};
   TimePoint acquisition_time_;
+  Duration min_poll_interval_{};
   TimePoint last_use_time_;
   /// The start of the latest call that showed the lock as held and the size group as it is now.
   std::optional<TimePoint> confirmation_time_;
   bool is_confirmation_cached_ = false;
-  TimePoint first_poll_time_;  ///< Most new files are closed before then, and so need no call for a poll.
   std::optional<CancelledAcquisition> cancelled_acquisition_;
 
   std::optional<ContentFile> contents_;  ///< It has no truncated bytes beyond the written size.

@@ -19,9 +19,9 @@ WriteLockMonitor::~WriteLockMonitor() {
   }
 }
 
-void WriteLockMonitor::add_file(std::shared_ptr<OpenFile> file) {
+void WriteLockMonitor::add_file(std::shared_ptr<OpenFile> file, Duration delay) {
   const std::scoped_lock lock{mutex_};
-  schedule_file(std::move(file), tuning_.min_hold_duration);
+  schedule_file(std::move(file), delay);
 }
 
 void WriteLockMonitor::schedule_file(std::shared_ptr<OpenFile> file, Duration delay) {
@@ -47,11 +47,15 @@ void WriteLockMonitor::run_thread() {
 
   std::unique_lock lock{mutex_};
   while (!is_stopping_ || !schedule_.empty()) {
-    if (schedule_.empty()) {
-      condition_.wait(lock);
-    } else if (const Duration delay = schedule_.begin()->first - BootClock::now();
-               delay > 0s && !is_stopping_) {
-      condition_.wait_for(lock, delay);
+    const TimePoint due_time = schedule_.empty() ? TimePoint::max() : schedule_.begin()->first;
+    if (const TimePoint time = BootClock::now(); due_time > time && !is_stopping_) {
+      if (due_time >= wake_time_) {
+        condition_.wait(lock);
+        continue;
+      }
+      wake_time_ = due_time;
+      condition_.wait_for(lock, due_time - time);
+      if (wake_time_ == due_time) wake_time_ = TimePoint::max();
     } else {
       std::shared_ptr<OpenFile> file = std::move(schedule_.extract(schedule_.begin()).mapped());
       --idle_thread_count_;

@@ -22,8 +22,8 @@ class WriteLockMonitor {
   /// Services each file once more, which publishes and releases it if it has no writable handle.
   ~WriteLockMonitor();
 
-  /// Keeps and services `file` until it needs no more service.
-  void add_file(std::shared_ptr<OpenFile> file);
+  /// Keeps and services `file`, first after `delay`, until it needs no more service.
+  void add_file(std::shared_ptr<OpenFile> file, Duration delay);
 
  private:
   void run_thread();
@@ -35,6 +35,8 @@ class WriteLockMonitor {
   std::mutex mutex_;
   std::condition_variable condition_;
   std::multimap<TimePoint, std::shared_ptr<OpenFile>> schedule_;
+  /// When an idle thread wakes by itself. The others have no timeout, so that a due file wakes only one.
+  TimePoint wake_time_ = TimePoint::max();
   std::size_t idle_thread_count_ = 0;
   bool is_stopping_ = false;
   std::vector<std::jthread> threads_;

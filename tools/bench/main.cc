@@ -168,8 +168,10 @@ std::expected<std::unique_ptr<MountService>, std::string> start_workers(const Ar
     if (arguments.mount_points.empty()) return nullptr;
     return std::unexpected("--mounts needs an actor group with system_calls");
   }
+  const auto config = read_client_config(arguments.config_path);
+  const bool is_beside_servers = config && is_local_cluster(*config) && !arguments.has_normal_priority;
   try {
-    return std::make_unique<MountService>(arguments.mount_points, *actor);
+    return std::make_unique<MountService>(arguments.mount_points, *actor, is_beside_servers);
   } catch (const RunError& error) {
     return std::unexpected(error.what());
   }

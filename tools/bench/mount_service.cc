@@ -68,8 +68,8 @@ class MountService::WorkerSession final : public Session {
  public:
   using ErrorCallback = std::move_only_function<void(int)>;
 
-  WorkerSession(std::string mount_point, const Credentials& credentials)
-      : mount_point_(std::move(mount_point)), process_(credentials) {}
+  WorkerSession(std::string mount_point, const Credentials& credentials, bool is_beside_servers)
+      : mount_point_(std::move(mount_point)), process_(credentials, is_beside_servers) {}
 
   [[nodiscard]] const std::string& get_mount_point() const { return mount_point_; }
   [[nodiscard]] int get_descriptor() const { return process_.get_descriptor(); }
@@ -154,7 +154,7 @@ class MountService::MountSession final : public Session {
   std::span<const std::unique_ptr<WorkerSession>> workers_;
 };
 
-MountService::MountService(const std::vector<std::string>& mount_points, const ActorSpec& actor)
+MountService::MountService(const std::vector<std::string>& mount_points, const ActorSpec& actor, bool is_beside_servers)
     : workers_per_mount_(actor.workers_per_session),
       poller_(::epoll_create1(EPOLL_CLOEXEC)),
       stop_event_(::eventfd(0, EFD_CLOEXEC)) {
@@ -167,7 +167,7 @@ MountService::MountService(const std::vector<std::string>& mount_points, const A
   for (const std::string& mount_point : mount_points) {
     for (std::size_t count = 0; count < workers_per_mount_; ++count) {
       const auto& worker =
-          workers_.emplace_back(std::make_unique<WorkerSession>(mount_point, actor.credentials));
+          workers_.emplace_back(std::make_unique<WorkerSession>(mount_point, actor.credentials, is_beside_servers));
       watch_descriptor(worker->get_descriptor(), worker.get());
     }
   }

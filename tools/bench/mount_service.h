@@ -20,7 +20,7 @@ namespace fieldlock::bench {
 class MountService final : public Service {
  public:
   /// Forks, so the calling process must have only one thread.
-  MountService(const std::vector<std::string>& mount_points, const ActorSpec& actor);
+  MountService(const std::vector<std::string>& mount_points, const ActorSpec& actor, bool is_beside_servers);
   MountService(const MountService&) = delete;
   MountService& operator=(const MountService&) = delete;
   ~MountService() override;

@@ -14,6 +14,7 @@
 
 #include "bench/service.h"
 #include "common/base/codec.h"
+#include "common/base/thread_placement.h"
 #include "common/net/or_error.h"
 
 namespace fieldlock::bench {
@@ -107,7 +108,7 @@ int assume_credentials(const Credentials& credentials) {
 
 }  // namespace
 
-WorkerProcess::WorkerProcess(const Credentials& credentials) {
+WorkerProcess::WorkerProcess(const Credentials& credentials, bool is_beside_servers) {
   std::array<int, 2> sockets{};
   if (::socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, sockets.data()) != 0)
     throw RunError{fmt::format("cannot create the socket of a worker process: {}", describe_errno())};
@@ -115,7 +116,10 @@ WorkerProcess::WorkerProcess(const Credentials& credentials) {
   const Descriptor child_socket{sockets[1]};
   process_id_ = ::fork();
   if (process_id_ < 0) throw RunError{fmt::format("cannot start a worker process: {}", describe_errno())};
-  if (process_id_ == 0) serve_commands(child_socket.get(), credentials);
+  if (process_id_ == 0) {
+    if (is_beside_servers) avoid_server_cores();
+    serve_commands(child_socket.get(), credentials);
+  }
   if (const int error_number = receive_error_number(); error_number != 0) {
     throw RunError{fmt::format("a worker process cannot assume uid {} and gid {}, which needs root: {}",
                                credentials.uid, credentials.gid, describe_errno(error_number))};

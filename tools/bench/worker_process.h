@@ -31,8 +31,8 @@ struct WorkerCommand {
 /// A child process that runs one command at a time. Methods throw a RunError.
 class WorkerProcess {
  public:
-  /// Forks, so the calling process must have only one thread.
-  explicit WorkerProcess(const Credentials& credentials);
+  /// Forks, so the calling process must have only one thread. `is_beside_servers` selects avoid_server_cores.
+  WorkerProcess(const Credentials& credentials, bool is_beside_servers);
   WorkerProcess(const WorkerProcess&) = delete;
   WorkerProcess& operator=(const WorkerProcess&) = delete;
   ~WorkerProcess();
