@@ -16,6 +16,7 @@ enum class CallSite : std::uint8_t {
   create_check,  ///< Of the directory, in an open with O_CREAT on a writable mount.
   open_check,    ///< Of the file that an open has found or created.
   rename_walk,   ///< Of a directory on either path of a rename.
+  rename_check,  ///< In a rename, after its lookups.
 };
 
 [[nodiscard]] constexpr bool is_permission_check(CallSite site) { return site >= CallSite::other_check; }

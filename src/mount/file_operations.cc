@@ -125,7 +125,7 @@ void handle_create(const Request& request, fuse_ino_t directory, const char* nam
   const WriterId writer = (get_access_mask(info->flags) & write_access) != 0 ? make_writer_id() : WriterId{};
   send_create(request,
               {{.location = {InodeId{directory}, name}, .mode = mode, .writer = writer},
-               request.get_caller_options(),
+               request.get_system_call_options(),
                *info,
                request.file_system.locked_lookups.take_assumed_absence(request.deadline.caller_thread_id)});
 }

@@ -88,6 +88,16 @@ CallOptions Request::get_caller_options() const {
   return options;
 }
 
+CallOptions Request::get_system_call_options() const {
+  // Only the getattrs of the kernel's permission checks show where a known thread's system calls begin.
+  if (!file_system.has_kernel_checks || deadline.caller_thread_id == 0) return get_caller_options();
+  if (auto credentials = file_system.locked_lookups.find_credentials(deadline.caller_thread_id))
+    return {std::move(*credentials), file_system.call_timeout};
+  CallOptions options = get_caller_options();
+  file_system.locked_lookups.record_credentials(deadline.caller_thread_id, options.credentials);
+  return options;
+}
+
 Attributes Request::make_new_attributes(InodeId inode, FileType type, std::uint32_t mode,
                                         InodeId parent) const {
   const Credentials caller = get_unchecked_options().credentials;

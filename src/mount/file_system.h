@@ -121,6 +121,8 @@ struct Request {
 
   /// Has the caller's uid, gid and supplementary gids.
   [[nodiscard]] CallOptions get_caller_options() const;
+  /// The same within a create or a rename, whose system call reads them only once.
+  [[nodiscard]] CallOptions get_system_call_options() const;
   /// For calls that check no permission. It saves reading the supplementary gids from /proc.
   [[nodiscard]] CallOptions get_unchecked_options() const;
 

@@ -33,26 +33,41 @@ void EarlyLookup::set_callback(Callback<AnyReply> callback) {
   callback(std::move(*result_));
 }
 
-std::shared_ptr<EarlyLookup> LockedLookups::record_directory_getattr(pid_t thread_id, InodeId directory,
-                                                                     CallSite site) {
+auto LockedLookups::record_directory_getattr(pid_t thread_id, InodeId directory, CallSite site) -> Preparation {
   Step step = Step::other;
   if (site == CallSite::create_check) step = Step::create_check;
   if (site == CallSite::rename_walk) step = Step::rename_walk;
-  if (step == Step::other && !has_callers_) return nullptr;
+  if (step == Step::other && !has_callers_) return {};
   const std::scoped_lock lock{mutex_};
   Caller* caller = step == Step::other ? find_caller(thread_id) : &add_caller(thread_id);
-  if (caller == nullptr) return nullptr;
+  if (caller == nullptr) return {};
   caller->step = step;
   caller->name.parent = directory;
-  // This request may be the first of a later system call than the one for which that lookup started.
+  // This request may be the first of another system call.
   caller->early_lookup.reset();
+  if (site != CallSite::create_check && site != CallSite::rename_check) caller->credentials.reset();
+  if (site == CallSite::other_check && directory == caller->expected_directory) {
+    caller->expected_directory = {};
+    return {.should_read_credentials = true};
+  }
   // A rename within a directory walks to it twice, and then takes its lock.
   if (step == Step::rename_walk && caller->created_name && caller->created_name->parent == directory &&
       ++caller->rename_walk_count == 2) {
     caller->early_lookup = std::make_shared<EarlyLookup>(std::move(*caller->created_name));
     caller->created_name.reset();
   }
-  return caller->early_lookup;
+  return {caller->early_lookup != nullptr, caller->early_lookup};
+}
+
+void LockedLookups::record_credentials(pid_t thread_id, Credentials credentials) {
+  const std::scoped_lock lock{mutex_};
+  add_caller(thread_id).credentials = std::move(credentials);
+}
+
+std::optional<Credentials> LockedLookups::find_credentials(pid_t thread_id) {
+  const std::scoped_lock lock{mutex_};
+  const Caller* caller = find_caller(thread_id);
+  return caller != nullptr ? caller->credentials : std::nullopt;
 }
 
 auto LockedLookups::record_lookup(pid_t thread_id, const EntryName& name) -> Lookup {
@@ -97,6 +112,7 @@ void LockedLookups::record_creation(pid_t thread_id, EntryName name, InodeId ino
   Caller& caller = add_caller(thread_id);
   caller.step = Step::creation;
   caller.created_inode = inode;
+  caller.expected_directory = name.parent;
   caller.created_name = std::move(name);
   caller.rename_walk_count = 0;
 }

@@ -51,9 +51,17 @@ class LockedLookups {
     std::shared_ptr<EarlyLookup> early_lookup;  ///< For a rename_source, if it has one.
   };
 
-  /// Must be told of every getattr of a directory. Returns a lookup that the caller must start, or null.
-  [[nodiscard]] std::shared_ptr<EarlyLookup> record_directory_getattr(pid_t thread_id, InodeId directory,
-                                                                      CallSite site);
+  /// What to do now, because the thread will probably take the directory's lock next.
+  struct Preparation {
+    bool should_read_credentials = false;
+    std::shared_ptr<EarlyLookup> early_lookup;  ///< If not null, it must be started.
+  };
+
+  /// Must be told of every getattr of a directory.
+  [[nodiscard]] Preparation record_directory_getattr(pid_t thread_id, InodeId directory, CallSite site);
+  /// Keeps them for the create or rename of the thread's current system call.
+  void record_credentials(pid_t thread_id, Credentials credentials);
+  [[nodiscard]] std::optional<Credentials> find_credentials(pid_t thread_id);
   /// Must be told of every lookup.
   [[nodiscard]] Lookup record_lookup(pid_t thread_id, const EntryName& name);
   /// Records that the lookup of a new_name was answered as absent without a call.
@@ -80,7 +88,9 @@ class LockedLookups {
     InodeId created_inode{};
     std::optional<EntryName> created_name;
     int rename_walk_count = 0;  ///< The walks that have reached the directory of created_name.
+    InodeId expected_directory{};  ///< Of its next create.
     std::shared_ptr<EarlyLookup> early_lookup;
+    std::optional<Credentials> credentials;
     TimePoint last_use_time;
   };
 

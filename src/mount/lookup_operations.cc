@@ -152,14 +152,14 @@ bool has_passed_create_check(const Request& request, InodeId directory, const Ow
     return (ownership.mode & bits) == bits;
   }
   return has_access_with_any_gids({caller.uid, caller.gid}, ownership, access_mask) ||
-         has_access(request.get_caller_options().credentials, FileType::directory, ownership, access_mask);
+         has_access(request.get_system_call_options().credentials, FileType::directory, ownership, access_mask);
 }
 
 void start_early_lookup(const Request& request, std::shared_ptr<EarlyLookup> lookup) {
   Client& client = request.file_system.client;
   const CallOptions options = is_root(client.get_effective_credentials({}))
                                   ? CallOptions{.timeout = request.file_system.call_timeout}
-                                  : request.get_caller_options();
+                                  : request.get_system_call_options();
   Stat call = make_lookup_call(lookup->get_name());
   client.execute_async(std::move(call), options, [lookup = std::move(lookup)](Result<AnyReply> result) {
     lookup->set_result(std::move(result));
@@ -235,8 +235,9 @@ void get_directory_attributes(const Request& request, InodeId directory) {
   const pid_t thread_id = request.deadline.caller_thread_id;
   const CallSite site = file_system.has_kernel_checks ? read_call_site(thread_id) : CallSite::other;
   if (site == CallSite::chdir_check || site == CallSite::unknown) file_system.dentry_updater.record_chdir();
-  if (auto lookup = file_system.locked_lookups.record_directory_getattr(thread_id, directory, site))
-    start_early_lookup(request, std::move(lookup));
+  auto preparation = file_system.locked_lookups.record_directory_getattr(thread_id, directory, site);
+  if (preparation.early_lookup) start_early_lookup(request, std::move(preparation.early_lookup));
+  if (preparation.should_read_credentials) std::ignore = request.get_system_call_options();
   const bool is_permission_check = mount::is_permission_check(site);
   request.call_cluster_async(
       Stat{directory, is_permission_check ? Groups::ownership | Groups::link : Groups::all},

@@ -136,7 +136,7 @@ void handle_rename(const Request& request, fuse_ino_t directory, const char* nam
   const DeadlineScope scope{attempt.deadline};
 
   if (!call.should_exchange) retain_xattrs(attempt, call.new_location);
-  attempt.call_cluster_async(call, attempt.get_caller_options(),
+  attempt.call_cluster_async(call, attempt.get_system_call_options(),
                              [call](const Request& completed, const Result<EmptyReply>& result) {
                                finish_rename(completed, call, result);
                              });

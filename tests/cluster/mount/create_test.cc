@@ -125,6 +125,22 @@ TEST_F(MountCreate, AnotherUserAndAReadOnlyMountOpenAnExistingFile) {
   ::umount2(view.c_str(), MNT_DETACH);
 }
 
+TEST_F(MountCreate, EachCallHasTheCurrentSupplementaryGids) {
+  constexpr gid_t group_id = 500;
+  ASSERT_TRUE(client_->call(Chown{"/out", 0, group_id}));
+  ASSERT_TRUE(client_->call(Chmod{"/out", 0775}));
+  ASSERT_TRUE(client_->call(Mkdir{"/open", 0777}));
+  run_as_user(user_id, [&] {
+    const std::string path = first_->get_path("open/file");
+    write_path(path, "text");
+    ASSERT_EQ(::syscall(SYS_setresuid, -1, 0, -1), 0);
+    ASSERT_EQ(::syscall(SYS_setgroups, 1, &group_id), 0);
+    ASSERT_EQ(::syscall(SYS_setresuid, -1, user_id, -1), 0);
+    EXPECT_EQ(get_error_number(std::rename(path.c_str(), get_path("moved").c_str())), 0);
+    EXPECT_NO_THROW(create_file());
+  });
+}
+
 TEST_F(MountCreate, ARenameActsOnTheTargetThatAnotherMountHasCreated) {
   for (const std::string name : {"replaced", "kept", "exchanged"}) write_path(get_remote_path(name), "old");
   std::filesystem::create_directory(get_remote_path("directory"));

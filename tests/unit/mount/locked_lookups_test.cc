@@ -47,7 +47,7 @@ class LockedLookupsTest : public testing::Test {
   LockedLookupsTest() { lookups_.record_creation(thread_id, {directory, "created"}, InodeId{11}, {}); }
 
   bool send_getattr(CallSite site) {
-    return lookups_.record_directory_getattr(thread_id, directory, site) != nullptr;
+    return lookups_.record_directory_getattr(thread_id, directory, site).early_lookup != nullptr;
   }
   LockedLookups::Lookup send_lookup(std::string name) {
     return lookups_.record_lookup(thread_id, {directory, std::move(name)});
@@ -80,6 +80,15 @@ TEST_F(LockedLookupsTest, AnEarlyLookupServesOnlyTheNextRequest) {
   EXPECT_TRUE(send_getattr(CallSite::rename_walk));
   EXPECT_FALSE(send_getattr(CallSite::rename_walk));
   EXPECT_EQ(send_lookup("created").early_lookup, nullptr);
+}
+
+TEST_F(LockedLookupsTest, CredentialsLastUntilTheNextPathWalk) {
+  lookups_.record_credentials(thread_id, {.uid = 1});
+  send_getattr(CallSite::create_check);
+  send_getattr(CallSite::rename_check);
+  EXPECT_TRUE(lookups_.find_credentials(thread_id));
+  send_getattr(CallSite::unknown);
+  EXPECT_FALSE(lookups_.find_credentials(thread_id));
 }
 
 TEST_F(LockedLookupsTest, ATargetFollowsASourceOfAnotherName) {
