@@ -8,7 +8,8 @@ std::string_view find_checking_frame(std::string_view stack) {
   for (std::size_t end = stack.find('\n'); end != std::string_view::npos;) {
     stack.remove_prefix(end + 1);
     end = stack.find('\n');
-    if (const std::string_view frame = stack.substr(0, end); !frame.contains("inode_permission")) return frame;
+    if (const std::string_view frame = stack.substr(0, end); !frame.contains("inode_permission"))
+      return frame;
   }
   return {};
 }

@@ -27,6 +27,8 @@ timespec convert_time(std::int64_t time_ns) {
   return {.tv_sec = seconds.count(), .tv_nsec = (remainder < 0s ? remainder + 1s : remainder).count()};
 }
 
+}  // namespace
+
 struct stat convert_attributes(const Attributes& attributes, std::uint64_t device_number) {
   struct stat status{};
   status.st_rdev = device_number;
@@ -52,8 +54,6 @@ struct stat convert_attributes(const Attributes& attributes, std::uint64_t devic
   return status;
 }
 
-}  // namespace
-
 OpenFileTable::Reference FileSystem::acquire_file(InodeId inode) {
   auto file = open_files.acquire_file(inode);
   if (const auto attributes = nodes.find_attributes(inode)) file->seed_attributes(*attributes);
@@ -64,6 +64,10 @@ OpenFileTable::Reference FileSystem::acquire_file(InodeId inode) {
 bool FileSystem::serves_several_users() const {
   return ::geteuid() == 0 &&
          client.get_effective_credentials({.uid = 1}).uid != client.get_effective_credentials({.uid = 2}).uid;
+}
+
+void FileSystem::invalidate_pages(InodeId inode, off_t offset, off_t length) {
+  fuse_lowlevel_notify_inval_inode(loop.get_session(), nodes.get_node_id(inode), offset, length);
 }
 
 Client& FileSystem::select_create_client() {
@@ -124,10 +128,10 @@ Attributes Request::include_open_file(const Attributes& attributes) const {
 }
 
 fuse_entry_param Request::make_entry(Node node) const {
-  const fuse_entry_param entry{.ino = std::to_underlying(node.attributes.inode),
-                               .attr = convert_attributes(node.attributes, node.device_number)};
-  file_system.nodes.add_reference(std::move(node));
-  if (S_ISREG(entry.attr.st_mode)) report_size(InodeId{entry.ino}, entry.attr.st_size);
+  if (node.attributes.type == FileType::file) file_system.deferred_creates.wait_for_creator(node.attributes);
+  fuse_entry_param entry{.attr = convert_attributes(node.attributes, node.device_number)};
+  entry.ino = file_system.nodes.add_reference(std::move(node));
+  if (S_ISREG(entry.attr.st_mode)) report_size(InodeId{entry.attr.st_ino}, entry.attr.st_size);
   return entry;
 }
 

@@ -12,6 +12,7 @@
 #include "mount/append_tracker.h"
 #include "mount/blocked_threads.h"
 #include "mount/content_store.h"
+#include "mount/deferred_creates.h"
 #include "mount/dentry_updater.h"
 #include "mount/directory_stream.h"
 #include "mount/errors.h"
@@ -53,7 +54,7 @@ struct DeferredRename {
   RequestDeadline deadline;
 };
 
-/// The state of a mount. A FUSE node id is an inode number.
+/// The state of a mount. Handlers see inode numbers in place of FUSE node ids.
 struct FileSystem {
   FileSystem(Sessions sessions, ContentStore content_store, std::chrono::milliseconds timeout,
              std::filesystem::path mount_point)
@@ -69,9 +70,11 @@ struct FileSystem {
   /// The file continues as an orphan if the cluster has removed it since the kernel's lookup.
   [[nodiscard]] OpenFileTable::Reference acquire_file(InodeId inode);
   [[nodiscard]] bool serves_several_users() const;
+  /// Makes the kernel write back and drop its pages of an open file. A `length` of 0 extends to the end.
+  void invalidate_pages(InodeId inode, off_t offset, off_t length);
 
-  /// A create needs no cache. So a mount with many in flight spreads them over further session servers, where they
-  /// do not delay its lookups.
+  /// A create needs no cache. So a mount with many in flight spreads them over further session servers, where
+  /// they do not delay its lookups.
   [[nodiscard]] Client& select_create_client();
 
   RequestLoop loop;
@@ -104,6 +107,9 @@ struct FileSystem {
   std::atomic<TimePoint> xattr_prefetch_end_time{};
   DirectoryTable directories;
   LockedLookups locked_lookups;
+  DeferredCreates deferred_creates;
+  /// This kernel was seen to send a getattr of a new file within the open that had created it.
+  std::atomic<bool> has_open_checks = false;
   DentryUpdater dentry_updater;
   RetryTable<InodeId> moved_directories;
   RetryTable<DeferredRename> deferred_renames;
@@ -200,6 +206,7 @@ struct Request {
   void reply_attributes(const Attributes& attributes) const;
 };
 
+[[nodiscard]] struct stat convert_attributes(const Attributes& attributes, std::uint64_t device_number);
 /// Returns the xattrs that the certificate permits to read, sorted by name.
 [[nodiscard]] Result<std::vector<Xattr>> read_all_xattrs(const Request& request,
                                                          const Attributes& attributes);
@@ -209,8 +216,22 @@ void wait_for_deferred_rename(const Request& request);
 /// Adapts `handler(const Request&, arguments...)` to a member of fuse_lowlevel_ops. The handler must call
 /// RequestLoop::prepare_to_block before it blocks.
 template <auto Handler, class... Arguments>
-void dispatch_nonblocking(fuse_req_t handle, Arguments... arguments) {
+void dispatch_unresolved(fuse_req_t handle, Arguments... arguments) {
   Request{handle, *static_cast<FileSystem*>(fuse_req_userdata(handle))}.run_handler(Handler, arguments...);
+}
+
+/// Only a request's first node id can be that of a regular file, and so an alias.
+template <auto Handler, class First, class... Arguments>
+void resolve_and_handle(const Request& request, First first, Arguments... arguments) {
+  if constexpr (std::same_as<First, fuse_ino_t>)
+    first = std::to_underlying(request.file_system.deferred_creates.resolve_node_id(first));
+  Handler(request, first, arguments...);
+}
+
+/// The same for a handler that takes inode numbers.
+template <auto Handler, class... Arguments>
+void dispatch_nonblocking(fuse_req_t handle, Arguments... arguments) {
+  dispatch_unresolved<resolve_and_handle<Handler, Arguments...>>(handle, arguments...);
 }
 
 /// The same for a handler that may block at any point.
@@ -224,6 +245,7 @@ void add_lookup_operations(fuse_lowlevel_ops& operations);
 void add_xattr_operations(fuse_lowlevel_ops& operations);
 void add_name_operations(fuse_lowlevel_ops& operations);
 void add_attribute_operations(fuse_lowlevel_ops& operations);
+void add_open_operations(fuse_lowlevel_ops& operations);
 void add_file_operations(fuse_lowlevel_ops& operations);
 
 }  // namespace fieldlock::mount

@@ -55,7 +55,7 @@ int get_lock_errno(Status status) {
 
 /// The kernel first writes the dirty pages back.
 void invalidate_pages(const Request& request, InodeId inode) {
-  fuse_lowlevel_notify_inval_inode(request.file_system.loop.get_session(), std::to_underlying(inode), 0, 0);
+  request.file_system.invalidate_pages(inode, 0, 0);
 }
 
 /// Precedes the release of a range. It does not fail: the bytes are in the data directory before the

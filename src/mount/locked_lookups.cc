@@ -10,6 +10,7 @@ namespace {
 constexpr Duration caller_lifetime = 60s;
 constexpr std::size_t min_sweep_caller_count = 4096;
 constexpr std::size_t max_directory_count = 4096;
+constexpr Duration concurrency_duration = 10s;
 
 }  // namespace
 
@@ -33,7 +34,8 @@ void EarlyLookup::set_callback(Callback<AnyReply> callback) {
   callback(std::move(*result_));
 }
 
-auto LockedLookups::record_directory_getattr(pid_t thread_id, InodeId directory, CallSite site) -> Preparation {
+auto LockedLookups::record_directory_getattr(pid_t thread_id, InodeId directory, CallSite site)
+    -> Preparation {
   Step step = Step::other;
   if (site == CallSite::create_check) step = Step::create_check;
   if (site == CallSite::rename_walk) step = Step::rename_walk;
@@ -79,9 +81,9 @@ auto LockedLookups::record_lookup(pid_t thread_id, const EntryName& name) -> Loo
   std::shared_ptr<EarlyLookup> early_lookup = std::move(caller->early_lookup);
   if (caller->name.parent != name.parent) return {};
   if (previous_step == Step::create_check) {
-    const auto position = creation_ownerships_.find(name.parent);
-    if (std::exchange(caller->is_retrying, false) || position == creation_ownerships_.end()) return {};
-    return {Role::new_name, position->second};
+    const auto position = latest_creations_.find(name.parent);
+    if (std::exchange(caller->is_retrying, false) || position == latest_creations_.end()) return {};
+    return {Role::new_name, position->second.directory_ownership};
   }
   if (previous_step == Step::rename_walk) {
     caller->step = Step::rename_source;
@@ -107,8 +109,9 @@ bool LockedLookups::take_assumed_absence(pid_t thread_id) {
 void LockedLookups::record_creation(pid_t thread_id, EntryName name, InodeId inode,
                                     const OwnershipGroup& directory_ownership) {
   const std::scoped_lock lock{mutex_};
-  if (creation_ownerships_.size() >= max_directory_count) creation_ownerships_.clear();
-  creation_ownerships_[name.parent] = directory_ownership;
+  if (latest_creations_.size() >= max_directory_count) latest_creations_.clear();
+  LatestCreation& creation = latest_creations_[name.parent];
+  creation = {directory_ownership, thread_id, inode, creation.concurrency_end_time};
   Caller& caller = add_caller(thread_id);
   caller.step = Step::creation;
   caller.created_inode = inode;
@@ -117,9 +120,21 @@ void LockedLookups::record_creation(pid_t thread_id, EntryName name, InodeId ino
   caller.rename_walk_count = 0;
 }
 
+bool LockedLookups::has_concurrent_writers(pid_t thread_id, InodeId directory,
+                                           absl::FunctionRef<bool(InodeId)> is_open) {
+  const std::scoped_lock lock{mutex_};
+  const auto position = latest_creations_.find(directory);
+  if (position == latest_creations_.end()) return false;
+  LatestCreation& creation = position->second;
+  const TimePoint time = BootClock::now();
+  if (creation.thread_id != thread_id && is_open(creation.inode))
+    creation.concurrency_end_time = time + concurrency_duration;
+  return time < creation.concurrency_end_time;
+}
+
 void LockedLookups::record_failed_creation(InodeId directory) {
   const std::scoped_lock lock{mutex_};
-  creation_ownerships_.erase(directory);
+  latest_creations_.erase(directory);
 }
 
 bool LockedLookups::take_created_inode(pid_t thread_id, InodeId inode) {

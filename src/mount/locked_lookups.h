@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/functional/function_ref.h>
 #include <sys/types.h>
 
 #include <atomic>
@@ -71,6 +72,10 @@ class LockedLookups {
 
   void record_creation(pid_t thread_id, EntryName name, InodeId inode,
                        const OwnershipGroup& directory_ownership);
+  /// Precedes a create. Returns whether, recently, a create in `directory` has begun while the file of
+  /// another thread's create there `is_open`.
+  [[nodiscard]] bool has_concurrent_writers(pid_t thread_id, InodeId directory,
+                                            absl::FunctionRef<bool(InodeId)> is_open);
   /// No lookup in `directory` is a new_name until the next record_creation there.
   void record_failed_creation(InodeId directory);
   /// Returns whether `inode` was created by the thread's previous request.
@@ -80,18 +85,32 @@ class LockedLookups {
   void record_retry(pid_t thread_id);
 
  private:
-  enum class Step : std::uint8_t { other, create_check, assumed_absence, creation, rename_walk, rename_source };
+  enum class Step : std::uint8_t {
+    other,
+    create_check,
+    assumed_absence,
+    creation,
+    rename_walk,
+    rename_source
+  };
   struct Caller {
     Step step = Step::other;  ///< Its previous request.
     EntryName name;           ///< Of that request. A getattr has only a parent.
     bool is_retrying = false;
     InodeId created_inode{};
     std::optional<EntryName> created_name;
-    int rename_walk_count = 0;  ///< The walks that have reached the directory of created_name.
+    int rename_walk_count = 0;     ///< The walks that have reached the directory of created_name.
     InodeId expected_directory{};  ///< Of its next create.
     std::shared_ptr<EarlyLookup> early_lookup;
     std::optional<Credentials> credentials;
     TimePoint last_use_time;
+  };
+
+  struct LatestCreation {
+    OwnershipGroup directory_ownership;
+    pid_t thread_id = 0;
+    InodeId inode{};
+    TimePoint concurrency_end_time;
   };
 
   // These need `mutex_`.
@@ -102,7 +121,7 @@ class LockedLookups {
   std::mutex mutex_;
   absl::flat_hash_map<pid_t, Caller> callers_;
   std::size_t sweep_caller_count_ = 0;
-  absl::flat_hash_map<InodeId, OwnershipGroup> creation_ownerships_;  ///< By directory.
+  absl::flat_hash_map<InodeId, LatestCreation> latest_creations_;  ///< By directory.
 };
 
 }  // namespace fieldlock::mount

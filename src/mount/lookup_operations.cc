@@ -106,13 +106,14 @@ void start_lookup(const Request& request, const EntryName& name) {
   if (file_system.has_kernel_checks && is_root(file_system.client.get_effective_credentials({})))
     return look_up_name(request, name, {});
   const CallOptions options = request.get_unchecked_options();
-  request.call_cluster_async(Stat{name.parent, Groups::ownership}, options,
-                             [name, options](const Request& completed, const Result<StatReply>& reply) {
-                               if (!reply) return reply_to_lookup(completed, name, reply);
-                               if (has_access_with_any_gids(options.credentials, *reply->attributes.ownership, execute_access))
-                                 return look_up_without_gids(completed, name, *reply->attributes.ownership);
-                               look_up_name(completed, name, completed.get_caller_options());
-                             });
+  request.call_cluster_async(
+      Stat{name.parent, Groups::ownership}, options,
+      [name, options](const Request& completed, const Result<StatReply>& reply) {
+        if (!reply) return reply_to_lookup(completed, name, reply);
+        if (has_access_with_any_gids(options.credentials, *reply->attributes.ownership, execute_access))
+          return look_up_without_gids(completed, name, *reply->attributes.ownership);
+        look_up_name(completed, name, completed.get_caller_options());
+      });
 }
 
 /// The answers only fill the library's cache, whose grants and lease keep them current.
@@ -152,7 +153,8 @@ bool has_passed_create_check(const Request& request, InodeId directory, const Ow
     return (ownership.mode & bits) == bits;
   }
   return has_access_with_any_gids({caller.uid, caller.gid}, ownership, access_mask) ||
-         has_access(request.get_system_call_options().credentials, FileType::directory, ownership, access_mask);
+         has_access(request.get_system_call_options().credentials, FileType::directory, ownership,
+                    access_mask);
 }
 
 void start_early_lookup(const Request& request, std::shared_ptr<EarlyLookup> lookup) {
@@ -175,7 +177,8 @@ bool try_answer_locked_lookup(const Request& request, const EntryName& name) {
     request.wait_async<StatReply>(
         [&](auto callback) { lookup.early_lookup->set_callback(std::move(callback)); },
         [name](const Request& completed, const Result<StatReply>& reply) {
-          if (reply && reply->attributes.type == FileType::file) return reply_to_lookup(completed, name, reply);
+          if (reply && reply->attributes.type == FileType::file)
+            return reply_to_lookup(completed, name, reply);
           start_lookup(completed, name);
         });
     return true;
@@ -194,6 +197,7 @@ bool try_answer_locked_lookup(const Request& request, const EntryName& name) {
 void handle_lookup(const Request& request, fuse_ino_t directory, const char* name) {
   run_deferred_work(request);
   const EntryName entry_name{InodeId{directory}, name};
+  request.file_system.deferred_creates.wait_for_name(entry_name);
   if (try_answer_locked_lookup(request, entry_name)) return;
   prefetch_attributes(request, InodeId{directory}, name);
   start_lookup(request, entry_name);
@@ -263,6 +267,7 @@ void handle_getattr(const Request& request, fuse_ino_t number, fuse_file_info* /
     const pid_t thread_id = request.deadline.caller_thread_id;
     if (file_system.locked_lookups.take_created_inode(thread_id, inode) &&
         read_call_site(thread_id) == CallSite::open_check) {
+      file_system.has_open_checks = true;
       return request.reply_attributes(file->get_known_attributes());
     }
     return request.reply_attributes(file_system.acquire_file(inode)->read_attributes(options));
@@ -275,9 +280,12 @@ void handle_getattr(const Request& request, fuse_ino_t number, fuse_file_info* /
 
 void handle_batch_forget(const Request& request, std::size_t item_count, fuse_forget_data* items) {
   for (const fuse_forget_data& item : std::span{items, item_count}) {
-    if (InodeId{item.ino} == root_inode) continue;
-    request.file_system.nodes.remove_references(InodeId{item.ino}, item.nlookup);
-    request.file_system.directories.remove_references(InodeId{item.ino}, item.nlookup);
+    FileSystem& file_system = request.file_system;
+    const std::optional<InodeId> inode = file_system.deferred_creates.find_inode(item.ino);
+    if (inode == root_inode) continue;
+    if (inode) file_system.directories.remove_references(*inode, item.nlookup);
+    if (!inode || file_system.nodes.remove_references(*inode, item.nlookup))
+      file_system.deferred_creates.remove_alias(item.ino);
   }
   fuse_reply_none(request.handle);
 }
@@ -292,8 +300,8 @@ void handle_forget(const Request& request, fuse_ino_t inode, std::uint64_t refer
 void add_lookup_operations(fuse_lowlevel_ops& operations) {
   operations.lookup = dispatch_nonblocking<handle_lookup>;
   operations.getattr = dispatch_nonblocking<handle_getattr>;
-  operations.forget = dispatch_nonblocking<handle_forget>;
-  operations.forget_multi = dispatch_nonblocking<handle_batch_forget>;
+  operations.forget = dispatch_unresolved<handle_forget>;
+  operations.forget_multi = dispatch_unresolved<handle_batch_forget>;
 }
 
 }  // namespace fieldlock::mount

@@ -89,6 +89,7 @@ OrError<> serve_file_system(FileSystem& file_system, const std::filesystem::path
   add_xattr_operations(operations);
   add_name_operations(operations);
   add_attribute_operations(operations);
+  add_open_operations(operations);
   add_file_operations(operations);
   add_lock_operations(operations);
 

@@ -153,10 +153,14 @@ void handle_opendir(const Request& request, fuse_ino_t directory, fuse_file_info
   if (fuse_reply_open(request.handle, info) != 0) file_system.directory_handles.take_handle(info->fh);
 }
 
-void handle_readdir(const Request& request, fuse_ino_t /*directory*/, std::size_t max_bytes, off_t offset,
+void handle_readdir(const Request& request, fuse_ino_t directory, std::size_t max_bytes, off_t offset,
                     fuse_file_info* info) {
   DirectoryStream& stream = request.file_system.directory_handles.get_handle(info->fh);
-  if (offset == 0) stream.rewind_stream();
+  if (offset == 0) {
+    // inotify has reported these files already.
+    request.file_system.deferred_creates.wait_for_directory(InodeId{directory});
+    stream.rewind_stream();
+  }
   std::vector<char> buffer(max_bytes);
   std::size_t byte_count = 0;
   while (const DirectoryStream::Entry* entry = stream.find_entry(offset)) {

@@ -119,7 +119,8 @@ void RequestLoop::run_reader(fuse_buf& buffer) {
       }
       // On a busy machine a caller takes this thread's core and queues its next request, which is no backlog.
       const std::uint32_t caller_id = is_completion ? 0 : static_cast<const fuse_in_header*>(buffer.mem)->pid;
-      if (std::exchange(previous_caller_id, caller_id) == caller_id && caller_id != 0) consecutive_request_count = 0;
+      if (std::exchange(previous_caller_id, caller_id) == caller_id && caller_id != 0)
+        consecutive_request_count = 0;
       // The threshold grows quickly, so that the bursts of completions after a commit add only a few readers.
       if (++consecutive_request_count >= std::max<std::size_t>(reader_count_ * reader_count_, 2)) {
         consecutive_request_count = 0;

@@ -18,7 +18,8 @@ namespace fieldlock::mount {
 class WriteLock {
  public:
   /// `request_service` is called when service_lock must be called from then on, first after that delay.
-  WriteLock(PublishedFile& file, const WriteLockOptions& tuning, std::function<void(Duration)> request_service)
+  WriteLock(PublishedFile& file, const WriteLockOptions& tuning,
+            std::function<void(Duration)> request_service)
       : file_(file), tuning_(tuning), request_service_(std::move(request_service)) {}
 
   /// Steps of the lock use the credentials of the latest caller that opened the file for writing.

@@ -154,7 +154,8 @@ class MountService::MountSession final : public Session {
   std::span<const std::unique_ptr<WorkerSession>> workers_;
 };
 
-MountService::MountService(const std::vector<std::string>& mount_points, const ActorSpec& actor, bool is_beside_servers)
+MountService::MountService(const std::vector<std::string>& mount_points, const ActorSpec& actor,
+                           bool is_beside_servers)
     : workers_per_mount_(actor.workers_per_session),
       poller_(::epoll_create1(EPOLL_CLOEXEC)),
       stop_event_(::eventfd(0, EFD_CLOEXEC)) {
@@ -166,8 +167,8 @@ MountService::MountService(const std::vector<std::string>& mount_points, const A
   watch_descriptor(stop_event_.get(), nullptr);
   for (const std::string& mount_point : mount_points) {
     for (std::size_t count = 0; count < workers_per_mount_; ++count) {
-      const auto& worker =
-          workers_.emplace_back(std::make_unique<WorkerSession>(mount_point, actor.credentials, is_beside_servers));
+      const auto& worker = workers_.emplace_back(
+          std::make_unique<WorkerSession>(mount_point, actor.credentials, is_beside_servers));
       watch_descriptor(worker->get_descriptor(), worker.get());
     }
   }

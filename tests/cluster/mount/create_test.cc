@@ -1,12 +1,18 @@
-// The lookups of creates and renames, which the mount answers without a call of their own.
+// Creates and renames, of which the mount keeps as much as possible out of the directory's lock.
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <poll.h>
+#include <sys/inotify.h>
 #include <sys/mount.h>
 
+#include <algorithm>
+#include <array>
 #include <csignal>
 #include <cstdio>
 #include <filesystem>
+#include <set>
+#include <thread>
 
 #include "cluster/mount/mount_fixture.h"
 #include "cluster/mount/run_as_user.h"
@@ -16,7 +22,20 @@ namespace {
 
 constexpr uid_t user_id = 1000;
 
-class MountCreate : public Mount {
+/// The kernel's file handle starts with the two halves of the node id.
+bool has_alias(const std::string& path) {
+  struct {
+    unsigned handle_bytes = 3 * sizeof(std::uint32_t);
+    int handle_type = 0;
+    std::array<std::uint32_t, 3> words{};
+  } handle;
+  int mount_id = 0;
+  EXPECT_EQ(::syscall(SYS_name_to_handle_at, AT_FDCWD, path.c_str(), &handle, &mount_id, 0), 0);
+  return ((std::uint64_t{handle.words[0]} << 32U) | handle.words[1]) != stat_path(path).st_ino;
+}
+
+/// The parameter gives the directory concurrent writers, so that creates are deferred.
+class MountCreate : public Mount, public testing::WithParamInterface<bool> {
  protected:
   void SetUp() override {
     Mount::SetUp();
@@ -36,9 +55,26 @@ class MountCreate : public Mount {
 
   /// Returns its name. The mount then expects the next name of an open with O_CREAT to be absent too.
   std::string create_file() {
-    std::string name = fmt::format("file-{}", file_count_++);
+    Descriptor other_file;
+    if (GetParam()) {
+      other_file = std::async(std::launch::async, [&] {
+                     return open_path(get_path(make_name()), O_WRONLY | O_CREAT);
+                   }).get();
+    }
+    return write_new_file();
+  }
+
+  std::string make_name() { return fmt::format("file-{}", file_count_++); }
+  std::string write_new_file() {
+    std::string name = make_name();
     write_path(get_path(name), "new");
     return name;
+  }
+
+  /// Makes the next create of `name` wait for one lease.
+  void delay_create(const std::string& name) {
+    for (int count = 0; count < 3; ++count) ASSERT_FALSE(std::filesystem::exists(get_remote_path(name)));
+    second_->send_signal(SIGSTOP);
   }
 
   /// Returns the errno of an open with O_CREAT that follows a successful create.
@@ -52,6 +88,7 @@ class MountCreate : public Mount {
   std::uint64_t count_calls(const std::function<void()>& action) {
     std::uint64_t call_count = UINT64_MAX;
     for (int index = 0; index < 20; ++index) {
+      create_file();
       const std::uint64_t initial_count = sum_counters(*cluster_, "session.calls");
       run_as_user(user_id, action);
       call_count = std::min(call_count, sum_counters(*cluster_, "session.calls") - initial_count);
@@ -63,16 +100,87 @@ class MountCreate : public Mount {
   int file_count_ = 0;
 };
 
-TEST_F(MountCreate, AFileTakesTwoCallsAndItsRenameTwoMore) {
-  EXPECT_EQ(count_calls([&] { create_file(); }), 2);
+TEST_P(MountCreate, AFileTakesTwoCallsAndItsRenameTwoMore) {
+  EXPECT_EQ(count_calls([&] { write_new_file(); }), 2);
   EXPECT_EQ(count_calls([&] {
-              const std::string path = get_path(create_file());
+              const std::string path = get_path(write_new_file());
               std::filesystem::rename(path, path + ".final");
             }),
             4);
 }
 
-TEST_F(MountCreate, AnOpenFindsWhatAnotherMountHasCreated) {
+TEST_P(MountCreate, AFileHasItsInodeNumberAndOneKernelInodeUnderEveryName) {
+  const std::string name = create_file();
+  EXPECT_EQ(has_alias(get_path(name)), GetParam());
+  EXPECT_EQ(InodeId{stat_path(get_path(name)).st_ino},
+            client_->stat("/out/" + name).value().attributes.inode);
+
+  // A direct write must drop the pages of a reader that has opened the file under another name.
+  const Descriptor writer = open_path(get_path(name), O_WRONLY);
+  ASSERT_TRUE(client_->call(Link{"/out/" + name, "/out/link"}));
+  const Descriptor reader = open_path(get_path("link"), O_RDONLY);
+  EXPECT_EQ(read_text(reader), "new");
+  write_text(writer, "old");
+  EXPECT_EQ(read_text(reader), "old");
+  EXPECT_EQ(has_alias(get_path("link")), GetParam());
+}
+
+TEST_P(MountCreate, NeitherAnOpenNorAnInotifyWatcherIsAheadOfTheCommit) {
+  const Descriptor events{::inotify_init1(IN_CLOEXEC)};
+  create_file();
+  delay_create("delayed");
+  ASSERT_GE(::inotify_add_watch(events.get(), get_path("").c_str(), IN_CREATE), 0);
+  const auto wait_for_event = [&] {
+    pollfd descriptor{.fd = events.get(), .events = POLLIN};
+    return ::poll(&descriptor, 1, /*timeout=*/60'000) == 1;
+  };
+  auto is_found = std::async(
+      std::launch::async, [&] { return wait_for_event() && std::filesystem::exists(get_path("delayed")); });
+  auto is_listed = std::async(std::launch::async, [&] {
+    return wait_for_event() &&
+           std::ranges::any_of(std::filesystem::directory_iterator{get_path("")},
+                               [](const auto& entry) { return entry.path().filename() == "delayed"; });
+  });
+  const Descriptor file = open_path(get_path("delayed"), O_WRONLY | O_CREAT);
+  // Unlike a lookup of the name, the statistics do not wait for its create.
+  EXPECT_EQ(client_->stat("/out").value().attributes.dirstat->file_count, file_count_ + 1);
+  EXPECT_TRUE(is_found.get());
+  EXPECT_TRUE(is_listed.get());
+  EXPECT_EQ(has_alias(get_path("delayed")), GetParam());
+}
+
+TEST_P(MountCreate, AKilledCreatorLeavesAUsableName) {
+  create_file();
+  delay_create("delayed");
+  ChildProcess creator{{"/bin/sh", "-c", "echo started; echo text > " + get_path("delayed")}};
+  ASSERT_EQ(creator.read_line(), "started");
+  std::this_thread::sleep_for(200ms);
+  creator.send_signal(SIGKILL);
+  creator.wait_for_exit();
+  write_path(get_path("delayed"), "later");
+  second_->send_signal(SIGCONT);
+  EXPECT_EQ(read_path(get_remote_path("delayed")), "later");
+}
+
+TEST_P(MountCreate, OneOfManyExclusiveOpensSucceeds) {
+  for (int round = 0; round < 20; ++round) {
+    create_file();
+    const std::string name = make_name();
+    std::vector<std::future<int>> error_numbers;
+    for (int index = 0; index < 6; ++index) {
+      error_numbers.push_back(std::async(std::launch::async, [&, index] {
+        const std::string path = index % 3 == 0 ? get_remote_path(name) : get_path(name);
+        const Descriptor file{::open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600)};
+        return get_error_number(file.get());
+      }));
+    }
+    std::multiset<int> results;
+    for (auto& error_number : error_numbers) results.insert(error_number.get());
+    EXPECT_EQ(results, (std::multiset<int>{0, EEXIST, EEXIST, EEXIST, EEXIST, EEXIST}));
+  }
+}
+
+TEST_P(MountCreate, AnOpenFindsWhatAnotherMountHasCreated) {
   for (const std::string name : {"writable", "exclusive", "target"}) {
     write_path(get_remote_path(name), "old");
     ASSERT_EQ(::chmod(get_remote_path(name).c_str(), 0666), 0);
@@ -95,7 +203,7 @@ TEST_F(MountCreate, AnOpenFindsWhatAnotherMountHasCreated) {
   EXPECT_EQ(stat_path(get_remote_path("absent")).st_uid, user_id);
 }
 
-TEST_F(MountCreate, AnExistingFileOpensWhereNoneCanBeCreatedAlsoAfterAPause) {
+TEST_P(MountCreate, AnExistingFileOpensWhereNoneCanBeCreatedAlsoAfterAPause) {
   for (const bool is_paused : {false, true}) {
     ASSERT_TRUE(client_->call(Chmod{"/out", 0777}));
     run_as_user(user_id, [&] {
@@ -110,7 +218,7 @@ TEST_F(MountCreate, AnExistingFileOpensWhereNoneCanBeCreatedAlsoAfterAPause) {
   }
 }
 
-TEST_F(MountCreate, AnotherUserAndAReadOnlyMountOpenAnExistingFile) {
+TEST_P(MountCreate, AnotherUserAndAReadOnlyMountOpenAnExistingFile) {
   ASSERT_TRUE(client_->call(Chmod{"/out", 0755}));
   for (const std::string name : {"/out/first", "/out/second"}) ASSERT_TRUE(client_->call(Create{name, 0666}));
   create_file();
@@ -125,7 +233,7 @@ TEST_F(MountCreate, AnotherUserAndAReadOnlyMountOpenAnExistingFile) {
   ::umount2(view.c_str(), MNT_DETACH);
 }
 
-TEST_F(MountCreate, EachCallHasTheCurrentSupplementaryGids) {
+TEST_P(MountCreate, EachCallHasTheCurrentSupplementaryGids) {
   constexpr gid_t group_id = 500;
   ASSERT_TRUE(client_->call(Chown{"/out", 0, group_id}));
   ASSERT_TRUE(client_->call(Chmod{"/out", 0775}));
@@ -141,14 +249,14 @@ TEST_F(MountCreate, EachCallHasTheCurrentSupplementaryGids) {
   });
 }
 
-TEST_F(MountCreate, ARenameActsOnTheTargetThatAnotherMountHasCreated) {
+TEST_P(MountCreate, ARenameActsOnTheTargetThatAnotherMountHasCreated) {
   for (const std::string name : {"replaced", "kept", "exchanged"}) write_path(get_remote_path(name), "old");
   std::filesystem::create_directory(get_remote_path("directory"));
   const auto rename_new_file = [&](const std::string& name, unsigned flags) {
     const std::string path = get_path(create_file());
-    return get_error_number(flags == 0
-                                ? std::rename(path.c_str(), get_path(name).c_str())
-                                : ::renameat2(AT_FDCWD, path.c_str(), AT_FDCWD, get_path(name).c_str(), flags));
+    return get_error_number(
+        flags == 0 ? std::rename(path.c_str(), get_path(name).c_str())
+                   : ::renameat2(AT_FDCWD, path.c_str(), AT_FDCWD, get_path(name).c_str(), flags));
   };
   EXPECT_EQ(rename_new_file("replaced", 0), 0);
   EXPECT_EQ(rename_new_file("directory", 0), EISDIR);
@@ -159,7 +267,7 @@ TEST_F(MountCreate, ARenameActsOnTheTargetThatAnotherMountHasCreated) {
   EXPECT_EQ(read_path(get_remote_path("exchanged")), "new");
 }
 
-TEST_F(MountCreate, ARenameActsOnTheCurrentSource) {
+TEST_P(MountCreate, ARenameActsOnTheCurrentSource) {
   const std::string removed = create_file();
   ASSERT_TRUE(client_->call(Unlink{"/out/" + removed}));
   EXPECT_EQ(get_error_number(std::rename(get_path(removed).c_str(), get_path(removed).c_str())), ENOENT);
@@ -171,6 +279,9 @@ TEST_F(MountCreate, ARenameActsOnTheCurrentSource) {
   EXPECT_EQ(get_error_number(std::rename(get_path(replaced + "/").c_str(), get_path("moved").c_str())), 0);
   EXPECT_TRUE(std::filesystem::is_directory(get_remote_path("moved")));
 }
+
+INSTANTIATE_TEST_SUITE_P(All, MountCreate, testing::Bool(),
+                         [](const auto& info) { return info.param ? "concurrent" : "alone"; });
 
 }  // namespace
 }  // namespace fieldlock
