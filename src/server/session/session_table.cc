@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "common/base/codec.h"
-#include "common/protocol/frame_spacing.h"
 
 namespace fieldlock {
 namespace {
@@ -40,8 +39,6 @@ void SessionTable::send(Session& session, const ServerMessage& message, Duration
   if (session.is_closed) return;
   append_revoke(session);
   append_message(session, message);
-  if (std::holds_alternative<CallResult>(message) && is_sparse_frame(++session.outbox_result_count, session.call_count))
-    min_frame_interval = std::max(min_frame_interval, get_sparse_frame_interval(context_.mesh.get_round_interval()));
   queue_flush(session, min_frame_interval);
 }
 
@@ -96,7 +93,6 @@ void SessionTable::send_frame(Session& session) {
   if (!session.outbox.empty() && !session.is_closed)
     transport_.send_to_client(session.connection, session.outbox);
   session.outbox.clear();
-  session.outbox_result_count = 0;
   session.last_frame_time = context_.scheduler.get_time();
   session.flush_time = TimePoint::max();
   session.flush_timer.cancel();

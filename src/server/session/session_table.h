@@ -35,7 +35,6 @@ struct Session : LeasedClient {
   std::vector<bool> has_results_by_shard;  ///< Whether the shard has answered a mutation of this session.
 
   std::string outbox;
-  std::size_t outbox_result_count = 0;
   bool is_flush_queued = false;
   TimePoint last_frame_time = TimePoint::min();
   TimePoint flush_time = TimePoint::max();  ///< Of flush_timer.
