@@ -2,6 +2,7 @@
 
 #include <pthread.h>
 
+#include <cerrno>
 #include <exception>
 #include <utility>
 
@@ -11,6 +12,7 @@ namespace fieldlock {
 
 WorkerPool::WorkerPool(const std::string& name, unsigned thread_count, ThreadRole role) {
   check(thread_count > 0, "thread_count is positive");
+  ::sem_init(&job_count_, /*pshared=*/0, 0);
   for (unsigned index = 0; index < thread_count; ++index) {
     threads_.emplace_back([this, name, role] {
       ::pthread_setname_np(::pthread_self(), name.c_str());
@@ -25,7 +27,9 @@ WorkerPool::~WorkerPool() {
     const std::scoped_lock lock{mutex_};
     is_stopping_ = true;
   }
-  job_submitted_.notify_all();
+  for (std::size_t count = 0; count < threads_.size(); ++count) ::sem_post(&job_count_);
+  threads_.clear();
+  ::sem_destroy(&job_count_);
 }
 
 void WorkerPool::submit(Action job) {
@@ -33,12 +37,12 @@ void WorkerPool::submit(Action job) {
     const std::scoped_lock lock{mutex_};
     jobs_.push_back(std::move(job));
   }
-  job_submitted_.notify_one();
+  ::sem_post(&job_count_);
 }
 
 Action WorkerPool::wait_for_job() {
-  std::unique_lock lock{mutex_};
-  job_submitted_.wait(lock, [this] { return is_stopping_ || !jobs_.empty(); });
+  while (::sem_wait(&job_count_) != 0) check(errno == EINTR, "sem_wait fails only when it is interrupted");
+  const std::scoped_lock lock{mutex_};
   if (is_stopping_) return nullptr;
   Action job = std::move(jobs_.front());
   jobs_.pop_front();

@@ -1,6 +1,7 @@
 #pragma once
 
-#include <condition_variable>
+#include <semaphore.h>
+
 #include <cstdint>
 #include <deque>
 #include <mutex>
@@ -33,7 +34,9 @@ class WorkerPool {
   void run_jobs();
 
   std::mutex mutex_;
-  std::condition_variable job_submitted_;
+  /// Counts the jobs. Signaling a condition variable of glibc can wait until an earlier waiter has run, which
+  /// stalled real-time event loops for milliseconds.
+  sem_t job_count_{};
   std::deque<Action> jobs_;
   bool is_stopping_ = false;
   std::vector<std::jthread> threads_;
