@@ -93,3 +93,9 @@ behind would stall the next writer for a lease. Writing to an existing file with
   `fuse_direct_write_iter` (`fs/fuse/file.c`, Linux 6.12) calls no `generic_write_sync`. And `RWF_APPEND` overwrote another mount's bytes,
   because `fuse_write_flags` passes on only the two sync flags. The file position after an append cannot be corrected: the reply
   to a write has only a byte count.
+
+## Waiters that kept out the release
+
+When a change shifted the simulator's random configurations, `ResponsiveWritersNeverLoseTheLock` failed. All 8 failures among 150 seeds had a limit
+of 3 mutations for each shard. Acquisitions that waited for the lock filled it, so the holder's publication was refused for a whole lease. Publications
+and unlocks now count against twice the limit. They end waits, so refusing them only prolongs an overload.

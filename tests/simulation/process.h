@@ -49,7 +49,8 @@ class Process {  // NOLINT(cppcoreguidelines-special-member-functions)
     std::vector<Action> inputs;
     Duration pause_end{};
     Duration wake_time = Duration::max();
-    /// Of its events in the world, descending. An event for a timer thus outlasts the steps for earlier input.
+    /// Of its events in the world, descending. An event for a timer thus outlasts the steps for earlier
+    /// input.
     std::vector<Duration> event_times;
   };
 

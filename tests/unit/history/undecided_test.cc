@@ -73,8 +73,10 @@ TEST(AbandonedRename, CannotMoveAFileAfterItsRemoval) {
   history.add(7, 8, Rename{"/d/h", "/d/f"});
   history.add(9, 10, Create{"/d/i"}, InodeReply{InodeId{100}});
   history.add(11, 12, Rename{"/d/i", "/d/g"});
-  EXPECT_EQ(history.with(20, 21, Stat{"/d/g"}, make_stat(other_inode)).check().get_verdict(), Verdict::passed);
-  EXPECT_EQ(history.with(20, 21, Stat{"/d/g"}, make_stat(file_inode)).check().get_verdict(), Verdict::violated);
+  EXPECT_EQ(history.with(20, 21, Stat{"/d/g"}, make_stat(other_inode)).check().get_verdict(),
+            Verdict::passed);
+  EXPECT_EQ(history.with(20, 21, Stat{"/d/g"}, make_stat(file_inode)).check().get_verdict(),
+            Verdict::violated);
 }
 
 TEST(AbandonedRename, MayApplyLaterThanTheAssumedDelays) {
@@ -98,7 +100,8 @@ TEST(AbandonedRename, ManyOnFewNamesNeedFewSteps) {
   };
   const auto get_path = [](int index) { return fmt::format("/d/{}", index % 7); };
   for (int index = 0; index < 1000; ++index) {
-    if (index % 20 == 0) add_call(Rename{get_path(index), get_path((3 * index) + 1)}, make_error(Status::unknown));
+    if (index % 20 == 0)
+      add_call(Rename{get_path(index), get_path((3 * index) + 1)}, make_error(Status::unknown));
     const auto inode = static_cast<InodeId>(100 + index);
     add_call(Create{"/d/new"}, InodeReply{inode});
     add_call(Rename{"/d/new", get_path(index)}, EmptyReply{});

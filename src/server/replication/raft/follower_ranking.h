@@ -44,7 +44,8 @@ class FollowerRanking {
     constexpr std::uint64_t min_hot_load = std::uint64_t{8} << 10U;
     constexpr std::uint64_t reset_tick_count = 5;
     set_load(self, std::midpoint(get_load(self), std::exchange(unreported_bytes_, 0)));
-    const std::uint64_t hot_load = std::max(min_hot_load, std::ranges::max(std::span{loads_}.first(used_count_)) / 3);
+    const std::uint64_t hot_load =
+        std::max(min_hot_load, std::ranges::max(std::span{loads_}.first(used_count_)) / 3);
     bool needs_reset = ++tick_count_ % reset_tick_count == 0;
     for (std::size_t index = 0; index < used_count_; ++index) {
       needs_reset = needs_reset || is_hot_leader_[index] != (loads_[index] >= hot_load);
