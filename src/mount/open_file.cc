@@ -111,6 +111,15 @@ Attributes OpenFile::change_attributes(const AttributeChange& change, const Call
     if (set_size != nullptr) orphan_contents_.truncate_contents(set_size->size);
     return file_.get_attributes() = attributes;
   }
+  if (set_size == nullptr && !std::holds_alternative<SetTimes>(change) && file_.has_attributes()) {
+    // The kernel asks again before it reports any attribute. The old ctime lets the next lookup replace
+    // these.
+    Attributes& attributes = file_.get_attributes();
+    const std::int64_t ctime_ns = attributes.ownership->ctime_ns;
+    apply_orphan_change(attributes, change, Credentials{});
+    attributes.ownership->ctime_ns = ctime_ns;
+    return get_attributes();
+  }
   try {
     write_lock_.refresh_attributes(options);
   } catch (const std::system_error&) {

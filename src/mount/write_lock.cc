@@ -36,7 +36,7 @@ void WriteLock::record_acquisition(WriterId writer, Duration min_poll_interval) 
   writer_ = writer;
   acquisition_time_ = last_use_time_ = BootClock::now();
   min_poll_interval_ = min_poll_interval;
-  request_service_(std::max(min_poll_interval, tuning_.min_hold_duration));
+  request_service_(min_poll_interval);
 }
 
 SizeGroup WriteLock::get_size_group() const {
@@ -98,7 +98,7 @@ bool WriteLock::send_acquisition(SetSize request, bool should_truncate, const Ca
   }
   if (!file_.accept_status(status)) return false;
   // Only a refresh shows whether the lock was granted, and the size that its previous holder left.
-  record_acquisition(writer, tuning_.min_poll_interval);
+  record_acquisition(writer, was_recalled_ ? tuning_.contended_poll_interval : tuning_.min_poll_interval);
   return true;
 }
 
@@ -264,6 +264,7 @@ bool WriteLock::have_writes_survived() {
 }
 
 void WriteLock::forget_lock() {
+  if (is_held()) was_recalled_ = file_.get_size_group().content.is_recalled;
   state_ = State::unlocked;
   confirmation_time_.reset();
   contents_.reset();
@@ -274,8 +275,10 @@ void WriteLock::forget_lock() {
 }
 
 bool WriteLock::is_recall_due() const {
+  const TimePoint time = BootClock::now();
   return is_held() && file_.get_size_group().content.is_recalled &&
-         BootClock::now() - acquisition_time_ >= tuning_.min_hold_duration;
+         (time - acquisition_time_ >= tuning_.min_hold_duration ||
+          time - last_use_time_ >= tuning_.max_write_gap);
 }
 
 bool WriteLock::is_append_in_progress() const {

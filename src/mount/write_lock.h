@@ -118,6 +118,7 @@ class WriteLock {
   std::optional<UnpublishedWrites> unpublished_;
   std::size_t unflushed_bytes_ = 0;
   bool has_discarded_writes_ = false;
+  bool was_recalled_ = false;  ///< Of the previous acquisition.
   bool is_append_incomplete_ = false;
   std::optional<TimePoint> append_wait_start_time_;
 

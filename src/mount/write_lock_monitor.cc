@@ -27,7 +27,7 @@ void WriteLockMonitor::add_file(std::shared_ptr<OpenFile> file, Duration delay) 
 void WriteLockMonitor::schedule_file(std::shared_ptr<OpenFile> file, Duration delay) {
   // Rounding lets one wake-up serve many files.
   TimePoint time = BootClock::now() + delay;
-  time -= time.time_since_epoch() % tuning_.min_poll_interval;
+  if (delay > tuning_.min_poll_interval) time -= time.time_since_epoch() % tuning_.min_poll_interval;
   const auto position = schedule_.emplace(time, std::move(file));
   if (position == schedule_.begin()) activate_thread();
 }

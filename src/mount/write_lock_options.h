@@ -18,13 +18,15 @@ struct WriteLockOptions {
   /// A lock that is not used for this long is released.
   Duration idle_timeout = 10s;
   /// A holder keeps a recalled lock for this long after it acquired it, so that a transfer serves many
-  /// writes.
+  /// writes, unless those pause for `max_write_gap`.
   Duration min_hold_duration = 10ms;
+  Duration max_write_gap = 500us;
   /// How long a publication waits for the rest of an append that the kernel has split into several requests.
   Duration max_append_wait = lease_duration / 4;
 
   // A holder looks for a recall at an interval that grows with the age of its lock.
   Duration min_poll_interval = 5ms;
+  Duration contended_poll_interval = 500us;  ///< Its start instead, if the previous lock was recalled.
   Duration max_cached_poll_interval = std::min<Duration>(50ms, lease_duration / 8);
   Duration max_poll_interval = std::min<Duration>(200ms, lease_duration / 8);
   /// A read or write first confirms the lock if the last confirmation is older than this.
