@@ -15,7 +15,7 @@ constexpr Duration max_backoff = 200ms;
 constexpr Duration min_scan_interval = 2ms;
 constexpr Duration scan_interval_per_exchange = 10us;
 constexpr Duration max_scan_interval = 50ms;
-/// A move sends all calls again, and a flood would fill any server that it moves to.
+/// A move sends all calls again, and a backlog would fill any server that it moves to.
 constexpr std::size_t max_moved_exchange_count = 1024;
 /// A move drops all grants. Beyond this weight, a session moves only if it has made as many calls in its
 /// current window, because otherwise refilling its cache would be more load than the move takes off its
@@ -108,7 +108,6 @@ bool CallTable::start(Exchange& exchange, CallContext& call, std::coroutine_hand
   channel_.request_server();
   if (exchange.is_delayed) back_off(exchange);
   if (exchange.is_shareable && join_equal_read(exchange, call)) return true;
-  pacer_.record_call(exchange.uid);
   send_if_ready(exchange);
   return true;
 }
@@ -168,7 +167,6 @@ void CallTable::send(Exchange& exchange) {
   }
   exchange.call.timeout_ms = std::chrono::ceil<std::chrono::milliseconds>(exchange.deadline - now).count();
   exchange.call.sent_time = now;
-  exchange.call.is_flooding = pacer_.is_flooding(exchange.uid);
   exchange.frame_number = channel_.get_frame_number();
   context_.record("client.sent_call");
   channel_.send(exchange.call);

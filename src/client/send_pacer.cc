@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "fieldlock/limits.h"
-
 namespace fieldlock::client {
 namespace {
 
@@ -16,46 +14,15 @@ constexpr double initial_credit = 16;
 constexpr Duration pacing_duration = 1s;
 /// After the overload, this share of the waiting calls is sent at each credit_interval.
 constexpr double released_share = 0.125;
-/// A user that offers more than this floods. A flood gets over half of the capacity, so a load that the
-/// cluster can sustain does not remain one after a stall.
-constexpr std::size_t max_calls_per_answer = 2;
-constexpr std::size_t min_flood_call_count = 32;
-constexpr Duration rate_interval = 250ms;
-/// One interval could be a stall of the cluster, or a burst of the application.
-constexpr std::size_t min_flood_interval_count = 2;
-/// Calls beyond max_session_call_count fail before they reach the pacer, so they are not counted.
-constexpr std::size_t min_flood_backlog = max_session_call_count / 2;
 
 }  // namespace
 
-bool SendPacer::is_flooding(std::uint32_t uid) const {
-  const auto user = users_.find(uid);
-  return user != users_.end() && (user->second.excess_interval_count >= min_flood_interval_count ||
-                                  user->second.stale_times.size() >= min_flood_backlog);
-}
-
 void SendPacer::record_overload(std::uint32_t uid, TimePoint now) {
-  users_.try_emplace(uid, initial_credit, now + rate_interval).first->second.last_notice_time = now;
-}
-
-void SendPacer::User::end_interval(TimePoint now) {
-  const bool has_excess =
-      call_count >= min_flood_call_count && call_count > max_calls_per_answer * answer_count;
-  excess_interval_count = has_excess ? excess_interval_count + 1 : 0;
-  call_count = answer_count = 0;
-  interval_end = now + rate_interval;
+  users_.try_emplace(uid, initial_credit).first->second.last_notice_time = now;
 }
 
 void SendPacer::record_answer(std::uint32_t uid) {
-  const auto position = users_.find(uid);
-  if (position == users_.end()) return;
-  User& user = position->second;
-  user.credit += credit_per_answer;
-  ++user.answer_count;
-}
-
-void SendPacer::record_call(std::uint32_t uid) {
-  if (const auto user = users_.find(uid); user != users_.end()) ++user->second.call_count;
+  if (const auto user = users_.find(uid); user != users_.end()) user->second.credit += credit_per_answer;
 }
 
 bool SendPacer::request(std::uint32_t uid, std::uint64_t call_id, TimePoint stale_time) {
@@ -79,7 +46,6 @@ std::optional<std::uint64_t> SendPacer::take_next(TimePoint now) {
     return element.second.stale_times.empty() && now - element.second.last_notice_time >= pacing_duration;
   });
   for (auto& [uid, user] : users_) {
-    if (now >= user.interval_end) user.end_interval(now);
     if (now >= user.next_credit_time) {
       user.next_credit_time = now + credit_interval;
       const bool has_ended = now - user.last_notice_time >= pacing_duration;
@@ -98,7 +64,6 @@ std::optional<std::uint64_t> SendPacer::take_next(TimePoint now) {
 }
 
 void SendPacer::reset() {
-  std::erase_if(users_, [&](const auto& element) { return !is_flooding(element.first); });
   for (auto& [uid, user] : users_) {
     user.credit = initial_credit;
     user.stale_times.clear();

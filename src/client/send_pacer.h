@@ -16,12 +16,7 @@ class SendPacer {
  public:
   [[nodiscard]] bool is_pacing() const { return !users_.empty(); }
 
-  /// Returns whether `uid` offers so much that its backlog would not drain at any rate the cluster can reach.
-  [[nodiscard]] bool is_flooding(std::uint32_t uid) const;
-
   void record_overload(std::uint32_t uid, TimePoint now);
-  /// Must be called once for each call, however often it is sent.
-  void record_call(std::uint32_t uid);
   void record_answer(std::uint32_t uid);
 
   /// Returns true if the call may be sent now. Otherwise it waits for take_next. After `stale_time`, newer
@@ -32,22 +27,15 @@ class SendPacer {
   [[nodiscard]] std::optional<std::uint64_t> take_next(TimePoint now);
   /// Returns when take_next must be called even if no call is answered.
   [[nodiscard]] TimePoint get_wake_time() const;
-  /// Forgets the waiting calls. Only floods stay paced, since their backlog would stall the next server.
+  /// Forgets the waiting calls. Users stay paced, since their backlog could stall the next server.
   void reset();
 
  private:
   struct User {
     double credit = 0;  ///< Calls that may be sent.
-    TimePoint interval_end;
-    std::size_t call_count = 0;  ///< In the current interval, like answer_count.
-    std::size_t answer_count = 0;
-    std::size_t excess_interval_count =
-        0;  ///< The latest intervals in a row with far more calls than answers.
     TimePoint last_notice_time;
     TimePoint next_credit_time;
     absl::btree_map<std::uint64_t, TimePoint> stale_times;  ///< Of the waiting calls, by id.
-
-    void end_interval(TimePoint now);
   };
 
   std::map<std::uint32_t, User> users_;

@@ -116,6 +116,7 @@ class CallBenchmark final : private Transport, private ClientTransport {
     if (!server_input_.empty()) node_.receive_from_client({}, connection, server_input_);
     server_input_.clear();
     node_.flush({});
+    server_scheduler_.run_queued_work({.duration = 1s});
   }
 
   void run_step() {

@@ -97,7 +97,7 @@ TEST_P(SimulatedAdmission, RefusesOnlyTheUserWhoFloods) {
   offer_creates(2, 100, 3s, light_user);
   world.run_for(8s);
   EXPECT_GT(world.get_counters().get("session.queued_calls"), 0U);
-  EXPECT_GT(world.get_counters().get("session.flooded_server"), 0U);
+  EXPECT_GT(world.get_counters().get("session.overloaded_server"), 0U);
   EXPECT_GT(flooder.ok_count, 3000U);
   EXPECT_GT(flooder.retry_count, flooder.unknown_count);
   EXPECT_EQ(light_user.ok_count, 100U);

@@ -45,7 +45,7 @@ Configuration draw_configuration(Random& random) {
   shrink(random, node.authority.slice_row_count, {1, 3});
   if (random.draw_percent(10)) node.authority.max_mutation_count = 3;
   if (random.draw_percent(40)) node.session.balancer = {.min_delay = 1us, .min_session_age = 1ms};
-  shrink(random, node.session.holder.max_slice_revoke_count, {1, 4});
+  shrink(random, node.session.holder.max_immediate_holder_count, {0});
   if (random.draw_percent(10)) node.session.max_calls_per_session = 64;
   if (random.draw_percent(70)) {
     node.session.admission = {.max_window = random.pick({1U, 2U}),

@@ -11,7 +11,7 @@ namespace fieldlock::simulation {
   return {.session_loop_count = random.pick({0U, 1U, 2U, 3U}),
           .shard_loop_count = random.pick({0U, 1U, 2U, 4U}),
           .stall_timeout = random.pick<Duration>({LoopOptions{}.stall_timeout, 200ms}),
-          .backlog_batch_size = random.pick<std::size_t>({LoopOptions{}.backlog_batch_size, 1})};
+          .work = random.pick<WorkOptions>({{}, {.budget = 1, .immediate_call_budget = 1}})};
 }
 
 }  // namespace fieldlock::simulation

@@ -104,6 +104,7 @@ void Process::run_step(std::size_t loop_index) {
   running_inputs_.clear();
   flush();
   if (!is_running()) return;
+  loop.scheduler.run_queued_work({std::max(loop.pause_end - world_.get_time(), Duration{})});
   const Duration local_delay =
       std::min<Duration>(loop.scheduler.get_next_deadline() - loop.scheduler.get_time(), 1h);
   wake_at(loop_index,

@@ -7,10 +7,11 @@ namespace fieldlock {
 void Scheduler::set_time(TimePoint time, std::int64_t wall_time_ns) {
   time_ = std::max(time_, time);
   wall_time_ns_ = wall_time_ns;
+  work_queue_.set_time(time_);
 }
 
 void Scheduler::run_ready() {
-  while (get_next_deadline() <= time_) {
+  while (get_action_deadline() <= time_) {
     Action action;
     if (ready_.empty()) {
       action = std::move(timers_.begin()->second);
@@ -23,7 +24,21 @@ void Scheduler::run_ready() {
   }
 }
 
+void Scheduler::run_queued_work(const IterationCost& iteration) {
+  const bool has_backlog = work_queue_.has_backlog();
+  work_queue_.run_slice(iteration);
+  if (!has_backlog) return;
+  run_ready();
+  // The next iteration sends the output.
+  post([] {});
+}
+
 TimePoint Scheduler::get_next_deadline() const {
+  const TimePoint deadline = get_action_deadline();
+  return work_queue_.has_backlog() ? std::min(deadline, time_ + WorkQueue::unit_duration) : deadline;
+}
+
+TimePoint Scheduler::get_action_deadline() const {
   if (!ready_.empty()) return time_;
   return timers_.empty() ? TimePoint::max() : timers_.begin()->first.first;
 }

@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "common/base/clock.h"
+#include "common/base/work_queue.h"
 
 namespace fieldlock {
 
@@ -29,7 +30,11 @@ class Scheduler {
   /// Runs posted actions and due timers until none is left.
   void run_ready();
 
-  /// Returns when run_ready next has work: the current time if an action is posted, TimePoint::max() if
+  [[nodiscard]] WorkQueue& get_work_queue() { return work_queue_; }
+  /// Ends an iteration with a slice of the work queue. The host calls it after sending the iteration's output.
+  void run_queued_work(const IterationCost& iteration = {});
+
+  /// Returns when the next iteration is due: the current time if an action is posted, TimePoint::max() if
   /// never.
   [[nodiscard]] TimePoint get_next_deadline() const;
 
@@ -37,12 +42,22 @@ class Scheduler {
   friend class Timer;
   using TimerKey = std::pair<TimePoint, std::uint64_t>;
 
+  [[nodiscard]] TimePoint get_action_deadline() const;
+
   TimePoint time_;
   std::int64_t wall_time_ns_ = 0;
   std::uint64_t timer_count_ = 0;
+  WorkQueue work_queue_;
   std::deque<Action> ready_;
   absl::btree_map<TimerKey, Action> timers_;
 };
+
+/// Awaiting the result lets the loop handle its input before the task continues. Such tasks take turns, and one
+/// continues in each iteration unless iterations are long.
+inline WorkQueue::Turn yield_background_work(Scheduler& scheduler) {
+  constexpr std::size_t step_cost = 1024;
+  return scheduler.get_work_queue().wait_in_queue(WorkClass::background, 0, step_cost);
+}
 
 /// Runs an action once at a deadline, unless it is destroyed or reassigned first. The action may do either.
 class Timer {

@@ -82,7 +82,8 @@ void EventLoop::remove_watcher(int descriptor) {
 }
 
 void EventLoop::run_iteration() {
-  if (throttled_actions_.empty()) std::this_thread::sleep_for(pacer_.get_delay(BootClock::now()));
+  if (throttled_actions_.empty() && !scheduler_.get_work_queue().has_backlog())
+    std::this_thread::sleep_for(pacer_.get_delay(BootClock::now()));
   pause_within_realtime_budget();
   poll_watchers(prepare_sleep());
   {
@@ -97,7 +98,11 @@ void EventLoop::run_iteration() {
   running_actions_.clear();
   scheduler_.run_ready();
   if (flush_hook_) flush_hook_();
+  const TimePoint write_time = BootClock::now();
   flush_watchers();
+  const TimePoint end_time = BootClock::now();
+  const Duration io_duration = (scheduler_.get_time() - poll_time_) + (end_time - write_time);
+  scheduler_.run_queued_work({end_time - poll_time_, io_duration});
   last_iteration_duration_ = BootClock::now() - poll_time_;
   run_throttled_actions();
 }

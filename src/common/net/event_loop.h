@@ -29,7 +29,7 @@ class Watcher : public std::enable_shared_from_this<Watcher> {
 
 /// Drives a Scheduler with epoll. One iteration: sleep, read the sockets, take the posted actions, read the
 /// clock, deliver the frames, run the posted actions, Scheduler::run_ready, call the flush hook, write the
-/// sockets. So no input is ever delivered under a time older than its arrival.
+/// sockets, Scheduler::run_queued_work. So no input is ever delivered under a time older than its arrival.
 ///
 /// post and stop are thread-safe. Everything else, Connection, Listener and Timer objects
 /// included, belongs to the thread in run, or to one thread while run is not active. The loop must outlive

@@ -175,8 +175,6 @@ struct Call {
   std::uint64_t call_id = 0;
   std::uint32_t timeout_ms = 0;
   CallBody body;
-  bool is_flooding =
-      false;  ///< During an overload, the user starts calls much faster than they are answered.
   std::optional<TimePoint> sent_time;  ///< On the client's clock. `timeout_ms` counts from it.
 };
 

@@ -10,9 +10,10 @@ namespace {
 
 /// One user can fill 4/5 of max_call_count, and each further user 4/5 of the rest.
 constexpr std::size_t max_user_weight_per_free_weight = 4;
-/// One marked call makes all calls of its user a flood for this long. Otherwise the sessions without a mark
-/// would take the capacity of the others, and so be served too well to get one.
-constexpr Duration flood_hold_duration = 300ms;
+/// A session with many slow calls in progress gets their results in fewer frames, which adds this share (1/N) to
+/// their latency.
+constexpr int frame_interval_latency_divisor = 4;
+constexpr Duration max_frame_interval = 5ms;
 
 }  // namespace
 
@@ -37,8 +38,6 @@ ActiveCall& ActiveCallTable::add_call(Session& session, const Call& call, UserLo
   active.start_time = context_.scheduler.get_time();
   active.refusal_time = active.start_time + std::min(timeout / 2, options_.admission.max_queue_duration);
   active.deadline = active.start_time + timeout;
-  if (call.is_flooding) user.flood_end_time = active.start_time + flood_hold_duration;
-  active.is_flooding = active.start_time < user.flood_end_time;
   const auto* mutation = std::get_if<Mutation>(&call.body);
   active.is_lock_request = mutation != nullptr && std::holds_alternative<LockOperation>(mutation->operation);
   active.user = &user;
@@ -62,9 +61,10 @@ Session* ActiveCallTable::end_call(CallPosition call) {
 
 void ActiveCallTable::deliver_result(Session& session, const ActiveCall& call, ResultBody&& result) {
   const ServerMessage message{CallResult{call.call_id, std::move(result)}};
-  // The small window of a flood would otherwise cause a frame in each direction for each call.
-  constexpr Duration flood_frame_interval = 5ms;
-  sessions_.send(session, message, call.is_flooding ? flood_frame_interval : 0s);
+  const Duration latency = context_.scheduler.get_time() - call.start_time;
+  const bool has_many_calls = session.call_count > options_.admission.max_unpaced_call_count;
+  sessions_.send(session, message,
+                 has_many_calls ? std::min(latency / frame_interval_latency_divisor, max_frame_interval) : 0s);
 }
 
 void ActiveCallTable::send_result(CallPosition call, ResultBody result) {

@@ -13,7 +13,6 @@ namespace fieldlock {
 
 struct UserLoad {
   std::size_t weight = 0;  ///< Of its calls in progress.
-  TimePoint flood_end_time = TimePoint::min();
 };
 
 struct ActiveCall;

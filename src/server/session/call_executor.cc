@@ -87,10 +87,7 @@ void CallExecutor::forward_mutation(CallPosition call, Mutation&& mutation) {
       address, ShardMutation{std::move(mutation)},
       [this, call](ShardId shard, const ShardReplyBody& body) {
         if (Session* session = sessions_.find(call->connection)) session->add_result_shard(shard);
-        const auto& result = std::get<MutationResult>(body);
-        if (result.outcome == MutationOutcome::decided && result.status == Status::ok)
-          admission_.record_commit(call->start_time);
-        calls_.send_result(call, result);
+        calls_.send_result(call, std::get<MutationResult>(body));
       },
       call->deadline);
 }

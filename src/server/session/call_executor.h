@@ -14,7 +14,7 @@ class CallExecutor {
 
   /// It only stores `calls`, which may be constructed later.
   CallExecutor(ServerContext context, Router& router, SessionTable& sessions, ServerCache& cache,
-               Reader& reader, ReadRunner& reads, CallMonitor& monitor, Admission& admission,
+               Reader& reader, ReadRunner& reads, CallMonitor& monitor,
                ActiveCallTable& calls, CallStarter start_call)
       : context_(context),
         router_(router),
@@ -23,7 +23,6 @@ class CallExecutor {
         reader_(reader),
         reads_(reads),
         monitor_(monitor),
-        admission_(admission),
         calls_(calls),
         start_call_(std::move(start_call)) {}
 
@@ -65,7 +64,6 @@ class CallExecutor {
   Reader& reader_;
   ReadRunner& reads_;
   CallMonitor& monitor_;
-  Admission& admission_;
   ActiveCallTable& calls_;
   CallStarter start_call_;
   std::uint64_t& chained_call_count_ = context_.counters.get("session.chained_calls");

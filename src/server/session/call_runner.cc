@@ -35,7 +35,7 @@ CallRunner::CallRunner(ServerContext context, const SessionServerOptions& option
       reads_(context, options.replies, router, sessions, reader),
       refused_call_count_(context.counters.get("session.refused_calls")),
       admission_(context, options.admission.max_window, std::bind_front(&CallRunner::handle_admission, this)),
-      executor_(context, router, sessions, cache, reader, reads_, monitor_, admission_, calls_,
+      executor_(context, router, sessions, cache, reader, reads_, monitor_, calls_,
                 std::bind_front(&CallRunner::start_call, this)) {
   schedule_sweep(sweep_interval);
 }
@@ -58,12 +58,20 @@ void CallRunner::start_call(Session& session, Call call) {
   }
   admission_.detect_overload(calls_.get_total_weight());
   ActiveCall& active = calls_.add_call(session, call, user);
-  if (admission_.is_limiting(active) && !admission_.request(active, executor_.find_destination(call.body))) {
+  if (admission_.is_limiting() && !admission_.request(active, executor_.find_destination(call.body))) {
     active.queued_body = std::make_unique<CallBody>(std::move(call.body));
     send_overload_notice(session);
   } else {
-    executor_.run_call(session, active.position, std::move(call.body));
+    run_call(session, active, std::move(call.body));
   }
+}
+
+void CallRunner::run_call(const Session& session, const ActiveCall& call, CallBody&& body) {
+  const auto run = [&] { executor_.run_call(session, call.position, std::move(body)); };
+  // The call will wait at its overloaded authority anyway, so it need not cause a frame.
+  if (call.queue != nullptr && session.call_count > options_.admission.max_unpaced_call_count)
+    return context_.scheduler.get_work_queue().run_with_deferred_output(run);
+  run();
 }
 
 void CallRunner::flush() {
@@ -100,7 +108,7 @@ void CallRunner::handle_admission(AdmissionTicket& ticket, bool is_admitted) {
   const std::unique_ptr<CallBody> body = std::move(call.queued_body);
   const Session* session = sessions_.find(call.connection);
   if (is_admitted && session != nullptr && !calls_.is_abandoned(call))
-    return executor_.run_call(*session, call.position, std::move(*body));
+    return run_call(*session, call, std::move(*body));
   ++refused_call_count_;
   calls_.send_result(call.position, make_failure(*body, Status::retry));
 }

@@ -25,6 +25,7 @@ class CallRunner {
   [[nodiscard]] bool subtract_transit_delay(Session& session, Call& call) const;
   [[nodiscard]] bool has_future_epoch(const CallBody& body) const;
   void send_overload_notice(Session& session);
+  void run_call(const Session& session, const ActiveCall& call, CallBody&& body);
   void handle_admission(AdmissionTicket& ticket, bool is_admitted);
   void schedule_sweep(Duration delay);
   void advise_failover();

@@ -19,7 +19,6 @@ struct AdmissionTicket {
   ConnectionId connection{};
   std::uint64_t sequence = 0;  ///< Unique, and ascending in the order of arrival.
   std::size_t weight = 1;
-  bool is_flooding = false;  ///< Its user floods the cluster.
   TimePoint refusal_time;    ///< The call is refused if it is still queued then.
 
   // The rest belongs to FairQueue.

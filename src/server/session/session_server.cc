@@ -62,7 +62,6 @@ class SessionServer::Components {
 
   void flush() {
     calls_.flush();
-    leases_.queue_revoke_batch();
     sessions_.flush();
   }
 

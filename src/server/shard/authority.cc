@@ -5,17 +5,6 @@
 #include "server/shard/read_forwarding.h"
 
 namespace fieldlock {
-namespace {
-
-template <class Request>
-TimePoint get_deadline(const Request& request, TimePoint now) {
-  if constexpr (OneOf<Request, ShardMutation>) {
-    if (request.timeout_ms != 0) return now + std::chrono::milliseconds{request.timeout_ms};
-  }
-  return TimePoint::max();
-}
-
-}  // namespace
 
 Authority::Authority(const AuthorityEnvironment& environment, ShardId shard, ShardLog& log)
     : context_(environment.context),
@@ -167,7 +156,7 @@ void Authority::handle_part_change(const PartChange& change) {
 }
 
 bool Authority::is_quiescent() const {
-  return is_serving_ && requests_.get_requests().empty() && locks_.is_empty() && participant_.is_idle() &&
+  return is_serving_ && requests_.is_idle() && locks_.is_empty() && participant_.is_idle() &&
          coordinator_.is_idle() && reporter_.is_idle() && rollup_coordinator_.is_idle() &&
          balancer_.is_idle() && mutations_.is_idle();
 }
@@ -190,7 +179,7 @@ void Authority::start_request(RequestBatcher::QueuedRequest& request) {
     if (read->origin) request.requester = get_requester(*read->origin);
     if (try_answer_read(request.requester, *read)) return;
   }
-  std::visit([&](auto& body) { tasks_.spawn(serve(request.requester, std::move(body))); }, request.body);
+  std::visit([&](auto& body) { tasks_.spawn(serve(request, std::move(body))); }, request.body);
 }
 
 template <class Request>
@@ -207,9 +196,8 @@ auto Authority::run_read(Peer sender, Request&& request) {
 }
 
 template <class Request>
-Task<> Authority::serve(Requester requester, Request request) {
-  UnansweredRequests::Entry entry{requester,
-                                  Cancellation{get_deadline(request, context_.scheduler.get_time())}};
+Task<> Authority::serve(UnansweredRequests::Entry entry, Request request) {
+  const Requester& requester = entry.requester;
   unanswered_.add(entry);
   bool is_urgent = false;
   if constexpr (OneOf<Request, ContributionReport, TotalsReport>) is_urgent = request.is_urgent;
@@ -270,8 +258,10 @@ Task<> Authority::serve(Requester requester, Request request) {
 }
 
 void Authority::send_reply(const Requester& requester, ShardReplyBody&& body, Urgency urgency) {
-  context_.mesh.send(requester.peer, Channel::shard_reply,
-                     ShardReply{requester.request_id, requester.peer.incarnation, std::move(body)}, urgency);
+  const Duration max_delay = urgency == Urgency::deferred ? MeshEndpoint::max_deferral
+                                                          : context_.scheduler.get_work_queue().get_output_delay();
+  context_.mesh.send_within(max_delay, requester.peer, Channel::shard_reply,
+                            ShardReply{requester.request_id, requester.peer.incarnation, std::move(body)});
 }
 
 void Authority::refuse_unanswered_requests() {

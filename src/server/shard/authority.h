@@ -68,7 +68,7 @@ class Authority {
   [[nodiscard]] bool try_answer_read(const Requester& requester, const ShardRead& read);
   void start_request(RequestBatcher::QueuedRequest& request);
   template <class Request>
-  Task<> serve(Requester requester, Request request);
+  Task<> serve(UnansweredRequests::Entry entry, Request request);
   void send_reply(const Requester& requester, ShardReplyBody&& body, Urgency urgency);
   template <class Result>
   void send_result(const Requester& requester, Result&& result) {
@@ -102,7 +102,7 @@ class Authority {
   bool is_serving_ = false;
   bool is_restoring_ = false;
   UnansweredRequests unanswered_;
-  RequestBatcher requests_{context_.scheduler, MemoryPrefetcher{space_, grants_.get_locks()},
+  RequestBatcher requests_{context_, unanswered_, MemoryPrefetcher{space_, grants_.get_locks()},
                            std::bind_front(&Authority::start_request, this)};
   ReplyQueue<MutationResult> mutation_replies_{
       state_, false, std::bind_front(&Authority::send_result<MutationResult>, this)};

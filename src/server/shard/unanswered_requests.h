@@ -20,7 +20,7 @@ struct Requester {
 /// cancelled it, or whose sender has restarted or is silent.
 class UnansweredRequests {
  public:
-  /// It leaves the list when it is destroyed.
+  /// It leaves the list when it is destroyed. A copy is not in the list.
   struct Entry {
     Requester requester;
     Cancellation cancellation;

@@ -30,7 +30,7 @@ class WorkSlicer {
     remaining_row_count_ = slice_row_count_;
     if (++slice_count_ % max_uncommitted_slice_count == 0)
       co_await state_.wait_for_commit(state_.get_latest_index());
-    co_await sleep_for(scheduler_, 1us);
+    co_await yield_background_work(scheduler_);
   }
 
  private:

@@ -30,24 +30,12 @@ class PacingTest : public CoreFixture {
     deliver_frames();
   }
 
-  /// Answers a call every 5 ms, under a lasting overload. Returns whether the last sent call is marked.
-  bool is_flooding_after(Duration duration, std::size_t calls_per_answer) {
-    for (; duration > 0s; duration -= 5ms) {
-      send_to_client(OverloadNotice{options.credentials.uid});
-      start_creates(calls_per_answer);
-      answer_call(answer_count_++);
-      advance_time(5ms);
-    }
-    return server.calls.back().is_flooding;
-  }
-
   [[nodiscard]] std::string get_last_sent_name() const {
     return std::get<Mutation>(server.calls.back().body).target.name;
   }
 
  private:
   std::size_t name_count_ = 0;
-  std::size_t answer_count_ = 0;
 };
 
 TEST_F(PacingTest, SendsNineCallsForEightAnswers) {
@@ -84,23 +72,14 @@ TEST_F(PacingTest, DoesNotHoldBackAnotherUser) {
   EXPECT_EQ(server.calls.size(), initial_credit + 100);
 }
 
-TEST_F(PacingTest, MarksCallsAsAFloodOnlyWhileTheyFarOutnumberTheAnswers) {
-  start_creates(100);
-  EXPECT_FALSE(is_flooding_after(1000ms, 1));
-  EXPECT_FALSE(is_flooding_after(200ms, 10));
-  EXPECT_TRUE(is_flooding_after(600ms, 10));
-  EXPECT_FALSE(is_flooding_after(600ms, 1));
-}
-
 TEST_F(PacingTest, SendsEverythingAfterTheOverloadEvenWithoutAnswers) {
   start_creates(1000);
   advance_time(4s);
   EXPECT_EQ(server.calls.size(), 1000U);
 }
 
-TEST_F(PacingTest, AFloodStaysPacedOnTheNextServer) {
+TEST_F(PacingTest, AUserStaysPacedOnTheNextServer) {
   start_creates(100);
-  ASSERT_TRUE(is_flooding_after(600ms, 10));
   server.calls.clear();
   disconnect_server();
   advance_time(500ms);

@@ -51,6 +51,7 @@ class ScriptedCluster {
     const TimePoint end_time = scheduler.get_time() + duration;
     settle();
     while (scheduler.get_time() < end_time) {
+      scheduler.run_queued_work();
       scheduler.set_time(std::min(end_time, scheduler.get_next_deadline()), 0);
       settle();
     }

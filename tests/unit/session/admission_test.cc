@@ -1,6 +1,5 @@
 #include "server/session/call_weight.h"
 #include "server/session/load_meter.h"
-#include "server/session/unloaded_latency.h"
 #include "unit/session/session_fixture.h"
 
 namespace fieldlock {
@@ -11,11 +10,9 @@ class AdmissionTest : public SessionFixture {
  public:
   static constexpr std::size_t min_window = 16;
   static constexpr ConnectionId third_client{3};
-  /// Its calls have is_flooding set.
-  static constexpr ConnectionId marked_client{4};
 
   void SetUp() override {
-    for (const ConnectionId connection : {client, other_client, third_client, marked_client})
+    for (const ConnectionId connection : {client, other_client, third_client})
       connect(connection);
   }
 
@@ -37,28 +34,6 @@ class AdmissionTest : public SessionFixture {
     requests.clear();
   }
 
-  void record_unloaded_latency(Duration latency) {
-    start_creates(client, 1, 1);
-    advance_time(latency);
-    answer_requests(1);
-  }
-
-  /// Runs enough iterations for the queued calls of a flood to start.
-  void fill_flood_window() {
-    for (int count = 0; count < 15; ++count) advance_time(1us);
-  }
-
-  /// Returns the window that a flood has after server 1 has reported `delay` for 200 ms.
-  std::size_t measure_flood_window(Duration delay) {
-    start_creates(marked_client, 4, 10'000);
-    for (int count = 0; count < 20; ++count) {
-      answer_requests(requests.size());
-      report_delay(delay);
-      fill_flood_window();
-    }
-    return requests.size();
-  }
-
   void start_creates(ConnectionId connection, std::uint32_t uid, std::size_t count,
                      std::uint32_t timeout_ms = 60'000, InodeId parent = directory) {
     for (std::size_t index = 0; index < count; ++index) {
@@ -67,7 +42,7 @@ class AdmissionTest : public SessionFixture {
                           .sequence = std::to_underlying(connection),
                           .credentials = {.uid = uid},
                           .target = {parent, "name"}},
-                 timeout_ms, connection == marked_client);
+                 timeout_ms);
     }
   }
 
@@ -174,63 +149,18 @@ TEST_F(AdmissionTest, DropsTheQueuedCallsOfADisconnectedClient) {
   EXPECT_TRUE(requests.empty());
 }
 
-TEST_F(AdmissionTest, AFloodsWindowLimitsAllSessionsOfItsUserAndNoOtherUser) {
-  start_creates(marked_client, 4, 100);
-  start_creates(client, 4, 100);
-  EXPECT_EQ(requests.size(), min_window);
-  start_creates(other_client, 2, 100);
-  EXPECT_EQ(requests.size(), min_window + 100);
-}
-
-TEST_F(AdmissionTest, AUserIsNoFloodOnceItsCallsAreUnmarked) {
-  start_creates(marked_client, 4, 1);
-  advance_time(600ms);
-  requests.clear();
-  start_creates(client, 4, 100);
-  EXPECT_EQ(requests.size(), 100U);
-}
-
-TEST_F(AdmissionTest, ADelayOfTwiceTheUnloadedLatencyKeepsAFloodAtItsMinimum) {
-  record_unloaded_latency(1ms);
-  EXPECT_EQ(measure_flood_window(2ms), min_window);
-}
-
-TEST_F(AdmissionTest, TheSameDelayDoesNotLimitAFloodWhereCommitsAreSlow) {
-  record_unloaded_latency(12ms);
-  EXPECT_GT(measure_flood_window(2ms), 3 * min_window);
-}
-
-TEST_F(AdmissionTest, HeavyUsersDoNotStarveAFlood) {
-  record_unloaded_latency(1ms);
-  start_creates(marked_client, 4, 1000);
-  std::size_t flood_count = 0;
-  for (int count = 0; count < 20; ++count) {
-    start_creates(client, 1, 400);
-    flood_count = answer_requests(requests.size())[marked_client];
-    report_delay(2ms);
-    fill_flood_window();
-  }
-  EXPECT_GT(flood_count, 2 * min_window);
-}
-
-TEST_F(AdmissionTest, AFloodsCallsThatEndTogetherAreReplacedOverSeveralIterations) {
-  start_creates(marked_client, 4, 100);
-  answer_requests(min_window);
-  EXPECT_EQ(requests.size(), 2U);
-  fill_flood_window();
-  EXPECT_EQ(requests.size(), min_window);
-}
-
-TEST_F(AdmissionTest, AFloodsResultsAreDelayedAndNoOthers) {
-  start_creates(marked_client, 4, 2);
+TEST_F(AdmissionTest, BatchesTheSlowResultsOfASessionWithManyCallsAndNoOthers) {
   start_creates(client, 1, 1);
+  start_creates(other_client, 2, 100);
+  advance_time(40ms);
+  for (const ConnectionId connection : {client, other_client}) renew(connection);
   answer_requests(3);
   EXPECT_EQ(clients[client].get_all<CallResult>().size(), 1U);
-  EXPECT_TRUE(clients[marked_client].get_all<CallResult>().empty());
-  const std::size_t frame_count = clients[marked_client].frame_count;
+  EXPECT_TRUE(clients[other_client].get_all<CallResult>().empty());
+  const std::size_t frame_count = clients[other_client].frame_count;
   advance_time(5ms);
-  EXPECT_EQ(clients[marked_client].get_all<CallResult>().size(), 2U);
-  EXPECT_EQ(clients[marked_client].frame_count, frame_count + 1);
+  EXPECT_EQ(clients[other_client].get_all<CallResult>().size(), 2U);
+  EXPECT_EQ(clients[other_client].frame_count, frame_count + 1);
 }
 
 TEST_F(AdmissionTest, OneUserCannotFillTheServersLimit) {
@@ -275,13 +205,13 @@ TEST(CallWeightTest, CountsTheBytesOfEveryVariablePart) {
   EXPECT_EQ(get_call_weight(Mutation{.operation = SetXattrOperation{{"name", std::string(2048, 'a')}}}), 3U);
 }
 
-TEST(UnloadedLatencyTest, FollowsTheMedianAndIgnoresLoadedSamples) {
-  UnloadedLatency latency;
-  latency.record(30ms, 10ms);
-  EXPECT_FALSE(latency.get_median().has_value());
-  for (int index = 0; index < 500; ++index) latency.record(index % 10 == 0 ? 3000ms : 2ms, 100us);
-  for (int index = 0; index < 500; ++index) latency.record(20ms, 1ms);
-  EXPECT_EQ(latency.get_median(), 2ms);
+TEST(LoadMeterTest, CountsOnlyAWorkQueueThatDoesNotDrain) {
+  LoadMeter meter;
+  TimePoint now{1h};
+  for (int index = 0; index < 50; ++index) meter.record_iteration(now += 1ms, 1ms, index % 5 * 10ms);
+  EXPECT_LE(meter.get_delay(), 1ms);
+  for (int index = 0; index < 50; ++index) meter.record_iteration(now += 1ms, 1ms, 20ms);
+  EXPECT_GE(meter.get_delay(), 20ms);
 }
 
 TEST(LoadMeterTest, ReportsSustainedLongIterationsButNotASingleOne) {

@@ -7,16 +7,14 @@ namespace {
 
 class RecallQueueTest : public SessionFixture {
  protected:
-  static constexpr std::size_t slice_revoke_count = 512;
-
+  /// Each recall takes nearly the whole budget of an iteration.
   void add_recalls(std::uint64_t count) {
-    for (std::uint64_t id = 0; id < count; ++id) queue.add({}, HolderMessage{.body = Recall{id}});
+    for (std::uint64_t id = 0; id < count; ++id) queue.add({}, HolderMessage{.body = Recall{id}}, 508);
   }
 
   std::vector<std::uint64_t> handled_ids;
-  RecallQueue queue{get_context(), slice_revoke_count, [this](Peer /*sender*/, const HolderMessage& message) {
+  RecallQueue queue{get_context(), [this](Peer /*sender*/, const HolderMessage& message) {
                       handled_ids.push_back(std::get<Recall>(message.body).recall_id);
-                      return slice_revoke_count;
                     }};
 };
 
@@ -30,10 +28,10 @@ TEST_F(RecallQueueTest, DefersRecallsBeyondOneSliceAndDrainsThemInOrder) {
 TEST_F(RecallQueueTest, HandlesEveryRecallAfterOneTenthOfTheLease) {
   add_recalls(10'000);
   scheduler.set_time(get_time() + 1ms, 0);
-  scheduler.run_ready();
+  scheduler.run_queued_work();
   EXPECT_EQ(handled_ids.size(), 2U);
   scheduler.set_time(get_time() + lease_duration / 10, 0);
-  scheduler.run_ready();
+  scheduler.run_queued_work();
   EXPECT_EQ(handled_ids.size(), 10'000U);
 }
 

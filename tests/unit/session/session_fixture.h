@@ -85,9 +85,8 @@ class SessionFixture : public testing::Test, public ScriptedCluster, Transport, 
     send(connection, Hello{protocol_version, ClientId{std::to_underlying(connection)}});
     renew(connection);
   }
-  void start_call(ConnectionId connection, CallBody body, std::uint32_t timeout_ms = 60'000,
-                  bool is_flooding = false) {
-    send(connection, Call{++call_count_, timeout_ms, std::move(body), is_flooding});
+  void start_call(ConnectionId connection, CallBody body, std::uint32_t timeout_ms = 60'000) {
+    send(connection, Call{++call_count_, timeout_ms, std::move(body)});
   }
   void acknowledge_revokes(ConnectionId connection) {
     send(connection, RevokeAcknowledgement{clients[connection].get_last<Revoke>().revoke_sequence});

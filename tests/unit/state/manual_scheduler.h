@@ -16,8 +16,10 @@ struct ManualScheduler : Scheduler {
   /// Runs each timer that is due within `duration`, at its deadline.
   void advance(Duration duration = {}) {
     const TimePoint end_time = get_time() + duration;
-    for (run_ready(); get_time() < end_time; run_ready())
+    for (run_ready(); get_time() < end_time; run_ready()) {
+      run_queued_work();
       set_time(std::min(end_time, get_next_deadline()), 0);
+    }
   }
 };
 

@@ -5,20 +5,14 @@
 namespace fieldlock {
 namespace {
 
-constexpr std::size_t max_batch_frame_count = 32;
-/// Also bounds a batch whose holders were all notified with other keys.
-constexpr std::size_t max_batch_turn_count = 256;
-/// So few holders do not wait for a round over the keys of a storm.
-constexpr std::size_t max_immediate_holder_count = 4;
-constexpr std::size_t max_holder_count_per_turn = 16;
-/// Lets the host read input between two batches.
-constexpr Duration batch_interval = 50us;
+/// In work units: a frame to a client, with its acknowledgement.
+constexpr std::size_t frame_cost = 16;
 
 }  // namespace
 
-ClientLeases::ClientLeases(ServerContext context, ClientChannel* channel,
+ClientLeases::ClientLeases(ServerContext context, ClientChannel* channel, std::size_t max_immediate_holder_count,
                            std::function<TimePoint()> get_server_lease_limit)
-    : context_(context), channel_(channel), get_server_lease_limit_(std::move(get_server_lease_limit)) {}
+    : context_(context), channel_(channel), max_immediate_holder_count_(max_immediate_holder_count), get_server_lease_limit_(std::move(get_server_lease_limit)) {}
 
 void ClientLeases::renew(LeasedClient& client, TimePoint client_sent_time) {
   ClientLease& lease = client.lease;
@@ -84,7 +78,7 @@ void ClientLeases::revoke(const ShardKey& key, std::span<const ClientGrant> gran
   revoke_count_ += holders.size();
   if (holders.empty()) return;
   revocations_[key].holder_count += holders.size();
-  if (holders.size() > max_immediate_holder_count) return unnotified_holders_.push_back(std::move(holders));
+  if (holders.size() > max_immediate_holder_count_) return tasks_.spawn(notify_holders(std::move(holders)));
   for (const ConnectionId connection : holders) channel_->queue_flush(*channel_->find_client(connection));
 }
 
@@ -109,24 +103,18 @@ void ClientLeases::append_revoked_keys(ShardId shard, std::vector<GrantKey>& key
   }
 }
 
-void ClientLeases::queue_revoke_batch() {
-  std::size_t frame_count = 0;
-  for (std::size_t turn_count = 0; turn_count < max_batch_turn_count && frame_count < max_batch_frame_count &&
-                                   !unnotified_holders_.empty();
-       ++turn_count) {
-    std::vector<ConnectionId> holders = std::move(unnotified_holders_.front());
-    unnotified_holders_.pop_front();
-    for (std::size_t count = 0; count < max_holder_count_per_turn && !holders.empty(); ++count) {
-      LeasedClient* client = channel_->find_client(holders.back());
-      holders.pop_back();
-      if (client == nullptr || !channel_->needs_flush(*client)) continue;
-      channel_->queue_flush(*client);
-      ++frame_count;
-    }
-    if (!holders.empty()) unnotified_holders_.push_back(std::move(holders));
+// Each key is a flow. A frame carries all keys of its client, so most holders of a storm's keys need none.
+Task<> ClientLeases::notify_holders(std::vector<ConnectionId> holders) {
+  const std::uint64_t flow_id = ++notification_count_;
+  const auto find_unnotified = [this](ConnectionId connection) {
+    LeasedClient* client = channel_->find_client(connection);
+    return client != nullptr && channel_->needs_flush(*client) ? client : nullptr;
+  };
+  for (const ConnectionId connection : holders) {
+    if (find_unnotified(connection) == nullptr) continue;
+    co_await context_.scheduler.get_work_queue().wait_for_turn(WorkClass::revoke, flow_id, frame_cost);
+    if (LeasedClient* client = find_unnotified(connection)) channel_->queue_flush(*client);
   }
-  // The timer only wakes the host, which flushes after every run of the scheduler.
-  if (!unnotified_holders_.empty()) batch_timer_ = {context_.scheduler, batch_interval, [] {}};
 }
 
 TimePoint ClientLeases::get_release_time(const ClientLease& lease) const {

@@ -3,11 +3,11 @@
 #include <absl/container/btree_map.h>
 
 #include <cstdint>
-#include <deque>
 #include <functional>
 #include <span>
 #include <vector>
 
+#include "common/base/task.h"
 #include "common/protocol/grant_messages.h"
 #include "server/locking/holder/client_channel.h"
 #include "server/mesh/server_context.h"
@@ -34,7 +34,7 @@ class ClientLeases {
  public:
   /// `get_server_lease_limit` returns the earliest end of a server lease that has client grants.
   /// `channel` is null for a holder without clients.
-  ClientLeases(ServerContext context, ClientChannel* channel,
+  ClientLeases(ServerContext context, ClientChannel* channel, std::size_t max_immediate_holder_count,
                std::function<TimePoint()> get_server_lease_limit);
 
   void renew(LeasedClient& client, TimePoint client_sent_time);
@@ -56,13 +56,10 @@ class ClientLeases {
   [[nodiscard]] bool has_revocations(ShardId shard) const;
   void append_revoked_keys(ShardId shard, std::vector<GrantKey>& keys) const;
 
-  /// Queues frames for a bounded number of clients with unsent revokes, round robin over the keys.
-  void queue_revoke_batch();
-
   [[nodiscard]] TimePoint get_release_time(const ClientLease& lease) const;
   [[nodiscard]] std::size_t get_revoking_key_count() const { return revocations_.size(); }
 
-  [[nodiscard]] std::uint64_t get_revoke_count() const { return revoke_count_; }
+  [[nodiscard]] std::size_t get_max_immediate_holder_count() const { return max_immediate_holder_count_; }
 
  private:
   struct Revocation {
@@ -73,6 +70,7 @@ class ClientLeases {
   [[nodiscard]] TimePoint compute_lease_end(ClientLease& lease) const;
   void send_lease_update(LeasedClient& client, TimePoint end_time);
   void add_revoke(LeasedClient& client, const ShardKey& key, TimePoint server_lease_expiry);
+  Task<> notify_holders(std::vector<ConnectionId> holders);
   void release_oldest_revoke(ClientLease& lease);
   void release_all_grants(ClientLease& lease);
   void schedule_release(LeasedClient& client);
@@ -80,11 +78,12 @@ class ClientLeases {
 
   ServerContext context_;
   ClientChannel* channel_;
+  std::size_t max_immediate_holder_count_;
   std::function<TimePoint()> get_server_lease_limit_;
   absl::btree_map<ShardKey, Revocation> revocations_;
-  std::deque<std::vector<ConnectionId>> unnotified_holders_;  ///< One element per revoked key.
-  Timer batch_timer_;
+  std::uint64_t notification_count_ = 0;
   std::uint64_t& revoke_count_ = context_.counters.get("session.revokes");
+  TaskScope tasks_;
 };
 
 }  // namespace fieldlock

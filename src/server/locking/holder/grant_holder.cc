@@ -27,12 +27,11 @@ GrantHolder::GrantHolder(ServerContext context, Router& router, const HolderOpti
                          ClientChannel* clients)
     : context_(context),
       router_(router),
-      leases_(context, clients, [this] { return cache_.get_client_lease_limit(); }),
+      leases_(context, clients, options.max_immediate_holder_count, [this] { return cache_.get_client_lease_limit(); }),
       cache_(context, leases_, options),
       start_time_(context.scheduler.get_time()),
       shards_(context.cluster_map.shard_count),
-      max_immediate_revoke_count_(options.max_slice_revoke_count / 128),
-      recalls_(context, options.max_slice_revoke_count, std::bind_front(&GrantHolder::handle_recall, this)) {
+      recalls_(context, std::bind_front(&GrantHolder::handle_recall, this)) {
   schedule_renewal();
 }
 
@@ -86,20 +85,18 @@ void GrantHolder::receive(Peer sender, const HolderMessage& message) {
                  [&](const Recall& recall) {
                    // The recall of a file with few holders must not wait behind a storm.
                    const CachedValueReference cached = cache_.find(recall.key);
-                   if (cached && cached->client_grants.size() > max_immediate_revoke_count_)
-                     return recalls_.add(sender, message);
+                   if (cached && cached->client_grants.size() > leases_.get_max_immediate_holder_count())
+                     return recalls_.add(sender, message, cached->client_grants.size());
                    handle_recall(sender, message);
                  },
              },
              message.body);
 }
 
-std::size_t GrantHolder::handle_recall(Peer sender, const HolderMessage& message) {
+void GrantHolder::handle_recall(Peer sender, const HolderMessage& message) {
   const auto& recall = std::get<Recall>(message.body);
-  const std::uint64_t initial_count = leases_.get_revoke_count();
   cache_.recall(message.shard, recall);
   leases_.acknowledge_recall({message.shard, recall.key}, {sender.server, message.term, recall.recall_id});
-  return leases_.get_revoke_count() - initial_count;
 }
 
 bool GrantHolder::adopt_lease(ShardId shard, const ServerLease& lease) {

@@ -43,8 +43,7 @@ class GrantHolder {
     std::uint64_t lease_epoch = 0;
   };
 
-  /// Returns the number of client grants that it revoked.
-  std::size_t handle_recall(Peer sender, const HolderMessage& message);
+  void handle_recall(Peer sender, const HolderMessage& message);
   /// Returns whether grants that accompany `lease` may be recorded.
   bool adopt_lease(ShardId shard, const ServerLease& lease);
   void discard_if_lapsed(ShardId shard);
@@ -63,7 +62,6 @@ class GrantHolder {
   ServerCache cache_;
   TimePoint start_time_;
   std::vector<ShardLease> shards_;
-  std::size_t max_immediate_revoke_count_;
   RecallQueue recalls_;
   std::size_t leased_shard_count_ = 0;  ///< At the last renewal.
   Timer renewal_timer_;

@@ -143,7 +143,7 @@ Task<> GrantTable::recall_keys(std::function<bool(const GrantKey&)> is_selected)
   std::ranges::copy_if(locks_.get_keys(), std::back_inserter(keys), is_selected);
   for (std::size_t count = 0; const GrantKey& key : keys) {
     start_recall(key, false);
-    if (++count % recall_slice_key_count == 0) co_await sleep_for(context_.scheduler, 1us);
+    if (++count % recall_slice_key_count == 0) co_await yield_background_work(context_.scheduler);
   }
   for (const GrantKey& key : keys) co_await wait_for_recall(key);
 }

@@ -146,7 +146,8 @@ void Router::send_copy(RoutedRequest& request, ShardRoute& route) {
   request.sent_time = context_.scheduler.get_time();
   request.copy_number = ++copy_count_;
   request.move_to(route.in_flight);
-  context_.mesh.send(route.leader, Channel::shard_request, request.message);
+  context_.mesh.send_within(context_.scheduler.get_work_queue().get_output_delay(), route.leader,
+                            Channel::shard_request, request.message);
 }
 
 void Router::receive(Peer sender, ShardReply&& reply) {

@@ -63,7 +63,7 @@ Task<> ShardState::replay_log(std::string recovered_begin, std::function<Task<>(
     check(is_valid, "a committed entry is a well-formed change batch");
     if (change_count < slice_row_count) continue;
     change_count = 0;
-    co_await sleep_for(scheduler_, 1us);
+    co_await yield_background_work(scheduler_);
   }
   const std::string end = "\xff";
   while (recovered_begin != end) {
@@ -125,7 +125,7 @@ Task<ScanPage> ShardState::scan(std::string begin, std::string end, std::size_t 
   for (std::size_t row_count = first_ordered_row_count;
        !rows_.order_rows(options_.scanned_prefixes, get_stored_index(), row_count);
        row_count += first_ordered_row_count / 16) {
-    co_await sleep_for(scheduler_, 1us);
+    co_await yield_background_work(scheduler_);
   }
 
   ScanPage page;
@@ -173,8 +173,16 @@ void ShardState::write(std::string_view key, RowValue value, bool is_new) {
   if (new_row != nullptr) pending_.add(*new_row, old_row != nullptr ? !old_row->get_value() : is_new);
 }
 
+void ShardState::schedule_proposal(Duration delay) {
+  const TimePoint time = scheduler_.get_time() + delay;
+  if (time >= proposal_time_) return;
+  proposal_time_ = time;
+  // The timer only wakes the host, which flushes after every run of the scheduler.
+  if (delay > 0s) proposal_timer_ = {scheduler_, time, [] {}};
+}
+
 void ShardState::propose() {
-  is_proposal_due_ = false;
+  proposal_time_ = TimePoint::max();
   proposal_timer_.cancel();
   log_.propose(pending_.finish());
   if (proposal_observer_) proposal_observer_();
@@ -185,7 +193,7 @@ LogIndex ShardState::get_stored_index() const {
 }
 
 Future<> ShardState::wait_for_commit(LogIndex index) {
-  if (index > log_.get_last_index()) is_proposal_due_ = true;
+  if (index > log_.get_last_index()) schedule_proposal(scheduler_.get_work_queue().get_output_delay());
   return wait_for_commit_lazily(index);
 }
 
@@ -211,11 +219,8 @@ void ShardState::handle_progress() {
 }
 
 void ShardState::flush() {
-  if (is_proposal_due_) {
-    if (log_.is_ready_for_proposal()) propose();
-  } else if (!pending_.is_empty() && !proposal_timer_.is_pending()) {
-    proposal_timer_ = {scheduler_, max_proposal_delay, [this] { is_proposal_due_ = true; }};
-  }
+  if (!pending_.is_empty()) schedule_proposal(max_proposal_delay);
+  if (scheduler_.get_time() >= proposal_time_ && log_.is_ready_for_proposal()) propose();
   rows_.evict(get_stored_index(), scheduler_.get_time());
 }
 

@@ -74,7 +74,7 @@ class ShardState {
     return is_committed(index) && log_.has_read_lease();
   }
 
-  /// The pending entry is proposed as soon as someone waits for it.
+  /// The pending entry is proposed as soon as someone waits for it, or after the waiter's output delay.
   [[nodiscard]] Future<> wait_for_commit(LogIndex index);
   /// Does not force a proposal, so that background work shares an entry with later writes.
   [[nodiscard]] Future<> wait_for_commit_lazily(LogIndex index);
@@ -93,6 +93,7 @@ class ShardState {
 
   /// Returns the index up to which every store read, in flight or later, sees all changes.
   [[nodiscard]] LogIndex get_stored_index() const;
+  void schedule_proposal(Duration delay);
   void propose();
 
   Scheduler& scheduler_;
@@ -103,7 +104,7 @@ class ShardState {
   RowCache rows_;
   std::multiset<LogIndex> guarded_indexes_;
   PendingEntry pending_;
-  bool is_proposal_due_ = false;
+  TimePoint proposal_time_ = TimePoint::max();
   Timer proposal_timer_;
   std::function<void()> proposal_observer_;
   absl::btree_map<LogIndex, WaitQueue> commit_waiters_;

@@ -8,19 +8,12 @@ void AuthorityHost::on_leadership_acquired(ShardId shard, ShardLog& log) {
   check(authorities_.try_emplace(shard, environment_, shard, log).second,
         "a shard has one authority at a time");
   recovering_shards_.push_back(shard);
-  pacers_.try_emplace(shard, environment_.context, backlog_batch_size_,
-                      [&authority = authorities_.at(shard)](Peer sender, ShardRequest request) {
-                        authority.receive(sender, std::move(request));
-                      });
 }
 
 void AuthorityHost::on_leadership_lost(ShardId shard) {
   if (Authority* authority = find_authority(shard)) authority->refuse_unanswered_requests();
   authorities_.erase(shard);
   std::erase(recovering_shards_, shard);
-  if (const auto pacer = pacers_.extract(shard)) {
-    for (auto& queued : pacer.mapped().take_requests()) receive(queued.sender, queued.request);
-  }
 }
 
 void AuthorityHost::on_progress(ShardId shard) {
@@ -36,10 +29,6 @@ void AuthorityHost::receive(Peer sender, ShardRequest& request) {
   Authority* authority = find_authority(request.shard);
   const bool is_serving = authority != nullptr && authority->is_serving();
   if (is_serving && authority->get_term() == request.term) {
-    if (const auto pacer = pacers_.find(request.shard); pacer != pacers_.end()) {
-      if (!pacer->second.is_finished()) return pacer->second.receive(sender, std::move(request));
-      pacers_.erase(pacer);
-    }
     authority->receive(sender, std::move(request));
     return;
   }

@@ -7,7 +7,6 @@
 
 #include "server/maintenance/maintenance_environment.h"
 #include "server/replication/peer_directory.h"
-#include "server/runtime/node/backlog_pacer.h"
 #include "server/shard/authority.h"
 
 namespace fieldlock {
@@ -21,10 +20,8 @@ class AuthorityHost final : public ShardLogListener {
     std::function<void(ShardId shard, Term term, AuthorityState state)> on_recovered;
   };
 
-  AuthorityHost(const AuthorityEnvironment& environment, Callbacks callbacks, std::size_t backlog_batch_size)
-      : environment_(environment),
-        callbacks_(std::move(callbacks)),
-        backlog_batch_size_(backlog_batch_size) {}
+  AuthorityHost(const AuthorityEnvironment& environment, Callbacks callbacks)
+      : environment_(environment), callbacks_(std::move(callbacks)) {}
 
   [[nodiscard]] const ServerContext& get_context() const { return environment_.context; }
 
@@ -48,9 +45,7 @@ class AuthorityHost final : public ShardLogListener {
 
   AuthorityEnvironment environment_;
   Callbacks callbacks_;
-  std::size_t backlog_batch_size_;
   std::map<ShardId, Authority> authorities_;
-  std::map<ShardId, BacklogPacer> pacers_;  ///< Of new authorities.
   std::vector<ShardId> recovering_shards_;
 };
 

@@ -4,6 +4,7 @@
 #include <cstdint>
 
 #include "common/base/clock.h"
+#include "common/base/work_queue.h"
 #include "common/protocol/cluster_map.h"
 #include "server/mesh/endpoint.h"
 
@@ -17,8 +18,7 @@ struct LoopOptions {
   std::uint32_t shard_loop_count = 0;    ///< With 0, the peer loop runs the authorities.
   /// While a loop has not answered the peer loop for this long, the server exchanges no frames with others.
   Duration stall_timeout = 500ms;
-  /// The requests that a new authority starts in its first iteration; see BacklogPacer.
-  std::size_t backlog_batch_size = 256;
+  WorkOptions work;
 };
 
 [[nodiscard]] LoopLayout make_loop_layout(const LoopOptions& options, const ClusterMap& cluster_map);

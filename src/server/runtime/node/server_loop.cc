@@ -30,7 +30,9 @@ ServerLoop::ServerLoop(ServerContext context, const NodeOptions& options, const 
       store_reader_(context.mesh.get_self().loop == peer_loop ? nullptr : store.open_reader(host.post)),
       authorities_({context, router_, sessions_.get_ownership_cache(), store_reader_ ? *store_reader_ : store,
                     options.authority},
-                   std::move(callbacks), options.loops.backlog_batch_size) {}
+                   std::move(callbacks)) {
+  context.scheduler.get_work_queue().set_options(options.loops.work);
+}
 
 bool ServerLoop::receive(Peer sender, Channel channel, Decoder& decoder) {
   const auto pass_to_authority = [&](auto& message) { authorities_.receive(sender, message); };
@@ -51,7 +53,8 @@ bool ServerLoop::receive(Peer sender, Channel channel, Decoder& decoder) {
 }
 
 void ServerLoop::record_iteration(Duration iteration_duration) {
-  load_meter_.record_iteration(context_.scheduler.get_time(), iteration_duration);
+  load_meter_.record_iteration(context_.scheduler.get_time(), iteration_duration,
+ context_.scheduler.get_work_queue().get_call_delay());
   context_.mesh.set_loop_delay(load_meter_.get_delay());
 }
 
