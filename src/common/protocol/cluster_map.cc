@@ -88,8 +88,14 @@ std::vector<ServerId> ClusterMap::get_voters(ShardId shard) const {
   }
   // In ring order, the shards of several adjacent servers that fail together would all move to the next one.
   std::ranges::sort(voters.begin() + 1, voters.end(), {}, [&](ServerId server) {
-    return XXH3_64bits_withSeed(&server, sizeof(server), std::to_underlying(shard));
+    return XXH3_64bits_withSeed(&server, sizeof(server), std::to_underlying(voters.front()));
   });
+  // The shards of one server begin at different quarters of that order, so they have different successors.
+  if (const std::ptrdiff_t successor_count = std::ssize(voters) - 1; successor_count > 0) {
+    const std::ptrdiff_t rotation = std::to_underlying(shard) / get_active_server_count();
+    const std::ptrdiff_t offset = rotation * ((successor_count + 3) / 4) % successor_count;
+    std::rotate(voters.begin() + 1, voters.begin() + 1 + offset, voters.end());
+  }
   return voters;
 }
 
