@@ -118,6 +118,7 @@ Configuration draw_configuration(Random& random) {
   if (random.draw_percent(60)) {
     node.replication.balance = {.min_overload_duration = 200ms, .min_load_bytes = 1, .pin_duration = 2s};
   }
+  node.replication.balance.is_enabled = true;
   return result;
 }
 

@@ -130,7 +130,7 @@ TEST_F(ShardLoopsTest, DirectoryOfSingleLoopServersMigratesOnlyWhenHotAndKeepsIt
 class LeaderBalanceTest : public ShardLoopsTest {
  protected:
   void create_directory(const LoopOptions& loops) {
-    cluster.options.replication.balance.min_load_bytes = 128;
+    cluster.options.replication.balance = {.is_enabled = true, .min_load_bytes = 128};
     start_cluster({7, 28, 3}, loops);
     execute_call(Mkdir{"/d", 0777, 16, 3});
     initial_leaders = list_leaders();
