@@ -23,6 +23,8 @@ Delay cannot tell a slow machine from a shard that would overload any loop. So a
 
 ## Pacing at the authority
 
+The [work queue](work-queue.md) has since replaced this pacer.
+
 Routers could release their parked requests slowly, but none knows the capacity or the number of other routers, and a window could
 deadlock, because a request in flight can wait for a parked one. The authority's iterations are the natural clock. Batches must grow, or a lasting overload would keep a queue that admission
 control does not see. Requests that wait for the recovery of grants still resume together.
@@ -31,6 +33,19 @@ control does not see. Requests that wait for the recovery of grants still resume
 
 No new mechanism was needed. The order of candidates is pseudo-random for each shard, with hot leaders last, so a server's several hot shards
 scatter. A server with one shard loop has one hot shard for each directory, which goes to one successor.
+
+Independent orders collide, though. Now the shards of a server share one pseudo-random order and begin at different quarters of it. These shares are
+enumerated from the order function, over every crashed hot server and position of the directory, and not from runs:
+
+| Servers, copies, hot servers | Hot shards | Outcome | Before | After |
+|---|---|---|---|---|
+| 3, 3, 3 | 2 or 4 | All go to one server | 50%; 33% | 0%; 0% |
+| 5, 5, 3 | 2 or 4 | The same | 57%; 20% | 50%; 0% |
+| 16, 15, 8 | 2 | The same | 13% | 6% |
+| 16, 15, 8 | 4 | They go to four servers | 43% | 77% |
+| 16, 5, 8 | 2 or 4 | All go to one server | 16%; 0% | 26%; 2% |
+
+The remaining collisions come from skipping hot leaders. Two shards that meet on an idle server run on different loops there.
 
 ## Evidence
 
@@ -51,3 +66,8 @@ The gain in throughput on machines of different speeds, and that of the warm-up 
 
 Commit afeef1d, 16 servers of 8 cores, `hot-directory` at 220,000 files/s for 8 s, in alternating runs. The create p99 was 277, 102 and 145 ms
 without `move_slow_leaders`, and 526, 148 and 315 ms with it. Both completed over 99% of that rate. The option made the p99 worse in all three pairs, so it stays off.
+
+The likely reason is inferred, not traced. Both sides completed the offered rate, so no leader set the rate and a move had nothing to gain. A move
+starts after 2 s and stops one of 16 hot shards for 56 to 218 ms; with the backlog, two or three moves touch about 1% of the creates of 8 s, which is
+the p99. The option can pay only in a long run that one server's shard loop limits, and no such run has been made. `LeaderBalanceOptions` is now off too,
+and the simulator enables it in every seed.

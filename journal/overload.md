@@ -1,5 +1,7 @@
 # Overload and reconnect storms
 
+The [work queue](work-queue.md) has since replaced the flood marks and the target of 3 ms.
+
 ## Problem
 
 On separate machines, 50,000 files/s offered gave 14,000 done, while 25,000 was sustainable. Session servers forwarded

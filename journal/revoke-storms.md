@@ -1,5 +1,7 @@
 # Bystanders in a wide revoke storm
 
+The [work queue](work-queue.md) has since replaced the timers of both queues.
+
 ## Problem
 
 `revoke-storm-wide` revokes 5 million client grants at once. A session server handled all 1,000 recalls in the iterations in which

@@ -25,6 +25,7 @@ class SimulatedAdmission : public testing::TestWithParam<std::pair<int, std::uin
 
   void SetUp() override {
     NodeOptions options{.loops = {GetParam().second, GetParam().second}};
+    options.loops.work = work_options;
     options.cluster_map = {server_count, 1, 1};
     for (std::uint32_t index = 0; index < server_count; ++index) {
       options.server = static_cast<ServerId>(index);
@@ -70,6 +71,7 @@ class SimulatedAdmission : public testing::TestWithParam<std::pair<int, std::uin
     }
   }
 
+  WorkOptions work_options;
   Random random{1};
   World world{false};
   Network network{world, random.draw_seed(), GetParam().first * 500us};
@@ -93,6 +95,7 @@ TEST_P(SimulatedAdmission, QueuesNothingBelowTheCapacity) {
 TEST_P(SimulatedAdmission, RefusesOnlyTheUserWhoFloods) {
   Outcomes flooder;
   Outcomes light_user;
+  const std::uint64_t election_count = world.get_counters().get("raft.election_started");
   offer_creates(1, 40'000, 2s, flooder);
   offer_creates(2, 100, 3s, light_user);
   world.run_for(8s);
@@ -101,6 +104,53 @@ TEST_P(SimulatedAdmission, RefusesOnlyTheUserWhoFloods) {
   EXPECT_GT(flooder.ok_count, 3000U);
   EXPECT_GT(flooder.retry_count, flooder.unknown_count);
   EXPECT_EQ(light_user.ok_count, 100U);
+  EXPECT_EQ(world.get_counters().get("raft.election_started"), election_count);
+}
+
+/// An iteration takes 2 ms, and its slice starts 128 mutations.
+class SimulatedWorkQueue : public SimulatedAdmission {
+ protected:
+  /// Too few for an admission window.
+  static constexpr int burst_size = 500;
+
+  void SetUp() override {
+    work_options = {.budget = 1, .immediate_call_budget = 1};
+    SimulatedAdmission::SetUp();
+    for (std::uint32_t index = 0; index < server_count; ++index) start_creates(add_client(), 1, 1, 1s);
+    world.run_for(1s);
+    successful_uids.clear();
+    for (ServerProcess& server : servers) server.set_cpu_cost({.per_iteration = 2ms});
+  }
+
+  void start_creates(ClientProcess& client, std::uint32_t uid, int count, std::chrono::milliseconds timeout) {
+    client.run_after(0s, [this, &client, uid, count, timeout] {
+      for (int index = 0; index < count; ++index) {
+        client.execute(Create{fmt::format("/{}", ++name_count)}, {{uid, uid}, timeout},
+                       [this, uid](const HistoryRecord& record) {
+                         if (record.result) successful_uids.push_back(uid);
+                       });
+      }
+    });
+  }
+
+  int name_count = 0;
+  std::vector<std::uint32_t> successful_uids;
+};
+
+INSTANTIATE_TEST_SUITE_P(OneLoop, SimulatedWorkQueue, testing::Values(std::pair{1, 0U}));
+
+TEST_P(SimulatedWorkQueue, AUserOvertakesTheBacklogOfAnother) {
+  start_creates(clients.back(), 1, burst_size, 2s);
+  start_creates(clients.back(), 2, 1, 2s);
+  world.run_for(3s);
+  ASSERT_EQ(successful_uids.size(), burst_size + 1);
+  EXPECT_LT(std::ranges::find(successful_uids, 2) - successful_uids.begin(), burst_size / 2);
+}
+
+TEST_P(SimulatedWorkQueue, DropsAMutationWhoseTimeoutPassesInTheQueue) {
+  for (ClientProcess& client : clients) start_creates(client, 1, burst_size, 12ms);
+  world.run_for(3s);
+  EXPECT_GT(world.get_counters().get("mutation.dropped"), burst_size);
 }
 
 using LoopAdmission = SimulatedAdmission;
