@@ -12,6 +12,8 @@ class AdmissionTest : public SessionFixture {
   static constexpr ConnectionId third_client{3};
 
   void SetUp() override {
+    // `requests` then holds every admitted call.
+    scheduler.get_work_queue().set_options({.max_output_delay = 0s});
     for (const ConnectionId connection : {client, other_client, third_client})
       connect(connection);
   }
@@ -161,6 +163,19 @@ TEST_F(AdmissionTest, BatchesTheSlowResultsOfASessionWithManyCallsAndNoOthers) {
   advance_time(5ms);
   EXPECT_EQ(clients[other_client].get_all<CallResult>().size(), 2U);
   EXPECT_EQ(clients[other_client].frame_count, frame_count + 1);
+}
+
+TEST_F(AdmissionTest, InAWindowOnlyTheRequestsOfASessionWithManyCallsWaitForAFrame) {
+  scheduler.get_work_queue().set_options({.max_output_delay = 2ms});
+  report_delay(20ms);
+  start_creates(client, 1, 100);
+  EXPECT_EQ(requests.size(), 16U);
+  start_creates(other_client, 2, 1);
+  EXPECT_EQ(requests.size(), 101U);
+  start_creates(client, 1, 1);
+  EXPECT_EQ(requests.size(), 101U);
+  advance_time(2ms);
+  EXPECT_EQ(requests.size(), 102U);
 }
 
 TEST_F(AdmissionTest, OneUserCannotFillTheServersLimit) {
