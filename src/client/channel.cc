@@ -60,6 +60,8 @@ void Channel::send(const Call& call) {
   if (!unanswered_renewal_time_ && timer_deadline_ > now + max_renewal_interval) {
     set_timer(now + max_renewal_interval);
   }
+  // The path of a mutation is no use of the cache that would justify early renewals.
+  if (std::holds_alternative<Mutation>(call.body)) record_use();
   ++unanswered_call_count_;
   queue_message(call);
 }
@@ -235,11 +237,19 @@ void Channel::renew_lease() {
 void Channel::handle_timer() {
   if (!server_) return is_idle() ? selector_.stop() : set_timer(last_call_time_ + lease_retention);
   if (unanswered_renewal_time_) return check_renewal();
-  if (!is_idle()) return renew_lease();
+  const bool is_in_use = record_use();
+  if (!is_idle()) return is_in_use ? renew_lease() : renew_unused_lease();
   // The lease ends at once, so that the next call misses the cache and resumes the renewals.
   context_.record("client.lease_given_up");
   is_suspended_ = true;
   cache_.reset();
+}
+
+// Among tens of thousands of sessions with occasional calls, renewals would be half of all packets.
+void Channel::renew_unused_lease() {
+  const Duration interval = get_renewal_interval();
+  if (!cache_.is_lease_valid(context_.get_time() + (interval * 3 / 2))) return renew_lease();
+  set_timer(context_.get_time() + interval);
 }
 
 void Channel::check_renewal() {
@@ -261,8 +271,14 @@ void Channel::set_timer(TimePoint deadline) {
   timer_ = Timer{context_.get_scheduler(), deadline, [this] { handle_timer(); }};
 }
 
+bool Channel::record_use() {
+  const bool is_in_use = cache_.take_read_mark() || observer_.has_calls();
+  if (is_in_use) last_call_time_ = context_.get_time();
+  return is_in_use;
+}
+
 bool Channel::is_idle() {
-  if (cache_.take_read_mark() || observer_.has_calls()) last_call_time_ = context_.get_time();
+  record_use();
   return context_.get_time() - last_call_time_ >= lease_retention;
 }
 

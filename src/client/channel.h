@@ -72,9 +72,13 @@ class Channel {
   void start_selection();
   void forget_server();
   void renew_lease();
+  /// Renews as late as possible, so that the next call can carry the renewal instead.
+  void renew_unused_lease();
   void handle_timer();
   void check_renewal();
   void set_timer(TimePoint deadline);
+  /// Returns whether the session has calls, or its cache was read since the previous check.
+  bool record_use();
   [[nodiscard]] bool is_idle();
   [[nodiscard]] Duration get_renewal_interval() const;
   [[nodiscard]] Duration get_silence_timeout() const;

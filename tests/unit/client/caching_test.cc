@@ -151,6 +151,20 @@ TEST_F(CachingTest, KeepsLeaseForThirtySecondsAfterLastCall) {
   EXPECT_TRUE(run_stat(file).is_cached);
 }
 
+TEST_F(CachingTest, RenewsAThirdAsOftenWhileTheCacheIsUnused) {
+  const auto count_renewals = [&](bool is_reading) {
+    const std::size_t initial_count = server.renewal_count;
+    for (int step = 0; step < 90; ++step) {
+      if (is_reading) run_stat(file);
+      advance_time(100ms);
+    }
+    return static_cast<double>(server.renewal_count - initial_count);
+  };
+  EXPECT_NEAR(count_renewals(true), 24, 1);
+  EXPECT_NEAR(count_renewals(false), 8, 1);
+  EXPECT_TRUE(run_stat(file).is_cached);
+}
+
 TEST_F(CachingTest, RenewsInTimeAfterSlowHandshake) {
   const Outcome outcome = start_call(Stat{file});
   scheduler.set_time(TimePoint{1300ms}, 0);
