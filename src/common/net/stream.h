@@ -54,6 +54,7 @@ class Connection::Stream final : public Watcher {
   /// Returns how many bytes the socket accepted.
   std::size_t write_socket(std::string_view ciphertext);
   void write_unsent_ciphertext();
+  void resume_delayed_acknowledgements();
   void write_plaintext();
   void set_events(std::uint32_t events);
 
@@ -83,6 +84,7 @@ class Connection::Stream final : public Watcher {
   std::string plaintext_;
   std::string unsent_ciphertext_;
   std::size_t unsent_offset_ = 0;
+  TimePoint last_write_time_ = TimePoint::min();
 };
 
 }  // namespace fieldlock

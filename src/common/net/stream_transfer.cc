@@ -1,5 +1,7 @@
 // The data path of a stream: at most one recv and one send per iteration, unless the socket is full.
 
+#include <netinet/in.h>
+#include <netinet/tcp.h>
 #include <sys/epoll.h>
 
 #include "common/net/loop_buffers.h"
@@ -11,6 +13,8 @@ namespace {
 /// A connection keeps a smaller output buffer between iterations.
 constexpr std::size_t max_retained_plaintext_bytes = std::size_t{16} << 10U;
 constexpr std::size_t max_retained_ciphertext_bytes = std::size_t{4} << 20U;
+/// Linux's shortest timeout for a delayed acknowledgement.
+constexpr Duration acknowledgement_timeout = 40ms;
 
 void clear_buffer(std::string& buffer, std::size_t max_retained_bytes) {
   buffer.clear();
@@ -103,7 +107,16 @@ void Connection::Stream::write_unsent_ciphertext() {
   unsent_offset_ = 0;
 }
 
+// After a delayed acknowledgement has timed out, Linux acknowledges the next segments at once.
+void Connection::Stream::resume_delayed_acknowledgements() {
+  const TimePoint now = loop_.get_scheduler().get_time();
+  if (std::exchange(last_write_time_, now) > now - acknowledgement_timeout) return;
+  const int is_enabled = 0;
+  setsockopt(socket_.get(), IPPROTO_TCP, TCP_QUICKACK, &is_enabled, sizeof(is_enabled));
+}
+
 void Connection::Stream::write_plaintext() {
+  resume_delayed_acknowledgements();
   std::string& ciphertext = loop_.get_buffers().encrypted;
   if (tls_.encrypt(plaintext_, ciphertext)) {
     const std::size_t byte_count = write_socket(ciphertext);
