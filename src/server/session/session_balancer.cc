@@ -1,5 +1,8 @@
 #include "server/session/session_balancer.h"
 
+#include <algorithm>
+#include <utility>
+
 namespace fieldlock {
 namespace {
 
@@ -13,7 +16,13 @@ constexpr double max_target_delay_ratio = 0.5;
 constexpr int delay_count_per_round_trip = 2;
 /// The round trip follows a moved session more slowly than the delay does, and is noisier.
 constexpr int latency_smoothing_period_count = 16;
-constexpr double max_target_latency_ratio = 0.65;
+/// A server keeps its sessions up to this multiple of the median server's latency.
+constexpr double max_latency_ratio = 1.15;
+/// For each unit of the ratio above max_latency_ratio. More would empty a server before its round trip shows
+/// the effect.
+constexpr double redirect_count_per_period = 2;
+/// Smaller differences are noise, as between servers that share a host.
+constexpr Duration min_round_trip_excess = 750us;
 /// An older delay says nothing about a server's load, and the server may be down.
 constexpr Duration max_delay_age = 200ms;
 /// For a session that declined, or could not reach its target.
@@ -25,32 +34,48 @@ void SessionBalancer::start_period() {
   const TimePoint now = context_.scheduler.get_time();
   if (now - max_delay_age > period_end_) mean_delays_ = mean_latencies_ = {};
   period_end_ = now + period;
-  ++period_count_;
   update_mean_delays();
-  targets_.clear();
-  for (std::size_t index = 0; index < mean_delays_.size(); ++index) {
-    if (is_target(static_cast<ServerId>(index))) targets_.push_back(static_cast<ServerId>(index));
-  }
+  select_targets(std::bind_front(&SessionBalancer::has_shorter_delay, this));
   remaining_redirect_count_ = std::min(targets_.size(), max_period_redirect_count);
+  if (targets_.empty()) balance_latency();
 }
 
-bool SessionBalancer::is_target(ServerId server) const {
-  const ServerId self = context_.mesh.get_self().server;
-  const Duration own_delay = mean_delays_[std::to_underlying(self)];
-  const Duration delay = mean_delays_[std::to_underlying(server)];
-  const Duration own_latency = mean_latencies_[std::to_underlying(self)];
-  const Duration latency = mean_latencies_[std::to_underlying(server)];
-  if (latency >= own_latency || !context_.cluster_map.is_active(server) ||
-      context_.mesh.get_last_receive_time(server) <= context_.scheduler.get_time() - max_delay_age) {
-    return false;
+void SessionBalancer::select_targets(const std::function<bool(ServerId)>& is_selected) {
+  targets_.clear();
+  for (std::size_t index = 0; index < mean_delays_.size(); ++index) {
+    const auto server = static_cast<ServerId>(index);
+    if (server != context_.mesh.get_self().server && context_.cluster_map.is_active(server) &&
+        context_.mesh.get_last_receive_time(server) > context_.scheduler.get_time() - max_delay_age &&
+        is_selected(server))
+      targets_.push_back(server);
   }
-  // More frequent redirects would empty a server before its round trip shows their effect.
-  if (period_count_ % latency_smoothing_period_count == 0 && own_latency - latency >= options_.min_delay &&
-      latency < own_latency * max_target_latency_ratio)
-    return true;
-  if (own_delay < std::min(options_.min_delay, options_.min_leader_delay) || delay >= own_delay) return false;
-  return (is_hot_leader_(self) && !is_hot_leader_(server)) ||
-         (own_delay >= options_.min_delay && delay < own_delay * max_target_delay_ratio);
+}
+
+bool SessionBalancer::has_shorter_delay(ServerId server) const {
+  const Peer self = context_.mesh.get_self();
+  const Duration own_delay = mean_delays_[std::to_underlying(self.server)];
+  const Duration delay = mean_delays_[std::to_underlying(server)];
+  if (get_latency(server) >= get_latency(self.server) || delay >= own_delay) return false;
+  if (own_delay >= options_.min_delay && delay < own_delay * max_target_delay_ratio) return true;
+  // Sessions on loops of their own take no time from the shards.
+  return self.loop == peer_loop && own_delay >= std::min(options_.min_delay, options_.min_leader_delay) &&
+         is_hot_leader_(self.server) && !is_hot_leader_(server);
+}
+
+void SessionBalancer::balance_latency() {
+  select_targets([](ServerId /*server*/) { return true; });
+  if (targets_.empty()) return;
+  std::ranges::sort(targets_, {}, [this](ServerId server) { return std::pair{get_latency(server), server}; });
+  targets_.resize((targets_.size() + 1) / 2);
+  const Duration median = get_latency(targets_.back());
+  const ServerId self = context_.mesh.get_self().server;
+  const Duration excess = context_.mesh.get_round_trip(self) - context_.mesh.get_round_trip(targets_.back());
+  if (median == 0s || excess < min_round_trip_excess) return;
+  const double ratio = std::chrono::duration<double>{get_latency(self)} / median;
+  redirect_credit_ += redirect_count_per_period * std::max(ratio - max_latency_ratio, 0.0);
+  redirect_credit_ = std::min<double>(redirect_credit_, max_period_redirect_count);
+  remaining_redirect_count_ = static_cast<std::size_t>(redirect_credit_);
+  redirect_credit_ -= static_cast<double>(remaining_redirect_count_);
 }
 
 void SessionBalancer::update_mean_delays() {
@@ -62,6 +87,7 @@ void SessionBalancer::update_mean_delays() {
     mean_delays_[index] += (delay - mean_delays_[index]) / smoothing_period_count;
     const Duration latency =
         context_.mesh.get_round_trip(static_cast<ServerId>(index)) + delay_count_per_round_trip * delay;
+    if (mean_latencies_[index] == 0s) mean_latencies_[index] = latency;
     mean_latencies_[index] += (latency - mean_latencies_[index]) / latency_smoothing_period_count;
   }
 }

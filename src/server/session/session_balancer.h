@@ -18,9 +18,8 @@ struct BalancerOptions {
   Duration min_session_age = 100ms;
 };
 
-/// Moves sessions from a server with a long event-loop delay or round trip to servers with a much shorter
-/// one. The leaders of a hot directory then spend their threads on its shards, and a slow machine delays few
-/// calls. See journal/session-balancing.md and journal/link-batching.md.
+/// Moves sessions from a server with a long event-loop delay or round trip to servers with a shorter one, so
+/// that a slow machine delays few calls. See journal/session-balancing.md and journal/cluster-latency.md.
 class SessionBalancer {
  public:
   SessionBalancer(ServerContext context, SessionTable& sessions, const BalancerOptions& options,
@@ -36,7 +35,14 @@ class SessionBalancer {
  private:
   void start_period();
   void update_mean_delays();
-  [[nodiscard]] bool is_target(ServerId server) const;
+  [[nodiscard]] Duration get_latency(ServerId server) const {
+    return mean_latencies_[std::to_underlying(server)];
+  }
+  /// Sets `targets_` to the other active servers that were heard recently and satisfy `is_selected`.
+  void select_targets(const std::function<bool(ServerId)>& is_selected);
+  [[nodiscard]] bool has_shorter_delay(ServerId server) const;
+  /// Redirects to the faster half of the servers, at a rate in proportion to the excess over their median.
+  void balance_latency();
   void redirect_session(Session& session);
 
   ServerContext context_;
@@ -44,7 +50,7 @@ class SessionBalancer {
   BalancerOptions options_;
   std::function<bool(ServerId)> is_hot_leader_;
   TimePoint period_end_ = TimePoint::min();
-  std::uint64_t period_count_ = 0;
+  double redirect_credit_ = 0;  ///< The fraction of a redirect that balance_latency has not used.
   std::vector<Duration> mean_delays_;     ///< Indexed by ServerId.
   std::vector<Duration> mean_latencies_;  ///< Indexed by ServerId: what its links and loops add to a call.
   std::vector<ServerId> targets_;

@@ -38,10 +38,16 @@ TEST_F(BalancerTest, HotLeaderRedirectsAtShortDelayUnlessPeerIsOneToo) {
 
 TEST_F(BalancerTest, RedirectsOnlyToAMuchShorterRoundTrip) {
   get_context().mesh.set_own_round_trip(10ms);
-  get_mesh(ServerId{1}).set_own_round_trip(8ms);
+  get_mesh(ServerId{1}).set_own_round_trip(8800us);
   EXPECT_TRUE(run_calls(100us, 100us, 1s).empty());
-  get_mesh(ServerId{1}).set_own_round_trip(4ms);
+  get_mesh(ServerId{1}).set_own_round_trip(7ms);
   EXPECT_EQ(run_calls(100us, 100us, 900ms).size(), 1U);
+}
+
+TEST_F(BalancerTest, KeepsSessionsIfTheRoundTripsDifferByLessThanTheMinimum) {
+  get_context().mesh.set_own_round_trip(800us);
+  get_mesh(ServerId{1}).set_own_round_trip(100us);
+  EXPECT_TRUE(run_calls(100us, 100us, 2s).empty());
 }
 
 TEST_F(BalancerTest, HotLeaderKeepsSessionsIfThePeersRoundTripOutweighsTheDelay) {
