@@ -214,6 +214,8 @@ Task<> Authority::serve(UnansweredRequests::Entry entry, Request request) {
     reads_.handle(requester.peer, request);
     reply = Completion{};
   } else if constexpr (OneOf<Request, ShardMutation>) {
+    if (std::holds_alternative<UnlinkOperation>(request.mutation.operation))
+      issuer_.record_unlink(request.mutation.target.inode);
     const MutationService::Execution execution = co_await mutations_.handle(request, entry.cancellation);
     if (execution.result)
       co_return mutation_replies_.send_after_commit(execution.required_index, requester,

@@ -106,6 +106,19 @@ TEST_F(GrantRecallTest, AbsentNamesThatAreReadInTurnAreAllAdmitted) {
   EXPECT_EQ(names.size(), 0);
 }
 
+TEST_F(GrantRecallTest, AfterAnUnlinkOnlyThatDirectorysNamesNeedASecondRead) {
+  const auto admit = [&](std::uint64_t directory, std::uint64_t name_hash) {
+    return admission.admit(GrantKey::for_name(InodeId{directory}, name_hash), false);
+  };
+  EXPECT_TRUE(admit(7, 1));
+  admission.record_unlink(InodeId{7});
+  EXPECT_TRUE(admit(8, 2));
+  EXPECT_FALSE(admit(7, 2));
+  EXPECT_TRUE(admit(7, 2));
+  scheduler.advance(5s);
+  EXPECT_TRUE(admit(7, 3));
+}
+
 TEST_F(GrantRecoveryTest, ASilentServerDelaysWritesUntilTheInheritedLeaseEnds) {
   receive(local_peer, Reassertion{});
   leases.receive(remote_peer, {ShardId{}, Term{1}, Reassertion{}});

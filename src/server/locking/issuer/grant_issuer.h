@@ -29,6 +29,8 @@ class GrantIssuer {
   /// admission policy.
   void add_grants(Peer sender, TimePoint sent_time, bool is_prefetch, const std::optional<LockKey>& name_key,
                   ShardReadResult& result);
+  /// See GrantAdmission::record_unlink.
+  void record_unlink(InodeId directory) { admission_.record_unlink(directory); }
 
  private:
   LockTable& locks_;
