@@ -11,6 +11,16 @@ namespace {
 constexpr std::size_t max_outbox_bytes = std::size_t{1} << 20U;
 constexpr std::size_t max_idle_outbox_capacity_bytes = std::size_t{16} << 10U;
 constexpr std::size_t max_revoke_key_count = 4096;
+/// From this round interval on, the network's queues delay a result more than a wait for a shared frame does.
+/// See journal/cluster-latency.md.
+constexpr Duration min_congested_round_interval = 3ms;
+constexpr std::size_t min_congested_batched_call_count = 2;
+
+Duration get_frame_interval(const Session& session, Duration round_interval) {
+  if (round_interval >= min_congested_round_interval && session.call_count >= min_congested_batched_call_count)
+    return round_interval * 3 / 2;
+  return session.call_count >= SessionTable::min_batched_call_count ? round_interval : 0s;
+}
 
 }  // namespace
 
@@ -50,8 +60,8 @@ std::uint64_t SessionTable::add_revoked_key(Session& session, const GrantKey& ke
 
 void SessionTable::queue_flush(Session& session, Duration min_frame_interval) {
   if (session.is_flush_queued) return;
-  if (session.call_count >= min_batched_call_count)
-    min_frame_interval = std::max(min_frame_interval, context_.mesh.get_round_interval());
+  min_frame_interval =
+      std::max(min_frame_interval, get_frame_interval(session, context_.mesh.get_round_interval()));
   const auto add_to_queue = [this, &session] {
     if (!std::exchange(session.is_flush_queued, true)) flush_queue_.push_back(session.connection);
   };

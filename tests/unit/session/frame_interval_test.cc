@@ -5,14 +5,16 @@ namespace {
 
 class FrameIntervalTest : public SessionFixture {
  protected:
-  /// Frames take 1.5 ms each way until the server has measured the round trip.
-  void SetUp() override {
+  void SetUp() override { connect_with_latency(1500us); }
+
+  /// Frames take `latency` each way until the server has measured the round trip.
+  void connect_with_latency(Duration latency) {
     while (get_context().mesh.get_round_interval() == 0s) {
       for (const ServerId sender : {ServerId{0}, ServerId{1}}) {
         const ServerId receiver = sender == ServerId{0} ? ServerId{1} : ServerId{0};
         get_mesh(sender).send(receiver, Channel::shard_reply, ShardReply{});
         get_mesh(sender).flush();
-        scheduler.set_time(get_time() + 1500us, 0);
+        scheduler.set_time(get_time() + latency, 0);
         settle();
       }
     }
@@ -54,6 +56,22 @@ TEST_F(FrameIntervalTest, ASessionWithManyCallsGetsOneFramePerInterval) {
   advance_time(1us);
   EXPECT_EQ(count_results(), 3U);
   EXPECT_EQ(clients[client].frame_count, frame_count + 2);
+}
+
+class CongestedFrameIntervalTest : public FrameIntervalTest {
+ protected:
+  void SetUp() override { connect_with_latency(3ms); }
+};
+
+TEST_F(CongestedFrameIntervalTest, ASessionWithTwoFurtherCallsGetsOneFramePerRoundTrip) {
+  start_chmods(4);
+  for (int count = 0; count < 2; ++count) answer_request(MutationResult{});
+  advance_time(6ms - 1us);
+  EXPECT_EQ(count_results(), 1U);
+  advance_time(1us);
+  EXPECT_EQ(count_results(), 2U);
+  answer_request(MutationResult{});
+  EXPECT_EQ(count_results(), 3U);
 }
 
 }  // namespace
