@@ -44,6 +44,9 @@ class NetChangePool {
       list->pop_back();
     } else {
       memory = arena_.allocate(byte_count, size_step);
+      // The arena's next bytes are not in the CPU's cache.
+      __builtin_prefetch(static_cast<char*>(memory) + (8 * cache_line_bytes), 1);
+      __builtin_prefetch(static_cast<char*>(memory) + (9 * cache_line_bytes), 1);
     }
     return new (memory) NetChange{.byte_count = static_cast<std::uint32_t>(byte_count)};
   }
@@ -67,6 +70,11 @@ struct SortKey {
   KeyPrefix prefix;
   NetChange* change;
 };
+
+void prefetch_change(NetChange& change) {
+  __builtin_prefetch(&change);
+  __builtin_prefetch(change.get_bytes() + cache_line_bytes);
+}
 
 /// Calls `visit` with the combined effect of each key's changes, among `keys` with equal prefixes.
 void visit_equal_prefixes(std::span<SortKey> keys, absl::FunctionRef<void(const Change&)> visit) {
@@ -96,22 +104,26 @@ class Coalescer {
     std::array<std::uint64_t, ChangeBatchReader::max_group_size> hashes;
     for (std::size_t index = 0; index < group.size(); ++index) {
       hashes.at(index) = XXH3_64bits(group[index].key.data(), group[index].key.size());
-      __builtin_prefetch(get_slot(hashes.at(index)).change);
+      __builtin_prefetch(&get_slot(hashes.at(index)));
+    }
+    for (std::size_t index = 0; index < group.size(); ++index) {
+      const Slot& slot = get_slot(hashes.at(index));
+      if (slot.key_hash == hashes.at(index) && slot.change != nullptr) prefetch_change(*slot.change);
     }
     for (std::size_t index = 0; index < group.size(); ++index) apply_change(group[index], hashes.at(index));
   }
 
-  void visit_in_key_order(absl::FunctionRef<void(const Change&)> visit) const {
-    constexpr std::ptrdiff_t prefetch_distance = 8;
-    std::vector<SortKey> keys = sort_by_prefix();
-    for (auto first = keys.begin(); first != keys.end();) {
-      // Key order is random order in memory.
-      if (keys.end() - first > prefetch_distance) {
-        __builtin_prefetch(first[prefetch_distance].change);
-        __builtin_prefetch(first[prefetch_distance].change->get_bytes() + cache_line_bytes);
-      }
-      const auto end = std::find_if(first + 1, keys.end(),
+  /// Call it once, after the last change.
+  void visit_in_key_order(absl::FunctionRef<void(const Change&)> visit) {
+    constexpr std::ptrdiff_t prefetch_distance = 16;
+    sort_by_prefix();
+    auto prefetched_end = changes_.begin();
+    for (auto first = changes_.begin(); first != changes_.end();) {
+      const auto end = std::find_if(first + 1, changes_.end(),
                                     [&](const SortKey& key) { return key.prefix != first->prefix; });
+      // Key order is random order in memory.
+      for (; prefetched_end != changes_.end() && prefetched_end - end < prefetch_distance; ++prefetched_end)
+        prefetch_change(*prefetched_end->change);
       visit_equal_prefixes({first, end}, visit);
       first = end;
     }
@@ -149,30 +161,25 @@ class Coalescer {
     change->order = changes_.size();
     change->key_size = key.copy(change->get_bytes(), key.size());
     change->was_absent = was_absent;
-    return changes_.emplace_back(change);
+    return changes_.emplace_back(KeyPrefix{key}, change).change;
   }
 
   void remove_change(NetChange* change) {
-    changes_[change->order] = nullptr;
+    changes_[change->order].change = nullptr;
     pool_.release(change);
   }
 
   /// Comparing only the prefixes needs no branch, and few of them are equal.
-  [[nodiscard]] std::vector<SortKey> sort_by_prefix() const {
-    std::vector<SortKey> keys;
-    keys.reserve(changes_.size() - std::ranges::count(changes_, nullptr));
-    for (NetChange* change : changes_) {
-      if (change != nullptr) keys.push_back({KeyPrefix{change->get_key()}, change});
-    }
-    boost::sort::pdqsort_branchless(keys.begin(), keys.end(), [](const SortKey& left, const SortKey& right) {
+  void sort_by_prefix() {
+    std::erase_if(changes_, [](const SortKey& key) { return key.change == nullptr; });
+    boost::sort::pdqsort_branchless(changes_.begin(), changes_.end(), [](const SortKey& left, const SortKey& right) {
       return (__uint128_t{left.prefix.high} << 64U | left.prefix.low) <
              (__uint128_t{right.prefix.high} << 64U | right.prefix.low);
     });
-    return keys;
   }
 
   NetChangePool pool_;
-  std::vector<NetChange*> changes_;  ///< In the order of their creation; null if removed.
+  std::vector<SortKey> changes_;  ///< In the order of their creation; with a null change if removed.
   std::vector<Slot> slots_;
 };
 
