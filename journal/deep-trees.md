@@ -72,6 +72,10 @@ build there now needs it, where the sample had covered it.
 I assumed that a search ends because it meets a cached parent. With the simulator's tiny caches every read was new, so searches multiplied, and one followed
 a cycle of stale pointers forever. Both the concurrent searches and the pointers that each may follow are now limited.
 
+The cache was emptied at the start of a search, or whenever it was full. Both could discard a path before its pass. A pass with gaps requests
+dozens of further searches, whose scans fill the cache again. The test with two trees and a small cache passed by luck: 4 of 20 seeds failed. Now the cache
+is emptied after a pass, and running searches may exceed its limit by one path; 20 of 20 pass. Deep trees with over 400,000 changing directories can still thrash.
+
 Three real servers on one machine with a load average of 60 to 70, one run: a create at depth 2,048 reached the root in
 0.06 to 0.16 s (ef3157b: 2.0 to 2.4 s), and at depth 20,480 in 0.6 to 1.3 s.
 

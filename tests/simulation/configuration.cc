@@ -91,6 +91,7 @@ Configuration draw_configuration(Random& random) {
   shrink(random, totals.max_rollup_directory_count, {2, 4});
   shrink(random, totals.max_batch_directory_count, {1});
   shrink(random, totals.max_cached_parent_count, {3});
+  totals.max_excess_parent_count = 0;
   shrink(random, totals.suspension_timeout, {5ms, 200ms});
   shrink(random, totals.sample_interval, {1});
   shrink(random, totals.max_serial_read_count, {1});

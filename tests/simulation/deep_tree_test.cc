@@ -135,8 +135,11 @@ TEST(DeepTrees, TotalsBecomeExactAfterOtherTreesHaveEvictedTheCachedAncestors) {
 TEST(DeepTrees, SearchesDoNotMultiplyWhileTheCacheKeepsBeingEvicted) {
   constexpr std::uint64_t depth = 64;
   constexpr std::uint64_t tree_count = 16;
-  SlowCluster cluster{
-      1, {.max_cached_parent_count = 2 * depth, .sample_interval = 4, .max_segment_search_count = 2}};
+  SlowCluster cluster{1,
+                      {.max_cached_parent_count = 2 * depth,
+                       .max_excess_parent_count = 0,
+                       .sample_interval = 4,
+                       .max_segment_search_count = 2}};
   cluster.start_servers();
   std::vector<InodeId> deepest(tree_count, root_inode);
   for (std::size_t tree = 0; tree < tree_count; ++tree) {

@@ -21,13 +21,18 @@ std::optional<InodeId> AncestorCache::find_parent(InodeId directory) const {
 }
 
 bool AncestorCache::store_parent(InodeId directory, InodeId parent) {
-  if (parents_.size() >= options_.max_cached_parent_count) parents_.clear();
+  // A search that cannot keep its own path leaves a gap in the pass, and each gap starts another search.
+  if (parents_.size() >= options_.max_cached_parent_count + options_.max_excess_parent_count)
+    parents_.clear();
   return std::exchange(parents_[directory], parent) != parent;
 }
 
+void AncestorCache::evict_if_idle() {
+  if (search_count_ == 0 && parents_.size() > options_.max_cached_parent_count / 2) parents_.clear();
+}
+
 Task<> AncestorCache::load_ancestors(InodeId directory) {
-  // An eviction during the search would discard a part of its result.
-  if (search_count_++ == 0 && parents_.size() > options_.max_cached_parent_count / 2) parents_.clear();
+  ++search_count_;
   followed_pointer_limit_ = followed_pointer_count_ +
                             (search_count_ * options_.max_rollup_directory_count / options_.sample_interval) +
                             1;

@@ -29,6 +29,9 @@ class AncestorCache {
   bool store_parent(InodeId directory, InodeId parent);
   /// Loads the ancestors of `directory` that are not cached, or as many as fill a rollup.
   Task<> load_ancestors(InodeId directory);
+  /// Empties a cache that is half full, unless a search is running. Call it once the loaded ancestors are
+  /// used.
+  void evict_if_idle();
 
  private:
   struct ParentRead {

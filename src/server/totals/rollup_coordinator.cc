@@ -71,6 +71,7 @@ Task<> RollupCoordinator::run_rollups() {
   const auto max_count = static_cast<std::ptrdiff_t>(options_.max_rollup_directory_count);
   while (!queue_.empty()) {
     const Pass pass = take_requests();
+    ancestors_.evict_if_idle();
     for (auto first = pass.directories.rbegin(); first != pass.directories.rend();) {
       const auto last = std::ranges::next(first, max_count, pass.directories.rend());
       co_await run_rollup(pass, Directories(std::exchange(first, last), last));

@@ -25,6 +25,8 @@ struct TotalsOptions {
   /// Reports resume by themselves after this time, in case the coordinator of their rollup has failed.
   Duration suspension_timeout = 1500ms;
   std::size_t max_cached_parent_count = 400'000;
+  /// Running searches may exceed max_cached_parent_count by this count, which fits the path of one rollup.
+  std::size_t max_excess_parent_count = max_rollup_directory_count;
   /// One in this many directories of deep trees is a start point of parallel searches for ancestors.
   std::uint32_t sample_interval = 16;
   /// A search for ancestors starts a scan of all shards after this many reads without a skip pointer.
