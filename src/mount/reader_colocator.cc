@@ -18,8 +18,10 @@ constexpr std::size_t initial_run_length = 16;
 constexpr std::size_t max_run_length = 4096;
 constexpr std::size_t min_useful_request_count = 64;
 constexpr Duration max_mean_request_interval = 1ms;
-/// A stalled reader delays another caller by twice this at most.
+/// A stalled reader delays another caller by twice this and `stall_confirmation_delay` at most.
 constexpr Duration supervision_interval = 1ms;
+/// A reader that a commit's reply has just woken also appears stalled, but serves a request within this time.
+constexpr Duration stall_confirmation_delay = 200us;
 /// The reader may wait this long for the cluster or for the caller's next request.
 constexpr Duration max_idle_duration = 10ms;
 
@@ -139,22 +141,25 @@ void ReaderColocator::supervise_reader(pid_t reader_thread_id, const std::stop_t
   std::optional<std::size_t> core_index;
   std::optional<std::size_t> previous_count;
   TimePoint progress_time;
+  bool appears_stalled = false;
   while (!has_other_caller_ && !stop_token.stop_requested()) {
     const std::optional<ThreadState> caller = read_thread_state(caller_thread_id);
     if (!caller) return;
     const auto is_starved = [&] {
       return !caller->is_runnable && read_thread_state(reader_thread_id).value_or(ThreadState{}).is_runnable;
     };
+    const bool has_appeared_stalled = std::exchange(appears_stalled, false);
     if (const std::size_t count = request_count_; std::exchange(previous_count, count) != count) {
       progress_time = BootClock::now();
     } else if (has_input_() || BootClock::now() - progress_time >= max_idle_duration || is_starved()) {
-      return;
+      if (has_appeared_stalled) return;
+      appears_stalled = true;
     }
     if (std::exchange(core_index, caller->core_index) != caller->core_index &&
         !pin_thread(reader_thread_id, caller->core_index)) {
       return;
     }
-    std::this_thread::sleep_for(supervision_interval);
+    std::this_thread::sleep_for(appears_stalled ? stall_confirmation_delay : supervision_interval);
   }
 }
 
