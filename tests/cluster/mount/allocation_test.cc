@@ -5,6 +5,7 @@
 #include <random>
 
 #include "cluster/mount/mount_fixture.h"
+#include "cluster/mount/run_as_user.h"
 
 namespace fieldlock {
 namespace {
@@ -44,6 +45,20 @@ TEST_F(Mount, FallocateAgreesWithTheLocalFileSystem) {
     const std::string contents = step < removal_step ? read_path(first_->get_path("file")) : read_file(file);
     ASSERT_TRUE(contents == read_file(files[0])) << "step " << step;
   }
+}
+
+TEST_F(Mount, FallocateByAnotherUserClearsSetgidWithoutGroupExecute) {
+  const std::string path = first_->get_path("file");
+  const Descriptor root = open_path(first_->get_root(), O_PATH);
+  write_path(path, "text");
+  ASSERT_EQ(::chmod(path.c_str(), 02666), 0);
+  run_as_user(1000, [&] {
+    const Descriptor file{::openat(root.get(), "file", O_WRONLY | O_CLOEXEC)};
+    EXPECT_EQ(get_error_number(::fallocate(file.get(), 0, 0, 100)), 0);
+  });
+  const struct stat status = stat_path(second_->get_path("file"));
+  EXPECT_EQ(status.st_mode, S_IFREG | 0666U);
+  EXPECT_EQ(status.st_size, 100);
 }
 
 }  // namespace

@@ -54,5 +54,18 @@ TEST_F(Mount, AgreesWithTheKernel) {
   compare_with_kernel(subject, kernel_root, /*seed_index=*/0);
 }
 
+TEST_F(Mount, EnumeratedCallsAgreeWithTheKernel) {
+  const std::filesystem::path kernel_root = cluster_->get_temporary_directory() / "kernel";
+  std::filesystem::create_directory(kernel_root);
+  if (!can_call_kernel(kernel_root)) GTEST_SKIP() << "needs root's capabilities";
+  const std::filesystem::path script_path =
+      std::filesystem::path{FAULT_MODEL_PATH}.replace_filename("../compare_system_calls.py");
+  const std::string stride = "11";
+  const CommandResult result = ChildProcess{
+      {"/usr/bin/python3", "-B", script_path, kernel_root, first_->get_root(),
+       stride}}.wait_for_exit(500s);
+  EXPECT_EQ(result.exit_code, 0) << result.standard_output << result.standard_error;
+}
+
 }  // namespace
 }  // namespace fieldlock::differential
