@@ -2,7 +2,6 @@
 
 #include <rocksdb/cache.h>
 #include <rocksdb/filter_policy.h>
-#include <rocksdb/rate_limiter.h>
 #include <rocksdb/sst_file_manager.h>
 #include <rocksdb/table.h>
 
@@ -34,17 +33,6 @@ rocksdb::BlockBasedTableOptions make_table_options(std::size_t cache_byte_count)
   return table;
 }
 
-/// Starts at a twentieth of its maximum, and doubles in 7 s while compactions wait for it. Most compactions are
-/// short and not urgent, and at full speed they slow the journal's syncs.
-std::shared_ptr<rocksdb::RateLimiter> make_compaction_limiter() {
-  constexpr std::int64_t max_bytes_per_second = 256 * mebibyte;
-  constexpr std::int64_t refill_period_us = 5000;
-  constexpr std::int32_t default_fairness = 10;
-  return std::shared_ptr<rocksdb::RateLimiter>{
-      rocksdb::NewGenericRateLimiter(max_bytes_per_second, refill_period_us, default_fairness,
-                                     rocksdb::RateLimiter::Mode::kWritesOnly, /*auto_tuned=*/true)};
-}
-
 void configure_compaction(rocksdb::Options& options, unsigned stagger_index) {
   constexpr unsigned min_trigger_run_count = 9;
   constexpr unsigned trigger_variant_count = 5;
@@ -66,7 +54,6 @@ void configure_compaction(rocksdb::Options& options, unsigned stagger_index) {
   options.max_background_jobs = 4;
   // Each input file in level 0 has such a buffer, and a catch-up leaves hundreds of them.
   options.compaction_readahead_size = mebibyte / 4;
-  options.rate_limiter = make_compaction_limiter();
   options.writable_file_max_buffer_size = PacedWriter::slice_byte_count;
 }
 
