@@ -50,7 +50,7 @@ class SessionBalancer {
   BalancerOptions options_;
   std::function<bool(ServerId)> is_hot_leader_;
   TimePoint period_end_ = TimePoint::min();
-  double redirect_credit_ = 0;  ///< The fraction of a redirect that balance_latency has not used.
+  double redirect_credit_ = 0;            ///< The fraction of a redirect that balance_latency has not used.
   std::vector<Duration> mean_delays_;     ///< Indexed by ServerId.
   std::vector<Duration> mean_latencies_;  ///< Indexed by ServerId: what its links and loops add to a call.
   std::vector<ServerId> targets_;

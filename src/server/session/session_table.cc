@@ -17,7 +17,8 @@ constexpr Duration min_congested_round_interval = 3ms;
 constexpr std::size_t min_congested_batched_call_count = 2;
 
 Duration get_frame_interval(const Session& session, Duration round_interval) {
-  if (round_interval >= min_congested_round_interval && session.call_count >= min_congested_batched_call_count)
+  if (round_interval >= min_congested_round_interval &&
+      session.call_count >= min_congested_batched_call_count)
     return round_interval * 3 / 2;
   return session.call_count >= SessionTable::min_batched_call_count ? round_interval : 0s;
 }

@@ -47,7 +47,8 @@ bool GrantAdmission::admit(const GrantKey& key, bool is_absent_name) {
     return true;
   };
   const bool is_nearly_full = locks_.is_nearly_full();
-  const bool may_precede_write = is_absent_name || (key.group == Groups::none && has_recent_unlink(key.inode));
+  const bool may_precede_write =
+      is_absent_name || (key.group == Groups::none && has_recent_unlink(key.inode));
   if (!is_nearly_full && !may_precede_write && take_token(free_admission_cost)) return true;
   const auto [index, tag] = hash_read(key);
   recent_read_tags_.resize(recent_read_count);
@@ -64,7 +65,8 @@ void GrantAdmission::record_unlink(InodeId directory) {
 bool GrantAdmission::has_recent_unlink(InodeId directory) const {
   if (recent_unlinks_.empty()) return false;
   const Unlink& unlink = recent_unlinks_[hash_directory(directory)];
-  return unlink.directory == directory && context_.scheduler.get_time() - unlink.time < recent_unlink_duration;
+  return unlink.directory == directory &&
+         context_.scheduler.get_time() - unlink.time < recent_unlink_duration;
 }
 
 bool GrantAdmission::is_recent_read(std::size_t index, std::uint32_t tag) const {
