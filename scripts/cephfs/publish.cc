@@ -176,7 +176,7 @@ void run_command(const Arguments& arguments) {
   }
   const TimePoint window_start = BootClock::now() + std::chrono::seconds{arguments.warmup_seconds};
   const Window window{window_start, window_start + std::chrono::seconds{arguments.duration_seconds}};
-  Statistics statistics;
+  Statistics statistics{/*limits=*/{}, /*network_tail=*/{}};
   run_writers(arguments, std::move(mounts), [&](Mount& mount) {
     for (TimePoint start = BootClock::now(); start < window.end; start = BootClock::now()) {
       publish_file(mount, names, next_index++);
