@@ -28,3 +28,19 @@ report `ENOTDIR`, and only if it reports `ENOTEMPTY` for the same rename without
 
 The test used only paths, and so missed that `readlink` by handle returned an empty target; `ls -l` exposed it. The
 audit now also reads every inode by handle.
+
+## What random calls left out
+
+A review against the rules that pjdfstest checks found these gaps. The random test compares no ctime and no directory's link count, and it
+cannot tell a current mtime that has advanced from one that has not. It makes no call on a descriptor, and uses no umask, no open flags
+but `O_CREAT | O_EXCL`, no bound socket and no path near 4,096 bytes. A given pair of types in a sticky directory occurs only by chance.
+
+`tests/cluster/mount/compare_system_calls.py` enumerates those cases instead. Its first full run differed from ext4 in 12 of 2,768:
+
+| Cases | Difference | Outcome |
+|---|---|---|
+| 6 | `fallocate` by another user, in a file with setgid and no group execute bit, gave `EPERM` | Fixed. The kernel sends a `setattr` without fields, which the mount took for `chown(-1, -1)`. Such a `chown` now also clears that bit instead of failing, if the caller may write the file and it is open for writing on that mount |
+| 4 | An `fallocate` that fails with `EFBIG` has cleared setuid | Left: the bit is cleared before the request arrives. The case now uses a plain file |
+| 2 | Opening a device gives `EACCES` | Left, and no longer generated: a mount is `nodev` |
+
+All 2,742 remaining cases, with 15,817 steps, agree on Linux 7.3. pjdfstest itself was not run.

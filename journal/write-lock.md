@@ -79,6 +79,16 @@ above 60 on 32 cores, and the builds differ in other ways too, so only large rat
 A file that is created and never written takes a second commit to release its lock, which no system call waits for. Leaving that lock
 behind would stall the next writer for a lease. Writing to an existing file without `O_TRUNC` takes one more commit than before.
 
+### Appends strictly in turn
+
+Each of those turns waited out the minimum hold of 10 ms and a poll of 5 ms, although the holder had stopped writing. Since 4c4d643 a recalled
+lock leaves after a pause of 0.5 ms, and a mount whose last lock was recalled starts polling at that interval. Three runs on a quiet machine
+gave 256, 260 and 254 appends a second, each with the right contents. The earlier code was not measured again on that machine.
+
+A turn now takes 3.9 ms, where a commit takes 1.1. It needs two commits, the recall, the poll and a read of the new size. Under load, alternating
+runs gave 180, 152 and 168, against 26,014, 19,928 and 20,830 for 0.1.0, whose mounts shared a lock in one kernel and made no call.
+That rate cannot return with one writer at a time.
+
 ## Failures
 
 - The simulator's first run never ended. The barrier looked for the writer in the plan's workspace, where the plan had already
