@@ -43,9 +43,7 @@ int get_lookup_errno(const Request& request, const EntryName& name, Status statu
 
 void start_lookup(const Request& request, const EntryName& name);
 
-void reply_to_lookup(const Request& request, const EntryName& name, const Result<StatReply>& reply) {
-  // An absent name precedes every create, which is too frequent for an exception.
-  if (!reply) return request.reply_error(get_lookup_errno(request, name, reply.error().status));
+void reply_with_inode(const Request& request, const EntryName& name, const Result<StatReply>& reply) {
   FileSystem& file_system = request.file_system;
   const InodeId inode = reply->attributes.inode;
   Node node{request.include_open_file(reply->attributes), reply->device_number};
@@ -69,6 +67,30 @@ void reply_to_lookup(const Request& request, const EntryName& name, const Result
     file_system.moved_directories.put_value(request.deadline.caller_thread_id, inode);
   }
   request.reply_entry(std::move(node));
+}
+
+// If both lookups of a rename find one inode, the kernel takes the names for hard links and reports success
+// without a request. That is wrong if another client has moved the inode between the two lookups.
+void reply_to_rename_target(const Request& request, const EntryName& source, const EntryName& target,
+                            const Result<StatReply>& reply) {
+  const Result<StatReply> current =
+      request.try_call_cluster(make_lookup_call(source), request.get_caller_options());
+  // After ENOENT, the kernel sends the rename, and the cluster decides it.
+  if (!current) return request.reply_error(get_lookup_errno(request, target, current.error().status));
+  if (current->attributes.inode == reply->attributes.inode && current->attributes.link->link_count > 1)
+    return reply_with_inode(request, target, reply);
+  // This uses the kernel's one retry.
+  request.file_system.repeated_renames.put_value(request.deadline.caller_thread_id, {});
+  throw_errno(ESTALE);
+}
+
+void reply_to_lookup(const Request& request, const EntryName& name, const Result<StatReply>& reply) {
+  // An absent name precedes every create, which is too frequent for an exception.
+  if (!reply) return request.reply_error(get_lookup_errno(request, name, reply.error().status));
+  if (const auto source = request.file_system.locked_lookups.record_found_inode(
+          request.deadline.caller_thread_id, name, reply->attributes.inode))
+    return reply_to_rename_target(request, *source, name, reply);
+  reply_with_inode(request, name, reply);
 }
 
 void look_up_name(const Request& request, const EntryName& name, const CallOptions& options) {
@@ -248,7 +270,9 @@ void get_directory_attributes(const Request& request, InodeId directory) {
       request.get_unchecked_options(), [=](const Request& completed, const Result<StatReply>& reply) {
         if (reply && is_permission_check && is_closed_to_squashed_root(completed, reply->attributes))
           throw_errno(EACCES);
-        if (reply && !ensure_current_parent(completed, reply->attributes) && is_permission_check)
+        // A rename holds the locks that moving a dentry needs, and its checks do not follow "..".
+        if (reply && site != CallSite::rename_check && !ensure_current_parent(completed, reply->attributes) &&
+            is_permission_check)
           throw_errno(ESTALE);
         reply_to_getattr(completed, directory, reply);
       });
