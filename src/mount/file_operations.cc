@@ -50,12 +50,12 @@ void handle_write(const Request& request, fuse_ino_t inode, const char* bytes, s
   WriteRequest write{.bytes = {bytes, byte_count},
                      .offset = static_cast<std::uint64_t>(offset),
                      .has_append_mode = (info->flags & O_APPEND) != 0,
-                     .may_be_append = file_system.nodes.access_node(
-                         InodeId{inode}, [&](Node& node) { return node.kernel_size.may_equal(offset); }),
+                     .size_match = file_system.nodes.access_node(
+                         InodeId{inode}, [&](Node& node) { return node.kernel_size.match_offset(offset); }),
                      .is_cached = is_cached_io(*info),
                      .caller_thread_id = request.deadline.caller_thread_id};
   AppendTracker& appends = handle.appends;
-  if (write.may_be_append)
+  if (write.size_match != SizeMatch::impossible)
     write.part = appends.track_request(write, InodeId{inode}, file_system.has_write_counters);
   WriteResult result;
   try {

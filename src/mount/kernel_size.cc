@@ -1,6 +1,7 @@
 #include "mount/kernel_size.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace fieldlock::mount {
 namespace {
@@ -14,45 +15,73 @@ constexpr Duration max_reply_delay = 1s;
 void KernelSize::record_report(const SizeReport& report, TimePoint now) {
   // The kernel discards such a reply, or applies it before the truncation or the write.
   if (report.request_time < truncation_time_) return;
-  const std::uint64_t size =
-      report.request_time < write_time_ ? std::max(report.size, written_end_offset_) : report.size;
+  const bool overlaps_write = report.request_time < write_time_;
+  const std::uint64_t size = overlaps_write ? std::max(report.size, written_end_offset_) : report.size;
+  if (!report.is_open_for_writing) expire_candidates(report);
+  // The two sizes differ if another client has truncated the file, or if the reply is discarded.
+  if (const std::uint64_t lower_size = std::max(report.size, latest_end_offset_); lower_size < size)
+    add_candidate({.min_size = lower_size, .max_size = lower_size, .is_expired = true, .report_time = now});
+  add_candidate(
+      {.min_size = size, .max_size = size, .caller_thread_id = report.caller_thread_id, .report_time = now});
+  if (size < written_end_offset_) written_end_offset_ = size;
+}
+
+// The kernel discards the reply if it has set a size since it made the request. So a report replaces only the
+// sizes that were certainly set before then.
+void KernelSize::expire_candidates(const SizeReport& report) {
+  for (Candidate& candidate : candidates_) {
+    if ((candidate.caller_thread_id != 0 && candidate.caller_thread_id == report.caller_thread_id) ||
+        candidate.report_time + max_reply_delay < report.request_time)
+      candidate.is_expired = true;
+    if (std::exchange(candidate.is_from_writer, false)) candidate.caller_thread_id = report.caller_thread_id;
+  }
+}
+
+void KernelSize::add_candidate(Candidate added) {
   const auto is_replaced = [&](const Candidate& candidate) {
-    if (candidate.min_size == size && candidate.max_size == size) return true;
-    return !report.is_open_for_writing &&
-           ((candidate.caller_thread_id != 0 && candidate.caller_thread_id == report.caller_thread_id) ||
-            candidate.report_time + max_reply_delay < report.request_time);
+    return candidate.min_size == added.min_size && candidate.max_size == added.max_size &&
+           (candidate.is_expired || candidate.caller_thread_id == added.caller_thread_id);
   };
   candidates_.erase(std::ranges::remove_if(candidates_, is_replaced).begin(), candidates_.end());
   if (candidates_.size() == max_candidate_count) {
-    candidates_[1].min_size = std::min(candidates_[0].min_size, candidates_[1].min_size);
-    candidates_[1].max_size = std::max(candidates_[0].max_size, candidates_[1].max_size);
+    const Candidate first = candidates_.front();
     candidates_.erase(candidates_.begin());
+    Candidate& second = candidates_.front();
+    second = {.min_size = std::min(first.min_size, second.min_size),
+              .max_size = std::max(first.max_size, second.max_size),
+              .is_expired = first.is_expired && second.is_expired,
+              .report_time = second.report_time};
   }
-  candidates_.push_back({size, size, report.caller_thread_id, now});
-  if (size < written_end_offset_) written_end_offset_ = size;
+  candidates_.push_back(added);
 }
 
 void KernelSize::record_write(std::uint64_t end_offset, TimePoint now) {
   written_end_offset_ = std::max(written_end_offset_, end_offset);
+  latest_end_offset_ = end_offset;
   write_time_ = now;
   const auto passed = std::ranges::remove_if(
       candidates_, [&](const Candidate& candidate) { return candidate.max_size <= end_offset; });
   const bool may_extend = !passed.empty();
   candidates_.erase(passed.begin(), passed.end());
   for (Candidate& candidate : candidates_) candidate.min_size = std::max(candidate.min_size, end_offset);
-  if (may_extend) candidates_.push_back({.min_size = end_offset, .max_size = end_offset});
+  if (may_extend)
+    candidates_.push_back(
+        {.min_size = end_offset, .max_size = end_offset, .is_from_writer = true, .report_time = now});
 }
 
 void KernelSize::record_truncation(std::uint64_t size, TimePoint now) {
-  candidates_ = {{.min_size = size, .max_size = size}};
+  candidates_ = {{.min_size = size, .max_size = size, .is_from_writer = true, .report_time = now}};
   written_end_offset_ = 0;
   truncation_time_ = now;
 }
 
-bool KernelSize::may_equal(std::uint64_t offset) const {
-  return std::ranges::any_of(candidates_, [&](const Candidate& candidate) {
-    return candidate.min_size <= offset && offset <= candidate.max_size;
-  });
+SizeMatch KernelSize::match_offset(std::uint64_t offset) const {
+  SizeMatch match = SizeMatch::impossible;
+  for (const Candidate& candidate : candidates_) {
+    if (candidate.min_size <= offset && offset <= candidate.max_size)
+      match = std::max(match, candidate.is_expired ? SizeMatch::expired : SizeMatch::possible);
+  }
+  return match;
 }
 
 }  // namespace fieldlock::mount

@@ -12,6 +12,7 @@
 #include <span>
 
 #include "fieldlock/client.h"
+#include "mount/kernel_size.h"
 #include "mount/orphan.h"
 #include "mount/orphan_contents.h"
 #include "mount/page_images.h"
@@ -49,7 +50,7 @@ struct WriteRequest {
   std::span<const char> bytes;
   std::uint64_t offset = 0;      ///< For an append, this is the size that the kernel last saw.
   bool has_append_mode = false;  ///< O_APPEND. The request does not show RWF_APPEND or RWF_NOAPPEND.
-  bool may_be_append = false;    ///< `offset` may be the kernel's size of the file.
+  SizeMatch size_match{};        ///< Of `offset`. An append starts at the kernel's size of the file.
   bool is_cached = false;        ///< The kernel has also put the bytes into its page cache.
   pid_t caller_thread_id = 0;
   CallPart part;

@@ -166,12 +166,14 @@ bool OpenFile::is_in_hole(const WriteRequest& request) {
 
 std::uint64_t OpenFile::select_write_offset(const WriteRequest& request) {
   const std::uint64_t size = write_lock_.get_size_group().size;
-  if (request.offset == size || (request.has_append_mode && request.may_be_append)) return size;
-  if (!request.has_append_mode && !request.may_be_append) return request.offset;
+  const bool may_be_append = request.size_match != SizeMatch::impossible;
+  if (request.offset == size || (request.has_append_mode && may_be_append)) return size;
+  if (!request.has_append_mode && !may_be_append) return request.offset;
   if (const std::optional<WriteCall> call = find_write_call(request.caller_thread_id, file_.get_inode()))
     return call->is_append.value_or(request.has_append_mode) ? size : request.offset;
   // Mounts that write disjoint ranges leave holes, which appenders do not.
-  if (!request.has_append_mode && is_in_hole(request)) return request.offset;
+  if (!request.has_append_mode && (request.size_match == SizeMatch::expired || is_in_hole(request)))
+    return request.offset;
   if (!std::exchange(has_reported_refusal_, true)) {
     print_diagnostic(
         "fieldlock",
@@ -179,6 +181,7 @@ std::uint64_t OpenFile::select_write_offset(const WriteRequest& request) {
                     "be an append, and the arguments of thread {} cannot be read",
                     request.offset, std::to_underlying(file_.get_inode()), size, request.caller_thread_id));
   }
+  write_lock_.record_refused_write();
   throw_errno(ESTALE);
 }
 

@@ -48,6 +48,9 @@ class WriteLock {
   /// Notes whether the kernel may still send a further part of the latest append.
   void set_append_incomplete(bool is_incomplete) { is_append_incomplete_ = is_incomplete; }
   [[nodiscard]] bool is_append_in_progress() const;
+  /// Keeps a recalled lock for min_hold_duration, because the repeat of a refused write would be refused
+  /// again after a transfer.
+  void record_refused_write() { last_use_time_ = BootClock::now() + tuning_.min_hold_duration; }
   /// Sends `request`, and with `should_acquire` takes the lock in the same commit. Returns false if the file
   /// is an orphan.
   [[nodiscard]] bool truncate_file(SetSize request, bool should_acquire, const CallOptions& options);

@@ -12,6 +12,9 @@ class KernelSizeTest : public testing::Test {
     const TimePoint request_time = advance_time();
     size_.record_report({size, thread_id, request_time, is_open_for_writing}, advance_time());
   }
+  [[nodiscard]] bool may_equal(std::uint64_t offset) const {
+    return size_.match_offset(offset) == SizeMatch::possible;
+  }
 
   KernelSize size_;
   TimePoint now_ = TimePoint{} + 1h;
@@ -19,13 +22,13 @@ class KernelSizeTest : public testing::Test {
 
 TEST_F(KernelSizeTest, AnOpenFileKeepsEachSizeUntilAWritePassesIt) {
   for (const std::uint64_t size : {10, 20, 30}) report_size(size, 1, /*is_open_for_writing=*/true);
-  EXPECT_TRUE(size_.may_equal(10) && size_.may_equal(20) && size_.may_equal(30));
-  EXPECT_FALSE(size_.may_equal(15));
+  EXPECT_TRUE(may_equal(10) && may_equal(20) && may_equal(30));
+  EXPECT_FALSE(may_equal(15));
   size_.record_write(25, advance_time());
-  EXPECT_FALSE(size_.may_equal(10) || size_.may_equal(20));
-  EXPECT_TRUE(size_.may_equal(25) && size_.may_equal(30));
+  EXPECT_FALSE(may_equal(10) || may_equal(20));
+  EXPECT_TRUE(may_equal(25) && may_equal(30));
   size_.record_write(5, advance_time());
-  EXPECT_FALSE(size_.may_equal(5));
+  EXPECT_FALSE(may_equal(5));
 }
 
 TEST_F(KernelSizeTest, AClosedFileKeepsOnlyTheRecentSizesOfOtherThreads) {
@@ -34,8 +37,8 @@ TEST_F(KernelSizeTest, AClosedFileKeepsOnlyTheRecentSizesOfOtherThreads) {
   report_size(20, 2, /*is_open_for_writing=*/false);
   report_size(30, 3, /*is_open_for_writing=*/false);
   report_size(40, 3, /*is_open_for_writing=*/false);
-  EXPECT_FALSE(size_.may_equal(10) || size_.may_equal(30));
-  EXPECT_TRUE(size_.may_equal(20) && size_.may_equal(40));
+  EXPECT_FALSE(may_equal(10) || may_equal(30));
+  EXPECT_TRUE(may_equal(20) && may_equal(40));
 }
 
 TEST_F(KernelSizeTest, AReportThatOverlapsAWriteOrATruncationAddsNoOlderSize) {
@@ -43,17 +46,44 @@ TEST_F(KernelSizeTest, AReportThatOverlapsAWriteOrATruncationAddsNoOlderSize) {
   const TimePoint request_time = advance_time();
   size_.record_write(20, advance_time());
   size_.record_report({10, 2, request_time, /*is_open_for_writing=*/true}, advance_time());
-  EXPECT_FALSE(size_.may_equal(10));
+  EXPECT_FALSE(may_equal(10));
   size_.record_truncation(5, advance_time());
   size_.record_report({20, 2, request_time, /*is_open_for_writing=*/true}, advance_time());
-  EXPECT_FALSE(size_.may_equal(20));
-  EXPECT_TRUE(size_.may_equal(5));
+  EXPECT_FALSE(may_equal(20));
+  EXPECT_TRUE(may_equal(5));
+}
+
+TEST_F(KernelSizeTest, AReportThatOverlapsAWriteAndItsCloseKeepsTheWrittenSize) {
+  report_size(10, 1, /*is_open_for_writing=*/true);
+  size_.record_write(20, advance_time());
+  // The kernel may have made this request before the write, and then discards its reply.
+  report_size(30, 2, /*is_open_for_writing=*/false);
+  EXPECT_EQ(size_.match_offset(20), SizeMatch::possible);
+  report_size(30, 2, /*is_open_for_writing=*/false);
+  EXPECT_EQ(size_.match_offset(20), SizeMatch::expired);
+  EXPECT_EQ(size_.match_offset(10), SizeMatch::impossible);
+}
+
+TEST_F(KernelSizeTest, AThreadDoesNotReplaceASizeThatAnotherThreadHasAlsoReceived) {
+  report_size(10, 1, /*is_open_for_writing=*/false);
+  report_size(10, 2, /*is_open_for_writing=*/false);
+  report_size(20, 2, /*is_open_for_writing=*/false);
+  EXPECT_EQ(size_.match_offset(10), SizeMatch::possible);
+}
+
+TEST_F(KernelSizeTest, AReportOfARemoteTruncationCountsBesideAWrite) {
+  report_size(0, 1, /*is_open_for_writing=*/true);
+  size_.record_write(100, advance_time());
+  const TimePoint request_time = advance_time();
+  size_.record_write(5, advance_time());
+  size_.record_report({10, 2, request_time, /*is_open_for_writing=*/true}, advance_time());
+  EXPECT_NE(size_.match_offset(10), SizeMatch::impossible);
 }
 
 TEST_F(KernelSizeTest, NoSizeIsForgottenBeyondTheLimitOfCandidates) {
   for (std::uint64_t size = 1; size <= 1000; ++size) report_size(size * 10, 1, /*is_open_for_writing=*/true);
-  for (std::uint64_t size = 1; size <= 1000; ++size) EXPECT_TRUE(size_.may_equal(size * 10));
-  EXPECT_FALSE(size_.may_equal(0));
+  for (std::uint64_t size = 1; size <= 1000; ++size) EXPECT_TRUE(may_equal(size * 10));
+  EXPECT_FALSE(may_equal(0));
 }
 
 }  // namespace
