@@ -63,7 +63,7 @@ Task<FileLockResult> FileLockService::handle_request(ClientId client, FileLockBa
   }
   while (is_replacing_lease(client, batch)) {
     std::size_t remaining_count = options_.slice_lock_count;
-    if (!end_lease(client, remaining_count)) co_await sleep_for(context_.scheduler, 1us);
+    if (!end_lease(client, remaining_count)) co_await yield_background_work(context_.scheduler);
   }
   if (!batch.changes.empty()) space_.state.begin_change();
   Lease* lease = find_or_start_lease(client, batch);
