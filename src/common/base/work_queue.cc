@@ -9,7 +9,7 @@ namespace {
 constexpr int min_slice_divisor = 4;
 /// Calls extend an iteration to this multiple of the mean time of its I/O. That bounds the throughput that
 /// short iterations cost.
-constexpr int iteration_duration_per_io_duration = 5;
+constexpr int iteration_duration_per_io_duration = 3;
 constexpr int io_smoothing_divisor = 16;
 constexpr Duration max_slice_duration = 10ms;
 

@@ -17,7 +17,10 @@ class WorkQueueTest : public testing::Test {
  protected:
   static constexpr std::size_t task_cost = 10;
 
-  void SetUp() override { queue.set_options({.budget = 2 * task_cost, .immediate_call_budget = 2 * task_cost, .max_output_delay = 50us}); }
+  void SetUp() override {
+    queue.set_options(
+        {.budget = 2 * task_cost, .immediate_call_budget = 2 * task_cost, .max_output_delay = 50us});
+  }
 
   Task<> run_task(WorkClass work_class, std::uint64_t flow_id) {
     co_await queue.wait_for_turn(work_class, flow_id, task_cost);
@@ -84,7 +87,7 @@ TEST_F(WorkQueueTest, ASliceIsAQuarterOfItsIterationUpToALimit) {
   EXPECT_EQ(run_slice({1s}).size(), 1000U);
 }
 
-TEST_F(WorkQueueTest, CallsExtendAnIterationToFiveTimesItsIo) {
+TEST_F(WorkQueueTest, CallsExtendAnIterationToThreeTimesItsIo) {
   const IterationCost iteration{.duration = 80us, .io_duration = 60us};
   for (int count = 0; count < 200; ++count) run_slice(iteration);
   start_tasks(1, 100, WorkClass::revoke);
@@ -92,7 +95,7 @@ TEST_F(WorkQueueTest, CallsExtendAnIterationToFiveTimesItsIo) {
   flow_ids.clear();
   const std::vector<std::uint64_t> slice = run_slice(iteration);
   EXPECT_EQ(std::ranges::count(slice, 1), 2);
-  EXPECT_EQ(std::ranges::count(slice, 2), 22);
+  EXPECT_EQ(std::ranges::count(slice, 2), 10);
 }
 
 TEST_F(WorkQueueTest, OutputMayWaitOnlyForTheRestOfItsFlow) {

@@ -18,6 +18,14 @@ SessionServerOptions divide_budgets(SessionServerOptions options, std::size_t se
   return options;
 }
 
+/// The peer loop also runs Raft and the sockets, so a call waits for its iterations at every hop.
+WorkOptions get_work_options(WorkOptions options, LoopId loop) {
+  if (loop != peer_loop) return options;
+  options.immediate_call_budget = options.budget;
+  options.max_output_delay /= 2;
+  return options;
+}
+
 }  // namespace
 
 ServerLoop::ServerLoop(ServerContext context, const NodeOptions& options, const LoopHost& host, Store& store,
@@ -31,7 +39,8 @@ ServerLoop::ServerLoop(ServerContext context, const NodeOptions& options, const 
       authorities_({context, router_, sessions_.get_ownership_cache(), store_reader_ ? *store_reader_ : store,
                     options.authority},
                    std::move(callbacks)) {
-  context.scheduler.get_work_queue().set_options(options.loops.work);
+  context.scheduler.get_work_queue().set_options(
+      get_work_options(options.loops.work, context.mesh.get_self().loop));
 }
 
 bool ServerLoop::receive(Peer sender, Channel channel, Decoder& decoder) {
@@ -54,7 +63,7 @@ bool ServerLoop::receive(Peer sender, Channel channel, Decoder& decoder) {
 
 void ServerLoop::record_iteration(Duration iteration_duration) {
   load_meter_.record_iteration(context_.scheduler.get_time(), iteration_duration,
- context_.scheduler.get_work_queue().get_call_delay());
+                               context_.scheduler.get_work_queue().get_call_delay());
   context_.mesh.set_loop_delay(load_meter_.get_delay());
 }
 
