@@ -214,7 +214,7 @@ bool CallTable::handle_result(CallResult& result) {
     back_off(*exchange);
     return true;
   }
-  pacer_.record_answer(exchange->uid);
+  pacer_.record_answer(exchange->uid, context_.get_time());
   if (const auto* read = std::get_if<ReadCall>(&exchange->call.body)) {
     cache_.insert(*read, std::get<ReadResult>(result.body), context_.get_time());
   }

@@ -1,12 +1,16 @@
 #include "client/send_pacer.h"
 
 #include <algorithm>
+#include <cmath>
 
 namespace fieldlock::client {
 namespace {
 
-/// The excess over 1 finds free capacity, and is the share of calls that an overloaded server refuses.
-constexpr double credit_per_answer = 1.125;
+/// The credit of an answer rises linearly between these values during credit_ramp_duration after a notice.
+/// Below 1 it drains the server's admission queue, and above 1 it finds free capacity.
+constexpr double min_credit_per_answer = 0.85;
+constexpr double max_credit_per_answer = 1.125;
+constexpr Duration credit_ramp_duration = 150ms;
 /// One call is sent at this interval even if all others are refused or wait for a lock.
 constexpr Duration credit_interval = 50ms;
 constexpr double initial_credit = 16;
@@ -21,8 +25,12 @@ void SendPacer::record_overload(std::uint32_t uid, TimePoint now) {
   users_.try_emplace(uid, initial_credit).first->second.last_notice_time = now;
 }
 
-void SendPacer::record_answer(std::uint32_t uid) {
-  if (const auto user = users_.find(uid); user != users_.end()) user->second.credit += credit_per_answer;
+void SendPacer::record_answer(std::uint32_t uid, TimePoint now) {
+  const auto position = users_.find(uid);
+  if (position == users_.end()) return;
+  User& user = position->second;
+  const double ramp_share = std::chrono::duration<double>{now - user.last_notice_time} / credit_ramp_duration;
+  user.credit += std::lerp(min_credit_per_answer, max_credit_per_answer, std::min(ramp_share, 1.0));
 }
 
 bool SendPacer::request(std::uint32_t uid, std::uint64_t call_id, TimePoint stale_time) {

@@ -10,14 +10,14 @@
 
 namespace fieldlock::client {
 
-/// After an OverloadNotice, holds a user's calls back until earlier ones are answered. An overloaded server
-/// thus receives little more than it can serve, however much the application offers.
+/// After an OverloadNotice, holds a user's calls back until earlier ones are answered. The excess thus waits
+/// in the library, where it costs the server nothing, however much the application offers.
 class SendPacer {
  public:
   [[nodiscard]] bool is_pacing() const { return !users_.empty(); }
 
   void record_overload(std::uint32_t uid, TimePoint now);
-  void record_answer(std::uint32_t uid);
+  void record_answer(std::uint32_t uid, TimePoint now);
 
   /// Returns true if the call may be sent now. Otherwise it waits for take_next. After `stale_time`, newer
   /// calls precede it.

@@ -10,10 +10,21 @@ namespace {
 
 /// One user can fill 4/5 of max_call_count, and each further user 4/5 of the rest.
 constexpr std::size_t max_user_weight_per_free_weight = 4;
-/// A session with many slow calls in progress gets their results in fewer frames, which adds this share (1/N) to
-/// their latency.
+/// A session with many slow calls in progress gets their results in fewer frames, which adds this share (1/N)
+/// to their latency.
 constexpr int frame_interval_latency_divisor = 4;
 constexpr Duration max_frame_interval = 5ms;
+/// Replaces that interval for pacing_duration after an OverloadNotice, while the session's calls wait in the
+/// library anyway. A frame costs the server as much as several calls.
+constexpr Duration paced_frame_interval = 10ms;
+constexpr Duration pacing_duration = 1s;
+
+Duration get_frame_interval(const Session& session, const ActiveCall& call, TimePoint now) {
+  if (session.next_overload_notice_time != TimePoint{} &&
+      now < session.next_overload_notice_time + pacing_duration)
+    return paced_frame_interval;
+  return std::min((now - call.start_time) / frame_interval_latency_divisor, max_frame_interval);
+}
 
 }  // namespace
 
@@ -61,10 +72,9 @@ Session* ActiveCallTable::end_call(CallPosition call) {
 
 void ActiveCallTable::deliver_result(Session& session, const ActiveCall& call, ResultBody&& result) {
   const ServerMessage message{CallResult{call.call_id, std::move(result)}};
-  const Duration latency = context_.scheduler.get_time() - call.start_time;
   const bool has_many_calls = session.call_count > options_.admission.max_unpaced_call_count;
   sessions_.send(session, message,
-                 has_many_calls ? std::min(latency / frame_interval_latency_divisor, max_frame_interval) : 0s);
+                 has_many_calls ? get_frame_interval(session, call, context_.scheduler.get_time()) : 0s);
 }
 
 void ActiveCallTable::send_result(CallPosition call, ResultBody result) {

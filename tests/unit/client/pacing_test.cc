@@ -38,9 +38,17 @@ class PacingTest : public CoreFixture {
   std::size_t name_count_ = 0;
 };
 
-TEST_F(PacingTest, SendsNineCallsForEightAnswers) {
+TEST_F(PacingTest, SendsFewerCallsThanAreAnsweredAfterANotice) {
   start_creates(100);
   ASSERT_EQ(server.calls.size(), initial_credit);
+  for (std::size_t index = 0; index < 16; ++index) answer_call(index);
+  EXPECT_EQ(server.calls.size(), initial_credit + 13);
+}
+
+TEST_F(PacingTest, SendsNineCallsForEightAnswersOnceNoticesStop) {
+  start_creates(100);
+  ASSERT_EQ(server.calls.size(), initial_credit);
+  advance_time(160ms);
   answer_call(0);
   const std::size_t sent_count = server.calls.size();
   for (std::size_t index = 1; index <= 8; ++index) answer_call(index);
@@ -61,6 +69,7 @@ TEST_F(PacingTest, PrefersTheNewestCallOnceTheOldestHasUsedHalfItsTimeout) {
   start_creates(1);
   const std::size_t sent_count = server.calls.size();
   answer_call(0);
+  answer_call(1);
   EXPECT_EQ(server.calls.size(), sent_count + 1);
   EXPECT_EQ(get_last_sent_name(), "101");
 }

@@ -14,8 +14,7 @@ class AdmissionTest : public SessionFixture {
   void SetUp() override {
     // `requests` then holds every admitted call.
     scheduler.get_work_queue().set_options({.max_output_delay = 0s});
-    for (const ConnectionId connection : {client, other_client, third_client})
-      connect(connection);
+    for (const ConnectionId connection : {client, other_client, third_client}) connect(connection);
   }
 
   void report_delay(Duration delay) {
@@ -92,6 +91,17 @@ TEST_F(AdmissionTest, SharesTheWindowAmongUsersAndThenAmongTheirSessions) {
   EXPECT_THAT(answer_requests(80),
               testing::ElementsAre(testing::Pair(client, 20), testing::Pair(other_client, 20),
                                    testing::Pair(third_client, 40)));
+}
+
+TEST_F(AdmissionTest, APacedSessionGetsOneFrameOfResultsIn10Milliseconds) {
+  begin_lasting_overload();
+  start_creates(client, 1, 200);
+  const std::size_t result_count = clients[client].get_all<CallResult>().size();
+  answer_requests(2);
+  advance_time(9ms);
+  EXPECT_EQ(clients[client].get_all<CallResult>().size(), result_count);
+  advance_time(1ms);
+  EXPECT_EQ(clients[client].get_all<CallResult>().size(), result_count + 2);
 }
 
 TEST_F(AdmissionTest, AUserBelowItsShareDoesNotQueue) {
