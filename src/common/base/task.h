@@ -9,7 +9,6 @@
 #include <optional>
 #include <utility>
 
-#include "common/base/frame_pool.h"
 #include "common/base/intrusive_list.h"
 
 namespace fieldlock {
@@ -50,8 +49,6 @@ class [[nodiscard]] Task {
       }
       bool is_spawned = false;
     };
-    static void* operator new(std::size_t byte_count) { return allocate_frame(byte_count); }
-    static void operator delete(void* frame, std::size_t byte_count) { free_frame(frame, byte_count); }
     Task get_return_object() { return Task{std::coroutine_handle<promise_type>::from_promise(*this)}; }
     std::suspend_always initial_suspend() { return {}; }
     FinalAwaiter final_suspend() noexcept { return {{}, !continuation}; }
