@@ -80,6 +80,16 @@ TEST_F(FragmentMoveTest, NoFrameOfASplitExceedsASlice) {
   expect_all_names();
 }
 
+TEST_F(FragmentMoveTest, ASplitCompletesBesideManyWriters) {
+  options.authority.max_move_slice_entry_count = 64;
+  fill_directory(400);
+  for (int round = 0; round < 4; ++round) create_files(500);
+  // If each slice admitted a whole round of creates, the first split would still be in its first slices.
+  EXPECT_GE(world.get_counters().get("split.committed"), 1);
+  EXPECT_GT(world.get_counters().get("split.insertion_delayed"), 0);
+  expect_all_names();
+}
+
 class InterruptedFragmentMoveTest : public FragmentMoveTest, public testing::WithParamInterface<int> {};
 INSTANTIATE_TEST_SUITE_P(SliceCount, InterruptedFragmentMoveTest, testing::Range(1, 12));
 

@@ -46,7 +46,8 @@ Authority::Authority(const AuthorityEnvironment& environment, ShardId shard, Sha
       rollup_coordinator_(context_, environment.router, environment.options.totals),
       reads_(context_, environment.options, space_, grants_, issuer_, gatherer_),
       results_(context_, environment.router, space_, environment.options),
-      mutations_(transactions_, participant_, results_, environment.options.max_mutation_count),
+      mutations_(transactions_, participant_, results_, balancer_.get_insertion_throttle(),
+                 environment.options.max_mutation_count),
       contents_(context_.scheduler, space_, environment.options),
       file_locks_(context_, space_, environment.options.file_locks),
       unanswered_(context_, environment.options.requester_silence_timeout) {
@@ -260,8 +261,9 @@ Task<> Authority::serve(UnansweredRequests::Entry entry, Request request) {
 }
 
 void Authority::send_reply(const Requester& requester, ShardReplyBody&& body, Urgency urgency) {
-  const Duration max_delay = urgency == Urgency::deferred ? MeshEndpoint::max_deferral
-                                                          : context_.scheduler.get_work_queue().get_output_delay();
+  const Duration max_delay = urgency == Urgency::deferred
+                                 ? MeshEndpoint::max_deferral
+                                 : context_.scheduler.get_work_queue().get_output_delay();
   context_.mesh.send_within(max_delay, requester.peer, Channel::shard_reply,
                             ShardReply{requester.request_id, requester.peer.incarnation, std::move(body)});
 }

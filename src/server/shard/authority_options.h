@@ -45,7 +45,7 @@ struct AuthorityOptions {
   /// No part of a larger fragment moves, because its writers wait while a split counts its entries.
   std::uint64_t max_moved_fragment_entry_count = 100'000;
   /// A fragment moves in slices of at most this many entries. Each is one log entry and one message.
-  std::uint64_t max_move_slice_entry_count = 2048;
+  std::uint64_t max_move_slice_entry_count = 4096;
   /// Of new directories.
   NameHashVersion name_hash_version = NameHashVersion::stem;
   /// Fragments merge when their directory has had fewer entries than this, and no change, for merge_delay.

@@ -14,7 +14,9 @@ namespace {
 /// Limits the fragments that stem splits add to a part, because each change of a name rewrites their list.
 constexpr std::ptrdiff_t max_stem_fragment_count = 128;
 /// The slices of different directories can fall into one iteration of the loop.
-constexpr std::uint64_t max_concurrent_slice_count = 8;
+constexpr std::uint64_t max_concurrent_slice_count = 4;
+/// A slice moves about a third of its limit on average, because every second one only halves a fragment.
+constexpr std::uint64_t slice_entries_per_insertion = 16;
 constexpr Duration change_window = 1s;
 constexpr Duration declined_move_pause = 1s;
 
@@ -156,9 +158,13 @@ Task<bool> FragmentBalancer::move_fragment(FragmentMove::Kind kind, InodeId dire
       if (!move.finish_slice()) break;
       ++environment_.space.layout_change_count;
       if (move.is_complete()) break;
+      insertion_throttle_.begin_slice(
+          directory,
+          std::max<std::uint64_t>(options_.max_move_slice_entry_count / slice_entries_per_insertion, 1));
       context.counters.record(is_split ? "split.slice_proposed" : "merge.slice_proposed");
       co_await state.wait_for_commit(state.get_latest_index());
     }
+    insertion_throttle_.end_move(directory);
   }
   if (move.is_complete()) {
     context.counters.record(is_split ? "split.proposed" : "merge.proposed");

@@ -7,6 +7,7 @@
 
 #include "server/shard/authority_options.h"
 #include "server/shard/fragment_move.h"
+#include "server/shard/insertion_throttle.h"
 #include "server/shard/stem_counter.h"
 
 namespace fieldlock {
@@ -28,6 +29,7 @@ class FragmentBalancer {
 
   Task<Completion> handle(MergeRequest request);
   [[nodiscard]] bool is_idle() const { return moving_.empty(); }
+  [[nodiscard]] InsertionThrottle& get_insertion_throttle() { return insertion_throttle_; }
 
  private:
   [[nodiscard]] int get_max_split_depth() const;
@@ -49,6 +51,7 @@ class FragmentBalancer {
   GrantTable& grants_;
   AuthorityOptions options_;
   std::set<InodeId> moving_;
+  InsertionThrottle insertion_throttle_{environment_.context};
   std::uint64_t slice_entry_count_ = 0;  ///< The sum of get_slice_entry_count over the running splits.
   absl::flat_hash_map<InodeId, std::uint64_t> change_counts_;  ///< Since change_window_start_.
   TimePoint change_window_start_;

@@ -56,6 +56,8 @@ class PlannableMutation : public Plannable {
 Task<MutationService::Execution> MutationService::execute(const Mutation& mutation,
                                                           Cancellation& cancellation) {
   ShardState& state = environment_.space.state;
+  if (!insertion_throttle_.try_admit(mutation))
+    co_await cancellation.run_interruptibly(insertion_throttle_.wait_for_move(mutation.target.inode));
   if (const auto* link = std::get_if<LinkOperation>(&mutation.operation))
     co_await cancellation.run_interruptibly(environment_.space.locks.wait_for_older_links(link->inode));
   // Another copy waits for a prepared one at the lock of its name, but a void request has no name.

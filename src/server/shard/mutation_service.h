@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "common/protocol/shard_messages.h"
+#include "server/shard/insertion_throttle.h"
 #include "server/shard/rename_batcher.h"
 #include "server/shard/rename_delegator.h"
 #include "server/shard/result_service.h"
@@ -25,10 +26,11 @@ class MutationService {
   };
 
   MutationService(TransactionEnvironment& environment, Participant& participant, ResultService& results,
-                  std::size_t max_mutation_count)
+                  InsertionThrottle& insertion_throttle, std::size_t max_mutation_count)
       : environment_(environment),
         participant_(participant),
         results_(results),
+        insertion_throttle_(insertion_throttle),
         max_mutation_count_(max_mutation_count),
         executed_count_(environment.context.counters.get("mutation.executed")) {}
 
@@ -50,6 +52,7 @@ class MutationService {
   TransactionEnvironment& environment_;
   Participant& participant_;
   ResultService& results_;
+  InsertionThrottle& insertion_throttle_;
   std::size_t max_mutation_count_;
   std::uint64_t& executed_count_;
   RenameDelegator delegator_{environment_};
