@@ -46,7 +46,7 @@ An idle machine, 3 million/s offered, runs of 3 s. "Hold" sends one call for eac
 
 K sets the latency, and hardly the goodput. Holding was not kept: it gained 15% here and lost 28% in the first series.
 
-**No variant reaches 85%, and the cause was not found.** The peak runs through the same slices, so they are not the loss. The flooded run differs by its
+**No variant reached 85%.** [send-pacing.md](send-pacing.md) has the cause, and the values that replaced K = 5 and the 1,024 units below. The peak runs through the same slices, so they are not the loss. The flooded run differs by its
 light users, whose calls force frames and entries, by the admission queues and refusals, and by the library's backlog of 5,120 calls for each session.
 In a profile at 172,000/s, system calls were 17% of a loop, slices 26%, and the rest was flat.
 

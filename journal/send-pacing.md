@@ -1,0 +1,82 @@
+# Keeping a flood's backlog in the library
+
+## Problem
+
+With the [work queue](work-queue.md), an overloaded cluster did about 60% of its peak, and the cause was unknown. All runs below have three servers on
+six cores and last 2 or 3 s. Each row is one run. The same build's peak varied from 319,000 to 437,000 creates/s between series, so only large differences count.
+
+## Finding the cause
+
+| Load | Goodput/s | Bystander p99, ms | Conclusion |
+|---|---|---|---|
+| Closed loop, 64 calls in each of 48 sessions: the peak | 397,000 | | |
+| The same beside 24 spinning processes | 437,000 | | Busy cores do not slow the servers |
+| The same beside a generator that floods another cluster | 360,000 | | The generator costs at most a tenth |
+| The same with the light users | 374,000 | 12.0 | Their frames and entries cost little |
+| Closed loop, 24 calls | 271,000 | 6.6 | Small client frames are expensive |
+| **Closed loop, 400 calls** | **250,000** | 12.2 | The loss needs no large backlog in the library |
+| 800,000/s offered | 249,000 | 12.7 | |
+| 4 million/s offered | 246,000 | 13.0 | The loss does not depend on the excess |
+
+So the generator and the library's backlog were wrong guesses. The counters of the run with 400 calls showed the cause: of 1.22 million calls, 694,000 waited in
+an admission queue and 130,000 were refused. The pacer sent 9 calls for 8 answers until refusals stopped it, so those queues were always as long as half
+a timeout allows. The busiest authority also served 46% of the sessions' calls, against 25% with 64 calls. The two effects were not separated.
+
+## Options
+
+900,000/s offered. K is the multiple of its socket I/O to which calls extend an iteration, and "at once" the units of calls that start without queueing.
+The peak of the first five rows was 344,000.
+
+| Calls sent for each answer | Work queue | Other changes | Goodput/s | Bystander p99, ms |
+|---|---|---|---|---|
+| 1.125 | K = 5, 1,024 at once | | 215,000 | 16.0 |
+| 1.125 | None | | 207,000 | 56.1 |
+| 1.125 | None | Target delay 1.5 ms | 325,000 | 20.3 |
+| 0.9 for 60 ms after a notice, then 1.03 | K = 5, 1,024 | | 312,000 | 13.7 |
+| The same | None | Target 1.5 ms | 379,000 | 20.7 |
+| A ramp from 0.85 to 1.125 | K = 5, 1,024 | | 295,000 | 15.4 |
+
+The next rows have the ramp, and send a paced session's results every 10 ms. Except in the last, and as in the row above, sessions with a backlog may move.
+
+| Work queue | Other changes | Goodput/s | Bystander p99, ms |
+|---|---|---|---|
+| K = 5, 1,024 at once | | 319,000 | 12.5 |
+| None | Target 0.7 ms | 343,000 | 14.0 |
+| None | Target 0.4 ms, output delay 0.3 ms | 315,000 | 10.2 |
+| K = 3, 128 | | 306,000 | 6.8 |
+| K = 3, 128 | Target 4 ms, output delay 0.7 ms | 316,000 | 5.4 |
+| K = 1, 128 | Target 5 ms, output delay 1 ms | 300,000 | 5.1 |
+| K = 3, 128 | Sessions with a backlog stay | 310,000 | 5.2 |
+
+By itself, draining the queue gained 37% to 45%, and the frame interval 8%. Short iterations halved the p99 for 4% of the goodput. Without the work queue, no target
+delay gave a p99 below 10 ms, so it stays. The ramp was preferred to the step because it keeps the former rate of recovery after a short overload.
+
+The last series had K = 3, 128 units, an output delay of 1 ms, 3 million/s offered and a peak of 319,000.
+
+| Variant | Goodput/s | Bystander p99, ms |
+|---|---|---|
+| Sessions with a backlog may move | 266,000 | 6.8 |
+| The same, with results every 20 ms | 292,000 | 6.7 |
+| The same, with a target of 4 ms | 280,000 | 6.5 |
+| **Sessions with a backlog stay, as before** | 308,000 | 5.2 |
+
+The variants differ only in constants, so none has a commit. Shard loops keep 1,024 units and 2 ms: they have no sockets, and no flood was measured on them.
+
+## The main job
+
+`hot-directory` on 16 local servers, with 50,000 preloaded files, for 2 s. Another test was running at the start of the series.
+
+| Variant | create p99 at 70,000 files/s, ms | Files/s of 190,000 offered | Uncached stat p99 there, ms |
+|---|---|---|---|
+| The former pacer, K = 5, 1,024 at once | 16.1, while the host took a core | 133,000 | 19 |
+| The ramp and the frame interval | 13.8 | 121,000 | 424 |
+| The same with K = 3, 128 at once, a target of 5 ms and an output delay of 1 ms | 9.4 | 151,000 | 1,351 |
+| The ramp and the frame interval, no queueing of calls | 9.8 | 124,000 | 119 |
+
+These runs show no cost of the work queue in throughput, or in latency below the capacity. Beyond the capacity, readers waited longer the more calls were queued.
+
+## Special cases that remain
+
+- Redirects by delay move session work off the busiest authority, which a queue cannot do. At the peak, that server had a quarter of the sessions' calls. No run without them was made.
+- The poll pacer saves wakeups, which were 11% of a loop's time at the peak even with it. The work queue does not address them. No run without it was made.
+- The sweep of `ServerCache` and the expiry of file lock leases have timers of their own.
