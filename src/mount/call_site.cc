@@ -17,7 +17,10 @@ std::string_view find_checking_frame(std::string_view stack) {
 // Only the direct caller counts, because a stacked file system such as overlayfs makes checks of its own.
 CallSite parse_permission_check(std::string_view stack) {
   if (stack.contains("chdir")) return CallSite::chdir_check;
+  if (stack.contains("fanotify_mark")) return CallSite::fanotify_check;
   const std::string_view frame = find_checking_frame(stack);
+  if (stack.contains("inotify_add_watch") && !frame.contains(" link_path_walk"))
+    return CallSite::inotify_check;
   if (frame.contains(" may_o_create") || frame.contains(" lookup_open")) return CallSite::create_check;
   if (frame.contains(" may_open")) return CallSite::open_check;
   if (frame.contains(" link_path_walk") && stack.contains("_sys_rename")) return CallSite::rename_walk;

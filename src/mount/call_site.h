@@ -13,10 +13,12 @@ enum class CallSite : std::uint8_t {
   // The rest are permission checks, which use only the mode and the owner.
   other_check,
   chdir_check,
-  create_check,  ///< Of the directory, in an open with O_CREAT on a writable mount.
-  open_check,    ///< Of the file that an open has found or created.
-  rename_walk,   ///< Of a directory on either path of a rename.
-  rename_check,  ///< In a rename, after its lookups.
+  inotify_check,   ///< Of the inode that gets a watch.
+  fanotify_check,  ///< Of any inode on the path of a new mark.
+  create_check,    ///< Of the directory, in an open with O_CREAT on a writable mount.
+  open_check,      ///< Of the file that an open has found or created.
+  rename_walk,     ///< Of a directory on either path of a rename.
+  rename_check,    ///< In a rename, after its lookups.
 };
 
 [[nodiscard]] constexpr bool is_permission_check(CallSite site) { return site >= CallSite::other_check; }

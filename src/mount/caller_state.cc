@@ -179,8 +179,13 @@ CallSite read_call_site(pid_t thread_id) {
     const std::optional<std::string_view> stack = file.read_text(thread_id);
     if (!stack) return CallSite::unknown;
     const CallSite site = parse_call_site(*stack);
-    if (site != CallSite::unknown || is_last_attempt) return site;
+    if (site != CallSite::unknown) return site;
+    if (is_last_attempt) break;
   }
+  // A missed watch would get false events, so this also waits for a thread that is preempted.
+  const long call_number = read_system_call(thread_id).value_or(SystemCall{}).number;
+  if (call_number == SYS_inotify_add_watch) return CallSite::inotify_check;
+  return call_number == SYS_fanotify_mark ? CallSite::fanotify_check : CallSite::unknown;
 }
 
 std::optional<ThreadState> read_thread_state(pid_t thread_id) {

@@ -110,6 +110,7 @@ struct FileSystem {
   DeferredCreates deferred_creates;
   /// This kernel was seen to send a getattr of a new file within the open that had created it.
   std::atomic<bool> has_open_checks = false;
+  std::atomic<bool> has_fanotify_marks = false;  ///< The kernel does not report their removal.
   DentryUpdater dentry_updater;
   RetryTable<InodeId> moved_directories;
   RetryTable<DeferredRename> deferred_renames;

@@ -261,6 +261,9 @@ void get_directory_attributes(const Request& request, InodeId directory) {
   const pid_t thread_id = request.deadline.caller_thread_id;
   const CallSite site = file_system.has_kernel_checks ? read_call_site(thread_id) : CallSite::other;
   if (site == CallSite::chdir_check || site == CallSite::unknown) file_system.dentry_updater.record_chdir();
+  if (site == CallSite::fanotify_check) file_system.has_fanotify_marks = true;
+  if (site == CallSite::inotify_check)
+    file_system.nodes.access_node(directory, [](Node& node) { node.is_watched = true; });
   auto preparation = file_system.locked_lookups.record_directory_getattr(thread_id, directory, site);
   if (preparation.early_lookup) start_early_lookup(request, std::move(preparation.early_lookup));
   if (preparation.should_read_credentials) std::ignore = request.get_system_call_options();

@@ -157,7 +157,7 @@ void handle_readdir(const Request& request, fuse_ino_t directory, std::size_t ma
                     fuse_file_info* info) {
   DirectoryStream& stream = request.file_system.directory_handles.get_handle(info->fh);
   if (offset == 0) {
-    // inotify has reported these files already.
+    // The kernel has dentries for these files already.
     request.file_system.deferred_creates.wait_for_directory(InodeId{directory});
     stream.rewind_stream();
   }

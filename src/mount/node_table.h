@@ -23,6 +23,8 @@ struct Node {
   std::optional<std::vector<Xattr>> xattrs;  ///< Sorted by name. Absent if unknown.
   KernelSize kernel_size;
   std::uint64_t alias = 0;  ///< The kernel's node id, if it is not the inode number. See DeferredCreates.
+  bool is_watched =
+      false;  ///< The directory has had an inotify watch, whose removal the kernel does not report.
 };
 
 /// The inodes that the kernel refers to. Thread-safe.

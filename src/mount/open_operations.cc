@@ -133,11 +133,18 @@ void send_create(const Request& request, Creation creation) {
                              });
 }
 
+/// The kernel sends a create's events at its reply, and a close event even if the open then fails.
+bool may_have_watchers(FileSystem& file_system, InodeId directory) {
+  return file_system.has_fanotify_marks ||
+         file_system.nodes.access_node(directory, [](Node& node) { return node.is_watched; });
+}
+
 /// Returns whether other writers are likely to wait for the directory's lock, and the open is certain to
 /// send a further request.
 bool should_defer_create(FileSystem& file_system, const Creation& creation) {
   return creation.is_absence_assumed && creation.call.writer != WriterId{} && file_system.has_open_checks &&
          !file_system.deferred_creates.is_full() &&
+         !may_have_watchers(file_system, creation.call.location.base) &&
          file_system.locked_lookups.has_concurrent_writers(
              creation.caller_thread_id, creation.call.location.base,
              [&](InodeId inode) { return file_system.open_files.is_open_for_writing(inode); });

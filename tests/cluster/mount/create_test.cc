@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <poll.h>
+#include <sys/fanotify.h>
 #include <sys/inotify.h>
 #include <sys/mount.h>
 
@@ -146,7 +147,42 @@ TEST_P(MountCreate, NeitherAnOpenNorAnInotifyWatcherIsAheadOfTheCommit) {
   EXPECT_EQ(client_->stat("/out").value().attributes.dirstat->file_count, file_count_ + 1);
   EXPECT_TRUE(is_found.get());
   EXPECT_TRUE(is_listed.get());
+  EXPECT_FALSE(has_alias(get_path("delayed")));
+}
+
+TEST_P(MountCreate, AnOpenInAnUnwatchedDirectoryReturnsAfterTheCommit) {
+  create_file();
+  delay_create("delayed");
+  const Descriptor file = open_path(get_path("delayed"), O_WRONLY | O_CREAT);
+  EXPECT_EQ(client_->stat("/out").value().attributes.dirstat->file_count, file_count_ + 1);
   EXPECT_EQ(has_alias(get_path("delayed")), GetParam());
+}
+
+TEST_P(MountCreate, AFailedCreateSendsNoInotifyEvent) {
+  write_path(get_remote_path("existing"), "old");
+  create_file();
+  const Descriptor events{::inotify_init1(IN_CLOEXEC)};
+  ASSERT_GE(::inotify_add_watch(events.get(), get_path("").c_str(), IN_ALL_EVENTS), 0);
+  EXPECT_EQ(
+      get_error_number(::open(get_path("existing").c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0644)),
+      EEXIST);
+  pollfd descriptor{.fd = events.get(), .events = POLLIN};
+  EXPECT_EQ(::poll(&descriptor, 1, /*timeout=*/0), 0);
+}
+
+TEST_P(MountCreate, AFailedCreateSendsNoFanotifyEvent) {
+  const Descriptor events{::fanotify_init(FAN_CLOEXEC, O_RDONLY)};
+  if (!events.is_open()) GTEST_SKIP() << "fanotify_init failed with errno " << errno;
+  write_path(get_remote_path("existing"), "old");
+  create_file();
+  ASSERT_EQ(::fanotify_mark(events.get(), FAN_MARK_ADD | FAN_MARK_MOUNT, FAN_CLOSE_WRITE, AT_FDCWD,
+                            get_path("..").c_str()),
+            0);
+  EXPECT_EQ(
+      get_error_number(::open(get_path("existing").c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0644)),
+      EEXIST);
+  pollfd descriptor{.fd = events.get(), .events = POLLIN};
+  EXPECT_EQ(::poll(&descriptor, 1, /*timeout=*/0), 0);
 }
 
 TEST_P(MountCreate, AKilledCreatorLeavesAUsableName) {
