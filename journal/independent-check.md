@@ -385,3 +385,100 @@ The small limits are an additional run, `--small-result-limits`, with its own te
 exemption asked who had resent the mutation, which says nothing: the library and the router resend too. The exemption now
 asks whether a limit was exceeded, from the mutation's request epoch and sequence number (`can_result_expire`). Each of the
 three limits is small alone in some seeds, so that one cannot hide a fault of another.
+
+## Fifth check
+
+A model that had written none of the code checked the changes since `feb468f`, with a new recorder and checker that are kept outside the
+project. **It found two faults of the mount**, and fixed them itself, so no other model has reviewed those fixes. It found none in the servers or the library.
+
+### Method
+
+About 100 sessions of `fieldlock batch`, and 42 threads on three mounts, record each call with its times. A quarter of the library's mutations have timeouts
+of 1 to 200 ms, and are resent after `unknown`. The checker searches for a linearization of each object's calls, which end with two listings of the whole tree:
+one after 5 s of quiet, and one after a SIGKILL of all servers. A scrub follows.
+
+A run has 22 s of load on 3, 5 or 16 servers, each in its own network namespace. They have one loop, or 2 session and 2 shard loops, or counts drawn at each start.
+One run uses the disk, and the others tmpfs. The faults are:
+
+- f servers killed, paused, partitioned in one or both directions, or restarted with empty or old disks; all killed, also with f empty disks.
+- Links cut for 4.5 s in one or both directions; 8% packet loss; clients cut from f servers; replies lost before their servers die.
+- Flipped bits in each table of f servers, or valid blocks copied over others of their size.
+- f or all disks full, also with a kill; 150,000 more files a second offered for 2 s.
+- A client with grants paused or cut off, also while servers die; a mount killed, or paused for 2.5 or 11.5 s.
+
+### Faults found
+
+Ten runs of `3c8c552`, with 1,865,211 calls and 43 faults, gave the first two rows. The same ten configurations with both fixes gave no violation in 1,688,915 calls.
+Testing the fixes gave the other two. None needs an injected fault.
+
+| Fault | Cause | Fix |
+|---|---|---|
+| **21 of 91,401 appended lines were lost**, in 5 runs | An `RWF_APPEND` overwrote them. [`KernelSize`](mount-appends.md#what-the-kernel-permits) gave a written size no time, so the first report after the close dropped it. But the kernel discards a report whose request overlapped that write, and the append then looked like an overwrite | Only a thread's second report expires a written size. An expired size still makes the mount read the caller's arguments, so only a caller whose arguments are unreadable depends on the assumption about time |
+| **Two mounts renamed A to B, and both succeeded**; 86 groups of names had no linearization | The kernel looked A up before the other rename and B after it, and took them for hard links. Earlier checks raced renames only through the library | [The mount looks A up again](../docs/design/mount-creates.md#a-source-that-moves-during-a-rename). A mount for one user still has the fault |
+| The loser of two equal renames of a directory waited 2 s | The mount tried to move the dentry under the rename's own lock | It skips that in a rename's permission checks |
+| An append through `io_uring` starved; its test took from 11 s to over 100 s | Since `4c4d643`, the write lock moved on between a refused write and its repeat | A refusal keeps the lock for up to 10 ms. The test takes 4.2 to 4.7 s |
+
+A `read` that overlapped an append returned zeros in place of that append's bytes, once in each set of runs. Close-to-open consistency allows that, so the checker now only counts it, and
+[limits.md](../docs/reference/limits.md#writes-through-a-mount) states it. The checker also accepts `EEXIST` from a mount's `RENAME_NOREPLACE` whose target existed although its source no longer did,
+because the kernel looks them up in turn.
+
+### Promises and counts
+
+On commit `6e2632a`, 11 runs with 46 faults gave **no violation** in 1,703,782 calls, of which 35,892 were resent.
+During the 5 cuts of links, no call waited over 0.80 s, against a limit of 3 s; that omits calls on contended locks, and listings.
+
+| Promise | Check | Cases |
+|---|---|---|
+| P1, P2, P5 | A file's create, size, rename and unlink, the reads of others and both final listings have a linearization | 661,062; on mounts 294,910 |
+| P2, P5 | So have the racing creates, unlinks, renames, exchanges and stats of four names | 163,856; with mounts 120,416 |
+| P2, P3 | So have a size, an owner and an xattr, also for a paused or cut-off holder | 399,593; 246,069 cached |
+| P2 | A create follows its ancestor's chmod, and its ancestor's exchange | 124,265; 51,145 |
+| P5 | A mutation below such an ancestor applies once, and never after an error or `retry` | 128,956 |
+| P2, S2 | File and byte counts are between the acknowledged and the started changes | 291,998; 40,290 exact |
+| P2 | A paged listing has each lasting name once, and no absent name | 200 |
+| P3 | No two increments under an explicit lock write the same value | 11,194 |
+| P4 | Direct and recursive totals equal a recount in both final listings | 12,508 |
+| S3 | Of two opposing directory renames, exactly one succeeds | 1,435 |
+| Mount | A closed append is in the file once, whole and in order, with `O_APPEND` or `RWF_APPEND` | 80,454 |
+| Mount | Another mount sees a closed file's bytes, and a directory's link count | 25,248; 5,740 |
+| File locks | No two increments under `flock`, or under POSIX and OFD locks, write the same value | 12,771; 13,950 |
+
+### Controls
+
+Each of 22 falsified records, one for each check, failed that check. Four bugs were also planted in the server, and one run of 11 s found each:
+
+| Planted bug | Violations |
+|---|---|
+| A void request ignores a stored result | 14 of 5,059 chained mutations |
+| A revoke waits for half a lease | 13 of 24 registers |
+| A snapshot of the counters omits an applied transaction | 141 of 14,320 counts |
+| A mutation is answered before its commit | 2,491, in 7 checks |
+
+### Long waits
+
+- **A one-way partition of 2 of 5 servers delayed calls by up to 3.24 s**, against the limit of 3 s for cut links. The other three took 2.21, 2.66 and 2.74 s, at load averages of about 30 on 32 cores.
+  No detour exists then, so it costs an election and a lease. The calls resumed before the links returned. Partitions in both directions took at most 2.28 s.
+- A killed mount's file lock lasted 23 s, because three further faults changed leaders, and [each change starts its lease again](../docs/reference/file-locks.md#failures).
+
+### Not checked
+
+Power loss, clock drift, network delay, membership changes, expired results, S1's 5,000 holders, S3's hundreds of renames, a holder that renews without releasing, the lag of totals
+under load, shared mappings, `io_uring`, and mounts or their callers other than root. The tables were small, so a server found their damage at its start, and not in a later read.
+
+### Changed tests
+
+This covers `feb468f` to `30aff5a`. Nothing had to be restored.
+
+| Change | Finding |
+|---|---|
+| [Expired results](#expired-results-in-the-simulator), `dea07f7` | Stricter than `ef3157b`. The same 450 seeds have the default limits and no exemption, and an expired result now also fails during the faults. Each counter that left their list is required of the 120 additional seeds |
+| The history checker, `9ebedee` | As strict. Of 2,388 falsified histories of the simulator, the old checker rejected 984, and the new one rejected all of those |
+| The tests of flood marks and of `UnloadedLatency`, `e566ffd` | Removed with their subjects. `RefusesOnlyTheUserWhoFloods` keeps its bounds, and now also allows no election |
+| `BacklogPacerTest` | Removed with its subject. `WorkQueueTest` and `DropsAMutationWhoseTimeoutPassesInTheQueue` cover slices and timeouts |
+| `RecallQueueTest`, `PacingTest`, `BalancerTest`, `WorkQueueTest`, `LeaderBalanceTest` | As strict: their constants follow the product, and stay exact |
+| `TwoPhaseCommitTest` | As strict. A gather now returns a link's exact count where it waited, and must still wait for a move |
+| The mount fixture's check of diagnostics | As strict: only the new tests of `io_uring` allow one, by its prefix |
+| The campaign, the mount's fault model, the differential test's generator, the simulator's event queue | No check or limit changed; cases were added |
+| `KernelSizeTest` | The same expectations, where a forgotten size is now an expired one, and three more tests |
+| `NeitherAnOpenNorAnInotifyWatcherIsAheadOfTheCommit` | As strict. A watched directory defers no create any more, and a new test keeps the deferred case of the `open` |
+| `models/` | Only `chained_mutation.pml` is new |

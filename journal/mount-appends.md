@@ -34,7 +34,8 @@ The price is that an overwrite through `io_uring` at exactly an earlier size fai
 size by raising `i_size`, but only by storing a byte in the page cache, where it could replace a store through a mapping. Not built.
 
 One assumption about time remains. While a file is not open for writing, a size is forgotten 1 s after another thread was told it. That is wrong only
-if that thread's reply overlaps each of the two replies of a later `open`, after a delay of a second in the kernel.
+if that thread's reply overlaps each of the two replies of a later `open`, after a delay of a second in the kernel. The first version also forgot a written size at once,
+which [lost appends](independent-check.md#faults-found). Since that fix, the assumption applies only to a caller whose arguments cannot be read.
 
 ## The bounds of a call
 
