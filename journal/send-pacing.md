@@ -62,6 +62,17 @@ The last series had K = 3, 128 units, an output delay of 1 ms, 3 million/s offer
 
 The variants differ only in constants, so none has a commit. Shard loops keep 1,024 units and 2 ms: they have no sockets, and no flood was measured on them.
 
+## The limit that remains
+
+In four runs of `tenfold` on commit 72db8fb, the goodput was 310,000 to 350,000/s while the peak was 316,000 to 460,000, or 76% to 98%. The bystanders' p99 was 5.2 to 8.0 ms,
+or 3.0 to 4.5 times calm. The two targets pull against each other: the shortest iterations above (K = 1) gave 5.1 ms, and the variant with the most goodput 20.7 ms. A calm
+p99 of 1.3 ms allows 3.9 ms, and one sync beside checkpoints [has taken](overload.md#the-remaining-trade-off) 2.5 to 4.5 ms. A flooded loop's profile is flat: wakeups of other threads are
+6% and row writes 5%. The generator's tenth counts against the goodput too.
+
+With 750,000/s offered for 50 s, the servers executed 236,000/s in the first 5 s, 230,000/s in the last 3 s and 239,000 to 323,000/s between. So the rate hardly declines; that run has no peak beside it.
+
+`revoke-storm-wide` was not profiled or changed.
+
 ## The main job
 
 `hot-directory` on 16 local servers, with 50,000 preloaded files, for 2 s. Another test was running at the start of the series.

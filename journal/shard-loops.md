@@ -63,3 +63,17 @@ load average of about 90, so the rates say nothing about scaling. These are one 
 
 The authorities' work divides evenly, and grows by 11%. With four loops the peer loop is the busiest thread, which projects a gain of
 at most 2.6 times. On one machine of 32 cores, the three servers and the generator together may run out of cores first.
+
+## Four loops against one
+
+`PRELOAD=100000 IO_THREADS=8 scripts/measure-loops` on commit 72db8fb, one run of 8 s each. CPU seconds are those of the busiest thread of each kind, and include the preload and the recount.
+
+| Session loops, shard loops | Creates/s | Shard loop | Session loop | Peer loop | Checkpoint thread | Compaction |
+|---|---|---|---|---|---|---|
+| 3, 1 | 549,055 | 9.5 | 5.9 | 6.0 | 6.6 | |
+| 3, 4 | 1,050,958 | 5.9 | 8.6 | 6.9 | 9.3 | 6.4 |
+| 5, 1 | 527,452 | 9.1 | 6.3 | 5.9 | 5.3 | |
+| 5, 4 | 1,177,138 | 6.2 | 9.5 | 6.5 | 9.6 | 8.7 |
+
+The generator used 5 cores in all four runs, so it is probably not the limit. With four shard loops, those loops are not either. The checkpoint thread and one session loop
+are busy throughout. Two more session loops did not relieve the busiest, which suggests that sessions are spread unevenly; that was not traced, and no change was tried.
