@@ -55,7 +55,8 @@ void DentryUpdater::watch_working_directories(const std::stop_token& stop_token)
   while (!stop_condition.wait_for(lock, stop_token, watch_interval,
                                   [&] { return stop_token.stop_requested(); })) {
     const TimePoint time = BootClock::now();
-    if (scan_time - last_use_time_.load() > watch_duration && time - scan_time < idle_watch_interval) continue;
+    if (scan_time - last_use_time_.load() > watch_duration && time - scan_time < idle_watch_interval)
+      continue;
     scan_time = time;
     for (const auto& [working_directory, owner] : list_working_directories()) {
       if (stop_token.stop_requested()) return;

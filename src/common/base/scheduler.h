@@ -31,7 +31,8 @@ class Scheduler {
   void run_ready();
 
   [[nodiscard]] WorkQueue& get_work_queue() { return work_queue_; }
-  /// Ends an iteration with a slice of the work queue. The host calls it after sending the iteration's output.
+  /// Ends an iteration with a slice of the work queue. The host calls it after sending the iteration's
+  /// output.
   void run_queued_work(const IterationCost& iteration = {});
 
   /// Returns when the next iteration is due: the current time if an action is posted, TimePoint::max() if
@@ -52,8 +53,8 @@ class Scheduler {
   absl::btree_map<TimerKey, Action> timers_;
 };
 
-/// Awaiting the result lets the loop handle its input before the task continues. Such tasks take turns, and one
-/// continues in each iteration unless iterations are long.
+/// Awaiting the result lets the loop handle its input before the task continues. Such tasks take turns, and
+/// one continues in each iteration unless iterations are long.
 inline WorkQueue::Turn yield_background_work(Scheduler& scheduler) {
   constexpr std::size_t step_cost = 1024;
   return scheduler.get_work_queue().wait_in_queue(WorkClass::background, 0, step_cost);

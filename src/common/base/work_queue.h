@@ -52,7 +52,9 @@ class WorkQueue {
     /// Requires that the turn is queued.
     void add_cost(std::size_t cost);
 
-    [[nodiscard]] bool await_ready() const { return may_start_ && queue_.try_start(work_class_, flow_id_, cost_); }
+    [[nodiscard]] bool await_ready() const {
+      return may_start_ && queue_.try_start(work_class_, flow_id_, cost_);
+    }
     void await_suspend(std::coroutine_handle<> waiter);
     void await_resume() const {}
 
@@ -75,7 +77,8 @@ class WorkQueue {
   /// Charges `cost` units and returns true, unless they exceed the budget or the flow has queued work.
   [[nodiscard]] bool try_start(WorkClass work_class, std::uint64_t flow_id, std::size_t cost) {
     ClassQueue& queue = get_queue(work_class);
-    const std::size_t budget = work_class == WorkClass::call ? options_.immediate_call_budget : options_.budget;
+    const std::size_t budget =
+        work_class == WorkClass::call ? options_.immediate_call_budget : options_.budget;
     if (queue.used_budget + cost > budget || (!queue.order.empty() && queue.flows.contains(flow_id)))
       return false;
     queue.used_budget += cost;
@@ -118,7 +121,9 @@ class WorkQueue {
     Duration delay{};
   };
 
-  [[nodiscard]] ClassQueue& get_queue(WorkClass work_class) { return queues_.at(std::to_underlying(work_class)); }
+  [[nodiscard]] ClassQueue& get_queue(WorkClass work_class) {
+    return queues_.at(std::to_underlying(work_class));
+  }
   void run_turns(ClassQueue& queue, std::size_t budget);
 
   WorkOptions options_;

@@ -9,8 +9,8 @@ namespace fieldlock {
 
 /// See LeaderBalancer.
 struct LeaderBalanceOptions {
-  /// Frees a directory from one slow server's rate. It is off because a move stops the shard for up to 200 ms.
-  /// Turn it on if one server's shard loops limit a lasting load. See journal/leader-balance.md.
+  /// Frees a directory from one slow server's rate. It is off because a move stops the shard for up to 200
+  /// ms. Turn it on if one server's shard loops limit a lasting load. See journal/leader-balance.md.
   bool is_enabled = false;
   /// A shard loop is too slow from this delay, if that is also delay_factor times the median of the other hot
   /// leaders.

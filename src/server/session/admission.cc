@@ -97,8 +97,9 @@ double Admission::clamp_size(const Window& window, double size) const {
                                     : min_lasting_total_window;
   // Each session loop has its own windows.
   const auto loop_count = static_cast<double>(context_.mesh.get_layout().session_loops.size());
-  return std::min(std::max({size, min_window, min_total_size / context_.cluster_map.server_count / loop_count}),
-                  max_window_);
+  return std::min(
+      std::max({size, min_window, min_total_size / context_.cluster_map.server_count / loop_count}),
+      max_window_);
 }
 
 void Admission::adjust_window(Window& window, Duration delay) const {
@@ -109,7 +110,7 @@ void Admission::adjust_window(Window& window, Duration delay) const {
     window.size = std::min(window.size, 2 * peak_weight) * (1 - (max_reduction * (1 - (1 / load))));
   } else if (window.size < 2 * peak_weight) {
     const double max_growth =
- window.queued_adjustment_count < lasting_adjustment_count ? max_transient_growth : max_lasting_growth;
+        window.queued_adjustment_count < lasting_adjustment_count ? max_transient_growth : max_lasting_growth;
     // The constant term makes the windows of all session servers converge to equal sizes.
     window.size += 1 + (window.size * max_growth * (1 - load));
   }

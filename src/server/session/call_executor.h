@@ -14,8 +14,8 @@ class CallExecutor {
 
   /// It only stores `calls`, which may be constructed later.
   CallExecutor(ServerContext context, Router& router, SessionTable& sessions, ServerCache& cache,
-               Reader& reader, ReadRunner& reads, CallMonitor& monitor,
-               ActiveCallTable& calls, CallStarter start_call)
+               Reader& reader, ReadRunner& reads, CallMonitor& monitor, ActiveCallTable& calls,
+               CallStarter start_call)
       : context_(context),
         router_(router),
         sessions_(sessions),

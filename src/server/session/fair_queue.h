@@ -19,7 +19,7 @@ struct AdmissionTicket {
   ConnectionId connection{};
   std::uint64_t sequence = 0;  ///< Unique, and ascending in the order of arrival.
   std::size_t weight = 1;
-  TimePoint refusal_time;    ///< The call is refused if it is still queued then.
+  TimePoint refusal_time;  ///< The call is refused if it is still queued then.
 
   // The rest belongs to FairQueue.
   FairQueue* queue = nullptr;  ///< Set while the ticket is queued or counts against the window.

@@ -7,8 +7,8 @@
 
 namespace fieldlock {
 
-/// Estimates how long a call waits for an event loop: the length of an iteration, averaged over time, plus the
-/// least wait in the work queue during a period. A queue that drains within a period thus does not count.
+/// Estimates how long a call waits for an event loop: the length of an iteration, averaged over time, plus
+/// the least wait in the work queue during a period. A queue that drains within a period thus does not count.
 class LoadMeter {
  public:
   static constexpr Duration period = 10ms;
@@ -22,7 +22,8 @@ class LoadMeter {
         std::chrono::duration<double>{now - std::exchange(period_start_, now)} / period;
     const auto mean = std::chrono::duration_cast<Duration>(std::exchange(weighted_sum_, {}) / period_count);
     // One long iteration is a preemption or a page fault, not a queue.
-    delay_ = std::min(mean, std::exchange(previous_mean_, mean)) + std::exchange(min_queue_delay_, Duration::max());
+    delay_ = std::min(mean, std::exchange(previous_mean_, mean)) +
+             std::exchange(min_queue_delay_, Duration::max());
   }
 
   [[nodiscard]] Duration get_delay() const { return delay_; }

@@ -172,10 +172,11 @@ class Coalescer {
   /// Comparing only the prefixes needs no branch, and few of them are equal.
   void sort_by_prefix() {
     std::erase_if(changes_, [](const SortKey& key) { return key.change == nullptr; });
-    boost::sort::pdqsort_branchless(changes_.begin(), changes_.end(), [](const SortKey& left, const SortKey& right) {
-      return (__uint128_t{left.prefix.high} << 64U | left.prefix.low) <
-             (__uint128_t{right.prefix.high} << 64U | right.prefix.low);
-    });
+    boost::sort::pdqsort_branchless(changes_.begin(), changes_.end(),
+                                    [](const SortKey& left, const SortKey& right) {
+                                      return (__uint128_t{left.prefix.high} << 64U | left.prefix.low) <
+                                             (__uint128_t{right.prefix.high} << 64U | right.prefix.low);
+                                    });
   }
 
   NetChangePool pool_;

@@ -29,7 +29,8 @@ TEST(FailoverOrder, TheShardsOfOneServerHaveSeveralFirstSuccessors) {
       successors[voters.at(0)].insert(voters.at(1));
     }
     const std::size_t expected_count = server_count == 7 ? 3 : std::min(server_count - 1, 4U);
-    for (const auto& [server, servers] : successors) EXPECT_EQ(servers.size(), expected_count) << server_count;
+    for (const auto& [server, servers] : successors)
+      EXPECT_EQ(servers.size(), expected_count) << server_count;
   }
 }
 

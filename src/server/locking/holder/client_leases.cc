@@ -10,9 +10,13 @@ constexpr std::size_t frame_cost = 16;
 
 }  // namespace
 
-ClientLeases::ClientLeases(ServerContext context, ClientChannel* channel, std::size_t max_immediate_holder_count,
+ClientLeases::ClientLeases(ServerContext context, ClientChannel* channel,
+                           std::size_t max_immediate_holder_count,
                            std::function<TimePoint()> get_server_lease_limit)
-    : context_(context), channel_(channel), max_immediate_holder_count_(max_immediate_holder_count), get_server_lease_limit_(std::move(get_server_lease_limit)) {}
+    : context_(context),
+      channel_(channel),
+      max_immediate_holder_count_(max_immediate_holder_count),
+      get_server_lease_limit_(std::move(get_server_lease_limit)) {}
 
 void ClientLeases::renew(LeasedClient& client, TimePoint client_sent_time) {
   ClientLease& lease = client.lease;

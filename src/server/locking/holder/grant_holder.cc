@@ -27,7 +27,8 @@ GrantHolder::GrantHolder(ServerContext context, Router& router, const HolderOpti
                          ClientChannel* clients)
     : context_(context),
       router_(router),
-      leases_(context, clients, options.max_immediate_holder_count, [this] { return cache_.get_client_lease_limit(); }),
+      leases_(context, clients, options.max_immediate_holder_count,
+              [this] { return cache_.get_client_lease_limit(); }),
       cache_(context, leases_, options),
       start_time_(context.scheduler.get_time()),
       shards_(context.cluster_map.shard_count),

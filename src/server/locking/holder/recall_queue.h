@@ -18,7 +18,8 @@ class RecallQueue {
 
   RecallQueue(ServerContext context, Handler handler) : context_(context), handler_(std::move(handler)) {}
 
-  /// Handles the recall in `message`, which revokes about `revoke_count` grants, at once if the budget allows.
+  /// Handles the recall in `message`, which revokes about `revoke_count` grants, at once if the budget
+  /// allows.
   void add(Peer sender, const HolderMessage& message, std::size_t revoke_count);
   /// Handles all queued recalls. It must precede a change of any shard's term or lease epoch.
   void drain();
