@@ -27,6 +27,9 @@ alternated, at a load average of 25 to 31 on 32 cores.
 What remains under the lock is a rename's commit, in every second job. The kernel sends no request after a rename, so there is none in which the call
 could wait, and replying early would break P1. c53a700 delays the first poll of a new file's write lock; it was not measured alone.
 
+With the whole workload on 16 local servers and 250 files/s offered, every job completed in three runs of 60 s on 30aff5a. Their random arrivals came to 248, 244 and 247 files/s,
+so the reported runs offer 300. Single runs of 6 s on d138eb5, after a preload of 20,000 files, published 458 files/s of 500 offered, and 357 of 1,000.
+
 ### A wrong guess: notifications
 
 aef4e66 assumed that an early `IN_CREATE` is harmless if the watcher's next lookup or listing waits for the commit. But the create can fail, most often
@@ -34,7 +37,7 @@ because the name exists. The kernel has opened the file by then, and closes it a
 each sent `IN_CREATE`, `IN_OPEN` and `IN_CLOSE_WRITE`. A pipeline that starts on the last of these would read an unfinished file.
 
 FUSE cannot suppress the events, and reverting would cost the 1.8 times. But adding a watch checks the permissions, and the caller's stack shows why.
-So the mount no longer defers creates in a directory that has had an `inotify` watch, or anywhere after a `fanotify` mark.
+So since 30aff5a the mount no longer defers creates in a directory that has had an `inotify` watch, or anywhere after a `fanotify` mark.
 
 ## CPU time of a job
 
