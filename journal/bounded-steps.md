@@ -15,8 +15,8 @@ computed from the limits, not measured.
 | Expiry, and a floor that jumps | All results | Slices, with a wait for the commit after 16 |
 | Results in a split, merge or `rmdir` | All results | One triple for each shard |
 | A handover that 0.1.0 prepared | One frame | Installed in slices |
-| Concurrent splits, as after adding servers | 100,000 entries for each directory | 8 slices for each shard |
-| One fragment move | 100,000 entries, half of them in a split: 14 or 28 MB with the longest names | [Slices](#fragment-moves) of 2,048 entries |
+| Concurrent splits, as after adding servers | 100,000 entries for each directory | 4 slices for each shard |
+| One fragment move | 100,000 entries, half of them in a split: 14 or 28 MB with the longest names | [Slices](#fragment-moves) of 4,096 entries |
 | The end of file lock leases | 1,048,576 locks in one sweep, as after the failure of a rack | 1,024 for each step. The first journals that the lease has ended, so that no successor renews the rest |
 | A fragment that is too large to split | Its names were recalled each second, for nothing | Not attempted |
 | Recall of a directory's names or absent names | 131,072 keys for each holder | 512 keys for each step |
@@ -53,11 +53,34 @@ shards of one server, and could not be replicated by either version.
 Every state between two slices is an ordinary layout, and each slice is the transaction that a split or merge already was. So no stored
 format, recovery rule or model changes; the flag for one merge became a count. A split at the usual 1,024 entries is still one transaction.
 
-In `FragmentMoveTest`, the moved half of 24,000 names of 255 bytes has 3.2 MB. The largest frame is now 0.83 MB, which is two log entries in one append.
+In `FragmentMoveTest`, the moved half of 24,000 names of 255 bytes has 3.2 MB. With slices of 2,048 entries, the largest frame was 0.83 MB, which is two log entries in one append.
 
 The costs: a move of N slices takes about 2 N transactions, and each moved slice outdates the cached layouts. A change of leader leaves
 the pieces where they are; those above the split depth continue to split, so a server keeps at most about one extra fragment's share.
 Halving counts the entries of one half while writers wait, in pages of 4,096. That is why the limit of 100,000 entries stays.
+
+### Slices lost to the writers
+
+The slices were not measured under load at first. `one-stem` had reached 86% to 94% of `create-only`, and now reached **23%**: 129,457 creates/s against 570,838.
+After 2.6 million creates, one server had executed 1.8 million. Each slice released the part's lock to all of the 4,000 waiting writers, and moved
+at most 2,048 entries. So the fragment grew faster than it moved.
+
+The table has three runs of `create-no-layout --rate 100000 --duration 2` for each build, and one preload of `one-stem`, on 16 servers beside other
+work. The runs alternated, except those of the chosen build.
+
+| Slice, entries | New names between two slices | Longest create of `create-no-layout`, ms | The first 2 million names of one stem, creates/s |
+|---|---|---|---|
+| None (ef3157b) | | 288; 201; 233 | |
+| 2,048 | Unlimited | 266; 241; 277 | 134,000, and never spread |
+| 2,048 | 128 | 483; 50; 695 | 191,000 |
+| **4,096** | **256** | 218; 132; 79 | 385,000, with the other work suspended |
+| 8,192 | 512 | 129; 66; 228 | 353,000 |
+
+- A limit that began before the first slice also delayed the writers of small splits, which wait for each other at the layout's lock:
+  370 and 327 ms against 265 and 165. It now begins after the first slice.
+- With 8,192 entries, `NoFrameOfASplitExceedsASlice` failed with a frame of 3.26 MB, the size of two slices. Its bound assumes one slice and 512 KiB,
+  which therefore does not hold in general.
+- The workload's own limit of 100 ms for a create is missed by every build. The moves of one directory are serial.
 
 ## The simulator
 

@@ -61,11 +61,47 @@ The changes within a row were not measured apart, and none was measured alone on
 | Idea | Result |
 |---|---|
 | A create makes about 40 allocations | 19 in the server |
-| Pools of frames and rows | Not built. `malloc`, `free` and their slow paths are about 2,400 of a create's 39,000 instructions, and jemalloc's thread cache already is such a pool. With glibc's allocator, which the library's users may have, they were 7,000 |
 | Varints by word instead of by byte | Kept, for their lack of branches, but no gain was shown: encoding still takes 2,000 instructions of a create, because numbers of two or three bytes pay the full price. A path for two bytes is the next step |
 | The string in `Selection` slows cached stats | Through the shared library, the best batch took 66 ns by handle and 137 by path on ef3157b, and 66 and 116 with that string and stems. The clock is a fifth of both |
 | One record for a call | Not built. The session server's two records and the authority's two are on different loops, and each container takes under 1% of the instructions |
 | Checkpoints | Unchanged, apart from the codec. They take about 1.9 µs for each file and copy, with no function above an eighth of that |
+
+## Pools of frames and rows
+
+3a7dc4b gives coroutine frames a free list for each thread and size class, and 75160c4 reverts it. Both sides below are release builds with the same optimizer profile. Each cell
+is library / server; times are the best of 12 alternating runs on a loaded machine.
+
+| | create | set_size | rename | stat |
+|---|---|---|---|---|
+| Instructions, jemalloc | 6,534 / 27,149 | 6,817 / 25,755 | 7,798 / 41,826 | 7,214 / 20,303 |
+| With the pool | 5,606 / 26,897 | 5,959 / 25,478 | 6,931 / 41,563 | 6,279 / 18,783 |
+| ns, jemalloc | 474 / 2,905 | 503 / 2,223 | 577 / 4,058 | 547 / 1,651 |
+| With the pool | 376 / 2,728 | 406 / 2,142 | 487 / 3,942 | 446 / 1,478 |
+| Allocations, jemalloc | 5.5 / 17.6 | 5.5 / 15.5 | 6.5 / 27.5 | 4.3 / 13.2 |
+| With the pool | 1.5 / 12.5 | 1.5 / 10.5 | 2.5 / 22.5 | 1.3 / 10.3 |
+
+The pool saves a fifth of the library's time here. Over the calls of a published file that is 1.1 µs, or a projected 0.4% of the machine's 267 µs.
+It was reverted because a shippable one needs a bound and a release at thread exit, which is what jemalloc's thread cache is, and it hides a frame's
+use after its destruction from AddressSanitizer. A pool of rows was not built: all allocation together takes 5.5 µs of a file, as the next table shows.
+
+## Where a file's CPU time goes
+
+`perf record -a -g` for 3 s of `hot-directory --rate 100000 --preload 1000000` on 3c8c552, with 16 servers on one machine. Samples are grouped by their innermost
+function. The window held the servers' checkpoints, and the whole run took 267 µs for each file.
+
+| µs for each file | Kernel | OpenSSL | Allocator | The rest |
+|---|---|---|---|---|
+| The servers' event loops | 64 | 20 | 4.2 | 63 |
+| The library's I/O threads, with the generator's checks | 28 | 6 | 1.3 | 21 |
+
+Checkpoints took 37 µs, the generator's other threads 13 and journals 10. `send` alone is 31% of the loops and 37% of the I/O threads. No function of
+Fieldlock has over 1.5% of the loops. So frames cost more than all protocol logic, and their count is the next limit.
+
+- **Sparse result frames** (042bab5, reverted by 0b6a035) waited up to three intervals if they held under a sixth of their session's calls. The gain at saturation was
+  below the noise; the figures were not kept.
+- **Prefetching** (aead263) starts an authority's requests in batches of up to 24, whose cache misses overlap. PREFETCH
+  The same commit answers simple reads without a task, and queues results instead of suspending a frame until their commit. Those two, and the library's prefetch of
+  a result's frames (cf40d13), were not measured alone.
 
 ## The distance to the limit
 
@@ -77,15 +113,13 @@ the rules of a create twice.
 It would also gain little. All calls of a published file take about 12 µs in this benchmark, and the machine spends about 200 µs on a file at
 saturation. Followers, TCP and TLS explain only a part. The same functions are several times slower in a real loop, which runs a few calls between
 system calls and finds code and data out of its caches. That is inferred, since no counter of misses exists here; it
-fits the gain of the compiler's optimizations. The next steps are larger batches for each iteration, a prefetch of the row
-index for all requests of a frame, and a smaller `InodeValue`. OpenSSL 3.0 also looks up parameters by name for each record, in about 1% of the machine's time.
+fits the gain of the compiler's optimizations. The next steps are larger batches for each iteration,
+and a smaller `InodeValue`. OpenSSL 3.0 also looks up parameters by name for each record, in about 1% of the machine's time.
 
-## Open: saturation with a large directory
+## Saturation with a large directory
 
 On afeef1d, `hot-directory:150000:8` on one machine completed 79,900 to 83,400 files/s with 2 million preloaded files, and 101,000 to 113,600 with
-100,000 files and random temporary names. [An earlier commit](compiler-optimization.md) had completed 120,400 to 132,400 in 6 s with 300,000. The work on
-speed had used the small preloads, and so missed this. The preload is the suspect, but it was not varied alone, and the cause is not profiled.
-That profile is the next step.
+100,000 files and random temporary names. The work on speed had used small preloads, and so missed this. [The cause](one-machine-capacity.md#rows) was the row cache.
 
 ## A check for a regression at 50,000 files/s
 

@@ -14,10 +14,23 @@ symlinks, at which a call ends. It applies the results without consulting its ca
 
 Calls share a read only if all its names are equal. Sharing a prefix would let one locked file delay the stats of its neighbours.
 
-**A mutation still takes two round trips**: the path, and then the mutation. A result is stored on the shard of the target. If the
+## One round trip for a mutation
+
+A mutation still took two round trips: the path, and then the mutation. A result is stored on the shard of the target. If the
 session server resolved the path and then failed, the client would not know that shard, and after a rename of an ancestor its resend would
-apply a second time elsewhere. A safe design, not built: on such a resend, every shard either returns the result or journals that the
-sequence is void. That is a commit on all shards for each cold mutation in flight at a failover, and one unavailable shard blocks it.
+apply a second time elsewhere.
+
+| Option | Verdict |
+|---|---|
+| Resend to the shard to which the path leads now | Applies twice: `VOID_ON_PATH_SHARD` of `models/chained_mutation.pml` |
+| **Chain the mutation to its lookup, and void it on all shards if the lookup's answer is lost** | Chosen (6a0ebfb) |
+
+The session server answers the lookup as it starts the mutation, so the client lacks the shard only during the lookup, and not during the commit.
+A void request is a commit on all shards, and one shard without a leader blocks it. A session therefore chains at most 32 lookups at once.
+The other cost is that a timeout during the lookup now gives `unknown`.
+
+`round_trips_per_call` of `cold-tree` fell from 1.40 to 1.00. On one machine no latency gain is visible: a create's p50 was 2.5 ms on 3c8c552, in one
+run, against 2.3 to 2.4 below. The saved round trip takes 0.16 ms there. It was not measured on separate machines.
 
 ## Reports
 
@@ -62,5 +75,23 @@ Medians in ms of one Python client that makes each directory and then two files 
 | 500 siblings | Before | 2.99 | 2.08 | 1.45 |
 | | After | 2.43 | 1.58 | 1.14 |
 
-So a mkdir among many siblings still costs two creates. The first create includes the lookup of the new name, which a grant in
-the result of mkdir would save.
+With chained mutations, `scripts/measure-operations mkdir` on 16 servers gave 2.86 ms for a mkdir among 300 siblings, 2.36 for the first create and 1.98 for
+the second, in one run of 2b7ca8e. That is 1.4 and 1.2 creates, where 0.1.0 took 2 to 4 each.
+
+The mkdir waits for the slower of two shards' commits, and for a round trip between them. Only placing all siblings on one shard would save that.
+The first create includes the session server's lookup of the new name. A grant in the result of mkdir would save at most those 0.4 ms, and was not built:
+a stored result is returned to resends, so the grant would need a path of its own.
+
+## A cache that survives a move
+
+A session that follows a redirect drops its grants. The options, of which only the last was built:
+
+| Option | Verdict |
+|---|---|
+| The new server adopts the grants | It must hold each of them from its authority first. That is the same reads as a refill, for unused keys too |
+| The old connection stays open for the old grants | Two leases and two revoke streams in one cache. The revokes would still wait for the slow server that the session left |
+| No moves | The leaders of a hot directory would keep their sessions; [moving those](session-balancing.md) is what relieves them |
+| **Move only if the refill is cheap** | Chosen (6a0ebfb). A session stays if its cache exceeds its recent calls by over 1,024 entries |
+
+So a large cache of a session with few calls is never dropped by a redirect, and a session that moves has a refill of at most 1,024 reads plus 5 s of its own calls.
+cf40d13 also lets a session with up to 1,024 calls in flight move, instead of 256: readers with 512 had stayed on the slowest leader. Neither change was measured alone.
