@@ -99,7 +99,9 @@ Fieldlock has over 1.5% of the loops. So frames cost more than all protocol logi
 
 - **Sparse result frames** (042bab5, reverted by 0b6a035) waited up to three intervals if they held under a sixth of their session's calls. The gain at saturation was
   below the noise; the figures were not kept.
-- **Prefetching** (aead263) starts an authority's requests in batches of up to 24, whose cache misses overlap. PREFETCH
+- **Prefetching** (aead263) starts an authority's requests in batches of up to 24, whose cache misses overlap. Three alternating runs of
+  `PRELOAD=100000 IO_THREADS=4 scripts/measure-loops 3:1` on 5aa5aa2, beside other work, gave 514,138, 533,826 and 477,118 creates/s. With the prefetcher's call
+  disabled they gave 484,543, 488,898 and 459,056, so it gains 4% to 9%.
   The same commit answers simple reads without a task, and queues results instead of suspending a frame until their commit. Those two, and the library's prefetch of
   a result's frames (cf40d13), were not measured alone.
 

@@ -35,8 +35,23 @@ a create took 21. Each contributor's counters always have an uncommitted change,
 
 The committed state is not always fresh enough: a transaction's steps are applied after its acknowledgement, in an entry that
 commits later. Dropping the copies at each such step would drop them all the time in the main job. A rename within a directory
-changes only the mtime, so it updates the copies instead. Every other transaction drops them, and gathers beside
-replacements or remote unlinks wait for a commit as before.
+changes only the mtime, so it updates the copies instead. At first every other transaction dropped them.
 
 In the simulator, beside 7,000 renames a second to absent names, all 1,515 reads of counters used a copy. Statistics took 3.1 ms
 at the median and 3.7 at p99, and a create 4.1 and 6.0.
+
+## Beside unlinks
+
+In `hot-directory-steady`, each unlink of a file whose inode is apart from its name dropped the copies. A gather also waited for the home shard's transactions before it
+asked the contributors, which then waited for theirs. aae7d4f makes two changes:
+
+- A committed change of names or links adds its difference to the copies. They are still dropped if the bytes that it moves may come from an uncommitted size. That
+  cannot be so for the removal of a last link, which has locked the size since its prepare.
+- The home shard asks the known contributors at once, and afterwards any that it has found meanwhile.
+
+Three alternating runs of `hot-directory-steady --rate 20000 --preload 20000 --duration 4`, on 16 servers beside other work. The two changes were not measured apart.
+
+| Directory statistics, ms | p50 | p99 |
+|---|---|---|
+| 5aa5aa2 with aae7d4f reverted | 16.6; 16.4; 16.9 | 96.5; 31.1; 27.4 |
+| 5aa5aa2 | 9.0; 8.5; 8.7 | 19.8; 14.9; 16.6 |

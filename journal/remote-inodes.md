@@ -19,7 +19,7 @@ files whose two names were chosen to be on one shard or on two. Latency is for o
 
 ## Options
 
-None was built. The gains are projections from counting messages and records.
+The gains are projections from counting messages and records. Only the first was built, [later](#forwarded-lookups).
 
 | Option | Gain | Why not |
 |---|---|---|
@@ -32,3 +32,27 @@ None was built. The gains are projections from counting messages and records.
 The first stat by another client must learn the inode from the name's shard, so no routing removes the second shard. Only moving the row does. Its design: the
 entry records the inode's shard; a rename of a file with one link, no grants and no locks carries the row in its prepare; the old shard redirects
 calls by handle; an unlink erases the forwarding row lazily, since a dangling one only yields `ESTALE`.
+
+## Forwarded lookups
+
+82e7d0a builds the first option without its cost. The name's shard tracks nothing: it tells the session server that it has forwarded the read. After 100 ms without an answer,
+that server asks both shards itself.
+
+Three alternating runs of `hot-directory-steady --rate 20000 --preload 20000 --duration 4`, on 16 servers beside other work. Each build is 5aa5aa2 with one change.
+
+| p50, ms | Uncached stat | Directory statistics | Unlink | Messages with decisions, for 33,000 transactions |
+|---|---|---|---|---|
+| As shipped | 1.68; 1.67; 1.65 | 9.0; 8.5; 8.7 | 5.7; 5.4; 5.5 | 24,785; 25,255; 24,821 |
+| No forwarding | 1.63; 1.74; 1.74 | 8.7; 9.2; 9.3 | 5.3; 5.8; 5.9 | 25,131; 24,801; 24,855 |
+| Decisions of unlinks wait up to 4 ms for a batch | 1.65; 1.69; 1.64 | 12.8; 13.4; 12.4 | 5.0; 5.8; 5.2 | 21,054; 20,769; 20,908 |
+
+About 9,700 of 160,000 stats were forwarded, so the gain is below the noise of one machine. It was not measured on separate machines, where a hop takes milliseconds.
+
+## The unlink
+
+It remains a transaction, with one commit. In `hot-directory-steady` at 50,000 files/s, all unlinks had a p50 of 6.3 ms and a p99 of 13.1, against 5.5 and 10.6 for creates.
+Participants, the coordinator's decisions and the staging, of unlinks and renames together, were 4% of the loops' samples. That is about the most CPU time that moving the row could
+save there, apart from messages, so it was not built.
+
+Batching the decisions of unlinks, as for renames, is one more condition in `Transaction::decide`. The table's last row shows why it was dropped: it saves a sixth of those
+messages, but a gather must wait for each unlink's decision, and took 4 ms longer.
