@@ -409,7 +409,7 @@ One run uses the disk, and the others tmpfs. The faults are:
 ### Faults found
 
 Ten runs of `3c8c552`, with 1,865,211 calls and 43 faults, gave the first two rows. The same ten configurations with both fixes gave no violation in 1,688,915 calls.
-Testing the fixes gave the other two. None needs an injected fault.
+Testing the fixes gave the other two rows. Eleven runs of `6e2632a` gave no violation in 1,703,782 calls. None needs an injected fault.
 
 | Fault | Cause | Fix |
 |---|---|---|
@@ -424,24 +424,24 @@ because the kernel looks them up in turn.
 
 ### Promises and counts
 
-On commit `6e2632a`, 11 runs with 46 faults gave **no violation** in 1,703,782 calls, of which 35,892 were resent.
-During the 5 cuts of links, no call waited over 0.80 s, against a limit of 3 s; that omits calls on contended locks, and listings.
+On commit `30aff5a`, 11 runs with 47 faults gave **no violation** in 1,855,147 calls, of which 37,587 were resent.
+During the 5 cuts of links, no call waited over 0.73 s, against a limit of 3 s; that omits calls on contended locks, and listings.
 
 | Promise | Check | Cases |
 |---|---|---|
-| P1, P2, P5 | A file's create, size, rename and unlink, the reads of others and both final listings have a linearization | 661,062; on mounts 294,910 |
-| P2, P5 | So have the racing creates, unlinks, renames, exchanges and stats of four names | 163,856; with mounts 120,416 |
-| P2, P3 | So have a size, an owner and an xattr, also for a paused or cut-off holder | 399,593; 246,069 cached |
-| P2 | A create follows its ancestor's chmod, and its ancestor's exchange | 124,265; 51,145 |
-| P5 | A mutation below such an ancestor applies once, and never after an error or `retry` | 128,956 |
-| P2, S2 | File and byte counts are between the acknowledged and the started changes | 291,998; 40,290 exact |
-| P2 | A paged listing has each lasting name once, and no absent name | 200 |
-| P3 | No two increments under an explicit lock write the same value | 11,194 |
-| P4 | Direct and recursive totals equal a recount in both final listings | 12,508 |
-| S3 | Of two opposing directory renames, exactly one succeeds | 1,435 |
-| Mount | A closed append is in the file once, whole and in order, with `O_APPEND` or `RWF_APPEND` | 80,454 |
-| Mount | Another mount sees a closed file's bytes, and a directory's link count | 25,248; 5,740 |
-| File locks | No two increments under `flock`, or under POSIX and OFD locks, write the same value | 12,771; 13,950 |
+| P1, P2, P5 | A file's create, size, rename and unlink, the reads of others and both final listings have a linearization | 738,728; on mounts 334,939 |
+| P2, P5 | So have the racing creates, unlinks, renames, exchanges and stats of four names | 176,059; with mounts 132,278 |
+| P2, P3 | So have a size, an owner and an xattr, also for a paused or cut-off holder | 417,534; 253,242 cached |
+| P2 | A create follows its ancestor's chmod, and its ancestor's exchange | 128,281; 55,679 |
+| P5 | A mutation below such an ancestor applies once, and never after an error or `retry` | 134,523 |
+| P2, S2 | File and byte counts are between the acknowledged and the started changes | 324,268; 52,180 exact |
+| P2 | A paged listing has each lasting name once, and no absent name | 198 |
+| P3 | No two increments under an explicit lock write the same value | 13,155 |
+| P4 | Direct and recursive totals equal a recount in both final listings | 13,302 |
+| S3 | Of two opposing directory renames, exactly one succeeds | 1,508 |
+| Mount | A closed append is in the file once, whole and in order, with `O_APPEND` or `RWF_APPEND` | 85,727 |
+| Mount | Another mount sees a closed file's bytes, and a directory's link count | 27,999; 6,242 |
+| File locks | No two increments under `flock`, or under POSIX and OFD locks, write the same value | 15,756; 15,628 |
 
 ### Controls
 
@@ -456,8 +456,10 @@ Each of 22 falsified records, one for each check, failed that check. Four bugs w
 
 ### Long waits
 
-- **A one-way partition of 2 of 5 servers delayed calls by up to 3.24 s**, against the limit of 3 s for cut links. The other three took 2.21, 2.66 and 2.74 s, at load averages of about 30 on 32 cores.
-  No detour exists then, so it costs an election and a lease. The calls resumed before the links returned. Partitions in both directions took at most 2.28 s.
+These cover all sets of runs.
+
+- **A one-way partition of 2 of 5 servers twice exceeded the limit of 3 s for cut links**, with 3.24 and 3.26 s. Both began 1 s after a mount was killed and 2.5 s after a pause of servers; the cause is
+  not isolated. Eight others took 2.21 to 2.74 s. No detour exists then, so calls wait for an election and a lease. Partitions in both directions took at most 2.28 s.
 - A killed mount's file lock lasted 23 s, because three further faults changed leaders, and [each change starts its lease again](../docs/reference/file-locks.md#failures).
 
 ### Not checked
