@@ -108,7 +108,7 @@ Fieldlock has over 1.5% of the loops. So frames cost more than all protocol logi
 ## The distance to the limit
 
 [docs/design/roofline.md](../docs/design/roofline.md#one-call) estimates 2,600 cycles for the server's logic of a create, against 9,400 measured
-with warm caches, or 6,700 with the profile. The rest is generality: a plan with sorted locks, steps as variants, rows that are encoded before they are
+with warm caches, or 6,700 with the profile; 3c8c552 took 7,600 on a loaded machine. The rest is generality: a plan with sorted locks, steps as variants, rows that are encoded before they are
 buffered, and messages that are variants of all requests. A special path for local creates could remove perhaps half, but would state
 the rules of a create twice.
 
