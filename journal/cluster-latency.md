@@ -44,3 +44,18 @@ Single runs on the first set, against 19.4 / 32.5 at 50,000 files/s and 28.2 / 4
 | One session loop and one shard loop | 50,000 | 19.0 / 34.3 | |
 | The library spaces frames by a whole round trip, from 2 calls on | 100,000 | 30.5 / 55.6 | 5% fewer segments |
 | Polling every 0.6 ms from 2,000 events/s on | 100,000 | 33.8 / 56.9 | 7% fewer segments |
+
+## What remains
+
+[performance.md](../docs/performance.md#separate-machines) has the results. A third run at 150,000 files/s had not ended when the machines were released.
+
+- **A slow leader.** Sessions leave a machine whose host takes its cores, but its hot shards stay. In the three runs above, its commits took 13 to 19 ms against a
+  mean of 10, and it served an eighth of the directory. `move_slow_leaders` ([leader-balance.md](leader-balance.md)) was not tried on those machines.
+- **`many-sessions`.** No thread of a server was much over 40% busy. A session has one worker and 1.25 Poisson arrivals a second, so with jobs of 50 to 80 ms, 6 to 10% of
+  the creates first wait for their session's previous job. The create's p99 is thus about one call plus most of a job: 100 ms in a run whose `set_size` had 46.
+  That cause is inferred; a run with even arrivals was not made. Only shorter calls can help, and a session with one call cannot share packets. Two short runs did count, with 72 and 80 ms,
+  but only because a disturbed echo had raised their tail to the cap.
+- **Segments.** Fieldlock's sockets have 9 for each file, and the machines count 34. An echo of the clients' calls alone counts 30 ([link-batching.md](link-batching.md)). At
+  100,000 files/s the machines count 21.
+- **1 million creates/s from 2,000 sessions of 20 workers** gave 44.6 / 889 in one run. 40,000 workers allow a mean of 40 ms, and the servers sent 276,000 frames/s to clients.
+  480 sessions of 200 workers need under half of those frames, and have a p50 of 26 ms. Spacing the library's frames by more than 4 ms was not tried on this load.
