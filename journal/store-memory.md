@@ -38,3 +38,9 @@ in the filters and indexes of checkpoints, 40 MB in rows and calls.
 - `narenas:1` gained nothing.
 - Each event loop reserves 64 MiB for receiving. It dominates a heap profile, but is not resident.
 - The default budgets stay, because they suit the intended size. Small stores therefore exceed 4 bytes a file.
+
+## Open: the peak under saturating creates
+
+`scripts/measure-operations memory` creates 10 million files at a time on 3 servers with the default budgets, and lists them. On 5aa5aa2, beside other work, the highest peak
+after each step was 805, 934, 934 and 1,007 MiB in one run. In another, at a load average of up to 126, it was 814; 1,212; 1,285; 1,285; 1,289; 1,421; 1,421. The load differs from that of the
+677 MiB of 0.1.0, which was not run with this script. No heap profile was taken. Suspects are the filters of a store whose compactions lag, and the freed pages of more threads.
