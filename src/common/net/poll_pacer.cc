@@ -1,13 +1,3 @@
-#include <cstdlib>
-#include <sched.h>
-#ifndef XE
-#define XE(n,d) ([]{static const long v=getenv(n)?atol(getenv(n)):d; return v;}())
-#endif
-#include <cstdlib>
-#include <sched.h>
-#ifndef XE
-#define XE(n,d) ([]{static const long v=getenv(n)?atol(getenv(n)):d; return v;}())
-#endif
 #include "common/net/poll_pacer.h"
 
 namespace fieldlock {
@@ -21,14 +11,14 @@ constexpr std::size_t min_window_event_count = 100;
 }  // namespace
 
 Duration PollPacer::get_delay(TimePoint time) const {
-  return is_pacing_ ? last_poll_time_ + (poll_interval + XE("X_POLL",0) * 1us) - time : Duration{};
+  return is_pacing_ ? last_poll_time_ + poll_interval - time : Duration{};
 }
 
 void PollPacer::record_poll(TimePoint time, std::size_t event_count) {
   last_poll_time_ = time;
   window_event_count_ += event_count;
   if (time - window_start_ < window) return;
-  is_pacing_ = window_event_count_ * window >= XE("X_POLLN",long(min_window_event_count)) * (time - window_start_);
+  is_pacing_ = window_event_count_ * window >= min_window_event_count * (time - window_start_);
   window_start_ = time;
   window_event_count_ = 0;
 }

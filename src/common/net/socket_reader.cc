@@ -1,8 +1,3 @@
-#include <cstdlib>
-#include <sched.h>
-#ifndef XE
-#define XE(n,d) ([]{static const long v=getenv(n)?atol(getenv(n)):d; return v;}())
-#endif
 #include "common/net/socket_reader.h"
 
 #include <sys/socket.h>
@@ -25,7 +20,7 @@ std::expected<std::string_view, int> SocketReader::read(const Descriptor& socket
   std::string_view input{buffer.data(), static_cast<std::size_t>(peeked_count)};
   if (has_retained_byte_) input.remove_prefix(1);
   // Without new input, the next read must find what made the socket readable: its end or an error.
-  const bool retains_byte = !XE("X_NOKEEP",0) && !input.empty() && input.size() <= max_small_read_bytes;
+  const bool retains_byte = !input.empty() && input.size() <= max_small_read_bytes;
   const ssize_t discarded_count = peeked_count - (retains_byte ? 1 : 0);
   if (discarded_count > 0 && recv(socket.get(), buffer.data(), discarded_count, MSG_TRUNC) != discarded_count)
     return std::unexpected(ECONNRESET);

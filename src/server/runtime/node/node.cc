@@ -1,13 +1,3 @@
-#include <cstdlib>
-#include <sched.h>
-#ifndef XE
-#define XE(n,d) ([]{static const long v=getenv(n)?atol(getenv(n)):d; return v;}())
-#endif
-#include <cstdlib>
-#include <sched.h>
-#ifndef XE
-#define XE(n,d) ([]{static const long v=getenv(n)?atol(getenv(n)):d; return v;}())
-#endif
 #include "server/runtime/node/node.h"
 
 #include <deque>
@@ -38,8 +28,6 @@ struct LoopState {
 
 NodeOptions complete_options(NodeOptions options) {
   options.authority.shard_loop_count = std::max(options.loops.shard_loop_count, 1U);
-  options.rounds.min_interval = XE("X_ROUND",0) * 1us;
- options.replication.pipeline.spare_eager_follower_count = XE("X_SPARE",1);
   return options;
 }
 
@@ -221,12 +209,7 @@ class Node::Components : public LeadershipListener, public Administration, priva
     const Mesh::Handler& handler = handlers[std::to_underlying(id)];
     const bool is_peer_loop = id == peer_loop;
     // Proposals wait for a round, so that a frame has few entries. Syncs do not: a commit would take longer.
-    bool is_round_due = endpoint.is_round_due();
-    if (const Duration tick = XE("X_TICK",0) * 1us; tick > 0s) {
-      static TimePoint next; static Timer& timer = *new Timer;
-      if (scheduler.get_time() < next) is_round_due = false;
-      if (is_round_due) { next = TimePoint{(scheduler.get_time().time_since_epoch() / tick + 1) * tick}; timer = {scheduler, next, [] {}}; }
-    }
+    const bool is_round_due = endpoint.is_round_due();
     // Each step can make work for the others, all without I/O.
     for (bool has_work = true; has_work;) {
       scheduler.run_ready();
