@@ -62,3 +62,64 @@ profile: `preadv2`, whose result they verify, was 0.3% of the loops before the c
 - **Unix sockets** between local processes. In a microbenchmark of 16 threads, a frame of 1,200 bytes cost 5.9 µs against 11.6 with TCP, and Reno or
   CUBIC instead of BBR saved under 1 µs. That projects to 3 of 29 cores. It was not built, because no cluster of separate machines would gain.
 - Confining background threads to the last quarter of the cores: no change of any latency.
+
+## Checkpoints and compactions
+
+**The coalescer keeps each sort key beside its change** (a7940d2), and prefetches further ahead. Alternating runs of 10 s at 70,000 files/s, with
+1,000 preloaded files:
+
+| | Without | With (chosen) |
+|---|---|---|
+| Cores of the 16 checkpoint threads | 2.47; 2.13; 1.96 | 2.15; 2.04; 1.88 |
+| Stolen cores | 0.47; 0.49; 0.02 | 0.12; 0.06; 0.01 |
+| create p99, ms | 13.0; 16.7; 9.8 | 33.8; 9.6; 10.03 |
+
+Only the third pair is undisturbed. It suggests a gain of 4% of the checkpoints' CPU time, and none in latency. Its p99 is also 2 ms above that of runs with the
+full preload. The likely cause, not isolated, is that new journals still prewrite their segments, which took 0.15 cores here.
+
+**A rate limiter for compactions** (3c8c552) was meant to shorten the journal's syncs, and 306e973 reverts it. It started at 13 MiB/s, so no compaction
+had finished 5 s after 800,000 creates. It also applied to the compactions that free a full disk. Its effect on latency was not measured, and
+70,000 files/s holds without it.
+
+## The steady workload misses one limit
+
+`hot-directory-steady` at 50,000 files/s had a create p99 of 7.7 ms in a run of 15 s, but of 11.1 and 11.2 ms in two of 10 minutes. A short run does not predict it.
+
+| Cores | 15 s | 10 minutes |
+|---|---|---|
+| Event loops | 14.8 | 14.4; 14.3 |
+| Checkpoints | 2.4 | 2.6; 2.5 |
+| Compactions | Under 0.05 | 2.8; 2.8 |
+| Journal syncs | 1.3 | 1.3; 1.3 |
+| The generator | 7.3 | 6.6; 6.6 |
+
+The median create stays at 5.3 ms, and the tail does not grow after the first two minutes. In 38 and 25 of the 600 seconds, the job p99 was over 40 ms, and once 434 ms.
+The median of directory statistics rose from 4 to 16 ms, which is unexplained. Compactions of 15 copies on the journals' disk are the
+only added work in the table, and so the suspect; those seconds were not traced. The next experiment is a limiter that exempts small stores and full disks.
+
+## Cores at 500 files/s
+
+The target is 4 cores. With the bystanders, that rate is 3,250 changes a second, which rarely share an entry, and 9 servers sync each entry at once.
+The 16 loops wake 55,000 times a second, and the journal threads 48,000 times. In a profile of the loops beside other load, 33% of the samples were in
+`epoll_pwait2`, nearly all in the context switch, 26% in `send`, including the receiver's wake-up, and 4% in `recv`.
+
+Single runs of 4 s. Cores are the sum of the server threads' `schedstat`. "Aligned" leaders propose only at multiples of an interval on the host's clock, so
+that the entries of different shards share a sync.
+
+| Variant | Cores | create p50, ms | Uncached stat p50, ms |
+|---|---|---|---|
+| Unchanged (chosen) | 7.6 | 2.0 | 0.5 |
+| Aligned at 1 ms | 7.4 | 2.5 | 0.4 |
+| At 2 ms | 6.7 | 3.1 | 0.4 |
+| At 3 ms | 5.7 | 3.6 | 0.5 |
+| At 2 ms, without the spare eager follower | 5.7 | 2.9 | 0.5 |
+| Rounds of at least 1 ms | 6.9 | 3.9 | 1.1 |
+| Polling every 500 µs from 2,000 events/s | 5.2 | 3.5 | 1.1 |
+| Every 400 µs, and aligned at 2 ms | 5.1 | 3.8 | 0.9 |
+
+No variant reaches the target, and each slows blocking callers. The commit "Prototype aligned proposals and slower polling for light load" has the switches, and the next commit reverts it.
+
+**Alignment at 2 ms seemed to meet the target:** `/proc/stat` showed 3.1 cores beside the generator's, against 6.4 unchanged. `schedstat` contradicts that.
+`/proc/stat` samples at the kernel's ticks, so it presumably misses work that starts just after them.
+
+At 70,000 files/s, alignment at 1 ms had a create p99 of 7.6 ms and at 2 ms of 9.4 ms, in single runs of 8 s. Unchanged servers had 8.5 ms over 30 s.
