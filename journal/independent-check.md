@@ -409,7 +409,7 @@ One run uses the disk, and the others tmpfs. The faults are:
 ### Faults found
 
 Ten runs of `3c8c552`, with 1,865,211 calls and 43 faults, gave the first two rows. The same ten configurations with both fixes gave no violation in 1,688,915 calls.
-Testing the fixes gave the other two rows. Eleven runs of `6e2632a` gave no violation in 1,703,782 calls. None needs an injected fault.
+Testing the fixes gave the other two rows. Eleven runs of `6e2632a` gave no violation in 1,703,782 calls, and eleven of `30aff5a` none in 1,855,147. None needs an injected fault.
 
 | Fault | Cause | Fix |
 |---|---|---|
@@ -424,24 +424,24 @@ because the kernel looks them up in turn.
 
 ### Promises and counts
 
-On commit `30aff5a`, 11 runs with 47 faults gave **no violation** in 1,855,147 calls, of which 37,587 were resent.
-During the 5 cuts of links, no call waited over 0.73 s, against a limit of 3 s; that omits calls on contended locks, and listings.
+On commit `a4261eb`, 11 runs with 42 faults gave **no violation** in 695,351 calls, of which 28,744 were resent.
+During the 5 cuts of links, no call waited over 2.74 s, against a limit of 3 s; that omits calls on contended locks, and listings.
 
 | Promise | Check | Cases |
 |---|---|---|
-| P1, P2, P5 | A file's create, size, rename and unlink, the reads of others and both final listings have a linearization | 738,728; on mounts 334,939 |
-| P2, P5 | So have the racing creates, unlinks, renames, exchanges and stats of four names | 176,059; with mounts 132,278 |
-| P2, P3 | So have a size, an owner and an xattr, also for a paused or cut-off holder | 417,534; 253,242 cached |
-| P2 | A create follows its ancestor's chmod, and its ancestor's exchange | 128,281; 55,679 |
-| P5 | A mutation below such an ancestor applies once, and never after an error or `retry` | 134,523 |
-| P2, S2 | File and byte counts are between the acknowledged and the started changes | 324,268; 52,180 exact |
-| P2 | A paged listing has each lasting name once, and no absent name | 198 |
-| P3 | No two increments under an explicit lock write the same value | 13,155 |
-| P4 | Direct and recursive totals equal a recount in both final listings | 13,302 |
-| S3 | Of two opposing directory renames, exactly one succeeds | 1,508 |
-| Mount | A closed append is in the file once, whole and in order, with `O_APPEND` or `RWF_APPEND` | 85,727 |
-| Mount | Another mount sees a closed file's bytes, and a directory's link count | 27,999; 6,242 |
-| File locks | No two increments under `flock`, or under POSIX and OFD locks, write the same value | 15,756; 15,628 |
+| P1, P2, P5 | A file's create, size, rename and unlink, the reads of others and both final listings have a linearization | 179,493; on mounts 71,544 |
+| P2, P5 | So have the racing creates, unlinks, renames, exchanges and stats of four names | 55,046; with mounts 33,669 |
+| P2, P3 | So have a size, an owner and an xattr, also for a paused or cut-off holder | 287,483; 206,580 cached |
+| P2 | A create follows its ancestor's chmod, and its ancestor's exchange | 54,741; 19,046 |
+| P5 | A mutation below such an ancestor applies once, and never after an error or `retry` | 60,146 |
+| P2, S2 | File and byte counts are between the acknowledged and the started changes | 83,682; 10,506 exact |
+| P2 | A paged listing has each lasting name once, and no absent name | 156 |
+| P3 | No two increments under an explicit lock write the same value | 3,973 |
+| P4 | Direct and recursive totals equal a recount in both final listings | 8,004 |
+| S3 | Of two opposing directory renames, exactly one succeeds | 847 |
+| Mount | A closed append is in the file once, whole and in order, with `O_APPEND` or `RWF_APPEND` | 26,485 |
+| Mount | Another mount sees a closed file's bytes, and a directory's link count | 8,495; 3,578 |
+| File locks | No two increments under `flock`, or under POSIX and OFD locks, write the same value | 2,339; 2,446 |
 
 ### Controls
 
@@ -456,7 +456,8 @@ Each of 22 falsified records, one for each check, failed that check. Four bugs w
 
 ### Long waits
 
-These cover all sets of runs.
+The runs of `a4261eb` shared 32 cores with other work, at a load average of 67 to 116, so fewer calls and faults fitted into them. Within a partition, a call then waited
+4.31 s, and within one-way partitions 2.97 and 3.43 s; time after a fault's end is not counted. In the earlier sets, a cut link delayed no call by over 0.83 s, and:
 
 - **A one-way partition of 2 of 5 servers twice exceeded the limit of 3 s for cut links**, with 3.24 and 3.26 s. Both began 1 s after a mount was killed and 2.5 s after a pause of servers; the cause is
   not isolated. Eight others took 2.21 to 2.74 s. No detour exists then, so calls wait for an election and a lease. Partitions in both directions took at most 2.28 s.
@@ -469,7 +470,7 @@ under load, shared mappings, `io_uring`, and mounts or their callers other than 
 
 ### Changed tests
 
-This covers `feb468f` to `30aff5a`. Nothing had to be restored.
+This covers `feb468f` to `30aff5a`, after which only formatting changed before `a4261eb`. Nothing had to be restored.
 
 | Change | Finding |
 |---|---|
