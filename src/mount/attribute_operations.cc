@@ -49,12 +49,14 @@ Attributes apply_change(const Request& request, InodeId inode, const AttributeCh
   if (file) return file->change_attributes(change, options);
   const Result<EmptyReply> result =
       std::visit([&](const auto& call) { return request.try_call_cluster(call, options); }, change);
-  const bool is_orphan = has_status(result, Status::stale);
-  if (!is_orphan) check_result(result);
-  // The kernel asks again before it reports any attribute, so the reply needs no further call.
+  if (!has_status(result, Status::stale)) {
+    check_result(result);
+    const Result<StatReply> reply = request.try_call_cluster(Stat{inode, Groups::simple}, options);
+    if (!has_status(reply, Status::stale)) return check_result(reply).attributes;
+  }
   return file_system.nodes.access_node(inode, [&](Node& node) {
-    if (is_orphan) mark_as_orphan(node.attributes);
-    apply_orphan_change(node.attributes, change, is_orphan ? options.credentials : Credentials{});
+    mark_as_orphan(node.attributes);
+    apply_orphan_change(node.attributes, change, options.credentials);
     return node.attributes;
   });
 }
