@@ -25,15 +25,16 @@ class MountBenchmark : public Mount {
   /// Returns the command of one process with `mount_points`.
   [[nodiscard]] std::vector<std::string> make_command(const std::vector<std::string>& mount_points,
                                                       const std::vector<std::string>& flags = {}) const {
-    std::vector<std::string> command{get_executable_path("fieldlock-bench"),
-                                     "--config=" + cluster_->get_client_config_path().string(),
-                                     "--workload=" WORKLOAD_DIRECTORY "/hot-directory-mounts.toml",
-                                     "--sessions=2",
-                                     "--rate=40",
-                                     "--duration=3",
-                                     "--preload=100",
-                                     "--normal-priority",
-                                     "--json"};
+    std::vector<std::string> command{
+        get_executable_path("fieldlock-bench"),
+        "--config=" + cluster_->get_client_config_path().string(),
+        "--workload=" + std::string{WORKLOAD_DIRECTORY} + "/hot-directory-mounts.toml",
+        "--sessions=2",
+        "--rate=40",
+        "--duration=3",
+        "--preload=100",
+        "--normal-priority",
+        "--json"};
     command.insert(command.end(), flags.begin(), flags.end());
     command.emplace_back("--mounts");
     command.insert(command.end(), mount_points.begin(), mount_points.end());
