@@ -85,10 +85,11 @@ class MountCreate : public Mount, public testing::WithParamInterface<bool> {
     return get_error_number(file.get());
   }
 
-  /// A slow run adds polls of the write lock, so this returns the least count of several.
-  std::uint64_t count_calls(const std::function<void()>& action) {
+  /// A slow run adds polls of the write lock, so this returns the least count of several. Under a sanitizer
+  /// most runs are slow, so it takes further samples while that count exceeds `expected_count`.
+  std::uint64_t count_calls(std::uint64_t expected_count, const std::function<void()>& action) {
     std::uint64_t call_count = UINT64_MAX;
-    for (int index = 0; index < 20; ++index) {
+    for (int index = 0; index < 20 || (index < 400 && call_count > expected_count); ++index) {
       create_file();
       const std::uint64_t initial_count = sum_counters(*cluster_, "session.calls");
       run_as_user(user_id, action);
@@ -102,12 +103,12 @@ class MountCreate : public Mount, public testing::WithParamInterface<bool> {
 };
 
 TEST_P(MountCreate, AFileTakesTwoCallsAndItsRenameTwoMore) {
-  EXPECT_EQ(count_calls([&] { write_new_file(); }), 2);
-  EXPECT_EQ(count_calls([&] {
-              const std::string path = get_path(write_new_file());
-              std::filesystem::rename(path, path + ".final");
-            }),
-            4);
+  EXPECT_EQ(count_calls(2, [&] { write_new_file(); }), 2);
+  const auto write_and_rename = [&] {
+    const std::string path = get_path(write_new_file());
+    std::filesystem::rename(path, path + ".final");
+  };
+  EXPECT_EQ(count_calls(4, write_and_rename), 4);
 }
 
 TEST_P(MountCreate, AFileHasItsInodeNumberAndOneKernelInodeUnderEveryName) {
