@@ -15,7 +15,7 @@ struct ConnectionLimits {
 /// Clients must not take the descriptors that the store and the peers need: an I/O error stops the process.
 /// It is read for each connection, so that prlimit takes effect without a restart.
 ConnectionLimits read_connection_limits() {
-  constexpr std::size_t max_reserved_count = 8192;
+  constexpr std::size_t max_reserved_count = 16384;
   const auto limit = static_cast<std::size_t>(sysconf(_SC_OPEN_MAX));
   const std::size_t reserved_count = std::min(limit / 2, max_reserved_count);
   return {limit - reserved_count, reserved_count / 16};

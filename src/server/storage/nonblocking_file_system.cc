@@ -1,6 +1,5 @@
 #include "server/storage/nonblocking_file_system.h"
 
-#include <fcntl.h>
 #include <rocksdb/file_system.h>
 
 #include <cerrno>
@@ -10,9 +9,10 @@
 #include <utility>
 
 #include "server/storage/failure_handler.h"
-#include "server/storage/paced_writer.h"
 #include "server/storage/posix_file.h"
 #include "server/storage/table_file.h"
+#include "server/storage/table_format.h"
+#include "server/storage/table_writer.h"
 
 namespace fieldlock {
 namespace {
@@ -70,9 +70,10 @@ class PacedFile final : public rocksdb::FSWritableFile {
  public:
   explicit PacedFile(const std::filesystem::path& path)
       : directory_(path.parent_path()),
-        is_compaction_output_(path.extension() == ".sst" && directory_.filename() != staging_directory_name),
-        file_(path, O_WRONLY | O_CREAT | O_TRUNC,
-              is_compaction_output_ ? PosixFile::FullDiskPolicy::fail : PosixFile::FullDiskPolicy::retry) {}
+        is_compaction_output_(is_table_path(path) && directory_.filename() != staging_directory_name),
+        writer_(path,
+                is_compaction_output_ ? PosixFile::FullDiskPolicy::fail : PosixFile::FullDiskPolicy::retry,
+                slice_interval) {}
 
   using FSWritableFile::Append;
   rocksdb::IOStatus Append(const rocksdb::Slice& bytes, const rocksdb::IOOptions& /*options*/,
@@ -85,7 +86,7 @@ class PacedFile final : public rocksdb::FSWritableFile {
   }
   rocksdb::IOStatus Sync(const rocksdb::IOOptions& /*options*/,
                          rocksdb::IODebugContext* /*context*/) override {
-    return catch_io_status([&] { file_.sync_data(); });
+    return catch_io_status([&] { writer_.sync_data(); });
   }
   rocksdb::IOStatus Flush(const rocksdb::IOOptions& /*options*/,
                           rocksdb::IODebugContext* /*context*/) override {
@@ -107,8 +108,7 @@ class PacedFile final : public rocksdb::FSWritableFile {
 
   std::filesystem::path directory_;
   bool is_compaction_output_;
-  PosixFile file_;
-  PacedWriter writer_{file_, slice_interval};
+  TableWriter writer_;
 };
 
 class NonblockingFileSystem final : public rocksdb::FileSystemWrapper {
@@ -132,21 +132,23 @@ class NonblockingFileSystem final : public rocksdb::FileSystemWrapper {
   rocksdb::IOStatus LinkFile(const std::string& source, const std::string& destination,
                              const rocksdb::IOOptions& /*options*/,
                              rocksdb::IODebugContext* /*context*/) override {
-    return catch_io_status(
-        [&] { retry_while_disk_is_full([&] { std::filesystem::create_hard_link(source, destination); }); });
+    return catch_io_status([&] {
+      retry_while_disk_is_full([&] { std::filesystem::create_hard_link(source, destination); });
+      link_page_checksums(source, destination);
+    });
   }
 
   rocksdb::IOStatus RenameFile(const std::string& source, const std::string& destination,
                                const rocksdb::IOOptions& /*options*/,
                                rocksdb::IODebugContext* /*context*/) override {
     // An obsolete table is renamed before its gradual deletion.
-    PageChecksums::delete_stored_checksums(source);
+    delete_page_checksums(source);
     return catch_io_status([&] { rename_file(source, destination); });
   }
 
   rocksdb::IOStatus DeleteFile(const std::string& path, const rocksdb::IOOptions& options,
                                rocksdb::IODebugContext* context) override {
-    PageChecksums::delete_stored_checksums(path);
+    delete_page_checksums(path);
     return FileSystemWrapper::DeleteFile(path, options, context);
   }
 };

@@ -1,20 +1,24 @@
 #include "server/storage/page_checksums.h"
 
+#include <absl/container/fixed_array.h>
 #include <fcntl.h>
 #include <xxhash.h>
 
-#include <optional>
-#include <span>
-#include <string>
 #include <system_error>
+
+#include "server/storage/failure_handler.h"
+#include "server/storage/table_format.h"
 
 namespace fieldlock {
 namespace {
 
 namespace fs = std::filesystem;
-constexpr std::size_t page_size = PageChecksums::page_size;
 
 fs::path make_checksum_path(fs::path table_path) { return table_path.replace_extension(".checksums"); }
+
+std::size_t count_pages(std::uint64_t byte_count) {
+  return (byte_count + checksum_page_size - 1) / checksum_page_size;
+}
 
 std::uint32_t hash_bytes(std::string_view bytes, std::uint64_t seed = 0) {
   return static_cast<std::uint32_t>(XXH3_64bits_withSeed(bytes.data(), bytes.size(), seed));
@@ -25,68 +29,72 @@ std::span<char> view_bytes(std::span<std::uint32_t> words) {
   return {reinterpret_cast<char*>(words.data()), words.size_bytes()};
 }
 
-/// The file holds the checksums, and then their hash with the table's id as the seed. So a torn file, and one
-/// of an earlier table with the same name, count as absent.
-std::optional<std::vector<std::uint32_t>> load_checksums(const fs::path& path, std::size_t page_count,
-                                                         std::uint64_t table_id) try {
-  std::vector<std::uint32_t> words(page_count + 1);
+}  // namespace
+
+void PageChecksumBuilder::append_bytes(std::string_view bytes) {
+  while (!bytes.empty()) {
+    const std::string_view part = bytes.substr(0, checksum_page_size - partial_page_.size());
+    bytes.remove_prefix(part.size());
+    const std::string_view page = part.size() == checksum_page_size ? part : partial_page_.append(part);
+    if (page.size() < checksum_page_size) return;
+    checksums_.push_back(hash_bytes(page));
+    partial_page_.clear();
+  }
+}
+
+// The file holds the checksums, and then their hash with the table's id as the seed.
+void PageChecksumBuilder::store_checksums(const fs::path& table_path, std::uint64_t table_id,
+                                          PosixFile::FullDiskPolicy policy) const {
+  std::vector<std::uint32_t> words = checksums_;
+  if (!partial_page_.empty()) words.push_back(hash_bytes(partial_page_));
+  words.push_back(hash_bytes(std::string_view{view_bytes(words)}, table_id));
+  const PosixFile file{make_checksum_path(table_path), O_WRONLY | O_CREAT | O_TRUNC, policy};
+  file.write_at(0, std::string_view{view_bytes(words)});
+  file.sync_data();
+}
+
+std::optional<PageChecksums> PageChecksums::open(const fs::path& table_path, std::uint64_t table_size,
+                                                 std::uint64_t table_id) try {
+  PosixFile file{make_checksum_path(table_path), O_RDONLY};
+  std::vector<std::uint32_t> words(count_pages(table_size) + 1);
   const std::span<char> bytes = view_bytes(words);
-  if (PosixFile{path, O_RDONLY}.read_at(0, bytes) != bytes.size() ||
-      words.back() != hash_bytes({bytes.data(), page_count * sizeof(std::uint32_t)}, table_id))
+  if (file.read_at(0, bytes) != bytes.size() ||
+      words.back() != hash_bytes({bytes.data(), bytes.size() - sizeof(std::uint32_t)}, table_id))
     return std::nullopt;
-  words.pop_back();
-  return words;
-} catch (const std::system_error&) {
+  return PageChecksums{std::move(file)};
+} catch (const std::system_error& error) {
+  if (error.code() != std::errc::no_such_file_or_directory && error.code() != std::errc::io_error) throw;
   return std::nullopt;
 }
 
-/// Neither syncs nor reports a failure, because the next open computes what is missing.
-void store_checksums(const fs::path& path, std::vector<std::uint32_t> words, std::uint64_t table_id) try {
-  words.push_back(hash_bytes(std::string_view{view_bytes(words)}, table_id));
-  PosixFile{path, O_WRONLY | O_CREAT | O_TRUNC, PosixFile::FullDiskPolicy::fail}.write_at(
-      0, std::string_view{view_bytes(words)});
-} catch (const std::system_error&) {
-  return;
-}
-
-std::vector<std::uint32_t> compute_checksums(const PosixFile& table, std::size_t page_count) {
-  constexpr std::size_t pages_per_read = 256;
-  std::vector<std::uint32_t> checksums;
-  checksums.reserve(page_count);
-  std::string buffer(pages_per_read * page_size, '\0');
-  for (std::size_t first_page = 0; first_page < page_count; first_page += pages_per_read) {
-    const std::string_view bytes{buffer.data(), table.read_at(first_page * page_size, buffer)};
-    for (std::size_t offset = 0; offset < bytes.size(); offset += page_size)
-      checksums.push_back(hash_bytes(bytes.substr(offset, page_size)));
-  }
-  return checksums;
-}
-
-}  // namespace
-
-PageChecksums::PageChecksums(const fs::path& table_path, const PosixFile& table, std::uint64_t table_id) {
-  const fs::path path = make_checksum_path(table_path);
-  const std::size_t page_count = (table.get_size() + page_size - 1) / page_size;
-  if (auto stored_checksums = load_checksums(path, page_count, table_id)) {
-    checksums_ = std::move(*stored_checksums);
-    return;
-  }
-  checksums_ = compute_checksums(table, page_count);
-  store_checksums(path, checksums_, table_id);
-}
-
-bool PageChecksums::verify_pages(std::uint64_t offset, std::string_view bytes) const {
-  for (std::size_t start = 0; start < bytes.size(); start += page_size) {
-    const std::size_t index = (offset + start) / page_size;
-    if (index >= checksums_.size() || checksums_[index] != hash_bytes(bytes.substr(start, page_size)))
+bool PageChecksums::verify_pages(std::uint64_t offset, std::string_view bytes, FileReader read_bytes) const {
+  absl::FixedArray<std::uint32_t> checksums(count_pages(bytes.size()));
+  const std::span<char> buffer = view_bytes(checksums);
+  if (read_bytes(file_, offset / checksum_page_size * sizeof(std::uint32_t), buffer) != buffer.size())
+    return false;
+  for (std::size_t index = 0; index < checksums.size(); ++index) {
+    if (checksums[index] != hash_bytes(bytes.substr(index * checksum_page_size, checksum_page_size)))
       return false;
   }
   return true;
 }
 
-void PageChecksums::delete_stored_checksums(const fs::path& table_path) {
+void link_page_checksums(const fs::path& source, const fs::path& destination) {
+  delete_page_checksums(destination);
+  if (!is_table_path(source) || !fs::exists(make_checksum_path(source))) return;
+  retry_while_disk_is_full(
+      [&] { fs::create_hard_link(make_checksum_path(source), make_checksum_path(destination)); });
+}
+
+void rename_table(const fs::path& source, const fs::path& destination) {
+  if (fs::exists(make_checksum_path(source)))
+    rename_file(make_checksum_path(source), make_checksum_path(destination));
+  rename_file(source, destination);
+}
+
+void delete_page_checksums(const fs::path& table_path) {
   std::error_code ignored;  // A remaining file is valid for no other table.
-  if (table_path.extension() == ".sst") fs::remove(make_checksum_path(table_path), ignored);
+  if (is_table_path(table_path)) fs::remove(make_checksum_path(table_path), ignored);
 }
 
 }  // namespace fieldlock

@@ -2,6 +2,9 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <optional>
+#include <span>
+#include <string>
 #include <string_view>
 #include <vector>
 
@@ -9,24 +12,51 @@
 
 namespace fieldlock {
 
-/// The checksum of each page of one table. RocksDB 7.8's checksum of a block covers neither its offset nor
-/// its file, so it accepts a valid block that a misdirected or lost write has left in place of another.
-class PageChecksums {
+// RocksDB 7.8's checksum of a block covers neither its offset nor its file, so it accepts a valid block that
+// a misdirected or lost write has left in place of another. A file beside each table therefore has the
+// checksum of each of its pages. Functions block and throw, except for verify_pages.
+
+inline constexpr std::size_t checksum_page_size = 4096;
+
+/// Computes the checksums of a table from its bytes.
+class PageChecksumBuilder {
  public:
-  static constexpr std::size_t page_size = 4096;
-
-  /// Loads the checksums that are stored beside `table_path` for `table_id`. If there are none, computes
-  /// them from `table` and stores them; the page cache still holds a new table. Blocks and throws.
-  PageChecksums(const std::filesystem::path& table_path, const PosixFile& table, std::uint64_t table_id);
-
-  /// `offset` is a multiple of page_size, and `bytes` ends with a page or with the table.
-  [[nodiscard]] bool verify_pages(std::uint64_t offset, std::string_view bytes) const;
-
-  /// Deletes the stored checksums of `table_path`, if it is a table that has any.
-  static void delete_stored_checksums(const std::filesystem::path& table_path);
+  void append_bytes(std::string_view bytes);
+  /// Replaces the checksum file of `table_path`, and syncs it. The caller syncs the directory.
+  void store_checksums(const std::filesystem::path& table_path, std::uint64_t table_id,
+                       PosixFile::FullDiskPolicy policy) const;
 
  private:
   std::vector<std::uint32_t> checksums_;
+  std::string partial_page_;
 };
+
+/// The stored checksums of one table. They stay in the page cache, because they grow with the store.
+class PageChecksums {
+ public:
+  /// Returns the count of bytes that it read.
+  using FileReader = std::size_t (*)(const PosixFile& file, std::uint64_t offset, std::span<char> buffer);
+
+  /// Returns nothing if the checksum file of `table_path` is missing, corrupt or that of another table.
+  [[nodiscard]] static std::optional<PageChecksums> open(const std::filesystem::path& table_path,
+                                                         std::uint64_t table_size, std::uint64_t table_id);
+
+  /// `offset` is a multiple of checksum_page_size, and `bytes` ends with a page or with the table.
+  [[nodiscard]] bool verify_pages(std::uint64_t offset, std::string_view bytes, FileReader read_bytes) const;
+
+ private:
+  explicit PageChecksums(PosixFile file) : file_(std::move(file)) {}
+
+  PosixFile file_;
+};
+
+/// Gives the table `destination` the checksums of the table `source`, if that has any.
+void link_page_checksums(const std::filesystem::path& source, const std::filesystem::path& destination);
+
+/// Renames a table and its checksums.
+void rename_table(const std::filesystem::path& source, const std::filesystem::path& destination);
+
+/// Deletes the checksums of `table_path`, if it is a table that has any. Does not throw.
+void delete_page_checksums(const std::filesystem::path& table_path);
 
 }  // namespace fieldlock

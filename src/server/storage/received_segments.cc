@@ -35,7 +35,7 @@ ReceivedSegments::ReceivedSegments(RocksDatabase& database, ShardId shard, std::
 
 ReceivedSegments::~ReceivedSegments() {
   std::error_code ignored;  // The next open deletes what remains.
-  for (const auto& [index, segment] : partial_segments_) fs::remove(segment.path, ignored);
+  for (const auto& [index, segment] : partial_segments_) fs::remove(segment.get_path(), ignored);
 }
 
 fs::path ReceivedSegments::make_segment_path(std::size_t index) const {
@@ -50,14 +50,17 @@ void ReceivedSegments::write_chunk(std::string_view chunk) {
   Decoder decoder{chunk};
   ChunkHeader header;
   check(decoder.read(header), "a snapshot chunk has a header");
-  if (!partial_segments_.contains(header.segment_index))
-    partial_segments_.try_emplace(header.segment_index, database_->make_staging_path());
-  PartialSegment& segment = partial_segments_.at(header.segment_index);
-  segment.writer.append_bytes(decoder.get_remainder());
+  if (!partial_segments_.contains(header.segment_index)) {
+    constexpr std::chrono::nanoseconds slice_interval{0};  // The sender limits the rate.
+    partial_segments_.try_emplace(header.segment_index, database_->make_staging_path(),
+                                  PosixFile::FullDiskPolicy::retry, slice_interval);
+  }
+  TableWriter& segment = partial_segments_.at(header.segment_index);
+  segment.append_bytes(decoder.get_remainder());
   if (!header.ends_segment) return;
-  segment.file.sync_data();
+  segment.sync_data();
   // A crash that undoes the rename only makes the sender repeat the segment.
-  rename_file(segment.path, make_segment_path(header.segment_index));
+  rename_table(segment.get_path(), make_segment_path(header.segment_index));
   partial_segments_.erase(header.segment_index);
   update_segment_count();
 }
@@ -71,7 +74,9 @@ void ReceivedSegments::delete_corrupt_segments() {
     rocksdb::Status status = reader.Open(make_segment_path(index));
     if (status.ok()) status = reader.VerifyChecksum(options);
     if (status.IsIOError() && !status.IsPathNotFound()) database_->check_status(status);
-    if (!status.ok()) fs::remove(make_segment_path(index));
+    if (status.ok()) continue;
+    fs::remove(make_segment_path(index));
+    delete_page_checksums(make_segment_path(index));
   }
   segment_count_ = 0;
   update_segment_count();
@@ -80,7 +85,7 @@ void ReceivedSegments::delete_corrupt_segments() {
 std::vector<std::string> ReceivedSegments::move_to_staging() {
   std::vector<std::string> paths;
   for (std::size_t index = 0; index < segment_count_; ++index)
-    rename_file(make_segment_path(index), paths.emplace_back(database_->make_staging_path()));
+    rename_table(make_segment_path(index), paths.emplace_back(database_->make_staging_path()));
   segment_count_ = 0;
   return paths;
 }

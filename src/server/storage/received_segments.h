@@ -1,7 +1,5 @@
 #pragma once
 
-#include <fcntl.h>
-
 #include <cstdint>
 #include <filesystem>
 #include <map>
@@ -9,8 +7,8 @@
 #include <string_view>
 #include <vector>
 
-#include "server/storage/paced_writer.h"
 #include "server/storage/rocks_database.h"
+#include "server/storage/table_writer.h"
 
 namespace fieldlock {
 
@@ -35,12 +33,6 @@ class ReceivedSegments {
   [[nodiscard]] std::vector<std::string> move_to_staging();
 
  private:
-  struct PartialSegment {
-    std::string path;
-    PosixFile file{path, O_WRONLY | O_CREAT | O_EXCL};
-    PacedWriter writer{file, {}};  ///< The sender limits the rate.
-  };
-
   void update_segment_count();
   [[nodiscard]] std::filesystem::path make_segment_path(std::size_t index) const;
 
@@ -48,7 +40,7 @@ class ReceivedSegments {
   std::filesystem::path directory_;
   std::string name_prefix_;
   std::size_t segment_count_ = 0;
-  std::map<std::size_t, PartialSegment> partial_segments_;  ///< By index.
+  std::map<std::size_t, TableWriter> partial_segments_;  ///< By index.
 };
 
 /// Deletes the segments that were received over a day ago.

@@ -7,7 +7,7 @@
 
 #include "server/storage/nonblocking_file_system.h"
 #include "server/storage/paced_writer.h"
-#include "server/storage/table_metadata.h"
+#include "server/storage/table_format.h"
 
 namespace fieldlock {
 namespace {

@@ -15,10 +15,11 @@ namespace fieldlock {
 inline constexpr std::string_view staging_directory_name = "staging";
 inline constexpr std::string_view received_directory_name = "received";
 
-/// A file that RocksDB reads at random offsets. Every read of a table that belongs to the store is verified.
-/// Methods throw std::system_error, with EIO for damage.
+/// A file that RocksDB reads at random offsets. Every read of a table is verified. Methods throw
+/// std::system_error, with EIO for damage.
 class TableFile {
  public:
+  /// Verifies all of a table that has no valid page checksums, and then stores them.
   explicit TableFile(const std::filesystem::path& path);
 
   /// Blocks. Returns the count of bytes read, which is less than the size of `buffer` only at the file's end.
@@ -27,9 +28,10 @@ class TableFile {
   [[nodiscard]] bool try_read_at(std::uint64_t offset, std::span<char> buffer) const;
 
  private:
-  template <class Reader>
+  [[nodiscard]] PageChecksums open_checksums() const;
   [[nodiscard]] std::optional<std::size_t> read_verified(std::uint64_t offset, std::span<char> buffer,
-                                                         Reader read_bytes) const;
+                                                         PageChecksums::FileReader read_bytes) const;
+  [[noreturn]] void throw_damage(std::string_view description) const;
 
   std::filesystem::path path_;
   PosixFile file_;

@@ -10,6 +10,7 @@
 #include "server/storage/storage_exception.h"
 #include "server/storage/store_keys.h"
 #include "server/storage/stored_shards.h"
+#include "server/storage/table_writer.h"
 #include "unit/storage/store_fixture.h"
 
 namespace fieldlock {
@@ -107,11 +108,15 @@ TEST_F(MisdirectedBlockTest, AReplacedTableLeavesNoChecksumFile) {
   EXPECT_EQ(list_files(".checksums").size(), list_files(".sst").size());
 }
 
-// A table of release 0.1.0 can have been damaged before it had page checksums.
+// Damage in memory precedes the page checksums.
 TEST_F(MisdirectedBlockTest, AScanThatEndsEarlyWithoutAnErrorIsDamage) {
   write_table();
   copy_block(3, 0);
-  for (const std::filesystem::path& path : list_files(".checksums")) std::filesystem::remove(path);
+  const std::filesystem::path table_path = list_files(".sst").at(0);
+  const std::string table = PosixFile{table_path, O_RDONLY}.read_all();
+  TableWriter writer{table_path, PosixFile::FullDiskPolicy::fail, {}};
+  writer.append_bytes(table);
+  writer.sync_data();
   {
     const RocksDatabase database{get_directory(), make_options()};
     const auto throws_damage =
