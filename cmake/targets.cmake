@@ -67,3 +67,10 @@ function(add_test_suite name)
   gtest_discover_tests(${name} DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60
                        PROPERTIES LABELS ${name} TIMEOUT 600 PROCESSORS ${processor_count})
 endfunction()
+
+# Like add_test_suite, for tests whose threads share no data. A build with ThreadSanitizer omits them.
+function(add_single_threaded_test_suite name)
+  if(NOT FIELDLOCK_SANITIZERS STREQUAL "thread")
+    add_test_suite(${name} ${ARGN})
+  endif()
+endfunction()

@@ -10,7 +10,8 @@ build_packages=(
   libgtest-dev libgmock-dev libfuse3-dev fuse3
 )
 test_packages=(procps curl python3-pytest libclang-rt-19-dev spin gcc)
-lint_packages=(flake8 mypy clang-format-19 clang-tidy-19)
+# Unlike version 19, clang-tidy 22 skips system headers, which makes it three times faster.
+lint_packages=(flake8 mypy clang-format-19 clang-tidy-22 libclang-rt-22-dev)
 installed_targets=(fieldlockd fieldlock fieldlock-bench fieldlock_shared fieldlock_python)
 configure_options=()
 

@@ -16,8 +16,11 @@ namespace {
 
 /// Only ends an endless loop. The limits on a seed's events and on its checker's steps do not depend on the
 /// machine or on a sanitizer.
-constexpr rlim_t max_seed_cpu_seconds =
-    __has_feature(address_sanitizer) || __has_feature(thread_sanitizer) ? 900 : 60;
+#if __has_feature(address_sanitizer) || __has_feature(thread_sanitizer)
+constexpr rlim_t max_seed_cpu_seconds = 900;
+#else
+constexpr rlim_t max_seed_cpu_seconds = 60;
+#endif
 
 struct CounterRow {
   std::string name;

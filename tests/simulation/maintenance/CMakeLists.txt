@@ -1,1 +1,1 @@
-add_test_suite(maintenance_simulation_test fieldlock_simulation fieldlock_maintenance_client)
+add_single_threaded_test_suite(maintenance_simulation_test fieldlock_simulation fieldlock_maintenance_client)

@@ -1,1 +1,1 @@
-add_test_suite(locking_test fieldlock_holder fieldlock_issuer)
+add_single_threaded_test_suite(locking_test fieldlock_holder fieldlock_issuer)

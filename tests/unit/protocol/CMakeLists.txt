@@ -1,1 +1,1 @@
-add_test_suite(protocol_test fieldlock_protocol)
+add_single_threaded_test_suite(protocol_test fieldlock_protocol)

@@ -1,1 +1,1 @@
-add_test_suite(raft_test fieldlock_raft)
+add_single_threaded_test_suite(raft_test fieldlock_raft)

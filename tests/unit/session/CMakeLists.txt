@@ -1,1 +1,1 @@
-add_test_suite(session_test fieldlock_session)
+add_single_threaded_test_suite(session_test fieldlock_session)

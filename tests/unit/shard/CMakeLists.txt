@@ -1,1 +1,1 @@
-add_test_suite(shard_test fieldlock_shard fieldlock_test_support)
+add_single_threaded_test_suite(shard_test fieldlock_shard fieldlock_test_support)

@@ -1,1 +1,1 @@
-add_test_suite(state_test fieldlock_state fieldlock_test_support)
+add_single_threaded_test_suite(state_test fieldlock_state fieldlock_test_support)
