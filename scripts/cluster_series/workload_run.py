@@ -1,0 +1,176 @@
+"""A run of fieldlock-bench, with its faults."""
+
+import json
+import signal
+import time
+from operator import itemgetter
+from pathlib import Path
+from typing import Any
+
+from .cluster import CLOCK_PORT_OFFSET, Cluster
+from .counters import Counters, get_event_key, read_machine_counters, read_thread_counters, subtract_counters
+from .history import get_history_path
+from .sessions import count_connected_clients, measure_reconnect_seconds
+from .summary import format_summary
+from .waiting import wait_until
+from .workspace import Process, Workspace
+
+
+class WorkloadRun:
+    """This machine's part of the run."""
+
+    def __init__(self, workspace: Workspace, cluster: Cluster) -> None:
+        self.workspace, self.cluster, self.barrier = workspace, cluster, cluster.barrier
+        self.series, self.options = workspace.series, workspace.options
+        self.generator_index: int = self.series.index - len(self.series.servers)
+        self.generator: Process | None = None
+        mount_count = 0 if cluster.is_server else self.options.mount_count
+        self.mount_points = [workspace.directory / f"mount-{index}" for index in range(mount_count)]
+        self.history_path = workspace.directory / "history.jsonl"
+        self.command_path: Path = self.options.bin / "fieldlock"
+        self.start_counters: Counters = {}
+        self.client_count = 0
+        self.extra_report: dict[str, Any] = {}
+
+    def measure_workload(self, network_tail_ms: float | None) -> bool:
+        """Returns whether all generators exited with code 0, and no server exited by itself."""
+        if self.options.mount_count:
+            self.set_up_mounts()
+        if self.options.compact:
+            if self.cluster.is_server:
+                self.cluster.start_full_compaction()
+            self.barrier.broadcast_value()
+        if not self.cluster.is_server:
+            self.generator = self.start_generator(network_tail_ms)
+        counters = self.measure_window()
+        error = None
+        if self.generator and self.generator.wait(self.series.timeout) != 0:
+            error = f"fieldlock-bench exited with {self.generator.returncode}: {self.workspace.read_log_tail()}"
+        self.barrier.broadcast_value()
+        error = error or self.cluster.find_server_error()
+        report_text = (self.workspace.directory / "report").read_text() if self.generator_index == 0 else ""
+        results = self.barrier.gather_values({"counters": counters, "error": error, "report": report_text})
+        if results:
+            self.write_report(results)
+        if self.options.history:
+            own_path = self.history_path if self.history_path.exists() else None
+            self.barrier.gather_files(own_path, get_history_path(self.series, self.options))
+        return bool(self.barrier.broadcast_value(all(result["error"] is None for result in results)))
+
+    def start_mounts(self, paths: list[Path]) -> None:
+        command = ["fieldlock", "mount", "--config", self.cluster.client_config_path]
+        command += ["--data-directory", self.workspace.directory / "contents"]
+        processes = []
+        for path in paths:
+            path.mkdir()
+            processes.append(self.workspace.start_process("mount", [*command, path], signal.SIGTERM))
+        for path, process in zip(paths, processes):
+            self.workspace.callback(process.terminate)  # All mounts then stop concurrently.
+            self.workspace.wait_for_start(process, path.is_mount)
+
+    def set_up_mounts(self) -> None:
+        """Each machine reads only the contents that it wrote. So it has a local data directory, with a copy of the
+        identity that the cluster's first mount created."""
+        identity_path = self.workspace.directory / "contents" / "identity.toml"
+        first_count = 1 if self.generator_index == 0 else 0
+        self.start_mounts(self.mount_points[:first_count])
+        texts = self.barrier.gather_values(identity_path.read_text() if first_count else "")
+        text = self.barrier.broadcast_value("".join(texts))
+        if self.generator_index > 0:
+            identity_path.parent.mkdir()
+            identity_path.write_text(text)
+        self.start_mounts(self.mount_points[first_count:])
+
+    def start_generator(self, network_tail_ms: float | None) -> Process:
+        flags = ["--config", self.cluster.client_config_path, "--json", "--duration", self.options.duration]
+        flags += ["--run-id", self.options.name, "--process-count", len(self.series.generators)]
+        flags += ["--process-index", self.generator_index]
+        flags += ["--across-machines"] if network_tail_ms is None else ["--network-tail-ms", network_tail_ms]
+        for name in ("workload", "rate", "warmup", "preload", "sessions", "io_threads"):
+            if (value := getattr(self.options, name)) is not None:
+                flags += ["--" + name.replace("_", "-"), value]
+        if self.options.history:
+            clock_address = f"{self.series.generators[0]}:{self.series.base_port + CLOCK_PORT_OFFSET}"
+            flags += ["--history", self.history_path, "--clock-address", clock_address]
+        if self.options.mount_count:
+            flags += ["--mounts", *self.mount_points]
+        return self.workspace.start_process("report", ["fieldlock-bench", *flags, *self.options.generator_flags])
+
+    def wait_for_second(self, second: int) -> None:
+        """Returns on all machines when every generator has logged that second of its window, or has exited."""
+        if self.generator:
+            generator = self.generator
+            wait_until(
+                lambda: generator.poll() is not None or f"\n{second:4} s " in self.workspace.log_path.read_text(),
+                f"second {second} of the window",
+                self.series.timeout,
+            )
+        self.barrier.broadcast_value()
+
+    def read_counters(self) -> Counters:
+        process = self.generator or self.cluster.server
+        assert process
+        return read_machine_counters() | read_thread_counters(process) | self.cluster.read_metrics()
+
+    def measure_window(self) -> Counters:
+        """Returns the growth of this machine's counters between the first and the last second of the window."""
+        self.wait_for_second(1)
+        self.start_counters, start_segments = self.read_counters(), self.cluster.read_segments()
+        if self.options.restart_all_at and self.series.index == 0:
+            self.client_count = count_connected_clients(self.command_path, self.cluster.client_config_path)
+        faults = [
+            (self.options.pause_at, self.pause_last_generator),
+            (self.options.crash_at, self.crash_busiest_server),
+            (self.options.restart_all_at, self.restart_all_servers),
+        ]
+        for second, inject_fault in sorted((fault for fault in faults if fault[0]), key=itemgetter(0)):
+            self.wait_for_second(second)
+            inject_fault()
+        self.wait_for_second(self.options.duration - 1)
+        end = self.read_counters()
+        gauges = {
+            "socket_segments": sum(subtract_counters(self.cluster.read_segments(), start_segments).values()),
+            "session_count": end.get("fieldlock_sessions", 0),
+            "store_bytes": end.get("fieldlock_store_size_bytes", 0),
+            "resident_bytes": end.get("process_resident_memory_bytes", 0),
+        }
+        return subtract_counters(end, self.start_counters) | gauges
+
+    def pause_last_generator(self) -> None:
+        if self.generator and self.generator_index == len(self.series.generators) - 1:
+            self.generator.send_signal(signal.SIGSTOP)
+            time.sleep(self.options.downtime)
+            self.generator.send_signal(signal.SIGCONT)
+            print(f"{self.options.name}: paused generator {self.generator_index}", flush=True)
+
+    def crash_busiest_server(self) -> None:
+        counters = subtract_counters(self.read_counters(), self.start_counters)
+        counts = self.barrier.gather_values(counters.get(get_event_key(self.options.crash_by), 0))
+        if self.barrier.broadcast_value(counts and counts.index(max(counts))) == self.series.index:
+            self.cluster.signal_server(signal.Signals["SIG" + self.options.crash_signal])
+            print(f"{self.options.name}: sent SIG{self.options.crash_signal} to server {self.series.index}", flush=True)
+
+    def restart_all_servers(self) -> None:
+        if server := self.cluster.server:
+            self.cluster.signal_server(signal.SIGKILL)
+            server.wait()
+            if self.series.index < self.options.wipe_count:
+                self.cluster.delete_data()
+        time.sleep(self.options.downtime)
+        self.barrier.broadcast_value()
+        if self.cluster.is_server:
+            self.cluster.start_server()
+        if self.series.index == 0:
+            seconds = measure_reconnect_seconds(self.command_path, self.cluster.client_config_path, self.client_count)
+            self.extra_report["reconnect_seconds"] = round(seconds, 1)
+
+    def write_report(self, results: list[dict[str, Any]]) -> None:
+        errors = [(index, result["error"]) for index, result in enumerate(results) if result["error"] is not None]
+        if errors:
+            print(f"{self.options.name}: machine {errors[0][0]}: {errors[0][1]}", flush=True)
+        if text := results[len(self.series.servers)]["report"]:
+            report = json.loads(text) | self.extra_report
+            report |= {"name": self.options.name, "machines": [each["counters"] for each in results]}
+            with Path(self.series.output_directory, "reports.jsonl").open("a") as output:
+                print(json.dumps(report), file=output)
+            print(format_summary(report, len(self.series.servers)), flush=True)
