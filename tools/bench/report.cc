@@ -78,6 +78,13 @@ Json describe_groups(const Workload& workload, const RunResult& result) {
   return groups;
 }
 
+/// A restart resets all counters. One of them may since have passed its earlier value.
+bool has_restarted(const ServerReport& before, const ServerReport& after) {
+  return std::ranges::any_of(before.counters, [&](const auto& counter) {
+    return get_counter(after, counter.first) < counter.second;
+  });
+}
+
 /// Returns the sum over all servers, or nothing if one's counter is unavailable or was reset.
 std::optional<std::uint64_t> get_counter_increase(const RunResult& result, std::string_view name) {
   if (!result.status_after) return std::nullopt;
@@ -85,8 +92,7 @@ std::optional<std::uint64_t> get_counter_increase(const RunResult& result, std::
   for (std::size_t id = 0; id < result.status_before.servers.size(); ++id) {
     const ServerReport& before = result.status_before.servers[id];
     const ServerReport& after = result.status_after->servers.at(id);
-    if (before.state != after.state || get_counter(after, name) < get_counter(before, name))
-      return std::nullopt;
+    if (before.state != after.state || has_restarted(before, after)) return std::nullopt;
     increase += get_counter(after, name) - get_counter(before, name);
   }
   return increase;

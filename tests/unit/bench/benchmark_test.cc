@@ -266,6 +266,19 @@ TEST(BenchmarkTest, AWideStormChangesEachDirectoryOnce) {
   EXPECT_THAT(chmod_counts, ::testing::Each(::testing::Pair(::testing::_, 1)));
 }
 
+TEST(BenchmarkTest, ReportOmitsTheCountersOfARestartedServer) {
+  const Workload workload = load_small_workload("create-only");
+  RunResult result = run_workload(workload);
+  const auto report_revokes = [&](std::uint64_t final_call_count) {
+    const std::string name = "session.revoked_directory_ownership_grants";
+    result.status_before.servers = {{.counters = {{"session.calls", 100}}}};
+    result.status_after = {.servers = {{.counters = {{"session.calls", final_call_count}, {name, 7}}}}};
+    return build_report(workload, result)["revoked_grants"];
+  };
+  EXPECT_EQ(report_revokes(100)["count"], 7);
+  EXPECT_TRUE(report_revokes(99).is_null());
+}
+
 TEST(BenchmarkTest, ReportHasTheDocumentedOperations) {
   const Workload workload = load_small_workload("hot-directory");
   const auto report = build_report(workload, run_workload(workload));
