@@ -23,7 +23,8 @@ CallSite parse_permission_check(std::string_view stack) {
     return CallSite::inotify_check;
   if (frame.contains(" may_o_create") || frame.contains(" lookup_open")) return CallSite::create_check;
   if (frame.contains(" may_open")) return CallSite::open_check;
-  if (frame.contains(" link_path_walk") && stack.contains("_sys_rename")) return CallSite::rename_walk;
+  if (frame.contains(" link_path_walk"))
+    return stack.contains("_sys_rename") ? CallSite::rename_walk : CallSite::path_walk;
   return stack.contains(" vfs_rename") ? CallSite::rename_check : CallSite::other_check;
 }
 

@@ -17,6 +17,7 @@ enum class CallSite : std::uint8_t {
   fanotify_check,  ///< Of any inode on the path of a new mark.
   create_check,    ///< Of the directory, in an open with O_CREAT on a writable mount.
   open_check,      ///< Of the file that an open has found or created.
+  path_walk,       ///< Of a directory on the path of another call than a rename.
   rename_walk,     ///< Of a directory on either path of a rename.
   rename_check,    ///< In a rename, after its lookups.
 };

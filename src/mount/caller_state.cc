@@ -71,6 +71,7 @@ class ThreadFile {
 struct SystemCall {
   long number = -1;
   std::array<std::uint64_t, 6> arguments{};
+  std::uint64_t stack_pointer = 0;
 };
 
 std::optional<SystemCall> read_system_call(pid_t thread_id) {
@@ -86,10 +87,9 @@ std::optional<SystemCall> read_system_call(pid_t thread_id) {
   SystemCall call;
   stream >> call.number >> std::hex;
   for (std::uint64_t& argument : call.arguments) stream >> argument;
-  std::uint64_t stack_pointer = 0;
-  stream >> stack_pointer;
+  stream >> call.stack_pointer;
   // A worker of io_uring has a copy of its creator's registers, without the stack pointer.
-  if (stack_pointer == 0) return std::nullopt;
+  if (call.stack_pointer == 0) return std::nullopt;
   return call;
 }
 
@@ -184,6 +184,9 @@ CallSite read_call_site(pid_t thread_id) {
   }
   // A missed watch would get false events, so this also waits for a thread that is preempted.
   const long call_number = read_system_call(thread_id).value_or(SystemCall{}).number;
+  if (const CallSite site = parse_call_site(file.read_text(thread_id).value_or(""));
+      site != CallSite::unknown)
+    return site;
   if (call_number == SYS_inotify_add_watch) return CallSite::inotify_check;
   return call_number == SYS_fanotify_mark ? CallSite::fanotify_check : CallSite::unknown;
 }
@@ -242,6 +245,16 @@ std::optional<WriteCall> find_write_call(pid_t thread_id, InodeId inode) {
 bool is_in_ftruncate(pid_t thread_id) {
   const std::optional<SystemCall> call = read_system_call(thread_id);
   return call && call->number == SYS_ftruncate;
+}
+
+bool may_be_in_rename(pid_t thread_id) {
+  const std::optional<SystemCall> call = read_system_call(thread_id);
+  // A 32-bit program has other numbers, and only addresses below 4 GiB.
+  if (!call || call->stack_pointer <= UINT32_MAX) return true;
+#ifdef SYS_rename
+  if (call->number == SYS_rename) return true;
+#endif
+  return call->number == SYS_renameat || call->number == SYS_renameat2;
 }
 
 std::optional<std::uint64_t> read_write_counter(pid_t thread_id) {

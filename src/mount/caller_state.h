@@ -41,6 +41,9 @@ struct WriteCall {
 /// Returns whether the thread is known to be in a call of ftruncate.
 [[nodiscard]] bool is_in_ftruncate(pid_t thread_id);
 
+/// Returns false only if the thread is known to be in another system call than a rename.
+[[nodiscard]] bool may_be_in_rename(pid_t thread_id);
+
 /// Returns the thread's `write_bytes`. In Linux 6.12, FUSE adds the size of a write call at its start.
 [[nodiscard]] std::optional<std::uint64_t> read_write_counter(pid_t thread_id);
 

@@ -1,5 +1,6 @@
 #include "mount/deferred_creates.h"
 
+#include <algorithm>
 #include <system_error>
 #include <utility>
 #include <vector>
@@ -10,29 +11,31 @@
 namespace fieldlock::mount {
 namespace {
 
+/// Each pending create blocks a thread.
 constexpr std::size_t max_pending_count = 256;
 /// As inode numbers, the aliases would be the last directories of the last possible shard.
 constexpr std::uint64_t first_alias = ~std::uint64_t{UINT32_MAX};
 
 }  // namespace
 
-bool DeferredCreates::is_full() const { return pending_count_ >= max_pending_count; }
-
-auto DeferredCreates::add_create(EntryName name, WriterId writer, Finisher finisher) -> Registration {
+auto DeferredCreates::add_create(EntryName name, WriterId writer, absl::FunctionRef<bool()> may_have_watchers,
+                                 Finisher finisher) -> std::optional<Registration> {
   auto create = std::make_shared<PendingCreate>(std::move(name), writer);
   create->finisher = std::move(finisher);
   const std::scoped_lock lock{mutex_};
+  if (pending_creates_.size() >= max_pending_count || may_have_watchers()) return std::nullopt;
   while (create->alias == 0 || outcomes_.contains(create->alias) || pending_creates_.contains(create->alias))
     create->alias = first_alias + next_alias_index_++;
   pending_creates_.emplace(create->alias, create);
   pending_count_ = pending_creates_.size();
-  return {create->alias, [create](Result<InodeReply> result) {
-            {
-              const std::scoped_lock create_lock{create->mutex};
-              create->result = std::move(result);
-            }
-            create->condition.notify_all();
-          }};
+  uncertain_opens_.emplace(create->alias, create->name.parent);
+  return Registration{create->alias, [create](Result<InodeReply> result) {
+                        {
+                          const std::scoped_lock create_lock{create->mutex};
+                          create->result = std::move(result);
+                        }
+                        create->condition.notify_all();
+                      }};
 }
 
 InodeId DeferredCreates::resolve_node_id(std::uint64_t node_id) {
@@ -69,6 +72,25 @@ void DeferredCreates::remove_alias(std::uint64_t node_id) {
   outcomes_.erase(node_id);
   pending_creates_.erase(node_id);
   pending_count_ = pending_creates_.size();
+  remove_uncertain_open(node_id);
+}
+
+void DeferredCreates::record_release(std::uint64_t node_id) {
+  if (node_id < first_alias) return;
+  const std::scoped_lock lock{mutex_};
+  remove_uncertain_open(node_id);
+}
+
+void DeferredCreates::remove_uncertain_open(std::uint64_t alias) {
+  if (uncertain_opens_.erase(alias) != 0) uncertain_open_condition_.notify_all();
+}
+
+void DeferredCreates::wait_for_uncertain_opens(std::optional<InodeId> directory) {
+  std::unique_lock lock{mutex_};
+  wait_until_deadline(uncertain_open_condition_, lock, [&] {
+    return std::ranges::none_of(uncertain_opens_,
+                                [&](const auto& item) { return !directory || item.second == directory; });
+  });
 }
 
 void DeferredCreates::wait_for_name(const EntryName& name) {
@@ -111,6 +133,7 @@ void DeferredCreates::finish_create(PendingCreate& create) {
   }
   const std::scoped_lock lock{mutex_};
   if (pending_creates_.erase(create.alias) != 0) outcomes_.emplace(create.alias, outcome);
+  if (outcome) remove_uncertain_open(create.alias);
   pending_count_ = pending_creates_.size();
 }
 

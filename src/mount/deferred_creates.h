@@ -31,9 +31,11 @@ class DeferredCreates {
     Callback<InodeReply> callback;  ///< For the create's call. It does not block.
   };
 
-  /// Each pending create blocks a thread.
-  [[nodiscard]] bool is_full() const;
-  [[nodiscard]] Registration add_create(EntryName name, WriterId writer, Finisher finisher);
+  /// Returns nothing if too many creates are pending, or if the directory `may_have_watchers`. That function
+  /// runs under the lock of wait_for_uncertain_opens.
+  [[nodiscard]] std::optional<Registration> add_create(EntryName name, WriterId writer,
+                                                       absl::FunctionRef<bool()> may_have_watchers,
+                                                       Finisher finisher);
 
   /// Returns the inode of any node id. For an alias it waits for the create, and throws its error.
   [[nodiscard]] InodeId resolve_node_id(std::uint64_t node_id);
@@ -42,7 +44,12 @@ class DeferredCreates {
   /// Follows the kernel's last reference to `node_id`.
   void remove_alias(std::uint64_t node_id);
 
-  // These three throw EAGAIN if the request must end first.
+  /// Must be told of every release request, which follows the close event of a failed open.
+  void record_release(std::uint64_t node_id);
+
+  // These four throw EAGAIN if the request must end first.
+  /// Waits until each deferred create in `directory`, or else in any, has succeeded or has sent its release.
+  void wait_for_uncertain_opens(std::optional<InodeId> directory);
   void wait_for_name(const EntryName& name);
   void wait_for_directory(InodeId directory);
   /// Waits for any create that may have made `file`, so that the kernel gets only one node id for it.
@@ -61,6 +68,8 @@ class DeferredCreates {
 
   void finish_creates(absl::FunctionRef<bool(const PendingCreate&)> predicate);
   void finish_create(PendingCreate& create);
+  /// Needs `mutex_`.
+  void remove_uncertain_open(std::uint64_t alias);
 
   std::atomic<std::size_t> pending_count_ = 0;
   std::mutex mutex_;
@@ -68,6 +77,9 @@ class DeferredCreates {
   // Each alias is in one of these two.
   absl::flat_hash_map<std::uint64_t, std::shared_ptr<PendingCreate>> pending_creates_;
   absl::flat_hash_map<std::uint64_t, std::expected<InodeId, int>> outcomes_;
+  /// The directory of each alias whose create has not succeeded, and whose file the kernel has not released.
+  absl::flat_hash_map<std::uint64_t, InodeId> uncertain_opens_;
+  std::condition_variable uncertain_open_condition_;
 };
 
 }  // namespace fieldlock::mount

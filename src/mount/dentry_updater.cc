@@ -39,7 +39,10 @@ bool DentryUpdater::update_dentry(InodeId directory, CallOptions options) {
   const Result<StatReply> reply = call_until_deadline(client_, Stat{directory, Groups::link}, options);
   if (!reply) return has_status(reply, Status::stale) && drop_dentry(directory, options.credentials);
   try {
-    if (!walk_in_kernel(mount_point_, find_path(directory, options), options.credentials)) return false;
+    std::vector<std::string> path = find_path(directory, options);
+    const auto names = directories_.find_names(directory);
+    const PendingMoves::Scope move{pending_moves_, names ? names->confirmed.parent : InodeId{}};
+    if (!walk_in_kernel(mount_point_, std::move(path), options.credentials)) return false;
   } catch (const std::system_error& error) {
     // Another user's lookup may have moved the dentry.
     if (error.code().value() != EACCES) return false;

@@ -10,6 +10,7 @@
 #include "common/base/clock.h"
 #include "fieldlock/client.h"
 #include "mount/directory_table.h"
+#include "mount/pending_moves.h"
 
 namespace fieldlock::mount {
 
@@ -31,6 +32,8 @@ class DentryUpdater {
   /// Notes that a process may be about to enter a directory of this mount.
   void record_chdir();
 
+  [[nodiscard]] PendingMoves& get_pending_moves() { return pending_moves_; }
+
  private:
   [[nodiscard]] CallOptions prefer_root_credentials(CallOptions options) const;
   /// Returns each directory with its owner.
@@ -47,6 +50,7 @@ class DentryUpdater {
   Client& client_;
   DirectoryTable& directories_;
   const std::filesystem::path mount_point_;
+  PendingMoves pending_moves_;
   std::atomic<TimePoint> last_use_time_{};  ///< When a working directory was last entered or seen.
 };
 

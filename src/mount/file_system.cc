@@ -8,6 +8,7 @@
 #include "common/base/clock.h"
 #include "common/protocol/permissions.h"
 #include "common/protocol/type_bits.h"
+#include "mount/size_growth.h"
 
 namespace fieldlock::mount {
 namespace {
@@ -124,11 +125,14 @@ Attributes Request::include_open_file(const Attributes& attributes) const {
   const auto file = file_system.open_files.find_file(attributes.inode);
   if (!file || !file->is_in_use()) return attributes;
   file->seed_attributes(attributes);
-  return file->read_entry_attributes(get_unchecked_options());
+  return file->read_entry_attributes(attributes, get_unchecked_options());
 }
 
 fuse_entry_param Request::make_entry(Node node) const {
-  if (node.attributes.type == FileType::file) file_system.deferred_creates.wait_for_creator(node.attributes);
+  if (node.attributes.type == FileType::file) {
+    file_system.deferred_creates.wait_for_creator(node.attributes);
+    prepare_size_growth(*this, node.attributes.inode, node.attributes.size->size);
+  }
   fuse_entry_param entry{.attr = convert_attributes(node.attributes, node.device_number)};
   entry.ino = file_system.nodes.add_reference(std::move(node));
   if (S_ISREG(entry.attr.st_mode)) report_size(InodeId{entry.attr.st_ino}, entry.attr.st_size);
@@ -149,7 +153,10 @@ void Request::reply_entry(Node node) const {
 
 void Request::reply_attributes(const Attributes& attributes) const {
   const struct stat status = convert_attributes(attributes, file_system.nodes.record_attributes(attributes));
-  if (S_ISREG(status.st_mode)) report_size(attributes.inode, status.st_size);
+  if (S_ISREG(status.st_mode)) {
+    prepare_size_growth(*this, attributes.inode, status.st_size);
+    report_size(attributes.inode, status.st_size);
+  }
   fuse_reply_attr(handle, &status, /*attr_timeout=*/0);
 }
 

@@ -21,6 +21,7 @@
 #include "mount/locked_lookups.h"
 #include "mount/node_table.h"
 #include "mount/open_file_table.h"
+#include "mount/rename_sources.h"
 #include "mount/request_loop.h"
 #include "mount/request_wait.h"
 #include "mount/retry_table.h"
@@ -107,6 +108,7 @@ struct FileSystem {
   std::atomic<TimePoint> xattr_prefetch_end_time{};
   DirectoryTable directories;
   LockedLookups locked_lookups;
+  RenameSources rename_sources;
   DeferredCreates deferred_creates;
   /// This kernel was seen to send a getattr of a new file within the open that had created it.
   std::atomic<bool> has_open_checks = false;

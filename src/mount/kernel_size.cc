@@ -84,4 +84,12 @@ SizeMatch KernelSize::match_offset(std::uint64_t offset) const {
   return match;
 }
 
+std::uint64_t KernelSize::get_max_size() const {
+  std::uint64_t size = 0;
+  for (const Candidate& candidate : candidates_) {
+    if (!candidate.is_expired) size = std::max(size, candidate.max_size);
+  }
+  return size;
+}
+
 }  // namespace fieldlock::mount

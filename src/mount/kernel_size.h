@@ -35,6 +35,8 @@ class KernelSize {
   void record_truncation(std::uint64_t size, TimePoint now);
 
   [[nodiscard]] SizeMatch match_offset(std::uint64_t offset) const;
+  /// Ignores the expired sizes.
+  [[nodiscard]] std::uint64_t get_max_size() const;
 
  private:
   struct Candidate {

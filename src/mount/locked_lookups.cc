@@ -45,12 +45,10 @@ auto LockedLookups::record_directory_getattr(pid_t thread_id, InodeId directory,
   if (caller == nullptr) return {};
   caller->step = step;
   caller->name.parent = directory;
-  caller->is_renaming = step == Step::rename_walk;
-  caller->rename_source.reset();
   // This request may be the first of another system call.
   caller->early_lookup.reset();
   if (site != CallSite::create_check && site != CallSite::rename_check) caller->credentials.reset();
-  if (site == CallSite::other_check && directory == caller->expected_directory) {
+  if (site == CallSite::path_walk && directory == caller->expected_directory) {
     caller->expected_directory = {};
     return {.should_read_credentials = true};
   }
@@ -95,19 +93,6 @@ auto LockedLookups::record_lookup(pid_t thread_id, const EntryName& name) -> Loo
   }
   // If the dentry of the source proves stale, the kernel looks that name up again.
   return {previous_step == Step::rename_source && caller->name != name ? Role::rename_target : Role::other};
-}
-
-std::optional<EntryName> LockedLookups::record_found_inode(pid_t thread_id, const EntryName& name,
-                                                           InodeId inode) {
-  if (!has_callers_) return std::nullopt;
-  const std::scoped_lock lock{mutex_};
-  Caller* caller = find_caller(thread_id);
-  if (caller == nullptr || !caller->is_renaming) return std::nullopt;
-  auto& source = caller->rename_source;
-  if (source && source->first != name)
-    return source->second == inode ? std::optional{source->first} : std::nullopt;
-  source.emplace(name, inode);
-  return std::nullopt;
 }
 
 void LockedLookups::record_assumed_absence(pid_t thread_id) {

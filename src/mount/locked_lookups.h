@@ -65,10 +65,6 @@ class LockedLookups {
   [[nodiscard]] std::optional<Credentials> find_credentials(pid_t thread_id);
   /// Must be told of every lookup.
   [[nodiscard]] Lookup record_lookup(pid_t thread_id, const EntryName& name);
-  /// Must be told of every lookup that finds an inode. If `name` is the target of a rename whose source was
-  /// `inode` too, returns the source.
-  [[nodiscard]] std::optional<EntryName> record_found_inode(pid_t thread_id, const EntryName& name,
-                                                            InodeId inode);
   /// Records that the lookup of a new_name was answered as absent without a call.
   void record_assumed_absence(pid_t thread_id);
   /// Returns whether the thread's create follows such an answer.
@@ -101,8 +97,6 @@ class LockedLookups {
     Step step = Step::other;  ///< Its previous request.
     EntryName name;           ///< Of that request. A getattr has only a parent.
     bool is_retrying = false;
-    bool is_renaming = false;  ///< Its latest getattr of a directory was a rename_walk.
-    std::optional<std::pair<EntryName, InodeId>> rename_source;  ///< The first name found since then.
     InodeId created_inode{};
     std::optional<EntryName> created_name;
     int rename_walk_count = 0;     ///< The walks that have reached the directory of created_name.

@@ -69,27 +69,35 @@ void reply_with_inode(const Request& request, const EntryName& name, const Resul
   request.reply_entry(std::move(node));
 }
 
-// If both lookups of a rename find one inode, the kernel takes the names for hard links and reports success
-// without a request. That is wrong if another client has moved the inode between the two lookups.
+/// `source` is the name under which the caller's previous lookup has found the same inode. See RenameSources.
 void reply_to_rename_target(const Request& request, const EntryName& source, const EntryName& target,
                             const Result<StatReply>& reply) {
+  FileSystem& file_system = request.file_system;
+  const pid_t thread_id = request.deadline.caller_thread_id;
+  // With the kernel's checks, a getattr precedes every lookup but that of a rename's target.
+  const bool is_certain_target = file_system.has_kernel_checks && thread_id != 0;
+  RequestLoop::prepare_to_block();
+  if (!is_certain_target && !may_be_in_rename(thread_id)) return reply_with_inode(request, target, reply);
   const Result<StatReply> current =
       request.try_call_cluster(make_lookup_call(source), request.get_caller_options());
-  // After ENOENT, the kernel sends the rename, and the cluster decides it.
-  if (!current) return request.reply_error(get_lookup_errno(request, target, current.error().status));
-  if (current->attributes.inode == reply->attributes.inode && current->attributes.link->link_count > 1)
+  if (current && current->attributes.inode == reply->attributes.inode &&
+      reply->attributes.link->link_count > 1 && current->attributes.link->link_count > 1)
     return reply_with_inode(request, target, reply);
+  file_system.rename_sources.record_refusal(thread_id);
+  // After ENOENT, the kernel sends the rename, and the cluster decides it.
+  if (!current && is_certain_target)
+    return request.reply_error(get_lookup_errno(request, target, current.error().status));
   // This uses the kernel's one retry.
-  request.file_system.repeated_renames.put_value(request.deadline.caller_thread_id, {});
+  if (is_certain_target) file_system.repeated_renames.put_value(thread_id, {});
   throw_errno(ESTALE);
 }
 
 void reply_to_lookup(const Request& request, const EntryName& name, const Result<StatReply>& reply) {
+  const auto source = request.file_system.rename_sources.record_lookup(
+      request.deadline.caller_thread_id, name, reply ? std::optional{reply->attributes.inode} : std::nullopt);
   // An absent name precedes every create, which is too frequent for an exception.
   if (!reply) return request.reply_error(get_lookup_errno(request, name, reply.error().status));
-  if (const auto source = request.file_system.locked_lookups.record_found_inode(
-          request.deadline.caller_thread_id, name, reply->attributes.inode))
-    return reply_to_rename_target(request, *source, name, reply);
+  if (source) return reply_to_rename_target(request, *source, name, reply);
   reply_with_inode(request, name, reply);
 }
 
@@ -256,14 +264,28 @@ void reply_to_getattr(const Request& request, InodeId inode, const Result<StatRe
   }));
 }
 
+/// The kernel adds a watch or a mark after this permission check. From then on no deferred create may fail,
+/// because its open would send a close event.
+void prepare_for_watcher(const Request& request, InodeId directory, CallSite site) {
+  FileSystem& file_system = request.file_system;
+  if (site == CallSite::fanotify_check) {
+    file_system.has_fanotify_marks = true;
+    file_system.deferred_creates.wait_for_uncertain_opens(std::nullopt);
+  } else if (site == CallSite::inotify_check || request.deadline.caller_thread_id == 0) {
+    file_system.nodes.access_node(directory, [](Node& node) { node.is_watched = true; });
+    file_system.deferred_creates.wait_for_uncertain_opens(directory);
+  }
+}
+
 void get_directory_attributes(const Request& request, InodeId directory) {
   FileSystem& file_system = request.file_system;
   const pid_t thread_id = request.deadline.caller_thread_id;
   const CallSite site = file_system.has_kernel_checks ? read_call_site(thread_id) : CallSite::other;
   if (site == CallSite::chdir_check || site == CallSite::unknown) file_system.dentry_updater.record_chdir();
-  if (site == CallSite::fanotify_check) file_system.has_fanotify_marks = true;
-  if (site == CallSite::inotify_check)
-    file_system.nodes.access_node(directory, [](Node& node) { node.is_watched = true; });
+  prepare_for_watcher(request, directory, site);
+  if (site == CallSite::rename_walk || site == CallSite::path_walk)
+    file_system.dentry_updater.get_pending_moves().wait_for_moves(directory, site == CallSite::rename_walk,
+                                                                  thread_id);
   auto preparation = file_system.locked_lookups.record_directory_getattr(thread_id, directory, site);
   if (preparation.early_lookup) start_early_lookup(request, std::move(preparation.early_lookup));
   if (preparation.should_read_credentials) std::ignore = request.get_system_call_options();

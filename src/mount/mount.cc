@@ -8,6 +8,7 @@
 #include <csignal>
 #include <memory>
 #include <thread>
+#include <utility>
 
 #include "common/config/files.h"
 #include "fieldlock/file_locks.h"
@@ -56,8 +57,14 @@ ssize_t write_reply(int descriptor, iovec* parts, int part_count, void* /*file_s
   return ::writev(descriptor, parts, part_count);
 }
 
-ssize_t read_request(int descriptor, void* buffer, std::size_t max_bytes, void* /*file_system*/) {
-  return ::read(descriptor, buffer, max_bytes);
+ssize_t read_request(int descriptor, void* buffer, std::size_t max_bytes, void* file_system) {
+  const ssize_t byte_count = ::read(descriptor, buffer, max_bytes);
+  if (std::cmp_greater_equal(byte_count, sizeof(fuse_in_header))) {
+    const auto& header = *static_cast<const fuse_in_header*>(buffer);
+    static_cast<FileSystem*>(file_system)
+        ->rename_sources.record_request(static_cast<pid_t>(header.pid), header.opcode);
+  }
+  return byte_count;
 }
 
 Sessions open_sessions(const Cluster& cluster) {

@@ -19,7 +19,7 @@ namespace fieldlock::mount {
 OpenFile::OpenFile(InodeId inode, FileEnvironment& environment)
     : environment_(environment),
       file_(inode, environment.client, environment.store),
-      write_lock_(file_, environment.tuning,
+      write_lock_(file_, environment.tuning, environment.write_lock_poll_count,
                   [this](Duration delay) {
                     if (!std::exchange(is_service_requested_, true))
                       environment_.request_service(file_.get_inode(), delay);
@@ -83,8 +83,10 @@ Attributes OpenFile::read_attributes(const CallOptions& options) {
   return get_attributes();
 }
 
-Attributes OpenFile::read_entry_attributes(const CallOptions& options) {
+Attributes OpenFile::read_entry_attributes(const Attributes& found, const CallOptions& options) {
   const auto lock = lock_for_blocking();
+  // A rename's lookup can overtake the release request of the preceding close.
+  if (!write_lock_.is_held() && found.size->size == file_.get_size_group().size) return found;
   write_lock_.refresh_attributes(options);
   return get_attributes();
 }
@@ -176,6 +178,10 @@ std::optional<Duration> OpenFile::service_write_lock() {
   } catch (const std::system_error&) {
     return environment_.tuning.max_poll_interval;
   }
+}
+
+std::unique_lock<std::timed_mutex> OpenFile::lock_kernel_size() {
+  return lock_until_deadline(kernel_size_mutex_);
 }
 
 std::unique_lock<std::timed_mutex> OpenFile::lock_for_blocking() {

@@ -29,6 +29,7 @@ struct FileEnvironment {
   WriteLockOptions tuning;
   std::atomic<std::int64_t> available_page_image_bytes =
       static_cast<std::int64_t>(tuning.max_page_image_bytes);
+  std::atomic<std::uint64_t> write_lock_poll_count = 0;
 };
 
 /// How one open file description uses its file.
@@ -103,6 +104,14 @@ class OpenFile {
   void flush_writes(std::uint64_t initial_error_count);
   void sync_writes(std::uint64_t initial_error_count);
 
+  // These two serve prepare_size_growth.
+  /// Reads and writes do not wait for this lock.
+  [[nodiscard]] std::unique_lock<std::timed_mutex> lock_kernel_size();
+  /// Returns whether a handle reads through the page cache, and none can dirty it.
+  [[nodiscard]] bool has_only_clean_pages() const {
+    return cached_handle_count_ != 0 && mappable_handle_count_ == 0;
+  }
+
   // These serve the release and the acquisition of a file lock.
   [[nodiscard]] bool may_have_dirty_pages();
   void release_write_lock();
@@ -111,8 +120,8 @@ class OpenFile {
 
   /// Includes this mount's unpublished writes, and waits for the publication of another mount's.
   [[nodiscard]] Attributes read_attributes(const CallOptions& options);
-  /// The same without that wait.
-  [[nodiscard]] Attributes read_entry_attributes(const CallOptions& options);
+  /// The same without that wait, for a lookup whose result was `found`.
+  [[nodiscard]] Attributes read_entry_attributes(const Attributes& found, const CallOptions& options);
   /// The same without any call, so they may be out of date.
   [[nodiscard]] Attributes get_known_attributes();
   /// Returns whether it has a handle or the write lock. A closed file stays in its table for a while.
@@ -156,6 +165,7 @@ class OpenFile {
   void check_error_count(std::uint64_t initial_error_count) const;
 
   FileEnvironment& environment_;
+  std::timed_mutex kernel_size_mutex_;  ///< It precedes `mutex_`.
   std::timed_mutex mutex_;
   PublishedFile file_;
   WriteLock write_lock_;
@@ -165,8 +175,8 @@ class OpenFile {
   std::optional<std::uint32_t> writer_uid_;  ///< Of the latest caller that opened the file for writing.
   std::atomic<int> writable_handle_count_ = 0;
   int handle_count_ = 0;
-  int mappable_handle_count_ = 0;
-  int cached_handle_count_ = 0;
+  std::atomic<int> mappable_handle_count_ = 0;
+  std::atomic<int> cached_handle_count_ = 0;
   std::optional<std::uint64_t> synced_generation_;  ///< The name of its content file is durable.
   std::uint64_t write_end_offset_ = 0;              ///< Of the latest write request, in the file.
   bool has_reported_refusal_ = false;

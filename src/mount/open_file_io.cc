@@ -167,10 +167,11 @@ bool OpenFile::is_in_hole(const WriteRequest& request) {
 std::uint64_t OpenFile::select_write_offset(const WriteRequest& request) {
   const std::uint64_t size = write_lock_.get_size_group().size;
   const bool may_be_append = request.size_match != SizeMatch::impossible;
-  if (request.offset == size || (request.has_append_mode && may_be_append)) return size;
+  if (request.offset == size) return size;
   if (!request.has_append_mode && !may_be_append) return request.offset;
   if (const std::optional<WriteCall> call = find_write_call(request.caller_thread_id, file_.get_inode()))
     return call->is_append.value_or(request.has_append_mode) ? size : request.offset;
+  if (request.has_append_mode && may_be_append) return size;
   // Mounts that write disjoint ranges leave holes, which appenders do not.
   if (!request.has_append_mode && (request.size_match == SizeMatch::expired || is_in_hole(request)))
     return request.offset;

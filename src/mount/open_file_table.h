@@ -30,6 +30,7 @@ class OpenFileTable {
   [[nodiscard]] Reference find_file(InodeId inode);
   [[nodiscard]] bool is_open_for_writing(InodeId inode);
   [[nodiscard]] std::vector<InodeId> list_inodes();
+  [[nodiscard]] std::uint64_t get_write_lock_poll_count() const { return environment_.write_lock_poll_count; }
 
  private:
   struct Entry {

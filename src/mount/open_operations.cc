@@ -143,22 +143,22 @@ bool may_have_watchers(FileSystem& file_system, InodeId directory) {
 /// send a further request.
 bool should_defer_create(FileSystem& file_system, const Creation& creation) {
   return creation.is_absence_assumed && creation.call.writer != WriterId{} && file_system.has_open_checks &&
-         !file_system.deferred_creates.is_full() &&
-         !may_have_watchers(file_system, creation.call.location.base) &&
          file_system.locked_lookups.has_concurrent_writers(
              creation.caller_thread_id, creation.call.location.base,
              [&](InodeId inode) { return file_system.open_files.is_open_for_writing(inode); });
 }
 
 /// Replies at once, so that the kernel releases the directory's lock. The open then waits for the commit in
-/// its permission check of the new file, and returns the create's error from there.
-void defer_create(const Request& request, Creation creation) {
+/// its permission check of the new file, and returns the create's error from there. Returns
+/// false if the create cannot be deferred.
+bool try_defer_create(const Request& request, Creation creation) {
   FileSystem& file_system = request.file_system;
   const HandleMode mode = prepare_handle(file_system, creation.info);
   creation.request_time = BootClock::now();
   const Location& location = creation.call.location;
-  auto [alias, callback] = file_system.deferred_creates.add_create(
+  auto registration = file_system.deferred_creates.add_create(
       {location.base, location.path}, creation.call.writer,
+      [&] { return may_have_watchers(file_system, location.base); },
       [&file_system, creation, mode](std::uint64_t node_id, const Result<InodeReply>& created) mutable {
         auto file = open_created_file(file_system, creation, created);
         file_system.file_handles.put_handle(creation.info.fh,
@@ -166,12 +166,15 @@ void defer_create(const Request& request, Creation creation) {
         file_system.nodes.add_reference({.attributes = creation.attributes, .alias = node_id});
         return created->inode;
       });
+  if (!registration) return false;
+  auto& [alias, callback] = *registration;
   creation.options.timeout = request.deadline.get_remaining_time();
   file_system.client.call_async(std::move(creation.call), creation.options, std::move(callback));
   creation.attributes.inode = InodeId{alias};
   const fuse_entry_param entry{.ino = alias, .attr = convert_attributes(creation.attributes, 0)};
   if (fuse_reply_create(request.handle, &entry, &creation.info) != 0)
     file_system.deferred_creates.remove_alias(alias);
+  return true;
 }
 
 void handle_create(const Request& request, fuse_ino_t number, const char* name, mode_t mode,
@@ -189,7 +192,7 @@ void handle_create(const Request& request, fuse_ino_t number, const char* name, 
           directory, [](Node& node) { return node.attributes.ownership.value_or(OwnershipGroup{}); }),
       .caller_thread_id = thread_id,
       .is_absence_assumed = file_system.locked_lookups.take_assumed_absence(thread_id)};
-  if (should_defer_create(file_system, creation)) return defer_create(request, std::move(creation));
+  if (should_defer_create(file_system, creation) && try_defer_create(request, creation)) return;
   send_create(request, std::move(creation));
 }
 

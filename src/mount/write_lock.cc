@@ -63,8 +63,13 @@ void WriteLock::refresh_attributes(const CallOptions& options) {
 }
 
 void WriteLock::confirm_attributes(const CallOptions& options) {
-  if (state_ != State::locked || confirmation_time_ < BootClock::now() - tuning_.max_confirmation_age)
-    refresh_attributes(options);
+  if (state_ != State::locked || !confirmation_time_) return refresh_attributes(options);
+  if (*confirmation_time_ < BootClock::now() - tuning_.max_confirmation_age) poll_attributes(options);
+}
+
+void WriteLock::poll_attributes(const CallOptions& options) {
+  refresh_attributes(options);
+  if (!is_confirmation_cached_) ++poll_count_;
 }
 
 void WriteLock::prepare_to_write() {
@@ -296,7 +301,7 @@ std::optional<Duration> WriteLock::service_lock(bool is_open_for_writing) {
     cancelled_acquisition_.reset();
   if (is_held() && (state_ == State::releasing || !is_open_for_writing))
     send_publication(/*should_release=*/true);
-  if (is_held() || cancelled_acquisition_) refresh_attributes(options_);
+  if (is_held() || cancelled_acquisition_) poll_attributes(options_);
 
   const TimePoint time = BootClock::now();
   if (is_held()) {

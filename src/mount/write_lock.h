@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <functional>
 #include <optional>
@@ -18,9 +19,10 @@ namespace fieldlock::mount {
 class WriteLock {
  public:
   /// `request_service` is called when service_lock must be called from then on, first after that delay.
-  WriteLock(PublishedFile& file, const WriteLockOptions& tuning,
+  /// `poll_count` counts the calls to the cluster that only the passing of time has caused.
+  WriteLock(PublishedFile& file, const WriteLockOptions& tuning, std::atomic<std::uint64_t>& poll_count,
             std::function<void(Duration)> request_service)
-      : file_(file), tuning_(tuning), request_service_(std::move(request_service)) {}
+      : file_(file), tuning_(tuning), poll_count_(poll_count), request_service_(std::move(request_service)) {}
 
   /// Steps of the lock use the credentials of the latest caller that opened the file for writing.
   void set_credentials(const Credentials& credentials) { options_.credentials = credentials; }
@@ -88,6 +90,7 @@ class WriteLock {
     TimePoint expiry_time;
   };
 
+  void poll_attributes(const CallOptions& options);
   bool send_acquisition(SetSize request, bool should_truncate, const CallOptions& options);
   void record_acquisition(WriterId writer, Duration min_poll_interval);
   void open_contents();
@@ -103,6 +106,7 @@ class WriteLock {
 
   PublishedFile& file_;
   const WriteLockOptions& tuning_;
+  std::atomic<std::uint64_t>& poll_count_;
   std::function<void(Duration)> request_service_;
   CallOptions options_{.timeout = tuning_.background_timeout};
 

@@ -26,6 +26,9 @@ bool is_unsupported_xattr(std::string_view name) {
   return name == capability_xattr_name || name == selinux_xattr_name;
 }
 
+/// Of the root. It describes this mount.
+constexpr std::string_view poll_count_xattr_name = "fieldlock.write_lock_poll_count";
+
 struct TotalXattr {
   std::string_view name;
   std::uint64_t RecursiveTotals::* member;
@@ -131,6 +134,10 @@ void handle_getxattr(const Request& request, fuse_ino_t inode, const char* name,
   if (is_unsupported_xattr(name)) {
     fuse_reply_err(request.handle, name == capability_xattr_name ? ENODATA : EOPNOTSUPP);
     return;
+  }
+  if (InodeId{inode} == root_inode && name == poll_count_xattr_name) {
+    const std::uint64_t poll_count = request.file_system.open_files.get_write_lock_poll_count();
+    return reply_xattr_bytes(request, std::to_string(poll_count), max_bytes);
   }
   const auto* total = std::ranges::find(total_xattrs, name, &TotalXattr::name);
   if (total == total_xattrs.end())

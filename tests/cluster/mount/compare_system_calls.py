@@ -170,11 +170,12 @@ def generate_open_cases():
 def generate_size_cases():
     for file_type, user in itertools.product(FILE_TYPES, USERS):
         yield [(ROOT, create_owned_entry, "target", "file", 0o664), (ROOT, create_owned_entry, "a", file_type, 0o464),
-               *((user, os.truncate, "a", size) for size in (1234567, 567, 567, 0, 0, -1, 2**40))]
+               *((user, os.truncate, "a", size) for size in (1234567, 567, 567, 0, 0, -1, 2**40, 2**62))]
     calls = ((os.write, b"x"), (os.write, b""), (os.pwrite, b"x", 2**32 + 1), (os.ftruncate, 0), (os.ftruncate, 4),
              (os.ftruncate, 1234567), (os.ftruncate, -1), (os.posix_fallocate, 0, 567), (os.posix_fallocate, 1, 2),
              (os.posix_fallocate, 0, 0), (os.posix_fallocate, -1, 1))
-    yield [(OWNER, create_file, "a", 0o644, os.O_RDWR, (os.posix_fallocate, 2**62, 2**62))]
+    yield [(OWNER, create_file, "a", 0o644, os.O_RDWR, (os.posix_fallocate, 2**62, 2**62),
+            (os.posix_fallocate, 2**62, 1), (os.ftruncate, 2**62), (os.pwrite, b"x", 2**62))]
     for user, mode, flags, call in itertools.product(
             (ROOT, OWNER, OTHER), (0o666, 0o6777, 0o2666), (os.O_RDONLY, os.O_WRONLY, os.O_RDWR), calls):
         yield [(OWNER, create_file, "a", 0o644, os.O_WRONLY, (os.write, b"text")), (ROOT, os.chmod, "a", mode),

@@ -3,9 +3,11 @@
 
 #include <algorithm>
 #include <array>
+#include <atomic>
 #include <csignal>
 #include <cstring>
 #include <future>
+#include <thread>
 
 #include "cluster/mount/mount_fixture.h"
 
@@ -36,6 +38,34 @@ TEST_F(Mount, ConcurrentAppendsOfTwoMountsAreAllKept) {
   EXPECT_EQ(text.size(), 4 * append_count);
   EXPECT_EQ(std::ranges::count(text, 'a'), append_count);
   EXPECT_EQ(std::ranges::count(text, 'b'), append_count);
+}
+
+TEST_F(Mount, AReaderOfAGrowingFileGetsNoZerosBesideStats) {
+  constexpr std::size_t append_count = 100;
+  const Descriptor writer = open_path(first_->get_path("log"), O_WRONLY | O_CREAT | O_APPEND);
+  const Descriptor reader = open_path(second_->get_path("log"), O_RDONLY);
+  const std::jthread poller{[&](const std::stop_token& stop_token) {
+    while (!stop_token.stop_requested()) std::ignore = stat_path(second_->get_path("log"));
+  }};
+  std::atomic<std::size_t> read_count = 0;
+  std::atomic<std::size_t> zero_count = 0;
+  // A read within the kernel's size sends no request, so this thread reads during every reply to the poller.
+  const std::jthread tail{[&](const std::stop_token& stop_token) {
+    std::array<char, append_count> buffer{};
+    while (!stop_token.stop_requested()) {
+      struct statx status{};
+      ASSERT_EQ(::statx(reader.get(), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_SIZE, &status), 0);
+      const ssize_t byte_count = ::pread(reader.get(), buffer.data(), status.stx_size, 0);
+      ASSERT_GE(byte_count, 0);
+      zero_count += std::count(buffer.begin(), buffer.begin() + byte_count, '\0');
+      read_count = byte_count;
+    }
+  }};
+  for (std::size_t count = 1; count <= append_count; ++count) {
+    write_text(writer, "x");
+    ASSERT_TRUE(wait_until([&] { return read_count == count; }));
+  }
+  EXPECT_EQ(zero_count, 0);
 }
 
 TEST_F(Mount, WritersOfDisjointRangesKeepEachOthersBytes) {

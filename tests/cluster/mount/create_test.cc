@@ -6,6 +6,7 @@
 #include <sys/fanotify.h>
 #include <sys/inotify.h>
 #include <sys/mount.h>
+#include <sys/xattr.h>
 
 #include <algorithm>
 #include <array>
@@ -35,10 +36,22 @@ bool has_alias(const std::string& path) {
   return ((std::uint64_t{handle.words[0]} << 32U) | handle.words[1]) != stat_path(path).st_ino;
 }
 
+bool has_event(const Descriptor& events, int timeout_ms = 0) {
+  pollfd descriptor{.fd = events.get(), .events = POLLIN};
+  return ::poll(&descriptor, 1, timeout_ms) == 1;
+}
+
+bool is_listed(const std::string& directory, const std::string& name) {
+  return std::ranges::any_of(std::filesystem::directory_iterator{directory},
+                             [&](const auto& entry) { return entry.path().filename() == name; });
+}
+
 /// The parameter gives the directory concurrent writers, so that creates are deferred.
 class MountCreate : public Mount, public testing::WithParamInterface<bool> {
  protected:
   void SetUp() override {
+    // The periodic calls that delete contents would be among the counted ones.
+    content_retention_ = 1h;
     Mount::SetUp();
     if (IsSkipped()) return;
     std::filesystem::permissions(cluster_->get_temporary_directory(), std::filesystem::perms::others_exec,
@@ -61,6 +74,8 @@ class MountCreate : public Mount, public testing::WithParamInterface<bool> {
       other_file = std::async(std::launch::async, [&] {
                      return open_path(get_path(make_name()), O_WRONLY | O_CREAT);
                    }).get();
+      // Otherwise its close would leave a call in flight.
+      write_text(other_file, "other");
     }
     return write_new_file();
   }
@@ -85,17 +100,52 @@ class MountCreate : public Mount, public testing::WithParamInterface<bool> {
     return get_error_number(file.get());
   }
 
-  /// A slow run adds polls of the write lock, so this returns the least count of several. Under a sanitizer
-  /// most runs are slow, so it takes further samples while that count exceeds `expected_count`.
-  std::uint64_t count_calls(std::uint64_t expected_count, const std::function<void()>& action) {
-    std::uint64_t call_count = UINT64_MAX;
-    for (int index = 0; index < 20 || (index < 400 && call_count > expected_count); ++index) {
+  /// Starts an open with O_CREAT, and returns once its create has reached the cluster. Yields its errno.
+  std::future<int> start_open(const std::string& name, int flags) {
+    const std::uint64_t initial_count = count_calls();
+    auto error_number = std::async(std::launch::async, [path = get_path(name), flags] {
+      const Descriptor file{::open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC | flags, 0600)};
+      return get_error_number(file.get());
+    });
+    EXPECT_TRUE(wait_until([&] { return count_calls() > initial_count; }));
+    return error_number;
+  }
+
+  /// Starts an exclusive open that fails with EEXIST after one lease.
+  std::future<int> start_failing_open() {
+    for (int count = 0; count < 3; ++count) create_file();
+    delay_create("delayed");
+    const std::uint64_t initial_count = count_calls();
+    client_->call_async(Create{"/out/delayed"}, {}, [](const Result<InodeReply>& /*result*/) {});
+    EXPECT_TRUE(wait_until([&] { return count_calls() > initial_count; }));
+    return start_open("delayed", O_EXCL);
+  }
+
+  [[nodiscard]] std::uint64_t count_calls() const { return sum_counters(*cluster_, "session.calls"); }
+
+  [[nodiscard]] std::uint64_t count_polls() const {
+    std::array<char, 32> digits{};
+    EXPECT_GT(::getxattr(first_->get_root().c_str(), "fieldlock.write_lock_poll_count", digits.data(),
+                         digits.size() - 1),
+              0);
+    return std::stoull(digits.data());
+  }
+
+  /// Expects that each run of `action` takes `expected_count` calls besides the polls of the write lock.
+  void expect_call_count(std::uint64_t expected_count, const std::function<void()>& action) {
+    // A new file's lock is polled every 45 ms at most, and confirmed every 100 ms.
+    constexpr Duration min_mean_poll_interval = 30ms;
+    for (int index = 0; index < 20; ++index) {
       create_file();
-      const std::uint64_t initial_count = sum_counters(*cluster_, "session.calls");
+      const std::uint64_t initial_poll_count = count_polls();
+      const std::uint64_t initial_call_count = count_calls();
+      const TimePoint start_time = BootClock::now();
       run_as_user(user_id, action);
-      call_count = std::min(call_count, sum_counters(*cluster_, "session.calls") - initial_count);
+      const std::uint64_t max_poll_count = (BootClock::now() - start_time) / min_mean_poll_interval;
+      const std::uint64_t poll_count = count_polls() - initial_poll_count;
+      EXPECT_LE(poll_count, max_poll_count);
+      EXPECT_EQ(count_calls() - initial_call_count - poll_count, expected_count) << "run " << index;
     }
-    return call_count;
   }
 
   std::optional<Client> client_;
@@ -103,12 +153,14 @@ class MountCreate : public Mount, public testing::WithParamInterface<bool> {
 };
 
 TEST_P(MountCreate, AFileTakesTwoCallsAndItsRenameTwoMore) {
-  EXPECT_EQ(count_calls(2, [&] { write_new_file(); }), 2);
+  // The mount gets the grants of the path, and sees that the kernel checks a new file.
+  for (int count = 0; count < 3; ++count) create_file();
+  expect_call_count(2, [&] { write_new_file(); });
   const auto write_and_rename = [&] {
     const std::string path = get_path(write_new_file());
     std::filesystem::rename(path, path + ".final");
   };
-  EXPECT_EQ(count_calls(4, write_and_rename), 4);
+  expect_call_count(4, write_and_rename);
 }
 
 TEST_P(MountCreate, AFileHasItsInodeNumberAndOneKernelInodeUnderEveryName) {
@@ -132,22 +184,16 @@ TEST_P(MountCreate, NeitherAnOpenNorAnInotifyWatcherIsAheadOfTheCommit) {
   create_file();
   delay_create("delayed");
   ASSERT_GE(::inotify_add_watch(events.get(), get_path("").c_str(), IN_CREATE), 0);
-  const auto wait_for_event = [&] {
-    pollfd descriptor{.fd = events.get(), .events = POLLIN};
-    return ::poll(&descriptor, 1, /*timeout=*/60'000) == 1;
-  };
+  const auto wait_for_event = [&] { return has_event(events, /*timeout_ms=*/60'000); };
   auto is_found = std::async(
       std::launch::async, [&] { return wait_for_event() && std::filesystem::exists(get_path("delayed")); });
-  auto is_listed = std::async(std::launch::async, [&] {
-    return wait_for_event() &&
-           std::ranges::any_of(std::filesystem::directory_iterator{get_path("")},
-                               [](const auto& entry) { return entry.path().filename() == "delayed"; });
-  });
+  auto is_in_listing =
+      std::async(std::launch::async, [&] { return wait_for_event() && is_listed(get_path(""), "delayed"); });
   const Descriptor file = open_path(get_path("delayed"), O_WRONLY | O_CREAT);
   // Unlike a lookup of the name, the statistics do not wait for its create.
   EXPECT_EQ(client_->stat("/out").value().attributes.dirstat->file_count, file_count_ + 1);
   EXPECT_TRUE(is_found.get());
-  EXPECT_TRUE(is_listed.get());
+  EXPECT_TRUE(is_in_listing.get());
   EXPECT_FALSE(has_alias(get_path("delayed")));
 }
 
@@ -159,6 +205,37 @@ TEST_P(MountCreate, AnOpenInAnUnwatchedDirectoryReturnsAfterTheCommit) {
   EXPECT_EQ(has_alias(get_path("delayed")), GetParam());
 }
 
+TEST_P(MountCreate, AListingAndALookupWaitForAPendingCreate) {
+  for (int count = 0; count < 3; ++count) create_file();
+  delay_create("delayed");
+  auto error_number = start_open("delayed", O_EXCL);
+  auto is_found =
+      std::async(std::launch::async, [&] { return std::filesystem::exists(get_path("delayed")); });
+  EXPECT_TRUE(is_listed(get_path(""), "delayed"));
+  EXPECT_TRUE(is_found.get());
+  EXPECT_EQ(error_number.get(), 0);
+  EXPECT_EQ(has_alias(get_path("delayed")), GetParam());
+}
+
+TEST_P(MountCreate, AWatchThatIsAddedDuringAFailingOpenGetsNoEvent) {
+  const Descriptor events{::inotify_init1(IN_CLOEXEC)};
+  auto error_number = start_failing_open();
+  ASSERT_GE(::inotify_add_watch(events.get(), get_path("").c_str(), IN_ALL_EVENTS), 0);
+  EXPECT_EQ(error_number.get(), EEXIST);
+  EXPECT_FALSE(has_event(events));
+}
+
+TEST_P(MountCreate, AMarkThatIsAddedDuringAFailingOpenGetsNoEvent) {
+  const Descriptor events{::fanotify_init(FAN_CLOEXEC, O_RDONLY)};
+  if (!events.is_open()) GTEST_SKIP() << "fanotify_init failed with errno " << errno;
+  auto error_number = start_failing_open();
+  ASSERT_EQ(::fanotify_mark(events.get(), FAN_MARK_ADD | FAN_MARK_MOUNT, FAN_CLOSE_WRITE, AT_FDCWD,
+                            first_->get_root().c_str()),
+            0);
+  EXPECT_EQ(error_number.get(), EEXIST);
+  EXPECT_FALSE(has_event(events));
+}
+
 TEST_P(MountCreate, AFailedCreateSendsNoInotifyEvent) {
   write_path(get_remote_path("existing"), "old");
   create_file();
@@ -167,8 +244,7 @@ TEST_P(MountCreate, AFailedCreateSendsNoInotifyEvent) {
   EXPECT_EQ(
       get_error_number(::open(get_path("existing").c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0644)),
       EEXIST);
-  pollfd descriptor{.fd = events.get(), .events = POLLIN};
-  EXPECT_EQ(::poll(&descriptor, 1, /*timeout=*/0), 0);
+  EXPECT_FALSE(has_event(events));
 }
 
 TEST_P(MountCreate, AFailedCreateSendsNoFanotifyEvent) {
@@ -182,8 +258,7 @@ TEST_P(MountCreate, AFailedCreateSendsNoFanotifyEvent) {
   EXPECT_EQ(
       get_error_number(::open(get_path("existing").c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0644)),
       EEXIST);
-  pollfd descriptor{.fd = events.get(), .events = POLLIN};
-  EXPECT_EQ(::poll(&descriptor, 1, /*timeout=*/0), 0);
+  EXPECT_FALSE(has_event(events));
 }
 
 TEST_P(MountCreate, AKilledCreatorLeavesAUsableName) {

@@ -7,8 +7,11 @@
 
 #include <array>
 #include <csignal>
+#include <cstdio>
 #include <fstream>
 #include <future>
+#include <thread>
+#include <vector>
 
 #include "cluster/mount/mount_fixture.h"
 #include "cluster/mount/run_as_user.h"
@@ -75,6 +78,39 @@ TEST_F(Mount, RenamesADirectoryThatWasMovedElsewhere) {
   std::filesystem::rename(second_->get_path("queued/job"), second_->get_path("running/job"));
   std::filesystem::rename(first_->get_path("running/job"), first_->get_path("done/job"));
   EXPECT_EQ(std::filesystem::read_symlink(get_descriptor_path(directory)), first_->get_path("done/job"));
+}
+
+TEST_F(Mount, FindsADirectoryThatWasMovedElsewhereBesideStreamsOfChanges) {
+  for (const char* name : {"left", "right", "queued", "done"})
+    std::filesystem::create_directory(first_->get_path(name));
+  const auto start_renames = [&](const std::string& name, const std::string& other_name) {
+    write_path(first_->get_path(name), "");
+    return std::jthread{[path = first_->get_path(name),
+                         other_path = first_->get_path(other_name)](const std::stop_token& stop_token) {
+      while (!stop_token.stop_requested()) {
+        EXPECT_EQ(get_error_number(std::rename(path.c_str(), other_path.c_str())), 0);
+        EXPECT_EQ(get_error_number(std::rename(other_path.c_str(), path.c_str())), 0);
+      }
+    }};
+  };
+  std::vector<std::jthread> threads;
+  for (int index = 0; index < 4; ++index) {
+    threads.push_back(start_renames(fmt::format("left/{}", index), fmt::format("right/{}", index)));
+    threads.emplace_back(
+        [path = first_->get_path(fmt::format("queued/fifo-{}", index))](const std::stop_token& stop_token) {
+          while (!stop_token.stop_requested()) {
+            EXPECT_EQ(get_error_number(::mkfifo(path.c_str(), 0600)), 0);
+            EXPECT_EQ(get_error_number(::unlink(path.c_str())), 0);
+          }
+        });
+  }
+  Client client = cluster_->open_session();
+  for (int index = 0; index < 10; ++index) {
+    const std::string name = fmt::format("job-{}", index);
+    std::filesystem::create_directory(first_->get_path("queued/" + name));
+    ASSERT_TRUE(client.call(Rename{"/queued/" + name, "/done/" + name}));
+    EXPECT_NO_THROW(std::ignore = stat_path(first_->get_path("done/" + name)));
+  }
 }
 
 // Only Linux 6.1 is known to drop a dentry after a denied lookup.

@@ -78,7 +78,8 @@ CommandResult TestMount::stop_process(int signal_number) {
 
 void Mount::SetUp() {
   if (!can_mount_fuse()) GTEST_SKIP() << "needs /dev/fuse and the right to mount: " << describe_errno();
-  cluster_.emplace(TestClusterOptions{}, configure_short_retention);
+  cluster_.emplace(TestClusterOptions{},
+                   [&](const ClusterSandbox& sandbox) { configure_retention(sandbox, content_retention_); });
   first_.emplace(*cluster_, "first");
   second_.emplace(*cluster_, "second");
 }
@@ -116,9 +117,13 @@ std::string get_mount_refusal(const TestCluster& cluster, const std::filesystem:
 }
 
 void configure_short_retention(const ClusterSandbox& sandbox) {
+  configure_retention(sandbox, short_retention);
+}
+
+void configure_retention(const ClusterSandbox& sandbox, Duration retention) {
   ClusterConfigs configs = take_value(create_cluster_configs(std::vector<std::string>(3, "127.0.0.1"),
                                                              {.base_port = sandbox.get_base_port()}));
-  for (ServerConfig& server : configs.servers) server.content_retention_ms = short_retention / 1ms;
+  for (ServerConfig& server : configs.servers) server.content_retention_ms = retention / 1ms;
   take_value(write_cluster_configs(sandbox.get_cluster_directory(), configs));
 }
 

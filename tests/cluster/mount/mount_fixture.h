@@ -36,6 +36,8 @@ class TestMount {
   std::optional<std::string> allowed_line_prefix_;
 };
 
+inline constexpr Duration short_retention = 2s;
+
 /// A cluster with two mounts. It skips the test where this process cannot mount.
 class Mount : public testing::Test {
  protected:
@@ -44,6 +46,7 @@ class Mount : public testing::Test {
   /// Returns the count of content files in the data directory.
   [[nodiscard]] int count_content_files() const;
 
+  Duration content_retention_ = short_retention;
   std::optional<TestCluster> cluster_;
   std::optional<TestMount> first_;
   std::optional<TestMount> second_;
@@ -60,8 +63,8 @@ class Mount : public testing::Test {
 [[nodiscard]] std::string get_mount_refusal(const TestCluster& cluster,
                                             const std::filesystem::path& data_directory);
 
-inline constexpr Duration short_retention = 2s;
-/// Writes the files of a cluster of 3 servers whose content retention is short_retention.
+/// Writes the files of a cluster of 3 servers whose content retention is `retention`.
+void configure_retention(const ClusterSandbox& sandbox, Duration retention);
 void configure_short_retention(const ClusterSandbox& sandbox);
 
 // These throw std::system_error on a failure.

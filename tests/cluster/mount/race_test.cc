@@ -15,16 +15,32 @@
 namespace fieldlock {
 namespace {
 
-using MountRaces = Mount;
+/// The parameter makes both mounts serve one user, so that the kernel checks no permissions.
+class MountRaces : public Mount, public testing::WithParamInterface<bool> {
+ protected:
+  void SetUp() override {
+    Mount::SetUp();
+    if (IsSkipped() || !GetParam()) return;
+    std::filesystem::permissions(first_->get_root(), std::filesystem::perms::all);
+    cluster_->replace_client_certificate({.role = Role::single_user, .name = "user", .user = {1000, 1000}});
+    first_.emplace(*cluster_, "first");
+    second_.emplace(*cluster_, "second");
+  }
+};
 
-TEST_F(MountRaces, OneOfTwoEqualRenamesSucceeds) {
+TEST_P(MountRaces, OneOfTwoEqualRenamesSucceeds) {
   constexpr int round_count = 300;
   const auto get_source = [](int round) { return fmt::format("queued/{}", round); };
+  const auto get_target = [](int round) { return fmt::format("claimed/{}", round); };
   for (const char* name : {"queued", "claimed"}) std::filesystem::create_directory(first_->get_path(name));
   Client client = cluster_->open_session();
   for (int round = 0; round < round_count; ++round) {
     const std::string path = "/" + get_source(round);
     ASSERT_TRUE(round % 3 == 0 ? client.call(Mkdir{path}) : client.call(Create{path}));
+    if (round % 3 != 1) continue;
+    // The kernel looks a target up twice if it has a stale dentry for it.
+    write_path(first_->get_path(get_target(round)), "replaced");
+    ASSERT_TRUE(std::filesystem::exists(second_->get_path(get_target(round))));
   }
   std::barrier barrier{2};
   const auto rename_sources = [&](const TestMount* mount, Duration delay_step) {
@@ -33,9 +49,8 @@ TEST_F(MountRaces, OneOfTwoEqualRenamesSucceeds) {
       barrier.arrive_and_wait();
       // The delay moves this mount's two lookups across the commit of the other mount's rename.
       std::this_thread::sleep_for(round % 50 * delay_step);
-      error_numbers.push_back(
-          get_error_number(std::rename(mount->get_path(get_source(round)).c_str(),
-                                       mount->get_path(fmt::format("claimed/{}", round)).c_str())));
+      error_numbers.push_back(get_error_number(std::rename(mount->get_path(get_source(round)).c_str(),
+                                                           mount->get_path(get_target(round)).c_str())));
     }
     return error_numbers;
   };
@@ -46,6 +61,21 @@ TEST_F(MountRaces, OneOfTwoEqualRenamesSucceeds) {
     EXPECT_EQ((std::set{first_errors[round], second_errors[round]}), (std::set{0, ENOENT}))
         << "round " << round;
 }
+
+TEST_P(MountRaces, ALookupOfAMovedFileAndARenameOfHardLinksSucceed) {
+  write_path(first_->get_path("old"), "text");
+  const Descriptor root = open_path(first_->get_root(), O_PATH);
+  // The last request of this call is its lookup.
+  const Descriptor file{::openat(root.get(), "old", O_PATH | O_CLOEXEC)};
+  ASSERT_TRUE(cluster_->open_session().call(Rename{"/old", "/new"}));
+  EXPECT_EQ(get_error_number(::mkdirat(root.get(), "new", 0755)), EEXIST);
+  EXPECT_EQ(get_error_number(::linkat(root.get(), "new", root.get(), "link", 0)), 0);
+  EXPECT_EQ(get_error_number(::renameat(root.get(), "new", root.get(), "link")), 0);
+  EXPECT_EQ(stat_path(second_->get_path("new")).st_nlink, 2);
+}
+
+INSTANTIATE_TEST_SUITE_P(All, MountRaces, testing::Bool(),
+                         [](const auto& info) { return info.param ? "one_user" : "all_users"; });
 
 }  // namespace
 }  // namespace fieldlock
