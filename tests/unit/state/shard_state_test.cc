@@ -204,6 +204,24 @@ TEST_F(ShardStateTest, ScansMergeTheOverlayWithTheStoreForEveryPageSize) {
   }
 }
 
+TEST_F(ShardStateTest, AScanOrdersRowsInSmallSlicesThatOutpaceWrites) {
+  int row_count = 0;
+  const auto write_rows = [&](int count) {
+    for (int index = 0; index < count; ++index) state.write("Ea" + std::to_string(++row_count), "1");
+  };
+  write_rows(12'800);
+  const StartedTask scan{state.scan("Eb", "F", 10)};
+  int iteration_count = 0;
+  for (; !scan.is_finished() && iteration_count < 300; ++iteration_count) {
+    write_rows(1000);
+    scheduler.set_time(scheduler.get_time() + 1ms, 0);
+    scheduler.run_ready();
+    scheduler.run_queued_work();
+  }
+  EXPECT_TRUE(scan.is_finished());
+  EXPECT_GE(iteration_count, 100);
+}
+
 TEST_F(ShardStateTest, OnlyCheckpointedRowsAreEvicted) {
   state.write("checkpointed", "1");
   shard.write_checkpoint();

@@ -16,8 +16,9 @@ constexpr Duration max_proposal_delay = 20ms;
 constexpr std::size_t max_pending_bytes = std::size_t{2} << 20U;
 /// Replaying yields to other work after this many rows.
 constexpr std::size_t slice_row_count = 2048;
-/// Ordering a row takes several cache misses.
-constexpr std::size_t first_ordered_row_count = 512;
+/// Ordering a row takes several cache misses, or one work unit. A busy loop needs several times the duration
+/// of a slice to catch up with the calls that arrived meanwhile.
+constexpr std::size_t ordered_slice_row_count = 64;
 constexpr std::size_t scan_all_page_size = 4096;
 /// Chunks of one read run in parallel.
 constexpr std::ptrdiff_t bulk_read_chunk_size = 256;
@@ -121,11 +122,12 @@ Task<ScanPage> ShardState::scan(std::string begin, std::string end, std::size_t 
   store_.scan(shard_, begin, end, limit, [read](auto rows) { read.set(std::move(rows)); });
   std::vector<KeyValue> stored = co_await read;
   if (log_.has_term_ended()) co_await std::suspend_always{};
-  // The slices grow, so that they outpace any rate of writes.
-  for (std::size_t row_count = first_ordered_row_count;
-       !rows_.order_rows(options_.scanned_prefixes, get_stored_index(), row_count);
-       row_count += first_ordered_row_count / 16) {
-    co_await yield_background_work(scheduler_);
+  for (std::size_t row_count = ordered_slice_row_count;
+       !rows_.order_rows(options_.scanned_prefixes, get_stored_index(), row_count);) {
+    const std::size_t previous_write_count = write_count_;
+    co_await scheduler_.get_work_queue().wait_in_queue(WorkClass::background, 0, ordered_slice_row_count);
+    // The slices outpace any rate of writes.
+    row_count = ordered_slice_row_count + (write_count_ - previous_write_count);
   }
 
   ScanPage page;
@@ -169,6 +171,7 @@ void ShardState::begin_change() {
 
 void ShardState::write(std::string_view key, RowValue value, bool is_new) {
   if (options_.unread_prefixes.contains(key.front())) return pending_.add_copy(key, value, is_new);
+  ++write_count_;
   const auto [new_row, old_row] = rows_.write(key, value, log_.get_last_index() + 1, scheduler_.get_time());
   if (new_row != nullptr) pending_.add(*new_row, old_row != nullptr ? !old_row->get_value() : is_new);
 }

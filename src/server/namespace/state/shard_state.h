@@ -102,6 +102,7 @@ class ShardState {
   ShardLog& log_;
   Options options_;
   RowCache rows_;
+  std::size_t write_count_ = 0;  ///< Of the rows in rows_.
   std::multiset<LogIndex> guarded_indexes_;
   PendingEntry pending_;
   TimePoint proposal_time_ = TimePoint::max();
