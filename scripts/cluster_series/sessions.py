@@ -5,7 +5,7 @@ import subprocess
 import time
 from pathlib import Path
 
-from .waiting import wait_until
+from .waiting import START_TIMEOUT_SECONDS, wait_until
 
 
 def count_connected_clients(command_path: Path, config_path: Path) -> int:
@@ -15,7 +15,9 @@ def count_connected_clients(command_path: Path, config_path: Path) -> int:
     return len({session["client"] for session in sessions if session["is_connected"]})
 
 
-def measure_reconnect_seconds(command_path: Path, config_path: Path, expected_count: int) -> float:
+def measure_reconnect_seconds(
+    command_path: Path, config_path: Path, expected_count: int, timeout_seconds: float = START_TIMEOUT_SECONDS
+) -> float:
     """Prints each sample. The result is an upper bound, which includes the duration of the last sample."""
     start_time = time.monotonic()
 
@@ -25,5 +27,5 @@ def measure_reconnect_seconds(command_path: Path, config_path: Path, expected_co
         print(f"{count} of {expected_count} sessions after {time.monotonic() - start_time:.1f} s", flush=True)
         return count >= expected_count
 
-    wait_until(are_all_connected, f"{expected_count} connected sessions")
+    wait_until(are_all_connected, f"{expected_count} connected sessions", timeout_seconds)
     return time.monotonic() - start_time

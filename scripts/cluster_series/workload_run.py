@@ -3,6 +3,7 @@
 import json
 import signal
 import time
+from contextlib import suppress
 from operator import itemgetter
 from pathlib import Path
 from typing import Any
@@ -161,8 +162,15 @@ class WorkloadRun:
         if self.cluster.is_server:
             self.cluster.start_server()
         if self.series.index == 0:
-            seconds = measure_reconnect_seconds(self.command_path, self.cluster.client_config_path, self.client_count)
-            self.extra_report["reconnect_seconds"] = round(seconds, 1)
+            self.extra_report["reconnect_seconds"] = self.measure_reconnect()
+
+    def measure_reconnect(self) -> float | None:
+        """Returns None if the window ends first, because the generators then close their sessions."""
+        timeout_seconds = self.options.duration - self.options.restart_all_at
+        config_path = self.cluster.client_config_path
+        with suppress(TimeoutError):
+            return measure_reconnect_seconds(self.command_path, config_path, self.client_count, timeout_seconds)
+        return None
 
     def write_report(self, results: list[dict[str, Any]]) -> None:
         errors = [(index, result["error"]) for index, result in enumerate(results) if result["error"] is not None]

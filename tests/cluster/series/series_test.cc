@@ -52,9 +52,10 @@ class SeriesTest : public ::testing::Test {
     const auto format_hosts = [](std::size_t count) {
       return fmt::format("{}", fmt::join(std::vector<std::string_view>(count, "127.0.0.1"), ","));
     };
-    const std::string defaults =
-        fmt::format("--defaults=--bin {} --workload {} --duration 3 --io-threads 1 --server-setting realtime_threads=false",
-                    get_executable_path("fieldlock").parent_path().string(), get_path("workload.toml").string());
+    const std::string defaults = fmt::format(
+        "--defaults=--bin {} --workload {} --duration 3 --io-threads 1 "
+        "--server-setting realtime_threads=false",
+        get_executable_path("fieldlock").parent_path().string(), get_path("workload.toml").string());
     for (std::size_t index = 0; index < server_count + generator_count; ++index) {
       std::vector<std::string> command{SCRIPT_PATH,
                                        defaults,
@@ -93,8 +94,9 @@ class SeriesTest : public ::testing::Test {
 
 TEST_F(SeriesTest, RunsUseTheEchoTailAndAFilledCluster) {
   start_series(3, {"tail --echo 0.1 --rate 100", "fill --fill 3000", "main --reuse-cluster --rate 100"});
-  EXPECT_THAT(wait_for_series(), AllOf(ContainsRegex("tail: .*network_tail_ms"), HasSubstr("totals: 3000 files"),
-                                       ContainsRegex("main: [0-9]+ jobs/s.* 0 violations")));
+  EXPECT_THAT(wait_for_series(),
+              AllOf(ContainsRegex("tail: .*network_tail_ms"), HasSubstr("totals: 3000 files"),
+                    ContainsRegex("main: [0-9]+ jobs/s.* 0 violations")));
   EXPECT_THAT(read_output("reports.jsonl"),
               AllOf(HasSubstr(R"("name": "main")"), HasSubstr("fieldlock_events_total"),
                     HasSubstr(R"("process_count": 2)")));
@@ -103,11 +105,14 @@ TEST_F(SeriesTest, RunsUseTheEchoTailAndAFilledCluster) {
 }
 
 TEST_F(SeriesTest, ChecksTheHistoryOfARunWithEveryFault) {
-  start_series(3, {"faults --history --duration 4 --pause-at 1 --crash-at 2 --restart-all-at 3 --wipe-count 1 "
-                   "--downtime 0.2"});
+  start_series(3,
+               {"faults --history --duration 4 --pause-at 1 --crash-at 2 --restart-all-at 3 --wipe-count 1 "
+                "--downtime 0.2"});
   EXPECT_THAT(wait_for_series(), AllOf(HasSubstr("paused generator 1"), HasSubstr("sent SIGKILL to server"),
+                                       ContainsRegex("[0-9]+ of [0-9]+ sessions after"),
                                        HasSubstr(" 0 violations"), HasSubstr("explanations: passed")));
   EXPECT_THAT(read_output("reports.jsonl"), HasSubstr("reconnect_seconds"));
+  EXPECT_THAT(read_output("faults-0.server.log"), ContainsRegex("starting server 0.*starting server 0"));
 }
 
 TEST_F(SeriesTest, FailsIfTheHistoryOfARunningClusterHasAViolation) {
@@ -115,10 +120,11 @@ TEST_F(SeriesTest, FailsIfTheHistoryOfARunningClusterHasAViolation) {
   // This wrapper hides the creation of the directories from the checker.
   fs::create_directory(get_path("bin"));
   fs::create_symlink(get_executable_path("fieldlock-bench"), get_path("bin/fieldlock-bench"));
-  std::ofstream{get_path("bin/fieldlock")}
-      << "#!/bin/sh\ngrep -v mkdir | " << get_executable_path("fieldlock") << " \"$@\"\n";
+  std::ofstream{get_path("bin/fieldlock")} << "#!/bin/sh\ngrep -v mkdir | "
+                                           << get_executable_path("fieldlock") << " \"$@\"\n";
   fs::permissions(get_path("bin/fieldlock"), fs::perms::owner_all);
-  start_series(0, {"--config", cluster.get_client_config_path(), "external --history --bin " + get_path("bin").string()});
+  start_series(0, {"--config", cluster.get_client_config_path(),
+                   "external --history --bin " + get_path("bin").string()});
   EXPECT_THAT(wait_for_series(1), AllOf(HasSubstr(" 0 violations"), HasSubstr("explanations: violated")));
 }
 
