@@ -10,10 +10,11 @@
 /// jemalloc's settings. The event loop is bound by cache and TLB misses, and a page fault in a virtual
 /// machine stalls it for long, so the heap uses huge pages and keeps freed ones for a while.
 extern "C" const char* malloc_conf;
+// Each arena keeps the pages of its own peak, so the background threads share one.
 // Thread caches hold the coroutine frames of a burst of requests, and are trimmed rarely.
 // NOLINTNEXTLINE(*-non-const-global-variables)
 const char* malloc_conf =
-    "thp:always,narenas:4,dirty_decay_ms:120000,lg_extent_max_active_fit:16,"
+    "thp:always,narenas:1,dirty_decay_ms:120000,lg_extent_max_active_fit:16,"
     "tcache_nslots_small_min:512,tcache_nslots_small_max:1024,tcache_gc_incr_bytes:8388608";
 
 int main(int argument_count, char** arguments) {

@@ -19,6 +19,7 @@
 #include "server/storage/storage_exception.h"
 #include "server/storage/store_keys.h"
 #include "server/storage/table_file.h"
+#include "server/storage/table_format.h"
 
 namespace fieldlock {
 namespace {
@@ -39,6 +40,10 @@ void throw_if_failed(const fs::path& directory, const rocksdb::Status& status) {
   throw StorageException{{.kind = OpenError::Kind::damaged, .message = message}};
 }
 
+std::size_t count_tables(const fs::path& directory) {
+  return std::ranges::count_if(fs::directory_iterator{directory}, is_table_path, &fs::directory_entry::path);
+}
+
 /// Finds the damage that opening the database would not report.
 void check_directory(const fs::path& directory) {
   const auto throw_damage = [&](std::string_view reason) {
@@ -48,9 +53,7 @@ void check_directory(const fs::path& directory) {
   if (fs::exists(directory / damage_marker_name)) {
     throw_damage("an earlier run found " + PosixFile{directory / damage_marker_name, O_RDONLY}.read_all());
   }
-  const auto is_table = [](const fs::directory_entry& entry) { return entry.path().extension() == ".sst"; };
-  if (!fs::exists(directory / "CURRENT") &&
-      std::ranges::any_of(fs::directory_iterator{directory}, is_table)) {
+  if (!fs::exists(directory / "CURRENT") && count_tables(directory) > 0) {
     throw_damage("table files exist, but the file CURRENT is missing");
   }
 }
@@ -112,6 +115,8 @@ RocksDatabase::RocksDatabase(const fs::path& directory, rocksdb::Options options
     : directory_(prepare_directory(directory)), options_(std::move(options)), ingested_mark_(directory) {
   check_manifest(directory, options_, ingested_mark_.read_sequence());
   options_.listeners.push_back(std::make_shared<BackgroundListener>(directory));
+  // Opening can start a compaction, and the levels of the tables are not known before.
+  options_.compaction_readahead_size = get_compaction_readahead_bytes(count_tables(directory));
   rocksdb::DB* database = nullptr;
   check_status(rocksdb::DB::Open(options_, directory, &database));
   database_.reset(database);
@@ -185,8 +190,21 @@ void RocksDatabase::ingest_files(const std::vector<std::string>& paths) {
   // While a snapshot exists, RocksDB gives each file a new sequence number and adds it to level 0, instead of
   // reading every sorted run in search of a lower level.
   const auto snapshot = take_snapshot();
+  ingesting_file_count_ += paths.size();
+  adjust_compaction_readahead();
   check_status(database_->IngestExternalFile(paths, options));
+  ingesting_file_count_ -= paths.size();
   ingested_mark_.write_sequence(get_sequence());
+}
+
+void RocksDatabase::adjust_compaction_readahead() {
+  std::string file_count;
+  check(database_->GetProperty(rocksdb::DB::Properties::kNumFilesAtLevelPrefix + "0", &file_count),
+        "RocksDB has the property kNumFilesAtLevelPrefix");
+  const std::size_t byte_count =
+      get_compaction_readahead_bytes(std::stoull(file_count) + ingesting_file_count_);
+  if (byte_count != database_->GetDBOptions().compaction_readahead_size)
+    check_status(database_->SetDBOptions({{"compaction_readahead_size", std::to_string(byte_count)}}));
 }
 
 std::uint64_t RocksDatabase::get_live_bytes() const {

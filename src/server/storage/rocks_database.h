@@ -68,12 +68,14 @@ class RocksDatabase {
 
  private:
   [[nodiscard]] int count_level0_checkpoints() const;
+  void adjust_compaction_readahead();
 
   std::filesystem::path directory_;
   rocksdb::Options options_;
   SequenceMark ingested_mark_;
   std::unique_ptr<rocksdb::DB> database_;
   std::atomic<std::uint64_t> staging_file_count_ = 0;
+  std::atomic<std::size_t> ingesting_file_count_ = 0;
   std::atomic<bool> has_automatic_compaction_ = true;
   std::atomic<bool> is_shutting_down_ = false;
 };

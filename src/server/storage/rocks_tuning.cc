@@ -5,6 +5,9 @@
 #include <rocksdb/sst_file_manager.h>
 #include <rocksdb/table.h>
 
+#include <algorithm>
+#include <bit>
+
 #include "server/storage/nonblocking_file_system.h"
 #include "server/storage/paced_writer.h"
 #include "server/storage/table_format.h"
@@ -25,8 +28,8 @@ rocksdb::BlockBasedTableOptions make_table_options(std::size_t cache_byte_count)
   table.cache_index_and_filter_blocks = true;
   table.index_type = rocksdb::BlockBasedTableOptions::kTwoLevelIndexSearch;
   table.partition_filters = true;
-  table.metadata_cache_options.top_level_index_pinning = rocksdb::PinningTier::kAll;
-  // Level 0 can hold the whole store after a catch-up, so its partitions are not pinned either.
+  // The top-level indexes are 0.1% of the store, and level 0 can hold all of it after a catch-up.
+  table.metadata_cache_options.top_level_index_pinning = rocksdb::PinningTier::kNone;
   table.metadata_cache_options.partition_pinning = rocksdb::PinningTier::kNone;
   // Only the tables of checkpoints are unpartitioned.
   table.metadata_cache_options.unpartitioned_pinning = rocksdb::PinningTier::kAll;
@@ -52,8 +55,6 @@ void configure_compaction(rocksdb::Options& options, unsigned stagger_index) {
   options.periodic_compaction_seconds = 0;
   // Small compactions must continue beside one that takes minutes.
   options.max_background_jobs = 4;
-  // Each input file in level 0 has such a buffer, and a catch-up leaves hundreds of them.
-  options.compaction_readahead_size = mebibyte / 4;
   options.writable_file_max_buffer_size = PacedWriter::slice_byte_count;
 }
 
@@ -69,6 +70,13 @@ std::shared_ptr<rocksdb::SstFileManager> make_gradual_deleter(rocksdb::Env* envi
 }
 
 }  // namespace
+
+std::size_t get_compaction_readahead_bytes(std::size_t level0_file_count) {
+  constexpr std::size_t total_bytes = 16 * mebibyte;
+  constexpr std::size_t min_bytes = mebibyte / 64;
+  constexpr std::size_t max_bytes = mebibyte / 4;
+  return std::clamp(std::bit_floor(total_bytes / (level0_file_count + 1)), min_bytes, max_bytes);
+}
 
 rocksdb::Options make_checkpoint_options(rocksdb::Options options) {
   rocksdb::BlockBasedTableOptions table =

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "common/base/check.h"
+#include "common/base/prefaulted_heap.h"
 
 namespace fieldlock {
 
@@ -17,6 +18,9 @@ WorkerPool::WorkerPool(const std::string& name, unsigned thread_count, ThreadRol
     threads_.emplace_back([this, name, role] {
       ::pthread_setname_np(::pthread_self(), name.c_str());
       place_thread(role);
+      // These threads fill the block cache in turn with the event loops, and only one arena's threads reuse
+      // the pages that it has freed.
+      if (role != ThreadRole::background) use_prefaulted_heap();
       run_jobs();
     });
   }

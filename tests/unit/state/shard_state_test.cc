@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include <deque>
 #include <map>
 #include <random>
 #include <ranges>
@@ -127,6 +128,31 @@ TEST(ShardStateChunkTest, ReadsAndScansMatchAModelWhileChunksAreEvicted) {
     for (const auto& [key, value] : scan.get_result()) rows.emplace(key, value);
     ASSERT_TRUE(rows == expected) << "round " << round;
   }
+}
+
+TEST(RowCacheTest, TheIndexShrinksWhenOtherCachesTakeTheMemory) {
+  constexpr std::size_t max_bytes = std::size_t{2} << 20U;
+  constexpr int row_count = 100'000;
+  const auto usage = std::make_shared<RowCacheUsage>();
+  std::deque<RowCache> caches;
+  for (int index = 0; index < 16; ++index) caches.emplace_back(max_bytes, usage);
+  const auto count_slots = [&] {
+    std::size_t slot_count = 0;
+    for (const RowCache& cache : caches) slot_count += cache.get_slot_capacity();
+    return slot_count;
+  };
+  std::size_t first_slot_count = 0;
+  for (RowCache& busy_cache : caches) {
+    for (int index = 0; index < row_count; ++index) {
+      busy_cache.insert_stored(std::to_string(index), "value", TimePoint{});
+      if (index % 100 != 0) continue;
+      for (RowCache& cache : caches) cache.evict(0, TimePoint{} + 1s);
+    }
+    if (first_slot_count == 0) first_slot_count = count_slots();
+  }
+  // An index shrinks at half of its rows, and capacities are powers of two.
+  EXPECT_LE(count_slots(), 4 * first_slot_count);
+  for (const RowCache& cache : caches) EXPECT_NE(cache.find(std::to_string(row_count - 1)), nullptr);
 }
 
 TEST(RowCacheTest, ACacheUsesTheSharedMemoryUntilAnotherNeedsItsShare) {

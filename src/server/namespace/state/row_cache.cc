@@ -2,6 +2,7 @@
 
 #include <xxhash.h>
 
+#include <algorithm>
 #include <utility>
 
 #include "common/base/memory_prefetch.h"
@@ -70,14 +71,32 @@ const CachedRow* RowCache::prefetch_row(std::uint64_t key_hash) const {
   return &get_row(*slot);
 }
 
+void RowCache::erase_evicted_slots(Partition& partition) const {
+  absl::erase_if(partition.slots, [&](const Slot& slot) { return get_log(slot).is_dropped(slot.position); });
+  partition.sweep_size = min_sweep_size + (partition.slots.size() * 3 / 2);
+}
+
+void RowCache::shrink_index() {
+  if (oversized_partition_count_ > 0) {
+    Partition& partition = partitions_.at(--oversized_partition_count_);
+    erase_evicted_slots(partition);
+    partition.slots.rehash(0);
+  } else if (reported_byte_count_ < peak_byte_count_ / 2) {
+    oversized_partition_count_ = partition_count;
+    peak_byte_count_ = reported_byte_count_;
+  }
+}
+
+std::size_t RowCache::get_slot_capacity() const {
+  std::size_t slot_count = 0;
+  for (const Partition& partition : partitions_) slot_count += partition.slots.capacity();
+  return slot_count;
+}
+
 std::pair<const RowCache::Slot&, bool> RowCache::find_or_add_slot(std::string_view key) {
   const Probe probe = make_probe(key);
   Partition& partition = partitions_.at(get_partition_index(probe));
-  if (partition.slots.size() >= partition.sweep_size) {
-    absl::erase_if(partition.slots,
-                   [&](const Slot& slot) { return get_log(slot).is_dropped(slot.position); });
-    partition.sweep_size = min_sweep_size + (partition.slots.size() * 3 / 2);
-  }
+  if (partition.slots.size() >= partition.sweep_size) erase_evicted_slots(partition);
   bool is_new = false;
   const auto slot = partition.slots.lazy_emplace(probe, [&](const auto& construct) {
     is_new = true;
@@ -122,6 +141,7 @@ void RowCache::restart_order(RowLog::Position begin) {
 void RowCache::update_usage() {
   const std::size_t byte_count = written_.get_byte_count() + stored_.get_byte_count();
   usage_->byte_count = usage_->byte_count - std::exchange(reported_byte_count_, byte_count) + byte_count;
+  peak_byte_count_ = std::max(peak_byte_count_, byte_count);
 }
 
 RowLog* RowCache::find_evictable_log(LogIndex stored_index, TimePoint time) {
@@ -146,6 +166,7 @@ void RowCache::evict(LogIndex stored_index, TimePoint time) {
     log->drop_oldest_chunk();
   }
   if (ordered_begin_ < written_.get_begin()) restart_order(written_.get_begin());
+  shrink_index();
 }
 
 }  // namespace fieldlock

@@ -19,7 +19,7 @@ struct RowCacheUsage {
 };
 
 /// The rows that a leader keeps in memory: logs of the written and of the read ones, under one hash index.
-/// Eviction drops chunks and leaves the index alone. A row's address is stable until it is evicted.
+/// Eviction drops chunks, and the index follows later. A row's address is stable until it is evicted.
 class RowCache {
  public:
   struct OrderedRow {
@@ -74,6 +74,8 @@ class RowCache {
 
   /// Evicts the oldest rows with an index up to `stored_index`, down to the size limit.
   void evict(LogIndex stored_index, TimePoint time);
+  /// Returns the count of slots that the hash index has allocated.
+  [[nodiscard]] std::size_t get_slot_capacity() const;
 
  private:
   struct Slot {
@@ -112,6 +114,10 @@ class RowCache {
   [[nodiscard]] CachedRow& get_row(const Slot& slot) const { return get_log(slot).get_row(slot.position); }
   /// Returns the slot of `key`, and whether it is new. The caller then sets its position.
   std::pair<const Slot&, bool> find_or_add_slot(std::string_view key);
+  void erase_evicted_slots(Partition& partition) const;
+  /// Shrinks the index by one partition in each call, after half of the rows were evicted. Otherwise each
+  /// shard that was once busy would keep an index for all of max_shared_bytes_.
+  void shrink_index();
   /// Returns the log whose oldest chunk should be dropped now, if any.
   [[nodiscard]] RowLog* find_evictable_log(LogIndex stored_index, TimePoint time);
   void update_usage();
@@ -120,6 +126,8 @@ class RowCache {
   std::size_t max_shared_bytes_;
   std::shared_ptr<RowCacheUsage> usage_;
   std::size_t reported_byte_count_ = 0;  ///< This cache's part of usage_.
+  std::size_t peak_byte_count_ = 0;      ///< Since the index last began to shrink.
+  std::size_t oversized_partition_count_ = 0;
   RowLog written_;
   RowLog stored_;
   std::array<Partition, partition_count> partitions_;
