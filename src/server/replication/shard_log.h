@@ -45,6 +45,9 @@ class ShardLog {  // NOLINT(cppcoreguidelines-special-member-functions)
   [[nodiscard]] virtual bool is_out_of_space() const { return false; }
   /// Appends an entry at the last index + 1.
   virtual void propose(SharedBytes payload) = 0;
+  /// Counts `byte_count` toward the next checkpoint, for an entry whose rows take far more memory than its
+  /// payload.
+  virtual void record_excess_bytes(std::size_t /*byte_count*/) {}
 
   /// Returns whether no other leader can have been elected by the scheduler's current time.
   [[nodiscard]] virtual bool has_read_lease() const = 0;

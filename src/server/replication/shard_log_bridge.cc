@@ -54,6 +54,13 @@ class ShardLogBridge::Proxy final : public ShardLog {
         });
   }
 
+  void record_excess_bytes(std::size_t byte_count) override {
+    bridge_.post_to_replicator_([&bridge = bridge_, shard = shard_, byte_count] {
+      if (const auto source = bridge.sources_.find(shard); source != bridge.sources_.end())
+        source->second.replica->record_excess_bytes(byte_count);
+    });
+  }
+
  private:
   ShardLogBridge& bridge_;
   ShardId shard_;

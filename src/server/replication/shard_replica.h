@@ -78,6 +78,7 @@ class ShardReplica final : public ShardLog, private RaftHost {
   [[nodiscard]] bool is_ready_for_proposal() const override;
   [[nodiscard]] bool is_out_of_space() const override { return environment_.is_out_of_space; }
   void propose(SharedBytes payload) override;
+  void record_excess_bytes(std::size_t byte_count) override { on_commit(byte_count); }
   [[nodiscard]] bool has_read_lease() const override;
   [[nodiscard]] TimePoint get_quorum_contact_time() const override;
   [[nodiscard]] TimePoint get_predecessor_contact_bound() const override;

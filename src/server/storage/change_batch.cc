@@ -20,6 +20,8 @@ constexpr unsigned kind_bit_count = 2;
 constexpr std::size_t min_compressed_byte_count = 256;
 /// Compression must save this fraction (1/N) of a batch to justify decompression on every replica.
 constexpr std::size_t min_saving_divisor = 8;
+/// The limits on logs count compressed bytes, but checkpoints and new leaders hold the decompressed ones.
+constexpr std::size_t max_written_ratio = 16;
 /// No LZ4 block expands further, so a short malformed payload cannot allocate much memory.
 constexpr std::size_t max_lz4_ratio = 255;
 
@@ -39,7 +41,7 @@ void append_bytes(std::string& output, std::string_view bytes) {
   output.append(bytes);
 }
 
-/// Returns the LZ4 payload of `body`, or nothing if it saves too little.
+/// Returns the LZ4 payload of `body`, or nothing if it saves too little or too much.
 std::optional<std::string> compress_body(std::string_view body) {
   if (body.size() < min_compressed_byte_count || body.size() > LZ4_MAX_INPUT_SIZE) return std::nullopt;
   std::string payload = encode(Encoding::lz4);
@@ -49,7 +51,7 @@ std::optional<std::string> compress_body(std::string_view body) {
   payload.resize(header_size + capacity);
   const int compressed_size = LZ4_compress_default(body.data(), &payload[header_size],
                                                    static_cast<int>(body.size()), static_cast<int>(capacity));
-  if (compressed_size <= 0) return std::nullopt;
+  if (std::cmp_less_equal(compressed_size, body.size() / max_written_ratio)) return std::nullopt;
   // The copy drops the spare capacity, which would otherwise stay allocated until the next checkpoint.
   return payload.substr(0, header_size + static_cast<std::size_t>(compressed_size));
 }

@@ -281,6 +281,20 @@ TEST(DurabilityTest, CheckpointFollowsTheEndOfABurst) {
   EXPECT_EQ(replicator.get_metrics().uncheckpointed_bytes, 0);
 }
 
+TEST(DurabilityTest, ExcessBytesOfALeaderStartACheckpoint) {
+  for (const Duration delay : {Duration{0ms}, Duration{1ms}}) {
+    ClusterOptions options{.replication = {.checkpoint_bytes = 100'000, .checkpoint_interval = 1h}};
+    if (delay > 0ms) options.max_listener_delay = delay;
+    ReplicatorCluster cluster{options};
+    ASSERT_TRUE(cluster.run_until_balanced(2s));
+    commit_entries(cluster, 5);
+    ASSERT_EQ(cluster.get_count("replication.checkpoint_started"), 0);
+    cluster.get_process(0).record_excess_bytes(ShardId{0}, 25'000);
+    cluster.run_for(100ms);
+    EXPECT_EQ(cluster.get_count("replication.checkpoint_started"), 1);
+  }
+}
+
 TEST(DurabilityTest, StuckStoresStopProposals) {
   ReplicatorCluster cluster{small_checkpoints};
   ASSERT_TRUE(cluster.run_until_balanced(2s));

@@ -46,6 +46,11 @@ class ReplicatorProcess final : private Transport, private LeadershipListener {
   [[nodiscard]] TimePoint get_next_deadline() const;
   /// Proposes one entry if this server leads `shard` and is ready. Returns whether it did.
   bool try_propose(ShardId shard);
+  /// This server must lead `shard`.
+  void record_excess_bytes(ShardId shard, std::size_t byte_count) {
+    leaderships_.at(shard).log->record_excess_bytes(byte_count);
+    run();
+  }
   /// Returns the log of `shard` at the current time, or null unless this server leads it.
   [[nodiscard]] const ShardLog* find_log(ShardId shard);
 

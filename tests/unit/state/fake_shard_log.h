@@ -21,6 +21,7 @@ struct FakeShardLog : ShardLog {
   [[nodiscard]] bool has_term_ended() const override { return is_term_over; }
   [[nodiscard]] bool is_ready_for_proposal() const override { return true; }
   void propose(SharedBytes payload) override { payloads.push_back(std::move(payload)); }
+  void record_excess_bytes(std::size_t byte_count) override { excess_bytes += byte_count; }
   [[nodiscard]] bool has_read_lease() const override { return has_lease; }
   [[nodiscard]] TimePoint get_quorum_contact_time() const override {
     return scheduler.get_time() - quorum_contact_age;
@@ -30,6 +31,7 @@ struct FakeShardLog : ShardLog {
   const Scheduler& scheduler;
   Term term{2};
   std::vector<SharedBytes> payloads;
+  std::size_t excess_bytes = 0;
   LogIndex commit_index = 0;
   LogIndex checkpoint_index = 0;
   bool has_lease = true;

@@ -185,6 +185,15 @@ TEST(RowCacheTest, ACacheUsesTheSharedMemoryUntilAnotherNeedsItsShare) {
   EXPECT_GT(count_rows(first), 1000);
 }
 
+TEST_F(ShardStateTest, OverwrittenVersionsOfARowCountTowardACheckpoint) {
+  state.write("a", std::string(10'000, 'v'));
+  shard.commit();
+  EXPECT_EQ(shard.log.excess_bytes, 0);
+  for (std::size_t size = 10'000; size < 10'100; ++size) state.write("a", std::string(size, 'v'));
+  shard.commit();
+  EXPECT_GE(shard.log.payloads.back()->size() + shard.log.excess_bytes, 100 * 10'000 / 8);
+}
+
 TEST_F(ShardStateTest, AWriteWithoutAWaiterIsProposedAfterADelay) {
   state.write("a", "1");
   state.flush();

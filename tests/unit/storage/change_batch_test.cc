@@ -58,11 +58,19 @@ TEST(ChangeBatch, FinishResetsTheBuilder) {
 }
 
 TEST(ChangeBatch, CompressesRepetitiveValuesAndRejectsTruncation) {
-  const std::string value(100'000, 'v');
+  std::string value;
+  for (int index = 0; index < 2000; ++index) value += std::to_string(index % 250);
   const SharedBytes payload = make_batch({{put, "key", value}});
-  EXPECT_LT(payload->size(), 1000);
+  EXPECT_LT(payload->size(), value.size() / 4);
   EXPECT_THAT(list_changes(payload), ElementsAre("put key=" + value));
   EXPECT_FALSE(is_well_formed(payload->substr(0, payload->size() - 1)));
+}
+
+TEST(ChangeBatch, APayloadIsAtLeastASixteenthOfItsChanges) {
+  const std::string value(100'000, 'v');
+  const SharedBytes payload = make_batch({{put, "key", value}});
+  EXPECT_GE(payload->size(), value.size() / 16);
+  EXPECT_THAT(list_changes(payload), ElementsAre("put key=" + value));
 }
 
 TEST(ChangeBatch, RejectsMalformedPayloads) {

@@ -187,7 +187,13 @@ void ShardState::schedule_proposal(Duration delay) {
 void ShardState::propose() {
   proposal_time_ = TimePoint::max();
   proposal_timer_.cancel();
-  log_.propose(pending_.finish());
+  // Every version of a row stays in memory until its checkpoint, but the payload has only the last,
+  // compressed.
+  constexpr std::size_t max_row_bytes_per_log_byte = 8;
+  const std::size_t min_log_bytes = pending_.get_byte_count() / max_row_bytes_per_log_byte;
+  SharedBytes payload = pending_.finish();
+  if (min_log_bytes > payload->size()) log_.record_excess_bytes(min_log_bytes - payload->size());
+  log_.propose(std::move(payload));
   if (proposal_observer_) proposal_observer_();
 }
 
