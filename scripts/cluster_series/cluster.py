@@ -93,26 +93,27 @@ class Cluster(Workspace):
         return read_metrics(get_client_port(self.series, self.series.index) + 2) if self.is_server else {}
 
     def read_segments(self) -> Counters:
+        # On a shared host, each server would list the sockets of all, which takes quadratic time.
+        if not self.is_server or self.series.hosts.count(self.series.hosts[self.series.index]) > 1:
+            return {}
         end_port = get_client_port(self.series, len(self.series.servers))
-        return read_socket_segments(get_client_port(self.series, 0), end_port - 1) if self.is_server else {}
+        return read_socket_segments(get_client_port(self.series, 0), end_port - 1)
 
     def start_full_compaction(self) -> None:
         """Occupies disk space until the server reports a low disk, which makes it compact its whole store. See
         docs/design/storage.md. The compaction continues after the space has been released."""
         metrics = self.read_metrics()
-        store_bytes = int(metrics["fieldlock_store_size_bytes"])
         margin_bytes = min(256 << 20, int(metrics["fieldlock_disk_capacity_bytes"]) // 4)
-        # A step must not skip the range in which the disk is low and a compaction still fits.
-        step_bytes = store_bytes // 16 + margin_bytes // 2
+        available_bytes = int(1.5 * (metrics["fieldlock_store_size_bytes"] + margin_bytes))
         with tempfile.TemporaryFile(dir=self.directory) as padding:
-            for available_bytes in range(store_bytes + 2 * step_bytes + margin_bytes, step_bytes // 2, -step_bytes):
+            while not self.is_disk_low():
+                # A step must not skip the range in which the disk is low and a compaction still fits.
+                available_bytes -= available_bytes // 10 + margin_bytes // 4
+                if available_bytes < margin_bytes // 4:
+                    raise ChildProcessError(f"server {self.series.index} did not report a low disk")
                 if (byte_count := shutil.disk_usage(self.directory).free - available_bytes) > 0:
                     os.posix_fallocate(padding.fileno(), os.fstat(padding.fileno()).st_size, byte_count)
                 time.sleep(0.6)  # The server measures its disk every 100 ms, and publishes metrics every 250 ms.
-                if self.is_disk_low():
-                    break
-            else:
-                raise ChildProcessError(f"server {self.series.index} did not report a low disk")
         wait_until(lambda: not self.is_disk_low(), "the end of the low disk state")
 
     def is_disk_low(self) -> bool:
