@@ -71,6 +71,7 @@ DataDirectory::DataDirectory(std::filesystem::path path, const ServerConfig& con
       identity_(describe_identity(config)),
       has_replicas_(config.cluster_map.failure_tolerance > 0),
       store_options_{.cache_byte_count = std::size_t{config.cache_mib} << 20U,
+                     .checkpoint_part_bytes = (std::size_t{config.checkpoint_mib} << 20U) * 5 / 9,
                      .stagger_index = std::to_underlying(config.server),
                      .margin_bytes = std::max(RocksStoreOptions{}.margin_bytes,
                                               (margin_checkpoint_count * config.checkpoint_mib) << 20U),

@@ -34,6 +34,7 @@ struct RocksStore::State {
         const RocksStoreOptions& options)
       : poster(std::move(completion_poster)),
         max_segment_bytes(options.max_snapshot_segment_bytes),
+        checkpoint_part_bytes(options.checkpoint_part_bytes),
         max_filter_bytes(options.cache_byte_count / filter_share_divisor),
         database(directory,
                  make_rocks_options(options.cache_byte_count - max_filter_bytes, options.stagger_index)),
@@ -42,6 +43,7 @@ struct RocksStore::State {
 
   CompletionPoster poster;
   std::size_t max_segment_bytes;
+  std::size_t checkpoint_part_bytes;
   std::size_t max_filter_bytes;
   RocksDatabase database;
   /// Checks the format version, before anything else changes the database.
@@ -128,8 +130,8 @@ void RocksStore::write_checkpoint(std::vector<ShardCheckpoint> checkpoints, Acti
   };
   state_->dispatcher.dispatch(
       state_->checkpoint_thread,
-      [&database = state_->database, shared, add_key = state_->filters.make_key_adder()] {
-        apply_checkpoints(database, *shared, add_key);
+      [&state = *state_, shared, add_key = state_->filters.make_key_adder()] {
+        apply_checkpoints(state.database, *shared, add_key, state.checkpoint_part_bytes);
       },
       std::move(finish));
 }

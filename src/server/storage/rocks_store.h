@@ -16,6 +16,9 @@ struct RocksStoreOptions {
   std::size_t cache_byte_count = std::size_t{256} << 20U;
   unsigned read_thread_count = 4;
   std::size_t max_snapshot_segment_bytes = std::size_t{128} << 20U;
+  /// A checkpoint is written by one thread for each multiple of this size. Each thread adds a table to level
+  /// 0, so only a checkpoint that has grown during a backlog should reach twice this size.
+  std::size_t checkpoint_part_bytes = std::size_t{27} << 20U;
   /// Stores with consecutive values compact at different times.
   unsigned stagger_index = 0;
   /// The disk is low unless it has this much space beyond a full compaction's, for the journal and for the

@@ -2,6 +2,7 @@
 
 #include <filesystem>
 #include <system_error>
+#include <utility>
 
 #include "server/storage/rocks_tuning.h"
 #include "server/storage/store_keys.h"
@@ -31,6 +32,11 @@ void StagedTables::add_change(ShardId shard, const Change& change) {
   } else {
     put(key_buffer_, change.value);
   }
+}
+
+std::vector<std::string> StagedTables::release_files() {
+  finish_file();
+  return std::exchange(paths_, {});
 }
 
 void StagedTables::commit() {

@@ -31,11 +31,19 @@ class StagedTables {
   /// Stages a change to the key space of `shard`.
   void add_change(ShardId shard, const Change& change);
 
+  /// Writes and syncs the rest of the current file.
+  void finish_file();
+  /// Finishes the files, and passes them to the caller instead of committing them.
+  [[nodiscard]] std::vector<std::string> release_files();
+  /// Adds finished table files to this write. Their key ranges must overlap no other file's.
+  void adopt_files(const std::vector<std::string>& paths) {
+    paths_.insert(paths_.begin(), paths.begin(), paths.end());
+  }
+
   void commit();
 
  private:
   rocksdb::SstFileWriter& get_writer();
-  void finish_file();
 
   RocksDatabase* database_;
   std::unique_ptr<rocksdb::SstFileWriter> writer_;

@@ -1,6 +1,8 @@
 #include "server/storage/stored_shards.h"
 
 #include <algorithm>
+#include <future>
+#include <numeric>
 #include <utility>
 
 #include "common/base/check.h"
@@ -44,6 +46,46 @@ void upgrade_format_version(RocksDatabase& database) {
   tables.commit();
 }
 
+using Part = std::span<const ShardCheckpoint>;
+
+std::size_t count_payload_bytes(const ShardCheckpoint& checkpoint) {
+  std::size_t byte_count = 0;
+  for (const SharedBytes& payload : checkpoint.payloads) byte_count += payload ? payload->size() : 0;
+  return byte_count;
+}
+
+/// Returns at least one part. The parts have similar sizes, as far as whole shards allow.
+std::vector<Part> divide_checkpoints(Part checkpoints, std::size_t part_bytes) {
+  constexpr std::size_t max_part_count = 4;
+  std::vector<std::size_t> byte_counts(checkpoints.size());
+  std::ranges::transform(checkpoints, byte_counts.begin(), count_payload_bytes);
+  const std::size_t total_bytes = std::reduce(byte_counts.begin(), byte_counts.end());
+  const std::size_t part_count = std::min(total_bytes / part_bytes, max_part_count);
+  std::vector<Part> parts;
+  std::size_t begin = 0;
+  std::size_t preceding_bytes = 0;
+  for (std::size_t index = 0; index < checkpoints.size() && parts.size() + 1 < part_count; ++index) {
+    const std::size_t middle_offset = preceding_bytes + (byte_counts[index] / 2);
+    if (index > begin && middle_offset > total_bytes * (parts.size() + 1) / part_count) {
+      parts.push_back(checkpoints.subspan(begin, index - begin));
+      begin = index;
+    }
+    preceding_bytes += byte_counts[index];
+  }
+  parts.push_back(checkpoints.subspan(begin));
+  return parts;
+}
+
+void stage_changes(StagedTables& tables, Part checkpoints, KeyVisitor on_put) {
+  for (const ShardCheckpoint& checkpoint : checkpoints) {
+    const bool is_well_formed = for_each_net_change(checkpoint.payloads, [&](const Change& change) {
+      if (change.kind != ChangeKind::erase) on_put(checkpoint.shard, change.key);
+      tables.add_change(checkpoint.shard, change);
+    });
+    check(is_well_formed, "a committed change batch is well-formed");
+  }
+}
+
 }  // namespace
 
 RecoveredStore recover_shards(RocksDatabase& database) {
@@ -70,19 +112,24 @@ void stage_position(StagedTables& tables, ShardId shard, const AppliedPosition& 
   tables.put(make_position_key(shard), encode(position));
 }
 
-void apply_checkpoints(RocksDatabase& database, std::span<ShardCheckpoint> checkpoints,
-                       absl::FunctionRef<void(ShardId shard, std::string_view key)> on_put) {
+void apply_checkpoints(RocksDatabase& database, std::span<ShardCheckpoint> checkpoints, KeyVisitor on_put,
+                       std::size_t part_bytes) {
   std::ranges::sort(checkpoints, {}, &ShardCheckpoint::shard);
-  StagedTables tables{database};
-  for (const ShardCheckpoint& checkpoint : checkpoints) {
-    const bool is_well_formed = for_each_net_change(checkpoint.payloads, [&](const Change& change) {
-      if (change.kind != ChangeKind::erase) on_put(checkpoint.shard, change.key);
-      tables.add_change(checkpoint.shard, change);
-    });
-    check(is_well_formed, "a committed change batch is well-formed");
+  const std::vector<Part> parts = divide_checkpoints(checkpoints, part_bytes);
+  std::vector<std::future<std::vector<std::string>>> part_files;
+  for (const Part part : std::span{parts}.first(parts.size() - 1)) {
+    part_files.push_back(std::async(std::launch::async, [&database, part, on_put] {
+      StagedTables tables{database};
+      stage_changes(tables, part, on_put);
+      return tables.release_files();
+    }));
   }
+  StagedTables tables{database};
+  stage_changes(tables, parts.back(), on_put);
   for (const ShardCheckpoint& checkpoint : checkpoints)
     stage_position(tables, checkpoint.shard, checkpoint.position);
+  tables.finish_file();
+  for (auto& files : part_files) tables.adopt_files(files.get());
   database.wait_for_compaction();
   tables.commit();
 }

@@ -5,12 +5,15 @@
 
 #include <atomic>
 #include <random>
+#include <set>
+#include <thread>
 
 #include "common/base/codec.h"
 #include "server/storage/posix_file.h"
 #include "server/storage/rocks_tuning.h"
 #include "server/storage/staged_tables.h"
 #include "server/storage/store_keys.h"
+#include "server/storage/stored_shards.h"
 #include "unit/storage/store_fixture.h"
 
 namespace fieldlock {
@@ -49,6 +52,35 @@ TEST_F(RocksStoreTest, SeparatesShardsAndRecoversPositions) {
   EXPECT_EQ(recovered.at(next_shard).term, Term{1});
   EXPECT_THAT(read_values(shard, {"", "a"}), ElementsAre(std::nullopt, "1"));
   EXPECT_THAT(read_values(next_shard, {"a", ""}), ElementsAre("3", "2"));
+}
+
+TEST_F(RocksStoreTest, WritesALargeCheckpointOnSeveralThreads) {
+  close_store();
+  const Pairs pairs = make_pairs("key", 1000);
+  std::vector<ShardCheckpoint> checkpoints;
+  for (std::uint16_t index = 0; index < 8; ++index)
+    checkpoints.push_back(make_checkpoint(ShardId{index}, 1, pairs));
+  const std::size_t shard_bytes = checkpoints.front().payloads.front()->size();
+  {
+    RocksDatabase database{get_directory(), make_rocks_options(std::size_t{1} << 20U, 0)};
+    const auto count_threads = [&](std::size_t part_bytes) {
+      std::vector<std::thread::id> thread_ids(checkpoints.size());
+      const auto record_thread = [&](ShardId key_shard, std::string_view /*key*/) {
+        thread_ids.at(std::to_underlying(key_shard)) = std::this_thread::get_id();
+      };
+      apply_checkpoints(database, checkpoints, record_thread, part_bytes);
+      return std::set(thread_ids.begin(), thread_ids.end()).size();
+    };
+    EXPECT_EQ(count_threads(5 * shard_bytes), 1U);
+    for (ShardCheckpoint& checkpoint : checkpoints)
+      checkpoint = make_checkpoint(checkpoint.shard, 2, make_pairs("new", 1000));
+    EXPECT_EQ(count_threads(1), 4U);
+  }
+  const RecoveredStore recovered = reopen_store();
+  for (const ShardCheckpoint& checkpoint : checkpoints) {
+    EXPECT_EQ(recovered.at(checkpoint.shard).index, 2);
+    EXPECT_EQ(scan_pairs(checkpoint.shard, "new"), make_pairs("new", 1000));
+  }
 }
 
 TEST_F(RocksStoreTest, ReaderUsesItsOwnPosterAndCancelsItsCallbacksWhenDestroyed) {
