@@ -100,7 +100,7 @@ bool CallTable::start(Exchange& exchange, CallContext& call, std::coroutine_hand
   if (!exchange.frame_number) exchange.call.call_id = ++last_call_id_;
   exchange.deadline = call.deadline;
   exchange.stale_time = call.deadline - ((call.deadline - context_.get_time()) / 2);
-  exchange.uid = call.credentials.uid;
+  exchange.flow = {call.credentials.uid, is_read_call(exchange.call.body)};
   exchange.waiter = waiter;
   exchanges_.emplace_hint(exchanges_.end(), exchange.call.call_id,
                           Entry{&exchange, waiter.address(), exchange.walk, &call});
@@ -142,7 +142,7 @@ void CallTable::send_if_ready(Exchange& exchange) {
     return;
   }
   if (find_mutation(exchange) != nullptr && !channel_.ensure_recent_epoch()) return;
-  exchange.is_paced = !pacer_.request(exchange.uid, exchange.call.call_id, exchange.stale_time);
+  exchange.is_paced = !pacer_.request(exchange.flow, exchange.call.call_id, exchange.stale_time);
   exchange.is_paced ? request_wake(pacer_.get_wake_time()) : send(exchange);
 }
 
@@ -214,7 +214,7 @@ bool CallTable::handle_result(CallResult& result) {
     back_off(*exchange);
     return true;
   }
-  pacer_.record_answer(exchange->uid, context_.get_time());
+  pacer_.record_answer(exchange->flow, context_.get_time());
   if (const auto* read = std::get_if<ReadCall>(&exchange->call.body)) {
     cache_.insert(*read, std::get<ReadResult>(result.body), context_.get_time());
   }
@@ -226,7 +226,7 @@ bool CallTable::handle_result(CallResult& result) {
 
 void CallTable::complete(Exchange& exchange) {
   abandon_copy(exchange);
-  if (std::exchange(exchange.is_paced, false)) pacer_.cancel(exchange.uid, exchange.call.call_id);
+  if (std::exchange(exchange.is_paced, false)) pacer_.cancel(exchange.flow, exchange.call.call_id);
   exchanges_.erase(exchange.call.call_id);
   if (exchange.is_shareable) {
     const Target& target = std::get<ReadCall>(exchange.call.body).target;

@@ -45,7 +45,7 @@ struct Exchange {
   // The rest belongs to CallTable.
   TimePoint deadline;
   TimePoint stale_time;  ///< Halfway to the deadline.
-  std::uint32_t uid = 0;
+  CallFlow flow;
   bool is_paced = false;                      ///< It waits in the SendPacer.
   TimePoint send_time;                        ///< The end of the backoff.
   std::optional<std::uint64_t> frame_number;  ///< Set while a copy is sent and unanswered.
@@ -101,7 +101,7 @@ class CallTable final : private ChannelObserver {
   [[nodiscard]] bool is_movable() const override;
   void handle_open() override;
   void handle_loss() override;
-  void handle_overload(std::uint32_t uid) override { pacer_.record_overload(uid, context_.get_time()); }
+  void handle_overload(CallFlow flow) override { pacer_.record_overload(flow, context_.get_time()); }
   [[nodiscard]] bool handle_result(CallResult& result) override;
 
   [[nodiscard]] bool start(Exchange& exchange, CallContext& call, std::coroutine_handle<> waiter);

@@ -161,7 +161,7 @@ void Channel::dispatch(ServerMessage& message) {
             selector_.raise_server_count(context_.get_transport().learn_addresses(servers.client_addresses));
           },
           [&](ReceiptRequest& /*request*/) { queue_message(Receipt{}); },
-          [&](OverloadNotice& notice) { observer_.handle_overload(notice.uid); },
+          [&](OverloadNotice& notice) { observer_.handle_overload(notice.flow); },
           [&](Redirect& redirect) {
             if (redirect.server != server_ && observer_.is_movable()) selector_.start_move(redirect.server);
           },

@@ -23,7 +23,7 @@ class ChannelObserver {
   virtual void handle_open() = 0;
   /// No call that was sent will be answered.
   virtual void handle_loss() = 0;
-  virtual void handle_overload(std::uint32_t uid) = 0;
+  virtual void handle_overload(CallFlow flow) = 0;
   /// Returns false if `result` violates the protocol.
   [[nodiscard]] virtual bool handle_result(CallResult& result) = 0;
 };

@@ -21,66 +21,68 @@ constexpr double released_share = 0.125;
 
 }  // namespace
 
-void SendPacer::record_overload(std::uint32_t uid, TimePoint now) {
-  users_.try_emplace(uid, initial_credit).first->second.last_notice_time = now;
+void SendPacer::record_overload(CallFlow flow, TimePoint now) {
+  flows_.try_emplace(flow, initial_credit).first->second.last_notice_time = now;
 }
 
-void SendPacer::record_answer(std::uint32_t uid, TimePoint now) {
-  const auto position = users_.find(uid);
-  if (position == users_.end()) return;
-  User& user = position->second;
-  const double ramp_share = std::chrono::duration<double>{now - user.last_notice_time} / credit_ramp_duration;
-  user.credit += std::lerp(min_credit_per_answer, max_credit_per_answer, std::min(ramp_share, 1.0));
+void SendPacer::record_answer(CallFlow flow, TimePoint now) {
+  const auto position = flows_.find(flow);
+  if (position == flows_.end()) return;
+  FlowState& state = position->second;
+  const double ramp_share =
+      std::chrono::duration<double>{now - state.last_notice_time} / credit_ramp_duration;
+  state.credit += std::lerp(min_credit_per_answer, max_credit_per_answer, std::min(ramp_share, 1.0));
 }
 
-bool SendPacer::request(std::uint32_t uid, std::uint64_t call_id, TimePoint stale_time) {
-  const auto position = users_.find(uid);
-  if (position == users_.end()) return true;
-  User& user = position->second;
-  if (user.credit >= 1 && user.stale_times.empty()) {
-    user.credit -= 1;
+bool SendPacer::request(CallFlow flow, std::uint64_t call_id, TimePoint stale_time) {
+  const auto position = flows_.find(flow);
+  if (position == flows_.end()) return true;
+  FlowState& state = position->second;
+  if (state.credit >= 1 && state.stale_times.empty()) {
+    state.credit -= 1;
     return true;
   }
-  user.stale_times.emplace(call_id, stale_time);
+  state.stale_times.emplace(call_id, stale_time);
   return false;
 }
 
-void SendPacer::cancel(std::uint32_t uid, std::uint64_t call_id) {
-  if (const auto user = users_.find(uid); user != users_.end()) user->second.stale_times.erase(call_id);
+void SendPacer::cancel(CallFlow flow, std::uint64_t call_id) {
+  if (const auto position = flows_.find(flow); position != flows_.end())
+    position->second.stale_times.erase(call_id);
 }
 
 std::optional<std::uint64_t> SendPacer::take_next(TimePoint now) {
-  std::erase_if(users_, [&](const auto& element) {
+  std::erase_if(flows_, [&](const auto& element) {
     return element.second.stale_times.empty() && now - element.second.last_notice_time >= pacing_duration;
   });
-  for (auto& [uid, user] : users_) {
-    if (now >= user.next_credit_time) {
-      user.next_credit_time = now + credit_interval;
-      const bool has_ended = now - user.last_notice_time >= pacing_duration;
-      user.credit += 1 + (has_ended ? released_share * static_cast<double>(user.stale_times.size()) : 0);
+  for (auto& [flow, state] : flows_) {
+    if (now >= state.next_credit_time) {
+      state.next_credit_time = now + credit_interval;
+      const bool has_ended = now - state.last_notice_time >= pacing_duration;
+      state.credit += 1 + (has_ended ? released_share * static_cast<double>(state.stale_times.size()) : 0);
     }
-    if (user.stale_times.empty() || user.credit < 1) continue;
-    user.credit -= 1;
+    if (state.stale_times.empty() || state.credit < 1) continue;
+    state.credit -= 1;
     // In a queue that never drains, the oldest call would time out in flight, with an unknown outcome.
-    const auto oldest = user.stale_times.begin();
-    const auto next = now < oldest->second ? oldest : std::prev(user.stale_times.end());
+    const auto oldest = state.stale_times.begin();
+    const auto next = now < oldest->second ? oldest : std::prev(state.stale_times.end());
     const std::uint64_t call_id = next->first;
-    user.stale_times.erase(next);
+    state.stale_times.erase(next);
     return call_id;
   }
   return std::nullopt;
 }
 
 void SendPacer::reset() {
-  for (auto& [uid, user] : users_) {
-    user.credit = initial_credit;
-    user.stale_times.clear();
+  for (auto& [flow, state] : flows_) {
+    state.credit = initial_credit;
+    state.stale_times.clear();
   }
 }
 
 TimePoint SendPacer::get_wake_time() const {
   TimePoint time = TimePoint::max();
-  for (const auto& [uid, user] : users_) time = std::min(time, user.next_credit_time);
+  for (const auto& [flow, state] : flows_) time = std::min(time, state.next_credit_time);
   return time;
 }
 

@@ -47,7 +47,10 @@ void WorkQueue::run_slice(const IterationCost& iteration) {
               std::max<std::size_t>(options_.budget, std::min(duration, max_slice_duration) / unit_duration));
   };
   run_class(WorkClass::revoke, {});
-  run_class(WorkClass::call, iteration_duration_per_io_duration * mean_io_duration_ - iteration.duration);
+  const Duration extension = iteration_duration_per_io_duration * mean_io_duration_ - iteration.duration;
+  run_class(WorkClass::read, extension);
+  run_class(WorkClass::mutation,
+            extension - unit_duration * static_cast<int>(get_queue(WorkClass::read).used_budget));
   run_class(WorkClass::background, {});
   for (ClassQueue& queue : queues_) queue.used_budget = 0;
 }

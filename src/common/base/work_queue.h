@@ -16,13 +16,13 @@ namespace fieldlock {
 
 /// Each class has its own budget, and a slice serves them in this order. Work without a class, such as Raft,
 /// renewals and replies, is never queued.
-enum class WorkClass : std::uint8_t { revoke, call, background };
+enum class WorkClass : std::uint8_t { revoke, read, mutation, background };
 
 /// A work unit stands for about 1 µs of CPU time. Callers state it, so the order of work needs no clock.
 struct WorkOptions {
   /// The units of each class in a slice, and those that start at once in an iteration.
   std::size_t budget = 128;
-  /// Replaces the latter for calls, so that a load below the capacity is rarely queued.
+  /// Replaces the latter for reads and for mutations, so that a load below the capacity is rarely queued.
   std::size_t immediate_call_budget = 1024;
   /// See WorkQueue::get_output_delay.
   Duration max_output_delay = 2ms;
@@ -77,8 +77,8 @@ class WorkQueue {
   /// Charges `cost` units and returns true, unless they exceed the budget or the flow has queued work.
   [[nodiscard]] bool try_start(WorkClass work_class, std::uint64_t flow_id, std::size_t cost) {
     ClassQueue& queue = get_queue(work_class);
-    const std::size_t budget =
-        work_class == WorkClass::call ? options_.immediate_call_budget : options_.budget;
+    const bool is_call = work_class == WorkClass::read || work_class == WorkClass::mutation;
+    const std::size_t budget = is_call ? options_.immediate_call_budget : options_.budget;
     if (queue.used_budget + cost > budget || (!queue.order.empty() && queue.flows.contains(flow_id)))
       return false;
     queue.used_budget += cost;
@@ -106,8 +106,10 @@ class WorkQueue {
     action();
     output_delay_ = previous_delay;
   }
-  /// Returns the longest wait of a call in the latest slice, or 0 if that slice left no call queued.
-  [[nodiscard]] Duration get_call_delay() const { return queues_[std::to_underlying(WorkClass::call)].delay; }
+  /// Returns the longest wait of the class in the latest slice, or 0 if that slice left none of it queued.
+  [[nodiscard]] Duration get_delay(WorkClass work_class) const {
+    return queues_.at(std::to_underlying(work_class)).delay;
+  }
 
  private:
   struct Flow {
@@ -130,7 +132,7 @@ class WorkQueue {
   TimePoint time_;
   Duration output_delay_{};
   Duration mean_io_duration_{};
-  std::array<ClassQueue, 3> queues_;
+  std::array<ClassQueue, 4> queues_;
 };
 
 }  // namespace fieldlock

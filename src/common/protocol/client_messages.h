@@ -253,10 +253,23 @@ struct ServerAddresses {
   std::vector<std::string> client_addresses;  ///< Indexed by ServerId; empty for the initial servers.
 };
 
-/// Many calls of `uid` in this session await admission. The client paces that user's calls. It is repeated
-/// while the overload lasts.
-struct OverloadNotice {
+/// Reads and other calls are admitted and paced apart, so that reads do not wait behind mutations.
+[[nodiscard]] inline bool is_read_call(const CallBody& body) {
+  return std::holds_alternative<ReadCall>(body) || std::holds_alternative<ListCall>(body) ||
+         std::holds_alternative<TotalsCall>(body) || std::holds_alternative<LocateCall>(body);
+}
+
+/// The reads of one user, or its other calls.
+struct CallFlow {
   std::uint32_t uid = 0;
+  bool is_read = false;
+  auto operator<=>(const CallFlow&) const = default;
+};
+
+/// Many calls of `flow` in this session await admission, and the client paces that flow. It is repeated while
+/// the overload lasts.
+struct OverloadNotice {
+  CallFlow flow;
 };
 
 /// Advises the client to move its session to `server`, which is less loaded. The connection stays usable.

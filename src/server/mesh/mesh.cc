@@ -39,9 +39,9 @@ std::string& Mesh::prepare_outbox(ServerId server, Duration max_delay) {
   PeerState& peer = peers_.at(std::to_underlying(server));
   if (peer.outbox.size() >= max_outbox_bytes && !relay_frame(server)) send_frame(server);
   if (peer.outbox.empty()) {
-    append_encoded(peer.outbox,
-                   FrameHeader{self_.incarnation, ++peer.sent_frame_count, peer.gap_count,
-                               get_request_epoch(), get_delay(self_.server), get_round_trip(self_.server)});
+    append_encoded(peer.outbox, FrameHeader{self_.incarnation, ++peer.sent_frame_count, peer.gap_count,
+                                            get_request_epoch(), get_delay(self_.server),
+                                            get_read_delay(self_.server), get_round_trip(self_.server)});
     if (detours_ != nullptr) detours_->record_sent_frame(server);
   }
   if (peer.send_deadline == TimePoint::max()) pending_servers_.push_back(server);
@@ -110,6 +110,7 @@ bool Mesh::accept_header(ServerId server, const FrameHeader& header) {
   link.incarnation.store(header.incarnation);
   link.last_receive_time.store(scheduler_.get_time());
   link.delay.store(header.delay);
+  link.read_delay.store(header.read_delay);
   link.round_trip.store(header.round_trip);
   return true;
 }

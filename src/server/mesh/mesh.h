@@ -63,6 +63,7 @@ class Mesh : public MeshEndpoint {
     std::uint64_t gap_count = 0;  ///< Gaps that the sender has seen in the frames from the receiver.
     std::uint32_t request_epoch = 0;
     Duration delay{};
+    Duration read_delay{};
     Duration round_trip{};
   };
 

@@ -229,19 +229,26 @@ TimePoint MeshEndpoint::get_last_receive_time(ServerId server) const {
   return server == self_.server ? scheduler_.get_time() : get_link(server).last_receive_time.load();
 }
 
-void MeshEndpoint::set_loop_delay(Duration delay) {
+void MeshEndpoint::set_loop_delays(Duration delay, Duration read_delay) {
   loop_delay_.store(delay);
+  loop_read_delay_.store(read_delay);
   if (self_.loop != peer_loop) return;
+  set_own_delays(combine_loop_delays(&MeshEndpoint::loop_delay_),
+                 combine_loop_delays(&MeshEndpoint::loop_read_delay_));
+}
+
+Duration MeshEndpoint::combine_loop_delays(Published<Duration> MeshEndpoint::* loop_delay) const {
+  Duration delay = (this->*loop_delay).load();
   // A session loop delays only its own sessions, so session loops count once all of them are slow.
   Duration min_session_delay = Duration::max();
   for (const MeshEndpoint* endpoint : shared_->endpoints) {
     if (std::ranges::binary_search(shared_->layout.session_loops, endpoint->self_.loop)) {
-      min_session_delay = std::min(min_session_delay, endpoint->get_loop_delay());
+      min_session_delay = std::min(min_session_delay, (endpoint->*loop_delay).load());
     } else {
-      delay = std::max(delay, endpoint->get_loop_delay());
+      delay = std::max(delay, (endpoint->*loop_delay).load());
     }
   }
-  set_own_delay(std::max(delay, min_session_delay));
+  return std::max(delay, min_session_delay);
 }
 
 bool MeshEndpoint::is_superseded(Peer peer) const {

@@ -117,14 +117,22 @@ class MeshEndpoint {
   [[nodiscard]] Duration get_delay(ServerId server) const {
     return std::max(get_link(server).delay.load(), server == self_.server ? get_loop_delay() : Duration{});
   }
+  /// Like get_delay, but without the queues of mutations, which reads overtake.
+  [[nodiscard]] Duration get_read_delay(ServerId server) const {
+    return std::max(get_link(server).read_delay.load(),
+                    server == self_.server ? loop_read_delay_.load() : Duration{});
+  }
   /// Returns how long input waits for this loop. Any loop may call it.
   [[nodiscard]] Duration get_loop_delay() const { return loop_delay_.load(); }
-  /// On the peer loop, it also updates the delay that this server reports.
-  void set_loop_delay(Duration delay);
+  /// On the peer loop, it also updates the delays that this server reports.
+  void set_loop_delays(Duration delay, Duration read_delay);
   /// Returns the median round trip of the links of `server`, according to its latest frame.
   [[nodiscard]] Duration get_round_trip(ServerId server) const { return get_link(server).round_trip.load(); }
   void set_own_round_trip(Duration round_trip) { get_link(self_.server).round_trip.store(round_trip); }
-  void set_own_delay(Duration delay) { get_link(self_.server).delay.store(delay); }
+  void set_own_delays(Duration delay, Duration read_delay) {
+    get_link(self_.server).delay.store(delay);
+    get_link(self_.server).read_delay.store(read_delay);
+  }
 
   /// A coarse logical clock: the highest value that any server has reached. It advances about once a second.
   [[nodiscard]] std::uint32_t get_request_epoch() const { return shared_->request_epoch; }
@@ -154,6 +162,7 @@ class MeshEndpoint {
     Published<Incarnation> incarnation{};  ///< Of the latest frame; zero before the first.
     Published<std::uint64_t> loss_generation{};
     Published<Duration> delay{};
+    Published<Duration> read_delay{};
     Published<Duration> round_trip{};
   };
 
@@ -196,6 +205,8 @@ class MeshEndpoint {
   /// Reads the envelope and the body of a message in a frame, and handles it or passes it to its loop.
   /// Returns false if it is malformed.
   bool route_message(Peer sender, Channel channel, Decoder& decoder, const Handler& handler);
+  /// Returns the server's delay, given the member that has the delay of each loop.
+  [[nodiscard]] Duration combine_loop_delays(Published<Duration> MeshEndpoint::* loop_delay) const;
   void deliver_batch(Batch& batch, const Handler& handler);
 
   Scheduler& scheduler_;
@@ -205,6 +216,7 @@ class MeshEndpoint {
   std::vector<Batch> outgoing_batches_;  ///< By LoopId.
   std::vector<Batch> incoming_batches_;
   Published<Duration> loop_delay_{};
+  Published<Duration> loop_read_delay_{};
   Batch delivered_batch_;  ///< Keeps its buffer for the next batch from this loop to itself.
 };
 

@@ -44,22 +44,24 @@ void Admission::detect_overload(std::size_t in_flight_weight) {
   if (now < next_detection_time_ && !is_burst) return;
   next_detection_time_ = now + adjustment_interval;
   for (std::uint32_t index = 0; index < context_.cluster_map.server_count; ++index) {
-    const auto server = static_cast<ServerId>(index);
-    if ((get_delay(server) >= target_delay || is_burst) && !windows_.contains(server))
-      open_window(server, static_cast<double>(in_flight_weight) / 2);
+    for (const bool is_read : {false, true}) {
+      const WindowKey key{static_cast<ServerId>(index), is_read};
+      if ((get_delay(key) >= target_delay || is_burst) && !windows_.contains(key))
+        open_window(key, static_cast<double>(in_flight_weight) / 2);
+    }
   }
 }
 
-void Admission::open_window(ServerId server, double size) {
+void Admission::open_window(WindowKey key, double size) {
   context_.counters.record("session.overloaded_server");
-  Window& window = windows_[server];
+  Window& window = windows_[key];
   window.size = clamp_size(window, size);
   window.last_limited_time = context_.scheduler.get_time();
   if (!adjustment_timer_.is_pending()) schedule_adjustment();
 }
 
-bool Admission::request(AdmissionTicket& ticket, ServerId server) {
-  const auto position = windows_.find(server);
+bool Admission::request(AdmissionTicket& ticket, WindowKey key) {
+  const auto position = windows_.find(key);
   if (position == windows_.end()) return true;
   Window& window = position->second;
   const bool is_admitted =
@@ -71,7 +73,7 @@ bool Admission::request(AdmissionTicket& ticket, ServerId server) {
 
 void Admission::dispatch_queued_calls() {
   const TimePoint now = context_.scheduler.get_time();
-  for (auto& [server, window] : windows_) {
+  for (auto& [key, window] : windows_) {
     while (AdmissionTicket* ticket = window.queue.find_overdue(now)) {
       release(*ticket);
       handler_(*ticket, false);
@@ -83,12 +85,15 @@ void Admission::dispatch_queued_calls() {
 }
 
 /// A call loads this server too, so the longer of the two delays counts.
-Duration Admission::get_delay(ServerId server) const {
+Duration Admission::get_delay(WindowKey key) const {
   const MeshEndpoint& mesh = context_.mesh;
-  const Duration delay = mesh.get_delay(server);
+  const auto get_reported_delay = [&](ServerId server) {
+    return key.is_read ? mesh.get_read_delay(server) : mesh.get_delay(server);
+  };
+  const Duration delay = get_reported_delay(key.server);
   const bool is_current =
-      mesh.get_last_receive_time(server) > context_.scheduler.get_time() - report_lifetime - 2 * delay;
-  return std::max(is_current ? delay : Duration{}, mesh.get_delay(mesh.get_self().server));
+      mesh.get_last_receive_time(key.server) > context_.scheduler.get_time() - report_lifetime - 2 * delay;
+  return std::max(is_current ? delay : Duration{}, get_reported_delay(mesh.get_self().server));
 }
 
 double Admission::clamp_size(const Window& window, double size) const {
@@ -120,8 +125,8 @@ void Admission::adjust_window(Window& window, Duration delay) const {
 void Admission::adjust_windows() {
   const TimePoint now = context_.scheduler.get_time();
   for (auto position = windows_.begin(); position != windows_.end();) {
-    auto& [server, window] = *position;
-    const Duration delay = get_delay(server);
+    auto& [key, window] = *position;
+    const Duration delay = get_delay(key);
     if (window.queue.has_queued_tickets()) ++window.queued_adjustment_count;
     adjust_window(window, delay);
     if (delay >= target_delay || window.queue.has_queued_tickets()) window.last_limited_time = now;

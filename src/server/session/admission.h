@@ -16,6 +16,13 @@ class Admission {
   /// Starts a call that was queued, or refuses it. It may call release, and must not destroy `ticket`.
   using Handler = std::function<void(AdmissionTicket& ticket, bool is_admitted)>;
 
+  /// A server has one window for reads, and one for all other calls.
+  struct WindowKey {
+    ServerId server{};
+    bool is_read = false;
+    auto operator<=>(const WindowKey&) const = default;
+  };
+
   Admission(ServerContext context, std::uint32_t max_window, Handler handler);
 
   /// Must precede each call. Gives a window, sized by `in_flight_weight`, to each server that needs one.
@@ -24,7 +31,7 @@ class Admission {
   [[nodiscard]] bool is_limiting() const { return !windows_.empty(); }
 
   /// Returns true if the call may start now. Otherwise the handler gets `ticket` later.
-  [[nodiscard]] bool request(AdmissionTicket& ticket, ServerId server);
+  [[nodiscard]] bool request(AdmissionTicket& ticket, WindowKey key);
   /// Must be called when a call ends, whether it was queued, admitted or neither.
   static void release(AdmissionTicket& ticket) {
     if (ticket.queue != nullptr) ticket.queue->remove(ticket);
@@ -41,9 +48,9 @@ class Admission {
     FairQueue queue;
   };
 
-  [[nodiscard]] Duration get_delay(ServerId server) const;
+  [[nodiscard]] Duration get_delay(WindowKey key) const;
   [[nodiscard]] double clamp_size(const Window& window, double size) const;
-  void open_window(ServerId server, double size);
+  void open_window(WindowKey key, double size);
   void adjust_window(Window& window, Duration delay) const;
   void schedule_adjustment();
   void adjust_windows();
@@ -51,7 +58,7 @@ class Admission {
   ServerContext context_;
   double max_window_;
   Handler handler_;
-  std::map<ServerId, Window> windows_;
+  std::map<WindowKey, Window> windows_;
   TimePoint next_detection_time_;
   TimePoint iteration_time_;
   std::size_t call_count_in_iteration_ = 0;

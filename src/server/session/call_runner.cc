@@ -51,16 +51,18 @@ void CallRunner::start_call(Session& session, Call call) {
     context_.counters.record("session.future_epoch");
     return sessions_.send(session, CallResult{call.call_id, make_failure(call.body, Status::retry)});
   }
+  const bool is_read = is_read_call(call.body);
   if (!calls_.has_capacity(session, user)) {
     ++refused_call_count_;
     sessions_.send(session, CallResult{call.call_id, make_failure(call.body, Status::retry)});
-    return send_overload_notice(session);
+    return send_overload_notice(session, is_read);
   }
   admission_.detect_overload(calls_.get_total_weight());
   ActiveCall& active = calls_.add_call(session, call, user);
-  if (admission_.is_limiting() && !admission_.request(active, executor_.find_destination(call.body))) {
+  if (admission_.is_limiting() &&
+      !admission_.request(active, {executor_.find_destination(call.body), is_read})) {
     active.queued_body = std::make_unique<CallBody>(std::move(call.body));
-    send_overload_notice(session);
+    send_overload_notice(session, is_read);
   } else {
     run_call(session, active, std::move(call.body));
   }
@@ -94,13 +96,13 @@ bool CallRunner::has_future_epoch(const CallBody& body) const {
   return mutation != nullptr && mutation->epoch > context_.mesh.get_request_epoch() + max_epoch_lead;
 }
 
-void CallRunner::send_overload_notice(Session& session) {
+void CallRunner::send_overload_notice(Session& session, bool is_read) {
   const TimePoint now = context_.scheduler.get_time();
   if (session.call_count <= options_.admission.max_unpaced_call_count ||
       now < session.next_overload_notice_time)
     return;
   session.next_overload_notice_time = now + overload_notice_interval;
-  sessions_.send(session, OverloadNotice{session.last_uid});
+  sessions_.send(session, OverloadNotice{{session.last_uid, is_read}});
 }
 
 void CallRunner::handle_admission(AdmissionTicket& ticket, bool is_admitted) {

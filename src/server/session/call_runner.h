@@ -24,7 +24,7 @@ class CallRunner {
   /// Returns false if the timeout of `call` passed before it arrived.
   [[nodiscard]] bool subtract_transit_delay(Session& session, Call& call) const;
   [[nodiscard]] bool has_future_epoch(const CallBody& body) const;
-  void send_overload_notice(Session& session);
+  void send_overload_notice(Session& session, bool is_read);
   void run_call(const Session& session, const ActiveCall& call, CallBody&& body);
   void handle_admission(AdmissionTicket& ticket, bool is_admitted);
   void schedule_sweep(Duration delay);

@@ -17,6 +17,10 @@ struct CallWork {
   std::size_t cost = 0;
 };
 
+WorkClass get_work_class(std::uint64_t flow_id) {
+  return flow_id == read_flow_id ? WorkClass::read : WorkClass::mutation;
+}
+
 /// Returns nothing for a request that is never queued, such as a step of a transaction that holds locks.
 std::optional<CallWork> find_call_work(const ShardRequestBody& body) {
   if (const auto* request = std::get_if<ShardMutation>(&body))
@@ -39,7 +43,8 @@ void RequestBatcher::add_request(Peer sender, ShardRequest&& request) {
   const UnansweredRequests::Entry entry{{sender, request.request_id},
                                         Cancellation{get_deadline(request.body, scheduler_.get_time())}};
   const std::optional<CallWork> work = find_call_work(request.body);
-  if (work && !scheduler_.get_work_queue().try_start(WorkClass::call, work->flow_id, work->cost)) {
+  if (work &&
+      !scheduler_.get_work_queue().try_start(get_work_class(work->flow_id), work->flow_id, work->cost)) {
     ++queued_count_;
     QueuedBatch& batch = find_or_add_batch(work->flow_id);
     batch.turn.add_cost(work->cost);
@@ -63,7 +68,7 @@ RequestBatcher::QueuedBatch& RequestBatcher::find_or_add_batch(std::uint64_t flo
 }
 
 Task<> RequestBatcher::run_queued_batch(std::uint64_t flow_id) {
-  QueuedBatch batch{scheduler_.get_work_queue().wait_in_queue(WorkClass::call, flow_id, 0)};
+  QueuedBatch batch{scheduler_.get_work_queue().wait_in_queue(get_work_class(flow_id), flow_id, 0)};
   // `unanswered_` refers to the requests, so they must not move.
   batch.requests.reserve(max_queued_batch_size);
   latest_batches_[flow_id] = &batch;

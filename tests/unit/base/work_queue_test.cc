@@ -28,7 +28,7 @@ class WorkQueueTest : public testing::Test {
     output_delays.push_back(queue.get_output_delay());
   }
 
-  void start_tasks(std::uint64_t flow_id, int count, WorkClass work_class = WorkClass::call) {
+  void start_tasks(std::uint64_t flow_id, int count, WorkClass work_class = WorkClass::mutation) {
     for (int index = 0; index < count; ++index) tasks.spawn(run_task(work_class, flow_id));
   }
 
@@ -98,6 +98,17 @@ TEST_F(WorkQueueTest, CallsExtendAnIterationToThreeTimesItsIo) {
   EXPECT_EQ(std::ranges::count(slice, 2), 10);
 }
 
+TEST_F(WorkQueueTest, ReadsGetTheExtensionFirstAndMutationsKeepTheirBudget) {
+  const IterationCost iteration{.duration = 80us, .io_duration = 60us};
+  for (int count = 0; count < 200; ++count) run_slice(iteration);
+  start_tasks(1, 100, WorkClass::mutation);
+  start_tasks(2, 100, WorkClass::read);
+  flow_ids.clear();
+  const std::vector<std::uint64_t> slice = run_slice(iteration);
+  EXPECT_EQ(std::ranges::count(slice, 1), 2);
+  EXPECT_EQ(std::ranges::count(slice, 2), 10);
+}
+
 TEST_F(WorkQueueTest, OutputMayWaitOnlyForTheRestOfItsFlow) {
   start_tasks(1, 9);
   run_slice({1ms});
@@ -109,9 +120,9 @@ TEST_F(WorkQueueTest, ReportsTheWaitOfCallsWhileSomeRemain) {
   start_tasks(1, 6);
   scheduler.set_time(scheduler.get_time() + 7ms, 0);
   run_slice();
-  EXPECT_EQ(queue.get_call_delay(), 7ms);
+  EXPECT_EQ(queue.get_delay(WorkClass::mutation), 7ms);
   run_slice();
-  EXPECT_EQ(queue.get_call_delay(), 0ms);
+  EXPECT_EQ(queue.get_delay(WorkClass::mutation), 0ms);
 }
 
 TEST_F(WorkQueueTest, ADestroyedTaskLeavesItsFlow) {

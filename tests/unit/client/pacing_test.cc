@@ -14,7 +14,7 @@ class PacingTest : public CoreFixture {
     ASSERT_EQ(run_for_status(Create{"/a/b/first"}), Status::ok);
     server.calls.clear();
     server.is_withholding_results = true;
-    send_to_client(OverloadNotice{options.credentials.uid});
+    send_to_client(OverloadNotice{{options.credentials.uid}});
   }
 
   std::vector<Outcome> start_creates(std::size_t count) {
@@ -79,6 +79,13 @@ TEST_F(PacingTest, DoesNotHoldBackAnotherUser) {
   options.credentials.uid = 0;
   start_creates(100);
   EXPECT_EQ(server.calls.size(), initial_credit + 100);
+}
+
+TEST_F(PacingTest, DoesNotHoldBackTheReadsOfAUserWhoseMutationsArePaced) {
+  start_creates(100);
+  start_call(Stat{Location{directory_b, "absent"}});
+  deliver_frames();
+  EXPECT_EQ(server.calls.size(), initial_credit + 1);
 }
 
 TEST_F(PacingTest, SendsEverythingAfterTheOverloadEvenWithoutAnswers) {

@@ -17,8 +17,8 @@ class AdmissionTest : public SessionFixture {
     for (const ConnectionId connection : {client, other_client, third_client}) connect(connection);
   }
 
-  void report_delay(Duration delay) {
-    get_mesh(ServerId{1}).set_own_delay(delay);
+  void report_delay(Duration delay, Duration read_delay = {}) {
+    get_mesh(ServerId{1}).set_own_delays(delay, read_delay);
     queue_holder_message(first_shard, Announcement{});
     advance_time(10ms);
   }
@@ -44,6 +44,13 @@ class AdmissionTest : public SessionFixture {
                           .credentials = {.uid = uid},
                           .target = {parent, "name"}},
                  timeout_ms);
+    }
+  }
+
+  void start_reads(ConnectionId connection, std::uint32_t uid, std::size_t count) {
+    for (std::size_t index = 0; index < count; ++index) {
+      const InodeId inode{std::to_underlying(file) + 1000 + index};
+      start_call(connection, ReadCall{{.uid = uid}, {inode}, {Groups::ownership}});
     }
   }
 
@@ -84,7 +91,7 @@ TEST_F(AdmissionTest, SharesTheWindowAmongUsersAndThenAmongTheirSessions) {
   begin_lasting_overload();
   start_creates(client, 1, 200);
   EXPECT_EQ(requests.size(), min_window);
-  EXPECT_EQ(clients[client].get_last<OverloadNotice>().uid, 1U);
+  EXPECT_EQ(clients[client].get_last<OverloadNotice>().flow, (CallFlow{.uid = 1}));
   start_creates(other_client, 1, 100);
   start_creates(third_client, 2, 100);
   answer_requests(requests.size());
@@ -109,6 +116,21 @@ TEST_F(AdmissionTest, AUserBelowItsShareDoesNotQueue) {
   start_creates(client, 1, 100);
   start_creates(other_client, 2, 1);
   EXPECT_EQ(requests.size(), min_window + 1);
+}
+
+TEST_F(AdmissionTest, AQueueOfMutationsDoesNotDelayReads) {
+  begin_lasting_overload();
+  start_creates(client, 1, 100);
+  start_reads(client, 1, 100);
+  EXPECT_EQ(requests.size(), min_window + 100);
+  EXPECT_FALSE(clients[client].get_last<OverloadNotice>().flow.is_read);
+}
+
+TEST_F(AdmissionTest, ADelayOfReadsLimitsReads) {
+  report_delay(20ms, 20ms);
+  start_reads(client, 1, 500);
+  EXPECT_LT(requests.size(), 400U);
+  EXPECT_EQ(clients[client].get_last<OverloadNotice>().flow, (CallFlow{.uid = 1, .is_read = true}));
 }
 
 TEST_F(AdmissionTest, AnOverloadedServerDoesNotDelayCallsToAnother) {

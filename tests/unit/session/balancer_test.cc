@@ -9,8 +9,8 @@ class BalancerTest : public SessionFixture {
 
   /// Only server 1 sends frames, and so reports a delay. Returns the redirects of the client.
   std::vector<Redirect> run_calls(Duration own_delay, Duration peer_delay, Duration duration) {
-    get_context().mesh.set_own_delay(own_delay);
-    get_mesh(ServerId{1}).set_own_delay(peer_delay);
+    get_context().mesh.set_own_delays(own_delay, own_delay);
+    get_mesh(ServerId{1}).set_own_delays(peer_delay, peer_delay);
     for (const TimePoint end_time = get_time() + duration; get_time() < end_time; advance_time(10ms)) {
       queue_holder_message(first_shard, Announcement{});
       read_ownership(client, file);

@@ -62,9 +62,14 @@ bool ServerLoop::receive(Peer sender, Channel channel, Decoder& decoder) {
 }
 
 void ServerLoop::record_iteration(Duration iteration_duration) {
-  load_meter_.record_iteration(context_.scheduler.get_time(), iteration_duration,
-                               context_.scheduler.get_work_queue().get_call_delay());
-  context_.mesh.set_loop_delay(load_meter_.get_delay());
+  const auto measure_delay = [&](LoadMeter& meter, WorkClass work_class) {
+    meter.record_iteration(context_.scheduler.get_time(), iteration_duration,
+                           context_.scheduler.get_work_queue().get_delay(work_class));
+    return meter.get_delay();
+  };
+  const Duration read_delay = measure_delay(read_meter_, WorkClass::read);
+  context_.mesh.set_loop_delays(std::max(read_delay, measure_delay(mutation_meter_, WorkClass::mutation)),
+                                read_delay);
 }
 
 }  // namespace fieldlock

@@ -32,7 +32,8 @@ class ServerLoop {
  private:
   ServerContext context_;
   LoopAdministration administration_;
-  LoadMeter load_meter_;
+  LoadMeter read_meter_;
+  LoadMeter mutation_meter_;
   Router router_;
   SessionServer sessions_;
   std::unique_ptr<StoreReader> store_reader_;  ///< Null on the peer loop, which uses the store itself.
