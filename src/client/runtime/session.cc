@@ -89,6 +89,7 @@ void Client::Session::shut_down(Action on_closed) {
     is_closing_ = true;
     core_->close([this, on_closed = std::move(on_closed)]() mutable {
       check(connections_.empty(), "a closed session has no connection");
+      closing_connection_ = {};
       thread_.cancel_flush(*core_);
       if (!is_process_exiting()) core_.reset();
       on_closed();
@@ -144,6 +145,12 @@ bool Client::Session::is_rejected_by_all_servers() const {
 
 void Client::Session::send(ServerId server, std::string_view frame) { connections_.at(server).send(frame); }
 
-void Client::Session::close(ServerId server) { connections_.erase(server); }
+// Destroying the connection could discard a Goodbye, and writers would then wait for the session's lease.
+void Client::Session::close(ServerId server) {
+  const auto node = connections_.extract(server);
+  if (node.empty() || !node.mapped().is_open()) return;
+  closing_connection_ = std::move(node.mapped());
+  closing_connection_.close_silently();
+}
 
 }  // namespace fieldlock

@@ -55,6 +55,7 @@ class Client::Session final : private ClientTransport {
   std::shared_ptr<Cluster::Runtime> runtime_;
   client::IoThread& thread_;
   std::map<ServerId, Connection> connections_;
+  Connection closing_connection_;  ///< The latest that this session has closed.
   /// The servers whose latest connection was rejected, since any server last sent a frame.
   std::set<ServerId> rejecting_servers_;
   bool is_closing_ = false;

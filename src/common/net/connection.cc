@@ -33,6 +33,8 @@ void Connection::send(std::string_view frame) { stream_->send(frame); }
 
 void Connection::close() { stream_->close(); }
 
+void Connection::close_silently() { stream_->close_silently(); }
+
 bool Connection::is_open() const { return stream_ && stream_->is_open(); }
 
 std::string Connection::get_peer_name() const { return stream_->get_peer_name(); }

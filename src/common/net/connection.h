@@ -80,6 +80,8 @@ class Connection {
   /// Delivers no more frames, sends the queued ones, and calls on_close when the peer has closed too, or
   /// after a few seconds.
   void close();
+  /// Like close, but no callback follows.
+  void close_silently();
 
   [[nodiscard]] bool is_empty() const { return stream_ == nullptr; }
   /// Returns whether on_open was due and the connection is not closing.

@@ -22,6 +22,7 @@ class Connection::Stream final : public Watcher {
   void start_accepting(Descriptor socket);
   void send(std::string_view frame);
   void close();
+  void close_silently();
   /// Closes at once, without any further callback.
   void abandon();
 

@@ -135,6 +135,11 @@ void Connection::Stream::close() {
   request_flush();
 }
 
+void Connection::Stream::close_silently() {
+  is_abandoned_ = true;
+  close();
+}
+
 void Connection::Stream::abandon() {
   is_abandoned_ = true;
   flush_output();

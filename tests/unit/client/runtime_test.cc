@@ -76,6 +76,27 @@ TEST_F(RuntimeTest, ManySessionsConnectAtOnceAndSayGoodbye) {
   wait_until([&](ScriptedServer& script) { return script.goodbye_count >= session_count; });
 }
 
+TEST_F(RuntimeTest, SaysGoodbyeBehindMoreOutputThanTheSocketHolds) {
+  Client client = open_session();
+  ASSERT_TRUE(client.stat("/file"));
+  server.access_script([](ScriptedServer& script) { script.is_withholding_results = true; });
+  // The I/O thread waits in this callback, so it sends all calls before it reads the server's next frame.
+  std::latch is_frame_sent{1};
+  client.call_async(Stat{"/absent"}, {}, [&](const Result<StatReply>&) {
+    for (int index = 0; index < 400; ++index) {
+      client.call_async(SetXattr{file, "user.name", std::string(60'000, 'x')}, {}, [](const auto&) {});
+    }
+    is_frame_sent.wait();
+  });
+  wait_until([](ScriptedServer& script) { return script.calls.size() == 2; });
+  server.broadcast(
+      server.access_script([](ScriptedServer& script) { return script.answer_call(script.calls.back()); }));
+  // A second Welcome makes the session leave its server.
+  server.broadcast(Welcome{});
+  is_frame_sent.count_down();
+  wait_until([](ScriptedServer& script) { return script.goodbye_count >= 1; });
+}
+
 TEST_F(RuntimeTest, CallbackCanCallAsynchronouslyButNotBlock) {
   Client client = open_session();
   std::promise<bool> is_successful;
