@@ -11,7 +11,8 @@ constexpr Duration period = 20ms;
 constexpr int smoothing_period_count = 4;
 /// Each redirect costs its target a TLS handshake of about 1 ms.
 constexpr std::size_t max_period_redirect_count = 4;
-constexpr double max_target_delay_ratio = 0.5;
+/// Between overloaded servers, a move only adds a handshake, resent calls and the refill of a cache.
+constexpr Duration max_target_delay = 3ms;
 /// A call passes through the loops of its session server this often for each round trip of its links.
 constexpr int delay_count_per_round_trip = 2;
 /// The round trip follows a moved session more slowly than the delay does, and is noisier.
@@ -35,9 +36,13 @@ void SessionBalancer::start_period() {
   if (now - max_delay_age > period_end_) mean_delays_ = mean_latencies_ = {};
   period_end_ = now + period;
   update_mean_delays();
-  select_targets(std::bind_front(&SessionBalancer::has_shorter_delay, this));
+  select_targets(std::bind_front(&SessionBalancer::relieves_hot_leader, this));
   remaining_redirect_count_ = std::min(targets_.size(), max_period_redirect_count);
   if (targets_.empty()) balance_latency();
+  std::erase_if(targets_, [this](ServerId server) {
+    return mean_delays_[std::to_underlying(server)] > max_target_delay;
+  });
+  if (targets_.empty()) remaining_redirect_count_ = 0;
 }
 
 void SessionBalancer::select_targets(const std::function<bool(ServerId)>& is_selected) {
@@ -51,15 +56,14 @@ void SessionBalancer::select_targets(const std::function<bool(ServerId)>& is_sel
   }
 }
 
-bool SessionBalancer::has_shorter_delay(ServerId server) const {
+bool SessionBalancer::relieves_hot_leader(ServerId server) const {
   const Peer self = context_.mesh.get_self();
   const Duration own_delay = mean_delays_[std::to_underlying(self.server)];
   const Duration delay = mean_delays_[std::to_underlying(server)];
   if (get_latency(server) >= get_latency(self.server) || delay >= own_delay) return false;
-  if (own_delay >= options_.min_delay && delay < own_delay * max_target_delay_ratio) return true;
   // Sessions on loops of their own take no time from the shards.
-  return self.loop == peer_loop && own_delay >= std::min(options_.min_delay, options_.min_leader_delay) &&
-         is_hot_leader_(self.server) && !is_hot_leader_(server);
+  return self.loop == peer_loop && own_delay >= options_.min_delay && is_hot_leader_(self.server) &&
+         !is_hot_leader_(server);
 }
 
 void SessionBalancer::balance_latency() {

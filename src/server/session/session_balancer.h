@@ -10,16 +10,14 @@
 namespace fieldlock {
 
 struct BalancerOptions {
-  /// A server whose input waits less than this on average keeps its sessions.
-  Duration min_delay = 2ms;
-  /// The same for a hot leader, if the target is not one. Delays this short are too noisy to decide alone.
-  Duration min_leader_delay = 300us;
+  /// A hot leader whose input waits less than this on average keeps its sessions.
+  Duration min_delay = 300us;
   /// Short-lived sessions would only pay for a second handshake.
   Duration min_session_age = 100ms;
 };
 
-/// Moves sessions from a server with a long event-loop delay or round trip to servers with a shorter one, so
-/// that a slow machine delays few calls. See journal/session-balancing.md and journal/cluster-latency.md.
+/// Moves sessions from a hot leader with one loop, or from a server with a long round trip, to servers with
+/// less latency. See journal/session-balancing.md and journal/cluster-latency.md.
 class SessionBalancer {
  public:
   SessionBalancer(ServerContext context, SessionTable& sessions, const BalancerOptions& options,
@@ -40,7 +38,7 @@ class SessionBalancer {
   }
   /// Sets `targets_` to the other active servers that were heard recently and satisfy `is_selected`.
   void select_targets(const std::function<bool(ServerId)>& is_selected);
-  [[nodiscard]] bool has_shorter_delay(ServerId server) const;
+  [[nodiscard]] bool relieves_hot_leader(ServerId server) const;
   /// Redirects to the faster half of the servers, at a rate in proportion to the excess over their median.
   void balance_latency();
   void redirect_session(Session& session);

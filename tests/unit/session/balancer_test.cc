@@ -19,15 +19,21 @@ class BalancerTest : public SessionFixture {
   }
 };
 
-TEST_F(BalancerTest, RedirectsOnceToResponsiveServerWithShorterDelay) {
+TEST_F(BalancerTest, HotLeaderRedirectsOnceToAResponsiveServer) {
+  hot_leaders = {ServerId{0}};
   const std::vector<Redirect> redirects = run_calls(4ms, 100us, 900ms);
   ASSERT_EQ(redirects.size(), 1U);
   EXPECT_EQ(redirects[0].server, ServerId{1});
 }
 
-TEST_F(BalancerTest, KeepsSessionsAtShortDelay) { EXPECT_TRUE(run_calls(1ms, 10us, 1s).empty()); }
+TEST_F(BalancerTest, ADelayAloneMovesNoSession) { EXPECT_TRUE(run_calls(8ms, 10us, 1s).empty()); }
 
-TEST_F(BalancerTest, KeepsSessionsIfPeersHaveASimilarDelay) { EXPECT_TRUE(run_calls(4ms, 3ms, 1s).empty()); }
+TEST_F(BalancerTest, MovesNoSessionToAnOverloadedServer) {
+  hot_leaders = {ServerId{0}};
+  get_context().mesh.set_own_round_trip(20ms);
+  get_mesh(ServerId{1}).set_own_round_trip(5ms);
+  EXPECT_TRUE(run_calls(9ms, 6ms, 1s).empty());
+}
 
 TEST_F(BalancerTest, HotLeaderRedirectsAtShortDelayUnlessPeerIsOneToo) {
   hot_leaders = {ServerId{0}, ServerId{1}};
@@ -57,7 +63,10 @@ TEST_F(BalancerTest, HotLeaderKeepsSessionsIfThePeersRoundTripOutweighsTheDelay)
   EXPECT_TRUE(run_calls(500us, 100us, 1s).empty());
 }
 
-TEST_F(BalancerTest, KeepsNewSession) { EXPECT_TRUE(run_calls(20ms, 100us, 90ms).empty()); }
+TEST_F(BalancerTest, KeepsNewSession) {
+  hot_leaders = {ServerId{0}};
+  EXPECT_TRUE(run_calls(20ms, 100us, 90ms).empty());
+}
 
 }  // namespace
 }  // namespace fieldlock
