@@ -1,5 +1,7 @@
 #include "server/runtime/node/loop_administration.h"
 
+#include "common/base/check.h"
+
 namespace fieldlock {
 namespace {
 
@@ -24,9 +26,8 @@ void LoopAdministration::collect_status(std::move_only_function<void(StatusResul
 }
 
 bool LoopAdministration::is_hot_leader(ServerId server) const {
-  if (mesh_.get_self().loop == peer_loop) return server_.is_hot_leader(server);
-  const std::size_t index = std::to_underlying(server);
-  return index < hot_leader_flags_.size() && hot_leader_flags_[index];
+  check(mesh_.get_self().loop == peer_loop, "only the peer loop calls is_hot_leader");
+  return server_.is_hot_leader(server);
 }
 
 void LoopAdministration::declare_lost(const std::vector<ServerId>& servers) {

@@ -12,9 +12,6 @@ class LoopAdministration final : public Administration {
   /// Only the peer loop may use `server`.
   LoopAdministration(MeshEndpoint& mesh, Administration& server) : mesh_(mesh), server_(server) {}
 
-  /// `flags` is indexed by ServerId.
-  void set_hot_leaders(std::vector<bool> flags) { hot_leader_flags_ = std::move(flags); }
-
   void collect_status(std::move_only_function<void(StatusResult)> on_reply) override;
   [[nodiscard]] bool is_hot_leader(ServerId server) const override;
   void declare_lost(const std::vector<ServerId>& servers) override;
@@ -25,7 +22,6 @@ class LoopAdministration final : public Administration {
  private:
   MeshEndpoint& mesh_;
   Administration& server_;
-  std::vector<bool> hot_leader_flags_;
 };
 
 }  // namespace fieldlock

@@ -142,20 +142,12 @@ class Node::Components : public LeadershipListener, public Administration, priva
     return status;
   }
 
-  /// Passes the hot leaders to each loop.
+  /// Ends when every loop has answered.
   Task<> poll_loops() {
-    std::vector<bool> hot_leaders(options.cluster_map.server_count);
-    for (std::size_t index = 0; index < hot_leaders.size(); ++index)
-      hot_leaders[index] = is_hot_leader(static_cast<ServerId>(index));
-    auto poll_loop = [this, hot_leaders](std::size_t index) {
-      loops[index].get_administration().set_hot_leaders(hot_leaders);
-      return std::monostate{};
-    };
-    co_await call_on_all_loops(context, std::move(poll_loop));
+    co_await call_on_all_loops(context, [](std::size_t /*index*/) { return std::monostate{}; });
   }
 
   Task<StatusResult> gather_status() {
-    co_await poll_loops();
     const auto copy_counters = [this](std::size_t index) {
       return loops[index].get_context().counters.get_all();
     };

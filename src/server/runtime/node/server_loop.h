@@ -24,7 +24,6 @@ class ServerLoop {
   void record_iteration(Duration iteration_duration);
 
   [[nodiscard]] const ServerContext& get_context() const { return context_; }
-  [[nodiscard]] LoopAdministration& get_administration() { return administration_; }
   [[nodiscard]] Router& get_router() { return router_; }
   [[nodiscard]] SessionServer& get_sessions() { return sessions_; }
   [[nodiscard]] AuthorityHost& get_authorities() { return authorities_; }
