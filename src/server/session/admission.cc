@@ -21,6 +21,8 @@ constexpr double min_window = 4;
 constexpr double max_reduction = 0.2;
 constexpr double max_transient_growth = 0.5;
 constexpr double max_lasting_growth = 0.1;
+/// Per adjustment, of the windows of all session servers together.
+constexpr double total_increment = 24;
 
 /// The minimum windows of all session servers together. They keep a server busy whose delay has another
 /// cause than calls.
@@ -84,30 +86,32 @@ void Admission::dispatch_queued_calls() {
   }
 }
 
+Duration Admission::get_reported_delay(WindowKey key) const {
+  return key.is_read ? context_.mesh.get_read_delay(key.server) : context_.mesh.get_delay(key.server);
+}
+
 /// A call loads this server too, so the longer of the two delays counts.
 Duration Admission::get_delay(WindowKey key) const {
-  const MeshEndpoint& mesh = context_.mesh;
-  const auto get_reported_delay = [&](ServerId server) {
-    return key.is_read ? mesh.get_read_delay(server) : mesh.get_delay(server);
-  };
-  const Duration delay = get_reported_delay(key.server);
-  const bool is_current =
-      mesh.get_last_receive_time(key.server) > context_.scheduler.get_time() - report_lifetime - 2 * delay;
-  return std::max(is_current ? delay : Duration{}, get_reported_delay(mesh.get_self().server));
+  const Duration delay = get_reported_delay(key);
+  const bool is_current = context_.mesh.get_last_receive_time(key.server) >
+                          context_.scheduler.get_time() - report_lifetime - 2 * delay;
+  return std::max(is_current ? delay : Duration{}, get_own_delay(key));
+}
+
+double Admission::divide_among_windows(double total_size) const {
+  // Each session loop has its own windows.
+  const auto loop_count = static_cast<double>(context_.mesh.get_layout().session_loops.size());
+  return total_size / context_.cluster_map.server_count / loop_count;
 }
 
 double Admission::clamp_size(const Window& window, double size) const {
   const double min_total_size = window.queued_adjustment_count < lasting_adjustment_count
                                     ? min_transient_total_window
                                     : min_lasting_total_window;
-  // Each session loop has its own windows.
-  const auto loop_count = static_cast<double>(context_.mesh.get_layout().session_loops.size());
-  return std::min(
-      std::max({size, min_window, min_total_size / context_.cluster_map.server_count / loop_count}),
-      max_window_);
+  return std::min(std::max({size, min_window, divide_among_windows(min_total_size)}), max_window_);
 }
 
-void Admission::adjust_window(Window& window, Duration delay) const {
+void Admission::adjust_window(Window& window, Duration delay, bool is_own_delay) const {
   const double load = std::chrono::duration<double>{delay} / target_delay;
   const auto peak_weight = static_cast<double>(std::exchange(window.peak_weight, 0));
   if (load > 1) {
@@ -116,8 +120,10 @@ void Admission::adjust_window(Window& window, Duration delay) const {
   } else if (window.size < 2 * peak_weight) {
     const double max_growth =
         window.queued_adjustment_count < lasting_adjustment_count ? max_transient_growth : max_lasting_growth;
-    // The constant term makes the windows of all session servers converge to equal sizes.
-    window.size += 1 + (window.size * max_growth * (1 - load));
+    // The windows of all session servers converge to the ratio of their increments. Session work thus shifts
+    // away from the server whose delay limits them all.
+    const double increment = is_own_delay ? 1 : std::max(1.0, divide_among_windows(total_increment));
+    window.size += increment + (window.size * max_growth * (1 - load));
   }
   window.size = clamp_size(window, window.size);
 }
@@ -128,7 +134,7 @@ void Admission::adjust_windows() {
     auto& [key, window] = *position;
     const Duration delay = get_delay(key);
     if (window.queue.has_queued_tickets()) ++window.queued_adjustment_count;
-    adjust_window(window, delay);
+    adjust_window(window, delay, get_own_delay(key) >= delay);
     if (delay >= target_delay || window.queue.has_queued_tickets()) window.last_limited_time = now;
     const bool has_recovered = now - window.last_limited_time >= recovery_duration;
     window.queue.remove_admitted_before(has_recovered ? TimePoint::max() : now - max_admitted_duration);

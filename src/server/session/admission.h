@@ -48,10 +48,16 @@ class Admission {
     FairQueue queue;
   };
 
+  [[nodiscard]] Duration get_reported_delay(WindowKey key) const;
+  [[nodiscard]] Duration get_own_delay(WindowKey key) const {
+    return get_reported_delay({context_.mesh.get_self().server, key.is_read});
+  }
+  /// Returns one window's share of `total_size`.
+  [[nodiscard]] double divide_among_windows(double total_size) const;
   [[nodiscard]] Duration get_delay(WindowKey key) const;
   [[nodiscard]] double clamp_size(const Window& window, double size) const;
   void open_window(WindowKey key, double size);
-  void adjust_window(Window& window, Duration delay) const;
+  void adjust_window(Window& window, Duration delay, bool is_own_delay) const;
   void schedule_adjustment();
   void adjust_windows();
 

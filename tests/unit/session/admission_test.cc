@@ -168,6 +168,20 @@ TEST_F(AdmissionTest, TheWindowGrowsAndEndsAfterTheOverload) {
   EXPECT_EQ(requests.size(), 800U);
 }
 
+TEST_F(AdmissionTest, TheWindowGrowsFasterIfTheDelayIsAnotherServers) {
+  begin_lasting_overload();
+  start_creates(client, 1, 400);
+  const auto measure_growth = [&] {
+    const std::size_t request_count = requests.size();
+    report_delay(10ms);
+    return requests.size() - request_count;
+  };
+  report_delay(10ms);
+  EXPECT_EQ(measure_growth(), 8U);
+  get_context().mesh.set_own_delays(10ms, 0ms);
+  EXPECT_EQ(measure_growth(), 1U);
+}
+
 TEST_F(AdmissionTest, ABurstGetsAWindowBeforeAnyDelayIsReported) {
   start_creates(client, 1, 2000);
   EXPECT_LT(requests.size(), 1000U);
