@@ -43,3 +43,18 @@ tests are compiled without it, because the training does not run them.
 The first committed profile comes from `scripts/update-profile hot-directory:10000:10` on a busy machine. In another directory, it
 matched without a mismatch in the two files that were checked, and added 7% and 12% to the compile time of two files. With it, the
 server's time for a create in [`fieldlock-call-cost`](call-cost.md) was 2.6 µs, against 3.6 µs half an hour earlier under a higher load.
+
+## The time of `.ci/run`
+
+`.ci/run` had reached 1,142 s and then 1,302 s, against a limit of 20 minutes. CPU seconds for one file, beside other work:
+
+| File | `-O2` | `-O0` | Parsing only | clang-tidy 19 | clang-tidy 22 |
+|---|---|---|---|---|---|
+| `transaction/coordinator.cc` | 10.4 | 9.9 | 7.9 | 25.8; 19.5 | 6.4 |
+| `mount_fixture.cc` | 5.6 | 4.6 | 3.1 | 22.1; 15.0 | 5.2 |
+| `session/admission_test.cc` | 39.3 | 26.8 | 17.4 | 48.1 | |
+
+Unoptimized tests were the first guess, but parsing and template instantiation are most of a compilation. The largest stage was clang-tidy, whose version 19 matches its
+checks against every system header of every file. Version 22 skips them, and checks all files in 73 CPU minutes. Every check of version 19 stays on; four of
+the 19 new ones are off, because they reject fixed seeds, static strings, libfuse's flags and the upgrade's shell command. ThreadSanitizer also no longer builds the single-threaded
+suites, which were about a third of the tests' compile time.
