@@ -56,6 +56,7 @@ class PlannableMutation : public Plannable {
 Task<MutationService::Execution> MutationService::execute(const Mutation& mutation,
                                                           Cancellation& cancellation) {
   ShardState& state = environment_.space.state;
+  if (state.is_log_overfull()) co_await cancellation.run_interruptibly(state.wait_for_log_space());
   if (!insertion_throttle_.try_admit(mutation))
     co_await cancellation.run_interruptibly(insertion_throttle_.wait_for_move(mutation.target.inode));
   if (const auto* link = std::get_if<LinkOperation>(&mutation.operation))

@@ -165,8 +165,14 @@ Task<std::vector<KeyValue>> ShardState::scan_all(std::string begin, std::string 
   }
 }
 
+Task<> ShardState::wait_for_log_space() {
+  while (is_log_overfull_) co_await log_space_waiters_.wait(scheduler_);
+}
+
 void ShardState::begin_change() {
-  if (pending_.get_byte_count() >= max_pending_bytes) propose();
+  if (pending_.get_byte_count() < max_pending_bytes) return;
+  if (!log_.is_ready_for_proposal()) is_log_overfull_ = true;
+  propose();
 }
 
 void ShardState::write(std::string_view key, RowValue value, bool is_new) {
@@ -228,6 +234,10 @@ void ShardState::handle_progress() {
 }
 
 void ShardState::flush() {
+  if (is_log_overfull_ && log_.is_ready_for_proposal()) {
+    is_log_overfull_ = false;
+    log_space_waiters_.notify_all();
+  }
   if (!pending_.is_empty()) schedule_proposal(max_proposal_delay);
   if (scheduler_.get_time() >= proposal_time_ && log_.is_ready_for_proposal()) propose();
   rows_.evict(get_stored_index(), scheduler_.get_time());

@@ -57,6 +57,10 @@ class ShardState {
   Task<ScanPage> scan(std::string begin, std::string end, std::size_t limit);
   Task<std::vector<KeyValue>> scan_all(std::string begin, std::string end);
 
+  /// Returns whether a full entry was proposed although the log was not ready, and it still is not. New
+  /// mutations must then wait, because only the size of an entry would limit the log.
+  [[nodiscard]] bool is_log_overfull() const { return is_log_overfull_; }
+  Task<> wait_for_log_space();
   /// Starts a group of writes, which stays within one entry until the next call or flush.
   void begin_change();
   /// An absent `value` erases the key. `is_new` promises that an uncached key is absent from the store.
@@ -110,6 +114,8 @@ class ShardState {
   std::function<void()> proposal_observer_;
   absl::btree_map<LogIndex, WaitQueue> commit_waiters_;
   WaitQueue lease_waiters_;
+  bool is_log_overfull_ = false;
+  WaitQueue log_space_waiters_;
 };
 
 }  // namespace fieldlock
