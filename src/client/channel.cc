@@ -123,6 +123,7 @@ void Channel::receive(ServerId server, std::string_view frame) {
 // The calls in flight are sent again to the new server, as after a failover.
 void Channel::leave_server_after_move() {
   context_.record("client.moved");
+  selector_.defer_next_move(cache_.get_weight());
   frame_.clear();
   close();
   observer_.handle_loss();

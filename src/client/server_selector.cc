@@ -21,6 +21,8 @@ constexpr Duration max_backoff = 400ms;
 /// A move drops the session's grants, and a session that is active enough to slow any server would never
 /// settle.
 constexpr Duration min_move_interval = 3s;
+/// So moves cost a session at most 100 reads a second on average, however often it is redirected.
+constexpr Duration move_interval_per_cache_entry = 10ms;
 
 }  // namespace
 
@@ -37,6 +39,11 @@ void ServerSelector::start_move(ServerId server) {
   candidates_ = {server};
   timer_ = Timer{context_.get_scheduler(), attempt_timeout, [this] { stop(); }};
   start_attempt();
+}
+
+void ServerSelector::defer_next_move(std::size_t cache_weight) {
+  const Duration interval = move_interval_per_cache_entry * static_cast<Duration::rep>(cache_weight);
+  next_move_time_ = std::max(next_move_time_, context_.get_time() + interval);
 }
 
 void ServerSelector::run_with_permit(void (ServerSelector::*action)()) {

@@ -34,6 +34,8 @@ class ServerSelector {
   /// Tries only `server`, while the session keeps its current one. It does nothing if the session is pinned
   /// or has moved recently. The selector stops if the attempt fails.
   void start_move(ServerId server);
+  /// Keeps the session at its new server for a time in proportion to the `cache_weight` that its move drops.
+  void defer_next_move(std::size_t cache_weight);
   /// Closes all attempts.
   void stop();
 

@@ -85,6 +85,21 @@ TEST_F(RedirectTest, LimitsRateOfMoves) {
   EXPECT_EQ(core->get_server(), origin);
 }
 
+TEST_F(RedirectTest, StaysLongerAfterDroppingMoreGrants) {
+  // With two entries for each file, the move drops 10 s worth of entries.
+  for (int index = 0; index < 500; ++index) {
+    server.add_inode(root_inode, std::to_string(index), FileType::file);
+    run_stat("/" + std::to_string(index));
+  }
+  redirect_to(target);
+  advance_time(9s);
+  redirect_to(origin);
+  EXPECT_EQ(core->get_server(), target);
+  advance_time(2s);
+  redirect_to(origin);
+  EXPECT_EQ(core->get_server(), origin);
+}
+
 TEST_F(RedirectTest, IgnoresCurrentAndUnknownServer) {
   redirect_to(origin);
   redirect_to(ServerId{server_count});
