@@ -170,6 +170,17 @@ void measure_operations() {
       "rename", [&](std::size_t index) { return Rename{make_path(index, ".tmp"), make_path(index, "")}; });
   benchmark.measure_operation("stat", [&](std::size_t index) { return Stat{make_path(index, "")}; });
   benchmark.measure_operation("stat_hit", [&](std::size_t index) { return Stat{make_path(index % 16, "")}; });
+  benchmark.measure_operation("unlink", [&](std::size_t index) { return Unlink{make_path(index, "")}; });
+
+  // The root's subdirectories go to pseudo-random shards, and this one to another than `directory`.
+  benchmark.run_calls({Mkdir{"/scratch", 0777}}, root);
+  const auto make_scratch_path = [](std::size_t index) { return fmt::format("/scratch/{}", index); };
+  fmt::print("Files that are created on another shard:\n");
+  benchmark.measure_operation("create", [&](std::size_t index) { return Create{make_scratch_path(index)}; });
+  benchmark.measure_operation(
+      "rename", [&](std::size_t index) { return Rename{make_scratch_path(index), make_path(index, ".b")}; });
+  benchmark.measure_operation("stat", [&](std::size_t index) { return Stat{make_path(index, ".b")}; });
+  benchmark.measure_operation("unlink", [&](std::size_t index) { return Unlink{make_path(index, ".b")}; });
 }
 
 }  // namespace

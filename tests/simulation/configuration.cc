@@ -120,6 +120,10 @@ Configuration draw_configuration(Random& random) {
     node.replication.balance = {.min_overload_duration = 200ms, .min_load_bytes = 1, .pin_duration = 2s};
   }
   node.replication.balance.is_enabled = true;
+  if (random.draw_percent(70)) {
+    transactions.min_last_agent_transaction_count = random.pick({0U, 0U, 0U, 1U});
+    transactions.min_last_agent_loop_delay = 0us;
+  }
   return result;
 }
 

@@ -143,6 +143,10 @@ Rename RequestGenerator::draw_replacement() {
           random_.draw_percent(25) ? RecallPolicy::fail_if_slow : RecallPolicy::wait};
 }
 
+Rename RequestGenerator::draw_publication() {
+  return {fmt::format("{}/t{}", random_.pick({"/a", "/c", "/hot"}), random_.draw_below(8)), draw_file_path()};
+}
+
 Lock RequestGenerator::draw_lock() {
   return {random_.pick_from(watched_paths_), random_.pick({Groups::xattr, Groups::ownership, Groups::simple}),
           random_.draw_percent(75)};

@@ -26,6 +26,8 @@ class RequestGenerator {
   [[nodiscard]] AnyRequest draw_polled_write();
   /// Returns a rename onto a name that is the same at each call.
   [[nodiscard]] Rename draw_replacement();
+  /// Returns a rename from a temporary name to one that other requests use too.
+  [[nodiscard]] Rename draw_publication();
   [[nodiscard]] Lock draw_lock();
   /// Returns a write to a group that `lock` covers.
   [[nodiscard]] AnyRequest draw_fenced_write(const Lock& lock);

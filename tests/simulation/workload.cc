@@ -46,9 +46,13 @@ Workload::Workload(World& world, std::uint64_t seed, std::vector<ClientProcess*>
     if (random_.draw_percent(60)) workers_.push_back({client, Role::cached_reader});
     if (has_lockers && random_.draw_percent(60)) workers_.push_back({client, Role::locker});
   }
-  for (std::uint32_t count = random_.pick({0U, 0U, 0U, 4U}); count != 0; --count)
-    workers_.push_back(
-        {clients_[random_.draw_below(clients_.size() - (has_polling_client ? 1 : 0))], Role::replacer});
+  const std::size_t writer_count = clients_.size() - (has_polling_client ? 1 : 0);
+  const auto add_workers = [&](Role role, std::uint32_t count) {
+    for (; writer_count != 0 && count != 0; --count)
+      workers_.push_back({clients_[random_.draw_below(writer_count)], role});
+  };
+  add_workers(Role::replacer, random_.pick({0U, 0U, 0U, 4U}));
+  add_workers(Role::cleaner, random_.pick({0U, 0U, 2U}));
 }
 
 void Workload::start() {
@@ -124,6 +128,7 @@ void Workload::run_step(Worker& worker) {
     return run_request(worker, RequestGenerator::make_polled_read(), {});
   if (worker.role == Role::polled_writer) return run_request(worker, generator_.draw_polled_write(), {});
   if (worker.role == Role::replacer) return run_replacement(worker);
+  if (worker.role == Role::cleaner) return run_cleanup(worker);
   if (worker.role != Role::locker) {
     AnyRequest request =
         worker.role == Role::mixed ? generator_.draw_request() : generator_.draw_cacheable_read();
@@ -150,6 +155,17 @@ void Workload::run_replacement(Worker& worker) {
   const Credentials credentials = generator_.draw_credentials();
   execute(worker, Create{rename.location}, credentials,
           [=, this, &worker](const HistoryRecord& /*record*/) { run_request(worker, rename, credentials); });
+}
+
+void Workload::run_cleanup(Worker& worker) {
+  const Rename rename = generator_.draw_publication();
+  const Credentials credentials = generator_.draw_credentials();
+  execute(worker, Create{rename.location}, credentials,
+          [=, this, &worker](const HistoryRecord& /*creation*/) {
+            execute(worker, rename, credentials, [=, this, &worker](const HistoryRecord& /*rename*/) {
+              run_request(worker, Unlink{rename.new_location}, credentials);
+            });
+          });
 }
 
 void Workload::run_locked_writes(Worker& worker, const Lock& lock, std::uint64_t write_count) {

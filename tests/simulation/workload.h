@@ -33,7 +33,15 @@ class Workload {
   [[nodiscard]] const std::vector<std::string>& get_failures() const { return failures_; }
 
  private:
-  enum class Role : std::uint8_t { mixed, cached_reader, locker, polled_reader, polled_writer, replacer };
+  enum class Role : std::uint8_t {
+    mixed,
+    cached_reader,
+    locker,
+    polled_reader,
+    polled_writer,
+    replacer,
+    cleaner
+  };
 
   struct Worker {
     ClientProcess* client = nullptr;
@@ -52,6 +60,8 @@ class Workload {
   void run_request(Worker& worker, AnyRequest request, const Credentials& credentials);
   /// Creates a file and renames it onto the name that all replacers share.
   void run_replacement(Worker& worker);
+  /// Creates a file, renames it and unlinks it. Its name and its inode are then often on different shards.
+  void run_cleanup(Worker& worker);
   void run_locked_writes(Worker& worker, const Lock& lock, std::uint64_t write_count);
   void resend_unknown_call(Worker& worker);
 

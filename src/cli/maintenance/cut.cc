@@ -154,8 +154,26 @@ Task<OrError<>> Cut::send_notes() {
   co_return {};
 }
 
+Task<OrError<>> Cut::add_committed_unlinks(ShardId shard, std::span<const StagedUnlink> unlinks) {
+  while (!unlinks.empty()) {
+    const auto batch = unlinks.first(std::min(unlinks.size(), LookupQuery::max_key_count));
+    unlinks = unlinks.subspan(batch.size());
+    LookupQuery query;
+    for (const StagedUnlink& unlink : batch) query.keys.push_back(make_key(RowKind::inode, unlink.inode));
+    const auto values = co_await query_shard(shard, std::move(query));
+    if (!values) co_return std::unexpected(values.error());
+    if (values->size() != batch.size())
+      co_return make_failure("shard {} sent malformed rows", std::to_underlying(shard));
+    for (std::size_t index = 0; index < batch.size(); ++index) {
+      if (!has_first_link((*values)[index].transform(decode_row<InodeRow>)))
+        notes_.committed_transactions.push_back(batch[index].transaction);
+    }
+  }
+  co_return {};
+}
+
 // A decision stays until every participant has durably applied it, and follows their durable votes. A staged
-// transaction may have no decision yet, and is committed if all its participants hold it as prepared.
+// transaction may have no decision yet, and is committed if its CommitCondition holds.
 Task<OrError<>> Cut::resolve_transactions() {
   bool is_restoring = false;
   OrError<> result =
@@ -168,12 +186,23 @@ Task<OrError<>> Cut::resolve_transactions() {
   if (!result) co_return result;
   std::set<std::pair<TransactionId, ShardId>> prepared_shares;
   std::map<TransactionId, std::vector<ShardId>> staged_participants;
+  std::map<ShardId, std::vector<StagedUnlink>> staged_unlinks;
   result = co_await read_rows(RowKind::prepared, [&](ShardId shard, const KeyValue& row) {
     const TransactionId id = parse_transaction_key(row.key);
     prepared_shares.emplace(id, shard);
-    if (id.coordinator == shard) staged_participants[id] = decode_row<PreparedRow>(row.value).participants;
+    if (id.coordinator != shard) return;
+    auto [participants, inode] = decode_row<PreparedRow>(row.value).commit_condition;
+    if (inode == InodeId{}) {
+      staged_participants[id] = std::move(participants);
+    } else {
+      staged_unlinks[get_home_shard(inode)].push_back({id, inode});
+    }
   });
   if (!result) co_return result;
+  for (const auto& [shard, unlinks] : staged_unlinks) {
+    result = co_await add_committed_unlinks(shard, unlinks);
+    if (!result) co_return result;
+  }
   std::vector<TransactionId>& committed = notes_.committed_transactions;
   for (const auto& [id, participants] : staged_participants) {
     if (std::ranges::all_of(participants,

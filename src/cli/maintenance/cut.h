@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <map>
+#include <span>
 #include <vector>
 
 #include "cli/maintenance/maintenance_session.h"
@@ -69,6 +70,11 @@ class Cut {
   Task<OrError<>> read_rows(RowKind kind, std::function<void(ShardId, const KeyValue&)> visit);
 
  private:
+  struct StagedUnlink {
+    TransactionId transaction;
+    InodeId inode{};
+  };
+
   Task<OrError<>> take_cut();
   Task<Result<void>> attempt_cut();
   /// Sends `request` to the servers of the cut, drops those that fail, and returns the others' replies.
@@ -76,6 +82,8 @@ class Cut {
   Task<std::map<ServerId, typename Request::Result>> call_servers(Request request);
   Task<Result<void>> choose_positions();
   Task<Result<void>> seal_images();
+  /// Notes those of `unlinks` as committed whose link `shard`, their last agent, has removed.
+  Task<OrError<>> add_committed_unlinks(ShardId shard, std::span<const StagedUnlink> unlinks);
   Task<OrError<>> send_notes();
   Task<> renew_periodically();
   void drop_server(ServerId server, const Error& error);

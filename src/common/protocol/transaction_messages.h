@@ -95,6 +95,10 @@ struct PrepareRequest {
   Facts expected;
   PreparedWork work;
   std::vector<OwnershipCondition> conditions;  ///< Only for a staged transaction.
+  /// The coordinator's share is durable, and `work` removes the first link of an inode. The participant
+  /// applies it without a prepared row, which commits the transaction. Only the reply to the latest copy is
+  /// valid, because a later copy may succeed after a refusal.
+  bool is_last_agent = false;
 };
 
 /// From a successor of the coordinator of a staged transaction. The participant durably refuses all later
@@ -102,6 +106,9 @@ struct PrepareRequest {
 struct ResolveRequest {
   using Result = PrepareResult;
   TransactionId transaction;
+  /// Unless zero, the participant is the last agent, and Vote::prepared says that this inode lacks its first
+  /// link.
+  InodeId unlinked_inode{};
 };
 
 enum class Decision : std::uint8_t {

@@ -130,15 +130,29 @@ struct DirectoryRow {
   [[nodiscard]] Contributor* find_contributor(ShardId shard);
 };
 
+/// When a transaction whose coordinator has a durable staged row is committed.
+struct CommitCondition {
+  static constexpr bool has_optional_last_field = true;
+
+  std::vector<ShardId> participants;  ///< All of them have a durable prepared row.
+  /// Unless zero, the only participant is the last agent and has no such row. It has removed the first link
+  /// of this inode instead, which no other transaction can do while the staged row locks the link's name.
+  InodeId unlinked_inode{};
+  bool operator==(const CommitCondition&) const = default;
+};
+
 struct PreparedRow {
-  /// Rows of format version 1 end before `participants`.
+  /// Rows of format version 1 end before `commit_condition`.
   static constexpr bool has_optional_last_field = true;
 
   PreparedWork work;
-  /// Only in the row that a coordinator stages. The transaction is committed once that row and the rows of
-  /// all these shards are durable.
-  std::vector<ShardId> participants;
+  CommitCondition commit_condition;  ///< Only in the row that a coordinator stages.
 };
+
+/// Returns whether the inode exists and has the link with which it was created.
+[[nodiscard]] inline bool has_first_link(const std::optional<InodeRow>& row) {
+  return row && row->oldest_link_id == 0;
+}
 
 std::string make_key(RowKind kind);
 std::string make_key(RowKind kind, InodeId inode);

@@ -111,8 +111,8 @@ void Authority::restore_row(const KeyValue& row) {
       return participant_.end_term(parse_transaction_key(row.key).coordinator, decode_row<Term>(row.value));
     case RowKind::prepared: {
       const TransactionId id = parse_transaction_key(row.key);
-      auto [work, participants] = decode_row<PreparedRow>(row.value);
-      if (id.coordinator == space_.shard) coordinator_.restore_staged(id, std::move(participants));
+      auto [work, commit_condition] = decode_row<PreparedRow>(row.value);
+      if (id.coordinator == space_.shard) coordinator_.restore_staged(id, std::move(commit_condition));
       return participant_.restore(id, std::move(work));
     }
     case RowKind::result:

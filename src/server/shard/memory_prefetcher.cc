@@ -13,6 +13,7 @@ void MemoryPrefetcher::add_request(const ShardRequestBody& request) {
     for (const Query& query : prepare->queries) {
       if (const auto* name = std::get_if<NameQuery>(&query))
         add_name(name->directory, name->name, Groups::none);
+      if (const auto* link = std::get_if<LastLinkQuery>(&query)) add_inode(link->inode, Groups::simple);
     }
   }
 }

@@ -30,6 +30,12 @@ Task<> Coordinator::unstage_transaction(TransactionId id) {
   context_.counters.record("txn.unstaged");
 }
 
+void Coordinator::finish_staged(const TransactionId& id) {
+  const auto phase = running_.extract(id.number);
+  check(phase && phase.mapped() == Phase::staged, "only a staged transaction has a last agent");
+  space_.state.write(make_key(RowKind::prepared, id), std::nullopt);
+}
+
 void Coordinator::abort(const TransactionId& id) {
   const auto phase = running_.extract(id.number);
   check(phase && phase.mapped() == Phase::started, "only a running transaction that is not staged aborts");
@@ -120,17 +126,19 @@ void Coordinator::start_restored_delivery(const TransactionId& id, const std::ve
     tasks_.spawn(deliver_decision(shard, {{id}, Decision::commit, true}));
 }
 
-void Coordinator::restore_staged(const TransactionId& id, std::vector<ShardId> participants) {
+void Coordinator::restore_staged(const TransactionId& id, CommitCondition condition) {
   if (undelivered_counts_.contains(id)) return;
   context_.counters.record("txn.staged_restored");
   resolving_.insert(id);
-  tasks_.spawn(resolve_staged(id, std::move(participants)));
+  tasks_.spawn(resolve_staged(id, std::move(condition)));
 }
 
-Task<> Coordinator::resolve_staged(TransactionId id, std::vector<ShardId> participants) {
+Task<> Coordinator::resolve_staged(TransactionId id, CommitCondition condition) {
+  std::vector<ShardId>& participants = condition.participants;
   std::vector<Router::Pending<PrepareResult>> calls;
   calls.reserve(participants.size());
-  for (const ShardId shard : participants) calls.push_back(router_.call(shard, ResolveRequest{id}));
+  for (const ShardId shard : participants)
+    calls.push_back(router_.call(shard, ResolveRequest{id, condition.unlinked_inode}));
   bool are_all_prepared = true;
   for (const auto& call : calls) {
     if ((co_await call).vote != Vote::prepared) are_all_prepared = false;

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "server/mesh/routing/router.h"
+#include "server/namespace/rows.h"
 #include "server/namespace/shard_namespace.h"
 #include "server/transaction/transaction_options.h"
 
@@ -19,7 +20,7 @@ namespace fieldlock {
 /// A transaction is committed once its decision is durable. A staged one is committed earlier: once its
 /// staged row and the rows of all its participants are durable. A participant keeps its row until the
 /// decision is durable, so a successor can tell. A transaction that is neither running, staged nor decided
-/// has aborted.
+/// has aborted, unless its last agent has applied it; that participant has nothing left to ask about.
 class Coordinator {
  public:
   Coordinator(ServerContext context, Router& router, ShardNamespace& space,
@@ -31,6 +32,9 @@ class Coordinator {
   [[nodiscard]] Future<> stage_transaction(const TransactionId& id, const PreparedRow& row);
   /// Ends when no successor can commit the staged transaction `id`. Until then it must keep all its locks.
   Task<> unstage_transaction(TransactionId id);
+  /// Adds the erasure of the staged row to the current change of the state, which applies the steps of `id`.
+  /// Its last agent has committed.
+  void finish_staged(const TransactionId& id);
   /// Ends a running transaction that is not staged, without a commit.
   void abort(const TransactionId& id);
   /// Releases the locks of `id` on `shard`, which has no step to apply.
@@ -42,9 +46,10 @@ class Coordinator {
   void restore(const TransactionId& id, const std::vector<ShardId>& participants);
   /// Decides a transaction that an earlier authority staged. This shard's Participant holds its local share.
   /// It follows the calls of restore.
-  void restore_staged(const TransactionId& id, std::vector<ShardId> participants);
+  void restore_staged(const TransactionId& id, CommitCondition condition);
 
   Task<Decision> handle(DecisionRequest request);
+  [[nodiscard]] std::size_t get_running_count() const { return running_.size(); }
   [[nodiscard]] bool is_idle() const {
     return running_.empty() && delivered_.empty() && undelivered_counts_.empty() &&
            tasks_.get_task_count() == 0;
@@ -72,7 +77,7 @@ class Coordinator {
   void start_restored_delivery(const TransactionId& id, const std::vector<ShardId>& participants);
   Task<> deliver_decision(ShardId shard, FinishRequest request);
   void erase_delivered_decisions();
-  Task<> resolve_staged(TransactionId id, std::vector<ShardId> participants);
+  Task<> resolve_staged(TransactionId id, CommitCondition condition);
 
   ServerContext context_;
   Router& router_;

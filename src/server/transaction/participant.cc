@@ -47,6 +47,13 @@ std::shared_ptr<Participant::Branch> Participant::get_branch(const TransactionId
   return branch;
 }
 
+void Participant::end_branch(const TransactionId& id, Branch& branch) {
+  if (std::exchange(branch.is_finished, true)) return;
+  branch.locks.release_all();
+  branches_.erase(id);
+  counting_branches_.erase(id);
+}
+
 void Participant::hold_prepared(const TransactionId& id, const std::shared_ptr<Branch>& branch,
                                 PreparedWork work) {
   check(!branch->prepared && !branch->is_finished, "a branch is prepared once, before it finishes");
@@ -63,6 +70,11 @@ void Participant::hold_prepared(const TransactionId& id, const std::shared_ptr<B
 void Participant::end_term(ShardId coordinator, Term term) {
   Term& ended_term = ended_terms_[coordinator];
   ended_term = std::max(ended_term, term);
+}
+
+bool Participant::has_term_ended(const TransactionId& id) const {
+  const auto ended_term = ended_terms_.find(id.coordinator);
+  return ended_term != ended_terms_.end() && id.term <= ended_term->second;
 }
 
 void Participant::restore(const TransactionId& id, PreparedWork work) {
@@ -158,8 +170,7 @@ Task<Facts> Participant::handle(AcquireRequest request) {
 
 PrepareResult Participant::vote(Workspace& workspace, const Branch& branch,
                                 const PrepareRequest& request) const {
-  const auto ended_term = ended_terms_.find(request.transaction.coordinator);
-  if (ended_term != ended_terms_.end() && request.transaction.term <= ended_term->second) {
+  if (has_term_ended(request.transaction)) {
     context_.counters.record("txn.prepare_of_ended_term");
     return {Vote::conflict};
   }
@@ -195,6 +206,33 @@ Task<> Participant::fetch_ownership(InodeId directory, Future<> fetched) {
   fetched.set();
 }
 
+Task<PrepareResult> Participant::decide_as_last_agent(const PrepareRequest& request, Branch& branch) {
+  const auto& removal = std::get<RemoveLinkStep>(request.work.steps.at(0));
+  Workspace workspace{space_};
+  bool is_repeated = false;
+  const PrepareResult result = co_await compute_with_rows(workspace, [&](Workspace& rows) {
+    // After the end of its term, the transaction may have aborted and another one may have removed the link.
+    is_repeated = !has_term_ended(request.transaction) && !has_first_link(rows.read_inode(removal.inode));
+    if (is_repeated) return PrepareResult{};
+    PrepareResult validation = vote(rows, branch, request);
+    if (validation.vote == Vote::prepared && rows.is_complete())
+      StepApplier{rows, request.work.time_ns}(removal);
+    return validation;
+  });
+  end_branch(request.transaction, branch);
+  if (result.vote != Vote::prepared) {
+    context_.counters.record("txn.last_agent_refused");
+    co_return result;
+  }
+  if (!is_repeated) {
+    workspace.commit();
+    barrier_.record_writes(request.client, request.work.locks, false);
+  }
+  context_.counters.record(is_repeated ? "txn.last_agent_repeated" : "txn.last_agent_proposed");
+  co_await space_.state.wait_for_commit(space_.state.get_latest_index());
+  co_return result;
+}
+
 Task<PrepareResult> Participant::handle(PrepareRequest request) {
   const std::shared_ptr<Branch> branch = get_branch(request.transaction);
   branch->locks.client = request.client;
@@ -208,6 +246,7 @@ Task<PrepareResult> Participant::handle(PrepareRequest request) {
         !find_ownership_or_bound(cache_, condition.directory))
       co_await wait_for_ownership(condition.directory);
   }
+  if (request.is_last_agent) co_return co_await decide_as_last_agent(request, *branch);
   Workspace workspace{space_};
   PrepareResult result =
       co_await compute_with_rows(workspace, [&](Workspace& rows) { return vote(rows, *branch, request); });
@@ -232,7 +271,14 @@ Task<PrepareResult> Participant::handle(ResolveRequest request) {
   space_.state.write(make_key(RowKind::ended_term, TransactionId{id.coordinator}),
                      encode(ended_terms_.at(id.coordinator)));
   const auto branch = branches_.find(id);
-  const bool is_prepared = branch != branches_.end() && branch->second->prepared;
+  bool is_prepared = branch != branches_.end() && branch->second->prepared;
+  if (request.unlinked_inode != InodeId{}) {
+    Workspace workspace{space_};
+    is_prepared = !has_first_link(co_await compute_with_rows(
+        workspace, [&](Workspace& rows) { return rows.read_inode(request.unlinked_inode); }));
+    context_.counters.record(is_prepared ? "txn.last_agent_resolved_as_committed"
+                                         : "txn.last_agent_resolved_as_aborted");
+  }
   context_.counters.record("txn.term_end_proposed");
   co_await space_.state.wait_for_commit(space_.state.get_latest_index());
   context_.counters.record("txn.term_ended");
@@ -294,10 +340,7 @@ Task<> Participant::finish(TransactionId id, Decision decision) {
       barrier_.record_writes(branch->locks.client, work->locks, branch->predates_recovery);
     context_.counters.record(decision == Decision::commit ? "txn.applied" : "txn.prepared_aborted");
   }
-  branch->is_finished = true;
-  branch->locks.release_all();
-  branches_.erase(id);
-  counting_branches_.erase(id);
+  end_branch(id, *branch);
 }
 
 void Participant::start_inquiries() {

@@ -60,6 +60,11 @@ class Participant {
   };
 
   std::shared_ptr<Branch> get_branch(const TransactionId& id);
+  /// Does nothing if `branch` has ended, since `id` may have a later one.
+  void end_branch(const TransactionId& id, Branch& branch);
+  [[nodiscard]] bool has_term_ended(const TransactionId& id) const;
+  /// Applies `request` or refuses it. No copy of it that has arrived can apply afterwards.
+  Task<PrepareResult> decide_as_last_agent(const PrepareRequest& request, Branch& branch);
   PrepareResult vote(Workspace& workspace, const Branch& branch, const PrepareRequest& request) const;
   /// Requests the ownership of `directory`. The wait is bounded, because the read may itself wait for a
   /// transaction that waits for this one.

@@ -35,12 +35,13 @@ bool is_plain_insertion(const RemoteWork& work) {
   return put != nullptr && !put->is_counted && !put->is_replacement;
 }
 
-PreparedRow make_staged_row(Planner& plan, RecordResultStep result_step) {
+PreparedRow make_staged_row(Planner& plan, RecordResultStep result_step, InodeId unlinked_inode) {
   PreparedRow row{{plan.get_time_ns(), to_vector(plan.get_locks(plan.get_shard()))}};
   row.work.steps.reserve(plan.get_local_steps().size() + 1);
   std::ranges::copy(plan.get_local_steps(), std::back_inserter(row.work.steps));
   row.work.steps.emplace_back(std::move(result_step));
-  for (const auto& [shard, work] : plan.get_remote_work()) row.participants.push_back(shard);
+  for (const auto& [shard, work] : plan.get_remote_work()) row.commit_condition.participants.push_back(shard);
+  row.commit_condition.unlinked_inode = unlinked_inode;
   return row;
 }
 
@@ -142,7 +143,7 @@ Task<Vote> Transaction::run_attempt() {
       } else if (!prepared_work_.empty()) {
         co_return Vote::mismatch;
       } else if (const std::optional<Plannable::Outcome> outcome = find_stageable_outcome()) {
-        co_return co_await commit_in_one_round(*outcome);
+        co_return co_await stage_and_commit(*outcome);
       } else {
         for (const auto& [shard, work] : plan_.get_remote_work())
           prepared_work_[shard] = {work, to_vector(plan_.get_locks(shard))};
@@ -232,13 +233,14 @@ Task<> Transaction::acquire_run(const LockRequest* first) {
 Task<Vote> Transaction::prepare_participants(std::vector<OwnershipCondition> conditions) {
   std::vector<Router::Pending<PrepareResult>> calls;
   for (const auto& [shard, work] : plan_.get_remote_work()) {
-    contacted_shards_.insert(shard);
+    if (!has_last_agent_) contacted_shards_.insert(shard);
     PrepareRequest request{get_id(),
                            client_,
                            work.queries,
                            work.expected,
                            {time_ns_, to_vector(plan_.get_locks(shard)), work.steps}};
     if (is_observable(request)) request.conditions = conditions;
+    request.is_last_agent = has_last_agent_;
     calls.push_back(environment_.router.call(shard, std::move(request)));
   }
   environment_.context.counters.record("txn.prepare_sent");
@@ -259,22 +261,47 @@ std::optional<Plannable::Outcome> Transaction::find_stageable_outcome() {
   return is_stageable ? operation_.get_outcome() : std::nullopt;
 }
 
-Task<Vote> Transaction::commit_in_one_round(Plannable::Outcome outcome) {
+InodeId Transaction::find_last_agent_inode() {
+  const TransactionOptions& options = environment_.options;
+  if (!may_use_last_agent_ || acquisition_ == Acquisition::ordered) return {};
+  if (environment_.coordinator.get_running_count() < options.min_last_agent_transaction_count ||
+      environment_.context.mesh.get_loop_delay() < options.min_last_agent_loop_delay)
+    return {};
+  const std::span<const Step> local_steps = plan_.get_local_steps();
+  if (local_steps.size() != 1 || !std::holds_alternative<EraseEntryStep>(local_steps.front()) ||
+      plan_.get_remote_work().size() != 1)
+    return {};
+  const std::vector<Step>& steps = plan_.get_remote_work().begin()->second.steps;
+  const auto* removal = steps.size() == 1 ? std::get_if<RemoveLinkStep>(&steps.front()) : nullptr;
+  // A later link is also absent while the AddLinkStep of an acknowledged transaction is only prepared.
+  return removal != nullptr && removal->link_id == 0 ? removal->inode : InodeId{};
+}
+
+Task<Vote> Transaction::stage_and_commit(Plannable::Outcome outcome) {
   Coordinator& coordinator = environment_.coordinator;
   const std::uint32_t epoch = environment_.context.mesh.get_request_epoch();
+  const InodeId unlinked_inode = find_last_agent_inode();
+  has_last_agent_ = unlinked_inode != InodeId{};
   const Future<> stage_commit = coordinator.stage_transaction(
-      get_id(), make_staged_row(plan_, make_result_step(*outcome.mutation, outcome.result, epoch)));
+      get_id(),
+      make_staged_row(plan_, make_result_step(*outcome.mutation, outcome.result, epoch), unlinked_inode));
   predates_recovery_ = environment_.barrier.is_recovering();
   local_locks_.mark_prepared();
+  if (has_last_agent_) {
+    may_use_last_agent_ = false;
+    co_await stage_commit;
+  }
   const Vote vote = co_await prepare_participants(inputs_.make_conditions(outcome.mutation->credentials));
   if (vote != Vote::prepared) {
-    // A resent copy of the refused request may still be prepared, and a successor would then commit.
+    // A resent copy of the refused request may still be prepared, and a successor would then commit. A last
+    // agent also refuses a deposed coordinator, whose transaction may have committed.
     co_await coordinator.unstage_transaction(get_id());
     co_return vote;
   }
-  co_await stage_commit;
+  if (!has_last_agent_) co_await stage_commit;
   is_committed_ = true;
-  environment_.context.counters.record("txn.committed_in_one_round");
+  environment_.context.counters.record(has_last_agent_ ? "txn.committed_by_last_agent"
+                                                       : "txn.committed_in_one_round");
   co_return co_await compute_with_rows(plan_.get_workspace(), [&](Workspace& /*rows*/) {
     plan_.apply_local_steps();
     return Vote::prepared;
@@ -293,6 +320,12 @@ void Transaction::decide() {
   check(inputs_.is_complete(), "a transaction decides a plan that had all its inputs");
   if (is_committed_) environment_.space.on_committed_steps(plan_.get_workspace(), plan_.get_local_steps());
   plan_.get_workspace().commit();
+  environment_.barrier.record_writes(client_, plan_.get_locks(), is_committed_ && predates_recovery_);
+  if (has_last_agent_) {
+    environment_.coordinator.finish_staged(get_id());
+    id_.reset();
+    return;
+  }
   std::vector<ShardId> participants;
   bool is_deferrable = acquisition_ == Acquisition::try_first;
   for (const auto& [shard, work] : plan_.get_remote_work()) {
@@ -304,7 +337,6 @@ void Transaction::decide() {
     contacted_shards_.erase(shard);
     is_deferrable = is_deferrable && is_plain_insertion(work);
   }
-  environment_.barrier.record_writes(client_, plan_.get_locks(), is_committed_ && predates_recovery_);
   if (participants.empty()) return;
   const TransactionId id = get_id();
   environment_.coordinator.commit(id, std::move(participants), is_deferrable);
@@ -315,6 +347,7 @@ void Transaction::decide() {
 
 void Transaction::end_attempt() {
   local_locks_.release_all();
+  has_last_agent_ = false;
   if (!id_) return;
   environment_.coordinator.abort(*id_);
   for (const ShardId shard : std::exchange(contacted_shards_, {}))

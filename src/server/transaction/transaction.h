@@ -33,7 +33,8 @@ class Plannable {  // NOLINT(cppcoreguidelines-special-member-functions)
 
 /// Runs one operation atomically, on this shard alone or with two-phase commit. A mutation that consists of
 /// steps is staged: this shard journals its share together with the participants, which commits it in one
-/// round. Any other plan runs again after the participants have prepared, and commits with the decision.
+/// round. A busy shard stages an unlink first, and then lets the shard of the inode decide it as the last
+/// agent. Any other plan runs again after the participants have prepared, and commits with the decision.
 ///
 /// It first tries to take all locks at once. After a conflict it releases everything and acquires them in the
 /// global order through FIFO queues, which excludes deadlock and starvation. Whenever a client's grant or
@@ -97,8 +98,10 @@ class Transaction {
   Task<Vote> prepare_participants(std::vector<OwnershipCondition> conditions = {});
   /// Returns the outcome of the plan if it can be staged.
   [[nodiscard]] std::optional<Plannable::Outcome> find_stageable_outcome();
+  /// Returns the inode whose first link the plan unlinks, if its shard should be the last agent; else zero.
+  [[nodiscard]] InodeId find_last_agent_inode();
   /// Yields Vote::prepared when the transaction is committed, with its local steps applied to the workspace.
-  Task<Vote> commit_in_one_round(Plannable::Outcome outcome);
+  Task<Vote> stage_and_commit(Plannable::Outcome outcome);
   /// Returns nothing if rows must be loaded first.
   std::optional<Vote> check_local_locks();
   /// Returns whether the participants prepared what the current plan needs.
@@ -123,6 +126,7 @@ class Transaction {
   bool has_queued_ = false;
   bool has_cleared_barriers_ = false;
   bool may_stage_ = true;
+  bool may_use_last_agent_ = true;  ///< A refusal by a last agent costs two commits, so it is asked once.
   bool is_committed_ = false;
   std::span<const LockRequest> queued_locks_;
   std::optional<Duration> recall_timeout_;
@@ -132,6 +136,7 @@ class Transaction {
   absl::btree_map<LockKey, LockMode> remote_locks_;
   absl::btree_set<ShardId> contacted_shards_;
   absl::btree_map<ShardId, PreparedShare> prepared_work_;  ///< Empty if the attempt is staged.
+  bool has_last_agent_ = false;
   bool predates_recovery_ = false;  ///< It was staged before the grants of earlier authorities were known.
 };
 

@@ -15,6 +15,11 @@ struct TransactionOptions {
   /// batches, each after at most max_delivery_delay.
   std::size_t min_batched_transaction_count = 6;
   Duration max_delivery_delay = 4ms;
+  /// With this many running transactions, and if input waits this long for its event loop, a coordinator lets
+  /// the shard of an unlinked file's inode decide as the last agent. That saves CPU time and takes one more
+  /// commit in series, so with spare CPU time a caller would only lose. See journal/remote-inodes.md.
+  std::size_t min_last_agent_transaction_count = 6;
+  Duration min_last_agent_loop_delay = 500us;
   /// A delivered decision is erased in the log entry of the next transaction, or else after this time.
   Duration max_erasure_delay = 200ms;
   /// A gather that has waited this long for a prepared transaction asks whether it may be acknowledged.

@@ -117,6 +117,21 @@ TEST_F(RouterTest, DoesNotResendARequestThatWasSentAfterALoss) {
   EXPECT_TRUE(requests.empty());
 }
 
+TEST_F(RouterTest, AcceptsOnlyTheReplyToTheLatestCopyFromALastAgent) {
+  std::vector<Vote> votes;
+  get_router().send(home_shard, PrepareRequest{.is_last_agent = true},
+                    [&](ShardId /*shard*/, const ShardReplyBody& body) {
+                      votes.push_back(std::get<PrepareResult>(body).vote);
+                    });
+  const ReceivedRequest first = take_request();
+  get_router().update_leader(home_shard, ServerId{2}, Term{2});
+  get_leadership(home_shard) = {ServerId{2}, Term{2}};
+  const ReceivedRequest second = take_request();
+  answer(first, PrepareResult{Vote::conflict});
+  answer(second, PrepareResult{Vote::prepared});
+  EXPECT_EQ(votes, std::vector{Vote::prepared});
+}
+
 TEST_F(RouterTest, NoticesTheLossOfAFinalRequest) {
   unreachable_receivers = {ServerId{1}};
   send_mutation();

@@ -18,9 +18,12 @@ class FakeOwnershipCache final : public OwnershipCache {
   std::optional<OwnershipGroup> find_ownership_lower_bound(InodeId /*directory*/) override {
     return std::nullopt;
   }
-  Task<> fetch_ownership(InodeId /*directory*/) override { co_return; }
+  Task<> fetch_ownership(InodeId /*directory*/) override {
+    if (fetch_end) co_await *fetch_end;
+  }
 
   std::optional<OwnershipGroup> ownership;
+  std::optional<Future<>> fetch_end;
 };
 
 class TwoPhaseCommitTest : public testing::Test {
@@ -250,7 +253,7 @@ TEST_F(TwoPhaseCommitTest, ASuccessorRevealsTheOutcomeOfAStagedTransactionOnlyAf
     router.update_leader(shard_id, ServerId{0}, Term{1});
   for (const Vote vote : {Vote::prepared, Vote::conflict}) {
     const TransactionId staged_id{ShardId{0}, Term{1}, std::to_underlying(vote)};
-    coordinator.restore_staged(staged_id, {ShardId{1}});
+    coordinator.restore_staged(staged_id, {.participants = {ShardId{1}}});
     EXPECT_EQ(answer_requests<ResolveRequest>({vote}), 1);
     EXPECT_EQ(ask_decision(staged_id), Decision::undecided);
     EXPECT_EQ(answer_requests<FinishRequest>({}), 0);
@@ -342,6 +345,71 @@ TEST_F(TwoPhaseCommitTest, AContributorOmitsOnlyUncommittedChangesThatAreNotAckn
   shard.commit();
   EXPECT_EQ(after_move.get_result().direct.file_count, 4);
   EXPECT_EQ(after_move.get_result().direct.bytes.get(), 20);
+}
+
+class LastAgentTest : public TwoPhaseCommitTest {
+ protected:
+  LastAgentTest() {
+    Workspace workspace{shard.space};
+    workspace.put_inode(file, make_inode(FileType::file, directory, {}, 0));
+    workspace.commit();
+    shard.commit();
+  }
+
+  Task<PrepareResult> remove_link(const TransactionId& transaction,
+                                  std::vector<OwnershipCondition> conditions = {}) {
+    return participant.handle(PrepareRequest{
+        .transaction = transaction,
+        .work = {0, {{LockKey::for_group(file, Groups::link), LockMode::exclusive}}, {RemoveLinkStep{file}}},
+        .conditions = std::move(conditions),
+        .is_last_agent = true});
+  }
+
+  Vote resolve_removal(const TransactionId& transaction) {
+    const StartedTask resolution{participant.handle(ResolveRequest{transaction, file})};
+    shard.commit();
+    return resolution.get_result().vote;
+  }
+
+  bool has_file() { return Workspace{shard.space}.read_inode(file).has_value(); }
+
+  const InodeId file{10};
+};
+
+TEST_F(LastAgentTest, EachCopyReportsTheRemovalAfterItsCommit) {
+  const StartedTask first{remove_link(id)};
+  const StartedTask second{remove_link(id)};
+  EXPECT_FALSE(has_file());
+  EXPECT_FALSE(first.is_finished() || second.is_finished());
+  shard.commit();
+  EXPECT_EQ(first.get_result().vote, Vote::prepared);
+  EXPECT_EQ(second.get_result().vote, Vote::prepared);
+  EXPECT_TRUE(participant.is_idle());
+  EXPECT_EQ(resolve_removal(id), Vote::prepared);
+}
+
+TEST_F(LastAgentTest, AnAbortedUnlinkNeitherAppliesNorReportsTheRemovalByAnother) {
+  EXPECT_EQ(resolve_removal(id), Vote::conflict);
+  EXPECT_EQ(StartedTask{remove_link(id)}.get_result().vote, Vote::conflict);
+  EXPECT_TRUE(has_file());
+  const StartedTask other{remove_link({id.coordinator, Term{2}, 1})};
+  shard.commit();
+  EXPECT_FALSE(has_file());
+  EXPECT_EQ(StartedTask{remove_link(id)}.get_result().vote, Vote::conflict);
+}
+
+TEST_F(LastAgentTest, ASuspendedCopyDoesNotApplyAfterTheRefusalOfALaterOne) {
+  const OwnershipCondition condition{make_inode_id(ShardId{1}, ShardId{1}, 5), 0, 0, 0700};
+  cache.fetch_end.emplace(server.scheduler);
+  const StartedTask suspended{remove_link(id, {condition})};
+  ASSERT_FALSE(suspended.is_finished());
+  cache.ownership = OwnershipGroup{.mode = 0500};
+  EXPECT_EQ(StartedTask{remove_link(id, {condition})}.get_result().vote, Vote::unverified);
+  cache.ownership = OwnershipGroup{.mode = 0700};
+  cache.fetch_end->set();
+  shard.commit();
+  EXPECT_EQ(suspended.get_result().vote, Vote::conflict);
+  EXPECT_TRUE(has_file());
 }
 
 TEST_F(TwoPhaseCommitTest, OnlyALoadedCoordinatorDefersTheDeliveryOfCommits) {

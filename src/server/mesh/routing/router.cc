@@ -137,6 +137,9 @@ void Router::send_copy(RoutedRequest& request, ShardRoute& route) {
     // An error in reply to a first copy is not journaled, so this copy could still apply after it.
     request.first_accepted_id = request.message.request_id;
   }
+  if (const auto* prepare = std::get_if<PrepareRequest>(&request.message.body);
+      prepare != nullptr && prepare->is_last_agent)
+    request.first_accepted_id = request.message.request_id;
   if (body != nullptr && request.deadline != TimePoint::max()) {
     body->timeout_ms = static_cast<std::uint32_t>(
         std::chrono::ceil<std::chrono::milliseconds>(request.deadline - context_.scheduler.get_time())
