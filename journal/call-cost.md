@@ -132,3 +132,15 @@ alternately. The host was disturbed, so no run held the limits and the compariso
 |---|---|---|---|
 | ef3157b | 146, 32, 167 | 199, 85, 214 | 2.7, 3.2, 1.7 |
 | afeef1d | 34, 18, 45 | 76, 42, 93 | 4.2, 2.3, 5.1 |
+
+## What a call still repeats
+
+By reading the code at 97f29b8:
+
+- A create hashes its name three times on the servers: for routing, in the authority's prefetcher, and once for its plan.
+- It looks up its entry and its part twice each, in the query and in the step. The part is decoded once.
+- A call has two records at the session server and two at the authority. Neither frames nor rows have a pool.
+
+One profile of `hot-directory --rate 70000 --preload 300000`, with `perf record -a -g` for 3 s, shows why these were left. `send` is 37% of the servers' loops and 34% of the
+library's I/O threads, `recv` 9% and 8%, and OpenSSL about 11% of both. All plans together are 3.7% of the loops, and `operator new` 0.7%. The largest function of Fieldlock
+is the checkpoints' `for_each_net_change`, with 2% of the busy samples. A rename across shards takes 11 µs and 78 allocations in `fieldlock-call-cost`, against 4 µs and 28 on one shard.

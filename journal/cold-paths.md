@@ -95,3 +95,19 @@ A session that follows a redirect drops its grants. The options, of which only t
 
 So a large cache of a session with few calls is never dropped by a redirect, and a session that moves has a refill of at most 1,024 reads plus 5 s of its own calls.
 cf40d13 also lets a session with up to 1,024 calls in flight move, instead of 256: readers with 512 had stayed on the slowest leader. Neither change was measured alone.
+
+### How often sessions move, and what that costs
+
+Six runs of `hot-directory-steady --rate 50000 --preload 40000 --duration 5 --warmup 2` on 16 servers and a quiet machine, with a line of output for each move:
+
+| | Range of the runs |
+|---|---|
+| Moves, among about 280 sessions | 122 to 140 |
+| Sessions that moved twice, or declined | 0 |
+| Moves later than 2 s after the first | 2 to 38 |
+| Cache entries dropped by a move: mean; largest | 110 to 152; 1,197 to 2,517 |
+| Calls resent by a move, mean | 4.4 to 6.3 |
+
+All moves of a run drop at most 20,000 entries, beside 700,000 stats. Carrying a cache across a move could save that much, once, so it was not built.
+What had no bound was repetition: a busy session could drop a large cache every 3 s. A session now stays for 10 ms for each entry that its last move dropped, which limits its
+refills to 100 reads a second on average. The runs above predate that rule, and had no second move that it could have prevented.

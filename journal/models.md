@@ -52,3 +52,9 @@ failovers. Alone they take 1.1 and 2.3 million states; their product was not att
   the writer's delay and nothing else. It needed a property of its own.
 - `UNFAIR_QUEUE` gave no starvation with three transactions in a cycle of three keys, because no queue ever had two
   waiters. Until the configuration with two keys was added, the model said nothing about the order of a queue.
+
+## Later models
+
+Forwarded lookups and file locks were built without a model. `forwarded_lookup.pml` and `file_locks.pml` were written from the code afterwards, and found no fault in it.
+For the other models, the commits to their sources since the model's last change were listed, and the changes to leases, Raft and the write lock were read. Those
+concern scheduling, prefetching and polling intervals, and no modelled rule. The ancestor search of rollups remains outside `totals.pml`.
