@@ -24,7 +24,7 @@ CallSite parse_permission_check(std::string_view stack) {
   if (frame.contains(" may_o_create") || frame.contains(" lookup_open")) return CallSite::create_check;
   if (frame.contains(" may_open")) return CallSite::open_check;
   if (frame.contains(" link_path_walk"))
-    return stack.contains("_sys_rename") ? CallSite::rename_walk : CallSite::path_walk;
+    return stack.contains("sys_rename") ? CallSite::rename_walk : CallSite::path_walk;
   return stack.contains(" vfs_rename") ? CallSite::rename_check : CallSite::other_check;
 }
 
@@ -36,7 +36,7 @@ CallSite parse_call_site(std::string_view stack) {
     return parse_permission_check(stack.substr(index));
   if (stack.contains(" fuse_dentry_revalidate")) return CallSite::other;
   if (!stack.contains(" fuse_lookup")) return CallSite::unknown;
-  const bool is_in_rename = stack.contains("_sys_rename+") || stack.contains("_sys_renameat+");
+  const bool is_in_rename = stack.contains("sys_rename+") || stack.contains("sys_renameat+");
   return is_in_rename && !stack.contains(" link_path_walk") && !stack.contains(" vfs_rename")
              ? CallSite::rename_lookup
              : CallSite::other;

@@ -11,12 +11,13 @@
 
 #include "common/protocol/permissions.h"
 #include "mount/errors.h"
-#include "mount/kernel_walk.h"
 #include "mount/request_wait.h"
 
 namespace fieldlock::mount {
 namespace {
 
+/// Another client can move the directory again during a walk.
+constexpr int max_walk_count = 3;
 constexpr Duration watch_interval = 500ms;
 /// A scan of /proc costs 5 us for each process of the machine. So without a working directory on the mount,
 /// frequent scans end this long after the last chdir.
@@ -36,18 +37,27 @@ std::optional<struct statx> read_cached_status(const std::filesystem::path& path
 
 bool DentryUpdater::update_dentry(InodeId directory, CallOptions options) {
   options = prefer_root_credentials(std::move(options));
-  const Result<StatReply> reply = call_until_deadline(client_, Stat{directory, Groups::link}, options);
-  if (!reply) return has_status(reply, Status::stale) && drop_dentry(directory, options.credentials);
+  for (int attempt = 0; attempt < max_walk_count; ++attempt) {
+    const Result<StatReply> reply = call_until_deadline(client_, Stat{directory, Groups::link}, options);
+    if (!reply) return has_status(reply, Status::stale) && drop_dentry(directory, options.credentials);
+    const WalkResult result = move_dentry(directory, options);
+    if (result == WalkResult::blocked) return false;
+    if (result == WalkResult::reached && directories_.confirm_parent(directory, reply->attributes.link->parent)) return true;
+  }
+  return false;
+}
+
+WalkResult DentryUpdater::move_dentry(InodeId directory, const CallOptions& options) {
   try {
     std::vector<std::string> path = find_path(directory, options);
     const auto names = directories_.find_names(directory);
     const PendingMoves::Scope move{pending_moves_, names ? names->confirmed.parent : InodeId{}};
-    if (!walk_in_kernel(mount_point_, std::move(path), options.credentials)) return false;
+    return walk_in_kernel(mount_point_, std::move(path), directory, options.credentials);
   } catch (const std::system_error& error) {
     // Another user's lookup may have moved the dentry.
-    if (error.code().value() != EACCES) return false;
+    if (error.code().value() == EACCES) return WalkResult::reached;
+    return error.code().value() == ESTALE ? WalkResult::missed : WalkResult::blocked;
   }
-  return directories_.confirm_parent(directory, reply->attributes.link->parent);
 }
 
 void DentryUpdater::watch_working_directories(const std::stop_token& stop_token) {
@@ -111,7 +121,7 @@ bool DentryUpdater::drop_dentry(InodeId directory, const Credentials& credential
   std::vector<std::string> names;
   for (const auto& ancestor : list_cached_ancestors(directory)) names.push_back(ancestor.second.name);
   std::ranges::reverse(names);
-  if (!walk_in_kernel(mount_point_, std::move(names), credentials)) return false;
+  if (walk_in_kernel(mount_point_, std::move(names), directory, credentials) == WalkResult::blocked) return false;
   directories_.clear_names(directory);
   return true;
 }

@@ -10,6 +10,7 @@
 #include "common/base/clock.h"
 #include "fieldlock/client.h"
 #include "mount/directory_table.h"
+#include "mount/kernel_walk.h"
 #include "mount/pending_moves.h"
 
 namespace fieldlock::mount {
@@ -40,6 +41,7 @@ class DentryUpdater {
   [[nodiscard]] std::map<InodeId, Credentials> list_working_directories() const;
   /// Returns `directory` and its ancestors in the kernel's cache, without the root.
   [[nodiscard]] std::vector<std::pair<InodeId, EntryName>> list_cached_ancestors(InodeId directory);
+  [[nodiscard]] WalkResult move_dentry(InodeId directory, const CallOptions& options);
   bool drop_dentry(InodeId directory, const Credentials& credentials);
 
   // These throw std::system_error.

@@ -6,6 +6,8 @@ bool DirectoryTable::add_reference(InodeId directory, const EntryName& name) {
   const std::scoped_lock lock{mutex_};
   Entry& entry = entries_[directory];
   ++entry.reference_count;
+  // The kernel may have moved the dentry to the latest name, so a move back needs a confirmation too.
+  if (entry.names && entry.names->confirmed.parent == name.parent) entry.names->confirmed = entry.names->latest;
   const bool has_moved = entry.names && entry.names->confirmed.parent != name.parent;
   if (!entry.names || entry.names->latest != name)
     set_names(directory, Names{has_moved ? entry.names->confirmed : name, name});
@@ -62,6 +64,13 @@ auto DirectoryTable::find_names(InodeId directory) -> std::optional<Names> {
 bool DirectoryTable::has_name(const EntryName& name) {
   const std::scoped_lock lock{mutex_};
   return directories_by_latest_name_.contains(name);
+}
+
+bool DirectoryTable::is_moving_to(const EntryName& name) {
+  const std::scoped_lock lock{mutex_};
+  const auto position = directories_by_latest_name_.find(name);
+  return position != directories_by_latest_name_.end() &&
+         entries_.at(position->second).names->confirmed.parent != name.parent;
 }
 
 bool DirectoryTable::is_empty() {

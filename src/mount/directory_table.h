@@ -42,6 +42,8 @@ class DirectoryTable {
   /// Returns nothing for the root and for a removed directory.
   [[nodiscard]] std::optional<Names> find_names(InodeId directory);
   [[nodiscard]] bool has_name(const EntryName& name);
+  /// Returns whether `name` is the latest of a directory whose dentry may still have another parent.
+  [[nodiscard]] bool is_moving_to(const EntryName& name);
   [[nodiscard]] bool is_empty();
 
  private:

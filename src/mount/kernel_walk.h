@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstdint>
 #include <filesystem>
 #include <string>
 #include <vector>
@@ -8,9 +9,15 @@
 
 namespace fieldlock::mount {
 
-/// Makes the kernel look up the path `names` beneath this process's own `mount_point`, which corrects the
-/// dentries on it. Returns false if locks in the kernel kept it from that; the path need not exist. Blocks.
-[[nodiscard]] bool walk_in_kernel(const std::filesystem::path& mount_point, std::vector<std::string> names,
-                                  const Credentials& credentials);
+enum class WalkResult : std::uint8_t {
+  reached,
+  missed,  ///< The path is absent, or leads to another inode.
+  blocked  ///< By locks in the kernel.
+};
+
+/// Makes the kernel look up the path `names` of `directory` beneath this process's own `mount_point`, which corrects the
+/// dentries on it. Blocks.
+[[nodiscard]] WalkResult walk_in_kernel(const std::filesystem::path& mount_point, std::vector<std::string> names,
+                                  InodeId directory, const Credentials& credentials);
 
 }  // namespace fieldlock::mount

@@ -17,16 +17,21 @@ namespace {
 
 constexpr std::size_t max_prefetch_count = 1024;
 
-/// Runs what an earlier request of the caller could not, because the kernel held locks for it.
-void run_deferred_work(const Request& request) {
+/// Moves a dentry that an earlier lookup of the caller could not, because the kernel held locks for it.
+/// `inode` is the subject of `request`.
+void run_deferred_move(const Request& request, InodeId inode) {
   FileSystem& file_system = request.file_system;
   const pid_t thread_id = request.deadline.caller_thread_id;
-  if (const auto directory = file_system.moved_directories.take_value(thread_id)) {
-    file_system.dentry_updater.update_dentry(*directory, request.get_caller_options());
-    // The kernel may have used its one retry.
-    file_system.repeated_renames.put_value(thread_id, {});
-  }
-  wait_for_deferred_rename(request);
+  const auto directory = file_system.moved_directories.take_value(thread_id);
+  if (!directory) return;
+  // If the kernel had moved the dentry, the call would continue at that directory.
+  const bool is_last_walk = inode != *directory && file_system.has_kernel_checks;
+  PendingMoves& moves = file_system.dentry_updater.get_pending_moves();
+  if (is_last_walk) moves.start_last_walk(thread_id);
+  file_system.dentry_updater.update_dentry(*directory, request.get_caller_options());
+  if (is_last_walk) moves.start_last_walk(thread_id);  // Restarts its timeout.
+  // The kernel may have used its one retry.
+  file_system.repeated_renames.put_value(thread_id, {});
 }
 
 /// It omits a directory's statistics, which need a gather: the kernel asks again before it reports them.
@@ -95,8 +100,11 @@ void reply_to_rename_target(const Request& request, const EntryName& source, con
 void reply_to_lookup(const Request& request, const EntryName& name, const Result<StatReply>& reply) {
   const auto source = request.file_system.rename_sources.record_lookup(
       request.deadline.caller_thread_id, name, reply ? std::optional{reply->attributes.inode} : std::nullopt);
-  // An absent name precedes every create, which is too frequent for an exception.
-  if (!reply) return request.reply_error(get_lookup_errno(request, name, reply.error().status));
+  if (!reply) {
+    request.file_system.dentry_updater.get_pending_moves().end_walk(request.deadline.caller_thread_id);
+    // An absent name precedes every create, which is too frequent for an exception.
+    return request.reply_error(get_lookup_errno(request, name, reply.error().status));
+  }
   if (source) return reply_to_rename_target(request, *source, name, reply);
   reply_with_inode(request, name, reply);
 }
@@ -225,8 +233,12 @@ bool try_answer_locked_lookup(const Request& request, const EntryName& name) {
 }
 
 void handle_lookup(const Request& request, fuse_ino_t directory, const char* name) {
-  run_deferred_work(request);
   const EntryName entry_name{InodeId{directory}, name};
+  // After a failed revalidation the kernel looks the same name up again, and a move would wait for that
+  // lookup. With the kernel's checks, a repeated call starts with a getattr.
+  if (!request.file_system.has_kernel_checks && !request.file_system.directories.is_moving_to(entry_name))
+    run_deferred_move(request, InodeId{directory});
+  wait_for_deferred_rename(request);
   request.file_system.deferred_creates.wait_for_name(entry_name);
   if (try_answer_locked_lookup(request, entry_name)) return;
   prefetch_attributes(request, InodeId{directory}, name);
@@ -283,9 +295,12 @@ void get_directory_attributes(const Request& request, InodeId directory) {
   const CallSite site = file_system.has_kernel_checks ? read_call_site(thread_id) : CallSite::other;
   if (site == CallSite::chdir_check || site == CallSite::unknown) file_system.dentry_updater.record_chdir();
   prepare_for_watcher(request, directory, site);
-  if (site == CallSite::rename_walk || site == CallSite::path_walk)
-    file_system.dentry_updater.get_pending_moves().wait_for_moves(directory, site == CallSite::rename_walk,
-                                                                  thread_id);
+  PendingMoves& moves = file_system.dentry_updater.get_pending_moves();
+  if (site == CallSite::rename_walk || site == CallSite::path_walk) {
+    moves.wait_for_moves(directory, site == CallSite::rename_walk, thread_id);
+  } else {
+    moves.end_walk(thread_id);
+  }
   auto preparation = file_system.locked_lookups.record_directory_getattr(thread_id, directory, site);
   if (preparation.early_lookup) start_early_lookup(request, std::move(preparation.early_lookup));
   if (preparation.should_read_credentials) std::ignore = request.get_system_call_options();
@@ -304,12 +319,14 @@ void get_directory_attributes(const Request& request, InodeId directory) {
 }
 
 void handle_getattr(const Request& request, fuse_ino_t number, fuse_file_info* /*info*/) {
-  run_deferred_work(request);
   const InodeId inode{number};
+  run_deferred_move(request, inode);
+  wait_for_deferred_rename(request);
   FileSystem& file_system = request.file_system;
   if (file_system.nodes.access_node(inode, [](Node& node) { return node.attributes.type; }) ==
       FileType::directory)
     return get_directory_attributes(request, inode);
+  file_system.dentry_updater.get_pending_moves().end_walk(request.deadline.caller_thread_id);
   const CallOptions options = request.get_unchecked_options();
   if (const auto file = file_system.open_files.find_file(inode)) {
     // The open that has created a file asks for no access to it.

@@ -6,6 +6,11 @@
 #include "mount/request_wait.h"
 
 namespace fieldlock::mount {
+namespace {
+
+constexpr Duration max_walk_duration = 500ms;
+
+}  // namespace
 
 PendingMoves::Scope::Scope(PendingMoves& moves, InodeId old_parent) : moves_(moves) {
   const std::scoped_lock lock{moves_.mutex_};
@@ -19,13 +24,39 @@ PendingMoves::Scope::~Scope() {
   moves_.condition_.notify_all();
 }
 
+void PendingMoves::start_last_walk(pid_t thread_id) {
+  const std::scoped_lock lock{mutex_};
+  last_walks_.try_emplace(thread_id, ++latest_sequence_).first->second.expiry_time =
+      BootClock::now() + max_walk_duration;
+  has_last_walks_ = true;
+}
+
+void PendingMoves::end_walk(pid_t thread_id) {
+  if (!has_last_walks_) return;
+  const std::scoped_lock lock{mutex_};
+  const auto has_ended = [&, now = BootClock::now()](const auto& walk) {
+    return walk.first == thread_id || walk.second.expiry_time < now;
+  };
+  if (std::erase_if(last_walks_, has_ended) != 0) condition_.notify_all();
+  has_last_walks_ = !last_walks_.empty();
+}
+
 void PendingMoves::wait_for_moves(InodeId directory, bool is_rename, pid_t thread_id) {
   std::unique_lock lock{mutex_};
   // The walk of a move can pass through the old parent.
-  if (old_parents_.empty() || is_own_thread(thread_id)) return;
-  wait_until_deadline(condition_, lock, [&, last_sequence = latest_sequence_] {
-    return std::none_of(old_parents_.begin(), old_parents_.upper_bound(last_sequence),
-                        [&](const auto& move) { return is_rename || move.second == directory; });
+  if ((old_parents_.empty() && last_walks_.empty()) || last_walks_.contains(thread_id) ||
+      is_own_thread(thread_id))
+    return;
+  const std::uint64_t last_sequence = latest_sequence_;
+  const auto is_conflicting_move = [&](const auto& move) {
+    return move.first <= last_sequence && (is_rename || move.second == directory);
+  };
+  const auto is_conflicting_walk = [&](const auto& walk) {
+    return is_rename && walk.second.sequence <= last_sequence && BootClock::now() < walk.second.expiry_time;
+  };
+  wait_until_deadline(condition_, lock, [&] {
+    return std::ranges::none_of(old_parents_, is_conflicting_move) &&
+           std::ranges::none_of(last_walks_, is_conflicting_walk);
   });
 }
 

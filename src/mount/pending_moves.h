@@ -2,11 +2,13 @@
 
 #include <sys/types.h>
 
+#include <atomic>
 #include <condition_variable>
 #include <cstdint>
 #include <map>
 #include <mutex>
 
+#include "common/base/clock.h"
 #include "fieldlock/types.h"
 
 namespace fieldlock::mount {
@@ -29,15 +31,27 @@ class PendingMoves {
     std::uint64_t sequence_ = 0;
   };
 
+  /// The kernel repeats a call only once, and that attempt may have to move further dentries. So renames also
+  /// wait from the first of these two calls to the second, or for 500 ms if the walk's end sends no request.
+  void start_last_walk(pid_t thread_id);
+  void end_walk(pid_t thread_id);
+
   /// Delays a path walk through `directory`, which holds no lock, for the conflicting moves that have
   /// started. Throws EAGAIN if the request must end first.
   void wait_for_moves(InodeId directory, bool is_rename, pid_t thread_id);
 
  private:
+  struct LastWalk {
+    std::uint64_t sequence = 0;
+    TimePoint expiry_time;
+  };
+
+  std::atomic<bool> has_last_walks_ = false;
   std::mutex mutex_;
   std::condition_variable condition_;
   std::uint64_t latest_sequence_ = 0;
   std::map<std::uint64_t, InodeId> old_parents_;  ///< By sequence.
+  std::map<pid_t, LastWalk> last_walks_;
 };
 
 }  // namespace fieldlock::mount

@@ -88,7 +88,7 @@ class Ring {  // NOLINT(cppcoreguidelines-special-member-functions)
       }
     }
     const long result =
-        std::bit_cast<const io_uring_cqe*>(queues_ + parameters_.cq_off.cqes)[head % parameters_.cq_entries]
+        reinterpret_cast<const io_uring_cqe*>(queues_ + parameters_.cq_off.cqes)[head % parameters_.cq_entries]
             .res;
     ++get_counter(parameters_.cq_off.head);
     return result;
@@ -101,7 +101,7 @@ class Ring {  // NOLINT(cppcoreguidelines-special-member-functions)
     return ::mmap(nullptr, byte_count, PROT_READ | PROT_WRITE, MAP_SHARED, ring_.get(), offset);
   }
   [[nodiscard]] std::atomic_ref<std::uint32_t> get_counter(std::uint32_t offset) const {
-    return std::atomic_ref{*std::bit_cast<std::uint32_t*>(queues_ + offset)};
+    return std::atomic_ref{*reinterpret_cast<std::uint32_t*>(queues_ + offset)};
   }
 
   io_uring_params parameters_{};

@@ -81,7 +81,7 @@ TEST_F(Mount, RenamesADirectoryThatWasMovedElsewhere) {
 }
 
 TEST_F(Mount, FindsADirectoryThatWasMovedElsewhereBesideStreamsOfChanges) {
-  for (const char* name : {"left", "right", "queued", "done"})
+  for (const char* name : {"left", "right", "queued", "steps", "done"})
     std::filesystem::create_directory(first_->get_path(name));
   const auto start_renames = [&](const std::string& name, const std::string& other_name) {
     write_path(first_->get_path(name), "");
@@ -108,8 +108,12 @@ TEST_F(Mount, FindsADirectoryThatWasMovedElsewhereBesideStreamsOfChanges) {
   for (int index = 0; index < 10; ++index) {
     const std::string name = fmt::format("job-{}", index);
     std::filesystem::create_directory(first_->get_path("queued/" + name));
+    std::filesystem::create_directory(first_->get_path("steps/" + name));
     ASSERT_TRUE(client.call(Rename{"/queued/" + name, "/done/" + name}));
-    EXPECT_NO_THROW(std::ignore = stat_path(first_->get_path("done/" + name)));
+    // The kernel repeats the call only once, although its path has two moved directories.
+    const std::string step_path = fmt::format("done/{}/step", name);
+    ASSERT_TRUE(client.call(Rename{"/steps/" + name, "/" + step_path}));
+    EXPECT_NO_THROW(std::ignore = stat_path(first_->get_path(step_path)));
   }
 }
 

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <barrier>
 #include <cstdio>
 #include <future>
@@ -72,6 +73,27 @@ TEST_P(MountRaces, ALookupOfAMovedFileAndARenameOfHardLinksSucceed) {
   EXPECT_EQ(get_error_number(::linkat(root.get(), "new", root.get(), "link", 0)), 0);
   EXPECT_EQ(get_error_number(::renameat(root.get(), "new", root.get(), "link")), 0);
   EXPECT_EQ(stat_path(second_->get_path("new")).st_nlink, 2);
+}
+
+TEST_P(MountRaces, ALookupOfAnExchangedDirectoryDoesNotWaitForItself) {
+  constexpr Duration walk_timeout = 2s;
+  for (const char* name : {"live/data", "staging/data"})
+    std::filesystem::create_directories(first_->get_path(name));
+  Client client = cluster_->open_session();
+  Rename exchange{"/live/data", "/staging/data"};
+  exchange.should_exchange = true;
+  Duration min_duration = Duration::max();
+  for (int round = 0; round < 5; ++round) {
+    // These descriptors keep both dentries.
+    const Descriptor live = open_path(first_->get_path("live/data"), O_RDONLY);
+    const Descriptor staging = open_path(first_->get_path("staging/data"), O_RDONLY);
+    const ino_t staged_inode = stat_path(first_->get_path("staging/data")).st_ino;
+    ASSERT_TRUE(client.call(exchange));
+    const TimePoint start_time = BootClock::now();
+    EXPECT_EQ(stat_path(first_->get_path("live/data")).st_ino, staged_inode);
+    min_duration = std::min(min_duration, BootClock::now() - start_time);
+  }
+  EXPECT_LT(min_duration, walk_timeout);
 }
 
 INSTANTIATE_TEST_SUITE_P(All, MountRaces, testing::Bool(),

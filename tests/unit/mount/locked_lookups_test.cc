@@ -30,6 +30,7 @@ TEST(CallSiteTest, OnlyTheDirectCallerOfAPermissionCheckCounts) {
   EXPECT_EQ(parse_frames({"fuse_permission", "inode_permission", "path_openat"}), CallSite::other_check);
   EXPECT_EQ(parse_frames({"fuse_permission", "inode_permission", "link_path_walk", "__x64_sys_renameat2"}),
             CallSite::rename_walk);
+  EXPECT_EQ(parse_frames({"fuse_permission", "link_path_walk", "sys_renameat2"}), CallSite::rename_walk);
   EXPECT_EQ(parse_frames({"fuse_permission", "link_path_walk", "path_openat"}), CallSite::path_walk);
   EXPECT_EQ(parse_frames({"fuse_permission", "inode_permission", "__x64_sys_fchdir"}), CallSite::chdir_check);
   EXPECT_EQ(parse_frames({"fuse_getattr", "vfs_statx"}), CallSite::other);
