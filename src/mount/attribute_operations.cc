@@ -79,6 +79,11 @@ void handle_setattr(const Request& request, fuse_ino_t number, struct stat* valu
     check_file_locks(request, inode, *info);
   }
   const AttributeChange change = make_change(inode, *values, fields, is_open_for_writing);
+  if ((fields & FUSE_SET_ATTR_SIZE) != 0) {
+    file_system.nodes.access_node(inode, [&](Node& node) {
+      node.truncation = {request.deadline.caller_thread_id, request.start_time};
+    });
+  }
   try {
     const Attributes attributes = apply_change(request, inode, change);
     if ((fields & FUSE_SET_ATTR_SIZE) != 0) {

@@ -247,6 +247,17 @@ bool is_in_ftruncate(pid_t thread_id) {
   return call && call->number == SYS_ftruncate;
 }
 
+bool is_in_setattr(pid_t thread_id) {
+  thread_local ThreadFile file{"stack"};
+  // A thread that stays on a core for this long has applied its reply.
+  const TimePoint deadline = BootClock::now() + max_stack_wait;
+  while (true) {
+    const bool is_last_attempt = BootClock::now() >= deadline;
+    const std::optional<std::string_view> stack = file.read_text(thread_id);
+    if (!stack || !stack->empty() || is_last_attempt) return stack && stack->contains(" fuse_do_setattr");
+  }
+}
+
 bool may_be_in_rename(pid_t thread_id) {
   const std::optional<SystemCall> call = read_system_call(thread_id);
   // A 32-bit program has other numbers, and only addresses below 4 GiB.

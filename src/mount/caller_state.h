@@ -41,6 +41,10 @@ struct WriteCall {
 /// Returns whether the thread is known to be in a call of ftruncate.
 [[nodiscard]] bool is_in_ftruncate(pid_t thread_id);
 
+/// Returns whether the thread's kernel stack shows that it waits for a setattr reply, or has yet to apply
+/// one.
+[[nodiscard]] bool is_in_setattr(pid_t thread_id);
+
 /// Returns false only if the thread is known to be in another system call than a rename.
 [[nodiscard]] bool may_be_in_rename(pid_t thread_id);
 

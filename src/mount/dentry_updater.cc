@@ -42,7 +42,9 @@ bool DentryUpdater::update_dentry(InodeId directory, CallOptions options) {
     if (!reply) return has_status(reply, Status::stale) && drop_dentry(directory, options.credentials);
     const WalkResult result = move_dentry(directory, options);
     if (result == WalkResult::blocked) return false;
-    if (result == WalkResult::reached && directories_.confirm_parent(directory, reply->attributes.link->parent)) return true;
+    if (result == WalkResult::reached &&
+        directories_.confirm_parent(directory, reply->attributes.link->parent))
+      return true;
   }
   return false;
 }
@@ -121,7 +123,8 @@ bool DentryUpdater::drop_dentry(InodeId directory, const Credentials& credential
   std::vector<std::string> names;
   for (const auto& ancestor : list_cached_ancestors(directory)) names.push_back(ancestor.second.name);
   std::ranges::reverse(names);
-  if (walk_in_kernel(mount_point_, std::move(names), directory, credentials) == WalkResult::blocked) return false;
+  if (walk_in_kernel(mount_point_, std::move(names), directory, credentials) == WalkResult::blocked)
+    return false;
   directories_.clear_names(directory);
   return true;
 }

@@ -7,7 +7,8 @@ bool DirectoryTable::add_reference(InodeId directory, const EntryName& name) {
   Entry& entry = entries_[directory];
   ++entry.reference_count;
   // The kernel may have moved the dentry to the latest name, so a move back needs a confirmation too.
-  if (entry.names && entry.names->confirmed.parent == name.parent) entry.names->confirmed = entry.names->latest;
+  if (entry.names && entry.names->confirmed.parent == name.parent)
+    entry.names->confirmed = entry.names->latest;
   const bool has_moved = entry.names && entry.names->confirmed.parent != name.parent;
   if (!entry.names || entry.names->latest != name)
     set_names(directory, Names{has_moved ? entry.names->confirmed : name, name});

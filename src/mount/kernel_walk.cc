@@ -25,7 +25,8 @@ int walk_names(const std::vector<std::string>& names, InodeId directory, TimePoi
   for (const std::string& name : names) {
     struct statx status{};
     // ESTALE: a rename holds a lock that the move of a dentry needs.
-    while (::statx(AT_FDCWD, name.c_str(), AT_STATX_DONT_SYNC | AT_SYMLINK_NOFOLLOW, STATX_INO, &status) != 0) {
+    while (::statx(AT_FDCWD, name.c_str(), AT_STATX_DONT_SYNC | AT_SYMLINK_NOFOLLOW, STATX_INO, &status) !=
+           0) {
       if (errno != ESTALE) return errno;
       if (BootClock::now() >= deadline) return ESTALE;
       std::this_thread::sleep_for(retry_interval);
@@ -58,7 +59,7 @@ bool isolate_thread(const std::filesystem::path& mount_point, const Credentials&
 }  // namespace
 
 WalkResult walk_in_kernel(const std::filesystem::path& mount_point, std::vector<std::string> names,
-                    InodeId directory, const Credentials& credentials) {
+                          InodeId directory, const Credentials& credentials) {
   const TimePoint deadline = BootClock::now() + walk_timeout;
   std::packaged_task<WalkResult()> walk{[=, names = std::move(names)] {
     if (!isolate_thread(mount_point, credentials)) return WalkResult::blocked;
@@ -71,9 +72,10 @@ WalkResult walk_in_kernel(const std::filesystem::path& mount_point, std::vector<
   const auto is_ready = [&](Duration timeout) {
     return result.wait_for(timeout) == std::future_status::ready;
   };
-  const bool has_result = poll_until_deadline(
-             [&](Duration timeout) { return is_ready(timeout) || BootClock::now() >= deadline; }) &&
-         is_ready(0s);
+  const bool has_result = poll_until_deadline([&](Duration timeout) {
+                            return is_ready(timeout) || BootClock::now() >= deadline;
+                          }) &&
+                          is_ready(0s);
   return has_result ? result.get() : WalkResult::blocked;
 }
 

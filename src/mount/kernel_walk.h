@@ -15,9 +15,10 @@ enum class WalkResult : std::uint8_t {
   blocked  ///< By locks in the kernel.
 };
 
-/// Makes the kernel look up the path `names` of `directory` beneath this process's own `mount_point`, which corrects the
-/// dentries on it. Blocks.
-[[nodiscard]] WalkResult walk_in_kernel(const std::filesystem::path& mount_point, std::vector<std::string> names,
-                                  InodeId directory, const Credentials& credentials);
+/// Makes the kernel look up the path `names` of `directory` beneath this process's own `mount_point`, which
+/// corrects the dentries on it. Blocks.
+[[nodiscard]] WalkResult walk_in_kernel(const std::filesystem::path& mount_point,
+                                        std::vector<std::string> names, InodeId directory,
+                                        const Credentials& credentials);
 
 }  // namespace fieldlock::mount

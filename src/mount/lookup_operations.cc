@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 #include <span>
+#include <thread>
 
 #include "common/protocol/permissions.h"
 #include "mount/caller_state.h"
@@ -264,11 +265,36 @@ bool ensure_current_parent(const Request& request, const Attributes& directory) 
          request.file_system.dentry_updater.update_dentry(directory.inode, request.get_caller_options());
 }
 
+/// On Linux 7.3, a stat whose reply precedes the end of a truncation's setattr can get the old size with the
+/// new mtime. Other clients may have seen the new size by then.
+void reply_with_file_attributes(const Request& request, const Attributes& attributes) {
+  constexpr Duration poll_interval = 100us;
+  NodeTable& nodes = request.file_system.nodes;
+  const auto get_truncation = [&] {
+    return nodes.access_node(attributes.inode, [](Node& node) { return node.truncation; });
+  };
+  if (const auto truncation = get_truncation()) {
+    const pid_t thread_id = truncation->caller_thread_id;
+    while (thread_id != request.deadline.caller_thread_id && is_in_setattr(thread_id) &&
+           get_truncation() == truncation) {
+      if (is_request_ending()) throw_errno(EAGAIN);
+      RequestLoop::prepare_to_block();
+      std::this_thread::sleep_for(poll_interval);
+    }
+    nodes.access_node(attributes.inode, [&](Node& node) {
+      if (node.truncation == truncation) node.truncation.reset();
+    });
+  }
+  request.reply_attributes(attributes);
+}
+
 void reply_to_getattr(const Request& request, InodeId inode, const Result<StatReply>& reply) {
   if (reply && reply->attributes.size && may_have_unpublished_tail(*reply->attributes.size)) {
-    return request.reply_attributes(
-        request.file_system.acquire_file(inode)->read_attributes(request.get_unchecked_options()));
+    return reply_with_file_attributes(
+        request, request.file_system.acquire_file(inode)->read_attributes(request.get_unchecked_options()));
   }
+  if (reply && reply->attributes.type == FileType::file)
+    return reply_with_file_attributes(request, reply->attributes);
   if (!has_status(reply, Status::stale)) return request.reply_attributes(check_result(reply).attributes);
   request.reply_attributes(request.file_system.nodes.access_node(inode, [](Node& node) {
     mark_as_orphan(node.attributes);
@@ -336,7 +362,7 @@ void handle_getattr(const Request& request, fuse_ino_t number, fuse_file_info* /
       file_system.has_open_checks = true;
       return request.reply_attributes(file->get_known_attributes());
     }
-    return request.reply_attributes(file_system.acquire_file(inode)->read_attributes(options));
+    return reply_with_file_attributes(request, file_system.acquire_file(inode)->read_attributes(options));
   }
   request.call_cluster_async(Stat{inode, Groups::all}, options,
                              [inode](const Request& completed, const Result<StatReply>& reply) {

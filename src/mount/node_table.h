@@ -14,6 +14,13 @@
 
 namespace fieldlock::mount {
 
+/// A setattr request that changes a size.
+struct Truncation {
+  pid_t caller_thread_id = 0;
+  TimePoint request_time;
+  bool operator==(const Truncation&) const = default;
+};
+
 /// The last state of an inode that this mount reported to the kernel. It answers requests only after the
 /// cluster has removed the inode, which is then an orphan.
 struct Node {
@@ -22,6 +29,7 @@ struct Node {
   std::string link_target;
   std::optional<std::vector<Xattr>> xattrs;  ///< Sorted by name. Absent if unknown.
   KernelSize kernel_size;
+  std::optional<Truncation> truncation;  ///< The latest, unless the kernel is known to have applied it.
   std::uint64_t alias = 0;  ///< The kernel's node id, if it is not the inode number. See DeferredCreates.
   bool is_watched =
       false;  ///< The directory has had an inotify watch, whose removal the kernel does not report.

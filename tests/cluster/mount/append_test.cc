@@ -87,9 +87,9 @@ class Ring {  // NOLINT(cppcoreguidelines-special-member-functions)
         return -errno;
       }
     }
-    const long result =
-        reinterpret_cast<const io_uring_cqe*>(queues_ + parameters_.cq_off.cqes)[head % parameters_.cq_entries]
-            .res;
+    const long result = reinterpret_cast<const io_uring_cqe*>(
+                            queues_ + parameters_.cq_off.cqes)[head % parameters_.cq_entries]
+                            .res;
     ++get_counter(parameters_.cq_off.head);
     return result;
   }

@@ -1,4 +1,5 @@
 #include <fcntl.h>
+#include <sched.h>
 #include <sys/mman.h>
 
 #include <algorithm>
@@ -7,7 +8,10 @@
 #include <csignal>
 #include <cstring>
 #include <future>
+#include <set>
 #include <thread>
+#include <tuple>
+#include <vector>
 
 #include "cluster/mount/mount_fixture.h"
 
@@ -66,6 +70,43 @@ TEST_F(Mount, AReaderOfAGrowingFileGetsNoZerosBesideStats) {
     ASSERT_TRUE(wait_until([&] { return read_count == count; }));
   }
   EXPECT_EQ(zero_count, 0);
+}
+
+TEST_F(Mount, AStatBesideATruncationHasTheSizeOfItsMtime) {
+  write_path(first_->get_path("file"), "");
+  const Descriptor file = open_path(first_->get_path("file"), O_PATH);
+  using Versions = std::set<std::tuple<std::time_t, long, off_t>>;
+  std::atomic<bool> is_running = true;
+  std::vector<std::future<Versions>> pollers(4);
+  for (auto& poller : pollers) {
+    poller = std::async(std::launch::async, [&] {
+      Versions versions;
+      for (struct stat status{}; is_running && ::fstat(file.get(), &status) == 0;)
+        versions.emplace(status.st_mtim.tv_sec, status.st_mtim.tv_nsec, status.st_size);
+      return versions;
+    });
+  }
+  // After each reply, the truncating thread waits for the time slice of another one on its core.
+  std::async(std::launch::async, [&] {
+    cpu_set_t cores{};
+    CPU_SET(::sched_getcpu(), &cores);
+    ASSERT_EQ(::sched_setaffinity(0, sizeof cores, &cores), 0);
+    const sched_param parameters{};
+    ASSERT_EQ(::sched_setscheduler(0, SCHED_BATCH, &parameters), 0);
+    const std::jthread spinner{[](const std::stop_token& stop_token) {
+      while (!stop_token.stop_requested()) {
+      }
+    }};
+    for (off_t size = 1; size <= 400; ++size)
+      EXPECT_EQ(::truncate(first_->get_path("file").c_str(), size), 0);
+  }).get();
+  is_running = false;
+  Versions versions;
+  for (auto& poller : pollers) versions.merge(poller.get());
+  std::set<off_t> sizes;
+  for (const auto& [seconds, nanoseconds, size] : versions)
+    EXPECT_TRUE(sizes.insert(size).second) << "two mtimes of size " << size;
+  EXPECT_GT(sizes.size(), 1);
 }
 
 TEST_F(Mount, WritersOfDisjointRangesKeepEachOthersBytes) {
