@@ -132,7 +132,7 @@ TEST(ShardStateChunkTest, ReadsAndScansMatchAModelWhileChunksAreEvicted) {
 
 TEST(RowCacheTest, TheIndexShrinksWhenOtherCachesTakeTheMemory) {
   constexpr std::size_t max_bytes = std::size_t{2} << 20U;
-  constexpr int row_count = 100'000;
+  constexpr int row_count = 60'000;
   const auto usage = std::make_shared<RowCacheUsage>();
   std::deque<RowCache> caches;
   for (int index = 0; index < 16; ++index) caches.emplace_back(max_bytes, usage);
@@ -142,16 +142,18 @@ TEST(RowCacheTest, TheIndexShrinksWhenOtherCachesTakeTheMemory) {
     return slot_count;
   };
   std::size_t first_slot_count = 0;
+  TimePoint time;
   for (RowCache& busy_cache : caches) {
+    time += 1s;  // Only the rows of the other caches are old enough for eviction.
     for (int index = 0; index < row_count; ++index) {
-      busy_cache.insert_stored(std::to_string(index), "value", TimePoint{});
+      busy_cache.insert_stored(std::to_string(index), "value", time);
       if (index % 100 != 0) continue;
-      for (RowCache& cache : caches) cache.evict(0, TimePoint{} + 1s);
+      for (RowCache& cache : caches) cache.evict(0, time);
     }
     if (first_slot_count == 0) first_slot_count = count_slots();
   }
   // An index shrinks at half of its rows, and capacities are powers of two.
-  EXPECT_LE(count_slots(), 4 * first_slot_count);
+  EXPECT_LE(count_slots(), 3 * first_slot_count);
   for (const RowCache& cache : caches) EXPECT_NE(cache.find(std::to_string(row_count - 1)), nullptr);
 }
 
