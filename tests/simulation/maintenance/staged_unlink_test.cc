@@ -5,42 +5,54 @@
 namespace fieldlock::simulation {
 namespace {
 
-/// Creates a file, renames it and unlinks it, with the names `index` and up, until `is_stopped`.
-void repeat_unlink(ClientProcess& client, std::size_t index, const bool& is_stopped) {
-  if (is_stopped) return;
-  const std::string old_path = fmt::format("/d/old{}", index);
-  const std::string new_path = fmt::format("/d/new{}", index);
-  client.execute(Create{old_path}, {{}, 30s}, [=, &client, &is_stopped](const HistoryRecord& /*creation*/) {
-    client.execute(
-        Rename{old_path, new_path}, {{}, 30s}, [=, &client, &is_stopped](const HistoryRecord& /*rename*/) {
-          client.execute(Unlink{new_path}, {{}, 30s}, [=, &client, &is_stopped](const HistoryRecord& unlink) {
-            EXPECT_TRUE(unlink.result);
-            repeat_unlink(client, index + 1, is_stopped);
-          });
-        });
+constexpr std::size_t file_count = 2000;
+constexpr std::size_t worker_count = 16;
+
+/// Runs `make_request` for one worker's indexes from `index` on, one at a time.
+void run_sequence(ClientProcess& client, std::size_t index, std::size_t& finished_count, auto make_request) {
+  if (index >= file_count) return;
+  client.execute(make_request(index), {{}, 30s}, [=, &client, &finished_count](const HistoryRecord& record) {
+    EXPECT_TRUE(record.result);
+    ++finished_count;
+    run_sequence(client, index + worker_count, finished_count, make_request);
   });
 }
 
+std::string get_path(std::string_view prefix, std::size_t index) {
+  return fmt::format("/d/{}{}", prefix, index);
+}
+
 TEST(StagedUnlinkTest, ACutHasANameExactlyIfItHasItsInode) {
-  bool is_stopped = false;
+  std::size_t finished_count = 0;
   Configuration configuration = OperatedCluster::make_configuration(3, 3);
   configuration.node.authority.transactions.min_last_agent_transaction_count = 0;
   configuration.node.authority.transactions.min_last_agent_loop_delay = 0us;
   OperatedCluster cluster{1, configuration};
   ASSERT_TRUE(cluster.execute(Mkdir{"/d", 0777, 8, 3}));
   ClientProcess& client = cluster.clients.front();
-  client.run_after(0s, [&] {
-    for (std::size_t worker = 0; worker < 16; ++worker) repeat_unlink(client, worker * 1'000'000, is_stopped);
-  });
-  for (int scrub_count = 0; scrub_count < 12; ++scrub_count) {
-    cluster.world.run_for(20ms);
+  const auto start_workers = [&](auto make_request) {
+    finished_count = 0;
+    client.run_after(0s, [&, make_request] {
+      for (std::size_t worker = 0; worker < worker_count; ++worker)
+        run_sequence(client, worker, finished_count, make_request);
+    });
+  };
+  const auto is_finished = [&] { return finished_count == file_count; };
+  start_workers([](std::size_t index) { return Create{get_path("old", index)}; });
+  ASSERT_TRUE(cluster.world.run_until(is_finished, 30s));
+  start_workers([](std::size_t index) { return Rename{get_path("old", index), get_path("new", index)}; });
+  ASSERT_TRUE(cluster.world.run_until(is_finished, 30s));
+  start_workers([](std::size_t index) { return Unlink{get_path("new", index)}; });
+  std::uint64_t decided_count = 0;
+  while (!is_finished()) {
     const OrError<ScrubReport> report = cluster.run_scrub();
     ASSERT_TRUE(report) << report.error();
     EXPECT_EQ(OperatedCluster::get_kinds(*report), std::vector<std::string>{});
+    decided_count += report->decided_transaction_count;
   }
-  is_stopped = true;
+  EXPECT_GT(decided_count, 0);
   EXPECT_EQ(cluster.expect_exact_tree().file_count, 0);
-  EXPECT_GT(cluster.world.get_counters().get("txn.committed_by_last_agent"), 0);
+  EXPECT_GT(cluster.world.get_counters().get("txn.committed_by_last_agent"), file_count / 2);
 }
 
 }  // namespace
