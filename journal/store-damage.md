@@ -52,11 +52,27 @@ block), or failed an assertion of RocksDB (middle block).
 | Check the order of a scan's keys | Misses a block of another table, and every lookup |
 | XOR each table with a stream that depends on a salt and the offset | No memory and no extra file. But RocksDB's own tools could no longer open a store. Not built |
 | Page checksums in a table property | The collector runs before the writer has flushed the data. Not built |
-| **Page checksums beside the table, computed at its first open** | Chosen. One place covers checkpoints, compactions, received segments and the tables of 0.1.0 |
+| Page checksums beside the table, computed at its first open, unsynced and held in memory | Built first, and replaced in b8fc28b. It missed damage before that open or with a power loss, and took 0.1% of the store in memory |
+| **Page checksums beside the table, computed from the bytes that are written or received** | Chosen. They are synced with the table, follow it by a hard link or a rename, and are read for each block |
 
-It costs 0.1% of the store in memory, and a block read copies and hashes one more page. The checksum file is not synced. So two gaps remain, both of which
-need a valid block of exactly the right size at a block boundary: before a table's first open (0.1.0's tables, a segment that waits in `received/`), and
-together with a power loss that drops the checksum file. All 12 placements of the test are now damage, for a lookup and for a scan.
+A block read copies and hashes one more page, and reads its checksums; [store-memory.md](store-memory.md#parts-that-grew-with-the-store) has the times. Each new table needs a second
+sync, whose cost was not measured. All 12 placements of the test are damage, for a lookup and for a scan.
+
+### Tables of 0.1.0
+
+They have no page checksums, so their first open compares their blocks with each other.
+
+| Option | Outcome |
+|---|---|
+| Iterate with `SstFileReader`, and check the order and the count | It hides tombstones and old versions, so the count differs. It fails an assertion at a misplaced block, and never reads the filter |
+| Look up a sample of keys after the open | Newer tables hide the keys. Not built |
+| **Parse the format** | Chosen. Each data block must lie in its range of the index, each index partition must continue the previous one, and the totals must equal the properties |
+
+The filter matters most: its partitions all have one size, unlike compressed data blocks, and a wrong one makes present names absent. Testing it needs RocksDB's `Hash64`, which
+no installed header declares. A build without that symbol fails to link, and a test accepts every table of a random store, because a false report would discard every store at an upgrade.
+
+Verifying 844 MiB with 48 million keys took 5.2 s of CPU time, against 0.3 s for the checksums alone (one run, loaded machine). On the four opening threads, that projects to
+3 minutes for 132 GB. What remains undetected is a data block of another table with the same size, key range, entry count and byte totals.
 
 ## Rebuilding
 

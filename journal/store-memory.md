@@ -39,8 +39,66 @@ in the filters and indexes of checkpoints, 40 MB in rows and calls.
 - Each event loop reserves 64 MiB for receiving. It dominates a heap profile, but is not resident.
 - The default budgets stay, because they suit the intended size. Small stores therefore exceed 4 bytes a file.
 
-## Open: the peak under saturating creates
+## The plateau
 
 `scripts/measure-operations memory` creates 10 million files at a time on 3 servers with the default budgets, and lists them. On 5aa5aa2, beside other work, the highest peak
-after each step was 805, 934, 934 and 1,007 MiB in one run. In another, at a load average of up to 126, it was 814; 1,212; 1,285; 1,285; 1,289; 1,421; 1,421. The load differs from that of the
-677 MiB of 0.1.0, which was not run with this script. No heap profile was taken. Suspects are the filters of a store whose compactions lag, and the freed pages of more threads.
+after each step was 805, 934, 934 and 1,007 MiB in one run. In another, at a load average of up to 126, it was 814; 1,212; 1,285; 1,285; 1,289; 1,421; 1,421.
+The suspects were the store's filters and the allocator. Both were wrong: there was one leak elsewhere, and a backlog explains the size.
+
+All runs below are single ones on 32 cores at a load average of 30 to 270. One server of each had `MALLOC_CONF=prof:true,lg_prof_interval:32,stats_interval:4294967296`.
+
+### The leak: row indexes never shrank
+
+The shards of a loop share one budget of rows, so a busy shard can index all of it. Its hash tables kept that size after another shard had taken the rows, and each step of the
+script makes other shards busy. In the profiles of 5d4294d the indexes grew from 33 to 110 MiB while the rows stayed at 120 to 130. An index now shrinks, by one of its 128
+partitions in each iteration, once its rows have halved.
+
+One server that leads all 32 shards shows it best. It had one session loop, and each step preloaded 1.5 million files with `create-only`, changed to 4 fragments on one shard and 40 sessions of 100 workers.
+Both builds ran at the same time. Pauses of the machine cut two late steps of each short.
+
+| Peak MiB after step | 2 | 4 | 6 | 9 | 12 | 15 | 18 | 24 |
+|---|---|---|---|---|---|---|---|---|
+| 5d4294d | 759 | 870 | 974 | 1,091 | 1,168 | 1,324 | 1,423 | 1,502 |
+| With this and the next section's changes | 732 | 785 | 792 | 830 | 830 | 830 | 830 | 830 |
+
+With 3 servers of 2 session and 2 shard loops, 5d4294d peaked at 700, 828, 828, 850, 861, 892 and 935 MiB at 10 to 70 million files. The new build, in steps of 5 million of which pauses cut most
+short, stayed at 850 from 15 to 45 million.
+
+The first test of this passed without the fix. Its busy cache evicted its own rows at once, so no index ever grew.
+
+### Parts that grew with the store
+
+They are too small to show at 70 million files, so each has a unit test. The last column is a projection for 225 GB.
+
+| Part | Measured | At 3 billion files | Now |
+|---|---|---|---|
+| Page checksums | 0.1% of the store | 220 MB | Read from their file, at the price of a descriptor for each table and a `pread` for each block |
+| Pinned top-level indexes of the index and the filter | 0.08% to 0.12% of a full table | 225 MB, all of the default cache | Not pinned, so only those of led shards stay |
+| A compaction's readahead for each file in level 0 | 52 MiB of heap for the test's compaction | 440 MB after a catch-up | 16 MiB in all, and at least 16 KiB for each file. Unchanged up to 63 files |
+| Freed pages of 5 arenas, each of which could have held the block cache | 189 MiB in the loops' arena, after listings had moved the cache to others | | Loops and read threads share one arena, and background threads another. No gain was measured: at 40 million files, 850 MiB before and 860 after |
+
+A lookup in a store of 48 million keys with lagging compactions took 27.2 to 29.7 µs of CPU time before, 26.5 to 31.4 with the first change and 26.3 to 32.0 with the second too (five runs, the three builds side by
+side). For cached blocks it took 12.8 to 17.9, 15.8 to 20.2 and 13.2 to 18.1. The noise hides a cost below about 10%.
+
+Thread caches hold 90 to 130 MiB. They are bounded and were left alone.
+
+### The size: a backlog
+
+This run preceded the fix of the row indexes. With the checkpoint threads of 3 servers stopped for 50 s by `ptrace`, 4.4 million creates filled the backlog, and each server stayed at about 700 MiB. When the threads continued, shards moved, their
+new leaders decoded the backlog, and one reached 1,178 MiB. A full block cache would add 256, which is about the 1,421 above. That is bounded by `checkpoint_mib`, and the sizing page now says so.
+
+### Large values had no bound
+
+Trying other inputs found three ways around `checkpoint_mib`.
+
+| Input | Cause | Peak before | After | Change |
+|---|---|---|---|---|
+| 48 clients store xattrs of 65,000 zeros for 12 s | The limits count compressed bytes, but a leader's rows and every checkpoint hold the decompressed ones | 1,458 MiB on the leader, 935 on a follower | 342, 315 | A batch that compresses over 16 times is stored plain |
+| One client adds 1,500 small xattrs to one inode | The same; and an entry has only a row's last version, while the leader keeps all | 550 MiB | 310, and 273 on a follower that had 89 | Also, an entry counts as at least an eighth of its rows at its leader |
+| 256 writers of 65,000 random bytes, with the store stopped and `checkpoint_mib` 8 | A full entry was proposed whatever the backlog | Over 4,096 MiB within 15 s on a sole server; 3,094 on a leader of three | 359; 340 | Mutations wait after one such entry |
+
+The zeros now cost as much as random bytes: 9,653 files in those 12 s against 24,160. Counting the decompressed size in `RaftLog` would keep that speed, but Raft would then have to parse payloads. It was not built.
+
+In the last row, the stalled leader of three now hands its shards over. Its successor then reached 1,458 MiB, which fits the 1 GiB of `recovery_log_bytes` that it keeps for that follower.
+
+Mutations wait before they take locks. Those that already wait for a lock or a recall still run, so the limit on mutations in flight bounds that excess.
