@@ -31,3 +31,21 @@ reused, and the model now says so.
 
 A review found that time in the queue adds to the wait for a paused holder, without a bound. Slices now double as the oldest recall
 ages, and have no limit after a tenth of the lease. The table predates that.
+
+## The profile, and the limit that remains
+
+The bystanders' generator had normal priority on cores 6 and 7, where the 16 servers' real-time loops run. `scripts/measure-overload` now gives it two other cores; the effect was not measured alone.
+
+| Commit f78063e, idle machine | Three runs |
+|---|---|
+| Calm p99, ms. One run of 0.1.0 had 12.5 | 7.5; 8.5; 8.1 |
+| p99 with a storm, ms | 21.8; 27.3; 24.6 |
+| Ratio; the target is 3 | 2.9; **3.2**; 3.0 |
+| Slowest chmod, ms | 673; 876; 857 |
+
+In the 3 s after a storm, the profile of three servers is flat: context switches 13%, wakeups 7%, and then `grant_to_client` 1.8%, `ClientLeases::revoke` 1.1% and `release_oldest_revoke` 1.0%, among TCP and TLS.
+The generator of the holders is saturated too: its stat p99 is 312 ms even without a storm. Each server revokes 312,000 grants, and a recall stops waiting in the work queue after 150 ms. The bystanders' longest call was 226 ms,
+which probably is that remainder; it was not traced.
+
+Extending the 150 ms to 500 ms failed. The p99 of the storm's 2.5 s rose from 27 to 145 ms, and 498 admission windows opened instead of none (one run each). Not tried: charging the acknowledgements to the work queue, and one
+revoke of all a session's grants.

@@ -86,8 +86,57 @@ With 750,000/s offered for 50 s, the servers executed 236,000/s in the first 5 s
 
 These runs show no cost of the work queue in throughput, or in latency below the capacity. Beyond the capacity, readers waited longer the more calls were queued.
 
+[read-admission.md](read-admission.md) has the causes and the fix.
+
+## Session work at the slowest server
+
+In a flood, one server had a delay of 5.9 ms and the others 1.0 and 1.6, and one server often took half of all sessions' calls. Windows of about 500 calls grew by one call in 10 ms, so
+they kept their accidental ratios for seconds. Runs of 2.5 to 3 s on an idle machine, with 4 million creates/s offered and peaks of 335,000 to 378,000:
+
+| Variant, one run each unless listed | Goodput/s | Bystander p99, ms |
+|---|---|---|
+| Before | 289,000; 282,000 | 6.0; 6.4 |
+| A notice only after a queue has lasted 20 ms | 287,000 | 7.3 |
+| K = 1, budget 64, target 5 ms | 262,000 | 5.5 |
+| K = 6, budget 256 | 238,000 | 8.1 |
+| An output delay of 3 ms, results every 20 ms | 273,000 | 7.1 |
+| 0.95 calls for each answer, results every 5 ms | 298,000 | 6.3 |
+| Target 25 ms | 303,000 | 7.0 |
+| Windows grow by 8 | 307,000 | 13.6, with 0.9 stolen cores |
+| The session server's own delay counts 1.4 times | 335,000 | 10.3 |
+| **Windows grow by 8, but by 1 if the delay is the session server's own** | 330,000 | 7.5 |
+
+The factor of 1.4 would shrink a hot server's own windows to their minimum. The increments only bias them. Later runs of the chosen rule, at 3 million/s offered, had 270,000 and 290,000 against
+268,000 without it, so its gain is between nothing and 15%.
+
+## The figures of commit f78063e
+
+`DURATION=5 scripts/measure-overload`, with nothing else on the machine.
+
+| Figure | Target | Runs |
+|---|---|---|
+| Peak, creates/s | | 291,738; 276,948; 266,527 |
+| `tenfold`: goodput against it | 85% | 85%; 94%; 104% |
+| Bystanders' p99, ms | | 16.1; 12.3; 10.7 |
+| That against calm | 3 times | **6.8; 4.8; 4.3** |
+| The same in the flooded directory | 3 times | **5.7; 4.7; 4.0** |
+| Cores that the host took during the flood | | 0.74; 0.53; 0.23 |
+| Calm p99 of bystanders, ms; 0.1.0 had 1.9 and 2.2 | 0.1.0's | **2.4; 2.6; 2.5** |
+| `sustained`: the last 5 s against the peak. The runs had no recount | 85% | 94% of 292,000; **58%** of 350,000 |
+| The mean of the 65 s against the peak | | 86%; 73% |
+
+The goodput of `tenfold` meets its target, but these peaks are low: a fourth was 350,000, against which it would be 71% to 79%.
+
+**The other users' p99 follows the cores that the host takes**, which it does while the generator keeps 17 busy. Runs of 3 s with this rule had 6.4 ms with none, 8.5 with 0.2, 17 with 0.9 and 22 with 1.9.
+The undisturbed figure is 2.5 times calm, and no variant above went below 5.5 ms. Evening out the servers probably costs latency, since all three are then saturated. A flooded loop's profile
+is flat: context switches 9%, wakeups 6% and `Workspace::commit` 5%. A generator on another machine would separate the host from the servers; that was not tried.
+
+**The sustained goodput swings between 170,000 and 390,000/s**, over 10 to 20 s, apart from a last second of 114,000. The peak is that of an almost empty store, while this run ends with 17 million files on six cores. Compactions are the
+probable cause; the swings were not traced, and no closed loop of 65 s was run beside it.
+
 ## Special cases that remain
 
-- Redirects by delay move session work off the busiest authority, which a queue cannot do. At the peak, that server had a quarter of the sessions' calls. No run without them was made.
-- The poll pacer saves wakeups, which were 11% of a loop's time at the peak even with it. The work queue does not address them. No run without it was made.
+- **The poll pacer stays.** Without it, `hot-directory` at 70,000 files/s had create p99s of 42, 32, 24 and 20 ms, against 14, 13, 12 and 13 with it, alternating on an idle machine. Its medians were 0.4 to 0.6 ms lower. One
+  earlier pair had the opposite order, 9.0 against 11.7. A flood's goodput was 256,000 against 289,000, in one run each.
+- Of the redirects by delay, only [that of hot leaders](session-balancing.md#redirects-by-delay) stays.
 - The sweep of `ServerCache` and the expiry of file lock leases have timers of their own.

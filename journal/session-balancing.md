@@ -94,3 +94,19 @@ the next sync without a turn of the event loop; fewer, larger appends to lazy fo
 
 The longest create while a new directory splits rose from 76 (86) to 104 (122) ms over these changes. Sessions now move during
 those splits, which is the probable cause; it was not traced.
+
+## Redirects by delay
+
+Three rules moved sessions: off a hot leader, at a delay of 2 ms, and by round trip. Each was turned off with a temporary switch.
+
+| Load | Figure | With both rules by delay | Without |
+|---|---|---|---|
+| `hot-directory` at 70,000 files/s for 3 s, idle machine, alternating | create p50 / p99, ms | 5.4 / 11.7; 6.8 / 14.0; 6.2 / 12.8 | 5.9 / 12.2; 7.0 / 12.0; 6.8 / 12.9 |
+| | Directory statistics p50, ms | 3.4; 4.3; 3.9 | 4.3; 5.6; 5.3 |
+| 8 servers, 150,000 offered, beside other load; "without" has no redirect at all | Files/s | 87,000, with 635 redirects | 112,000 |
+| `overload-peak`, beside other load; the same | Creates/s | 277,000, with 83 redirects | 392,000 |
+| `create-saturation` with 4 shard loops | Thousands of calls at each server | 461, 706, 1,229, with 799 redirects, beside other load | 1,650, 1,692, 1,601 |
+
+The rule for hot leaders stays: it lowered the medians in three of three pairs, though not the p99. **The rule of 2 ms is deleted**, because it acts only in an overload, where
+every move adds load. The other two rules then moved as many sessions between overloaded servers, so no session now moves to a delay over 3 ms. The rule by round trip was not
+compared again; it needs [separate machines](cluster-latency.md). `overload-peak` still has 0 to 25 redirects, which leave its sessions uneven. Their rule and their cost were not traced.

@@ -77,3 +77,35 @@ at most 2.6 times. On one machine of 32 cores, the three servers and the generat
 
 The generator used 5 cores in all four runs, so it is probably not the limit. With four shard loops, those loops are not either. The checkpoint thread and one session loop
 are busy throughout. Two more session loops did not relieve the busiest, which suggests that sessions are spread unevenly; that was not traced, and no change was tried.
+
+## Parallel checkpoints, and the limit that remains
+
+**The busy session loop was the recount**, which lists through one session. During the load, a server's session loops are within 15% of each other. Redirects had made the
+servers uneven ([session-balancing.md](session-balancing.md#redirects-by-delay)).
+
+The checkpoint thread was a real limit. It needs 1.25 µs for a create, and its profile is flat: sorting 11%, LZ4 11%, coalescing 16% and the table builder most of the rest. A pipeline with one
+writer would gain at most 1.6 times (calculated). So a checkpoint of over 1.1 times `checkpoint_mib` is divided by shards among up to four threads. Smaller ones stay whole, because each part is another sorted run.
+
+The runs below last 8 s, with 5 session loops and no recount. The machine ran nothing else, and its host took 0.2 to 1.0 cores. The first two rows are f78063e, alternating; the last has a build from shortly before.
+
+| Shard loops | Creates/s | Slowest second |
+|---|---|---|
+| 1 | 450,000; 452,000; 446,000 | 367,000 |
+| 4 | 951,000; 933,000; 930,000 | 736,000 |
+| 4, with one checkpoint thread | 902,000 | 103,000, when the backlog blocked proposals |
+
+**The ratio is 2.1, so the target of 2.5 is missed.** The threads remove the stall, but hardly change the mean of so short a run. Both sides are slower than in the section above. No
+alternating run with that build was made, so the host and the changes since cannot be told apart.
+
+No thread is saturated now. A shard loop runs 4.1 to 5.5 s of the 8 and **waits 1.4 to 2.1 s for a core**, as does every other loop, while 23 of 32 cores are busy. In a closed loop each such wait stops the
+other stages. The machine needs 24 µs for a create, so 2.5 times would take 28 cores with perfect placement. A shard loop's profile: wakeups of other loops 9%, RocksDB's Bloom filters 9%, `Workspace::commit` 9%, and nothing else
+over 5%. The rate falls by a fifth as the store grows.
+
+| Tried, one run each | Creates/s |
+|---|---|
+| 3 session loops | 997,000 |
+| 200 workers for each session instead of 100 | 1,015,000 |
+| 200 workers, 3 session loops and an admission target of 100 ms | 1,207,000, with 26 busy cores |
+
+The last row shows that admission reads those waits as overload, and costs about a sixth. It was not kept, because the target also bounds every call's wait. Not tried: one loop
+pinned to each core, pacing the wakeups between loops, and three separate machines with 16 cores or more.

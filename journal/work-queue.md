@@ -66,4 +66,4 @@ A load below the capacity should not be queued at all, so calls now start at onc
 
 - Reads have no uid at the authority, because one read can serve several users.
 - Session loops do not queue their own work. It is two thirds of a create, and comes in bursts as large as a commit.
-- Redirects stay. A server with one loop needs them to keep sessions off a hot leader ([session-balancing.md](session-balancing.md)), and no run without them was made.
+- Redirects stay for a hot leader with one loop. [session-balancing.md](session-balancing.md#redirects-by-delay) has the runs without them.
