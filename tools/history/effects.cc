@@ -56,8 +56,9 @@ void Effects::revise_bounds(const std::vector<Trace>& explanations, Time now) {
       for (Version* version : get_bucket(write)) {
         if (!version->is_live() || !model_.is_same_value(version->value, write.value)) continue;
         version->first_end = std::max(version->first_end, trace.max_update_time);
-        if (trace.max_update_time < now)
-          version->closed_end = std::max(version->closed_end, trace.max_update_time);
+        // The next revision covers only later moments, and a source can still expire at an earlier one.
+        if (trace.min_update_time < now)
+          version->closed_end = std::max(version->closed_end, std::min(trace.max_update_time, now));
       }
     }
   }

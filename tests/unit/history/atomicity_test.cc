@@ -30,6 +30,21 @@ TEST(RenameCheck, ConcurrentRenamesMayChainButNotShareASource) {
   EXPECT_EQ(history.with(5, 50, Rename{"/d/f", "/h"}).check().get_verdict(), Verdict::violated);
 }
 
+TEST(RenameCheck, AnOpenRenameKeepsItsEffectWhenALaterReadShowsThatItsSourceWasReplaced) {
+  const auto history = HistoryBuilder{}
+                           .with(1, 2, Create{"/other"}, InodeReply{other_inode})
+                           .with(1, 2, Create{"/p"}, InodeReply{InodeId{13}})
+                           .with(1, 2, Create{"/q"}, InodeReply{InodeId{14}})
+                           .with(11, 30, Rename{"/d/f", "/source"})
+                           .with(12, 31, Rename{"/other", "/source"})
+                           .with(40, 400, Rename{"/p", "/target"})
+                           .with(50, 60, Stat{"/source"}, make_stat(other_inode))
+                           .with(70, 400, Rename{"/q", "/target"})
+                           .with(100, 110, Stat{"/target"}, make_stat(file_inode));
+  EXPECT_TRUE(history.with(10, 300, Rename{"/source", "/target"}).passes(Check::name));
+  EXPECT_TRUE(history.with(65, 300, Rename{"/source", "/target"}).violates(Check::atomic_rename));
+}
+
 TEST(RetryCheck, RefusedMutationHasNoEffect) {
   const auto history = HistoryBuilder{}.with(10, 20, SetSize{"/d/f", 7}, make_error(Status::retry));
   EXPECT_TRUE(history.with(30, 40, Stat{"/d/f"}, make_size_stat(0)).passes(Check::retry));
