@@ -159,3 +159,9 @@ checks, seeds 10,001 to 10,800 had no false violation.
 A generated history of 4,000 calls on nine names, 12 of them abandoned renames, took over 40 s and now takes 2.6 s. With 40 such renames, 20 of them within
 any 200 ms, it still takes over 12 s. Open renames can pass a file back and forth in the model, although each applies at most once. Excluding those cycles
 needs each version's set of writers, and is not built.
+
+## A false violation behind an open rename
+
+"A revision covers only the time since the last one" was unsound, which [seed 498](simulation-findings.md) showed. A revision kept an effect only if its last possible moment had already
+passed. But a later read can show that the effect's source had expired before that revision. The next revision then found no execution, and withdrew an effect that may have applied.
+Now each revision keeps every effect that can have applied before it. Seeds 1 to 3,000 then all passed, and none was undecided.
