@@ -62,7 +62,8 @@ Both builds ran at the same time. Pauses of the machine cut two late steps of ea
 | With this and the next section's changes | 732 | 785 | 792 | 830 | 830 | 830 | 830 | 830 |
 
 With 3 servers of 2 session and 2 shard loops, 5d4294d peaked at 700, 828, 828, 850, 861, 892 and 935 MiB at 10 to 70 million files. The new build, in steps of 5 million of which pauses cut most
-short, stayed at 850 from 15 to 45 million.
+short, stayed at 850 from 15 to 45 million. It then reached 914 at about 52 million, in a step with 340,000 creates/s on a nearly idle machine that ended with a pause of 2 minutes and new
+elections. The server with that peak had no heap profile, so this run alone does not prove a plateau. The script itself was not run again.
 
 The first test of this passed without the fix. Its busy cache evicted its own rows at once, so no index ever grew.
 
