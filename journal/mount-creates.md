@@ -86,3 +86,7 @@ frame that `call_site.cc` expects, which costs the saved calls. That was not det
 `AFileTakesTwoCallsAndItsRenameTwoMore` failed once under ThreadSanitizer, with 5 calls as the least of 20 samples. With 40 copies at once, a file took up to
 300 ms and 37 calls, about one for each 5 ms, which is the shortest interval of the write lock's polls. The test now takes up to 400 samples. That is weaker against
 a fault that adds a call only sometimes. A counter without the polls would need one sample, and is not built.
+
+That diagnosis was wrong: a new file's lock is polled every 50 ms. With the polls counted and subtracted, single runs still had 3 to 30 calls in place of 2. They were the passes that
+delete contents, which the tests' retention of 2 s starts every 200 ms. The test now has a retention of an hour, and checks each of 20 runs exactly. Two other sources of
+calls were removed from the product: a stack is read again once its thread sleeps, and a lookup that overtakes a release request no longer refreshes the file.

@@ -1,0 +1,69 @@
+# Races between the kernel's state and the cluster's
+
+The kernel decides parts of a system call from replies that another client can outdate. This entry has the faults of that kind that remained after the
+[fifth check](independent-check.md#fifth-check). Unless stated, the tests ran on Linux 7.3, at a load average of 40 to 180 on 32 cores.
+
+## Two equal renames
+
+The first fix recognized a rename by the caller's stack. A mount for one user has no stacks, and there the fault occurred 11 and 13 times in two runs of 60 s.
+A review of that fix found two more gaps: a caller that had not slept within 200 µs had no stack either, and User Mode Linux names the frame `sys_renameat2`.
+
+| Option | Result |
+|---|---|
+| `/proc/TID/syscall` alone | Yama can forbid it, and it does not tell a rename's source from its target |
+| Give the target another node id | Two kernel inodes for one open file, FIFO or directory. Not built |
+| Raise the target's generation | The kernel marks the old inode as bad, which fails its open files. Not built |
+| Probe the directory's lock | A waiting writer looks like a rename. Not built |
+| **Two consecutive lookups of a thread that find one inode** | Nearly every other call ends with another request, so only a rename and a few failing calls give that pattern |
+
+One `ESTALE` is too few: it only drops a stale dentry of the target, and the kernel looks again. With two, an `open` has no attempt left. So the mount first reads the
+caller's system call where it may. A table of the kernel's dentries would remove that [limit](../docs/reference/limits.md#renames-through-a-mount), and was not built.
+
+## A directory that was moved elsewhere
+
+An independent review found that 8 of 40 stats of a moved directory failed with `ESTALE` beside two threads of unrelated renames. `__d_unalias` only tries its locks,
+and those threads passed the lock to each other. These are runs of 20 to 25 s of that review's check, in which a client exchanges an ancestor every 20 to 600 ms.
+
+| Change, each with the earlier ones | `ESTALE` | Calls over 1.5 s |
+|---|---|---|
+| New renames wait for a move | 16 | Not counted |
+| They also wait for the repeated call's walk | 0 | 131 |
+| No move within a lookup | 73 | 0 |
+| A move back counts as a move | 22 | 0 |
+| **A walk confirms only the inode that it reached** | 1, for a move during the call | 0 |
+
+The second row's waits were an older fault, which had hidden the others by slowing the callers. After a failed revalidation the kernel looks the name up again, the mount
+began the move in that lookup, and the move waited 2 s for it. Since the first row, all renames waited too. A fixed delay of renames was written for the second row, and
+dropped before any run, because a loaded machine exceeds any short delay.
+
+## A watch during a failing create
+
+The kernel sends a failed `open`'s close event before its release request. So the permission check of a new watch waits for that request, or for the create's success.
+The check for watchers and the registration of a create now share a lock.
+
+## Zeros in a growing file
+
+`fuse_change_attributes` raises `i_size` before it drops the last page. A reader beside a thread of stats got 281 zeros during 300 remote appends.
+
+| Option | Result |
+|---|---|
+| Direct I/O for readers | Each small read would be a request. Not built |
+| Invalidate before the reply | The kernel then discards the reply's size, which breaks close-to-open consistency. Not built |
+| **Invalidate, and raise the size by storing the last byte** | No zeros, also on User Mode Linux 6.1. It is skipped while a page may be dirty |
+
+## A stat beside a truncation
+
+One stat in 33,398 calls had a size that another client had already seen replaced, while the truncation was returning on the same mount. Four threads of `fstat` then got the old size with the new
+mtime in 8 of 737 truncations, and a second mount never did. The mount's replies take both from one group, so the kernel is the likely cause; its source was not at hand.
+A getattr now waits until the truncating thread has left `fuse_do_setattr`, and 637 truncations gave no such pair. The guess that every stat before then is wrong was false:
+delaying that thread by a time slice gave 1 pair in 100.
+
+## `RWF_NOAPPEND`
+
+Since d138eb5 the mount remembers expired sizes, and took a write with `O_APPEND` at any of them for an append. It now reads the caller's arguments first. So each append
+whose offset is not the true size reads `/proc`; that cost was not measured.
+
+## Linux 7.3 and 6.1
+
+The mount's tests passed on 7.3 without a change, and `compare_system_calls.py` found no difference from ext4 in 2,742 cases. User Mode Linux 6.1 has no `/proc/TID/syscall`, so
+`ALookupOfAMovedFileAndARenameOfHardLinksSucceed` meets the limit above there, and a create takes a third call.
