@@ -67,3 +67,15 @@ whose offset is not the true size reads `/proc`; that cost was not measured.
 
 The mount's tests passed on 7.3 without a change, and `compare_system_calls.py` found no difference from ext4 in 2,742 cases. User Mode Linux 6.1 has no `/proc/TID/syscall`, so
 `ALookupOfAMovedFileAndARenameOfHardLinksSucceed` meets the limit above there, and a create takes a third call.
+
+## Rates after these changes
+
+Commit dc66fa6, 16 servers on one machine of 32 cores. The second and third runs of both commands ran beside each other, the reproduction scripts and compilers.
+
+| Run | `scripts/measure-scans 'ls -l big'`, target 25 s | `scripts/measure-mounts 1:300:20`, target 250 files/s |
+|---|---|---|
+| No other work | 14.6 s | 299 files/s, all jobs complete, job p99 170 ms |
+| Load average 34 | **37.4 s** | 298 files/s, all jobs complete, job p99 2,114 ms |
+| Load average 44 to 48 | **29.7 s** | **226 files/s, 80.3% complete** |
+
+No run had a violation. The earlier code was not measured beside them.
