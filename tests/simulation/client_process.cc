@@ -1,6 +1,7 @@
 #include "simulation/client_process.h"
 
 #include "common/base/check.h"
+#include "common/base/codec.h"
 #include "common/protocol/cluster_map.h"
 
 namespace fieldlock::simulation {
@@ -18,6 +19,7 @@ ClientProcess::ClientProcess(World& world, Network& network, History& history, s
 void ClientProcess::start() {
   session_ = ++history_.session_count;
   is_closed_ = false;
+  first_epochs_.clear();
   options_.seed = get_random().draw_seed();
   core_.emplace(start_loop(), static_cast<ClientTransport&>(*this), options_);
 }
@@ -110,9 +112,24 @@ void ClientProcess::connect(ServerId server) {
   connections_[server] = network_.connect(host_, *this, server);
 }
 
+void ClientProcess::record_first_epochs(std::string_view frame) {
+  for (Decoder decoder{frame}; !decoder.is_at_end();) {
+    ClientMessage message;
+    check(decoder.read(message), "a client's frame is well-formed");
+    const auto* call = std::get_if<Call>(&message);
+    if (call == nullptr) continue;
+    const auto* mutation = std::get_if<Mutation>(&call->body);
+    if (const auto* read = std::get_if<ReadCall>(&call->body);
+        read != nullptr && !read->chained_mutations.empty())
+      mutation = &read->chained_mutations.front();
+    if (mutation != nullptr) first_epochs_.try_emplace(mutation->sequence, mutation->epoch);
+  }
+}
+
 void ClientProcess::send(ServerId server, std::string_view frame) {
   check(connections_.contains(server), "a session sends only on an open connection");
   check(frame.size() <= max_client_frame_bytes, "a client's frame has at most max_client_frame_bytes");
+  record_first_epochs(frame);
   network_.send_to_server(connections_.at(server), std::string{frame});
 }
 

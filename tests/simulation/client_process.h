@@ -4,6 +4,7 @@
 
 #include "client/session_core.h"
 #include "common/json/call_json.h"
+#include "common/protocol/client_messages.h"
 #include "simulation/network.h"
 #include "simulation/process.h"
 
@@ -43,6 +44,11 @@ class ClientProcess final : public Process, public ClientEndpoint, private Clien
   [[nodiscard]] TimePoint get_local_time() { return get_scheduler().get_time(); }
   [[nodiscard]] std::uint64_t get_session() const { return session_; }
   [[nodiscard]] std::uint64_t get_last_sequence() const { return core_->get_last_sequence(); }
+  /// Returns the request epoch of this session's first send of `mutation`. A refused mutation gets a new one.
+  [[nodiscard]] std::uint32_t get_first_epoch(const Mutation& mutation) const {
+    const auto epoch = first_epochs_.find(mutation.sequence);
+    return epoch != first_epochs_.end() ? epoch->second : mutation.epoch;
+  }
   [[nodiscard]] Network::Host get_host() const { return host_; }
   [[nodiscard]] std::optional<ServerId> get_server() const {
     return core_ ? core_->get_server() : std::nullopt;
@@ -57,6 +63,7 @@ class ClientProcess final : public Process, public ClientEndpoint, private Clien
   void close(ServerId server) override;
 
   Callback<AnyReply> begin_call(HistoryRecord record, Continuation continuation);
+  void record_first_epochs(std::string_view frame);
   void add_record(HistoryRecord record);
 
   Network& network_;
@@ -66,6 +73,7 @@ class ClientProcess final : public Process, public ClientEndpoint, private Clien
   std::uint64_t session_ = 0;
   bool is_closed_ = false;
   std::map<ServerId, ConnectionId> connections_;
+  std::map<std::uint64_t, std::uint32_t> first_epochs_;  ///< By sequence.
   std::list<HistoryRecord> open_calls_;
   std::optional<SessionCore> core_;
 };

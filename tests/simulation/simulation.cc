@@ -99,7 +99,7 @@ class Simulation {
         std::ranges::max_element(servers_, {}, &ServerProcess::get_max_request_epoch)
             ->get_max_request_epoch();
     return can_result_expire(configuration_.node.authority.results, mutation, request_epoch,
-                             client.get_last_sequence());
+                             client.get_last_sequence(), client.get_first_epoch(mutation));
   }
 
   bool wait_until(std::string_view expectation, const std::function<bool()>& is_done,

@@ -89,13 +89,15 @@ TEST(Simulation, PromisesHoldWithSmallResultLimits) {
 
 TEST(Simulation, OnlyAnExceededLimitExplainsAnExpiredResult) {
   const Mutation mutation{.sequence = 10, .epoch = 20};
-  EXPECT_FALSE(can_result_expire({}, mutation, 200, 1000));
-  EXPECT_FALSE(can_result_expire({.retention_epoch_count = 4}, mutation, 24, 1000));
-  EXPECT_TRUE(can_result_expire({.retention_epoch_count = 4}, mutation, 25, 10));
-  EXPECT_FALSE(can_result_expire({.max_row_count = 6, .min_idle_epoch_count = 1}, mutation, 20, 1000));
-  EXPECT_TRUE(can_result_expire({.max_row_count = 6, .min_idle_epoch_count = 1}, mutation, 21, 10));
-  EXPECT_FALSE(can_result_expire({.max_client_row_count = 3}, mutation, 200, 11));
-  EXPECT_TRUE(can_result_expire({.max_client_row_count = 3}, mutation, 20, 12));
+  EXPECT_FALSE(can_result_expire({}, mutation, 200, 1000, 20));
+  EXPECT_FALSE(can_result_expire({.retention_epoch_count = 4}, mutation, 24, 1000, 20));
+  EXPECT_TRUE(can_result_expire({.retention_epoch_count = 4}, mutation, 25, 10, 20));
+  EXPECT_FALSE(can_result_expire({.max_row_count = 6, .min_idle_epoch_count = 1}, mutation, 20, 1000, 20));
+  EXPECT_TRUE(can_result_expire({.max_row_count = 6, .min_idle_epoch_count = 1}, mutation, 21, 10, 20));
+  EXPECT_TRUE(can_result_expire({.max_row_count = 6, .min_idle_epoch_count = 1}, mutation, 20, 10, 19));
+  EXPECT_FALSE(can_result_expire({.retention_epoch_count = 4}, mutation, 24, 1000, 1));
+  EXPECT_FALSE(can_result_expire({.max_client_row_count = 3}, mutation, 200, 11, 20));
+  EXPECT_TRUE(can_result_expire({.max_client_row_count = 3}, mutation, 20, 12, 20));
 }
 
 }  // namespace
