@@ -87,9 +87,9 @@ twice that of 5ced838; the cause of the rise was not investigated.
 
 ## Two faults of the checks, found by workers that create, rename and unlink
 
-Neither is fixed, and neither is a wrong answer of the servers.
+Neither is a wrong answer of the servers.
 
 - **Seed 498 of 97f29b8** is a false violation. A resent rename from `h` to `g` stays open for 200 ms and applies just after one from `g` to `h`, and the checker drops
   the version "`h` is absent". The same history passes if that rename merely ends earlier.
 - **A result "expired within the limits"** in one seed with small result limits, on a build shortly before that commit. A refused mutation keeps its sequence but takes a
-  new request epoch at each send, and an eviction then raised its session's floor above it. The answer, `unknown`, is safe. `can_result_expire` should judge evictions by the epoch of the first send.
+  new request epoch at each send, and an eviction then raised its session's floor above it. The answer, `unknown`, is safe. `can_result_expire` now judges evictions by the epoch of the first send; that seed was not replayed with it.
