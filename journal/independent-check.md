@@ -485,3 +485,120 @@ This covers `feb468f` to `30aff5a`, after which only formatting changed before `
 | `KernelSizeTest` | The same expectations, where a forgotten size is now an expired one, and three more tests |
 | `NeitherAnOpenNorAnInotifyWatcherIsAheadOfTheCommit` | As strict. A watched directory defers no create any more, and a new test keeps the deferred case of the `open` |
 | `models/` | Only `chained_mutation.pml` is new |
+
+## Sixth check
+
+A model that had written none of the code checked `5d4294d` to `61f73f4` with a new recorder and checker, which are kept outside the project. It fixed nothing itself.
+**It found two faults of the mount**, which are fixed. It found no wrong answer of the servers or the library.
+
+### Method
+
+About 140 sessions of `fieldlock batch`, and 50 threads on three mounts, record each call with its times. The mounts are root's, or those of uid 1000. A quarter of the library's
+mutations have timeouts of 1 to 200 ms, and are resent after `unknown`. The checker searches for a linearization of each group of five names in two fragmented directories, together with
+the link counts, sizes and modes of their inodes. Each record ends with two listings of the whole tree, after 5 s of quiet and after a crash of all servers, and with a scrub.
+
+A run has 20 to 75 s of load on 3 to 16 servers, each with its own network namespace and file system. They have one loop, or 2 session and 2 shard loops, or counts drawn at each start. The faults are:
+
+- f servers killed, paused, partitioned in one or both directions, or restarted with empty disks; all killed; links cut or reset; 6% packet loss; lost replies; clients cut from f servers.
+- f old disks, while the only current server is cut off.
+- **Power loss** of all servers: each ext4 image is shut down without a flush, and mounted again.
+- Flipped bits, copied pages or truncation in the tables of f **running** servers. All 8 such servers of the final runs found the damage by themselves, before any scrub.
+- f or all disks full, also with a kill; a burst from 400 more sessions, with a kill.
+- Adding, draining, replacing and removing a server, each with a kill.
+- A client with grants paused or cut off; a mount killed, or paused for 2.5 or 11.5 s; mounts with a timeout of 400 ms.
+
+### Faults found
+
+None of these needs an injected fault.
+
+| Fault | Evidence | State |
+|---|---|---|
+| **A directory that another client had moved gave `ESTALE` by its new path**, while unrelated renames ran on the mount | 8 of 40 stats on `5d4294d`; 134 of 1,718 calls below an ancestor that is exchanged every 20 to 600 ms | Fixed by `e064ac2` and `f56b777`: 0 of 40. Six calls of the final runs still failed, each while a further exchange ran |
+| **Such a lookup waited 2 s for itself.** After `e064ac2`, all renames of that mount waited with it | 30 times in 42 s | Fixed by `f56b777` |
+| Two equal renames both succeeded on mounts for one user, as was documented | 11 and 13 times in two runs | Fixed by `e064ac2`: 0 in the final runs |
+| `check-history` rejected a valid history, which the simulator's seed 498 had produced | A valid order exists, and the history passed with a narrower interval of one rename | Fixed by `27ceb12` |
+
+The checker only counts `ESTALE` of a racing call on a mount, as a call that changed nothing. One rename of a file gave it in the final runs, on a mount by root; `limits.md` does not list that case.
+It also accepts `EIO` from a reader of a mapped file while a write-back of that file times out on the same mount, which happened twice.
+
+### Promises and counts
+
+On commit `61f73f4`, 14 runs with 141 faults gave **no violation** in 4,207,091 calls, of which 423,091 were on mounts and 121,830 were resent. The load average was 62 to 113 on 32 cores.
+
+| Promise | Check | Cases |
+|---|---|---|
+| P1, P2, P5 | A file's create, size and rename across shards, the stats, links, renames and unlinks that follow, and both final listings have a linearization | 2,278,490 |
+| P2, P5 | So have racing creates, links, unlinks, renames, exchanges, chmods and stats | 509,113 |
+| P2, P3 | A size, an owner and an xattr are never stale, also for a paused or cut-off holder | 1,024,372; 365,725 cached |
+| P2 | A stat or a create follows its ancestor's chmod; its ancestor's exchange | 110,532; 130,828 |
+| P5 | A create below such an ancestor applies once, and never after an error or `retry` | 60,587 |
+| P2, P5 | A sole writer's mutation has its expected result; so has the next stat, by any of its clients | 330,553; 141,675 |
+| P2, S2 | File and byte counts are between the acknowledged and the started changes | 220,201; 109,783 exact |
+| P2 | A listing has each lasting name once, and no absent name | 2,515 |
+| P1 | An uncached xattr is right, also beside damaged tables | 36,901 |
+| P3 | No two increments under an explicit lock write the same value | 16,537 |
+| P4 | Totals equal a recount in both final listings; those of a quiet subtree, 30 levels up, are exact within 5 s | 33,628; 2,720 |
+| S3 | Exactly one succeeds of opposing directory renames; of equal renames; of an `rmdir` and a rename into that directory | 7,661; 7,651; 7,630 |
+| Scrub | A cut under load and faults, or the final one, has no problem | 174 |
+| Mount | A closed append is in the file once, whole and in order | 17,900 |
+| Mount | An `open` sees a replaced file; a rewritten one beside open readers; each mount's bytes of a shared mapping | 13,249; 3,876; 39,750 |
+| File locks | No two increments under `flock`, or under POSIX and OFD ranges, write the same value | 15,537 |
+
+The servers' counters show 6,127 redirects and 284 last-agent unlinks since their last restarts, in 12 of these runs. An earlier build that always used a last agent passed 341,505 calls under 19 faults.
+
+### Controls
+
+Each of 49 falsifications of a passing record, which cover all 28 checks, was rejected in 5 of 5 trials. Three bugs were also planted:
+
+| Planted bug | Violations |
+|---|---|
+| A read does not wait for a prepared transaction | 277, in 4 checks |
+| The journal is not synced | 1,297, in 11 checks, after power losses |
+| A client doubles its lease | **None at first.** A session that misses its cache leaves its silent server and drops the cache. Sessions that read only one key were added, and gave 436 |
+
+Some servers found damage after a power loss. They were exactly those whose old disks the harness had just restored, without a sync. With that sync, none did in 7 power losses.
+
+### Long waits
+
+These are the longest waits of a library call within a fault, on 5 and 16 servers. Calls that queue for an explicit lock are omitted.
+
+| Fault | Count | Longest wait | A write behind a dead client's lock |
+|---|---|---|---|
+| One link cut or reset, in one or both directions | 14 | 0.51 to 0.87 s | 1.53 to 2.03 s |
+| f servers partitioned in both directions | 5 | 1.99 to 2.29 s | 1.90 and **3.41 s** |
+| They receive nothing | 6 | 1.67 to 2.34 s | **3.33 and 3.36 s** |
+| They cannot send | 5 | 2.32 to 2.40 s | **3.74 and 3.79 s** |
+
+The last column is a separate run. One cut link meets its limit of 3 s. Two causes lengthen a partition, and neither is changed:
+
+- **Two leases run in series.** `WriteBarrier::clear` waits for the recovery of grants before it recalls a write lock or starts to break an explicit lock. A write behind a dead holder thus takes an election and two
+  leases, which P3 allows; on `5d4294d` that took up to 4.45 s. It explains the one wait over 3 s within a partition under load, and fits the fifth check's waits just after a killed mount. That check's 4.31 s had no recorded cause.
+- **A server counts a peer for one lease after its last frame** (`is_connected_to_quorum`), although Raft steps down after 0.6 s. If only its output is cut, frames keep arriving for a while. Its sessions then
+  stayed for up to 2.9 s on `5d4294d`. This cause comes from reading the code and the logs.
+
+Some writes waited up to 3.35 s when a server was killed during a removal, while the logs showed the recovery of grants after successive changes of leader.
+
+### Not checked
+
+Clock drift, network delay (the kernel has no `netem`), a disk that loses or tears synced writes, a data directory on NFS, other kernels, peak load, expired results, S1's 5,000 holders, S3's hundreds of renames
+(the bursts are checked only by totals and scrubs), a holder that renews without releasing, the limit of 1 s on totals, backups, upgrades, `io_uring`, `inotify`, callers in another PID namespace, shared file locks, and the order of lock waiters.
+The exact expiry of a lease shows only as a stale read.
+
+### Changed tests
+
+This covers `767029b`, and `647d971` to `c9624ce`. Nothing had to be restored.
+
+| Change | Finding |
+|---|---|
+| `AFileTakesTwoCallsAndItsRenameTwoMore` | `5d4294d` was weaker: one of up to 400 runs had to have the count, instead of one of 20. Since `e064ac2` it is stricter than both: every run must, apart from a bounded number of polls |
+| `can_result_expire`, `c9624ce` | **Wider**, for an eviction of a mutation that was refused and sent again, and only with small limits. That matches the product, whose answer is a safe `unknown`. It was not replayed on the build whose seed failed |
+| The simulator's new workers and options, `97f29b8` | No check changed, and three more counters are required. They change the run of existing seeds |
+| The history checker, `27ceb12` | As strict. Of 1,200 falsified histories, the old and the new checker rejected the same 1,104 |
+| ThreadSanitizer omits eight suites, `49c97ed` | Only `simulation_test` mentions threads, and its run under that sanitizer was already omitted. Four checks of the newer clang-tidy are off |
+| `AScanThatEndsEarlyWithoutAnErrorIsDamage` | As strict: its damage now precedes the checksums, and `TableDamageTest` covers tables without them |
+| `BalancerTest` | Its cases of a redirect by delay alone went with that behaviour, and one now forbids it. Not a fault test |
+| `CompressesRepetitiveValuesAndRejectsTruncation` | It requires a ratio of 4 instead of 100, because the product now limits the ratio to 16. A new test checks that limit |
+| `MountRaces`, `MountAppends`, `FindsADirectoryThatWasMovedElsewhereBesideStreamsOfChanges`, `compare_system_calls.py`, `SeriesTest`, `StagedUnlinkTest`, `RowCacheTest`, `RemoteInodeTest` | Stricter |
+| `WorkQueueTest`, `AdmissionTest`, `PacingTest`, `TwoPhaseCommitTest`, `MountBenchmark` | The same expectations, with new interfaces or formatting |
+| `ALookupOfAnExchangedDirectoryDoesNotWaitForItself` | New. It compares the fastest of five lookups with 2 s, so it is a timed test with a wide margin |
+| `767029b` | It changed no test. No fault found by reading |
