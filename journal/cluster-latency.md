@@ -53,7 +53,7 @@ Single runs on the first set, against 19.4 / 32.5 at 50,000 files/s and 28.2 / 4
   mean of 10, and it served an eighth of the directory. `move_slow_leaders` ([leader-balance.md](leader-balance.md)) was not tried on those machines.
 - **`many-sessions`.** No thread of a server was much over 40% busy. A session has one worker and 1.25 Poisson arrivals a second, so with jobs of 50 to 80 ms, 6 to 10% of
   the creates first wait for their session's previous job. The create's p99 is thus about one call plus most of a job: 100 ms in a run whose `set_size` had 46.
-  That cause is inferred; a run with even arrivals was not made. Only shorter calls can help, and a session with one call cannot share packets. Two short runs did count, with 72 and 80 ms,
+  [Runs with even arrivals](large-runs.md#the-cause) later confirmed that cause. Only shorter calls can help, and a session with one call cannot share packets. Two short runs did count, with 72 and 80 ms,
   but only because a disturbed echo had raised their tail to the cap.
 - **Segments.** Fieldlock's sockets have 9 for each file, and the machines count 34. An echo of the clients' calls alone counts 30 ([link-batching.md](link-batching.md)). At
   100,000 files/s the machines count 21.
