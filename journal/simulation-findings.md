@@ -90,6 +90,6 @@ twice that of 5ced838; the cause of the rise was not investigated.
 Neither is a wrong answer of the servers.
 
 - **Seed 498 of 97f29b8** is a false violation. A resent rename from `h` to `g` stays open for 200 ms and applies just after one from `g` to `h`, and the checker drops
-  the version "`h` is absent". The same history passes if that rename merely ends earlier.
+  the version "`h` is absent". The same history passes if that rename merely ends earlier. [That is fixed](history-checker.md#a-false-violation-behind-an-open-rename).
 - **A result "expired within the limits"** in one seed with small result limits, on a build shortly before that commit. A refused mutation keeps its sequence but takes a
   new request epoch at each send, and an eviction then raised its session's floor above it. The answer, `unknown`, is safe. `can_result_expire` now judges evictions by the epoch of the first send; that seed was not replayed with it.
