@@ -36,6 +36,9 @@ The second row's waits were an older fault, which had hidden the others by slowi
 began the move in that lookup, and the move waited 2 s for it. Since the first row, all renames waited too. A fixed delay of renames was written for the second row, and
 dropped before any run, because a loaded machine exceeds any short delay.
 
+The test with two moved directories on one path then still failed 22 of 70 runs under AddressSanitizer, at a load average of about 70. A rename that had finished its
+walks, but had not yet taken its lock, let the first move pass and then blocked the second. The repeated call now first waits for such renames, and 100 of 100 runs passed at that load.
+
 ## A watch during a failing create
 
 The kernel sends a failed `open`'s close event before its release request. So the permission check of a new watch waits for that request, or for the create's success.

@@ -235,6 +235,7 @@ bool try_answer_locked_lookup(const Request& request, const EntryName& name) {
 
 void handle_lookup(const Request& request, fuse_ino_t directory, const char* name) {
   const EntryName entry_name{InodeId{directory}, name};
+  request.file_system.dentry_updater.get_pending_moves().record_request(request.deadline.caller_thread_id);
   // After a failed revalidation the kernel looks the same name up again, and a move would wait for that
   // lookup. With the kernel's checks, a repeated call starts with a getattr.
   if (!request.file_system.has_kernel_checks && !request.file_system.directories.is_moving_to(entry_name))
@@ -346,6 +347,7 @@ void get_directory_attributes(const Request& request, InodeId directory) {
 
 void handle_getattr(const Request& request, fuse_ino_t number, fuse_file_info* /*info*/) {
   const InodeId inode{number};
+  request.file_system.dentry_updater.get_pending_moves().record_request(request.deadline.caller_thread_id);
   run_deferred_move(request, inode);
   wait_for_deferred_rename(request);
   FileSystem& file_system = request.file_system;

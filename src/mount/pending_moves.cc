@@ -25,10 +25,29 @@ PendingMoves::Scope::~Scope() {
 }
 
 void PendingMoves::start_last_walk(pid_t thread_id) {
-  const std::scoped_lock lock{mutex_};
-  last_walks_.try_emplace(thread_id, ++latest_sequence_).first->second.expiry_time =
-      BootClock::now() + max_walk_duration;
+  std::unique_lock lock{mutex_};
+  Walk& walk = last_walks_.try_emplace(thread_id, ++latest_sequence_).first->second;
+  walk.expiry_time = BootClock::now() + max_walk_duration;
   has_last_walks_ = true;
+  const auto is_earlier_rename = [sequence = walk.sequence](const auto& rename) {
+    return rename.second.sequence < sequence && BootClock::now() < rename.second.expiry_time;
+  };
+  wait_until_deadline(condition_, lock,
+                      [&] { return std::ranges::none_of(rename_walks_, is_earlier_rename); });
+}
+
+void PendingMoves::record_request(pid_t thread_id) {
+  if (!has_rename_walks_) return;
+  const std::scoped_lock lock{mutex_};
+  if (rename_walks_.erase(thread_id) != 0 && has_last_walks_) condition_.notify_all();
+  has_rename_walks_ = !rename_walks_.empty();
+}
+
+void PendingMoves::add_rename_walk(pid_t thread_id, std::uint64_t sequence) {
+  const TimePoint now = BootClock::now();
+  std::erase_if(rename_walks_, [&](const auto& rename) { return rename.second.expiry_time < now; });
+  rename_walks_[thread_id] = {sequence, now + max_walk_duration};
+  has_rename_walks_ = true;
 }
 
 void PendingMoves::end_walk(pid_t thread_id) {
@@ -43,11 +62,12 @@ void PendingMoves::end_walk(pid_t thread_id) {
 
 void PendingMoves::wait_for_moves(InodeId directory, bool is_rename, pid_t thread_id) {
   std::unique_lock lock{mutex_};
+  const std::uint64_t last_sequence = latest_sequence_;
+  if (is_rename) add_rename_walk(thread_id, last_sequence);
   // The walk of a move can pass through the old parent.
   if ((old_parents_.empty() && last_walks_.empty()) || last_walks_.contains(thread_id) ||
       is_own_thread(thread_id))
     return;
-  const std::uint64_t last_sequence = latest_sequence_;
   const auto is_conflicting_move = [&](const auto& move) {
     return move.first <= last_sequence && (is_rename || move.second == directory);
   };
@@ -58,6 +78,7 @@ void PendingMoves::wait_for_moves(InodeId directory, bool is_rename, pid_t threa
     return std::ranges::none_of(old_parents_, is_conflicting_move) &&
            std::ranges::none_of(last_walks_, is_conflicting_walk);
   });
+  if (is_rename) add_rename_walk(thread_id, last_sequence);  // Restarts its timeout.
 }
 
 }  // namespace fieldlock::mount

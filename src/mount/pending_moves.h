@@ -33,25 +33,32 @@ class PendingMoves {
 
   /// The kernel repeats a call only once, and that attempt may have to move further dentries. So renames also
   /// wait from the first of these two calls to the second, or for 500 ms if the walk's end sends no request.
+  /// The first waits for each earlier rename that has no lock yet, or throws EAGAIN if the request must end.
   void start_last_walk(pid_t thread_id);
   void end_walk(pid_t thread_id);
+  /// Must precede each lookup and getattr. A rename then holds its locks, or has a further step to walk.
+  void record_request(pid_t thread_id);
 
   /// Delays a path walk through `directory`, which holds no lock, for the conflicting moves that have
   /// started. Throws EAGAIN if the request must end first.
   void wait_for_moves(InodeId directory, bool is_rename, pid_t thread_id);
 
  private:
-  struct LastWalk {
+  struct Walk {
     std::uint64_t sequence = 0;
     TimePoint expiry_time;
   };
 
+  void add_rename_walk(pid_t thread_id, std::uint64_t sequence);
+
   std::atomic<bool> has_last_walks_ = false;
+  std::atomic<bool> has_rename_walks_ = false;
   std::mutex mutex_;
   std::condition_variable condition_;
   std::uint64_t latest_sequence_ = 0;
   std::map<std::uint64_t, InodeId> old_parents_;  ///< By sequence.
-  std::map<pid_t, LastWalk> last_walks_;
+  std::map<pid_t, Walk> last_walks_;
+  std::map<pid_t, Walk> rename_walks_;  ///< Their latest step may be the last before the locks.
 };
 
 }  // namespace fieldlock::mount
