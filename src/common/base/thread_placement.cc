@@ -21,6 +21,7 @@ constexpr int background_niceness = 5;
 
 /// 0 while placement is off.
 std::atomic<std::size_t> host_event_loop_count = 0;
+HostPosition host_position;
 
 const std::vector<int>& get_usable_cores() {
   static const std::vector<int> cores = [] {
@@ -75,11 +76,20 @@ CoreRange get_core_range(ThreadRole role, std::size_t core_count, std::size_t ev
   }
 }
 
+CoreRange get_journal_core_range(std::size_t core_count, HostPosition position) {
+  const CoreRange range = get_core_range(ThreadRole::journal, core_count, 0);
+  const std::size_t range_size = range.end - range.begin;
+  if (position.server_count <= 2 * range_size) return range;
+  const std::size_t core = range.end - 1 - (position.server_index % ((range_size + 1) / 2));
+  return {core, core + 1};
+}
+
 std::size_t get_usable_core_count() { return std::max<std::size_t>(get_usable_cores().size(), 1); }
 
-bool enable_thread_placement(std::size_t event_loop_count) {
+bool enable_thread_placement(std::size_t event_loop_count, HostPosition position) {
   if (get_usable_core_count() < std::max(min_core_count, 2 * event_loop_count) || !set_realtime(true))
     return false;
+  host_position = position;
   host_event_loop_count = event_loop_count;
   place_thread(ThreadRole::worker);
   return true;
@@ -108,10 +118,12 @@ void place_thread(ThreadRole role) {
   if (role == ThreadRole::background)
     setpriority(PRIO_PROCESS, static_cast<id_t>(gettid()), background_niceness);
   if (host_event_loop_count == 0) return;
+  const CoreRange range = role == ThreadRole::journal
+                              ? get_journal_core_range(get_usable_core_count(), host_position)
+                              : get_core_range(role, get_usable_core_count(), host_event_loop_count);
   // It fails if those cores have left the process's cpuset. The thread then must not displace others
   // anywhere.
-  const bool is_confined =
-      confine_thread(get_core_range(role, get_usable_core_count(), host_event_loop_count));
+  const bool is_confined = confine_thread(range);
   set_realtime(is_confined && role < ThreadRole::worker);
 }
 

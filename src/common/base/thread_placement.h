@@ -31,12 +31,22 @@ struct CoreRange {
 /// `core_count` must be at least 4.
 [[nodiscard]] CoreRange get_core_range(ThreadRole role, std::size_t core_count, std::size_t event_loop_count);
 
+/// The position of a server among those of its host.
+struct HostPosition {
+  std::size_t server_index = 0;
+  std::size_t server_count = 1;
+};
+
+/// Returns the cores of one server's journal. Many journals get one fixed core each, and use few cores,
+/// because migrations and wakeups of idle cores would cost them as much as their work.
+[[nodiscard]] CoreRange get_journal_core_range(std::size_t core_count, HostPosition position);
+
 /// Returns the number of cores that the process could use when it started.
 [[nodiscard]] std::size_t get_usable_core_count();
 
 /// Turns placement on, unless the host's `event_loop_count` loops need more than half of the cores or the
 /// process may not use real-time priority. Returns whether it is on. Call it before any thread starts.
-bool enable_thread_placement(std::size_t event_loop_count);
+bool enable_thread_placement(std::size_t event_loop_count, HostPosition position = {});
 
 /// Keeps the calling thread, and those that it starts, off the cores of the event loops and the journals of
 /// local servers. The kernel often wakes a thread on such a core, where it then waits behind a real-time

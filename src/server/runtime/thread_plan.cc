@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <span>
 
 #include "common/base/thread_placement.h"
 #include "server/runtime/cpu_capacity.h"
@@ -18,6 +19,13 @@ constexpr std::uint32_t max_default_shard_loop_count = 8;
 
 bool is_loopback(const std::string& host) {
   return host.starts_with("127.") || host == "::1" || host == "localhost";
+}
+
+std::uint32_t count_local_addresses(const ServerConfig& config, std::span<const Address> addresses) {
+  const std::string& host = config.peer_addresses.at(std::to_underlying(config.server)).host;
+  return std::ranges::count_if(addresses, [&](const Address& address) {
+    return address.host == host || (is_loopback(address.host) && is_loopback(host));
+  });
 }
 
 std::vector<unsigned> subtract_cpus(const std::vector<unsigned>& cpus,
@@ -36,10 +44,7 @@ OrError<> check_loop_cpus(const ServerConfig& config) {
 }
 
 std::uint32_t count_local_servers(const ServerConfig& config) {
-  const std::string& host = config.peer_addresses.at(std::to_underlying(config.server)).host;
-  return std::ranges::count_if(config.peer_addresses, [&](const Address& address) {
-    return address.host == host || (is_loopback(address.host) && is_loopback(host));
-  });
+  return count_local_addresses(config, config.peer_addresses);
 }
 
 LoopOptions plan_loops(const ServerConfig& config, double cpu_capacity) {
@@ -73,9 +78,10 @@ void set_up_thread_placement(const ServerConfig& config, const LoopOptions& loop
   if (!config.loop_cpus.empty())
     return set_allowed_cpus(subtract_cpus(list_allowed_cpus(), config.loop_cpus));
   if (!config.uses_realtime_threads) return;
-  const std::size_t loop_count = std::size_t{count_local_servers(config)} * loops.get_loop_count();
+  const auto earlier_addresses = std::span{config.peer_addresses}.first(std::to_underlying(config.server));
+  const HostPosition position{count_local_addresses(config, earlier_addresses), count_local_servers(config)};
   log_info(
-      enable_thread_placement(loop_count)
+      enable_thread_placement(position.server_count * loops.get_loop_count(), position)
           ? "event loops and the journal run with real-time priority"
           : "all threads run with normal priority; real-time priority needs RLIMIT_RTPRIO or CAP_SYS_NICE, "
             "4 cores, and 2 cores for each server of this host");

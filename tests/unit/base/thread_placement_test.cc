@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <map>
+
 namespace fieldlock {
 namespace {
 
@@ -29,6 +31,23 @@ TEST(ThreadPlacementTest, DispatchersGetCoresBetweenThoseOfTheGeneratorAndTheJou
     ASSERT_EQ(range.begin, get_core_range(ThreadRole::generator, core_count, 1).end) << core_count;
     ASSERT_EQ(range.end, get_core_range(ThreadRole::journal, core_count, 1).begin) << core_count;
     ASSERT_LT(range.begin, range.end) << core_count;
+  }
+}
+
+TEST(ThreadPlacementTest, SpreadsManyJournalsOverFixedJournalCores) {
+  for (std::size_t core_count = 6; core_count <= 128; ++core_count) {
+    const CoreRange allowed = get_core_range(ThreadRole::journal, core_count, 0);
+    EXPECT_EQ(get_journal_core_range(core_count, {}).begin, allowed.begin);
+    EXPECT_EQ(get_journal_core_range(core_count, {}).end, allowed.end);
+    const std::size_t server_count = core_count / 2;
+    std::map<std::size_t, std::size_t> journal_counts;
+    for (std::size_t index = 0; index < server_count; ++index) {
+      const CoreRange range = get_journal_core_range(core_count, {index, server_count});
+      ASSERT_EQ(range.end, range.begin + 1) << core_count;
+      ASSERT_GE(range.begin, allowed.begin) << core_count;
+      ASSERT_LE(range.end, allowed.end) << core_count;
+      ASSERT_LE(++journal_counts[range.begin], 11) << core_count;
+    }
   }
 }
 
