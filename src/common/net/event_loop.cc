@@ -54,7 +54,6 @@ void EventLoop::post(Action action) {
     posted_actions_.push_back(std::move(action));
     needs_wake = std::exchange(needs_wake_, false);
   }
-  post_condition_.notify_one();
   if (needs_wake) eventfd_write(wake_event_.get(), 1);
 }
 
@@ -83,16 +82,8 @@ void EventLoop::remove_watcher(int descriptor) {
 }
 
 void EventLoop::run_iteration() {
-  if (throttled_actions_.empty() && !scheduler_.get_work_queue().has_backlog()) {
-    const Duration pace = pacer_.get_delay(BootClock::now());
-    const Duration timeout =
-        std::min(scheduler_.get_next_deadline(), poll_time_ + input_delay_) - BootClock::now();
-    if (pace == 0s && timeout > 0s) {
-      std::unique_lock lock{mutex_};
-      post_condition_.wait_for(lock, timeout, [this] { return !posted_actions_.empty(); });
-    }
-    std::this_thread::sleep_for(pace);
-  }
+  if (throttled_actions_.empty() && !scheduler_.get_work_queue().has_backlog())
+    std::this_thread::sleep_for(pacer_.get_delay(BootClock::now()));
   pause_within_realtime_budget();
   poll_watchers(prepare_sleep());
   {

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <atomic>
-#include <condition_variable>
 #include <cstdint>
 #include <deque>
 #include <memory>
@@ -98,11 +97,6 @@ class EventLoop {
   std::deque<Action> throttled_actions_;
   std::vector<Action> running_actions_;
 
- public:
-  Duration input_delay_{};
-
- private:
-  std::condition_variable post_condition_;
   std::mutex mutex_;
   std::vector<Action> posted_actions_;  ///< Guarded by mutex_.
   bool needs_wake_ = false;             ///< Guarded by mutex_.

@@ -61,7 +61,7 @@ class MeshEndpoint {
   template <class Message>
   void send(Endpoint destination, Channel channel, const Message& message,
             Urgency urgency = Urgency::immediate) {
-    send_within(urgency == Urgency::deferred ? 50ms : Duration{}, destination, channel, message);
+    send_within(urgency == Urgency::deferred ? max_deferral : Duration{}, destination, channel, message);
   }
 
   /// The message leaves with the next frame to `destination.server`, or after `max_delay`.

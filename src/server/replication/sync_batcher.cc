@@ -5,6 +5,7 @@
 namespace fieldlock {
 namespace {
 
+constexpr Duration lazy_sync_delay = 10ms;
 constexpr Duration slow_sync_duration = 300ms;
 /// A disk counts as slow for this long after a slow sync, so that leadership does not oscillate.
 constexpr Duration slow_period_duration = 3s;
@@ -32,7 +33,7 @@ void SyncBatcher::flush() {
   if (!first_append_time_ || sync_start_time_) return;
   if (!is_sync_due_) {
     if (!std::exchange(is_lazy_timer_set_, true))
-      lazy_timer_ = {scheduler_, *first_append_time_ + 50ms, [this] { request_sync(); }};
+      lazy_timer_ = {scheduler_, *first_append_time_ + lazy_sync_delay, [this] { request_sync(); }};
     return;
   }
   lazy_timer_.cancel();

@@ -104,7 +104,6 @@ void NodeHost::start_loop(LoopId id) {
   loop.set_flush_hook([this, id, &loop] {
     node_.record_iteration(id, loop.get_last_iteration_duration());
     node_.flush(id);
-    if (id == peer_loop) loop.input_delay_ = storage_.journal.journal->is_syncing() ? 600us : 0us;
   });
   if (id == peer_loop) return;
   threads_[std::to_underlying(id) - 1].start(get_loop_name(loop_options_, id), [] {

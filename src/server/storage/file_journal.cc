@@ -63,8 +63,6 @@ void FileJournal::sync(Action on_synced) {
       });
 }
 
-bool FileJournal::is_syncing() const { return state_->is_syncing; }
-
 void FileJournal::trim(JournalSequence sequence) {
   state_->trim_sequence = std::clamp(sequence, state_->trim_sequence, state_->next_sequence);
 }

@@ -39,7 +39,6 @@ class FileJournal final : public Journal {
 
   JournalSequence append(JournalRecord record) override;
   void sync(Action on_synced) override;
-  [[nodiscard]] bool is_syncing() const;
   void trim(JournalSequence sequence) override;
 
  private:
