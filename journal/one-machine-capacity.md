@@ -123,3 +123,30 @@ No variant reaches the target, and each slows blocking callers. The commit "Prot
 `/proc/stat` samples at the kernel's ticks, so it presumably misses work that starts just after them.
 
 At 70,000 files/s, alignment at 1 ms had a create p99 of 7.6 ms and at 2 ms of 9.4 ms, in single runs of 8 s. Unchanged servers had 8.5 ms over 30 s.
+
+### Fewer wakeups without a fixed interval
+
+A later series, on a faster host and with [fixed journal cores](thread-placement.md#one-core-for-each-journal), switched the variant every second of one run, five times each. The host took 0.6 to 1.6 cores.
+A loop that **waits for its sync** reads no socket until that sync ends, for at most 600 µs, because new entries could not be written earlier anyway.
+
+| Medians | Cores of the loops and journals | Job p50, ms |
+|---|---|---|
+| Unchanged (chosen) | 5.4 | 4.4 |
+| Lazy followers after 50 ms instead of 10 | 5.4 | 4.6 |
+| No spare eager follower | 5.5 | 5.2 |
+| A loop waits for its sync | 4.6 | 6.5 |
+| That, and 50 ms | 4.5 | 6.2 |
+| 50 ms, and polling every 400 µs from 5,000 events/s | 4.3 | 6.4 |
+
+That the wait is free was a wrong guess: calls, results and acknowledgements wait too. No variant reaches 4 cores, and each that saves any slows a job by 40% or more. Calls through a mount are serial, so
+its rate would fall alike (a projection). The commit "Prototype polls that wait for a running sync, and lazy followers of 50 ms" has the code, and the next commit reverts it.
+
+**The limit is the count of wakeups.** The cluster commits 3,570 entries a second, which take 87,000 frames, 19,000 syncs and about 115,000 wakeups. At 5.4 cores that is 47 µs for each wakeup, with the work that follows it.
+With a quorum of 8, fewer wakeups need entries that wait for each other.
+
+## Listings and slower hosts
+
+Ordering a listing's rows in slices of 64 and the new writes, instead of 512 or more (f4bba18), cut the loops' time in iterations of over 3 ms from 197 to 8 ms. That is one pair of traces of 8 s.
+
+On another host, 70,000 files/s then **missed the create's limit**. Alternating runs of 30 s gave a p99 of 8.2, 14.7 and 12.4 ms on 61f73f4, and 9.7, 14.9 and 15.5 on the earlier 5d4294d, so no change between them caused it.
+Two runs of 60 s on 10085fa had 11.0 and 11.1. On a third host, the same commit had 6.4 in a run of 30 s with 22 busy cores, and 16.4 and 21.5 in short runs while that host took 3 cores.

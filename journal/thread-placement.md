@@ -71,3 +71,27 @@ Network threads for only the eight hot servers, with 22 or 23 cores for loops, w
 An uncached stat wakes five idle cores. A placed loop with 2,000 to 20,000 events/s now polls for 400 µs after input. In
 two alternating runs each, the p50 of one outstanding stat fell from 0.46 and 0.48 ms to 0.35 and 0.34 ms. At 15,000
 files/s the latencies were equal, and the loops used 1.5 to 1.9 more cores. An idle cluster does not spin.
+
+## One core for each journal
+
+At 500 files/s, over a third of the journal threads' samples were in `finish_task_switch`. Nine of them run at once on four cores, so the real-time scheduler
+presumably keeps moving them to idle ones.
+
+Separate runs could not compare variants, because the host took 0.4 to 6.7 cores from one minute to the next. So one run at each rate changed the threads' affinity every
+second, through all variants seven times. These are medians of those seconds, with 16 servers on 32 cores. The job latencies are in ms.
+
+| Journals | At 500 files/s: their cores | Job p50 / p99 | At 70,000: their cores | Job p50 / p99 |
+|---|---|---|---|---|
+| Anywhere on 4 cores | 1.70 | 4.6 / 11.3 | 1.43 | 9.2 / 16.7 |
+| Each on one of 4 | 1.20 | 3.9 / 10.0 | 1.11 | 9.2 / 16.7 |
+| Each on one of 3 | 1.09 | 3.3 / 6.3 | 0.96 | 8.6 / 15.2 |
+| **Each on one of 2** | 0.98 | 3.7 / 7.6 | 0.81 | 8.9 / 15.1 |
+| All on the core of the disk's interrupt | 0.78 | 4.5 / 7.7 | 0.69 | 9.0 / 13.8 |
+| Each on one of 4, and each loop on its own core | 1.20 | 3.9 / 8.2 | 1.11 | 9.0 / 15.8 |
+
+One core would be 78% busy, which leaves no slack for a slower machine. Fixed cores for the loops saved no CPU time. Clusters with at most two journals for each core keep the
+set, so that several small clusters do not all use one core.
+
+**Why stolen time hurts so much.** On a busy host, a virtual core that halts waits for a real one when it wakes. Two runs at 70,000 files/s lost 3.6 and 3.1 cores, with a create p50 of 8.7 and 7.9 ms. The
+runs that followed each, beside a spinning `SCHED_IDLE` thread on every core, lost 0.8 and 0.2, with 5.4 and 4.3 ms. With such threads on only 24 cores, one run lost 5.6 and was overloaded. That was a diagnosis;
+no reported figure uses them.
