@@ -11,8 +11,10 @@
 #include <array>
 #include <bit>
 #include <charconv>
+#include <climits>
 #include <csignal>
 #include <cstdint>
+#include <cstdio>
 #include <fstream>
 #include <sstream>
 #include <string>
@@ -72,6 +74,16 @@ struct SystemCall {
   long number = -1;
   std::array<std::uint64_t, 6> arguments{};
   std::uint64_t stack_pointer = 0;
+
+  /// A 32-bit program has other numbers, and only addresses below 4 GiB.
+  [[nodiscard]] bool has_native_number() const { return stack_pointer > UINT32_MAX; }
+
+  [[nodiscard]] bool is_rename() const {
+#ifdef SYS_rename
+    if (number == SYS_rename) return true;
+#endif
+    return number == SYS_renameat || number == SYS_renameat2;
+  }
 };
 
 std::optional<SystemCall> read_system_call(pid_t thread_id) {
@@ -105,6 +117,21 @@ std::optional<std::vector<Item>> read_array(pid_t thread_id, std::uint64_t addre
   if (std::cmp_not_equal(::process_vm_readv(thread_id, &local, 1, &remote, 1, 0), local.iov_len))
     return std::nullopt;
   return items;
+}
+
+/// Copies a NUL-terminated path from the thread's memory. The page after its end may be unmapped.
+std::optional<std::string> read_path_argument(pid_t thread_id, std::uint64_t address) {
+  constexpr std::uint64_t min_page_bytes = 4096;
+  for (std::string path; path.size() < PATH_MAX;) {
+    const std::uint64_t part_address = address + path.size();
+    const auto bytes =
+        read_array<char>(thread_id, part_address, min_page_bytes - (part_address % min_page_bytes));
+    if (!bytes) break;
+    path.append(bytes->data(), bytes->size());
+    if (const std::size_t length = path.find('\0'); length != std::string::npos)
+      return path.substr(0, length);
+  }
+  return std::nullopt;
 }
 
 std::optional<std::uint64_t> sum_buffer_sizes(pid_t thread_id, std::uint64_t address,
@@ -260,12 +287,26 @@ bool is_in_setattr(pid_t thread_id) {
 
 bool may_be_in_rename(pid_t thread_id) {
   const std::optional<SystemCall> call = read_system_call(thread_id);
-  // A 32-bit program has other numbers, and only addresses below 4 GiB.
-  if (!call || call->stack_pointer <= UINT32_MAX) return true;
-#ifdef SYS_rename
-  if (call->number == SYS_rename) return true;
-#endif
-  return call->number == SYS_renameat || call->number == SYS_renameat2;
+  return !call || !call->has_native_number() || call->is_rename();
+}
+
+std::optional<RenameCall> find_rename_call(pid_t thread_id) {
+  const std::optional<SystemCall> call = read_system_call(thread_id);
+  if (!call || !call->has_native_number() || !call->is_rename()) return std::nullopt;
+  const bool has_descriptors = call->number == SYS_renameat || call->number == SYS_renameat2;
+  auto source_path = read_path_argument(thread_id, call->arguments.at(has_descriptors ? 1 : 0));
+  auto target_path = read_path_argument(thread_id, call->arguments.at(has_descriptors ? 3 : 1));
+  if (!source_path || !target_path) return std::nullopt;
+  return RenameCall{std::move(*source_path), std::move(*target_path),
+                    call->number == SYS_renameat2 && (call->arguments[4] & RENAME_EXCHANGE) != 0};
+}
+
+bool is_in_rename_lookup(pid_t thread_id) {
+  thread_local ThreadFile file{"stack"};
+  if (read_call_site(thread_id) == CallSite::unknown) return false;  // It waits until the thread sleeps.
+  const std::string_view stack = file.read_text(thread_id).value_or("");
+  return stack.contains("sys_rename") && !stack.contains(" link_path_walk") &&
+         !stack.contains(" vfs_rename") && !stack.contains(" ovl_");
 }
 
 std::optional<std::uint64_t> read_write_counter(pid_t thread_id) {

@@ -11,6 +11,7 @@
 #include "fieldlock/types.h"
 
 #include "mount/call_site.h"
+#include "mount/rename_call.h"
 
 namespace fieldlock::mount {
 
@@ -47,6 +48,11 @@ struct WriteCall {
 
 /// Returns false only if the thread is known to be in another system call than a rename.
 [[nodiscard]] bool may_be_in_rename(pid_t thread_id);
+
+[[nodiscard]] std::optional<RenameCall> find_rename_call(pid_t thread_id);
+
+/// Returns whether the thread's kernel stack shows that its lookup is of a rename's source or target.
+[[nodiscard]] bool is_in_rename_lookup(pid_t thread_id);
 
 /// Returns the thread's `write_bytes`. In Linux 6.12, FUSE adds the size of a write call at its start.
 [[nodiscard]] std::optional<std::uint64_t> read_write_counter(pid_t thread_id);

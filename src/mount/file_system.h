@@ -21,6 +21,7 @@
 #include "mount/locked_lookups.h"
 #include "mount/node_table.h"
 #include "mount/open_file_table.h"
+#include "mount/placeholder_inodes.h"
 #include "mount/rename_sources.h"
 #include "mount/request_loop.h"
 #include "mount/request_wait.h"
@@ -109,6 +110,7 @@ struct FileSystem {
   DirectoryTable directories;
   LockedLookups locked_lookups;
   RenameSources rename_sources;
+  PlaceholderInodes placeholders;
   DeferredCreates deferred_creates;
   /// This kernel was seen to send a getattr of a new file within the open that had created it.
   std::atomic<bool> has_open_checks = false;

@@ -30,7 +30,7 @@ void run_deferred_move(const Request& request, InodeId inode) {
   PendingMoves& moves = file_system.dentry_updater.get_pending_moves();
   if (is_last_walk) moves.start_last_walk(thread_id);
   file_system.dentry_updater.update_dentry(*directory, request.get_caller_options());
-  if (is_last_walk) moves.start_last_walk(thread_id);  // Restarts its timeout.
+  if (is_last_walk) moves.resume_last_walk(thread_id);
   // The kernel may have used its one retry.
   file_system.repeated_renames.put_value(thread_id, {});
 }
@@ -49,9 +49,31 @@ int get_lookup_errno(const Request& request, const EntryName& name, Status statu
 
 void start_lookup(const Request& request, const EntryName& name);
 
+/// `name` must be the source or the target of a rename.
+void reply_with_placeholder(const Request& request, const EntryName& name, Attributes attributes) {
+  attributes.inode = request.file_system.placeholders.allocate_inode();
+  if (attributes.type == FileType::directory)
+    request.file_system.directories.add_reference(attributes.inode, name);
+  request.reply_entry({attributes});
+}
+
+/// Returns whether the kernel would have to move the dentry of `directory` to `name` under the locks of a
+/// rename that it may have repeated already. That rename would fail with ESTALE.
+bool needs_move_in_repeated_rename(const Request& request, const EntryName& name, InodeId directory) {
+  FileSystem& file_system = request.file_system;
+  const pid_t thread_id = request.deadline.caller_thread_id;
+  if (!file_system.repeated_renames.has_value(thread_id)) return false;
+  const auto names = file_system.directories.find_names(directory);
+  const bool has_same_parent =
+      names && names->confirmed.parent == name.parent && names->latest.parent == name.parent;
+  return !has_same_parent && is_in_rename_lookup(thread_id);
+}
+
 void reply_with_inode(const Request& request, const EntryName& name, const Result<StatReply>& reply) {
   FileSystem& file_system = request.file_system;
   const InodeId inode = reply->attributes.inode;
+  if (reply->attributes.type == FileType::directory && needs_move_in_repeated_rename(request, name, inode))
+    return reply_with_placeholder(request, name, reply->attributes);
   Node node{request.include_open_file(reply->attributes), reply->device_number};
   // The inode may be removed before the kernel's next request, which the node must then answer.
   if (node.attributes.type == FileType::symlink) {
@@ -80,9 +102,12 @@ void reply_to_rename_target(const Request& request, const EntryName& source, con
                             const Result<StatReply>& reply) {
   FileSystem& file_system = request.file_system;
   const pid_t thread_id = request.deadline.caller_thread_id;
-  // With the kernel's checks, a getattr precedes every lookup but that of a rename's target.
-  const bool is_certain_target = file_system.has_kernel_checks && thread_id != 0;
   RequestLoop::prepare_to_block();
+  const std::optional<RenameCall> call = find_rename_call(thread_id);
+  // With the kernel's checks, a getattr precedes every lookup but that of a rename's target.
+  const bool is_certain_target =
+      (file_system.has_kernel_checks && thread_id != 0) ||
+      (call && call->is_target_lookup(source.name, target.name, reply->attributes.type));
   if (!is_certain_target && !may_be_in_rename(thread_id)) return reply_with_inode(request, target, reply);
   const Result<StatReply> current =
       request.try_call_cluster(make_lookup_call(source), request.get_caller_options());
@@ -90,12 +115,11 @@ void reply_to_rename_target(const Request& request, const EntryName& source, con
       reply->attributes.link->link_count > 1 && current->attributes.link->link_count > 1)
     return reply_with_inode(request, target, reply);
   file_system.rename_sources.record_refusal(thread_id);
-  // After ENOENT, the kernel sends the rename, and the cluster decides it.
-  if (!current && is_certain_target)
-    return request.reply_error(get_lookup_errno(request, target, current.error().status));
-  // This uses the kernel's one retry.
-  if (is_certain_target) file_system.repeated_renames.put_value(thread_id, {});
-  throw_errno(ESTALE);
+  if (!is_certain_target) throw_errno(ESTALE);
+  // After ENOENT, the kernel sends any rename but an exchange, and the cluster decides it.
+  if (!current) return request.reply_error(get_lookup_errno(request, target, current.error().status));
+  if (call && !call->is_exchange) return request.reply_error(ENOENT);
+  reply_with_placeholder(request, target, reply->attributes);
 }
 
 void reply_to_lookup(const Request& request, const EntryName& name, const Result<StatReply>& reply) {
@@ -347,6 +371,10 @@ void get_directory_attributes(const Request& request, InodeId directory) {
 
 void handle_getattr(const Request& request, fuse_ino_t number, fuse_file_info* /*info*/) {
   const InodeId inode{number};
+  if (PlaceholderInodes::is_placeholder(inode)) {
+    return request.reply_attributes(
+        request.file_system.nodes.access_node(inode, [](Node& node) { return node.attributes; }));
+  }
   request.file_system.dentry_updater.get_pending_moves().record_request(request.deadline.caller_thread_id);
   run_deferred_move(request, inode);
   wait_for_deferred_rename(request);

@@ -9,6 +9,8 @@ namespace fieldlock::mount {
 namespace {
 
 constexpr Duration max_walk_duration = 500ms;
+/// Exceeds the wait for earlier renames plus the timeout of walk_in_kernel.
+constexpr Duration max_move_duration = 3s;
 
 }  // namespace
 
@@ -24,10 +26,17 @@ PendingMoves::Scope::~Scope() {
   moves_.condition_.notify_all();
 }
 
-void PendingMoves::start_last_walk(pid_t thread_id) {
+void PendingMoves::start_last_walk(pid_t thread_id) { delay_renames(thread_id, max_move_duration); }
+
+void PendingMoves::resume_last_walk(pid_t thread_id) { delay_renames(thread_id, max_walk_duration); }
+
+void PendingMoves::delay_renames(pid_t thread_id, Duration timeout) {
   std::unique_lock lock{mutex_};
-  Walk& walk = last_walks_.try_emplace(thread_id, ++latest_sequence_).first->second;
-  walk.expiry_time = BootClock::now() + max_walk_duration;
+  const TimePoint now = BootClock::now();
+  Walk& walk = last_walks_[thread_id];
+  // The renames that have passed an expired walk count as earlier ones.
+  if (walk.expiry_time <= now) walk.sequence = ++latest_sequence_;
+  walk.expiry_time = now + timeout;
   has_last_walks_ = true;
   const auto is_earlier_rename = [sequence = walk.sequence](const auto& rename) {
     return rename.second.sequence < sequence && BootClock::now() < rename.second.expiry_time;

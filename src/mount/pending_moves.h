@@ -32,9 +32,11 @@ class PendingMoves {
   };
 
   /// The kernel repeats a call only once, and that attempt may have to move further dentries. So renames also
-  /// wait from the first of these two calls to the second, or for 500 ms if the walk's end sends no request.
-  /// The first waits for each earlier rename that has no lock yet, or throws EAGAIN if the request must end.
+  /// wait from this call until end_walk. It waits for each earlier rename that has no lock yet, or throws
+  /// EAGAIN if the request must end.
   void start_last_walk(pid_t thread_id);
+  /// Follows the move of the first dentry. The walk's end may send no request, so it expires after 500 ms.
+  void resume_last_walk(pid_t thread_id);
   void end_walk(pid_t thread_id);
   /// Must precede each lookup and getattr. A rename then holds its locks, or has a further step to walk.
   void record_request(pid_t thread_id);
@@ -49,6 +51,7 @@ class PendingMoves {
     TimePoint expiry_time;
   };
 
+  void delay_renames(pid_t thread_id, Duration timeout);
   void add_rename_walk(pid_t thread_id, std::uint64_t sequence);
 
   std::atomic<bool> has_last_walks_ = false;

@@ -23,7 +23,7 @@ class RenameSources {
   /// before `name`, if both have found `inode`.
   [[nodiscard]] std::optional<EntryName> record_lookup(pid_t thread_id, const EntryName& name,
                                                        std::optional<InodeId> inode);
-  /// Records that the thread's latest lookup is answered with an error instead of its inode.
+  /// Records that the thread's latest lookup is not answered with its inode.
   void record_refusal(pid_t thread_id);
 
  private:

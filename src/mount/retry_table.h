@@ -22,6 +22,13 @@ class RetryTable {
     is_empty_ = false;
   }
 
+  [[nodiscard]] bool has_value(pid_t thread_id) {
+    if (is_empty_) return false;
+    const std::scoped_lock lock{mutex_};
+    const auto position = entries_.find(thread_id);
+    return position != entries_.end() && BootClock::now() <= position->second.expiry_time;
+  }
+
   [[nodiscard]] std::optional<Value> take_value(pid_t thread_id) {
     if (is_empty_) return std::nullopt;
     const std::scoped_lock lock{mutex_};

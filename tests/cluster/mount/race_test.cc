@@ -27,6 +27,33 @@ class MountRaces : public Mount, public testing::WithParamInterface<bool> {
     first_.emplace(*cluster_, "first");
     second_.emplace(*cluster_, "second");
   }
+
+  /// Returns 0 or the errno.
+  static int rename_entry(const TestMount& mount, const std::string& source, const std::string& target,
+                          unsigned flags) {
+    return get_error_number(::renameat2(AT_FDCWD, mount.get_path(source).c_str(), AT_FDCWD,
+                                        mount.get_path(target).c_str(), flags));
+  }
+
+  /// Both mounts exchange the two names. Each call must succeed and take effect once.
+  void check_concurrent_exchanges(const std::string& source, const std::string& target) {
+    const ino_t source_inode = stat_path(first_->get_path(source)).st_ino;
+    const ino_t target_inode = stat_path(first_->get_path(target)).st_ino;
+    const auto exchange_names = [&](const TestMount* mount) {
+      for (int index = 0; index < 25; ++index)
+        EXPECT_EQ(rename_entry(*mount, source, target, RENAME_EXCHANGE), 0) << source;
+    };
+    for (int round = 0; round < 6; ++round) {
+      {
+        const std::jthread other{exchange_names, &*second_};
+        exchange_names(&*first_);
+      }
+      for (const TestMount* mount : {&*first_, &*second_}) {
+        ASSERT_EQ(stat_path(mount->get_path(source)).st_ino, source_inode) << source;
+        ASSERT_EQ(stat_path(mount->get_path(target)).st_ino, target_inode) << target;
+      }
+    }
+  }
 };
 
 TEST_P(MountRaces, OneOfTwoEqualRenamesSucceeds) {
@@ -61,6 +88,48 @@ TEST_P(MountRaces, OneOfTwoEqualRenamesSucceeds) {
   for (int round = 0; round < round_count; ++round)
     EXPECT_EQ((std::set{first_errors[round], second_errors[round]}), (std::set{0, ENOENT}))
         << "round " << round;
+}
+
+TEST_P(MountRaces, ConcurrentExchangesInOneDirectorySucceed) {
+  for (const std::string suffix : {"-a", "-b"}) {
+    write_path(first_->get_path("file" + suffix), suffix);
+    std::filesystem::create_symlink("file" + suffix, first_->get_path("symlink" + suffix));
+    std::filesystem::create_directory(first_->get_path("directory" + suffix));
+  }
+  const Descriptor file = open_path(first_->get_path("file-a"), O_RDONLY);
+  for (const std::string type : {"file", "symlink", "directory"})
+    check_concurrent_exchanges(type + "-a", type + "-b");
+  EXPECT_EQ(read_text(file), "-a");
+  EXPECT_EQ(read_path(second_->get_path("symlink-b")), "-b");
+}
+
+TEST_P(MountRaces, ConcurrentExchangesBetweenDirectoriesSucceed) {
+  for (const std::string parent : {"live", "staging"}) {
+    std::filesystem::create_directories(first_->get_path(parent + "/directory"));
+    write_path(first_->get_path(parent + "/file"), parent);
+  }
+  check_concurrent_exchanges("live/file", "staging/file");
+  if (GetParam()) return;  // docs/reference/limits.md permits ESTALE for directories.
+  const Descriptor directory = open_path(first_->get_path("live/directory"), O_RDONLY);
+  check_concurrent_exchanges("live/directory", "staging/directory");
+  struct stat parent{};
+  ASSERT_EQ(get_error_number(::fstatat(directory.get(), "..", &parent, 0)), 0);
+  EXPECT_EQ(parent.st_ino, stat_path(first_->get_path("live")).st_ino);
+}
+
+TEST_P(MountRaces, ARenameBesideExchangesOfItsNamesHasALocalResult) {
+  for (const char* name : {"source", "target"}) write_path(first_->get_path(name), name);
+  const std::jthread exchanger{[&](const std::stop_token& stop_token) {
+    while (!stop_token.stop_requested()) {
+      const int error_number = rename_entry(*second_, "source", "target", RENAME_EXCHANGE);
+      EXPECT_TRUE(error_number == 0 || error_number == ENOENT) << error_number;
+    }
+  }};
+  for (int round = 0; round < 200; ++round) {
+    ASSERT_EQ(rename_entry(*first_, "source", "target", RENAME_NOREPLACE), EEXIST);
+    ASSERT_EQ(rename_entry(*first_, "source", "target", 0), 0);
+    ASSERT_EQ(get_error_number(::mknod(first_->get_path("source").c_str(), S_IFREG | 0644, 0)), 0);
+  }
 }
 
 TEST_P(MountRaces, ALookupOfAMovedFileAndARenameOfHardLinksSucceed) {

@@ -26,6 +26,23 @@ TEST(PendingMovesTest, ALastWalkStartsAfterAnEarlierRenameHasItsLocks) {
   EXPECT_TRUE(walk.get());
 }
 
+TEST(PendingMovesTest, TheTimeoutOfALastWalkExcludesItsFirstMove) {
+  PendingMoves moves;
+  const TimePoint start_time = BootClock::now();
+  moves.start_last_walk(walker);
+  auto rename_time = std::async(std::launch::async, [&] {
+    moves.wait_for_moves(InodeId{2}, /*is_rename=*/true, renamer);
+    return BootClock::now();
+  });
+  {
+    const PendingMoves::Scope move{moves, InodeId{3}};
+    std::ignore = rename_time.wait_for(700ms);
+  }
+  std::ignore = rename_time.wait_for(50ms);
+  moves.resume_last_walk(walker);
+  EXPECT_GE(rename_time.get() - start_time, 750ms + 500ms);
+}
+
 TEST(PendingMovesTest, ARenameThatSendsNoFurtherRequestExpires) {
   PendingMoves moves;
   const TimePoint start_time = BootClock::now();
