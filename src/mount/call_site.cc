@@ -21,7 +21,10 @@ CallSite parse_permission_check(std::string_view stack) {
   const std::string_view frame = find_checking_frame(stack);
   if (stack.contains("inotify_add_watch") && !frame.contains(" link_path_walk"))
     return CallSite::inotify_check;
-  if (frame.contains(" may_o_create") || frame.contains(" lookup_open")) return CallSite::create_check;
+  // Debian 12's kernel inlines may_o_create and its callers into path_openat.
+  for (const char* name : {" may_o_create", " lookup_open", " open_last_lookups", " path_openat"}) {
+    if (frame.contains(name)) return CallSite::create_check;
+  }
   if (frame.contains(" may_open")) return CallSite::open_check;
   if (frame.contains(" link_path_walk"))
     return stack.contains("sys_rename") ? CallSite::rename_walk : CallSite::path_walk;

@@ -27,7 +27,11 @@ TEST(CallSiteTest, OnlyTheDirectCallerOfAPermissionCheckCounts) {
             CallSite::create_check);
   EXPECT_EQ(parse_frames({"fuse_permission", "inode_permission", "lookup_one", "ovl_lookup", "lookup_open"}),
             CallSite::other_check);
-  EXPECT_EQ(parse_frames({"fuse_permission", "inode_permission", "path_openat"}), CallSite::other_check);
+  EXPECT_EQ(parse_frames({"fuse_permission", "inode_permission", "path_openat"}), CallSite::create_check);
+  EXPECT_EQ(parse_frames({"fuse_permission", "inode_permission", "link_path_walk.part.0", "path_openat"}),
+            CallSite::path_walk);
+  EXPECT_EQ(parse_frames({"fuse_permission", "inode_permission", "vfs_tmpfile", "path_openat"}),
+            CallSite::other_check);
   EXPECT_EQ(parse_frames({"fuse_permission", "inode_permission", "link_path_walk", "__x64_sys_renameat2"}),
             CallSite::rename_walk);
   EXPECT_EQ(parse_frames({"fuse_permission", "link_path_walk", "sys_renameat2"}), CallSite::rename_walk);
