@@ -19,6 +19,31 @@ A review of that fix found two more gaps: a caller that had not slept within 200
 One `ESTALE` is too few: it only drops a stale dentry of the target, and the kernel looks again. With two, an `open` has no attempt left. So the mount first reads the
 caller's system call where it may. A table of the kernel's dentries would remove that [limit](../docs/reference/limits.md#renames-through-a-mount), and was not built.
 
+## A rename that loses the race twice
+
+The kernel repeats a call once, so the `ESTALE` above reached programs. In 96 cases of 2 s, one mount exchanged, replaced or renamed a file, symlink or directory in a loop.
+A second one ran `stat`, `open` and `read`, `chmod`, `utime`, `truncate`, xattr calls, `O_CREAT`, `link`, `unlink` or one of the three kinds of rename on that name.
+`ESTALE` was the only errno besides `ENOENT`, `EEXIST` and `ENODATA`, which ext4 also gave.
+
+| `ESTALE` of | Before | After |
+|---|---|---|
+| Renames, mounts by root | 73 of 28,843 | 0 of 27,469 |
+| Renames, mounts for one user | 211 of 35,703 | 0 of 35,456 |
+| Other calls, both kinds of mount | 2 of 65,975 | 3 of 71,121 |
+
+The last row is `O_CREAT` of a symlink that is renamed back and forth in one directory: 3 of 84 such calls in the second run. It remains a limit.
+A `link` of a file that is replaced in a loop gave `ENOENT` in 153 of 287 calls, and on ext4 in 21 of 10,219.
+
+| Option | Result |
+|---|---|
+| Answer the target's lookup with `ENOENT` | Right for all but an exchange, which the kernel then fails |
+| Answer with the source's current inode | For a directory the kernel must move a dentry, under locks that forbid it. Not built |
+| Always answer with a placeholder | `RENAME_NOREPLACE` would give `EEXIST` for names that never existed together, and an `open` could get the placeholder. Not built |
+| **`ENOENT`, or a placeholder for an exchange, if the lookup is certainly the target's** | The table above |
+
+A mount for one user gets that certainty from the caller's paths. The first version still failed up to 14% of a case's calls, because the mount point had the target's name.
+That ambiguity now counts only for directories and symlinks, and the second run had other mount points. The three new tests failed before the change on both kinds of mount.
+
 ## A directory that was moved elsewhere
 
 An independent review found that 8 of 40 stats of a moved directory failed with `ESTALE` beside two threads of unrelated renames. `__d_unalias` only tries its locks,
@@ -38,6 +63,13 @@ dropped before any run, because a loaded machine exceeds any short delay.
 
 The test with two moved directories on one path then still failed 22 of 70 runs under AddressSanitizer, at a load average of about 70. A rename that had finished its
 walks, but had not yet taken its lock, let the first move pass and then blocked the second. The repeated call now first waits for such renames, and 100 of 100 runs passed at that load.
+
+It failed once more at a load average of 200. A review found that the walk's 0.5 s also ran during that wait and the first move. After a slower move the delayed renames
+continued, and the restarted walk did not wait for them, because it kept its sequence. Now the 0.5 s start after the move, and an expired walk gets a new sequence.
+The test passed 60 of 60 runs in a release build; that load was not repeated. A timeout that restarts at each request was rejected: a loop of `readlink` would delay renames indefinitely.
+
+`TimeoutsDoNotAddUpBehindALockInTheKernel` also failed at that load. Beside 22 mount tests, at a load average of 48, its calls took 4.1 to 4.6 s of the permitted 16 s in 7 runs.
+By the code, a thread that needs over 1 s from a scan of `/proc` to its request gets a new timeout, and the test fails only after several of those.
 
 ## A watch during a failing create
 
@@ -69,7 +101,21 @@ whose offset is not the true size reads `/proc`; that cost was not measured.
 ## Linux 7.3 and 6.1
 
 The mount's tests passed on 7.3 without a change, and `compare_system_calls.py` found no difference from ext4 in 2,742 cases. User Mode Linux 6.1 has no `/proc/TID/syscall`, so
-`ALookupOfAMovedFileAndARenameOfHardLinksSucceed` meets the limit above there, and a create takes a third call.
+the renames of a mount for one user, and writes that may be appends, meet the documented limits for callers that cannot be traced. Its tmpfs has no user xattrs, which fails
+`ChecksPermissionsAsALocalFileSystem`. Twelve such guests passed 118 tests in 95 s with one core each, and 46 in 110 s without `taskset`.
+
+A create took a third call there, and blaming User Mode Linux for that was wrong. Debian's own 6.1.197 under QEMU did the same, and **never overlapped concurrent creates**. Both kernels inline
+`may_o_create` into `path_openat`, which the mount took for another check. It now accepts that frame. If a kernel inlined `may_open` there too, a further getattr would still precede the next lookup.
+
+Under QEMU, before that fix, 149 tests passed and 5 were skipped. After it, 32 of the 34 tests of creates passed, as did the fault model's first seed, SQLite, the enumerated calls and the equal renames. These remain:
+
+| Test | Result on 6.1 |
+|---|---|
+| `AFileTakesTwoCallsAndItsRenameTwoMore` | Passes on User Mode Linux. Under QEMU's emulation, 3 of 4 runs had a round with two more calls. The cause was not found |
+| `AppendsOfManyBuffersStayWholeBesideStats` through `io_uring` | Fails, at the documented limit before Linux 6.12 |
+| `AFileThatAnotherMountTruncatedAndRemovedStaysUsable` | Failed 2 of 11 runs on User Mode Linux, reading `aby` for `abxy`. Probably a poll of the write lock saw the truncation, and an orphan keeps the size that its mount saw last. That would not depend on the kernel |
+| `AppendsStayWholeInEveryOpenMode` | Passes on User Mode Linux. Under QEMU it was stopped after 120 s |
+| `Mount.AgreesWithTheKernel` | Not run |
 
 ## Rates after these changes
 
