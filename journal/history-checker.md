@@ -165,3 +165,11 @@ needs each version's set of writers, and is not built.
 "A revision covers only the time since the last one" was unsound, which [seed 498](simulation-findings.md) showed. A revision kept an effect only if its last possible moment had already
 passed. But a later read can show that the effect's source had expired before that revision. The next revision then found no execution, and withdrew an effect that may have applied.
 Now each revision keeps every effect that can have applied before it. Seeds 1 to 3,000 then all passed, and none was undecided.
+
+## Cycles of symlinks
+
+Seed 29367 exhausted the simulator's 300 million steps, although its history passed without that limit. A dozen calls walked a cycle of symlinks while other calls changed its
+directory, so each of the 40 follows multiplied the executions. Each call spent up to 24 million steps on 200,000 of them, and then merged its walks, which took 3,400.
+
+A lower limit would lose the reads of calls that fit today. Instead the merged search now runs first, and counts the executions below each of its states. The unmerged
+search follows only if that count is within its limit. The seed takes 0.7 s instead of 24, and passes. The checker's counts for seeds 1 to 1,500 are unchanged.

@@ -1,4 +1,4 @@
-# Thread placement
+#Thread placement
 
 ## Problem
 
@@ -74,7 +74,7 @@ files/s the latencies were equal, and the loops used 1.5 to 1.9 more cores. An i
 
 ## One core for each journal
 
-At 500 files/s, over a third of the journal threads' samples were in `finish_task_switch`. Nine of them run at once on four cores, so the real-time scheduler
+At 500 files/s, about a third of the journal threads' samples were in `finish_task_switch`. Nine of them run at once on four cores, so the real-time scheduler
 presumably keeps moving them to idle ones.
 
 Separate runs could not compare variants, because the host took 0.4 to 6.7 cores from one minute to the next. So one run at each rate changed the threads' affinity every

@@ -19,6 +19,7 @@ Evaluation enumerate(Model& model, const ExecutionInput& input, std::size_t limi
       evaluation.is_complete = false;
       break;
     }
+    evaluation.unmerged_execution_count += execution.get_represented_count();
     remaining_count -= std::min(remaining_count, execution.take_step_count());
     if (!input.is_final) {
       for (const Observation& observation : trace.observations) {
@@ -70,11 +71,14 @@ Evaluation evaluate(Model& model, const ExecutionInput& input, SearchLimits& lim
     if (evaluation.is_complete || remaining_count == 0) return evaluation;
     if (!stop_tracking_moved_files(model, evaluation)) break;
   }
-  Evaluation evaluation = enumerate(model, input, limits.max_execution_count, remaining_count);
-  if (evaluation.is_complete || input.merges_walks) return evaluation;
   ExecutionInput merging_input = input;
   merging_input.merges_walks = true;
-  return enumerate(model, merging_input, limits.max_execution_count, remaining_count);
+  Evaluation merged = enumerate(model, merging_input, limits.max_execution_count, remaining_count);
+  // Unmerged walks also show what the call read, but a cycle of symlinks has exponentially many.
+  if (input.merges_walks || merged.unmerged_execution_count > static_cast<double>(limits.max_execution_count))
+    return merged;
+  Evaluation unmerged = enumerate(model, input, limits.max_execution_count, remaining_count);
+  return unmerged.is_complete ? std::move(unmerged) : std::move(merged);
 }
 
 std::vector<Observation> Evaluation::find_certain_observations() const {

@@ -10,7 +10,10 @@ const Write* Trace::find_write(const Register* destination) const {
 }
 
 bool Execution::advance() {
+  for (const auto& state : current_states_) *state.second += represented_count_;
+  represented_count_ = 1;
   while (!choices_.empty() && ++choices_.back().index == choices_.back().count) choices_.pop_back();
+  std::erase_if(current_states_, [&](const auto& state) { return state.first >= choices_.size(); });
   choice_position_ = 0;
   read_position_ = 0;
   walk_results_.clear();
@@ -52,7 +55,13 @@ bool Execution::is_state_visited(std::initializer_list<std::uint64_t> state,
   key.insert(key.end(), state);
   key.insert(key.end(), continuation.begin(), continuation.end());
   key.insert(key.end(), {state.size(), continuation.size()});
-  return !visited_states_.insert(std::move(key)).second;
+  const auto [position, is_new] = visited_states_.try_emplace(std::move(key), 0);
+  if (is_new) {
+    current_states_.emplace_back(choices_.size(), &position->second);
+  } else {
+    represented_count_ = position->second;
+  }
+  return !is_new;
 }
 
 void Execution::record_walk_result(InodeId result) {

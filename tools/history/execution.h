@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_set.h>
 #include <absl/container/inlined_vector.h>
+#include <absl/container/node_hash_map.h>
 
 #include <functional>
 #include <map>
@@ -100,6 +101,8 @@ class Execution {
   /// Always false without ExecutionInput::merges_walks.
   bool is_state_visited(std::initializer_list<std::uint64_t> state,
                         std::span<const std::uint64_t> continuation = {});
+  /// Returns how many executions without merged walks the finished one represents.
+  [[nodiscard]] double get_represented_count() const { return represented_count_; }
   /// Makes `result` of a finished walk a part of all later states.
   void record_walk_result(InodeId result);
 
@@ -203,7 +206,11 @@ class Execution {
   /// The reads of the current execution. The next one repeats a prefix of them.
   std::vector<Alternatives> reads_;
   std::size_t read_position_ = 0;
-  absl::flat_hash_set<std::vector<std::uint64_t>> visited_states_;
+  /// The number of unmerged executions that continue from each state. It can exceed 2^64.
+  absl::node_hash_map<std::vector<std::uint64_t>, double> visited_states_;
+  /// For each state of the current execution: the number of choices before it, and its count.
+  std::vector<std::pair<std::size_t, double*>> current_states_;
+  double represented_count_ = 1;
   std::vector<std::uint64_t> walk_results_;
   std::map<InodeId, std::vector<InodeId>> possible_parents_;  ///< The same in all executions.
   // A successful mutation applies at one instant, at which all that it updates is current. These bound it.

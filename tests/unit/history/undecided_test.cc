@@ -116,6 +116,19 @@ TEST(TruncatedSearch, ContinuesAfterAnUnknownHandle) {
   EXPECT_EQ(check_with_audit(history, 0111).get_verdict(), Verdict::violated);
 }
 
+TEST(MergedWalks, SymlinkCycleNeedsFewSteps) {
+  HistoryBuilder history;
+  history.add(1, 2, Symlink{"/d/s", "a/s/f"}, InodeReply{InodeId{100}});
+  history.add(1, 2, Symlink{"/d/a", "."}, InodeReply{InodeId{101}});
+  history.add(1, 2, Symlink{"/d/b", "/d"}, InodeReply{InodeId{102}});
+  history.add(5, 8, Rename{"/d/b", "/d/a"});
+  const auto check_stat = [&](Result<AnyReply> result) {
+    return history.with(6, 7, Stat{"/d/s/f"}, std::move(result)).check({.max_step_count = 2'000'000});
+  };
+  EXPECT_EQ(check_stat(make_error(Status::symlink_loop)).get_verdict(), Verdict::passed);
+  EXPECT_EQ(check_stat(make_stat(file_inode)).get_verdict(), Verdict::violated);
+}
+
 TEST(MergedWalks, DecideChainsOfReplacedSymlinks) {
   constexpr int name_count = 12;
   HistoryBuilder history;
