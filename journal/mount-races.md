@@ -113,7 +113,7 @@ Under QEMU, before that fix, 149 tests passed and 5 were skipped. After it, 32 o
 |---|---|
 | `AFileTakesTwoCallsAndItsRenameTwoMore` | Passes on User Mode Linux. Under QEMU's emulation, 3 of 4 runs had a round with two more calls. The cause was not found |
 | `AppendsOfManyBuffersStayWholeBesideStats` through `io_uring` | Fails, at the documented limit before Linux 6.12 |
-| `AFileThatAnotherMountTruncatedAndRemovedStaysUsable` | Failed 2 of 11 runs on User Mode Linux, reading `aby` for `abxy`. Probably a poll of the write lock saw the truncation, and an orphan keeps the size that its mount saw last. That would not depend on the kernel |
+| `AFileThatAnotherMountTruncatedAndRemovedStaysUsable` | Failed 2 of 11 runs on User Mode Linux, reading `aby` for `abxy`. [The next section](#appends-before-a-removal) has the likely cause; that kernel was not run again |
 | `AppendsStayWholeInEveryOpenMode` | Passes on User Mode Linux. Under QEMU it was stopped after 120 s |
 | `Mount.AgreesWithTheKernel` | Not run |
 
@@ -128,3 +128,11 @@ Commit dc66fa6, 16 servers on one machine of 32 cores. The second and third runs
 | Load average 44 to 48 | **29.7 s** | **226 files/s, 80.3% complete** |
 
 No run had a violation. The earlier code was not measured beside them.
+
+## Appends before a removal
+
+`aby` needs no race. A mount that opens the file after the truncation, and makes no call until the other has appended and removed it, read `ab`, and appended after that, on every run.
+In the earlier test the first mount's reclaimer can learn the truncated size likewise. An orphan kept the size that its mount saw last, and only a shorter content file lowered it.
+
+A mount now takes the content file's length when it finds the inode removed. The first fix did so only for a valid tail, and failed the new test, because a truncation
+is trimmed later. Bytes beyond an invalid tail may be truncated ones, so they count only if the content file has changed since the mount saw that truncation.

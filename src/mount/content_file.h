@@ -26,6 +26,8 @@ class ContentFile {
   struct Metadata {
     std::uint64_t length = 0;
     std::int64_t mtime_ns = 0;
+
+    bool operator==(const Metadata&) const = default;
   };
 
   ContentFile() = default;

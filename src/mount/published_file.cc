@@ -44,9 +44,10 @@ std::shared_ptr<const ContentFile> PublishedFile::open_contents() {
   if (std::exchange(opened_generation_, group.content.generation) != group.content.generation)
     contents_.reset();
   if (contents_ && opened_ctime_ns_ == group.ctime_ns) return contents_;
+  opened_metadata_.reset();
   if (ContentFile file = store_.open_file({inode_, opened_generation_}, ContentAccess::read);
       file.is_open()) {
-    std::ignore = file.find_metadata();  // Revalidates the cached pages also under NFS's option nocto.
+    opened_metadata_ = file.find_metadata();  // Also revalidates the cached pages under NFS's option nocto.
     contents_ = std::make_shared<const ContentFile>(std::move(file));
   }
   opened_ctime_ns_ = group.ctime_ns;
@@ -63,8 +64,21 @@ bool PublishedFile::accept_status(Status status) {
   if (status == Status::ok || status == Status::lock_lost) return status == Status::ok;
   if (status != Status::stale || !attributes_) throw_errno(get_errno(status));
   attributes_->link->link_count = 0;
-  is_orphan_ = true;
+  if (!std::exchange(is_orphan_, true)) include_content_tail();
   return false;
+}
+
+void PublishedFile::include_content_tail() {
+  SizeGroup& group = get_size_group();
+  const auto contents = open_contents();
+  const auto metadata = contents ? contents->find_metadata() : std::nullopt;
+  if (!metadata || metadata->length <= group.written_size) return;
+  // A writer first removes the truncated bytes, unless it had lost its lock.
+  const bool is_trimmed = !group.content.is_abandoned && opened_metadata_ && metadata != opened_metadata_;
+  if (!group.content.is_tail_valid && !is_trimmed) return;
+  group.written_size = metadata->length;
+  group.size = std::max(group.size, metadata->length);
+  group.mtime_ns = metadata->mtime_ns;
 }
 
 }  // namespace fieldlock::mount

@@ -46,6 +46,9 @@ class PublishedFile {
   bool accept_status(Status status);
 
  private:
+  /// Only the content file's length still shows what another mount appended before the inode's removal.
+  void include_content_tail();
+
   const InodeId inode_;
   Client& client_;
   const ContentStore& store_;
@@ -56,6 +59,7 @@ class PublishedFile {
   std::shared_ptr<const ContentFile> contents_;
   std::uint64_t opened_generation_ = 0;
   std::int64_t opened_ctime_ns_ = 0;
+  std::optional<ContentFile::Metadata> opened_metadata_;  ///< Read after the change of opened_ctime_ns_.
 };
 
 template <class Value>

@@ -324,6 +324,23 @@ TEST_F(MountWrites, AFileThatAnotherMountTruncatedAndRemovedStaysUsable) {
   EXPECT_EQ(read_text(file), "abxy");
 }
 
+TEST_F(MountWrites, AnOpenFileHasTheBytesThatAnotherMountAppendedBeforeItsRemoval) {
+  const auto check_contents = [&](int flags, const std::string& kept_text, const std::string& appended_text) {
+    write_path(first_->get_path("file"), "abcdef");
+    ASSERT_EQ(::truncate(second_->get_path("file").c_str(), std::ssize(kept_text)), 0);
+    const Descriptor file = open_path(first_->get_path("file"), flags);
+    if (!appended_text.empty()) write_text(open_path(second_->get_path("file"), append_flags), appended_text);
+    ASSERT_EQ(::unlink(second_->get_path("file").c_str()), 0);
+    if (flags != O_RDONLY) write_text(file, "y");
+    EXPECT_EQ(read_text(file), kept_text + appended_text + (flags == O_RDONLY ? "" : "y"));
+  };
+  for (const int flags : {O_RDONLY, O_RDWR | O_APPEND}) {
+    check_contents(flags, "abcdef", "x");
+    check_contents(flags, "ab", "x");
+    check_contents(flags, "ab", "");
+  }
+}
+
 TEST_F(MountWrites, AbsentOrShortContentsGiveEioUntilTheFileIsRewritten) {
   for (const bool is_absent : {true, false}) {
     write_path(first_->get_path("file"), "text");
