@@ -179,10 +179,12 @@ void CallTable::back_off(Exchange& exchange) {
   request_wake(exchange.send_time);
 }
 
+// A backlog is shortest at the server with the fewest sessions, so max_moved_exchange_count alone would move
+// only those.
 bool CallTable::is_movable() const {
   const std::uint64_t call_count =
       context_.get_time() < rate_window_end_ ? last_call_id_ - rate_window_call_id_ : 0;
-  return exchanges_.size() <= max_moved_exchange_count &&
+  return exchanges_.size() <= max_moved_exchange_count && !pacer_.has_any_backlog() &&
          cache_.get_weight() <= max_disposable_cache_weight + call_count;
 }
 

@@ -86,6 +86,7 @@ class CallTable final : private ChannelObserver {
   void abort_all();
 
   [[nodiscard]] Channel& get_channel() { return channel_; }
+  [[nodiscard]] const SendPacer& get_pacer() const { return pacer_; }
 
  private:
   using ReadKey = std::pair<InodeId, std::string>;

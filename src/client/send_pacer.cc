@@ -18,6 +18,7 @@ constexpr double initial_credit = 16;
 constexpr Duration pacing_duration = 1s;
 /// After the overload, this share of the waiting calls is sent at each credit_interval.
 constexpr double released_share = 0.125;
+constexpr std::size_t min_backlog_call_count = 256;
 
 }  // namespace
 
@@ -71,6 +72,15 @@ std::optional<std::uint64_t> SendPacer::take_next(TimePoint now) {
     return call_id;
   }
   return std::nullopt;
+}
+
+bool SendPacer::has_backlog(CallFlow flow) const {
+  const auto position = flows_.find(flow);
+  return position != flows_.end() && position->second.stale_times.size() >= min_backlog_call_count;
+}
+
+bool SendPacer::has_any_backlog() const {
+  return std::ranges::any_of(flows_, [this](const auto& element) { return has_backlog(element.first); });
 }
 
 void SendPacer::reset() {

@@ -26,6 +26,9 @@ class SendPacer {
   void cancel(CallFlow flow, std::uint64_t call_id);
   /// Returns the id of a waiting call that may be sent now.
   [[nodiscard]] std::optional<std::uint64_t> take_next(TimePoint now);
+  /// Returns whether so many calls of `flow` wait that a further one would not be sent soon.
+  [[nodiscard]] bool has_backlog(CallFlow flow) const;
+  [[nodiscard]] bool has_any_backlog() const;
   /// Returns when take_next must be called even if no call is answered.
   [[nodiscard]] TimePoint get_wake_time() const;
   /// Forgets the waiting calls. Flows stay paced, since their backlog could stall the next server.

@@ -196,6 +196,10 @@ ClientId SessionCore::get_client_id() const { return state_->context.get_client_
 
 std::optional<ServerId> SessionCore::get_server() const { return state_->calls.get_channel().get_server(); }
 
+bool SessionCore::has_backlog(const CallFlow& flow) const {
+  return state_->calls.get_pacer().has_backlog(flow);
+}
+
 const client::GrantCache& SessionCore::get_cache() const { return state_->cache; }
 
 }  // namespace fieldlock

@@ -14,6 +14,8 @@
 
 namespace fieldlock {
 
+struct CallFlow;
+
 namespace client {
 class FileLockClient;
 class GrantCache;
@@ -71,6 +73,8 @@ class SessionCore {
   [[nodiscard]] std::uint64_t get_last_sequence() const;
   /// Returns the session server, if one is selected.
   [[nodiscard]] std::optional<ServerId> get_server() const;
+  /// See SendPacer::has_backlog.
+  [[nodiscard]] bool has_backlog(const CallFlow& flow) const;
   /// Other threads may read the cache under its reader lock.
   [[nodiscard]] const client::GrantCache& get_cache() const;
 

@@ -5,6 +5,7 @@
 #include "client/errors.h"
 #include "common/base/check.h"
 #include "common/base/codec.h"
+#include "common/base/one_of.h"
 #include "common/net/random_seed.h"
 #include "common/protocol/client_messages.h"
 
@@ -24,6 +25,14 @@ SessionCoreOptions make_core_options(Cluster::Runtime& runtime, client::IoThread
       .max_cached_grant_count = options.max_cached_grant_count,
       .selection_limiter = &thread.get_selection_limiter(),
   };
+}
+
+bool is_read_request(const AnyRequest& request) {
+  return std::visit(
+      []<class Request>(const Request& /*request*/) {
+        return OneOf<Request, Stat, Access, Totals, GetXattr, ListXattr, Readlink, List, Locate>;
+      },
+      request);
 }
 
 /// Returns the Rejection that `frame` consists of, if the server would repeat it.
@@ -56,10 +65,14 @@ void Client::Session::execute(AnyRequest request, const CallOptions& options, Ca
     scheduler.set_time(BootClock::now(), scheduler.get_wall_time_ns());
     return core_->execute(std::move(request), options, std::move(callback));
   }
-  thread_.get_loop().post(
-      [this, request = std::move(request), options = options, callback = std::move(callback)]() mutable {
+  const CallFlow flow{options.credentials.uid, is_read_request(request)};
+  actions_.post_action(
+      [this, flow, request = std::move(request), options = options,
+       callback = std::move(callback)]() mutable {
+        core_->has_backlog(flow) ? actions_.start_batching(flow) : actions_.stop_batching();
         core_->execute(std::move(request), std::move(options), std::move(callback));
-      });
+      },
+      flow);
 }
 
 // A callback may start a call after every result. Recursion would overflow the stack, and a loop without
@@ -78,14 +91,15 @@ void Client::Session::reject_late_call(Callback<AnyReply> callback) {
 
 void Client::Session::resend(std::shared_ptr<PendingMutation> pending, std::chrono::milliseconds timeout,
                              Callback<AnyReply> callback) {
-  thread_.get_loop().post(
+  actions_.post_action(
       [this, pending = std::move(pending), timeout, callback = std::move(callback)]() mutable {
         core_->resend(std::move(pending), timeout, std::move(callback));
       });
 }
 
 void Client::Session::shut_down(Action on_closed) {
-  thread_.get_loop().post([this, on_closed = std::move(on_closed)]() mutable {
+  actions_.post_action([this, on_closed = std::move(on_closed)]() mutable {
+    actions_.stop_batching();
     is_closing_ = true;
     core_->close([this, on_closed = std::move(on_closed)]() mutable {
       check(connections_.empty(), "a closed session has no connection");

@@ -6,6 +6,7 @@
 #include <set>
 #include <vector>
 
+#include "client/runtime/action_batcher.h"
 #include "client/runtime/cluster_runtime.h"
 #include "client/session_core.h"
 
@@ -28,8 +29,7 @@ class Client::Session final : private ClientTransport {
               Callback<AnyReply> callback);
   /// Runs `action(client::FileLockClient&)` on the I/O thread.
   void post_to_file_locks(auto action) {
-    thread_.get_loop().post(
-        [this, action = std::move(action)]() mutable { action(core_->get_file_locks()); });
+    actions_.post_action([this, action = std::move(action)]() mutable { action(core_->get_file_locks()); });
   }
   /// `on_closed` runs on the I/O thread. From then on, any thread may destroy the session.
   void shut_down(Action on_closed);
@@ -54,6 +54,7 @@ class Client::Session final : private ClientTransport {
 
   std::shared_ptr<Cluster::Runtime> runtime_;
   client::IoThread& thread_;
+  client::ActionBatcher actions_{thread_.get_loop()};
   std::map<ServerId, Connection> connections_;
   Connection closing_connection_;  ///< The latest that this session has closed.
   /// The servers whose latest connection was rejected, since any server last sent a frame.

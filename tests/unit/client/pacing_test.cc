@@ -94,6 +94,21 @@ TEST_F(PacingTest, SendsEverythingAfterTheOverloadEvenWithoutAnswers) {
   EXPECT_EQ(server.calls.size(), 1000U);
 }
 
+TEST_F(PacingTest, ASessionDeclinesARedirectOnlyWithABacklog) {
+  constexpr ServerId first_target{5};
+  start_creates(100);
+  EXPECT_FALSE(core->has_backlog({options.credentials.uid}));
+  send_to_client(Redirect{first_target});
+  deliver_frames();
+  ASSERT_EQ(core->get_server(), first_target);
+
+  start_creates(200);
+  EXPECT_TRUE(core->has_backlog({options.credentials.uid}));
+  send_to_client(Redirect{ServerId{4}});
+  deliver_frames();
+  EXPECT_EQ(core->get_server(), first_target);
+}
+
 TEST_F(PacingTest, AUserStaysPacedOnTheNextServer) {
   start_creates(100);
   server.calls.clear();

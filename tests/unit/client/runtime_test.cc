@@ -97,6 +97,23 @@ TEST_F(RuntimeTest, SaysGoodbyeBehindMoreOutputThanTheSocketHolds) {
   wait_until([](ScriptedServer& script) { return script.goodbye_count >= 1; });
 }
 
+TEST_F(RuntimeTest, ClosingASessionWithABacklogCompletesEveryCall) {
+  constexpr std::size_t call_count = 20'000;
+  const CallOptions options;
+  std::atomic<std::size_t> completed_count = 0;
+  {
+    Client client = open_session();
+    ASSERT_TRUE(client.stat("/file"));
+    server.broadcast(OverloadNotice{{options.credentials.uid}});
+    // Its result follows the notice.
+    ASSERT_FALSE(client.stat("/absent"));
+    server.access_script([](ScriptedServer& script) { script.is_withholding_results = true; });
+    for (std::size_t index = 0; index < call_count; ++index)
+      client.call_async(Create{"/new"}, options, [&](const Result<InodeReply>&) { ++completed_count; });
+  }
+  EXPECT_EQ(completed_count, call_count);
+}
+
 TEST_F(RuntimeTest, CallbackCanCallAsynchronouslyButNotBlock) {
   Client client = open_session();
   std::promise<bool> is_successful;
