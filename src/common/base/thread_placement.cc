@@ -16,6 +16,8 @@ namespace fieldlock {
 namespace {
 
 constexpr std::size_t min_core_count = 4;
+/// Checkpoints and compactions each need one.
+constexpr std::size_t min_normal_core_count = 2;
 /// A moderate value: background threads take RocksDB mutexes that an event loop may wait for.
 constexpr int background_niceness = 5;
 
@@ -55,6 +57,10 @@ CoreRange get_core_range(ThreadRole role, std::size_t core_count, std::size_t ev
   const std::size_t middle = core_count / 2;
   const std::size_t last_quarter = core_count - (core_count / 4);
   const std::size_t last_eighth = core_count - std::max<std::size_t>(core_count / 8, 1);
+  const bool has_many_servers = event_loop_count > max_server_loop_count && 2 * event_loop_count > middle;
+  // A page fault in a virtual machine can stop a core for several ms, whatever priority the journal has.
+  const std::size_t normal_end =
+      has_many_servers || last_eighth - middle < min_normal_core_count ? core_count : last_eighth;
   switch (role) {
     case ThreadRole::event_loop:
       return {0, middle};
@@ -67,12 +73,10 @@ CoreRange get_core_range(ThreadRole role, std::size_t core_count, std::size_t ev
     case ThreadRole::journal:
       return {last_eighth, core_count};
     case ThreadRole::background:
-      return {middle, core_count};
+      return {middle, normal_end};
     default:
       // Many servers on one host are a local cluster, whose clients need cores too.
-      return {
-          event_loop_count > max_server_loop_count && 2 * event_loop_count > middle ? last_quarter : middle,
-          core_count};
+      return {has_many_servers ? last_quarter : middle, normal_end};
   }
 }
 

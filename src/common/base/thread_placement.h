@@ -28,7 +28,8 @@ struct CoreRange {
   std::size_t end = 0;
 };
 
-/// `core_count` must be at least 4.
+/// `core_count` must be at least 4. Beside few event loops, workers and background threads avoid the
+/// journal's cores if that leaves them two.
 [[nodiscard]] CoreRange get_core_range(ThreadRole role, std::size_t core_count, std::size_t event_loop_count);
 
 /// The position of a server among those of its host.

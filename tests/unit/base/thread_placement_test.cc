@@ -25,6 +25,14 @@ TEST(ThreadPlacementTest, RealtimeRolesGetDisjointCoresAndWorkersAvoidTheEventLo
   }
 }
 
+TEST(ThreadPlacementTest, NormalThreadsAvoidTheJournalsUnlessCoresAreScarce) {
+  for (const ThreadRole role : {ThreadRole::worker, ThreadRole::background}) {
+    EXPECT_EQ(get_core_range(role, 6, 3).end, get_core_range(ThreadRole::journal, 6, 3).begin);
+    EXPECT_EQ(get_core_range(role, 4, 1).end, 4);
+    EXPECT_EQ(get_core_range(role, 32, 16).end, 32);
+  }
+}
+
 TEST(ThreadPlacementTest, DispatchersGetCoresBetweenThoseOfTheGeneratorAndTheJournals) {
   for (std::size_t core_count = 8; core_count <= 256; ++core_count) {
     const CoreRange range = get_core_range(ThreadRole::dispatcher, core_count, 1);
