@@ -49,3 +49,6 @@ which probably is that remainder; it was not traced.
 
 Extending the 150 ms to 500 ms failed. The p99 of the storm's 2.5 s rose from 27 to 145 ms, and 498 admission windows opened instead of none (one run each). Not tried: charging the acknowledgements to the work queue, and one
 revoke of all a session's grants.
+
+On a day when the host took 0.1 to 0.2 cores, unchanged servers (10085fa) had a calm p99 of 4.4 ms, and 6.0 and 6.5 ms with a storm: **1.4 and 1.5 times**. The calm run and the first storm had the holders' generator off the last core.
+In a trace of three servers, the loops were saturated for 0.3 s, with a median iteration of 0.1 ms and a longest of 10 ms. The p99.9 was 16 and 92 ms, so a slower host probably moves the same stalls into the p99.

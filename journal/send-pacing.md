@@ -140,3 +140,59 @@ probable cause; the swings were not traced, and no closed loop of 65 s was run b
   earlier pair had the opposite order, 9.0 against 11.7. A flood's goodput was 256,000 against 289,000, in one run each.
 - Of the redirects by delay, only [that of hot leaders](session-balancing.md#redirects-by-delay) stays.
 - The sweep of `ServerCache` and the expiry of file lock leases have timers of their own.
+
+## Why the sustained goodput fell
+
+Runs of 65 s with 800,000 creates/s offered, from commit 10085fa. Closed loops of 3 to 10 s between them did 318,000 to 411,000/s. Each row is one run.
+
+| Variant | First 5 s | Last 5 s | Slowest second | Cores that the host took |
+|---|---|---|---|---|
+| Before | 339,000 | **156,000** | 140,000 | 5 to 10 |
+| The two changes of the library below; the prefault thread off the journals' core | 307,000 | **174,000** | 152,000 | 0 to 4 |
+| The library's changes, and a full range filter stays until its replacement is built | 348,000 | 336,000 | 263,000 | 0.2 to 1.1 |
+| Also, the store's threads off the journals' core. The peak right afterwards was 318,000 | 315,000 | 314,000 | 255,000 | 2 to 4 |
+
+**The cause was the store's filter of the directory's names.** A full filter was dropped, and a larger one built only after enough further lookups. That happens whenever a shard's names have about tripled. Near the end of a run, the busiest
+shard has over 6 million, and the goodput then halved for 12 s, while RocksDB's lookups were 40% of that server's loop. Whether a run ends before, in or after that gap decides its figure. Compactions were a wrong guess: they ran
+throughout the last two rows. So was a scan, which one profile showed because it reached into the recount.
+
+The library had two faults at this load, in which the generator's threads still start the calls:
+
+- **Each call woke an I/O thread,** only to join the pacer's queue. With one batch in 2 ms, a thread's wakeups fell from 11,300 to 2,100 a second, and the machine's busy cores from 14.9 to 10.1 (one run of 3 s each). At ten times the peak,
+  callbacks start the calls and nothing changes.
+- **Only the sessions of lightly loaded servers could move,** because their backlog was just below the limit of 1,024 calls. One run of 3 s left a server with 2% of the client frames, and did 350,000/s against 457,000. A session with a backlog now stays. The gain
+  of that rule alone was not measured.
+
+## Where a light user waits
+
+A trace of the light users' calls in a flood showed that **the commit is three quarters of their latency**, and its tail is that of the journal's syncs. The loops' iterations had a median of 0.2 ms and a p99 of 0.7 to 1.5 ms. Two things delayed the syncs:
+
+- The disk has one queue, whose interrupt goes to the last core. The flood's generator ran there too. `scripts/measure-overload` now keeps it off that core, which corrects the measurement and does not change the product.
+- The journals shared their core with the store and the prefault thread. Touching a huge page that the host has not backed took 6 ms at the median and up to 27 ms.
+
+Runs of 3 to 5 s with 2.7 or 3.5 million creates/s offered, in which the host took under 0.5 cores. The calm p99 was 1.1 to 1.5 ms for bystanders, and 1.3 to 1.7 ms in the flooded directory. K and the budget are those of the work queue.
+
+| Variant | Bystander p99, ms | In the flooded directory | Goodput, thousands/s |
+|---|---|---|---|
+| The generator on the last core too, nine runs | 4.6, and 6.5 to 7.8 | 5.1, and 6.6 to 8.5 | 354 to 451 |
+| That, with normal threads off the journals' core | 6.7; 7.5 | 7.2; 7.5 | 431; 376 |
+| The generator off the last core, as in all rows below | 4.0; 100; 4.2 | 4.6; 101; 5.8 | 406; 336; 331 |
+| The prefault thread off the journals' core | 4.1; 4.2 | 4.3; 4.2 | 403; 439 |
+| **All normal threads off it** | 3.4; 3.7 | 3.5; 3.8 | 427; 356 |
+| That, with K = 2 and a budget of 64 | 2.8 | 3.9 | 344 |
+| That, with K = 3 and a budget of 64 | 11.4 | 9.0 | 332 |
+| Only K = 2 and a budget of 64 | 4.1 | 5.6 | 410 |
+| Only without rounds | 4.3 | 5.3 | 451 |
+
+The run with 100 ms, which is the calls' timeout, was not traced. K = 2 lowers the median from 1.6 to 1.2 ms. It was not kept, because its runs had about 7% less goodput and 16 servers were not measured with it. Letting the journals
+use all three cores gained nothing (7.4 and 6.6 ms, with the generator on the last core). These variants were constants or affinities, and have no commits.
+
+The 10.7 to 16.1 ms of f78063e need no regression to explain them. With the generator on the last core, today's build had 6.9 ms when the host took nothing, 8.9 ms with 0.9 cores, 10.5 with 2.6 and 16.6 with 3.4. The first lies within
+the 5.2 to 8.0 ms of 72db8fb, which was not run again. The limit that remains is the shared disk and the host: three times a calm p99 of 1.3 ms leaves about 2 ms above the flood's median, and one slow sync takes that.
+
+Two runs of `DURATION=5 scripts/measure-overload tenfold` with the kept changes, but without the filter's, **still miss the target of 3 times**:
+
+| Peak/s | Goodput | Bystander p99 against calm, ms | In the flooded directory | Cores that the host took |
+|---|---|---|---|---|
+| 377,000 | 94% | 5.0 against 1.4: **3.7** | 7.1 against 1.5: **4.8** | 0.33 |
+| 415,000 | 96% | 3.5 against 1.2: 3.0 | 4.5 against 1.3: **3.6** | 0.06 |

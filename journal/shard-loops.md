@@ -109,3 +109,22 @@ over 5%. The rate falls by a fifth as the store grows.
 
 The last row shows that admission reads those waits as overload, and costs about a sixth. It was not kept, because the target also bounds every call's wait. Not tried: one loop
 pinned to each core, pacing the wakeups between loops, and three separate machines with 16 cores or more.
+
+## The same command on another day
+
+Commit 10085fa has no change aimed at this figure. The host took under 0.1 cores. Each row is one run of 8 s with 5 session loops; all but the first start a new cluster with those counts, and have no recount.
+
+| Variant | 1 shard loop | 4 shard loops | Busy cores with 4 |
+|---|---|---|---|
+| `scripts/measure-loops` | 480,000 | 1,425,000: **3.0 times** | 24 |
+| Unchanged | 492,000 | 1,579,000: **3.2 times** | 26 |
+| Each loop pinned to a core | | 1,334,000 | 23 |
+| Peer and shard loops pinned, the servers' other threads on the remaining cores | | 1,454,000 | 24 |
+| No window for a burst of 512 calls | | 1,605,000 | 26 |
+| The last two together and a target of 100 ms, which opens no window; profiled for 2 s | | 1,348,000 | 24 |
+
+The machine needed 16 µs for a create instead of 24, while one loop gained under a tenth. So the earlier miss was probably the host, whose cores were slower when most were busy; f78063e was not run again.
+
+Pinning lost 8% to 16%. It shortened the peer loops' wait for a core from 34% of the time to 6%, but they then sent 70% more frames, and the generator's threads waited instead. Admission queued 3% of the calls, and costs
+nothing measurable at this speed. Nothing was changed. The pins were set from outside, so they have no commit. The limit is the machine: shard loops use 7.6 cores, the generator 5.9, session loops 4.9, the store 3.9,
+peer loops 1.5 and journals 0.4.
