@@ -28,6 +28,10 @@ class KeyFilter {
 
   [[nodiscard]] std::size_t get_byte_count() const { return words_.size() * sizeof(Word); }
   [[nodiscard]] bool is_full() const { return key_count_.load(std::memory_order_relaxed) > get_byte_count(); }
+  /// Returns whether about a sixth of absent keys pass.
+  [[nodiscard]] bool is_saturated() const {
+    return key_count_.load(std::memory_order_relaxed) > 2 * get_byte_count();
+  }
 
  private:
   using Word = std::uint64_t;

@@ -32,6 +32,7 @@ std::size_t RangeFilters::RangeHash::operator()(const Range& range) const {
 }
 
 RangeFilters::~RangeFilters() {
+  if (build_.filter) build_.filter->is_dropped = true;
   drop_filters_if([](const Range& /*range*/, Filter& /*filter*/) { return true; });
 }
 
@@ -55,7 +56,7 @@ bool RangeFilters::excludes_key(ShardId shard, std::string_view key) {
   if (position == stripe.filters.end()) return false;
   Filter& filter = *position->second;
   if (!filter.is_used.load(std::memory_order_relaxed)) filter.is_used = true;
-  return filter.is_complete && filter.keys && !filter.keys->may_contain(key);
+  return filter.keys && !filter.keys->may_contain(key);
 }
 
 RangeFilters::Candidate& RangeFilters::get_candidate(const Range& range) {
@@ -76,39 +77,35 @@ void RangeFilters::record_absent_key(ShardId shard, std::string_view key) {
     --candidate.absent_count;
   } else if (++candidate.absent_count >= candidate.next_attempt_count && !is_building_.exchange(true)) {
     candidate.next_attempt_count = 2 * candidate.absent_count;
-    dispatcher_.post_from_any_thread(
-        [this, candidate] { allocate_filter(candidate.range, candidate.absent_count); });
+    dispatcher_.post_from_any_thread([this, candidate] {
+      allocate_filter(
+          candidate.range,
+          std::min(get_free_byte_count(), candidate.absent_count * filter_bytes_per_absent_lookup), false);
+    });
   }
 }
 
-void RangeFilters::allocate_filter(const Range& range, std::uint64_t absent_count) {
-  const std::size_t max_byte_count =
-      std::min(context_.max_byte_count - std::min(context_.max_byte_count, get_byte_count()),
-               absent_count * filter_bytes_per_absent_lookup);
-  const auto filter = std::make_shared<Filter>();
-  Stripe& stripe = get_stripe(range);
-  const std::scoped_lock lock{stripe.mutex};
-  stripe.filters[range] = filter;
-  const auto allocate = [database = context_.database, range, filter, max_byte_count] {
-    const auto [begin, end] = make_key_bounds(range.shard, range.prefix);
+std::size_t RangeFilters::get_free_byte_count() const {
+  return context_.max_byte_count - std::min(context_.max_byte_count, get_byte_count());
+}
+
+void RangeFilters::allocate_filter(const Range& range, std::size_t max_byte_count,
+                                   bool accepts_smaller_filter) {
+  build_ = {range, std::make_shared<Filter>()};
+  const auto allocate = [database = context_.database, build = build_, max_byte_count,
+                         accepts_smaller_filter] {
+    const auto [begin, end] = make_key_bounds(build.range.shard, build.range.prefix);
     const std::size_t byte_count =
         min_filter_bytes + (database->estimate_stored_bytes(begin, end) / stored_bytes_per_filter_byte);
-    if (byte_count <= max_byte_count) filter->keys.emplace(byte_count);
+    if (byte_count <= max_byte_count || accepts_smaller_filter)
+      build.filter->keys.emplace(std::min(byte_count, max_byte_count));
   };
-  dispatcher_.dispatch(*context_.checkpoint_thread, allocate,
-                       [this, range, filter] { fill_filter(range, filter); });
+  dispatcher_.dispatch(*context_.checkpoint_thread, allocate, [this] { fill_filter(); });
 }
 
-void RangeFilters::fill_filter(const Range& range, const std::shared_ptr<Filter>& filter) {
-  Stripe& stripe = get_stripe(range);
-  const std::scoped_lock lock{stripe.mutex};
-  if (!filter->keys) {
-    stripe.filters.erase(range);
-    is_building_ = false;
-    return;
-  }
-  if (Candidate& candidate = get_candidate(range); candidate.range == range) candidate = {};
-  const auto scan = [database = context_.database, range, filter] {
+void RangeFilters::fill_filter() {
+  if (!build_.filter->keys) return finish_build();
+  const auto scan = [database = context_.database, range = build_.range, filter = build_.filter] {
     const auto [begin, end] = make_key_bounds(range.shard, range.prefix);
     const auto add_key = [&](std::string_view key, std::string_view /*value*/) {
       filter->keys->add_key(key.substr(shard_prefix_size));
@@ -118,30 +115,59 @@ void RangeFilters::fill_filter(const Range& range, const std::shared_ptr<Filter>
     options.fill_cache = false;
     database->scan(begin, end, add_key, options);
   };
-  dispatcher_.dispatch(*context_.scan_threads, scan, [this, filter] {
-    filter->is_complete = true;
-    is_building_ = false;
-  });
+  dispatcher_.dispatch(*context_.scan_threads, scan, [this] { finish_build(); });
+}
+
+void RangeFilters::finish_build() {
+  auto [range, filter] = std::exchange(build_, {});
+  if (filter->keys && !filter->is_dropped) {
+    Stripe& stripe = get_stripe(range);
+    const std::scoped_lock lock{stripe.mutex};
+    if (Candidate& candidate = get_candidate(range); candidate.range == range) candidate = {};
+    stripe.filters[range].swap(filter);
+  }
+  is_building_ = false;
+  replace_full_filter();
+}
+
+void RangeFilters::replace_full_filter() {
+  for (const Stripe& stripe : stripes_) {
+    for (const auto& [range, filter] : stripe.filters) {
+      const std::optional<KeyFilter>& keys = filter->keys;
+      if (!filter->is_replaceable || !keys || !keys->is_full()) continue;
+      if (is_building_.exchange(true)) return;
+      filter->is_replaceable = false;
+      const std::size_t free_byte_count = get_free_byte_count();
+      // A filter with less growth would soon be full again.
+      return allocate_filter(range, free_byte_count, free_byte_count >= keys->get_byte_count() * 3 / 2);
+    }
+  }
 }
 
 RangeFilters::KeyAdder RangeFilters::make_key_adder() const {
   Filters all_filters;
   for (const Stripe& stripe : stripes_) all_filters.insert(stripe.filters.begin(), stripe.filters.end());
-  return [filters = std::move(all_filters)](ShardId shard, std::string_view key) {
-    const std::optional<Range> range = filters.empty() ? std::nullopt : find_range(shard, key);
-    const auto position = range ? filters.find(*range) : filters.end();
-    if (position == filters.end()) return;
-    if (std::optional<KeyFilter>& keys = position->second->keys) keys->add_key(key);
+  return [filters = std::move(all_filters), build = build_](ShardId shard, std::string_view key) {
+    const std::optional<Range> range =
+        filters.empty() && !build.filter ? std::nullopt : find_range(shard, key);
+    if (!range) return;
+    const auto add_key = [key](Filter& filter) {
+      if (filter.keys) filter.keys->add_key(key);
+    };
+    if (const auto position = filters.find(*range); position != filters.end()) add_key(*position->second);
+    if (build.filter && build.range == *range) add_key(*build.filter);
   };
 }
 
 void RangeFilters::drop_ineffective_filters() {
   drop_filters_if([](const Range& /*range*/, Filter& filter) {
-    return filter.is_complete && filter.keys && (!filter.is_used.exchange(false) || filter.keys->is_full());
+    return filter.keys && (!filter.is_used.exchange(false) || filter.keys->is_saturated());
   });
+  replace_full_filter();
 }
 
 void RangeFilters::drop_filters(ShardId shard) {
+  if (build_.filter && build_.range.shard == shard) build_.filter->is_dropped = true;
   drop_filters_if([shard](const Range& range, Filter& /*filter*/) { return range.shard == shard; });
 }
 
@@ -160,7 +186,7 @@ std::size_t RangeFilters::get_byte_count() const {
   std::size_t byte_count = 0;
   for (const Stripe& stripe : stripes_) {
     for (const auto& [range, filter] : stripe.filters) {
-      if (filter->is_complete && filter->keys) byte_count += filter->keys->get_byte_count();
+      if (filter->keys) byte_count += filter->keys->get_byte_count();
     }
   }
   return byte_count;

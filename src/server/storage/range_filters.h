@@ -56,7 +56,8 @@ class RangeFilters {
 
   /// Call it for each checkpoint, as its job is submitted.
   [[nodiscard]] KeyAdder make_key_adder() const;
-  /// Drops the filters that are full, or had no lookup since the previous call.
+  /// Drops the filters that are saturated, or had no lookup since the previous call. A full filter stays in
+  /// use while its replacement is built.
   void drop_ineffective_filters();
   /// Call it after the shard's state was replaced.
   void drop_filters(ShardId shard);
@@ -76,8 +77,12 @@ class RangeFilters {
   struct Filter {
     std::optional<KeyFilter> keys;  ///< Set on the checkpoint thread, unless the range is too large.
     std::atomic<bool> is_dropped = false;
-    std::atomic<bool> is_complete = false;
     std::atomic<bool> is_used = true;
+    bool is_replaceable = true;  ///< False after one attempt.
+  };
+  struct Build {
+    Range range;
+    std::shared_ptr<Filter> filter;  ///< Null if no filter is being built.
   };
   struct Candidate {
     Range range;
@@ -88,7 +93,7 @@ class RangeFilters {
   /// The filters of some shards. Threads that read different shards rarely share its mutex or its cache line.
   struct alignas(64) Stripe {
     std::mutex mutex;  ///< Only the event loop changes `filters`, so it reads them without the mutex.
-    Filters filters;
+    Filters filters;   ///< Only complete ones.
     std::array<Candidate, 32> candidates;
   };
   /// A prime, because the shards that a server leads are a multiple of the server count apart.
@@ -98,13 +103,19 @@ class RangeFilters {
   [[nodiscard]] Stripe& get_stripe(const Range& range);
   /// The caller holds the mutex of the stripe of `range`.
   [[nodiscard]] Candidate& get_candidate(const Range& range);
-  void allocate_filter(const Range& range, std::uint64_t absent_count);
-  void fill_filter(const Range& range, const std::shared_ptr<Filter>& filter);
+  [[nodiscard]] std::size_t get_free_byte_count() const;
+  /// A range that needs over `max_byte_count` gets that many if `accepts_smaller_filter`, and otherwise no
+  /// filter.
+  void allocate_filter(const Range& range, std::size_t max_byte_count, bool accepts_smaller_filter);
+  void fill_filter();
+  void finish_build();
+  void replace_full_filter();
   void drop_filters_if(absl::FunctionRef<bool(const Range&, Filter&)> predicate);
 
   Context context_;
   std::vector<Stripe> stripes_{stripe_count};
   std::atomic<bool> is_building_ = false;
+  Build build_;
   JobDispatcher dispatcher_;
 };
 

@@ -90,11 +90,26 @@ TEST_F(RangeFiltersTest, UnusedFilterIsDropped) {
   EXPECT_EQ(get_store().get_filter_byte_count(), 0);
 }
 
-TEST_F(RangeFiltersTest, FullFilterIsReplacedByALargerOne) {
+TEST_F(RangeFiltersTest, FullFilterStaysUntilALargerOneIsComplete) {
   look_up_absent_keys();
   wait_for_filter();
   const std::size_t first_byte_count = get_store().get_filter_byte_count();
-  const Pairs pairs = store_pairs("key", first_byte_count + 1);
+  Pairs pairs = store_pairs("earlier", first_byte_count + 1);
+  ASSERT_EQ(get_store().get_filter_byte_count(), first_byte_count);
+  expect_no_absent_key(pairs);
+  pairs.merge(store_pairs("concurrent", 5000));
+  expect_no_absent_key(pairs);
+  while (get_store().get_filter_byte_count() == first_byte_count) wait_for_action()();
+  pairs.merge(store_pairs("later", 5000));
+  EXPECT_GT(get_store().get_filter_byte_count(), pairs.size());
+  expect_no_absent_key(pairs);
+}
+
+TEST_F(RangeFiltersTest, SaturatedFilterIsDroppedAndBuiltLarger) {
+  look_up_absent_keys();
+  wait_for_filter();
+  const std::size_t first_byte_count = get_store().get_filter_byte_count();
+  const Pairs pairs = store_pairs("key", (2 * first_byte_count) + 1);
   ASSERT_EQ(get_store().get_filter_byte_count(), 0);
   look_up_absent_keys();
   wait_for_filter();
