@@ -136,3 +136,13 @@ In the earlier test the first mount's reclaimer can learn the truncated size lik
 
 A mount now takes the content file's length when it finds the inode removed. The first fix did so only for a valid tail, and failed the new test, because a truncation
 is trimmed later. Bytes beyond an invalid tail may be truncated ones, so they count only if the content file has changed since the mount saw that truncation.
+
+## Exchanges of directories under load
+
+At a load average of 90, `ConcurrentExchangesBetweenDirectoriesSucceed` failed 26 of 60 runs with `ESTALE`, and the seventh check saw 3 such errors in 1,895 calls. A log of the mount's lookups showed two faults.
+
+- When the kernel had moved a dentry by itself, the deferred move ran at the rename's permission check, under its locks. Its walk could block until its timeout, and then continued beside the rename.
+- A rename updated the directory table by name, but another thread's lookup, such as that walk's, may have bound the name to another inode. The table then had the wrong parents, and the next failure of the kernel was unforeseen.
+
+A rename's check now skips the move, and the table takes the inodes of the renaming thread's own lookups. 80 of 80 runs then passed at a load average of 120. A harder variant, with a thread that resolves one of the names
+in a loop, **still failed 1 of 32 runs** of 200 exchanges. A move that is confirmed after a later rename is the suspect. That variant is a documented limit, and not a test.

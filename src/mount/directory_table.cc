@@ -27,12 +27,16 @@ void DirectoryTable::remove_references(InodeId directory, std::uint64_t referenc
   entries_.erase(position);
 }
 
-void DirectoryTable::record_rename(const EntryName& name, const EntryName& new_name, bool is_exchange) {
+void DirectoryTable::record_rename(const RenamedEntry& source, const RenamedEntry& target, bool is_exchange) {
   const std::scoped_lock lock{mutex_};
-  const auto moved = directories_by_latest_name_.extract(name);
-  if (const auto other = directories_by_latest_name_.extract(new_name))
-    set_names(other.mapped(), is_exchange ? std::optional{Names{name, name}} : std::nullopt);
-  if (moved) set_names(moved.mapped(), Names{new_name, new_name});
+  const auto extract_inode = [this](const RenamedEntry& entry) {
+    const auto latest = directories_by_latest_name_.extract(entry.name);
+    return entry.inode.value_or(latest ? latest.mapped() : InodeId{});
+  };
+  const InodeId moved = extract_inode(source);
+  if (const InodeId other = extract_inode(target); entries_.contains(other))
+    set_names(other, is_exchange ? std::optional{Names{source.name, source.name}} : std::nullopt);
+  if (entries_.contains(moved)) set_names(moved, Names{target.name, target.name});
 }
 
 void DirectoryTable::record_removal(const EntryName& name) {

@@ -17,6 +17,13 @@ struct EntryName {
   auto operator<=>(const EntryName&) const = default;
 };
 
+struct RenamedEntry {
+  EntryName name;
+  /// The inode of the dentry that the rename holds: zero for none or a placeholder, and absent if unknown.
+  /// Another thread's lookup of `name` may have found a different one since.
+  std::optional<InodeId> inode;
+};
+
 /// The names of the directories in the kernel's dentry cache, from which it answers ".." and getcwd.
 /// Thread-safe.
 class DirectoryTable {
@@ -32,7 +39,7 @@ class DirectoryTable {
   void remove_references(InodeId directory, std::uint64_t reference_count);
 
   /// These two follow a change through this mount, which the kernel applies to its cache.
-  void record_rename(const EntryName& name, const EntryName& new_name, bool is_exchange);
+  void record_rename(const RenamedEntry& source, const RenamedEntry& target, bool is_exchange);
   void record_removal(const EntryName& name);
 
   void clear_names(InodeId directory);

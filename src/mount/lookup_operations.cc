@@ -25,6 +25,8 @@ void run_deferred_move(const Request& request, InodeId inode) {
   const pid_t thread_id = request.deadline.caller_thread_id;
   const auto directory = file_system.moved_directories.take_value(thread_id);
   if (!directory) return;
+  // A rename has passed its lookups, so the kernel has moved the dentry. A walk could wait for its locks.
+  if (file_system.has_kernel_checks && read_call_site(thread_id) == CallSite::rename_check) return;
   // If the kernel had moved the dentry, the call would continue at that directory.
   const bool is_last_walk = inode != *directory && file_system.has_kernel_checks;
   PendingMoves& moves = file_system.dentry_updater.get_pending_moves();
@@ -72,8 +74,10 @@ bool needs_move_in_repeated_rename(const Request& request, const EntryName& name
 void reply_with_inode(const Request& request, const EntryName& name, const Result<StatReply>& reply) {
   FileSystem& file_system = request.file_system;
   const InodeId inode = reply->attributes.inode;
-  if (reply->attributes.type == FileType::directory && needs_move_in_repeated_rename(request, name, inode))
+  if (reply->attributes.type == FileType::directory && needs_move_in_repeated_rename(request, name, inode)) {
+    file_system.rename_sources.record_refusal(request.deadline.caller_thread_id);
     return reply_with_placeholder(request, name, reply->attributes);
+  }
   Node node{request.include_open_file(reply->attributes), reply->device_number};
   // The inode may be removed before the kernel's next request, which the node must then answer.
   if (node.attributes.type == FileType::symlink) {

@@ -109,8 +109,11 @@ void finish_rename(const Request& request, const Rename& call, const Result<Empt
   }
   if (has_status(result, Status::stale)) throw_errno(ENOENT);
   check_result(result);
-  file_system.directories.record_rename({call.location.base, call.location.path},
-                                        {call.new_location.base, call.new_location.path},
+  const auto find_entry = [&](const Location& location) {
+    return file_system.rename_sources.find_renamed_entry(request.deadline.caller_thread_id,
+                                                         {location.base, location.path});
+  };
+  file_system.directories.record_rename(find_entry(call.location), find_entry(call.new_location),
                                         call.should_exchange);
   request.reply_ok();
 }

@@ -50,7 +50,11 @@ bool has_exited(pid_t thread_id) { return thread_id != 0 && ::kill(thread_id, 0)
 void RenameSources::record_request(pid_t thread_id, std::uint32_t opcode) {
   if (!is_outside_rename_lookups(opcode)) return;
   const std::scoped_lock lock{mutex_};
-  callers_.erase(thread_id);
+  const auto position = callers_.find(thread_id);
+  if (position == callers_.end()) return;
+  Caller& caller = position->second;
+  caller.previous.has_later_request = caller.latest.has_later_request = true;
+  caller.refusal_count = 0;
 }
 
 std::optional<EntryName> RenameSources::record_lookup(pid_t thread_id, const EntryName& name,
@@ -63,7 +67,9 @@ std::optional<EntryName> RenameSources::record_lookup(pid_t thread_id, const Ent
   Caller& caller = callers_[thread_id];
   if (caller.latest.name != name) caller = {.previous = std::move(caller.latest), .latest = {name}};
   caller.latest.inode = inode;
-  if (!inode || caller.previous.inode != inode || caller.refusal_count == max_refusal_count)
+  caller.latest.has_later_request = false;
+  if (!inode || caller.previous.inode != inode || caller.previous.has_later_request ||
+      caller.refusal_count == max_refusal_count)
     return std::nullopt;
   return caller.previous.name;
 }
@@ -74,6 +80,16 @@ void RenameSources::record_refusal(pid_t thread_id) {
   if (position == callers_.end()) return;
   position->second.latest.inode.reset();
   ++position->second.refusal_count;
+}
+
+RenamedEntry RenameSources::find_renamed_entry(pid_t thread_id, EntryName name) {
+  const std::scoped_lock lock{mutex_};
+  if (const auto position = callers_.find(thread_id); position != callers_.end() && thread_id != 0) {
+    for (const Lookup* lookup : {&position->second.latest, &position->second.previous}) {
+      if (lookup->name == name) return {std::move(name), lookup->inode.value_or(InodeId{})};
+    }
+  }
+  return {std::move(name), std::nullopt};
 }
 
 }  // namespace fieldlock::mount

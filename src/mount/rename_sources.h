@@ -25,11 +25,14 @@ class RenameSources {
                                                        std::optional<InodeId> inode);
   /// Records that the thread's latest lookup is not answered with its inode.
   void record_refusal(pid_t thread_id);
+  /// Returns `name`, the source or the target of the thread's rename, with the inode that its lookup gave.
+  [[nodiscard]] RenamedEntry find_renamed_entry(pid_t thread_id, EntryName name);
 
  private:
   struct Lookup {
     EntryName name;
     std::optional<InodeId> inode;
+    bool has_later_request = false;  ///< One that no rename sends between its lookups.
   };
   /// The kernel looks a name up twice if its dentry proves stale, so these two have different names.
   struct Caller {

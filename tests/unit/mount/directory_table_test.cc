@@ -1,6 +1,9 @@
 #include "mount/directory_table.h"
 
 #include <gtest/gtest.h>
+#include <linux/fuse.h>
+
+#include "mount/rename_sources.h"
 
 namespace fieldlock::mount {
 namespace {
@@ -17,6 +20,29 @@ TEST(DirectoryTableTest, AMoveBackBeforeAConfirmationIsAMove) {
   EXPECT_TRUE(table.confirm_parent(directory, first_name.parent));
   EXPECT_FALSE(table.is_moving_to(first_name));
   EXPECT_FALSE(table.add_reference(directory, first_name));
+}
+
+TEST(DirectoryTableTest, ARenameMovesTheDirectoriesOfItsOwnLookups) {
+  constexpr pid_t thread_id = 100;
+  const EntryName source{InodeId{2}, "directory"};
+  const EntryName target{InodeId{3}, "directory"};
+  const InodeId source_inode{4};
+  const InodeId target_inode{5};
+  DirectoryTable table;
+  RenameSources sources;
+  const auto look_up_name = [&](pid_t caller_id, const EntryName& name, InodeId inode) {
+    EXPECT_FALSE(sources.record_lookup(caller_id, name, inode));
+    return table.add_reference(inode, name);
+  };
+  EXPECT_FALSE(look_up_name(thread_id, source, source_inode));
+  EXPECT_FALSE(look_up_name(thread_id, target, target_inode));
+  sources.record_request(thread_id, FUSE_RENAME2);
+  EXPECT_TRUE(look_up_name(thread_id + 1, source, target_inode));
+
+  table.record_rename(sources.find_renamed_entry(thread_id, source),
+                      sources.find_renamed_entry(thread_id, target), /*is_exchange=*/true);
+  EXPECT_EQ(table.find_names(source_inode)->confirmed, target);
+  EXPECT_EQ(table.find_names(target_inode)->confirmed, source);
 }
 
 }  // namespace
