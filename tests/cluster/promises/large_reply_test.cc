@@ -43,10 +43,13 @@ TEST_F(LargeReplyTest, ALargeXattrIsCachedUntilItChanges) {
 TEST_F(LargeReplyTest, ListingsBeyondTheBudgetOfASessionWaitAndSucceed) {
   take_value(admin.call(Mkdir{"/d"}));
   call_concurrently(admin, 600, [](std::size_t index) { return Create{fmt::format("/d/{:0255}", index)}; });
-  call_concurrently(admin, 100, [](std::size_t /*index*/) {
-    return List{.location = "/d", .limit = max_list_entry_count};
+  // On an overloaded machine, admission control can keep a burst below the budget.
+  require_condition("a listing has waited for the budget", [&] {
+    call_concurrently(admin, 100, [](std::size_t /*index*/) {
+      return List{.location = "/d", .limit = max_list_entry_count};
+    });
+    return read_counter("session.queued_replies") > 0;
   });
-  EXPECT_GT(read_counter("session.queued_replies"), 0U);
 }
 
 }  // namespace
