@@ -146,3 +146,6 @@ At a load average of 90, `ConcurrentExchangesBetweenDirectoriesSucceed` failed 2
 
 A rename's check now skips the move, and the table takes the inodes of the renaming thread's own lookups. 80 of 80 runs then passed at a load average of 120. A harder variant, with a thread that resolves one of the names
 in a loop, **still failed 1 of 32 runs** of 200 exchanges. A move that is confirmed after a later rename is the suspect. That variant is a documented limit, and not a test.
+
+A review then found that a target's lookup which the mount answers without a call was not recorded, so the table could take the inode of an earlier call. It also showed a cost of the fix for
+appends: bytes that were appended, truncated and removed before the mount's next call now appear. The file did have them, and only a record of the removed inode's size would exclude them.

@@ -257,6 +257,7 @@ bool try_answer_locked_lookup(const Request& request, const EntryName& name) {
              read_call_site(thread_id) != CallSite::rename_lookup) {
     return false;
   }
+  std::ignore = request.file_system.rename_sources.record_lookup(thread_id, name, std::nullopt);
   request.reply_error(ENOENT);
   return true;
 }

@@ -117,6 +117,19 @@ TEST_P(MountRaces, ConcurrentExchangesBetweenDirectoriesSucceed) {
   EXPECT_EQ(parent.st_ino, stat_path(first_->get_path("live")).st_ino);
 }
 
+TEST_F(Mount, FollowsAMoveOfADirectoryWhoseEarlierNameWasARenameTarget) {
+  for (const char* name : {"current", "new", "archive"})
+    std::filesystem::create_directory(first_->get_path(name));
+  const Descriptor root = open_path(first_->get_root(), O_PATH);
+  const Descriptor directory = open_path(first_->get_path("current"), O_RDONLY);
+  ASSERT_EQ(get_error_number(::renameat(root.get(), "current", root.get(), "old")), 0);
+  ASSERT_EQ(get_error_number(::renameat(root.get(), "new", root.get(), "current")), 0);
+  std::filesystem::rename(second_->get_path("old"), second_->get_path("archive/old"));
+  struct stat parent{};
+  ASSERT_EQ(get_error_number(::fstatat(directory.get(), "..", &parent, 0)), 0);
+  EXPECT_EQ(parent.st_ino, stat_path(first_->get_path("archive")).st_ino);
+}
+
 TEST_P(MountRaces, ARenameBesideExchangesOfItsNamesHasALocalResult) {
   for (const char* name : {"source", "target"}) write_path(first_->get_path(name), name);
   const std::jthread exchanger{[&](const std::stop_token& stop_token) {
