@@ -602,3 +602,59 @@ This covers `767029b`, and `647d971` to `c9624ce`. Nothing had to be restored.
 | `WorkQueueTest`, `AdmissionTest`, `PacingTest`, `TwoPhaseCommitTest`, `MountBenchmark` | The same expectations, with new interfaces or formatting |
 | `ALookupOfAnExchangedDirectoryDoesNotWaitForItself` | New. It compares the fastest of five lookups with 2 s, so it is a timed test with a wide margin |
 | `767029b` | It changed no test. No fault found by reading |
+
+## Seventh check
+
+A model that had written none of the code checked `a968cac` with a new recorder and checker, which are kept outside the project. In 13 runs on 3 to 16 servers, 81 faults gave **no violation** in
+2,661,667 calls, of which 368,289 were on mounts and 67,778 were resent. The load average was 89 to 489 on 32 cores.
+
+About 300 sessions of `fieldlock batch`, two mounts by root and one for a single user record each call with its times. Each server has its own tmpfs and, in all runs but one, its own network namespace.
+
+| Promise | Check | Cases |
+|---|---|---|
+| P1 to P3 | A size, an owner, an xattr, a name that renames replace, and an ancestor's chmod or exchange are linearizable | 846,935; 157,508 cached |
+| P2, P5 | A mutation has its expected result, also when resent; so has the next stat by another client | 614,245; 150,282 |
+| P2, S2 | Statistics are between the acknowledged and the started changes; a listing has each lasting name once | 43,166; 318 |
+| P1, P5 | The listings before and after a crash of all servers have each acknowledged name, and no refused one | 1,613,348 |
+| P3 | No two increments write the same value under an explicit lock; under `flock` | 11,800; 11,626 |
+| P4 | Totals are exact 5 s after a change or a fault; they equal a final recount | 10,270; 29,152 |
+| S3 | One of two conflicting changes of directories succeeds; bursts of 200 exchanges lose no inode | 7,586; 26 listings |
+| Mount | `stat`, `open` and `getxattr` are linearizable and never fail, also beside another client's replacing renames | 246,352 |
+| Mount | Appends are whole and ordered; concurrent exchanges succeed, and their number matches the final names | 38,958; 33,440 |
+
+Each of 30 falsifications was rejected in two records. On a build before `2da6cb8`, the checker also found the `ESTALE` which that commit fixes.
+For the new range filters, a directory grew to 1,640,000 files with small caches, and all 1,620,000 repeated creates gave `EEXIST`. No counter confirms that a filter was replaced.
+
+**One limit was undocumented.** On mounts by root, 14 of 7,290 exchanges of directories between parents gave `ESTALE` beside such exchanges elsewhere. `limits.md` now lists that case.
+So did 9 of 10,028 stats and opens of those directories. The checker only counts these. With the mount's sources of `f4262de`, 1 of 1,777 exchanges and one stat or open still failed,
+and 327,475 calls had no violation. With those of `14f6f1b`, 153,309 calls had neither.
+
+### Longest waits
+
+These are the longest waits of a writer's library call. The waits above a load average of 130 were not analysed. The 8.04 s are one rename on 16 servers, which began as a partition ended and lasted into the next fault.
+
+| Fault | Count | Load average up to 130 | Above 130 |
+|---|---|---|---|
+| f servers killed, paused or emptied | 18 | 1.75 s | 4.98 s |
+| All servers killed | 5 | 2.13 s | 3.95 s |
+| f old disks, with the current servers paused for over 4 s | 8 | 7.37 s | 6.93 s |
+| f servers partitioned in one or both directions | 12 | 2.87 s | **8.04 s** |
+| One link cut | 4 | 0.59 s | 0.59 s |
+| Damaged tables on f servers | 9 | 2.49 s | **8.04 s** |
+| f or all disks full | 7 | 0.26 s | 0.65 s |
+| One user's 2,400 further sessions; the same with f servers killed | 4; 4 | 0.76 s; 2.61 s | 1.07 s; 4.11 s |
+| A client paused or cut off, or a mount paused | 10 | 1.51 s | 1.40 s |
+
+Not checked: power loss, clock drift, network delay, membership changes, killed mounts, peak load, S1's 5,000 holders, the limit of 1 s on totals, and the batching of a backlog, which `batch` cannot build.
+
+### Changed tests
+
+This covers `10085fa` to `14f6f1b`. Reading the changes found no bug, and missed the one that `14f6f1b` fixes.
+
+| Change | Finding |
+|---|---|
+| The history checker, `6f6acfe` | As strict. Its predicted count was exact in 17,002 searches, of which 8 merged walks. None of 22 skipped searches finished when it was forced to run. `SymlinkCycleNeedsFewSteps` fails both expectations without the change |
+| `ListingsBeyondTheBudgetOfASessionWaitAndSucceed`, `aa205a5` | **Weaker**: any of repeated bursts may reach the budget, instead of the first. By reading, it still fails if no listing ever waits |
+| `FullFilterIsReplacedByALargerOne` | Its two successors cover the old case at saturation, and keys stored during a replacement |
+| `CallSiteTest` | One expectation follows the changed behaviour, and two were added |
+| `scripts/measure-overload` | The generator no longer uses the last core, so its figures are not comparable with earlier ones |
