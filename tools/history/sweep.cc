@@ -140,8 +140,7 @@ void Sweep::end_read(CallIndex index) {
   const auto* list = call.reply != nullptr ? std::get_if<List>(call.request) : nullptr;
   Traversal traversal{.start = call.start};
   if (list != nullptr && !list->cursor.empty()) {
-    auto earlier = traversals_.extract({call.session, list->cursor});
-    if (!earlier.empty()) traversal = std::move(earlier.mapped());
+    traversal = take_traversal(call, list->cursor);
     input.traversal = &traversal;
   }
   const Evaluation evaluation = evaluate(model_, input, limits_);
@@ -152,7 +151,16 @@ void Sweep::end_read(CallIndex index) {
   const auto& reply = std::get<ListReply>(*call.reply);
   if (!reply.cursor) return;
   for (const DirectoryEntry& entry : reply.entries) traversal.names.insert(entry.name);
-  traversals_[{call.session, *reply.cursor}] = std::move(traversal);
+  traversal.end = call.end;
+  traversals_.insert({{call.session, *reply.cursor}, std::move(traversal)});
+}
+
+// Two listings of a session can have equal cursors. Uncertain clocks can make consecutive pages overlap.
+Traversal Sweep::take_traversal(const Call& call, std::string_view cursor) {
+  auto [selected, end] = traversals_.equal_range({call.session, cursor});
+  if (selected == end) return {.start = call.start};
+  while (std::next(selected) != end && std::next(selected)->second.end <= call.start) ++selected;
+  return std::move(traversals_.extract(selected).mapped());
 }
 
 void Sweep::learn_from_stat(const Call& call, InodeId subject) {

@@ -56,6 +56,8 @@ class Sweep {
   /// Their announced effects stay possible, until later writes supersede them.
   void close_overdue_mutations();
   void end_read(CallIndex index);
+  /// Returns the pages that `call` continues with `cursor`.
+  Traversal take_traversal(const Call& call, std::string_view cursor);
   void attribute_refused_writes(CallIndex index);
 
   void announce(CallIndex index, OpenMutation& mutation, const Evaluation& evaluation);
@@ -96,7 +98,8 @@ class Sweep {
   std::deque<CallIndex> abandoned_mutations_;  ///< With Status::unknown, by end time.
   std::deque<const Version*> commit_queue_;    ///< Observed versions of open mutations.
   std::vector<Register*> ambiguous_links_;     ///< Recently written, and with several live versions.
-  std::map<std::pair<std::uint64_t, std::string_view>, Traversal> traversals_;  ///< By session and cursor.
+  /// By session and cursor, and then in the order of their last pages.
+  std::multimap<std::pair<std::uint64_t, std::string_view>, Traversal> traversals_;
 };
 
 }  // namespace fieldlock::history
