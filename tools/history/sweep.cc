@@ -152,7 +152,7 @@ void Sweep::end_read(CallIndex index) {
   if (!reply.cursor) return;
   for (const DirectoryEntry& entry : reply.entries) traversal.names.insert(entry.name);
   traversal.end = call.end;
-  traversals_.insert({{call.session, *reply.cursor}, std::move(traversal)});
+  traversals_.emplace(std::pair{call.session, std::string_view{*reply.cursor}}, std::move(traversal));
 }
 
 // Two listings of a session can have equal cursors. Uncertain clocks can make consecutive pages overlap.
