@@ -150,3 +150,7 @@ Ordering a listing's rows in slices of 64 and the new writes, instead of 512 or 
 
 On another host, 70,000 files/s then **missed the create's limit**. Alternating runs of 30 s gave a p99 of 8.2, 14.7 and 12.4 ms on 61f73f4, and 9.7, 14.9 and 15.5 on the earlier 5d4294d, so no change between them caused it.
 Two runs of 60 s on 10085fa had 11.0 and 11.1. On a third host, the same commit had 6.4 in a run of 30 s with 22 busy cores, and 16.4 and 21.5 in short runs while that host took 3 cores.
+
+On that host, `hot-directory-steady` had a create p99 of 5.6 ms in a run of 100 s, but **14.4, 13.4 and 18.9 in three of 10 minutes** on 14f6f1b. The job p99 exceeded 40 ms in 77, 42 and 67 seconds. Those came in
+episodes of 1 to 4 minutes at different ages of the cluster, and one continued from the first run into the second, whose last 450 s had none. So the host, which took a mean of 0.2 to 0.7 cores, is a likelier cause than
+compactions. Its stolen time was not recorded by the second, and no run alternated with the earlier build, so a regression from 11.1 is not excluded.
