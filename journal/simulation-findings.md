@@ -99,7 +99,7 @@ Neither is a wrong answer of the servers.
 On a968cac, 99,988 seeds passed, 10 were undecided and **2 failed**.
 
 - **57462 was a false alarm.** One session ran two listings whose first pages had equal cursors. The checker joined the first listing's second page to the second listing, which had begun after that page's start,
-  and so required a newer name. A page now continues the latest listing that had returned its cursor by its start. The seed then passes.
+  and so required a newer name. A page now continues the latest listing with its cursor that began before it. The seed then passes. A first version required the previous page to have ended; a review showed that this was weaker with uncertain clocks.
 - **42742 is not fixed.** A change of membership was still running 30 s after the faults had ended. Its learning phase lasted until 27 s after them, because five servers trailed their leaders by 9 to 173 entries in the sampled checks, and the change needs
   all groups caught up within 2 s. With checkpoints of 512 bytes, those five wrote about 70 a second, so their stores are the likely limit. No quorum needs a learner, so nothing slows the writers for it. The candidate fix is a leader that
   delays proposals for a learner that has lagged for long. It would let one slow new server slow the cluster, and needs measurements.

@@ -37,7 +37,6 @@ struct Delta {
 struct Traversal {
   InodeId directory{};  ///< Zero if the pages do not determine it.
   Time start = 0;
-  Time end = 0;
   absl::flat_hash_set<std::string_view> names;
 };
 

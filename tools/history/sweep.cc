@@ -151,15 +151,14 @@ void Sweep::end_read(CallIndex index) {
   const auto& reply = std::get<ListReply>(*call.reply);
   if (!reply.cursor) return;
   for (const DirectoryEntry& entry : reply.entries) traversal.names.insert(entry.name);
-  traversal.end = call.end;
   traversals_.emplace(std::pair{call.session, std::string_view{*reply.cursor}}, std::move(traversal));
 }
 
-// Two listings of a session can have equal cursors. Uncertain clocks can make consecutive pages overlap.
+// Two listings of a session can have equal cursors. The latest that began before `call` is the strictest.
 Traversal Sweep::take_traversal(const Call& call, std::string_view cursor) {
   auto [selected, end] = traversals_.equal_range({call.session, cursor});
   if (selected == end) return {.start = call.start};
-  while (std::next(selected) != end && std::next(selected)->second.end <= call.start) ++selected;
+  while (std::next(selected) != end && std::next(selected)->second.start <= call.start) ++selected;
   return std::move(traversals_.extract(selected).mapped());
 }
 

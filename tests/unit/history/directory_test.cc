@@ -14,7 +14,7 @@ TEST(ListingCheck, ConcurrentNamesAreOptional) {
   EXPECT_TRUE(history.with(1, 5, List{"/d"}, ListReply{{other_entry, file_entry}}).violates(Check::listing));
 }
 
-TEST(ListingCheck, APageContinuesAListingThatEndedBeforeItsStart) {
+TEST(ListingCheck, APageContinuesAListingThatBeganBeforeIt) {
   const auto history = HistoryBuilder{}
                            .with(1, 2, List{"/d"}, ListReply{{file_entry}, "next"})
                            .with(10, 20, Create{"/d/g"}, InodeReply{other_inode})
@@ -22,6 +22,7 @@ TEST(ListingCheck, APageContinuesAListingThatEndedBeforeItsStart) {
   const List last_page{"/d", "next"};
   EXPECT_EQ(history.with(5, 60, last_page, ListReply{}).check().get_verdict(), Verdict::passed);
   EXPECT_TRUE(history.with(5, 60, last_page, ListReply{{file_entry}}).violates(Check::listing));
+  EXPECT_TRUE(history.with(35, 60, last_page, ListReply{}).violates(Check::listing));
   EXPECT_TRUE(history.with(50, 60, last_page, ListReply{}).violates(Check::listing));
 }
 
