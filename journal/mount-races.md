@@ -149,3 +149,8 @@ in a loop, **still failed 1 of 32 runs** of 200 exchanges. A move that is confir
 
 A review then found that a target's lookup which the mount answers without a call was not recorded, so the table could take the inode of an earlier call. It also showed a cost of the fix for
 appends: bytes that were appended, truncated and removed before the mount's next call now appear. The file did have them, and only a record of the removed inode's size would exclude them.
+
+## Sporadic extra calls
+
+In one run of all release tests, both variants of `AFileTakesTwoCallsAndItsRenameTwoMore` failed in the same minute. Each had one round of 40 with extra calls: 7 for 4, and 3 for 2. Twelve further runs on an idle machine passed.
+A stall that cost the mount its grants or moved its session would explain that, but the cause was not found. The test is unchanged.
