@@ -49,3 +49,8 @@ any server since the start of the run, which was 157 MiB before the reads. Names
 ## Not bounded in bytes
 
 The first pass of a read has up to 2 KiB of xattrs or 4 KiB of link target, and only the limits on calls bound it.
+
+## A burst that did not reach the budget
+
+`ListingsBeyondTheBudgetOfASessionWaitAndSucceed` once read a count of 0 queued replies, under ThreadSanitizer at a load average of about 100. In 32 further runs the count was 165 or more, so the cause is unknown.
+aa205a5 repeated the burst until one was queued. That was reverted, because reservations that leak across bursts could then satisfy the test.

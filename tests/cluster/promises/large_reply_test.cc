@@ -43,13 +43,10 @@ TEST_F(LargeReplyTest, ALargeXattrIsCachedUntilItChanges) {
 TEST_F(LargeReplyTest, ListingsBeyondTheBudgetOfASessionWaitAndSucceed) {
   take_value(admin.call(Mkdir{"/d"}));
   call_concurrently(admin, 600, [](std::size_t index) { return Create{fmt::format("/d/{:0255}", index)}; });
-  // On an overloaded machine, the listings of one burst may not overlap enough.
-  require_condition("a listing has waited for the budget", [&] {
-    call_concurrently(admin, 100, [](std::size_t /*index*/) {
-      return List{.location = "/d", .limit = max_list_entry_count};
-    });
-    return read_counter("session.queued_replies") > 0;
+  call_concurrently(admin, 100, [](std::size_t /*index*/) {
+    return List{.location = "/d", .limit = max_list_entry_count};
   });
+  EXPECT_GT(read_counter("session.queued_replies"), 0U);
 }
 
 }  // namespace
