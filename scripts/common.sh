@@ -9,7 +9,11 @@ build_packages=(
   libcli11-dev libtomlplusplus-dev nlohmann-json3-dev libfmt-dev libspdlog-dev
   libgtest-dev libgmock-dev libfuse3-dev fuse3
 )
-test_packages=(procps curl python3-pytest libclang-rt-19-dev spin gcc)
+# The suppressions of ThreadSanitizer match nothing without the symbolizer of llvm-19.
+test_packages=(
+  procps curl xz-utils python3-pytest libclang-rt-19-dev llvm-19 spin gcc
+  util-linux mount iproute2 nftables strace acl attr e2fsprogs sqlite3 liburing-dev
+)
 # Unlike version 19, clang-tidy 22 skips system headers, which makes it three times faster.
 lint_packages=(flake8 mypy clang-format-19 clang-tidy-22 libclang-rt-22-dev)
 installed_targets=(fieldlockd fieldlock fieldlock-bench fieldlock_shared fieldlock_python)
