@@ -1,4 +1,4 @@
-"""After each server has been replaced in turn, a busy mount cannot lock or create files (public report P3).
+"""After each server has been replaced in turn, a busy mount cannot lock or create files.
 
 Steps: mount a cluster of 3 servers, and call chmod through the mount five times a second. Run `replace-server` on ids
 0, 1 and 2 in turn, and stop each removed server. Then take the mount's first file lock, and create files in eight

@@ -1,4 +1,4 @@
-"""A forked child that leaves an inherited lock block by sys.exit(0) exits with 1 and a traceback (public report P15).
+"""A forked child that leaves an inherited lock block by sys.exit(0) exits with 1 and a traceback.
 
 Steps: fork inside `with client.flock(path)` and inside `with client.lock(path)`. The child makes no call, and calls
 sys.exit(0). With --control, the fork is inside `with client` only.

@@ -1,4 +1,4 @@
-"""A connected client that is idle during a change of membership never learns the new servers (public report P3).
+"""A connected client that is idle during a change of membership never learns the new servers.
 
 Steps: on 3 servers, a Python client, a `fieldlock batch` session and a mount each make one call, and then none for 35
 s. Add 3 servers, remove the 3 original ones, and stop those. Call through each client again. With --control, each

@@ -1,0 +1,25 @@
+# Bug: `fchmod` is judged by the old owner or group
+
+State: open. Seen on commit 05c7f69. The scripts are in `tests/reproductions/`. A cause that was only read in the code is
+a suspicion, and its line numbers are those of that commit.
+
+## `fchmod_drops_setgid_after_chgrp`
+
+After a chgrp on another mount, fchmod(2770) succeeds but stores 0770.
+
+- Observed: A has a directory open. B changes its group from 3000 to 2000. The owner, a member of 2000, calls `fchmod(02770)` on A:
+  `returned 770 (local file system: 2770)`. Files made there later get the wrong group.
+- Repeats: 3 of 3. Control (`fstat` first): PASS.
+- Cause (guess; the control agrees): the kernel's `setattr_prepare` removes S_ISGID by its cached gid before it sends the request.
+- Found by an independent test of programs on mounts, by a model that wrote none of the code.
+
+## `new_owner_gets_eperm`
+
+After a chown on another mount has returned, the new owner gets EPERM.
+
+- Observed: `call_fchmod returned ['EPERM', 'EPERM', 'EPERM'] (local file system: [None])`, one second apart; the same for `futimens`. Repeating the call
+  does not help. `fchown(-1, gid)` succeeded here (1 run), although the manual lists it too.
+- Repeats: 4 of 4. Control (an `fstat` first): PASS.
+- Cause (from memory of fs/fuse; the control agrees): with `default_permissions` (src/mount/mount.cc), `setattr_prepare` checks the cached owner
+  and sends no request. The mount does not invalidate or refresh it after a remote chown.
+- Found by an independent test of the mount's recorded and suspected faults, by a model that wrote none of the code.

@@ -1,0 +1,36 @@
+# Bug: A name that always exists is omitted, or gives `ESTALE`
+
+State: open. Seen on commit 05c7f69. The scripts are in `tests/reproductions/`. A cause that was only read in the code is
+a suspicion, and its line numbers are those of that commit.
+
+## `ls_omits_replaced_symlink`
+
+`fieldlock ls -l` omits a symlink that another client replaces atomically, and exits with 0.
+
+- Observed, while another session keeps renaming a new symlink over /out/latest (the usual `latest` link):
+  ```
+  not ok: ls /out: {"exit 0, output ''": 48, 'ok': 12}
+  not ok: ls /out/latest: {"exit 1, output 'fieldlock: ls /out/latest: ESTALE (Stale file handle)\n'": 42, 'ok': 18}
+  ```
+- Repeated: 5 of 5. Control (no `-l`): PASS, 120 of 120 listings.
+- Cause (read): src/cli/tree_reports.cc:46-47 reads the target by inode number, and `report_entry_error` takes ESTALE for a removed
+  entry and drops the row. The server's lister handles this case by looking the name up again (src/server/session/lister.cc).
+- Same mistake: see python_flock_replaced_name_estale.md.
+- Found by an independent test of the client libraries, by a model that wrote none of the code.
+
+## `python_flock_replaced_name_estale`
+
+Python's flock and lockf raise ESTALE for a path that always exists, if another client replaces the file.
+
+- Observed, while another session publishes /current by create and rename:
+  ```
+  not ok: flock: {'ok': 140, 'ESTALE': 60}
+  not ok: lockf: {'ESTALE': 63, 'ok': 137}
+  ```
+  `client.lock` on the same path succeeded 300 of 300 times.
+- Repeated: 5 of 5. Control (rename to another name): PASS.
+- Cause (read): bindings/python/fieldlock/_client.py:291 resolves the path once, locks by inode number, and passes ESTALE on.
+  A waiter whose file the holder unlinks (the usual lock file) also gets ESTALE (seen once, in a probe); Linux grants that lock.
+- Same mistake (read, not run): `fieldlock_list` (src/client/c_api/operations.cc), `fieldlock list` (src/cli/operation_commands.cc:43), and the
+  operands of `ls`, `du`, `chmod -R` and `chown -R`: a stat by path, then calls by handle, and no second resolution.
+- Found by an independent test of the client libraries, by a model that wrote none of the code.

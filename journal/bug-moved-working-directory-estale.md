@@ -1,0 +1,59 @@
+# Bug: A rename elsewhere gives a lasting `ESTALE` or `ENOENT`, or unmounts
+
+State: open. Seen on commit 05c7f69. The scripts are in `tests/reproductions/`. A cause that was only read in the code is
+a suspicion, and its line numbers are those of that commit.
+
+## `moved_working_directory_estale`
+
+A job's relative paths all fail with ESTALE, without recovery, after another node moves its working directory.
+
+- Observed: mount A has a `compute-node` certificate (the default squashes root). A job of uid 1000 works in /running/job. Mount B renames it to
+  /done/job-1, and /done has mode 0711. From then on `open("output")` and `listdir(".")` fail, and `getcwd` keeps the old path:
+  `calls by relative paths after the rename, once a second: ['ESTALE', 'ESTALE', 'ESTALE', 'ESTALE', 'ESTALE', 'ESTALE']`.
+  The same with /done at 0700 and an unchanged name. No `..` is involved. On a local file system all calls succeed.
+- Repeats: 3 of 3. Control (/done has mode 0755): PASS.
+- Cause (by reading; the control agrees): each permission check of the directory calls `ensure_current_parent` (lookup_operations.cc), which must
+  find the new name by listing the new parent as the caller (dentry_updater.cc `find_name`). That gives EACCES, which `move_dentry` maps to
+  `reached`; `confirm_parent` then fails three times, and `get_directory_attributes` throws ESTALE. Only a lookup of the new path on that mount
+  can end it, and with mode 0700 the job cannot make one.
+- Same mistake elsewhere (guess): any directory descriptor (`openat`), and any unreadable ancestor of the new parent that the kernel has not cached.
+- Found by an independent test of programs on mounts, by a model that wrote none of the code.
+
+## `moved_mount_point_estale`
+
+After the mount point's path changes, a directory that another mount moves gives ESTALE without recovery.
+
+- Trigger: the path given to `fieldlock mount` no longer leads to the mount: a local parent was renamed, or the mount was bound elsewhere and the
+  original unmounted (both seen). The mount keeps working, until another client moves a cached directory to another parent.
+- Observed, by the directory's new absolute path: `listings of the moved directory, once a second: ['ESTALE', 'ESTALE', 'ESTALE', 'ESTALE', 'ESTALE']`.
+- Repeats: 3 of 3. Control (the path is unchanged): PASS.
+- Cause (by reading; the control agrees): `walk_in_kernel` starts with `chdir(mount_point)` (kernel_walk.cc, `isolate_thread`). That fails, so
+  `update_dentry` never confirms the parent, although the caller's own lookup has already moved the dentry. `get_directory_attributes`
+  (lookup_operations.cc) then fails each permission check with ESTALE. moved_working_directory_estale ends in the same line.
+- Found by an independent test of programs on mounts, by a model that wrote none of the code.
+
+## `getcwd_enoent_after_rename_back`
+
+getcwd fails with ENOENT, without recovery, after another mount renames the working directory away and back.
+
+- Observed: a job works in /job on A. B renames it to /job.tmp and back. In between, any process on A calls `stat /job` (ENOENT).
+  `getcwd after 5 s: ENOENT`, although the directory exists under its old name.
+- Repeats: 2 of 2 runs, 6 of 8 rounds (it needs both renames between two scans, 0.5 s apart). Control (no `stat` in between): PASS.
+- Cause (by reading): the failed revalidation unhashes the dentry, and `reply_to_lookup` (lookup_operations.cc) does not tell `DirectoryTable`.
+  The watcher (dentry_updater.cc:81) only tests `is_bound(name, directory)`, which is true again, so it never walks the path.
+  Only a later lookup of that name on A should repair it.
+- Also seen: after a single rename and such a `stat`, `getcwd` gives ENOENT, not the old path, until the next scan. And a tmpfs that was mounted
+  beneath the renamed directory was silently unmounted by that `stat` (a mount by root, Linux 7.3); the manual states that only for denied lookups on 6.1.
+- Found by an independent test of programs on mounts, by a model that wrote none of the code.
+
+## `submount_lost_after_remote_rename`
+
+A rename on another mount silently unmounts a file system beneath the renamed directory.
+
+- Observed: a tmpfs is on `run/scratch` of A. B renames `run`, and A tests whether the old name exists. Under the new name, and also after a rename
+  back: `('ENOENT', False) (local file system: (b'result', True))`, as (read result, still mounted). Nothing is logged.
+- Repeats: 4 of 4, both cases. Control (A renames): PASS.
+- Cause (from memory of fs/fuse; not traced): `reply_to_lookup` (src/mount/lookup_operations.cc) answers the revalidation with ENOENT before the
+  dentry has moved, and `d_invalidate` detaches all mounts beneath it. NFS behaves alike (not checked).
+- Same mistake elsewhere (guess): a container's bind mounts below that directory; later writes there go to the covered directory.
+- Found by an independent test of the mount's recorded and suspected faults, by a model that wrote none of the code.

@@ -1,0 +1,42 @@
+# Bug: Space is not freed, or not reserved
+
+State: open. Seen on commit 05c7f69. The scripts are in `tests/reproductions/`. A cause that was only read in the code is
+a suspicion, and its line numbers are those of that commit.
+
+## `truncation_frees_no_space_while_open`
+
+A truncation to 0 frees no space while another mount has the file open and idle.
+
+- Observed: A has a 40 MiB log open and idle; B truncates it to 0. Ten retentions later: `40 MiB stay used, and a new file's write returned
+  ENOSPC`.
+- Repeats: 5 of 5 runs
+- Control: passes (the log is closed)
+- Cause: From the code: the reclaimer only unlinks the old generation (src/mount/reclaimer.cc:109), and A's PublishedFile keeps a descriptor
+  of it (published_file.cc:44) until its next call on that file.
+- Same mistake elsewhere: Any idle reader; a takeover's old generation; ftruncate of a removed open file (orphan_contents.cc:60).
+- Found by an independent test of the mount's contents, by a model that wrote none of the code.
+
+## `failed_trim_is_never_repeated`
+
+If the data directory is full at a truncation of a dead writer's file, the truncated space is never freed.
+
+- Observed: A dies with a 40 MiB file open, and the data directory is full. B truncates it to 1 MiB, which frees nothing. Ten retentions
+  after other space was freed: `40 MiB are used for a file of 1 MiB`. Only a later write to the file frees it.
+- Repeats: 5 of 5 runs
+- Control: passes (no full disk)
+- Cause: From the code: trim_contents swallows every error but a timeout (src/mount/open_file.cc:147), so the reclaimer erases the record
+  (reclaimer.cc:113). The trim fails because it copies the abandoned generation.
+- Same mistake elsewhere: EMFILE, EROFS, and a certificate that may not write the file (from the code).
+- Found by an independent test of the mount's contents, by a model that wrote none of the code.
+
+## `takeover_drops_allocated_space`
+
+The copy after a dead writer drops the space that fallocate had reserved, so writes into it fail with ENOSPC.
+
+- Observed: A allocates 16 MiB, fsyncs, and is killed with the write lock. B takes over, and the disk fills. `the write of 16777216
+  allocated bytes returned 4096`.
+- Repeats: 5 of 5 runs
+- Control: passes (A closes first)
+- Cause: From the code: copy_sparse_file (src/mount/sparse_copy.cc:15) skips allocated, unwritten ranges as holes.
+- Same mistake elsewhere: OrphanContents::make_private_copy.
+- Found by an independent test of the mount's contents, by a model that wrote none of the code.
