@@ -1,4 +1,4 @@
-// Opens data that release 0.1.0 wrote. The script write-fixture describes the archive.
+// Opens data that earlier releases wrote. The script write-fixture describes the archives.
 
 #include <fcntl.h>
 
@@ -7,6 +7,7 @@
 #include "cluster/maintenance/maintenance_support.h"
 #include "cluster/mount/mount_fixture.h"
 #include "cluster/support/batch_process.h"
+#include "cluster/support/controlled_cluster.h"
 #include "common/config/files.h"
 
 namespace fieldlock {
@@ -14,7 +15,6 @@ namespace {
 
 using nlohmann::json;
 
-constexpr const char* archive_path = FIXTURE_DIRECTORY "/0.1.0.tar.xz";
 constexpr std::uint32_t fixture_base_port = 9100;
 constexpr std::uint32_t fixture_server_count = 3;
 constexpr int load_directory_count = 6;
@@ -30,9 +30,11 @@ json normalize_reply(const json& reply, const json& expected) {
   return result;
 }
 
-class ReleasedData : public testing::Test {
+/// The parameter is the release.
+class ReleasedData : public testing::TestWithParam<std::string> {
  protected:
   ReleasedData() {
+    const std::string archive_path = fmt::format("{}/{}.tar.xz", FIXTURE_DIRECTORY, GetParam());
     const CommandResult result =
         ChildProcess{{"/bin/tar", "-xf", archive_path, "-C", fixture.get_path()}}.wait_for_exit();
     if (result.exit_code != 0) throw std::runtime_error{result.standard_error};
@@ -90,7 +92,19 @@ class ReleasedData : public testing::Test {
   json expected;
 };
 
-TEST_F(ReleasedData, KilledClusterRecoversAndAcceptsWrites) {
+/// Before 0.2.0, the servers recorded neither their data directory nor the removals of contents.
+using UnboundReleasedData = ReleasedData;
+using BoundReleasedData = ReleasedData;
+
+std::string format_test_name(const testing::TestParamInfo<std::string>& release) {
+  return std::regex_replace(release.param, std::regex{"\\."}, "_");
+}
+
+INSTANTIATE_TEST_SUITE_P(Release, ReleasedData, testing::Values("0.1.0", "0.2.0"), format_test_name);
+INSTANTIATE_TEST_SUITE_P(Release, UnboundReleasedData, testing::Values("0.1.0"), format_test_name);
+INSTANTIATE_TEST_SUITE_P(Release, BoundReleasedData, testing::Values("0.2.0"), format_test_name);
+
+TEST_P(ReleasedData, KilledClusterRecoversAndAcceptsWrites) {
   const TestCluster cluster = start_released_cluster();
   Client client = cluster.open_session();
   expect_recorded_replies(cluster);
@@ -107,7 +121,7 @@ TEST_F(ReleasedData, KilledClusterRecoversAndAcceptsWrites) {
   EXPECT_EQ(take_value(client.call(Totals{"/"})).totals, RecursiveTotals{});
 }
 
-TEST_F(ReleasedData, EmptyServerRebuildsFromReleasedStores) {
+TEST_P(ReleasedData, EmptyServerRebuildsFromReleasedStores) {
   const TestCluster cluster{{}, [this](const ClusterSandbox& sandbox) {
                               install_cluster(sandbox);
                               std::filesystem::remove_all(sandbox.get_server_directory(0) / "data");
@@ -118,14 +132,14 @@ TEST_F(ReleasedData, EmptyServerRebuildsFromReleasedStores) {
   wait_for_clean_tree(cluster);
 }
 
-TEST_F(ReleasedData, BackupRestores) {
+TEST_P(ReleasedData, BackupRestores) {
   const TestCluster cluster;
   run_report(cluster, {"restore", fixture.get_path() / "tree.backup"});
   wait_for_clean_tree(cluster);
   expect_recorded_replies(cluster);
 }
 
-TEST_F(ReleasedData, MountReadsAndExtendsTheContents) {
+TEST_P(ReleasedData, MountReadsAndExtendsTheContents) {
   if (!can_mount_fuse()) GTEST_SKIP() << "needs /dev/fuse and the right to mount";
   const TestCluster cluster = start_released_cluster();
   const TestMount first{cluster, "first"};
@@ -139,7 +153,7 @@ TEST_F(ReleasedData, MountReadsAndExtendsTheContents) {
   }
 }
 
-TEST_F(ReleasedData, FirstMountAcceptsANewDirectoryOnlyWithoutContents) {
+TEST_P(UnboundReleasedData, FirstMountAcceptsANewDirectoryOnlyWithoutContents) {
   if (!can_mount_fuse()) GTEST_SKIP() << "needs /dev/fuse and the right to mount";
   const TestCluster cluster = start_released_cluster();
   const std::filesystem::path new_directory = fixture.get_path() / "new";
@@ -148,7 +162,38 @@ TEST_F(ReleasedData, FirstMountAcceptsANewDirectoryOnlyWithoutContents) {
   EXPECT_EQ(get_mount_refusal(cluster, new_directory), "");
 }
 
-TEST_F(ReleasedData, RestoredBackupBindsToTheDataDirectory) {
+TEST_P(BoundReleasedData, MountRefusesANewDirectory) {
+  if (!can_mount_fuse()) GTEST_SKIP() << "needs /dev/fuse and the right to mount";
+  const TestCluster cluster = start_released_cluster();
+  EXPECT_THAT(get_mount_refusal(cluster, fixture.get_path() / "new"), testing::HasSubstr("data directory"));
+  EXPECT_EQ(get_mount_refusal(cluster, get_data_directory(cluster)), "");
+}
+
+TEST_P(BoundReleasedData, MountDeletesOnlyTheContentsOfARemovedFile) {
+  if (!can_mount_fuse()) GTEST_SKIP() << "needs /dev/fuse and the right to mount";
+  const TestCluster cluster{{}, [this](const ClusterSandbox& sandbox) {
+                              install_cluster(sandbox);
+                              for (std::uint32_t server = 0; server < fixture_server_count; ++server) {
+                                const auto path = sandbox.get_server_directory(server) / "server.toml";
+                                const std::string text = std::regex_replace(
+                                    take_value(read_file(path)), std::regex{"content_retention_ms = \\d+"},
+                                    "content_retention_ms = 1000");
+                                take_value(replace_file(path, text, private_file_mode));
+                              }
+                            }};
+  std::filesystem::path removed_path;
+  for (const auto& entry : std::filesystem::recursive_directory_iterator{get_data_directory(cluster)}) {
+    if (entry.is_regular_file() && read_path(entry.path()) == "contents of a removed file")
+      removed_path = entry.path();
+  }
+  ASSERT_FALSE(removed_path.empty());
+  const TestMount mount{cluster, "mount"};
+  EXPECT_TRUE(wait_until([&] { return !std::filesystem::exists(removed_path); }));
+  for (const auto& [name, text] : expected.at("contents").get<std::map<std::string, std::string>>())
+    EXPECT_TRUE(read_path(mount.get_path("files/" + name)) == text) << name;
+}
+
+TEST_P(ReleasedData, RestoredBackupBindsToTheDataDirectory) {
   if (!can_mount_fuse()) GTEST_SKIP() << "needs /dev/fuse and the right to mount";
   const TestCluster cluster;
   const std::filesystem::path directory = fixture.get_path() / "contents";
