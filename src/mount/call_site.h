@@ -8,18 +8,13 @@ namespace fieldlock::mount {
 /// Why the kernel has sent a getattr or a lookup. The requests themselves do not show that.
 enum class CallSite : std::uint8_t {
   unknown,
-  other,          ///< A stat, or a lookup other than the next.
-  rename_lookup,  ///< Of a name that has no dentry, in a rename without flags.
+  other,  ///< A stat or a lookup.
   // The rest are permission checks, which use only the mode and the owner.
   other_check,
   chdir_check,
-  inotify_check,   ///< Of the inode that gets a watch.
-  fanotify_check,  ///< Of any inode on the path of a new mark.
-  create_check,    ///< Of the directory, in an open with O_CREAT on a writable mount.
-  open_check,      ///< Of the file that an open has found or created.
-  path_walk,       ///< Of a directory on the path of another call than a rename.
-  rename_walk,     ///< Of a directory on either path of a rename.
-  rename_check,    ///< In a rename, after its lookups.
+  path_walk,     ///< Of a directory on the path of another call than a rename.
+  rename_walk,   ///< Of a directory on either path of a rename.
+  rename_check,  ///< In a rename, after its lookups.
 };
 
 [[nodiscard]] constexpr bool is_permission_check(CallSite site) { return site >= CallSite::other_check; }

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <atomic>
 #include <cstdint>
 #include <memory>
 #include <mutex>
@@ -14,15 +13,9 @@ template <class Handle>
 class HandleTable {
  public:
   [[nodiscard]] std::uint64_t add_handle(std::unique_ptr<Handle> handle) {
-    const std::uint64_t id = reserve_id();
-    put_handle(id, std::move(handle));
-    return id;
-  }
-
-  [[nodiscard]] std::uint64_t reserve_id() { return next_id_++; }
-  void put_handle(std::uint64_t id, std::unique_ptr<Handle> handle) {
     const std::scoped_lock lock{mutex_};
-    handles_.emplace(id, std::move(handle));
+    handles_.emplace(next_id_, std::move(handle));
+    return next_id_++;
   }
 
   /// The kernel releases a handle only after its other requests have ended.
@@ -40,7 +33,7 @@ class HandleTable {
  private:
   std::mutex mutex_;
   std::unordered_map<std::uint64_t, std::unique_ptr<Handle>> handles_;
-  std::atomic<std::uint64_t> next_id_ = 1;
+  std::uint64_t next_id_ = 1;
 };
 
 }  // namespace fieldlock::mount

@@ -1,4 +1,4 @@
-// Creates and renames, of which the mount keeps as much as possible out of the directory's lock.
+// Creates and renames: their calls to the cluster, and their order with other clients' changes.
 
 #include <fcntl.h>
 #include <fmt/format.h>
@@ -18,23 +18,12 @@
 
 #include "cluster/mount/mount_fixture.h"
 #include "cluster/mount/run_as_user.h"
+#include "common/config/server_config.h"
 
 namespace fieldlock {
 namespace {
 
 constexpr uid_t user_id = 1000;
-
-/// The kernel's file handle starts with the two halves of the node id.
-bool has_alias(const std::string& path) {
-  struct {
-    unsigned handle_bytes = 3 * sizeof(std::uint32_t);
-    int handle_type = 0;
-    std::array<std::uint32_t, 3> words{};
-  } handle;
-  int mount_id = 0;
-  EXPECT_EQ(::syscall(SYS_name_to_handle_at, AT_FDCWD, path.c_str(), &handle, &mount_id, 0), 0);
-  return ((std::uint64_t{handle.words[0]} << 32U) | handle.words[1]) != stat_path(path).st_ino;
-}
 
 bool has_event(const Descriptor& events, int timeout_ms = 0) {
   pollfd descriptor{.fd = events.get(), .events = POLLIN};
@@ -46,14 +35,16 @@ bool is_listed(const std::string& directory, const std::string& name) {
                              [&](const auto& entry) { return entry.path().filename() == name; });
 }
 
-/// The parameter gives the directory concurrent writers, so that creates are deferred.
-class MountCreate : public Mount, public testing::WithParamInterface<bool> {
+class MountCreate : public Mount {
  protected:
   void SetUp() override {
     // The periodic calls that delete contents would be among the counted ones.
     content_retention_ = 1h;
     Mount::SetUp();
-    if (IsSkipped()) return;
+    if (!IsSkipped()) prepare_directory();
+  }
+
+  void prepare_directory() {
     std::filesystem::permissions(cluster_->get_temporary_directory(), std::filesystem::perms::others_exec,
                                  std::filesystem::perm_options::add);
     client_.emplace(cluster_->open_session());
@@ -67,21 +58,10 @@ class MountCreate : public Mount, public testing::WithParamInterface<bool> {
     return second_->get_path("out/" + name);
   }
 
-  /// Returns its name. The mount then expects the next name of an open with O_CREAT to be absent too.
-  std::string create_file() {
-    Descriptor other_file;
-    if (GetParam()) {
-      other_file = std::async(std::launch::async, [&] {
-                     return open_path(get_path(make_name()), O_WRONLY | O_CREAT);
-                   }).get();
-      // Otherwise its close would leave a call in flight.
-      write_text(other_file, "other");
-    }
-    return write_new_file();
-  }
-
   std::string make_name() { return fmt::format("file-{}", file_count_++); }
-  std::string write_new_file() {
+
+  /// Returns its name.
+  std::string create_file() {
     std::string name = make_name();
     write_path(get_path(name), "new");
     return name;
@@ -100,14 +80,17 @@ class MountCreate : public Mount, public testing::WithParamInterface<bool> {
     return get_error_number(file.get());
   }
 
-  /// Starts an open with O_CREAT, and returns once its create has reached the cluster. Yields its errno.
-  std::future<int> start_open(const std::string& name, int flags) {
-    const std::uint64_t initial_count = count_calls();
-    auto error_number = std::async(std::launch::async, [path = get_path(name), flags] {
-      const Descriptor file{::open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC | flags, 0600)};
+  /// Starts an exclusive open, and returns once it has ended or has raised `counter_name`. Yields its errno.
+  std::future<int> start_open(const std::string& name, std::string_view counter_name) {
+    const std::uint64_t initial_count = sum_counters(*cluster_, counter_name);
+    auto error_number = std::async(std::launch::async, [path = get_path(name)] {
+      const Descriptor file{::open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600)};
       return get_error_number(file.get());
     });
-    EXPECT_TRUE(wait_until([&] { return count_calls() > initial_count; }));
+    EXPECT_TRUE(wait_until([&] {
+      return sum_counters(*cluster_, counter_name) > initial_count ||
+             error_number.wait_for(0s) == std::future_status::ready;
+    }));
     return error_number;
   }
 
@@ -118,7 +101,7 @@ class MountCreate : public Mount, public testing::WithParamInterface<bool> {
     const std::uint64_t initial_count = count_calls();
     client_->call_async(Create{"/out/delayed"}, {}, [](const Result<InodeReply>& /*result*/) {});
     EXPECT_TRUE(wait_until([&] { return count_calls() > initial_count; }));
-    return start_open("delayed", O_EXCL);
+    return start_open("delayed", "session.calls");
   }
 
   [[nodiscard]] std::uint64_t count_calls() const { return sum_counters(*cluster_, "session.calls"); }
@@ -131,20 +114,32 @@ class MountCreate : public Mount, public testing::WithParamInterface<bool> {
     return std::stoull(digits.data());
   }
 
-  /// Expects that each run of `action` takes `expected_count` calls besides the polls of the write lock.
-  void expect_call_count(std::uint64_t expected_count, const std::function<void()>& action) {
+  /// Expects that each run of `action` takes `mutation_count` mutations and `read_count` other calls. Only
+  /// the write lock's timers may change these counts, each by the number of its periods that the run has
+  /// lasted.
+  void expect_call_counts(std::uint64_t mutation_count, std::uint64_t read_count,
+                          const std::function<void()>& action) {
     // A new file's lock is polled every 45 ms at most, and confirmed every 100 ms.
     constexpr Duration min_mean_poll_interval = 30ms;
+    constexpr Duration publication_delay = 700ms;
+    const auto count_mutations = [&] { return sum_counters(*cluster_, "mutation.executed"); };
     for (int index = 0; index < 20; ++index) {
-      create_file();
+      SCOPED_TRACE(fmt::format("run {}", index));
       const std::uint64_t initial_poll_count = count_polls();
       const std::uint64_t initial_call_count = count_calls();
+      const std::uint64_t initial_mutation_count = count_mutations();
       const TimePoint start_time = BootClock::now();
       run_as_user(user_id, action);
-      const std::uint64_t max_poll_count = (BootClock::now() - start_time) / min_mean_poll_interval;
+      const Duration duration = BootClock::now() - start_time;
       const std::uint64_t poll_count = count_polls() - initial_poll_count;
-      EXPECT_LE(poll_count, max_poll_count);
-      EXPECT_EQ(count_calls() - initial_call_count - poll_count, expected_count) << "run " << index;
+      const std::uint64_t executed_count = count_mutations() - initial_mutation_count;
+      const std::uint64_t other_count = count_calls() - initial_call_count - executed_count;
+      EXPECT_LE(poll_count, duration / min_mean_poll_interval);
+      EXPECT_GE(executed_count, mutation_count);
+      EXPECT_LE(executed_count, mutation_count + (duration / publication_delay));
+      // A poll can fill the cache for a later read.
+      EXPECT_GE(other_count, read_count);
+      EXPECT_LE(other_count, read_count + poll_count);
     }
   }
 
@@ -152,34 +147,41 @@ class MountCreate : public Mount, public testing::WithParamInterface<bool> {
   int file_count_ = 0;
 };
 
-TEST_P(MountCreate, AFileTakesTwoCallsAndItsRenameTwoMore) {
-  // The mount gets the grants of the path, and sees that the kernel checks a new file.
+TEST_F(MountCreate, AFileTakesTwoCommitsAndTwoReadsAndItsRenameOneAndTwoMore) {
+  // With one server and the longest lease, a stalled host moves no session and ends no grant.
+  client_.reset();
+  first_.reset();
+  second_.reset();
+  const TestClusterOptions options{.server_count = 1, .lease_ms = max_lease_ms};
+  cluster_.emplace(options, [&](const ClusterSandbox& sandbox) {
+    configure_retention(sandbox, content_retention_, options);
+  });
+  first_.emplace(*cluster_, "first");
+  prepare_directory();
+  // The mount gets the grants of the path.
   for (int count = 0; count < 3; ++count) create_file();
-  expect_call_count(2, [&] { write_new_file(); });
-  const auto write_and_rename = [&] {
-    const std::string path = get_path(write_new_file());
+  expect_call_counts(2, 2, [&] { create_file(); });
+  expect_call_counts(3, 4, [&] {
+    const std::string path = get_path(create_file());
     std::filesystem::rename(path, path + ".final");
-  };
-  expect_call_count(4, write_and_rename);
+  });
 }
 
-TEST_P(MountCreate, AFileHasItsInodeNumberAndOneKernelInodeUnderEveryName) {
+TEST_F(MountCreate, AFileHasItsInodeNumberAndOneKernelInodeUnderEveryName) {
   const std::string name = create_file();
-  EXPECT_EQ(has_alias(get_path(name)), GetParam());
   EXPECT_EQ(InodeId{stat_path(get_path(name)).st_ino},
             client_->stat("/out/" + name).value().attributes.inode);
 
-  // A direct write must drop the pages of a reader that has opened the file under another name.
+  // A write must reach the pages of a reader that has opened the file under another name.
   const Descriptor writer = open_path(get_path(name), O_WRONLY);
   ASSERT_TRUE(client_->call(Link{"/out/" + name, "/out/link"}));
   const Descriptor reader = open_path(get_path("link"), O_RDONLY);
   EXPECT_EQ(read_text(reader), "new");
   write_text(writer, "old");
   EXPECT_EQ(read_text(reader), "old");
-  EXPECT_EQ(has_alias(get_path("link")), GetParam());
 }
 
-TEST_P(MountCreate, NeitherAnOpenNorAnInotifyWatcherIsAheadOfTheCommit) {
+TEST_F(MountCreate, NeitherAnOpenNorAnInotifyWatcherIsAheadOfTheCommit) {
   const Descriptor events{::inotify_init1(IN_CLOEXEC)};
   create_file();
   delay_create("delayed");
@@ -194,30 +196,28 @@ TEST_P(MountCreate, NeitherAnOpenNorAnInotifyWatcherIsAheadOfTheCommit) {
   EXPECT_EQ(client_->stat("/out").value().attributes.dirstat->file_count, file_count_ + 1);
   EXPECT_TRUE(is_found.get());
   EXPECT_TRUE(is_in_listing.get());
-  EXPECT_FALSE(has_alias(get_path("delayed")));
 }
 
-TEST_P(MountCreate, AnOpenInAnUnwatchedDirectoryReturnsAfterTheCommit) {
+TEST_F(MountCreate, AnOpenInAnUnwatchedDirectoryReturnsAfterTheCommit) {
   create_file();
   delay_create("delayed");
   const Descriptor file = open_path(get_path("delayed"), O_WRONLY | O_CREAT);
   EXPECT_EQ(client_->stat("/out").value().attributes.dirstat->file_count, file_count_ + 1);
-  EXPECT_EQ(has_alias(get_path("delayed")), GetParam());
 }
 
-TEST_P(MountCreate, AListingAndALookupWaitForAPendingCreate) {
+TEST_F(MountCreate, AListingAndALookupWaitForAPendingCreate) {
   for (int count = 0; count < 3; ++count) create_file();
   delay_create("delayed");
-  auto error_number = start_open("delayed", O_EXCL);
+  // Only the create revokes a grant.
+  auto error_number = start_open("delayed", "session.revokes");
   auto is_found =
       std::async(std::launch::async, [&] { return std::filesystem::exists(get_path("delayed")); });
   EXPECT_TRUE(is_listed(get_path(""), "delayed"));
   EXPECT_TRUE(is_found.get());
   EXPECT_EQ(error_number.get(), 0);
-  EXPECT_EQ(has_alias(get_path("delayed")), GetParam());
 }
 
-TEST_P(MountCreate, AWatchThatIsAddedDuringAFailingOpenGetsNoEvent) {
+TEST_F(MountCreate, AWatchThatIsAddedDuringAFailingOpenGetsNoEvent) {
   const Descriptor events{::inotify_init1(IN_CLOEXEC)};
   auto error_number = start_failing_open();
   ASSERT_GE(::inotify_add_watch(events.get(), get_path("").c_str(), IN_ALL_EVENTS), 0);
@@ -225,7 +225,7 @@ TEST_P(MountCreate, AWatchThatIsAddedDuringAFailingOpenGetsNoEvent) {
   EXPECT_FALSE(has_event(events));
 }
 
-TEST_P(MountCreate, AMarkThatIsAddedDuringAFailingOpenGetsNoEvent) {
+TEST_F(MountCreate, AMarkThatIsAddedDuringAFailingOpenGetsNoEvent) {
   const Descriptor events{::fanotify_init(FAN_CLOEXEC, O_RDONLY)};
   if (!events.is_open()) GTEST_SKIP() << "fanotify_init failed with errno " << errno;
   auto error_number = start_failing_open();
@@ -236,7 +236,7 @@ TEST_P(MountCreate, AMarkThatIsAddedDuringAFailingOpenGetsNoEvent) {
   EXPECT_FALSE(has_event(events));
 }
 
-TEST_P(MountCreate, AFailedCreateSendsNoInotifyEvent) {
+TEST_F(MountCreate, AFailedCreateSendsNoInotifyEvent) {
   write_path(get_remote_path("existing"), "old");
   create_file();
   const Descriptor events{::inotify_init1(IN_CLOEXEC)};
@@ -247,7 +247,7 @@ TEST_P(MountCreate, AFailedCreateSendsNoInotifyEvent) {
   EXPECT_FALSE(has_event(events));
 }
 
-TEST_P(MountCreate, AFailedCreateSendsNoFanotifyEvent) {
+TEST_F(MountCreate, AFailedCreateSendsNoFanotifyEvent) {
   const Descriptor events{::fanotify_init(FAN_CLOEXEC, O_RDONLY)};
   if (!events.is_open()) GTEST_SKIP() << "fanotify_init failed with errno " << errno;
   write_path(get_remote_path("existing"), "old");
@@ -261,7 +261,7 @@ TEST_P(MountCreate, AFailedCreateSendsNoFanotifyEvent) {
   EXPECT_FALSE(has_event(events));
 }
 
-TEST_P(MountCreate, AKilledCreatorLeavesAUsableName) {
+TEST_F(MountCreate, AKilledCreatorLeavesAUsableName) {
   create_file();
   delay_create("delayed");
   ChildProcess creator{{"/bin/sh", "-c", "echo started; echo text > " + get_path("delayed")}};
@@ -274,7 +274,7 @@ TEST_P(MountCreate, AKilledCreatorLeavesAUsableName) {
   EXPECT_EQ(read_path(get_remote_path("delayed")), "later");
 }
 
-TEST_P(MountCreate, OneOfManyExclusiveOpensSucceeds) {
+TEST_F(MountCreate, OneOfManyExclusiveOpensSucceeds) {
   for (int round = 0; round < 20; ++round) {
     create_file();
     const std::string name = make_name();
@@ -292,7 +292,7 @@ TEST_P(MountCreate, OneOfManyExclusiveOpensSucceeds) {
   }
 }
 
-TEST_P(MountCreate, AnOpenFindsWhatAnotherMountHasCreated) {
+TEST_F(MountCreate, AnOpenFindsWhatAnotherMountHasCreated) {
   for (const std::string name : {"writable", "exclusive", "target"}) {
     write_path(get_remote_path(name), "old");
     ASSERT_EQ(::chmod(get_remote_path(name).c_str(), 0666), 0);
@@ -315,7 +315,7 @@ TEST_P(MountCreate, AnOpenFindsWhatAnotherMountHasCreated) {
   EXPECT_EQ(stat_path(get_remote_path("absent")).st_uid, user_id);
 }
 
-TEST_P(MountCreate, AnExistingFileOpensWhereNoneCanBeCreatedAlsoAfterAPause) {
+TEST_F(MountCreate, AnExistingFileOpensWhereNoneCanBeCreatedAlsoAfterAPause) {
   for (const bool is_paused : {false, true}) {
     ASSERT_TRUE(client_->call(Chmod{"/out", 0777}));
     run_as_user(user_id, [&] {
@@ -330,7 +330,7 @@ TEST_P(MountCreate, AnExistingFileOpensWhereNoneCanBeCreatedAlsoAfterAPause) {
   }
 }
 
-TEST_P(MountCreate, AnotherUserAndAReadOnlyMountOpenAnExistingFile) {
+TEST_F(MountCreate, AnotherUserAndAReadOnlyMountOpenAnExistingFile) {
   ASSERT_TRUE(client_->call(Chmod{"/out", 0755}));
   for (const std::string name : {"/out/first", "/out/second"}) ASSERT_TRUE(client_->call(Create{name, 0666}));
   create_file();
@@ -345,7 +345,7 @@ TEST_P(MountCreate, AnotherUserAndAReadOnlyMountOpenAnExistingFile) {
   ::umount2(view.c_str(), MNT_DETACH);
 }
 
-TEST_P(MountCreate, EachCallHasTheCurrentSupplementaryGids) {
+TEST_F(MountCreate, EachCallHasTheCurrentSupplementaryGids) {
   constexpr gid_t group_id = 500;
   ASSERT_TRUE(client_->call(Chown{"/out", 0, group_id}));
   ASSERT_TRUE(client_->call(Chmod{"/out", 0775}));
@@ -361,7 +361,7 @@ TEST_P(MountCreate, EachCallHasTheCurrentSupplementaryGids) {
   });
 }
 
-TEST_P(MountCreate, ARenameActsOnTheTargetThatAnotherMountHasCreated) {
+TEST_F(MountCreate, ARenameActsOnTheTargetThatAnotherMountHasCreated) {
   for (const std::string name : {"replaced", "kept", "exchanged"}) write_path(get_remote_path(name), "old");
   std::filesystem::create_directory(get_remote_path("directory"));
   const auto rename_new_file = [&](const std::string& name, unsigned flags) {
@@ -379,7 +379,7 @@ TEST_P(MountCreate, ARenameActsOnTheTargetThatAnotherMountHasCreated) {
   EXPECT_EQ(read_path(get_remote_path("exchanged")), "new");
 }
 
-TEST_P(MountCreate, ARenameActsOnTheCurrentSource) {
+TEST_F(MountCreate, ARenameActsOnTheCurrentSource) {
   const std::string removed = create_file();
   ASSERT_TRUE(client_->call(Unlink{"/out/" + removed}));
   EXPECT_EQ(get_error_number(std::rename(get_path(removed).c_str(), get_path(removed).c_str())), ENOENT);
@@ -392,8 +392,14 @@ TEST_P(MountCreate, ARenameActsOnTheCurrentSource) {
   EXPECT_TRUE(std::filesystem::is_directory(get_remote_path("moved")));
 }
 
-INSTANTIATE_TEST_SUITE_P(All, MountCreate, testing::Bool(),
-                         [](const auto& info) { return info.param ? "concurrent" : "alone"; });
+// As tests/reproductions/create_through_symlink_estale.py.
+TEST_F(MountCreate, AnOpenWithCreateFollowsASymlinkThatAnotherMountHasCreated) {
+  create_file();
+  write_path(get_remote_path("target"), "old");
+  std::filesystem::create_symlink("target", get_remote_path("link"));
+  write_text(open_path(get_path("link"), O_WRONLY | O_CREAT | O_APPEND), " new");
+  EXPECT_EQ(read_path(get_remote_path("target")), "old new");
+}
 
 }  // namespace
 }  // namespace fieldlock

@@ -120,9 +120,11 @@ void configure_short_retention(const ClusterSandbox& sandbox) {
   configure_retention(sandbox, short_retention);
 }
 
-void configure_retention(const ClusterSandbox& sandbox, Duration retention) {
-  ClusterConfigs configs = take_value(create_cluster_configs(std::vector<std::string>(3, "127.0.0.1"),
-                                                             {.base_port = sandbox.get_base_port()}));
+void configure_retention(const ClusterSandbox& sandbox, Duration retention,
+                         const TestClusterOptions& options) {
+  ClusterConfigs configs = take_value(
+      create_cluster_configs(std::vector<std::string>(options.server_count, "127.0.0.1"),
+                             {.base_port = sandbox.get_base_port(), .lease_ms = options.lease_ms}));
   for (ServerConfig& server : configs.servers) server.content_retention_ms = retention / 1ms;
   take_value(write_cluster_configs(sandbox.get_cluster_directory(), configs));
 }

@@ -63,8 +63,9 @@ class Mount : public testing::Test {
 [[nodiscard]] std::string get_mount_refusal(const TestCluster& cluster,
                                             const std::filesystem::path& data_directory);
 
-/// Writes the files of a cluster of 3 servers whose content retention is `retention`.
-void configure_retention(const ClusterSandbox& sandbox, Duration retention);
+/// Writes the files of a cluster with the server count and lease of `options`, and the content `retention`.
+void configure_retention(const ClusterSandbox& sandbox, Duration retention,
+                         const TestClusterOptions& options = {});
 void configure_short_retention(const ClusterSandbox& sandbox);
 
 // These throw std::system_error on a failure.
