@@ -1,6 +1,6 @@
 # Bug: A name that always exists is omitted, or gives `ESTALE`
 
-State: open. Seen on commit 05c7f69. The scripts are in `tests/reproductions/`. A cause that was only read in the code is
+State: fixed for `ls_omits_replaced_symlink`, open for the other script. Seen on commit 05c7f69. The scripts are in `tests/reproductions/`. A cause that was only read in the code is
 a suspicion, and its line numbers are those of that commit.
 
 ## `ls_omits_replaced_symlink`
@@ -15,6 +15,7 @@ a suspicion, and its line numbers are those of that commit.
 - Repeated: 5 of 5. Control (no `-l`): PASS, 120 of 120 listings.
 - Cause (read): src/cli/tree_reports.cc:46-47 reads the target by inode number, and `report_entry_error` takes ESTALE for a removed
   entry and drops the row. The server's lister handles this case by looking the name up again (src/server/session/lister.cc).
+- Fix: `ls` reads the target by name, and looks the name up again if it is no symlink any more. The script is the test.
 - Same mistake: see python_flock_replaced_name_estale.md.
 - Found by an independent test of the client libraries, by a model that wrote none of the code.
 

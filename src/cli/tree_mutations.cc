@@ -46,6 +46,7 @@ Task<> make_directory(TreeWalker& walker, Mkdir request) {
 }
 
 Task<> remove_entry(TreeWalker& walker, TreeEntry entry) {
+  if (entry.depth > 0 && entry.is_directory() && !co_await walker.refresh_entry(entry)) co_return;
   if (!entry.is_directory()) {
     walker.record_result(entry, co_await walker.call(Unlink{entry.location}));
     co_return;
@@ -92,6 +93,7 @@ bool changes_directory_first(const Chown& /*request*/) { return false; }
 /// Addresses `entry` by handle, so that a name replaced by a symlink after the listing is not followed.
 template <class Request>
 Task<> change_entry(TreeWalker& walker, Request request, TreeEntry entry) {
+  if (entry.depth > 0 && !co_await walker.refresh_entry(entry)) co_return;
   if (std::same_as<Request, Chmod> && entry.attributes.type == FileType::symlink) co_return;
   request.location = entry.attributes.inode;
   if (changes_directory_first(request)) walker.record_result(entry, co_await walker.call(request));

@@ -40,12 +40,18 @@ struct LsReport {
                        target ? " -> " + escape_for_terminal(*target) : "");
   }
 
-  Task<> add_entry(const TreeEntry& entry) {
+  Task<> add_entry(TreeEntry& entry) {
     std::optional<std::string> target;
-    if (arguments.is_long && entry.attributes.type == FileType::symlink) {
-      const Result<ReadlinkReply> link = co_await walker.call(Readlink{entry.attributes.inode});
-      if (!link) co_return walker.report_entry_error(entry, link.error());
-      target = link->target;
+    while (arguments.is_long && entry.attributes.type == FileType::symlink && !target) {
+      // By name, because another client may have replaced the symlink, even with another type.
+      const Result<ReadlinkReply> link = co_await walker.call(Readlink{entry.location});
+      if (link) {
+        target = link->target;
+      } else if (link.error().status != Status::invalid_argument) {
+        co_return walker.report_entry_error(entry, link.error());
+      } else if (!co_await walker.refresh_entry(entry, get_groups())) {
+        co_return;
+      }
     }
     rows.add_row(entry,
                  [this, is_operand = entry.depth == 0, attributes = entry.attributes, target](
@@ -55,6 +61,7 @@ struct LsReport {
   Task<> visit_entry(TreeEntry entry) {
     if (entry.depth > 0 || !entry.is_directory()) co_await add_entry(entry);
     if (!entry.is_directory() || (entry.depth > 0 && !arguments.is_recursive)) co_return;
+    if (entry.depth > 0 && !(co_await walker.refresh_entry(entry) && entry.is_directory())) co_return;
     const Result<void> listed = co_await walker.visit_children(
         entry, get_groups(), [this](TreeEntry child) { return visit_entry(std::move(child)); });
     if (!listed) walker.report_entry_error(entry, listed.error());
@@ -76,6 +83,7 @@ struct DuReport {
   }
 
   Task<> visit_entry(TreeEntry entry) {
+    if (entry.depth > 0 && entry.is_directory() && !co_await walker.refresh_entry(entry)) co_return;
     if (!entry.is_directory()) {
       const bool has_bytes = entry.attributes.type == FileType::file && entry.attributes.size;
       if (entry.depth == 0)

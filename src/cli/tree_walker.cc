@@ -78,6 +78,17 @@ Task<Result<TreeEntry>> TreeWalker::find_operand(std::string path, Groups groups
   co_return TreeEntry{.location = path, .attributes = stat->attributes};
 }
 
+Task<bool> TreeWalker::refresh_entry(TreeEntry& entry, Groups groups) {
+  const Result<StatReply> stat =
+      co_await call(Stat{.location = entry.location, .groups = groups, .follow = false});
+  if (stat) {
+    entry.attributes = stat->attributes;
+  } else {
+    report_entry_error(entry, stat.error());
+  }
+  co_return stat.has_value();
+}
+
 Task<Result<void>> TreeWalker::visit_children(const TreeEntry& directory, Groups groups, Visitor visit) {
   const InodeId handle = directory.attributes.inode;
   TaskGroup children{*this};

@@ -80,6 +80,11 @@ class TreeWalker {
 
   [[nodiscard]] Task<Result<TreeEntry>> find_operand(std::string path, Groups groups, bool follow);
 
+  /// Looks the name of `entry` up again, and replaces its attributes. A listing can be minutes old, and needs
+  /// no search permission, so its inode numbers must not be used as handles without this. Reports an error,
+  /// and returns false then.
+  [[nodiscard]] Task<bool> refresh_entry(TreeEntry& entry, Groups groups = Groups::none);
+
   /// Visits the entries of `directory` concurrently, and waits for all visits. Returns the listing's error.
   [[nodiscard]] Task<Result<void>> visit_children(const TreeEntry& directory, Groups groups, Visitor visit);
 

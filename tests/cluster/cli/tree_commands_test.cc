@@ -42,6 +42,24 @@ TEST_F(TreeCommands, MkdirCreatesAncestorsWithTheDefaultMode) {
   expect_failure({"mkdir", "-p", "/a/file/x/y"}, "ENOTDIR");
 }
 
+// The same lookup keeps rm_empties_moved_directory from recurring.
+TEST_F(TreeCommands, DoNotActBelowADirectoryWithoutSearchPermission) {
+  expect_success({"mkdir", "-m", "744", "/top"});
+  expect_success({"mkdir", "-m", "777", "/top/shared"});
+  for (const char* path : {"/top/shared/secret", "/top/owned"}) {
+    expect_success({"create", path});
+    expect_success({"chown", "1000", path});
+  }
+  for (const std::vector<std::string>& arguments : std::vector<std::vector<std::string>>{
+           {"ls", "-R", "/top"}, {"du", "/top"}, {"chmod", "-R", "700", "/top"}, {"rm", "-r", "/top"}}) {
+    const CommandResult result = run_as(1000, arguments);
+    EXPECT_THAT(result.standard_error, HasSubstr("/top/shared: EACCES")) << arguments.front();
+    EXPECT_THAT(result.standard_output, testing::Not(HasSubstr("secret")));
+  }
+  for (const char* path : {"/top/shared/secret", "/top/owned"})
+    EXPECT_EQ(run_json({"stat", path})["mode"], 0644);
+}
+
 TEST_F(TreeCommands, HandleMoreEntriesThanOnePageAndTheTaskLimit) {
   std::vector<std::string> arguments{"mkdir", "-p"};
   for (int index = 0; index < 1200; ++index) arguments.push_back(fmt::format("/tree/{}/leaf", index));

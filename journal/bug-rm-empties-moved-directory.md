@@ -1,0 +1,11 @@
+# Bug: tree commands act outside their operand
+
+State: fixed. Scripts: `rm_empties_moved_directory`, `tree_commands_skip_search_check`. Found by an independent test of the client libraries, by a model that wrote none of the code.
+
+- **Symptom.** `rm -r` deleted all 60 files of a directory that had been renamed out of its operand, and exited with 0. `ls -R` and `rm -r` acted below
+  a directory with mode 744 that the user could not search.
+- **Cause.** The walker used the inode numbers of a listing as handles. A page can be minutes old, and a listing needs only read permission.
+- **Fix.** `TreeWalker::refresh_entry` looks the name up under its parent's handle just before a command enters it. `chmod -R` and `chown -R` do so for every
+  entry, because they change files by handle too. A directory that moves after it was entered is finished, as with GNU's commands.
+- **Tests.** Both scripts, and `TreeCommands.DoNotActBelowADirectoryWithoutSearchPermission`.
+- **Cost.** One more call for each directory; for `chmod -R` and `chown -R`, for each entry.
