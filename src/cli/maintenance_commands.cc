@@ -108,10 +108,8 @@ void print_backup_summary(const BackupSummary& summary, const Invocation& invoca
 
 BackupReport write_backup(const fs::path& path, const MaintenanceArguments& arguments,
                           const Invocation& invocation) {
-  // A backup reveals every name and xattr.
-  ::umask(S_IRWXG | S_IRWXO);
   std::ofstream output{path, std::ios::binary};
-  if (!output) throw CommandError{fmt::format("cannot create {:?}: {}", path.string(), describe_errno())};
+  if (!output) throw CommandError{fmt::format("cannot open {:?}: {}", path.string(), describe_errno())};
   return run_job("backup", arguments, invocation,
                  [&](MaintenanceSession& session) { return back_up_cluster(session, output); });
 }
@@ -120,6 +118,9 @@ int run_backup(const MaintenanceArguments& arguments, const Invocation& invocati
   if (fs::exists(fs::symlink_status(arguments.path)))
     throw CommandError{fmt::format("{:?} exists; a backup replaces no file", arguments.path)};
   const fs::path partial_path = fmt::format("{}.{}.partial", arguments.path, ::getpid());
+  // A backup reveals every name and xattr. A default ACL overrides the umask, but not the mode of open.
+  if (const OrError<> created = create_private_file(partial_path); !created)
+    throw CommandError{created.error()};
   BackupReport report;
   try {
     report = write_backup(partial_path, arguments, invocation);

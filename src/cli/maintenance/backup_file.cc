@@ -115,6 +115,9 @@ OrError<> BackupReader::read_header() {
   if (!header) return std::unexpected(header.error());
   if (const auto error = find_format_version_error(header->row_format_version, store_format_version))
     return make_failure("the backup has row {}", *error);
+  // No checksum covers the version byte. Backups of version 1, and no others, have rows of version 1.
+  if ((start->back() == 1) != (header->row_format_version == 1))
+    return make_damage_failure(start->size(), "contradicts the format version before it");
   if (header->shard_count == 0 || header->shard_count > max_shard_count)
     return make_damage_failure(start->size(), "has an invalid shard count");
   summary_.header = *header;

@@ -34,11 +34,33 @@ Task<OrError<>> check_empty(Cut& cut, ShardId shard) {
   co_return {};
 }
 
-SharedBytes make_change_batch(std::vector<KeyValue>& rows) {
-  if (!std::ranges::is_sorted(rows, {}, &KeyValue::key)) std::ranges::sort(rows, {}, &KeyValue::key);
-  ChangeBatchBuilder builder;
-  for (const auto& [key, value] : rows) builder.add({ChangeKind::put, key, value});
-  return builder.finish();
+/// Requests that are sent together.
+using RequestGroup = std::vector<LoadRowsRequest>;
+
+/// The translation of a block can be much larger than the block, and than a frame. A group ends with the row
+/// that reaches this size.
+constexpr std::size_t request_group_target_bytes = row_block_target_bytes * 3 / 2;
+
+std::vector<RequestGroup> make_request_groups(ShardRows rows) {
+  std::vector<RequestGroup> groups;
+  std::size_t group_bytes = request_group_target_bytes;
+  for (auto& [shard, shard_rows] : rows.rows) {
+    if (!std::ranges::is_sorted(shard_rows, {}, &KeyValue::key))
+      std::ranges::sort(shard_rows, {}, &KeyValue::key);
+    for (auto row = shard_rows.begin(); row != shard_rows.end();) {
+      if (group_bytes >= request_group_target_bytes) {
+        groups.emplace_back();
+        group_bytes = 0;
+      }
+      ChangeBatchBuilder builder;
+      for (; row != shard_rows.end() && group_bytes < request_group_target_bytes; ++row) {
+        builder.add({ChangeKind::put, row->key, row->value});
+        group_bytes += row->key.size() + row->value.size();
+      }
+      groups.back().push_back({shard, builder.finish()});
+    }
+  }
+  return groups;
 }
 
 }  // namespace
@@ -122,14 +144,16 @@ Task<OrError<>> RestoreTarget::call_leader(ShardId shard, MaintenanceRequest req
 }
 
 Task<OrError<>> RestoreTarget::load_rows(ShardRows rows) {
-  std::vector<LoadRowsRequest> requests;
-  for (auto& [shard, shard_rows] : std::exchange(rows.rows, {}))
-    requests.push_back({shard, make_change_batch(shard_rows)});
+  const std::vector<RequestGroup> groups = make_request_groups(std::move(rows));
   // A server that is behind with its checkpoints refuses proposals for a long time.
   const Duration timeout = 4 * session_.get_options().timeout;
-  co_return co_await session_.run_tasks(requests.size(), session_.get_concurrency(), [&](std::size_t index) {
-    return call_leader(requests[index].shard, requests[index], timeout);
-  });
+  for (const RequestGroup& requests : groups) {
+    const OrError<> result = co_await session_.run_tasks(
+        requests.size(), session_.get_concurrency(),
+        [&](std::size_t index) { return call_leader(requests[index].shard, requests[index], timeout); });
+    if (!result) co_return result;
+  }
+  co_return {};
 }
 
 Task<OrError<>> RestoreTarget::finish_shard(ShardId shard) {

@@ -43,6 +43,15 @@ bool write_contents(const Descriptor& file, std::string_view contents) {
   return fsync(file.get()) == 0;
 }
 
+/// Sets errno if it fails. Some file systems lack RENAME_NOREPLACE, and some of those also lack hard links.
+bool rename_without_replacing(const char* source, const char* destination) {
+  if (renameat2(AT_FDCWD, source, AT_FDCWD, destination, RENAME_NOREPLACE) == 0) return true;
+  if (errno != EINVAL) return false;
+  if (link(source, destination) == 0) return unlink(source) == 0;
+  // Linux reports an existing destination before it reports that links are unsupported.
+  return (errno == EPERM || errno == ENOTSUP || errno == ENOSYS) && rename(source, destination) == 0;
+}
+
 }  // namespace
 
 OrError<std::string> read_file(const std::filesystem::path& path) {
@@ -81,14 +90,17 @@ OrError<> replace_file(const std::filesystem::path& path, std::string_view conte
   return sync_parent_directory(target);
 }
 
+OrError<> create_private_file(const std::filesystem::path& path) {
+  const Descriptor file{open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, private_file_mode)};
+  if (!file.is_open()) return make_file_failure("create", path);
+  return {};
+}
+
 OrError<> publish_file(const std::filesystem::path& source, const std::filesystem::path& destination) {
   const Descriptor file{open(source.c_str(), O_RDONLY | O_CLOEXEC)};
   if (!file.is_open() || fsync(file.get()) != 0) return make_file_failure("write", source);
-  // Some file systems lack hard links, and others RENAME_NOREPLACE. All can claim a name with O_EXCL.
-  if (!Descriptor{open(destination.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, private_file_mode)}
-           .is_open())
+  if (!rename_without_replacing(source.c_str(), destination.c_str()))
     return make_file_failure("create", destination);
-  if (rename(source.c_str(), destination.c_str()) != 0) return make_file_failure("replace", destination);
   return sync_parent_directory(destination);
 }
 

@@ -22,8 +22,10 @@ inline constexpr mode_t public_file_mode = 0644;
 [[nodiscard]] OrError<> replace_file(const std::filesystem::path& path, std::string_view contents,
                                      mode_t mode);
 
-/// Durably moves the file `source` to `destination`, unless that exists. A crash may leave `destination`
-/// empty.
+/// Creates an empty file that only its owner can open. Fails if `path` exists.
+[[nodiscard]] OrError<> create_private_file(const std::filesystem::path& path);
+
+/// Durably and atomically moves the file `source` to `destination`, unless that exists.
 [[nodiscard]] OrError<> publish_file(const std::filesystem::path& source,
                                      const std::filesystem::path& destination);
 
