@@ -61,7 +61,7 @@ Result<void> ContentCopier::copy_file(const fs::path& source, const struct stat&
 
   const auto changed_error = std::unexpected(
       Error{.status = Status::busy, .message = "the source changed during the import, so it was not copied"});
-  const Descriptor input{check_call(::open(source.c_str(), O_RDONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC))};
+  const Descriptor input{check_call(::open(source.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC))};
   if (!is_unchanged(input, status)) return changed_error;
   const fs::path copy_path = staging_directory_ / fmt::format("{}.{:016x}", stem, read_random_seed());
   const Descriptor output{

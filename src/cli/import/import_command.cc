@@ -5,6 +5,7 @@
 #include "cli/command_line.h"
 #include "cli/data_directory_commands.h"
 #include "cli/import/importer.h"
+#include "common/net/descriptor.h"
 
 namespace fieldlock::cli {
 namespace {
@@ -24,6 +25,8 @@ int run_import(const ImportArguments& arguments, const Invocation& invocation) {
     throw CommandError{
         fmt::format("SOURCE_DIRECTORY {:?} is not an accessible directory", arguments.source_directory)};
   }
+  // Each directory that is being copied stays open.
+  raise_descriptor_limit();
   std::optional<mount::DataDirectory> directory;
   const auto open_session = [&] {
     const Cluster cluster = invocation.open_cluster();
@@ -34,8 +37,8 @@ int run_import(const ImportArguments& arguments, const Invocation& invocation) {
   TreeWalker walker{invocation, open_session(), "import", arguments.is_quiet};
   std::optional<ContentCopier> copier;
   if (directory) copier.emplace(walker, std::move(*directory));
-  walker.run_task(import_tree(
-      walker, {source, arguments.destination, copier ? &*copier : nullptr, arguments.is_resumed}));
+  walker.run_task(import_tree(walker, {source, arguments.destination, copier ? &*copier : nullptr,
+                                       invocation.get_call_options().credentials.uid, arguments.is_resumed}));
   walker.print_summary();
   return walker.get_exit_code();
 }

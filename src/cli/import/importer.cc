@@ -1,10 +1,15 @@
 #include "cli/import/importer.h"
 
+#include <fcntl.h>
+
 #include <algorithm>
+#include <array>
 #include <map>
 #include <utility>
 
 #include "cli/import/acl.h"
+#include "cli/import/import_state.h"
+#include "cli/import/resume_checks.h"
 #include "cli/import/source_tree.h"
 #include "common/protocol/type_bits.h"
 
@@ -14,85 +19,69 @@ namespace {
 namespace fs = std::filesystem;
 
 struct SourceEntry {
-  fs::path path;
+  fs::path path;  ///< For messages only.
   Location destination;
-  struct stat status{};
-  std::vector<Xattr> xattrs;
+  SourceEntry* parent = nullptr;  ///< Null for the root.
+  SourceInode source;
+  struct stat status{};                      ///< The mode grants no more than the ACL.
+  std::optional<std::vector<Xattr>> xattrs;  ///< Absent if they are unreadable.
+  RemainingWork work = RemainingWork::none;
+  /// A call for this entry, or for one below it, timed out or found no space. So would a new marker, and the
+  /// ancestors stay incomplete instead.
+  bool is_interrupted = false;
+
+  [[nodiscard]] bool is_in_incomplete_directory() const {
+    return parent != nullptr && parent->work == RemainingWork::all;
+  }
 };
 
-using SourceId = std::pair<dev_t, ino_t>;
-SourceId get_source_id(const SourceEntry& entry) { return {entry.status.st_dev, entry.status.st_ino}; }
+SourceEntry make_child(SourceEntry& parent, InodeId directory, const std::string& name) {
+  return {.path = parent.path / name, .destination = {directory, name}, .parent = &parent};
+}
 
-/// Until its entries are complete, only the caller can enter a directory.
-constexpr std::uint32_t initial_directory_mode = 0700;
-std::uint32_t get_initial_file_mode(const struct stat& status) { return (status.st_mode & 0777U) | 0600U; }
-
-/// What an inode still lacks. Each value includes the later ones.
-enum class RemainingWork : std::uint8_t { size, attributes, times, contents };
+bool has_several_names(const SourceEntry& entry) {
+  return !S_ISDIR(entry.status.st_mode) && entry.status.st_nlink != 1;
+}
 
 struct DestinationInode {
   InodeId inode{};
-  RemainingWork work = RemainingWork::size;
+  std::optional<Attributes> existing;  ///< Absent if this run has created it.
 };
 
-std::unexpected<Error> make_conflict() {
-  return std::unexpected(
-      Error{.status = Status::exists, .message = "the destination differs from the source, and is kept"});
-}
-
-/// Fails unless an interrupted import of `source` can have left `existing`.
-Result<RemainingWork> find_remaining_work(const struct stat& source, const Attributes& existing) {
-  if ((source.st_mode & S_IFMT) != get_type_bits(existing.type)) return make_conflict();
-  const std::int64_t source_mtime_ns = convert_time(source.st_mtim).time_ns;
-  if (existing.type == FileType::directory) {
-    const bool is_incomplete = existing.dirstat->mtime_ns != source_mtime_ns &&
-                               (existing.ownership->mode & 0777U) == initial_directory_mode;
-    return is_incomplete ? RemainingWork::attributes : RemainingWork::times;
-  }
-  const SizeGroup& size = *existing.size;
-  if (size.content != ContentState{}) return make_conflict();
-  const bool has_size = std::cmp_equal(size.size, source.st_size) &&
-                        (existing.type == FileType::symlink || size.written_size == size.size);
-  if (has_size && size.mtime_ns == source_mtime_ns) return RemainingWork::contents;
-  // Only a SetTimes, which an import sends last, moves the mtime away from the size group's change time.
-  constexpr std::int64_t max_ctime_lead_ns = 1'000'000'000;
-  if (size.mtime_ns > size.ctime_ns || size.mtime_ns < size.ctime_ns - max_ctime_lead_ns)
-    return make_conflict();
-  if (((existing.ownership->mode ^ source.st_mode) & (S_IRWXG | S_IRWXO)) != 0) return make_conflict();
-  if (has_size) return RemainingWork::attributes;
-  if (size.size == 0 && size.atime_ns == size.ctime_ns) return RemainingWork::size;
-  return make_conflict();
+std::unexpected<Error> make_conflict(
+    std::string message = "the destination differs from the source, and is kept") {
+  return std::unexpected(Error{.status = Status::exists, .message = std::move(message)});
 }
 
 class Importer {
  public:
-  Importer(TreeWalker& walker, const ImportOptions& options) : walker_(walker), options_(options) {}
+  /// `root` is the destination, as a directory's handle and a name.
+  Importer(TreeWalker& walker, const ImportOptions& options, const Location& root)
+      : walker_(walker), options_(options), root_(root), state_(walker, root) {}
 
-  Task<> import_entry(SourceEntry entry) {
-    if (lstat(entry.path.c_str(), &entry.status) != 0) {
-      check_result(entry, Result<void>{make_source_error(errno)});
-      co_return;
-    }
-    if (S_ISDIR(entry.status.st_mode) || entry.status.st_nlink == 1) {
-      co_await import_inode(entry);
-    } else {
-      co_await import_hard_link(entry);
-    }
-  }
-
-  /// An absent name may be a link to an inode that the interrupted import created under a later name. So a
-  /// resumed import first finds those inodes.
   Task<> import_root() {
-    const SourceEntry root{options_.source_directory, options_.destination};
-    if (options_.is_resumed) co_await find_linked_inodes(root);
-    co_await import_entry(root);
+    const auto make_root = [&] {
+      return SourceEntry{.path = options_.source_directory, .destination = root_};
+    };
+    SourceEntry root = make_root();
+    if (!check_result(root, co_await begin_import())) co_return;
+    // An absent name may be a link to an inode that the interrupted import created under a later name.
+    if (options_.is_resumed) co_await find_linked_inodes(make_root());
+    if (is_link_search_incomplete_) co_return;
+    co_await import_entry(make_root());
+    // Without a failure, the remaining markers are those of names that have left the source.
+    if (!state_.has_markers() || walker_.get_failure_count() == 0)
+      check_result(root, co_await state_.remove_state());
   }
 
  private:
-  /// An inode with several names. The first name creates it, and the others wait for that.
+  /// An inode with several names. The first name imports it, and the others wait for that.
   struct LinkedInode {
     std::optional<InodeId> inode;
-    bool is_being_created = false;
+    RemainingWork work = RemainingWork::all;  ///< The least of its existing names.
+    bool is_imported = false;
+    bool is_being_imported = false;
+    bool is_interrupted = false;
     std::vector<std::coroutine_handle<>> waiters;
   };
 
@@ -102,85 +91,186 @@ class Importer {
   };
 
   template <class Value>
-  bool check_result(const SourceEntry& entry, const Result<Value>& result) {
-    if (!result) walker_.report_error(entry.path.native(), result.error());
-    return result.has_value();
+  bool check_result(SourceEntry& entry, const Result<Value>& result) {
+    if (result) return true;
+    const Status status = result.error().status;
+    entry.is_interrupted |=
+        status == Status::retry || status == Status::unknown || status == Status::no_space;
+    walker_.report_error(entry.path.native(), result.error());
+    return false;
+  }
+
+  Task<Result<StatReply>> stat_destination(Location location) {
+    return walker_.call(Stat{std::move(location), Groups::all, /*follow=*/false});
+  }
+
+  Task<Result<void>> begin_import() {
+    const Result<StatReply> existing = co_await stat_destination(root_);
+    if (existing && !options_.is_resumed) co_return std::unexpected(Error{.status = Status::exists});
+    if (!existing && existing.error().status != Status::not_found)
+      co_return std::unexpected(existing.error());
+    const Result<void> loaded = co_await state_.load_markers();
+    if (!loaded || existing) co_return loaded;
+    co_return co_await state_.set_remaining_work(root_, RemainingWork::all);
+  }
+
+  Result<void> open_entry(SourceEntry& entry) const {
+    entry.work = entry.is_in_incomplete_directory() ? RemainingWork::all
+                                                    : state_.get_remaining_work(entry.destination);
+    Result<SourceInode> source =
+        entry.parent == nullptr
+            ? SourceInode::open(AT_FDCWD, entry.path)
+            : SourceInode::open(entry.parent->source.get_descriptor(), entry.destination.path);
+    if (!source) return std::unexpected(source.error());
+    entry.source = std::move(*source);
+    entry.status = entry.source.get_status();
+    return {};
+  }
+
+  Task<> import_entry(SourceEntry entry) {
+    if (check_result(entry, open_entry(entry))) {
+      if (has_several_names(entry)) {
+        co_await import_hard_link(entry);
+      } else {
+        co_await import_inode(entry);
+      }
+    }
+    if (!entry.is_interrupted &&
+        check_result(entry, co_await state_.set_remaining_work(entry.destination, entry.work)))
+      co_return;
+    if (entry.is_in_incomplete_directory()) entry.parent->is_interrupted = true;
   }
 
   Task<> import_hard_link(SourceEntry& entry) {
-    LinkedInode& linked = linked_inodes_[get_source_id(entry)];
-    while (linked.is_being_created) co_await CreationAwaiter{.linked = &linked};
-    if (linked.inode) {
-      if (check_result(entry, co_await add_link(entry, *linked.inode))) walker_.count_entry();
+    LinkedInode& linked = linked_inodes_[entry.source.read_identity()];
+    while (linked.is_being_imported) co_await CreationAwaiter{.linked = &linked};
+    if (!linked.inode && linked.is_interrupted) {
+      check_result(entry, Result<void>{std::unexpect,
+                                       Error{.status = Status::retry,
+                                             .message = "the creation of another link was interrupted"}});
       co_return;
     }
-    linked.is_being_created = true;
-    linked.inode = co_await import_inode(entry);
-    linked.is_being_created = false;
+    if (linked.is_imported) {
+      if (!check_result(entry, co_await add_link(entry, *linked.inode))) co_return;
+      entry.work = std::max(entry.work, linked.work);
+      entry.is_interrupted = linked.is_interrupted;
+      walker_.count_entry();
+      co_return;
+    }
+    linked.is_being_imported = true;
+    if (!linked.inode || check_result(entry, co_await add_link(entry, *linked.inode))) {
+      entry.work = std::max(entry.work, linked.work);
+      if (const std::optional<InodeId> inode = co_await import_inode(entry)) linked.inode = inode;
+      linked.is_imported = linked.inode.has_value();
+      linked.is_interrupted = entry.is_interrupted;
+      if (linked.is_imported) linked.work = entry.work;
+    }
+    linked.is_being_imported = false;
     for (const auto waiter : std::exchange(linked.waiters, {})) waiter.resume();
   }
 
-  /// Ignores errors, which the import then meets again.
+  /// Ignores lasting errors, which the import then meets again.
   Task<> find_linked_inodes(SourceEntry entry) {
-    if (lstat(entry.path.c_str(), &entry.status) != 0) co_return;
+    if (!open_entry(entry)) co_return;
     const bool is_directory = S_ISDIR(entry.status.st_mode);
-    if (!is_directory && entry.status.st_nlink == 1) co_return;
-    const Result<DestinationInode> existing = co_await find_inode(entry, entry.destination);
-    if (!existing) co_return;
+    if (!is_directory && !has_several_names(entry)) co_return;
+    const Result<StatReply> existing = co_await stat_destination(entry.destination);
+    if (!existing && existing.error().status == Status::retry)
+      is_link_search_incomplete_ = !check_result(entry, existing);
+    if (!existing || (entry.status.st_mode & S_IFMT) != get_type_bits(existing->attributes.type)) co_return;
+    const Attributes& attributes = existing->attributes;
     if (!is_directory) {
-      existing_inodes_[get_source_id(entry)] = existing->inode;
+      if (!is_size_resumable(entry, attributes)) co_return;
+      LinkedInode& linked = linked_inodes_[entry.source.read_identity()];
+      linked.inode = attributes.inode;
+      linked.work = std::max(linked.work, entry.work);
       co_return;
     }
     TreeWalker::TaskGroup children{walker_};
-    for (const std::string& name : read_names(entry.path).value_or(std::vector<std::string>{}))
-      co_await children.start_task(find_linked_inodes({entry.path / name, {existing->inode, name}}));
+    for (const std::string& name : entry.source.read_names().value_or(std::vector<std::string>{}))
+      co_await children.start_task(find_linked_inodes(make_child(entry, attributes.inode, name)));
     co_await children.wait_for_tasks();
   }
 
-  [[nodiscard]] bool is_resumable(const Error& error) const {
-    return options_.is_resumed && error.status == Status::exists;
+  /// Returns the inode at the destination of `entry`. If the entry may be absent, `create` is run first.
+  Task<Result<DestinationInode>> find_or_create_name(const SourceEntry& entry,
+                                                     Task<Result<InodeReply>> create) {
+    if (entry.work == RemainingWork::all) {
+      const Result<InodeReply> created = co_await create;
+      if (created) co_return DestinationInode{created->inode};
+      if (!options_.is_resumed || created.error().status != Status::exists)
+        co_return std::unexpected(created.error());
+    }
+    const Result<StatReply> existing = co_await stat_destination(entry.destination);
+    if (existing) co_return DestinationInode{existing->attributes.inode, existing->attributes};
+    Error error = existing.error();
+    if (error.status == Status::not_found)
+      error.message =
+          "the name was removed from the copy, or added to the source, after its directory was complete";
+    co_return std::unexpected(error);
   }
 
-  Task<Result<EmptyReply>> add_link(const SourceEntry& entry, InodeId inode) {
+  Task<Result<InodeReply>> create_link(const SourceEntry& entry, InodeId inode) {
     const Result<EmptyReply> linked = co_await walker_.call(Link{inode, entry.destination});
-    if (linked || !is_resumable(linked.error())) co_return linked;
-    const auto existing = co_await walker_.call(Stat{entry.destination, Groups::none, /*follow=*/false});
-    if (!existing) co_return std::unexpected(existing.error());
-    if (existing->attributes.inode != inode) co_return make_conflict();
-    co_return EmptyReply{};
+    if (!linked) co_return std::unexpected(linked.error());
+    co_return InodeReply{inode};
   }
 
+  Task<Result<void>> add_link(const SourceEntry& entry, InodeId inode) {
+    const Result<DestinationInode> destination =
+        co_await find_or_create_name(entry, create_link(entry, inode));
+    if (!destination) co_return std::unexpected(destination.error());
+    if (destination->inode != inode) co_return make_conflict();
+    co_return {};
+  }
+
+  Task<Result<InodeReply>> create_inode(const SourceEntry& entry) {
+    const mode_t mode = entry.status.st_mode;
+    if (S_ISDIR(mode))
+      co_return co_await walker_.call(Mkdir{entry.destination, get_initial_mode(entry.status)});
+    if (!S_ISLNK(mode)) {
+      co_return co_await walker_.call(Create{.location = entry.destination,
+                                             .mode = get_initial_mode(entry.status),
+                                             .type = get_file_type(mode),
+                                             .device_number = entry.status.st_rdev});
+    }
+    const Result<std::string> target = entry.source.read_link_target();
+    if (!target) co_return std::unexpected(target.error());
+    co_return co_await walker_.call(Symlink{entry.destination, *target});
+  }
+
+  /// Advances entry.work with each step that succeeds.
   Task<std::optional<InodeId>> import_inode(SourceEntry& entry) {
-    if (!S_ISLNK(entry.status.st_mode)) load_xattrs(entry);
-    const Result<DestinationInode> destination = co_await find_or_create_inode(entry);
+    load_xattrs(entry);
+    const Result<DestinationInode> destination = co_await find_or_create_name(entry, create_inode(entry));
     if (!check_result(entry, destination)) co_return std::nullopt;
-    const auto [inode, work] = *destination;
-    const struct stat& status = entry.status;
-    const bool has_contents = S_ISREG(status.st_mode) && status.st_size != 0;
-    if (S_ISDIR(status.st_mode)) co_await import_children(entry, inode);
-    bool is_complete = true;
-    if (has_contents && work == RemainingWork::size) {
-      // The file must have contents from now on, so reads fail until they are copied.
-      const SetSize request{
-          .location = inode, .size = static_cast<std::uint64_t>(status.st_size), .is_written = true};
-      is_complete = check_result(entry, co_await walker_.call(request));
+    if (destination->existing &&
+        !check_result(entry, co_await check_existing_inode(entry, *destination->existing)))
+      co_return std::nullopt;
+    const bool is_directory = S_ISDIR(entry.status.st_mode);
+    if (is_directory ? co_await fill_directory(entry, *destination)
+                     : co_await copy_size(entry, *destination)) {
+      entry.work = std::max(entry.work, RemainingWork::ownership);
+      co_await copy_attributes(entry, *destination);
+      // The contents follow the mtime, which tells a resumed import which version of the source they have.
+      if (has_contents(entry) && options_.copier != nullptr) {
+        const Result<void> copied = co_await options_.copier->copy_contents(
+            entry.source.get_descriptor_path(), entry.status, destination->inode);
+        if (!copied) walker_.report_error(entry.path.native(), copied.error());
+      }
     }
-    const bool has_size = is_complete;
-    if (work <= RemainingWork::attributes && !co_await copy_attributes(entry, inode)) is_complete = false;
-    // The mtime tells a resumed import that the metadata is complete.
-    if (work <= RemainingWork::times && is_complete) {
-      const SetTimes times{inode, convert_time(status.st_atim), convert_time(status.st_mtim), false};
-      check_result(entry, co_await walker_.call(times));
-    }
-    if (has_contents && has_size && options_.copier != nullptr)
-      check_result(entry, co_await options_.copier->copy_contents(entry.path, status, inode));
     walker_.count_entry();
-    co_return inode;
+    co_return destination->inode;
+  }
+
+  static bool has_contents(const SourceEntry& entry) {
+    return S_ISREG(entry.status.st_mode) && entry.status.st_size != 0;
   }
 
   /// Replaces the ACLs of `entry` with a mode that grants no more than they do.
   void load_xattrs(SourceEntry& entry) {
-    Result<std::vector<Xattr>> xattrs = read_xattrs(entry.path);
+    Result<std::vector<Xattr>> xattrs =
+        S_ISLNK(entry.status.st_mode) ? std::vector<Xattr>{} : entry.source.read_xattrs();
     if (!check_result(entry, xattrs)) {
       entry.status.st_mode &= ~static_cast<mode_t>(S_IRWXG | S_IRWXO);
       return;
@@ -196,83 +286,128 @@ class Importer {
     entry.xattrs = std::move(*xattrs);
   }
 
-  Task<Result<DestinationInode>> find_or_create_inode(const SourceEntry& entry) {
-    if (const auto existing = existing_inodes_.find(get_source_id(entry));
-        existing != existing_inodes_.end()) {
-      const Result<EmptyReply> linked = co_await add_link(entry, existing->second);
-      if (!linked) co_return std::unexpected(linked.error());
-      co_return co_await find_inode(entry, existing->second);
+  static bool is_size_resumable(const SourceEntry& entry, const Attributes& existing) {
+    return (has_source_size(entry.status, existing) && has_source_mtime(entry.status, existing)) ||
+           (entry.work == RemainingWork::all && has_initial_times(entry.status, existing));
+  }
+
+  /// Fails unless `existing` is a copy of the source's present version, complete or not.
+  Task<Result<void>> check_existing_inode(const SourceEntry& entry, const Attributes& existing) {
+    if ((entry.status.st_mode & S_IFMT) != get_type_bits(existing.type)) co_return make_conflict();
+    if (existing.type == FileType::directory) {
+      const bool is_accessible = (existing.ownership->mode & (S_IRWXG | S_IRWXO)) != 0;
+      if (entry.work == RemainingWork::all && !entry.is_in_incomplete_directory() && is_accessible)
+        co_return make_conflict("the incomplete copy no longer has mode 700, so users may have changed it");
+      co_return {};
     }
-    const Result<InodeReply> created = co_await create_inode(entry);
-    if (created) co_return DestinationInode{created->inode};
-    if (!is_resumable(created.error())) co_return std::unexpected(created.error());
-    co_return co_await find_inode(entry, entry.destination);
+    if (!is_size_resumable(entry, existing)) co_return make_conflict();
+    if (existing.type != FileType::symlink) co_return {};
+    const Result<ReadlinkReply> link = co_await walker_.call(Readlink{existing.inode});
+    if (!link) co_return std::unexpected(link.error());
+    if (link->target != entry.source.read_link_target()) co_return make_conflict();
+    co_return {};
   }
 
-  Task<Result<DestinationInode>> find_inode(const SourceEntry& entry, Location location) {
-    const auto existing = co_await walker_.call(Stat{std::move(location), Groups::all, /*follow=*/false});
-    if (!existing) co_return std::unexpected(existing.error());
-    const Result<RemainingWork> work = find_remaining_work(entry.status, existing->attributes);
-    if (!work) co_return std::unexpected(work.error());
-    co_return DestinationInode{existing->attributes.inode, *work};
-  }
-
-  Task<Result<InodeReply>> create_inode(const SourceEntry& entry) {
-    const mode_t mode = entry.status.st_mode;
-    if (S_ISDIR(mode)) co_return co_await walker_.call(Mkdir{entry.destination, initial_directory_mode});
-    if (!S_ISLNK(mode)) {
-      co_return co_await walker_.call(Create{.location = entry.destination,
-                                             .mode = get_initial_file_mode(entry.status),
-                                             .type = get_file_type(mode),
-                                             .device_number = entry.status.st_rdev});
-    }
-    std::error_code error;
-    const fs::path target = fs::read_symlink(entry.path, error);
-    if (error) co_return make_source_error(error.value());
-    co_return co_await walker_.call(Symlink{entry.destination, target});
-  }
-
-  Task<> import_children(const SourceEntry& entry, InodeId directory) {
-    const Result<std::vector<std::string>> names = read_names(entry.path);
-    if (!check_result(entry, names)) co_return;
-    TreeWalker::TaskGroup children{walker_};
-    for (const std::string& name : *names) {
-      co_await children.start_task(import_entry({entry.path / name, {directory, name}}));
-    }
-    co_await children.wait_for_tasks();
-  }
-
-  /// Copies the xattrs, the owner and the mode. Returns false if a call timed out.
-  Task<bool> copy_attributes(const SourceEntry& entry, InodeId inode) {
-    bool has_timeout = false;
-    const auto check_reply = [&](const Result<EmptyReply>& reply) {
-      if (!reply && (reply.error().status == Status::retry || reply.error().status == Status::unknown))
-        has_timeout = true;
-      return check_result(entry, reply);
-    };
-    for (const Xattr& xattr : entry.xattrs)
-      check_reply(co_await walker_.call(SetXattr{inode, xattr.name, xattr.value}));
+  Task<bool> copy_times(SourceEntry& entry, InodeId inode) {
     const struct stat& status = entry.status;
-    const bool has_owner =
-        check_reply(co_await walker_.call(Chown{inode, status.st_uid, status.st_gid, false}));
-    if (has_timeout) co_return false;
+    if (!is_time_representable(status.st_atim) || !is_time_representable(status.st_mtim)) {
+      walker_.report_error(
+          entry.path.native(),
+          {.status = Status::not_supported,
+           .message = "a time outside the years 1678 to 2262 is replaced with the nearest one"});
+    }
+    co_return check_result(entry, co_await walker_.call(SetTimes{inode, convert_time(status.st_atim),
+                                                                 convert_time(status.st_mtim), false}));
+  }
+
+  /// Copies the size and the times of a non-directory. Returns whether it has them.
+  Task<bool> copy_size(SourceEntry& entry, const DestinationInode& destination) {
+    if (destination.existing && has_source_mtime(entry.status, *destination.existing)) co_return true;
+    // The file must have contents from now on, so reads fail until they are copied.
+    const SetSize request{.location = destination.inode,
+                          .size = static_cast<std::uint64_t>(entry.status.st_size),
+                          .is_written = true};
+    const bool has_size = !has_contents(entry) ||
+                          (destination.existing && has_source_size(entry.status, *destination.existing));
+    if (!has_size && !check_result(entry, co_await walker_.call(request))) co_return false;
+    co_return co_await copy_times(entry, destination.inode);
+  }
+
+  /// Copies the entries and the times of a directory. Returns whether other users may now enter it.
+  Task<bool> fill_directory(SourceEntry& entry, const DestinationInode& destination) {
+    const Result<std::vector<std::string>> names = entry.source.read_names();
+    if (!check_result(entry, names)) co_return false;
+    // A complete directory keeps the times of a user's change.
+    const bool needs_times =
+        entry.work == RemainingWork::all ||
+        (state_.has_markers_in(destination.inode) && has_source_mtime(entry.status, *destination.existing));
+    TreeWalker::TaskGroup children{walker_};
+    for (const std::string& name : *names)
+      co_await children.start_task(import_entry(make_child(entry, destination.inode, name)));
+    co_await children.wait_for_tasks();
+    if (entry.is_interrupted || (needs_times && !co_await copy_times(entry, destination.inode)))
+      co_return false;
+    if (state_.get_remaining_work(entry.destination) != RemainingWork::all) co_return true;
+    co_return check_result(entry,
+                           co_await state_.set_remaining_work(entry.destination, RemainingWork::ownership));
+  }
+
+  /// Copies the xattrs, the owner and the mode. An entry whose ACL is unreadable stays the caller's.
+  Task<> copy_attributes(SourceEntry& entry, const DestinationInode& destination) {
+    if (entry.work == RemainingWork::none || !entry.xattrs) co_return;
+    const std::optional<Attributes>& existing = destination.existing;
+    bool has_xattrs = true;
+    if (!existing || existing->xattr->xattr_count != entry.xattrs->size()) {
+      for (const Xattr& xattr : *entry.xattrs) {
+        const Result<EmptyReply> reply = co_await walker_.call(
+            SetXattr{destination.inode, xattr.name, xattr.value, XattrCondition::create});
+        if (!reply && reply.error().status != Status::exists) has_xattrs = check_result(entry, reply);
+      }
+    }
+    if (entry.is_interrupted ||
+        (entry.work == RemainingWork::ownership && !co_await copy_ownership(entry, destination)))
+      co_return;
+    entry.work = has_xattrs ? RemainingWork::none : RemainingWork::xattrs;
+  }
+
+  Task<bool> copy_ownership(SourceEntry& entry, const DestinationInode& destination) {
+    const struct stat& status = entry.status;
+    if (destination.existing) {
+      const OwnershipGroup& ownership = *destination.existing->ownership;
+      if (has_source_ownership(status, ownership)) co_return true;
+      const std::array importer_uids{options_.uid, state_.get_owner_uid().value_or(options_.uid)};
+      if (!is_intermediate_ownership(status, ownership, importer_uids))
+        co_return check_result(entry, Result<void>{make_conflict()});
+    }
+    const bool has_owner = check_result(
+        entry, co_await walker_.call(Chown{destination.inode, status.st_uid, status.st_gid, false}));
+    if (entry.is_interrupted) co_return false;
     // The mode follows the owner, because chown clears set-id bits. They must not apply to the caller's ids.
     const std::uint32_t mode = status.st_mode & (has_owner ? 07777U : 01777U);
-    if (S_ISDIR(status.st_mode) || (!S_ISLNK(status.st_mode) && mode != get_initial_file_mode(status)))
-      check_reply(co_await walker_.call(Chmod{inode, mode}));
-    co_return !has_timeout;
+    const bool has_mode = S_ISLNK(status.st_mode) || (!destination.existing && !S_ISDIR(status.st_mode) &&
+                                                      mode == get_initial_mode(status));
+    co_return (has_mode || check_result(entry, co_await walker_.call(Chmod{destination.inode, mode}))) &&
+        has_owner;
   }
 
   TreeWalker& walker_;
   const ImportOptions& options_;
-  std::map<SourceId, LinkedInode> linked_inodes_;
-  std::map<SourceId, InodeId> existing_inodes_;
+  Location root_;
+  ImportState state_;
+  std::map<std::string, LinkedInode> linked_inodes_;  ///< By SourceInode::read_identity.
+  /// Going on could create a second inode for a file with several names.
+  bool is_link_search_incomplete_ = false;
 };
 
 }  // namespace
 
 Task<> import_tree(TreeWalker& walker, ImportOptions options) {
-  Importer importer{walker, options};
+  fs::path destination = options.destination.path;
+  if (!destination.has_filename()) destination = destination.parent_path();
+  const Result<TreeEntry> parent =
+      co_await walker.find_operand(destination.parent_path(), Groups::none, /*follow=*/true);
+  if (!parent) co_return walker.report_error(options.destination.path, parent.error());
+  Importer importer{walker, options, {parent->attributes.inode, destination.filename()}};
   co_await importer.import_root();
 }
 

@@ -5,10 +5,10 @@
 #include <sys/stat.h>
 
 #include <cstdint>
-#include <filesystem>
 #include <string>
 #include <vector>
 
+#include "common/net/descriptor.h"
 #include "fieldlock/client.h"
 
 namespace fieldlock::cli {
@@ -16,9 +16,32 @@ namespace fieldlock::cli {
 [[nodiscard]] std::unexpected<Error> make_system_error(std::string_view action, int error_number);
 [[nodiscard]] std::unexpected<Error> make_source_error(int error_number);
 
-[[nodiscard]] Result<std::vector<Xattr>> read_xattrs(const std::filesystem::path& path);
-/// Reads all names at once, so that concurrent tasks hold no descriptors.
-[[nodiscard]] Result<std::vector<std::string>> read_names(const std::filesystem::path& directory);
+/// An inode of the source. Every access goes through its descriptor, so no later rename or symlink redirects
+/// it.
+class SourceInode {
+ public:
+  /// Opens `name` in the directory `parent`, or AT_FDCWD, and does not follow a symlink there.
+  [[nodiscard]] static Result<SourceInode> open(int parent, const std::string& name);
+
+  [[nodiscard]] int get_descriptor() const { return descriptor_.get(); }
+  [[nodiscard]] const struct stat& get_status() const { return status_; }
+  /// Returns a path that leads to this inode while the object exists.
+  [[nodiscard]] std::string get_descriptor_path() const;
+
+  /// Returns bytes that differ between two inodes, even if the later one reuses the number of the earlier
+  /// one.
+  [[nodiscard]] std::string read_identity() const;
+  [[nodiscard]] Result<std::vector<Xattr>> read_xattrs() const;
+  [[nodiscard]] Result<std::vector<std::string>> read_names() const;
+  [[nodiscard]] Result<std::string> read_link_target() const;
+
+ private:
+  Descriptor descriptor_;
+  struct stat status_{};
+};
+
+/// Returns whether convert_time is exact for `time`. Otherwise it returns the nearest time.
+[[nodiscard]] bool is_time_representable(const timespec& time);
 [[nodiscard]] TimeUpdate convert_time(const timespec& time);
 
 }  // namespace fieldlock::cli

@@ -2,6 +2,7 @@
 #include <sys/stat.h>
 #include <sys/xattr.h>
 #include <unistd.h>
+#include <xxhash.h>
 
 #include <fstream>
 
@@ -39,6 +40,15 @@ class ImportTest : public CommandFixture {
     if (S_ISDIR(expected.st_mode)) return;
     EXPECT_EQ(actual.size->size, static_cast<std::uint64_t>(expected.st_size));
     EXPECT_EQ(actual.link->link_count, expected.st_nlink);
+  }
+
+  /// Leaves what an import to /copy does in its first calls.
+  void create_interrupted_root() {
+    const XXH128_hash_t hash = XXH3_128bits("copy", 4);
+    const std::string text = fmt::format("{:016x}{:016x}", hash.high64, hash.low64);
+    take_value(client_.call(Mkdir{"/.fieldlock-import-" + text, 0700}));
+    take_value(client_.call(Create{fmt::format("/.fieldlock-import-{0}/1-{0}.all", text), 0600}));
+    take_value(client_.call(Mkdir{"/copy", 0700}));
   }
 
   fs::path source_ = cluster_.get_temporary_directory() / "source";
@@ -96,7 +106,7 @@ TEST_F(ImportTest, ResumesAfterEachStep) {
   }
   fs::create_hard_link(source_ / "sub/linked", source_ / "link");
   fs::create_symlink("target", source_ / "symlink");
-  take_value(client_.call(Mkdir{"/copy", 0700}));
+  create_interrupted_root();
   take_value(client_.call(Mkdir{"/copy/sub", 0700}));
   for (const std::string name : {"created", "sized", "sub/linked"})
     take_value(client_.call(Create{"/copy/" + name}));
@@ -121,6 +131,54 @@ TEST_F(ImportTest, ResumeKeepsWhatAUserChanged) {
   EXPECT_EQ(get_attributes("/copy/truncated").size->size, 0);
   EXPECT_EQ(get_attributes("/copy/private").ownership->mode, 0600);
   EXPECT_EQ(get_attributes("/copy/sub").ownership->mode, 0700);
+}
+
+TEST_F(ImportTest, ResumeChangesNothingThatWasComplete) {
+  write_file("removed", 5);
+  write_file("overwritten", 5);
+  fs::create_symlink("v1", source_ / "symlink");
+  expect_success({"import", source_, "/copy"});
+  EXPECT_EQ(expect_success({"ls", "/"}), "copy\n");
+  take_value(client_.call(Unlink{"/copy/removed"}));
+  take_value(client_.call(Chown{"/copy/sub", 3000, 3000}));
+  take_value(client_.call(Chmod{"/copy/sub", 0700}));
+  take_value(client_.call(Create{"/copy/sub/new"}));
+  const Attributes changed = get_attributes("/copy/sub");
+  fs::last_write_time(source_ / "overwritten",
+                      fs::last_write_time(source_ / "overwritten") + std::chrono::seconds{1});
+  fs::remove(source_ / "symlink");
+  fs::create_symlink("v2", source_ / "symlink");
+  EXPECT_EQ(run_json({"import", "--resume", source_, "/copy"})["failure_count"], 3);
+  EXPECT_EQ(get_attributes("/copy/sub").ownership, changed.ownership);
+  EXPECT_EQ(get_attributes("/copy/sub").dirstat, changed.dirstat);
+  EXPECT_FALSE(client_.call(Stat{"/copy/removed"}));
+}
+
+// Replaces the script resume_skips_failed_attributes.
+TEST_F(ImportTest, ResumeRepeatsFailedStepsUnlessAUserChangedTheEntry) {
+  write_file("file", 5);
+  write_file("changed", 5);
+  fs::permissions(source_ / "changed", fs::perms{0644});
+  fs::create_hard_link(source_ / "file", source_ / "sub/link");
+  take_value(client_.call(Chmod{"/", 0777}));
+  // This user may not give files to the source's owner.
+  EXPECT_THAT(run_as(54321, {"import", source_, "/copy"}).standard_error, testing::HasSubstr("EPERM"));
+  take_value(client_.call(Chmod{"/copy/changed", 0640}));
+  EXPECT_EQ(run_json({"import", "--resume", source_, "/copy"})["failure_count"], 1);
+  EXPECT_EQ(get_attributes("/copy/changed").ownership->mode, 0640);
+  for (const char* name : {"", "file", "sub", "sub/link", "sub/empty"}) expect_equal_metadata(source_ / name);
+
+  take_value(client_.call(Chmod{"/copy/changed", 0644}));
+  expect_success({"import", "--resume", source_, "/copy"});
+  expect_equal_metadata(source_ / "changed");
+  EXPECT_EQ(expect_success({"ls", "/"}), "copy\n");
+}
+
+TEST_F(ImportTest, ResumeRefusesAnIncompleteTreeThatWasOpenedToUsers) {
+  create_interrupted_root();
+  take_value(client_.call(Chmod{"/copy", 0755}));
+  expect_failure({"import", "--resume", source_, "/copy"}, "no longer has mode 700");
+  EXPECT_FALSE(client_.call(Stat{"/copy/sub"}));
 }
 
 TEST_F(ImportTest, CopiesAFifo) {

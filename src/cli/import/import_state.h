@@ -1,0 +1,52 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <string>
+
+#include "cli/tree_walker.h"
+
+namespace fieldlock::cli {
+
+/// The metadata that an entry still lacks. Each value includes the later ones.
+enum class RemainingWork : std::uint8_t {
+  all,  ///< The entry may be absent. A directory has mode 700, and all entries below it have this value too.
+  ownership,
+  xattrs,
+  none,
+};
+
+/// Records which entries of an import are incomplete, as empty files in a directory beside the destination.
+/// An entry is complete unless it has such a marker, or an ancestor has the marker RemainingWork::all.
+class ImportState {
+ public:
+  /// `root` is the destination, as a directory's handle and a name. So is each `entry` below.
+  ImportState(TreeWalker& walker, const Location& root);
+
+  /// Reads the markers of earlier runs.
+  Task<Result<void>> load_markers();
+  /// Returns the owner of the state directory, who began the import, if load_markers has found it.
+  [[nodiscard]] std::optional<std::uint32_t> get_owner_uid() const { return owner_uid_; }
+
+  [[nodiscard]] RemainingWork get_remaining_work(const Location& entry) const;
+  [[nodiscard]] bool has_markers_in(InodeId directory) const;
+  [[nodiscard]] bool has_markers() const { return !markers_.empty(); }
+  /// The first marker must be set without concurrent calls, because it creates the state directory.
+  Task<Result<void>> set_remaining_work(Location entry, RemainingWork work);
+
+  /// Removes the state directory with its markers.
+  Task<Result<void>> remove_state();
+
+ private:
+  Task<Result<void>> set_marker(std::string key, RemainingWork work);
+  [[nodiscard]] Location get_marker_location(std::string_view key, RemainingWork work) const;
+
+  TreeWalker& walker_;
+  Location location_;
+  std::optional<InodeId> directory_;
+  std::optional<std::uint32_t> owner_uid_;
+  std::map<std::string, RemainingWork> markers_;  ///< By the parent's inode number and the name's hash.
+};
+
+}  // namespace fieldlock::cli

@@ -1,0 +1,56 @@
+#include "cli/import/resume_checks.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "cli/import/source_tree.h"
+
+namespace fieldlock::cli {
+namespace {
+
+bool has_source_owner(const struct stat& source, const OwnershipGroup& existing) {
+  return existing.uid == source.st_uid && existing.gid == source.st_gid;
+}
+
+}  // namespace
+
+std::uint32_t get_initial_mode(const struct stat& source) {
+  return S_ISDIR(source.st_mode) ? 0700U : (source.st_mode & 0777U) | 0600U;
+}
+
+bool has_source_size(const struct stat& source, const Attributes& existing) {
+  const SizeGroup& size = *existing.size;
+  return size.content == ContentState{} && std::cmp_equal(size.size, source.st_size) &&
+         (existing.type == FileType::symlink || size.written_size == size.size);
+}
+
+bool has_source_mtime(const struct stat& source, const Attributes& existing) {
+  return (existing.size ? existing.size->mtime_ns : existing.dirstat->mtime_ns) ==
+         convert_time(source.st_mtim).time_ns;
+}
+
+bool has_source_ownership(const struct stat& source, const OwnershipGroup& existing) {
+  return has_source_owner(source, existing) &&
+         (S_ISLNK(source.st_mode) || existing.mode == (source.st_mode & 07777U));
+}
+
+bool has_initial_times(const struct stat& source, const Attributes& existing) {
+  const SizeGroup& size = *existing.size;
+  const bool is_new = size.content == ContentState{} && size.size == 0 && size.atime_ns == size.ctime_ns;
+  return size.mtime_ns == size.ctime_ns && (is_new || has_source_size(source, existing));
+}
+
+bool is_intermediate_ownership(const struct stat& source, const OwnershipGroup& existing,
+                               std::span<const std::uint32_t> importer_uids) {
+  // A new directory can inherit the setgid bit.
+  const std::uint32_t permission_bits = existing.mode & 0777U;
+  const std::uint32_t initial_mode = get_initial_mode(source);
+  const bool has_import_mode = S_ISLNK(source.st_mode) || permission_bits == initial_mode ||
+                               permission_bits == (source.st_mode & 0777U);
+  if (std::ranges::count(importer_uids, existing.uid) == 0)
+    return has_source_owner(source, existing) && has_import_mode;
+  // The import creates an entry without group and other bits if it cannot read the ACL.
+  return has_import_mode || permission_bits == (initial_mode & S_IRWXU);
+}
+
+}  // namespace fieldlock::cli

@@ -1,0 +1,30 @@
+#pragma once
+
+// Compares an inode that a resumed import finds with its source, so that the import undoes no change of a
+// user.
+
+#include <sys/stat.h>
+
+#include <cstdint>
+#include <span>
+
+#include "fieldlock/types.h"
+
+namespace fieldlock::cli {
+
+/// The mode with which an import creates the copy of `source`. Only the caller can enter such a directory.
+[[nodiscard]] std::uint32_t get_initial_mode(const struct stat& source);
+
+/// Returns whether the non-directory `existing` has the size of `source`, and no mount has written it.
+[[nodiscard]] bool has_source_size(const struct stat& source, const Attributes& existing);
+[[nodiscard]] bool has_source_mtime(const struct stat& source, const Attributes& existing);
+[[nodiscard]] bool has_source_ownership(const struct stat& source, const OwnershipGroup& existing);
+
+/// Returns whether the non-directory `existing` is as its creation, or the setting of its size, left it.
+[[nodiscard]] bool has_initial_times(const struct stat& source, const Attributes& existing);
+
+/// Returns whether the calls of an import by one of `importer_uids` can have left `existing`.
+[[nodiscard]] bool is_intermediate_ownership(const struct stat& source, const OwnershipGroup& existing,
+                                             std::span<const std::uint32_t> importer_uids);
+
+}  // namespace fieldlock::cli
