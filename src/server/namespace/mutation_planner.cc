@@ -10,7 +10,8 @@ using Placement = NameQuery::Fact::Placement;
 
 namespace {
 
-/// Every other operation removes rows, or replaces them with rows of a bounded size.
+/// plan_rename judges a rename. Every other operation removes rows, or replaces them with rows of a bounded
+/// size.
 bool is_growth(const Operation& operation) {
   return std::holds_alternative<CreateOperation>(operation) ||
          std::holds_alternative<MkdirOperation>(operation) ||

@@ -40,6 +40,19 @@ TEST_F(DiskSpaceTest, LowFollowersStopOnlyGrowth) {
   EXPECT_EQ(get_call_status(Create{"/g"}), Status::ok);
 }
 
+// Replaces the script renames_fill_disk.
+TEST_F(DiskSpaceTest, LowDisksRefuseOnlyTheRenamesThatAddBytes) {
+  for (const char* path : {"/file", "/replaced", "/exchanged-file"})
+    ASSERT_EQ(get_call_status(Create{path}), Status::ok);
+  set_disk_state(1, DiskState::low);
+  set_disk_state(2, DiskState::low);
+  EXPECT_EQ(get_call_status(Rename{"/file", "/longer"}), Status::no_space);
+  for (const Rename& request :
+       {Rename{"/file", "/same"}, Rename{"/same", "/a"}, Rename{"/a", "/replaced"},
+        Rename{.location = "/replaced", .new_location = "/exchanged-file", .should_exchange = true}})
+    EXPECT_EQ(get_call_status(request), Status::ok) << request.new_location.path;
+}
+
 TEST_F(DiskSpaceTest, OneFullDiskLosesItsShardsAndStopsGrowthOnlyIfAQuorumNeedsIt) {
   set_disk_state(0, DiskState::full);
   EXPECT_EQ(cluster.servers[0].get_led_shard_count(), 0U);

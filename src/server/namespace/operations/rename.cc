@@ -134,6 +134,10 @@ Status plan_rename(MutationPlanner& planner, const RenameOperation& operation, c
   status = check_permissions(planner, source, moved, destination);
   if (status == Status::ok && destination.entry) status = planner.remove_link(*destination.entry);
   if (status != Status::ok) return status;
+  // A name can take several times the space of the rest of its file.
+  const bool is_growth = !destination.entry && destination.target->name.size() > source.target->name.size();
+  if (is_growth && planner.get_planner().get_workspace().get_namespace().state.is_out_of_space())
+    return Status::no_space;
 
   move_link(planner, moved, destination, changes_parent);
   planner.erase_entry(source, changes_parent);
