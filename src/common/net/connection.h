@@ -37,6 +37,8 @@ struct ConnectionCallbacks {
   std::move_only_function<void(const CloseReason& reason)> on_close;
   /// For Connection::connect: the TCP connection is established, and the handshake has begun.
   std::move_only_function<void()> on_tcp_connect;
+  /// The memory that an incomplete frame takes has changed. A small one counts as 0.
+  std::move_only_function<void(std::size_t byte_count)> on_partial_frame;
 };
 
 struct ConnectionOptions {
@@ -46,6 +48,8 @@ struct ConnectionOptions {
   std::size_t max_output_bytes = std::size_t{64} << 20U;
   Duration connect_timeout = 5s;  ///< For name resolution, and again for the TCP connection.
   Duration handshake_timeout = 30s;
+  /// From the end of the handshake to the end of the first frame that is not empty.
+  std::optional<Duration> first_frame_timeout;
   /// The handshake takes its turn in EventLoop::post_throttled, so that a connect storm cannot stall the
   /// loop.
   bool is_handshake_throttled = true;

@@ -29,6 +29,10 @@ class FrameReader {
   /// rest of `input` and returns nothing. Fails on the prefix of a frame above max_frame_bytes.
   [[nodiscard]] OrError<std::optional<std::string_view>> read_frame(std::string_view& input);
 
+  [[nodiscard]] std::size_t get_buffered_byte_count() const { return partial_frame_.size(); }
+  /// Frees the buffer. No further input may follow.
+  void discard_partial_frame() { std::string{}.swap(partial_frame_); }
+
  private:
   /// Moves input to partial_frame_ until that has `byte_count` bytes. Returns whether it has.
   bool fill_partial_frame(std::string_view& input, std::size_t byte_count);

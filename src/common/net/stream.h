@@ -51,6 +51,7 @@ class Connection::Stream final : public Watcher {
   void finish_handshake();
 
   void deliver_frames();
+  void report_partial_frame();
   void request_flush();
   /// Returns how many bytes the socket accepted.
   std::size_t write_socket(std::string_view ciphertext);
@@ -79,6 +80,7 @@ class Connection::Stream final : public Watcher {
   std::string_view received_ciphertext_;  ///< In LoopBuffers::received.
   std::optional<int> end_error_number_;   ///< Set when the input has ended; 0 for an orderly end.
   std::uint64_t received_byte_count_ = 0;
+  std::size_t reported_partial_byte_count_ = 0;
 
   bool is_flush_requested_ = false;
   bool is_abandoned_ = false;

@@ -121,6 +121,7 @@ void Connection::Stream::finish_handshake() {
   }
   state_ = State::open;
   timer_.cancel();
+  if (options_.first_frame_timeout) set_timeout(*options_.first_frame_timeout, "the first frame");
   set_events(EPOLLIN);
   request_flush();
   if (callbacks_.on_open) callbacks_.on_open();

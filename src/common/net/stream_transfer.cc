@@ -13,6 +13,8 @@ namespace {
 /// A connection keeps a smaller output buffer between iterations.
 constexpr std::size_t max_retained_plaintext_bytes = std::size_t{16} << 10U;
 constexpr std::size_t max_retained_ciphertext_bytes = std::size_t{4} << 20U;
+/// Less than the TLS state of a connection.
+constexpr std::size_t min_reported_partial_frame_bytes = std::size_t{16} << 10U;
 /// Linux's shortest timeout for a delayed acknowledgement.
 constexpr Duration acknowledgement_timeout = 40ms;
 
@@ -42,7 +44,10 @@ void Connection::Stream::read_input(std::uint32_t events) {
 void Connection::Stream::deliver_input() {
   if (state_ == State::connecting) return finish_connecting();
   if (state_ == State::handshaking) return schedule_handshake_step();
-  if (!received_ciphertext_.empty()) deliver_frames();
+  if (!received_ciphertext_.empty()) {
+    deliver_frames();
+    report_partial_frame();
+  }
   if (!end_error_number_) return;
   if (*end_error_number_ == 0) return fail({CloseCause::closed, "closed by the peer"});
   fail({CloseCause::network, describe_errno(*end_error_number_)});
@@ -59,10 +64,21 @@ void Connection::Stream::deliver_frames() {
       const auto frame = frame_reader_.read_frame(plaintext);
       if (!frame) return fail({CloseCause::protocol, frame.error()});
       if (!*frame) break;
+      if (!(*frame)->empty() && std::exchange(options_.first_frame_timeout, std::nullopt)) timer_.cancel();
       if (callbacks_.on_frame) callbacks_.on_frame(**frame);
     }
     if (*byte_count < buffer.size()) return;
   }
+}
+
+void Connection::Stream::report_partial_frame() {
+  // A closing stream delivers no more frames.
+  if (!is_open()) frame_reader_.discard_partial_frame();
+  const std::size_t buffered_count = frame_reader_.get_buffered_byte_count();
+  const std::size_t byte_count = buffered_count < min_reported_partial_frame_bytes ? 0 : buffered_count;
+  if (std::exchange(reported_partial_byte_count_, byte_count) != byte_count && !is_abandoned_ &&
+      callbacks_.on_partial_frame)
+    callbacks_.on_partial_frame(byte_count);
 }
 
 void Connection::Stream::send(std::string_view frame) {

@@ -7,6 +7,8 @@
 namespace fieldlock {
 namespace {
 
+constexpr Duration hello_timeout = 30s;
+
 bool starts_administrative_call(std::string_view first_frame) {
   Decoder decoder{first_frame};
   ClientMessage hello;
@@ -62,8 +64,9 @@ void ClientConnections::adopt_socket(ConnectionId id, Descriptor socket, const S
                                       reason.message));
             }
             remove_connection(id);
-          }};
-  ConnectionOptions options{.max_frame_bytes = max_client_frame_bytes};
+          },
+      .on_partial_frame = [this, id](std::size_t byte_count) { record_partial_frame(id, byte_count); }};
+  ConnectionOptions options{.max_frame_bytes = max_client_frame_bytes, .first_frame_timeout = hello_timeout};
   connections_.emplace(
       id, Connection::accept(loop_, tls_, std::move(socket), std::move(options), std::move(callbacks)));
 }
@@ -71,7 +74,10 @@ void ClientConnections::adopt_socket(ConnectionId id, Descriptor socket, const S
 void ClientConnections::admit_connection(ConnectionId id) {
   Connection& connection = connections_.at(id);
   std::optional<Principal> principal = connection.get_peer_principal();
-  if (principal && principal->role != Role::server) return callbacks_.on_connect(id, std::move(*principal));
+  if (principal && principal->role != Role::server) {
+    certificates_.emplace(id, principal->serial);
+    return callbacks_.on_connect(id, std::move(*principal));
+  }
   log_warning(
       fmt::format("refused a client: the certificate {:?} is not a client's", connection.get_peer_name()));
   connection.close();
@@ -97,7 +103,19 @@ bool ClientConnections::classify_overflow_connection(ConnectionId id, std::strin
   return false;
 }
 
+void ClientConnections::record_partial_frame(ConnectionId id, std::size_t byte_count) {
+  partial_frames_.set_byte_count(certificates_.at(id), id, byte_count);
+  while (const std::optional<ConnectionId> excess = partial_frames_.find_excess_connection()) {
+    log_warning(
+        fmt::format("closed a client with certificate {}: incomplete frames exceed the limit of {} bytes",
+                    format_serial(certificates_.at(*excess)), PartialFrameBudget::max_byte_count));
+    remove_connection(*excess);
+  }
+}
+
 void ClientConnections::remove_connection(ConnectionId id) {
+  if (const auto certificate = certificates_.extract(id))
+    partial_frames_.set_byte_count(certificate.mapped(), id, 0);
   unclassified_connections_.erase(id);
   administrative_connections_.erase(id);
   connection_count_ -= connections_.erase(id);

@@ -11,6 +11,7 @@
 #include "common/net/connection.h"
 #include "common/net/event_loop.h"
 #include "server/runtime/log.h"
+#include "server/runtime/partial_frame_budget.h"
 
 namespace fieldlock {
 
@@ -50,6 +51,7 @@ class ClientConnections {
   bool evict_unclassified_connection();
   /// Returns whether the overflow connection `id` may stay open, judging by its first frame.
   bool classify_overflow_connection(ConnectionId id, std::string_view first_frame);
+  void record_partial_frame(ConnectionId id, std::size_t byte_count);
   void remove_connection(ConnectionId id);
   void log_warning(std::string_view message);
 
@@ -59,6 +61,8 @@ class ClientConnections {
   ThrottledLog log_;
   std::atomic<std::size_t> connection_count_ = 0;
   absl::flat_hash_map<ConnectionId, Connection> connections_;
+  absl::flat_hash_map<ConnectionId, CertificateSerial> certificates_;  ///< Of the admitted connections.
+  PartialFrameBudget partial_frames_;
   /// The overflow connections that started with an administrative call, and the other ones.
   std::set<ConnectionId> administrative_connections_;
   std::set<ConnectionId> unclassified_connections_;

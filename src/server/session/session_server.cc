@@ -27,7 +27,9 @@ class SessionServer::Components {
         calls_(context, options, router, sessions_, leases_, cache_, reader_) {}
 
   void handle_client_connect(ConnectionId connection, Principal principal) {
-    sessions_.find_or_add(connection).principal = std::move(principal);
+    Session& session = sessions_.find_or_add(connection);
+    session.principal = std::move(principal);
+    if (context_.cluster_map.membership.is_revoked(session.principal.serial)) reject_revoked(session);
   }
 
   void receive_from_client(ConnectionId connection, std::string_view frame) {

@@ -86,6 +86,14 @@ class ConnectionTest : public LoopFixture {
   std::optional<Listener> listener;
 };
 
+TEST_F(ConnectionTest, ClosesAPeerThatSendsNoFirstFrame) {
+  server_options.first_frame_timeout = 50ms;
+  Endpoint& client = connect_client();
+  client.connection.send("");
+  wait_for_close(client);
+  EXPECT_THAT(wait_for_close(servers.back()).message, HasSubstr("the first frame timed out"));
+}
+
 TEST_F(ConnectionTest, DeliversFramesQueuedBeforeTheHandshakeToAHostName) {
   address.host = "localhost";
   Endpoint& client = connect_client();
