@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <cstdint>
 #include <functional>
@@ -28,9 +29,33 @@ class NumberAllocator {
   [[nodiscard]] std::uint64_t allocate();
   /// Returns the lowest value of this term.
   [[nodiscard]] std::uint64_t get_first() const { return first_; }
+  /// Returns whether an inode can yet be created with the counter `value`.
+  [[nodiscard]] bool is_future(std::uint64_t value) const {
+    return value >= next_ || pending_values_.contains(value);
+  }
+
+  /// A value that a running operation has allocated.
+  class PendingValue {
+   public:
+    explicit PendingValue(NumberAllocator& allocator) : allocator_(allocator), value_(allocator.allocate()) {
+      allocator_.pending_values_.insert(value_);
+    }
+    PendingValue(const PendingValue&) = delete;
+    PendingValue& operator=(const PendingValue&) = delete;
+    PendingValue(PendingValue&&) = delete;
+    PendingValue& operator=(PendingValue&&) = delete;
+    ~PendingValue() { allocator_.pending_values_.erase(value_); }
+
+    [[nodiscard]] std::uint64_t get() const { return value_; }
+
+   private:
+    NumberAllocator& allocator_;
+    std::uint64_t value_;
+  };
 
  private:
   ShardState& state_;
+  absl::flat_hash_set<std::uint64_t> pending_values_;
   std::uint64_t next_ = std::to_underlying(root_inode) + 1;
   std::uint64_t reserved_end_ = next_;
   std::uint64_t first_ = next_;

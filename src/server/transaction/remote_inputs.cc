@@ -89,8 +89,8 @@ void RemoteInputs::require_exact_ownership() {
 }
 
 std::uint64_t RemoteInputs::get_allocated_number() {
-  if (!allocated_number_) allocated_number_ = environment_.space.numbers.allocate();
-  return *allocated_number_;
+  if (!allocated_number_) allocated_number_.emplace(environment_.space.numbers);
+  return allocated_number_->get();
 }
 
 void RemoteInputs::begin_run() {

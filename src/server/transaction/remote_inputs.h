@@ -56,7 +56,7 @@ class RemoteInputs : public PlanInputs {
   std::optional<ShardId> name_shard_;  ///< An operation has at most one name besides its target.
   std::size_t layout_fetch_count_ = 0;
   std::vector<InodeId> uncacheable_directories_;
-  std::optional<std::uint64_t> allocated_number_;
+  std::optional<NumberAllocator::PendingValue> allocated_number_;
   std::size_t restart_count_ = 0;
 
   absl::btree_map<ShardId, std::vector<Query>> missing_facts_;

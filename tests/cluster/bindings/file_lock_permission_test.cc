@@ -16,6 +16,8 @@ TEST(FileLockPermissions, AnOpenFileIsAssertedOnlyWithinTheCertificatesScope) {
   const InodeId unreachable_file = take_value(admin.call(Create{"/private/file", 0666})).inode;
   const InodeId public_file = take_value(admin.call(Create{"/public", 0666})).inode;
   take_value(admin.call(Chown{"/other", 9, 9}));
+  const InodeId removed_file = take_value(admin.call(Create{"/removed", 0666})).inode;
+  take_value(admin.call(Unlink{"/removed"}));
 
   for (const Role role : {Role::single_user, Role::compute_node}) {
     cluster.replace_client_certificate({.role = role, .name = "client", .user = {7, 7}});
@@ -30,6 +32,8 @@ TEST(FileLockPermissions, AnOpenFileIsAssertedOnlyWithinTheCertificatesScope) {
     EXPECT_EQ(try_lock(other_file), expected);
     EXPECT_EQ(try_lock(unreachable_file), expected);
     EXPECT_EQ(try_lock(public_file), Status::ok);
+    EXPECT_EQ(try_lock(removed_file), Status::ok);
+    EXPECT_EQ(try_lock(InodeId{std::to_underlying(removed_file) + 1000}), Status::stale);
   }
 }
 
