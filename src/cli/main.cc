@@ -1,3 +1,6 @@
+#include <fcntl.h>
+#include <unistd.h>
+
 #include <cstdio>
 #include <cstdlib>
 #include <exception>
@@ -7,8 +10,20 @@
 #include "common/net/descriptor.h"
 #include "mount/fuse_log.h"
 
+namespace {
+
+/// A socket must not get the number of a closed standard descriptor. Its substitute still fails with EBADF.
+void reserve_standard_descriptors() {
+  for (const int number : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {
+    if (::fcntl(number, F_GETFD) < 0) ::open("/dev/null", number == STDIN_FILENO ? O_WRONLY : O_RDONLY);
+  }
+}
+
+}  // namespace
+
 int main(int argument_count, char** arguments) {
   using namespace fieldlock::cli;
+  reserve_standard_descriptors();
   fieldlock::raise_descriptor_limit();  // Each session, and each server that is queried, needs a descriptor.
   fieldlock::mount::install_fuse_log_handler();
   try {

@@ -1,12 +1,33 @@
 #include "cli/output_thread.h"
 
+#include <poll.h>
+#include <unistd.h>
+
 #include <cerrno>
-#include <cstdio>
 #include <system_error>
 
 namespace fieldlock::cli {
+namespace {
 
 constexpr std::size_t max_buffered_bytes = std::size_t{32} << 20U;
+
+/// Returns the error number, or 0. The parent process may have made the descriptor nonblocking.
+int write_standard_output(std::string_view bytes) {
+  while (!bytes.empty()) {
+    const ssize_t byte_count = ::write(STDOUT_FILENO, bytes.data(), bytes.size());
+    if (byte_count >= 0) {
+      bytes.remove_prefix(byte_count);
+    } else if (errno == EAGAIN) {
+      pollfd output{.fd = STDOUT_FILENO, .events = POLLOUT};
+      ::poll(&output, 1, -1);
+    } else if (errno != EINTR) {
+      return errno;
+    }
+  }
+  return 0;
+}
+
+}  // namespace
 
 OutputThread::OutputThread() : thread_([this] { write_until_closed(); }) {}
 
@@ -45,9 +66,7 @@ void OutputThread::write_until_closed() {
     bytes.clear();
     bytes.swap(buffer_);
     lock.unlock();
-    const bool is_written =
-        std::fwrite(bytes.data(), 1, bytes.size(), stdout) == bytes.size() && std::fflush(stdout) == 0;
-    const int error_number = is_written ? 0 : errno;
+    const int error_number = write_standard_output(bytes);
     lock.lock();
     error_number_ = error_number;
     backlog_bytes_ -= bytes.size();

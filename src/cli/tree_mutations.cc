@@ -135,6 +135,7 @@ Task<> make_directories(TreeWalker& walker, std::vector<std::string> paths, Mkdi
 Task<> remove_path(TreeWalker& walker, std::string path, RemoveOptions options) {
   Result<TreeEntry> entry = co_await find_removable_operand(walker, path, options.is_recursive);
   if (entry) {
+    entry->may_vanish = options.ignores_missing;
     co_await remove_entry(walker, std::move(*entry));
   } else if (!options.ignores_missing || entry.error().status != Status::not_found) {
     walker.report_error(path, entry.error());

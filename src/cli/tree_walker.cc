@@ -118,7 +118,7 @@ Task<Result<void>> TreeWalker::visit_children(const TreeEntry& directory, Groups
 
 void TreeWalker::report_entry_error(const TreeEntry& entry, const Error& error) {
   const bool is_gone = error.status == Status::not_found || error.status == Status::stale;
-  if (entry.depth == 0 || !is_gone) report_error(entry.build_path(), error);
+  if (!is_gone || (entry.depth == 0 && !entry.may_vanish)) report_error(entry.build_path(), error);
 }
 
 void TreeWalker::report_error(std::string_view path, const Error& error) {

@@ -21,6 +21,7 @@ struct TreeEntry {
   std::uint32_t depth = 0;            ///< 0 for an operand.
   const TreeEntry* parent = nullptr;  ///< Null for an operand. Valid until the visit of this entry ends.
   std::uint64_t id = 0;               ///< Unique among the entries below an operand, whose id is 0.
+  bool may_vanish = false;            ///< For an operand: its removal by another client is no error.
 
   /// For output only. Entries store no path, because their paths together are quadratic in the depth.
   [[nodiscard]] std::string build_path() const;
