@@ -21,6 +21,14 @@ std::uint64_t read_peak_resident_kib(pid_t pid) {
   return std::stoull(word);
 }
 
+std::uint64_t count_calls(const TestCluster& cluster) {
+  std::uint64_t call_count = 0;
+  for (const ServerReport& server : take_value(cluster.open_cluster().get_status(30s)).servers) {
+    for (const auto& [name, value] : server.counters) call_count += name == "session.calls" ? value : 0;
+  }
+  return call_count;
+}
+
 class TreeCommands : public CommandFixture {
  protected:
   /// /tree holds symlinks to /outside and its file.
@@ -93,7 +101,14 @@ TEST_F(TreeCommands, WalkADeepTreeWithoutHoldingItsPaths) {
   // The first line of a sorted listing follows the whole walk.
   ChildProcess listing{{get_executable_path("fieldlock"), "ls", "-R", "/"},
                        {"FIELDLOCK_CONFIG=" + cluster_.get_client_config_path().string()}};
-  EXPECT_EQ(listing.read_line(), "/0");
+  // The walk is a chain of 2,400 calls, so its duration depends on the host, and only its progress is
+  // required.
+  std::optional<std::string> line;
+  for (std::uint64_t call_count = count_calls(cluster_); !(line = listing.read_line());) {
+    const std::uint64_t earlier_count = std::exchange(call_count, count_calls(cluster_));
+    ASSERT_GT(call_count, earlier_count) << listing.wait_for_exit().standard_error;
+  }
+  EXPECT_EQ(line, "/0");
   EXPECT_LT(read_peak_resident_kib(listing.get_pid()), max_resident_kib);
 }
 

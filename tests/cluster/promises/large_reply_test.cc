@@ -1,5 +1,7 @@
 // Concurrent reads whose replies are large, or come from large rows.
 
+#include <array>
+
 #include "cluster/promises/holders.h"
 #include "fieldlock/limits.h"
 
@@ -43,9 +45,17 @@ TEST_F(LargeReplyTest, ALargeXattrIsCachedUntilItChanges) {
 TEST_F(LargeReplyTest, ListingsBeyondTheBudgetOfASessionWaitAndSucceed) {
   take_value(admin.call(Mkdir{"/d"}));
   call_concurrently(admin, 600, [](std::size_t index) { return Create{fmt::format("/d/{:0255}", index)}; });
-  call_concurrently(admin, 100, [](std::size_t /*index*/) {
-    return List{.location = "/d", .limit = max_list_entry_count};
+  // The I/O thread starts all listings before it reads a reply, so they overlap on a host of any speed.
+  const auto results = std::make_shared<std::array<std::promise<Result<AnyReply>>, 100>>();
+  std::vector<std::future<Result<AnyReply>>> futures;
+  for (auto& result : *results) futures.push_back(result.get_future());
+  admin.execute_async(Create{"/trigger"}, {}, [this, results](const Result<AnyReply>& /*created*/) {
+    for (auto& result : *results) {
+      admin.execute_async(List{.location = "/d", .limit = max_list_entry_count}, {},
+                          [results, &result](Result<AnyReply> page) { result.set_value(std::move(page)); });
+    }
   });
+  for (auto& future : futures) EXPECT_EQ(std::get<ListReply>(take_value(future.get())).entries.size(), 600U);
   EXPECT_GT(read_counter("session.queued_replies"), 0U);
 }
 

@@ -1,5 +1,6 @@
 #include "cluster/support/scenario.h"
 
+#include <algorithm>
 #include <cstdlib>
 #include <numeric>
 
@@ -82,8 +83,17 @@ std::vector<std::uint32_t> ScenarioTest::list_servers(std::uint32_t begin, std::
 }
 
 std::uint64_t ScenarioTest::read_counter(std::string_view name, std::optional<std::uint32_t> server) const {
+  // A server with a stalled loop drops the request, and its counters would then count as 0.
+  std::vector<ServerReport> reports;
+  require_condition("each running server reports its counters", [&] {
+    reports = take_value(cluster.open_cluster().get_status(30s)).servers;
+    return std::ranges::none_of(reports, [&](const ServerReport& report) {
+      return server.value_or(report.id) == report.id && report.build_version.empty() &&
+             cluster.is_running(report.id);
+    });
+  });
   std::uint64_t sum = 0;
-  for (const ServerReport& report : take_value(cluster.open_cluster().get_status(30s)).servers) {
+  for (const ServerReport& report : reports) {
     for (const auto& [counter_name, value] : report.counters) {
       if (counter_name == name && server.value_or(report.id) == report.id) sum += value;
     }
