@@ -4,14 +4,17 @@ namespace fieldlock {
 namespace {
 
 /// Replaces the last fragment of `part` and its sibling with their union, and so on `merge_count` times.
-void merge_last_fragment(PartRow& part, int merge_count) {
+/// Returns false, having stopped, if `part` lacks a sibling.
+bool merge_last_fragment(PartRow& part, int merge_count) {
   for (auto merged = part.fragments.end() - 1; merge_count != 0; --merge_count) {
     const PartRow::OwnedFragment added = *merged;
+    if (std::ranges::count(part.fragments, added.range.get_sibling(), &PartRow::OwnedFragment::range) == 0)
+      return false;
     part.fragments.erase(merged);
     merged = std::ranges::find(part.fragments, added.range.get_sibling(), &PartRow::OwnedFragment::range);
-    check(merged != part.fragments.end(), "a fragment merges on its sibling's shard");
     *merged = {added.range.get_parent(), merged->entry_count + added.entry_count};
   }
+  return true;
 }
 
 }  // namespace
@@ -28,14 +31,20 @@ void StepApplier::operator()(const CreateDirectoryStep& step) const {
 }
 
 void StepApplier::operator()(const MoveDirectoryStep& step) const {
-  (*this)(MoveLinkStep{step.directory, 0, step.name.inode});
+  std::optional<InodeRow> inode = read_changed_inode(step.directory, true);
+  if (!inode) return;
+  inode->link.parent = step.name.inode;
+  inode->link.ctime_ns = advance_ctime(inode->link.ctime_ns, time_ns_);
+  workspace_.put_inode(step.directory, *inode);
   auto row = workspace_.read_existing<DirectoryRow>(make_key(RowKind::directory, step.directory));
   row.name = step.name.name;
   workspace_.put_directory(step.directory, row);
 }
 
 void StepApplier::operator()(const EraseDirectoryStep& step) const {
-  erase_inode(workspace_, step.directory, workspace_.read_existing_inode(step.directory));
+  const std::optional<InodeRow> inode = read_changed_inode(step.directory, true);
+  if (!inode) return;
+  erase_inode(workspace_, step.directory, *inode);
   workspace_.erase(make_key(RowKind::directory, step.directory));
   workspace_.erase(make_key(RowKind::layout, step.directory));
 }
@@ -51,7 +60,8 @@ void StepApplier::operator()(const ExtendPartStep& step) const {
   PartRow part = old_part.value_or(PartRow{});
   for (const HashRange& range : step.ranges) part.fragments.push_back({range, 0});
   part.fragments.back().entry_count = step.entries.size();
-  merge_last_fragment(part, step.merge_count);
+  if (!merge_last_fragment(part, step.merge_count))
+    workspace_.skip_step({step.directory, "the sibling of the merged fragment is absent"});
   for (const auto& [name, entry] : step.entries) {
     const std::uint64_t name_hash = workspace_.get_namespace().hash_name(step.directory, name);
     workspace_.defer_write(make_entry_key(step.directory, name_hash, name), encode(entry));
@@ -62,10 +72,11 @@ void StepApplier::operator()(const ExtendPartStep& step) const {
 void StepApplier::operator()(const ErasePartStep& step) const { workspace_.erase_part(step.directory); }
 
 void StepApplier::operator()(const AddContributorStep& step) const {
-  auto row = workspace_.read_existing<DirectoryRow>(make_key(RowKind::directory, step.directory));
-  if (row.find_contributor(step.contributor) != nullptr) return;
-  row.contributors.push_back({step.contributor});
-  workspace_.put_directory(step.directory, row);
+  std::optional<DirectoryRow> row = workspace_.read_directory(step.directory);
+  if (!row) return workspace_.skip_step({step.directory, "the directory is absent"});
+  if (row->find_contributor(step.contributor) != nullptr) return;
+  row->contributors.push_back({step.contributor});
+  workspace_.put_directory(step.directory, *row);
 }
 
 void StepApplier::operator()(const SetLayoutStep& step) const {

@@ -20,7 +20,8 @@ void StepApplier::change_entry(InodeId directory, std::string_view name, const E
   PartRow part = workspace_.read_part(directory).value_or(PartRow{});
   if (!workspace_.is_complete()) return;
   PartRow::OwnedFragment* fragment = part.find_fragment(name_hash);
-  check(fragment != nullptr && (entry != nullptr || old_entry), "a locked name stays on its shard");
+  if (fragment == nullptr) return workspace_.skip_step({directory, "the name's fragment is absent"});
+  if (entry == nullptr && !old_entry) return workspace_.skip_step({directory, "the erased name is absent"});
 
   if (old_entry) {
     --fragment->entry_count;

@@ -63,8 +63,28 @@ void add_bytes(Workspace& workspace, InodeId directory, std::int64_t byte_count)
   workspace.put_changed_part(directory, std::move(*part));
 }
 
+std::optional<InodeRow> StepApplier::read_changed_inode(InodeId inode, bool is_directory) const {
+  std::optional<InodeRow> row = workspace_.read_inode(inode);
+  if (row && (row->type == FileType::directory) == is_directory) return row;
+  workspace_.skip_step({inode, row ? "the inode has another type than its name" : "the inode is absent"});
+  return std::nullopt;
+}
+
+std::optional<InodeRow> StepApplier::read_linked_inode(InodeId inode, std::uint64_t link_id,
+                                                       bool has_link) const {
+  std::optional<InodeRow> row = read_changed_inode(inode, false);
+  if (!row) return std::nullopt;
+  const bool is_found = link_id == row->oldest_link_id ||
+                        (row->first_extra_link_id != 0 && workspace_.read_bytes(make_link_key(inode, link_id)));
+  if (is_found == has_link) return row;
+  workspace_.skip_step({inode, is_found ? "the new link's id is in use" : "the link is absent"});
+  return std::nullopt;
+}
+
 void StepApplier::operator()(const AddLinkStep& step) const {
-  InodeRow row = workspace_.read_existing_inode(step.inode);
+  std::optional<InodeRow> found = read_linked_inode(step.inode, step.link_id, false);
+  if (!found) return;
+  InodeRow& row = *found;
   workspace_.insert(make_link_key(step.inode, step.link_id), LinkRow{step.parent, row.last_extra_link_id, 0});
   set_neighbor(workspace_, step.inode, row.last_extra_link_id, &LinkRow::next_link_id,
                row.first_extra_link_id, step.link_id);
@@ -75,7 +95,9 @@ void StepApplier::operator()(const AddLinkStep& step) const {
 }
 
 void StepApplier::operator()(const MoveLinkStep& step) const {
-  InodeRow row = workspace_.read_existing_inode(step.inode);
+  std::optional<InodeRow> found = read_linked_inode(step.inode, step.link_id, true);
+  if (!found) return;
+  InodeRow& row = *found;
   if (step.link_id == row.oldest_link_id) {
     move_oldest_link(workspace_, row, step.parent);
   } else {
@@ -88,7 +110,9 @@ void StepApplier::operator()(const MoveLinkStep& step) const {
 }
 
 void StepApplier::operator()(const RemoveLinkStep& step) const {
-  InodeRow row = workspace_.read_existing_inode(step.inode);
+  std::optional<InodeRow> found = read_linked_inode(step.inode, step.link_id, true);
+  if (!found) return;
+  InodeRow& row = *found;
   if (row.link.link_count == 1) {
     move_oldest_link(workspace_, row, {});
     erase_inode(workspace_, step.inode, row);

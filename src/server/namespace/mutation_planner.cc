@@ -20,6 +20,13 @@ bool is_growth(const Operation& operation) {
          std::holds_alternative<SetXattrOperation>(operation);
 }
 
+bool uses_allocated_number(const Operation& operation) {
+  return std::holds_alternative<CreateOperation>(operation) ||
+         std::holds_alternative<MkdirOperation>(operation) ||
+         std::holds_alternative<SymlinkOperation>(operation) ||
+         std::holds_alternative<LinkOperation>(operation) || std::holds_alternative<LockOperation>(operation);
+}
+
 }  // namespace
 
 std::optional<MutationResult> MutationPlanner::plan() {
@@ -28,6 +35,9 @@ std::optional<MutationResult> MutationPlanner::plan() {
   if (is_lock_lost_) status = Status::lock_lost;
   if (status == Status::ok && is_growth(mutation_.operation) &&
       planner_.get_workspace().get_namespace().state.is_out_of_space())
+    status = Status::no_space;
+  if (status == Status::ok && planner_.get_workspace().get_namespace().numbers.is_exhausted() &&
+      uses_allocated_number(mutation_.operation))
     status = Status::no_space;
   if (status == Status::ok) return result_;
   if (status == Status::access_denied) planner_.get_inputs().require_exact_ownership();

@@ -34,6 +34,11 @@ ResultTable::ResultMap::iterator ResultTable::ClientResults::find_released_row()
   return rows.end();
 }
 
+ResultTable::ResultMap::iterator ResultTable::ClientResults::find_row(std::uint64_t sequence) {
+  // A search would miss the CPU cache at each level, and most requests are a client's latest.
+  return rows.empty() || rows.rbegin()->first < sequence ? rows.end() : rows.find(sequence);
+}
+
 ResultTable::ClientResults& ResultTable::find_or_add_client(ClientId client) {
   const auto [position, is_new] = clients_.try_emplace(client);
   if (is_new) sweep_queue_.push_back(client);
@@ -83,10 +88,7 @@ std::optional<MutationResult> ResultTable::find_result(const ResultLookupRequest
     ClientResults& results = client->second;
     if (is_resent) results.may_have_copies = true;
     if (!results.sequences.contains(request.sequence)) return expired;
-    // A search would miss the CPU cache at each level, and most requests are a client's latest.
-    const bool is_latest = results.rows.empty() || results.rows.rbegin()->first < request.sequence;
-    if (const auto row = is_latest ? results.rows.end() : results.rows.find(request.sequence);
-        row != results.rows.end())
+    if (const auto row = results.find_row(request.sequence); row != results.rows.end())
       return row->second.result;
   }
   if (request.epoch <= expired_epoch_) return expired;
@@ -114,9 +116,10 @@ bool ResultTable::has_capacity(ClientId client) const {
   return position->second.rows.size() <= get_equal_share();
 }
 
-void ResultTable::record_result(const Mutation& mutation, const MutationResult& result,
+bool ResultTable::record_result(const Mutation& mutation, const MutationResult& result,
                                 std::uint32_t current_epoch) {
   ClientResults& results = find_or_add_client(mutation.client);
+  if (results.find_row(mutation.sequence) != results.rows.end()) return false;
   if (mutation.is_resent) {
     results.may_have_copies = true;
     latest_resent_epoch_ = std::max(latest_resent_epoch_, mutation.epoch);
@@ -125,6 +128,7 @@ void ResultTable::record_result(const Mutation& mutation, const MutationResult& 
   if (results.sequences.intersect_with(mutation.sequence_floor, mutation.retained_sequences))
     write_client_row(mutation.client, results);
   add_result(mutation.client, results, mutation.sequence, result);
+  return true;
 }
 
 void ResultTable::install_record(const ResultHandover::Record& record) {
@@ -151,9 +155,7 @@ void ResultTable::add_result(ClientId client, ClientResults& results, std::uint6
   const std::uint64_t slot = is_new_slot ? results.slot_count++ : replaced->second.slot;
   const std::uint64_t replaced_sequence = is_new_slot ? 0 : replaced->first;
   // The insertion comes first, because an empty map frees its node.
-  const std::size_t old_count = results.rows.size();
   results.rows.try_emplace(results.rows.end(), sequence, slot, result);
-  check(results.rows.size() > old_count, "a mutation is executed at most once");
   if (is_new_slot) {
     ++row_count_;
   } else {

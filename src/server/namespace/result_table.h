@@ -48,8 +48,8 @@ class ResultTable {
   void prefetch_client(ClientId client) const { clients_.prefetch(client); }
   void prefetch_results(ClientId client) const;
 
-  /// Adds to the current change of the state.
-  void record_result(const Mutation& mutation, const MutationResult& result, std::uint32_t current_epoch);
+  /// Adds to the current change of the state. Returns false, and keeps the first result, if there is one.
+  bool record_result(const Mutation& mutation, const MutationResult& result, std::uint32_t current_epoch);
   /// Adds a record of an InstallResultsStep to the current change of the state.
   void install_record(const ResultHandover::Record& record);
   /// Adds to the current change of the state. Mutations up to `epoch` are no longer executed.
@@ -93,9 +93,12 @@ class ResultTable {
 
     /// Returns the end of `rows` if no result is released.
     [[nodiscard]] ResultMap::iterator find_released_row();
+    /// Returns the end of `rows` if `sequence` has no result.
+    [[nodiscard]] ResultMap::iterator find_row(std::uint64_t sequence);
   };
 
   ClientResults& find_or_add_client(ClientId client);
+  /// `sequence` must have no result.
   void add_result(ClientId client, ClientResults& results, std::uint64_t sequence,
                   const MutationResult& result);
   void raise_epoch(ClientResults& results, std::uint32_t epoch);

@@ -13,6 +13,7 @@
 #include "server/locking/writer_recalls.h"
 #include "server/namespace/name_hash_cache.h"
 #include "server/namespace/placement_options.h"
+#include "server/namespace/prepared_results.h"
 #include "server/namespace/result_sources.h"
 #include "server/namespace/state/decoded_row_cache.h"
 #include "server/namespace/state/shard_state.h"
@@ -25,8 +26,10 @@ class NumberAllocator {
   explicit NumberAllocator(ShardState& state) : state_(state) {}
 
   void restore(std::uint64_t reserved_end);
-  /// The value is greater than any that a committed change of this shard used.
+  /// The value is greater than any that a committed change of this shard used. It must be discarded if the
+  /// allocator is exhausted afterwards.
   [[nodiscard]] std::uint64_t allocate();
+  [[nodiscard]] bool is_exhausted() const { return next_ == max_number; }
   /// Returns the lowest value of this term.
   [[nodiscard]] std::uint64_t get_first() const { return first_; }
   /// Returns whether an inode can yet be created with the counter `value`.
@@ -54,6 +57,9 @@ class NumberAllocator {
   };
 
  private:
+  /// The next bit of an inode number is its NameHashVersion.
+  static constexpr std::uint64_t max_number = (std::uint64_t{1} << inode_counter_bit_count) - 1;
+
   ShardState& state_;
   absl::flat_hash_set<std::uint64_t> pending_values_;
   std::uint64_t next_ = std::to_underlying(root_inode) + 1;
@@ -71,6 +77,12 @@ struct PartChange {
   /// 1 or -1 if `fragment` gained or lost a name that differs from its stem.
   std::int8_t temporary_name_change = 0;
   std::uint64_t stem_hash = 0;  ///< Of that name.
+};
+
+/// A contradiction between a transaction and this shard's state, which the shard has tolerated.
+struct Inconsistency {
+  InodeId inode{};  ///< Zero if it concerns none.
+  const char* description = nullptr;
 };
 
 class Workspace;
@@ -95,6 +107,7 @@ struct ShardNamespace {
   WriterRecalls writer_recalls;
   /// By client and sequence.
   absl::flat_hash_map<std::pair<ClientId, std::uint64_t>, Delegation*> delegations;
+  PreparedResults prepared_results;
   /// Of new directories.
   NameHashVersion name_hash_version = NameHashVersion::stem;
   PlacementOptions placement;
@@ -106,6 +119,7 @@ struct ShardNamespace {
   bool may_have_removals = true;
   /// Runs in the middle of a change, so it must not write to the state.
   std::function<void(const PartChange&)> on_part_changed;
+  std::function<void(const Inconsistency&)> on_inconsistency = [](const Inconsistency& /*inconsistency*/) {};
   /// Precedes the commit of `workspace`, which applies `steps` of a committed transaction. That may be
   /// acknowledged before this change is durable.
   std::function<void(Workspace& workspace, std::span<const Step> steps)> on_committed_steps;

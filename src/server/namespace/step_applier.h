@@ -7,7 +7,9 @@
 
 namespace fieldlock {
 
-/// Applies steps to one shard's state. The transaction's locks guarantee that each step can be applied.
+/// Applies steps to one shard's state. The transaction's locks guarantee that each step can be applied, unless
+/// another shard has lost data. A decided step cannot be refused and every leader repeats it, so a step that
+/// contradicts this shard's rows is skipped.
 class StepApplier {
  public:
   StepApplier(Workspace& workspace, std::int64_t time_ns) : workspace_(workspace), time_ns_(time_ns) {}
@@ -35,6 +37,11 @@ class StepApplier {
   void operator()(const InstallResultsStep& /*step*/) const {}
 
  private:
+  /// Returns nothing, and skips the step, unless `inode` exists and is a directory exactly if `is_directory`.
+  [[nodiscard]] std::optional<InodeRow> read_changed_inode(InodeId inode, bool is_directory) const;
+  /// The same for a non-directory that must have the link `link_id` exactly if `has_link`.
+  [[nodiscard]] std::optional<InodeRow> read_linked_inode(InodeId inode, std::uint64_t link_id,
+                                                          bool has_link) const;
   /// Replaces the binding of `name` with `entry`, or erases it if `entry` is null.
   void change_entry(InodeId directory, std::string_view name, const EntryRow* entry, bool is_counted) const;
 

@@ -61,6 +61,7 @@ void Workspace::discard_changes() {
   part_changes_.clear();
   result_sources_.clear();
   results_.clear();
+  skipped_steps_.clear();
 }
 
 void Workspace::commit() {
@@ -74,10 +75,12 @@ void Workspace::commit() {
                             .epoch = step.epoch,
                             .is_resent = step.is_resent,
                             .retained_sequences = step.retained_sequences};
-    space_->results.record_result(mutation, step.result, step.epoch);
+    if (!space_->results.record_result(mutation, step.result, step.epoch))
+      skip_step({{}, "a client has used one sequence number for two mutations"});
     if (Delegation* delegation = space_->find_delegation(step.client, step.sequence))
       delegation->is_applied = true;
   }
+  for (const Inconsistency& cause : skipped_steps_) space_->on_inconsistency(cause);
   for (const PartChange& change : part_changes_) space_->on_part_changed(change);
 }
 

@@ -22,9 +22,6 @@ class Workspace : public RowBatch {
   [[nodiscard]] std::optional<InodeRow> read_inode(InodeId inode) {
     return read<InodeRow>(make_key(RowKind::inode, inode));
   }
-  [[nodiscard]] InodeRow read_existing_inode(InodeId inode) {
-    return read_existing<InodeRow>(make_key(RowKind::inode, inode));
-  }
   void put_inode(InodeId inode, const InodeRow& row) { put(make_key(RowKind::inode, inode), row); }
 
   [[nodiscard]] std::optional<DirectoryRow> read_directory(InodeId directory) {
@@ -62,6 +59,8 @@ class Workspace : public RowBatch {
 
   void add_result_sources(const AddResultSourcesStep& step) { result_sources_.push_back(step); }
   void add_result(const RecordResultStep& step) { results_.push_back(step); }
+  /// The commit reports it.
+  void skip_step(const Inconsistency& cause) { skipped_steps_.push_back(cause); }
 
   void discard_changes();
   /// Starts a change of the state with everything that was buffered.
@@ -72,6 +71,7 @@ class Workspace : public RowBatch {
   absl::InlinedVector<PartChange, 2> part_changes_;
   std::vector<AddResultSourcesStep> result_sources_;
   std::vector<RecordResultStep> results_;
+  std::vector<Inconsistency> skipped_steps_;
   bool has_removal_ = false;
 };
 

@@ -1,5 +1,8 @@
 #include "server/shard/authority.h"
 
+#include <fmt/format.h>
+
+#include <bit>
 #include <type_traits>
 
 #include "server/shard/read_forwarding.h"
@@ -22,7 +25,8 @@ Authority::Authority(const AuthorityEnvironment& environment, ShardId shard, Sha
              .name_hash_version = environment.options.name_hash_version,
              .placement = environment.options.placement,
              .shard_loop_count = environment.options.shard_loop_count,
-             .on_part_changed = [this](const PartChange& change) { handle_part_change(change); }},
+             .on_part_changed = [this](const PartChange& change) { handle_part_change(change); },
+             .on_inconsistency = std::bind_front(&Authority::report_inconsistency, this, environment.options.log_warning)},
       grants_(context_, shard, log, environment.options.max_granted_key_count),
       holders_(context_, state_, grants_.get_leases()),
       absent_names_(context_, state_, grants_, environment.options.max_absent_grant_changes_per_second),
@@ -46,7 +50,7 @@ Authority::Authority(const AuthorityEnvironment& environment, ShardId shard, Sha
       rollup_coordinator_(context_, environment.router, environment.options.totals),
       reads_(context_, environment.options, space_, grants_, issuer_, gatherer_),
       results_(context_, environment.router, space_, environment.options),
-      mutations_(transactions_, participant_, results_, balancer_.get_insertion_throttle(),
+      mutations_(transactions_, results_, balancer_.get_insertion_throttle(),
                  environment.options.max_mutation_count),
       contents_(context_.scheduler, space_, environment.options),
       file_locks_(context_, space_, environment.options.file_locks),
@@ -154,6 +158,14 @@ void Authority::handle_part_change(const PartChange& change) {
   if (!change.is_totals_report) absent_names_.record_name_change(change.directory);
   balancer_.consider_split(change.directory, *change.fragment);
   if (change.temporary_name_change != 0) balancer_.consider_stem_split(change);
+}
+
+void Authority::report_inconsistency(void (*log_warning)(std::string_view), const Inconsistency& inconsistency) {
+  context_.counters.record("txn.inconsistency_skipped");
+  if (log_warning == nullptr || !std::has_single_bit(++inconsistency_count_)) return;
+  log_warning(fmt::format("shard {} skipped part of a transaction ({} in this term; run `fieldlock scrub`): {}{}",
+                          std::to_underlying(space_.shard), inconsistency_count_, inconsistency.description,
+                          inconsistency.inode != InodeId{} ? fmt::format(" (inode {})", std::to_underlying(inconsistency.inode)) : ""));
 }
 
 bool Authority::is_quiescent() const {

@@ -60,6 +60,8 @@ class Authority {
   Task<> create_root();
   Task<> expire_results();
   void handle_part_change(const PartChange& change);
+  /// Counts it, and logs the 1st, 2nd, 4th and so on.
+  void report_inconsistency(void (*log_warning)(std::string_view), const Inconsistency& inconsistency);
 
   /// Returns the task that answers a DroppableRead.
   template <class Request>
@@ -101,6 +103,7 @@ class Authority {
   ShardInspector inspector_{context_, space_, grants_, barrier_, gatherer_};
   bool is_serving_ = false;
   bool is_restoring_ = false;
+  std::uint64_t inconsistency_count_ = 0;
   UnansweredRequests unanswered_;
   RequestBatcher requests_{context_, unanswered_, MemoryPrefetcher{space_, grants_.get_locks()},
                            std::bind_front(&Authority::start_request, this)};

@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <string_view>
 
 #include "common/base/clock.h"
 #include "common/base/ids.h"
@@ -63,6 +64,7 @@ struct AuthorityOptions {
   std::size_t max_removal_page_size = 1024;
   /// Removal records whose retention is running. That of further ones starts when these are erased.
   std::size_t max_timed_removal_count = 262'144;
+  void (*log_warning)(std::string_view message) = nullptr;
 };
 
 }  // namespace fieldlock

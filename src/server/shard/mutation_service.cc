@@ -61,9 +61,12 @@ Task<MutationService::Execution> MutationService::execute(const Mutation& mutati
     co_await cancellation.run_interruptibly(insertion_throttle_.wait_for_move(mutation.target.inode));
   if (const auto* link = std::get_if<LinkOperation>(&mutation.operation))
     co_await cancellation.run_interruptibly(environment_.space.locks.wait_for_older_links(link->inode));
-  // Another copy waits for a prepared one at the lock of its name, but a void request has no name.
-  if (is_void_request(mutation))
-    co_await cancellation.run_interruptibly(participant_.wait_for_result(mutation.client, mutation.sequence));
+  // From here on, only this copy's own transaction or delegation can prepare a result of the mutation.
+  const PreparedResults& prepared_results = environment_.space.prepared_results;
+  if (prepared_results.find_owner(mutation.client, mutation.sequence) != nullptr) {
+    environment_.context.counters.record("txn.result_awaited");
+    co_await cancellation.run_interruptibly(prepared_results.wait_for_result(mutation.client, mutation.sequence));
+  }
   PlannableMutation operation{mutation};
   const RecallPolicy recall_policy = get_recall_policy(mutation);
   if (recall_policy == RecallPolicy::recall_only) {
@@ -121,7 +124,8 @@ Task<MutationService::Execution> MutationService::execute(const Mutation& mutati
   // The error of a resent mutation is journaled too, so that a delayed first copy cannot apply later.
   if (!is_success(result) && !mutation.is_resent) co_return {result, *required_index};
   ++executed_count_;
-  environment_.space.results.record_result(mutation, result, environment_.context.mesh.get_request_epoch());
+  if (!environment_.space.results.record_result(mutation, result, environment_.context.mesh.get_request_epoch()))
+    environment_.space.on_inconsistency({mutation.target.inode, "a mutation was executed twice"});
   co_return {result, is_committed ? 0 : state.get_latest_index(), true};
 }
 

@@ -11,7 +11,6 @@
 #include "server/shard/rename_delegator.h"
 #include "server/shard/result_service.h"
 #include "server/transaction/cancellation.h"
-#include "server/transaction/participant.h"
 #include "server/transaction/transaction_environment.h"
 
 namespace fieldlock {
@@ -25,10 +24,9 @@ class MutationService {
     bool is_journaled = false;
   };
 
-  MutationService(TransactionEnvironment& environment, Participant& participant, ResultService& results,
+  MutationService(TransactionEnvironment& environment, ResultService& results,
                   InsertionThrottle& insertion_throttle, std::size_t max_mutation_count)
       : environment_(environment),
-        participant_(participant),
         results_(results),
         insertion_throttle_(insertion_throttle),
         max_mutation_count_(max_mutation_count),
@@ -50,7 +48,6 @@ class MutationService {
   Task<> wait_for_earlier_copies(MutationId id);
 
   TransactionEnvironment& environment_;
-  Participant& participant_;
   ResultService& results_;
   InsertionThrottle& insertion_throttle_;
   std::size_t max_mutation_count_;

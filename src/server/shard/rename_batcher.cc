@@ -63,6 +63,7 @@ class RenameBatcher::Batch : public Plannable {
   struct Progress {
     std::optional<EntryRow> bound_entry;
     absl::flat_hash_set<InodeId> changed_inodes;
+    absl::flat_hash_set<std::pair<ClientId, std::uint64_t>> mutation_ids;
   };
 
   /// Declines the members that fail, whose locks and steps stay in the plan.
@@ -78,7 +79,8 @@ class RenameBatcher::Batch : public Plannable {
   bool plan_member(Planner& planner, const DelegatedRename& request, Progress& progress) const {
     const Mutation& mutation = request.mutation;
     const auto& rename = std::get<RenameOperation>(mutation.operation);
-    if (!planner.read(request.source_shard, DelegationQuery{mutation.client, mutation.sequence}, true))
+    if (!progress.mutation_ids.emplace(mutation.client, mutation.sequence).second ||
+        !planner.read(request.source_shard, DelegationQuery{mutation.client, mutation.sequence}, true))
       return false;
     MutationPlanner mutation_planner{planner, mutation};
     const auto source =

@@ -104,25 +104,23 @@ Task<std::optional<LogIndex>> RenameDelegator::delegate_rename(const Mutation& m
 
   const std::vector<LockRequest> locks = list_source_locks(space, mutation.target, (*entry)->inode);
   bool is_withdrawn = false;
-  bool may_be_prepared = false;
   Delegation delegation{[&](Workspace& workspace, const LockOwner* owner) {
-    const bool is_executable = !is_withdrawn && is_awaited() &&
-                               (owner == nullptr || owner->can_acquire(locks)) &&
-                               !environment_.barrier.is_blocked(workspace, ClientId{}, locks);
-    may_be_prepared = may_be_prepared || is_executable;
-    return is_executable;
+    const LockOwner* executor = space.prepared_results.find_owner(mutation.client, mutation.sequence);
+    return !is_withdrawn && is_awaited() && (executor == nullptr || executor == owner) &&
+           (owner == nullptr || owner->can_acquire(locks)) &&
+           !environment_.barrier.is_blocked(workspace, ClientId{}, locks);
   }};
   const std::pair id{mutation.client, mutation.sequence};
   check(space.delegations.emplace(id, &delegation).second, "the copies of a mutation run one at a time");
   const absl::Cleanup unregister{[&] { space.delegations.erase(id); }};
+  // A committed batch is prepared here until its decision arrives, so later copies wait for its result.
   if ((co_await cancellation.run_interruptibly(call_batcher(mutation, **entry))).value_or(false))
     co_return LogIndex{0};
 
   // Another copy of the request may be part of a batch that this shard has prepared.
   is_withdrawn = true;
   environment_.context.counters.record("rename.withdrawn");
-  if (may_be_prepared)
-    co_await space.locks.wait_for_prepared_writers(locks.front().key, space.locks.get_prepare_sequence());
+  co_await space.prepared_results.wait_for_result(mutation.client, mutation.sequence);
   if (!delegation.is_applied) co_return std::nullopt;
   environment_.context.counters.record("rename.applied_after_withdrawal");
   co_return space.state.get_latest_index();

@@ -1,5 +1,6 @@
 #include "server/transaction/coordinator.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "common/base/check.h"
@@ -118,9 +119,11 @@ void Coordinator::restore(const TransactionId& id, const std::vector<ShardId>& p
 }
 
 void Coordinator::start_restored_delivery(const TransactionId& id, const std::vector<ShardId>& participants) {
-  check(id.coordinator == space_.shard && id.term < space_.state.get_term(),
-        "a restored decision belongs to an earlier term of this shard");
-  check(undelivered_counts_.emplace(id, participants.size()).second, "a transaction is decided once");
+  if (id.coordinator != space_.shard || id.term >= space_.state.get_term()) {
+    space_.on_inconsistency({{}, "a stored decision belongs to no earlier term of this shard"});
+    transaction_count_ = std::max(transaction_count_, id.number);
+  }
+  if (!undelivered_counts_.emplace(id, participants.size()).second) return;
   context_.counters.record("txn.decided");
   for (const ShardId shard : participants)
     tasks_.spawn(deliver_decision(shard, {{id}, Decision::commit, true}));

@@ -49,6 +49,7 @@ std::shared_ptr<Participant::Branch> Participant::get_branch(const TransactionId
 
 void Participant::end_branch(const TransactionId& id, Branch& branch) {
   if (std::exchange(branch.is_finished, true)) return;
+  if (branch.prepared) space_.prepared_results.remove_results(branch.prepared->steps, branch.locks);
   branch.locks.release_all();
   branches_.erase(id);
   counting_branches_.erase(id);
@@ -57,13 +58,12 @@ void Participant::end_branch(const TransactionId& id, Branch& branch) {
 void Participant::hold_prepared(const TransactionId& id, const std::shared_ptr<Branch>& branch,
                                 PreparedWork work) {
   check(!branch->prepared && !branch->is_finished, "a branch is prepared once, before it finishes");
-  for (const LockRequest& lock : work.locks)
-    check(lock.key.shard == space_.shard, "a participant prepares only locks of its own shard");
   branch->predates_recovery = barrier_.is_recovering();
   branch->locks.has_only_planned_locks = !branch->locks.holds_any();
   branch->locks.acquire_now(work.locks);
   branch->locks.mark_prepared();
   if (may_change_counts(work, std::nullopt)) counting_branches_.emplace(id, branch);
+  space_.prepared_results.add_results(work.steps, branch->locks);
   branch->prepared = std::move(work);
 }
 
@@ -81,6 +81,12 @@ void Participant::restore(const TransactionId& id, PreparedWork work) {
   context_.counters.record("txn.prepared_restored");
   const std::shared_ptr<Branch> branch = get_branch(id);
   branch->inquiry_time = context_.scheduler.get_time();
+  // The row may be committed, so it must be restored whatever it contradicts.
+  std::erase_if(work.locks, [&](const LockRequest& lock) {
+    const bool is_usable = lock.key.shard == space_.shard && branch->locks.can_acquire({&lock, 1});
+    if (!is_usable) space_.on_inconsistency({lock.key.inode, "a prepared transaction cannot hold its lock"});
+    return !is_usable;
+  });
   hold_prepared(id, branch, std::move(work));
 }
 
@@ -129,21 +135,6 @@ Task<> Participant::wait_for_acknowledged_changes(InodeId directory) {
   }
 }
 
-Task<> Participant::wait_for_result(ClientId client, std::uint64_t sequence) {
-  const auto is_result = [&](const Step& step) {
-    const auto* result = std::get_if<RecordResultStep>(&step);
-    return result != nullptr && result->client == client && result->sequence == sequence;
-  };
-  while (true) {
-    const auto branch = std::ranges::find_if(branches_, [&](const auto& element) {
-      return element.second->prepared && std::ranges::any_of(element.second->prepared->steps, is_result);
-    });
-    if (branch == branches_.end()) co_return;
-    context_.counters.record("txn.result_awaited");
-    co_await branch->second->locks.wait_for_release();
-  }
-}
-
 Task<Completion> Participant::handle(RecallRequest request) {
   co_await barrier_.clear(request.client, std::move(request.locks), request.mode);
   co_return Completion{};
@@ -154,10 +145,11 @@ Task<Facts> Participant::handle(AcquireRequest request) {
   if (request.release_from || !request.locks.empty()) {
     branch = get_branch(request.transaction);
     branch->locks.client = request.client;
-    if (request.release_from) branch->locks.release_from(*request.release_from);
+    // A coordinator that has lost its data can repeat the id of a prepared transaction.
+    if (request.release_from && !branch->prepared) branch->locks.release_from(*request.release_from);
     const TimePoint start_time = context_.scheduler.get_time() - request.age;
     for (const LockRequest& lock : request.locks) {
-      if (!branch->is_finished) co_await branch->locks.acquire_in_order(lock, start_time);
+      if (!branch->is_finished && !branch->prepared) co_await branch->locks.acquire_in_order(lock, start_time);
     }
   } else if (const auto known = branches_.find(request.transaction); known != branches_.end()) {
     branch = known->second;
@@ -314,8 +306,10 @@ Task<> Participant::finish(TransactionId id, Decision decision) {
   const std::shared_ptr<Branch> branch = known->second;
   check(decision == Decision::commit || decision == Decision::abort,
         "a branch finishes with a commit or an abort");
-  check(branch->decision == Decision::undecided || branch->decision == decision,
-        "a transaction has one decision");
+  if (branch->decision != Decision::undecided && branch->decision != decision) {
+    space_.on_inconsistency({{}, "a coordinator has reported both a commit and an abort"});
+    decision = branch->decision;
+  }
   branch->decision = decision;
   if (const std::optional<PreparedWork>& work = branch->prepared) {
     Workspace workspace{space_};

@@ -37,8 +37,6 @@ class Participant {
   /// Ends when this shard has applied every transaction that may change its counts of `directory`, and may be
   /// acknowledged or visible elsewhere now.
   Task<> wait_for_acknowledged_changes(InodeId directory);
-  /// Ends when no prepared transaction would store a result of that mutation.
-  Task<> wait_for_result(ClientId client, std::uint64_t sequence);
 
   Task<Completion> handle(RecallRequest request);
   Task<Facts> handle(AcquireRequest request);

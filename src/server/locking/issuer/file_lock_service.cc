@@ -65,6 +65,8 @@ Task<FileLockResult> FileLockService::handle_request(ClientId client, FileLockBa
     std::size_t remaining_count = options_.slice_lock_count;
     if (!end_lease(client, remaining_count)) co_await yield_background_work(context_.scheduler);
   }
+  if (batch.lease == LockLeaseId{} && !leases_.contains(client) && space_.numbers.is_exhausted())
+    co_return FileLockResult{Status::no_locks};
   if (!batch.changes.empty()) space_.state.begin_change();
   Lease* lease = find_or_start_lease(client, batch);
   if (lease == nullptr) co_return FileLockResult{Status::lock_lost};
