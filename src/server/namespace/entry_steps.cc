@@ -35,7 +35,13 @@ void StepApplier::change_entry(InodeId directory, std::string_view name, const E
   } else {
     workspace_.erase(std::move(key));
   }
-  part.contribution.mtime_ns = time_ns_;
+  // A step has the time of its plan, and can be applied after later changes. It then still changes the mtime,
+  // except for the new name of a rename within the directory, which no gather waits for.
+  if (std::int64_t& mtime_ns = part.contribution.mtime_ns; time_ns_ >= mtime_ns) {
+    mtime_ns = time_ns_;
+  } else if (is_counted || old_entry) {
+    ++mtime_ns;
+  }
   part.contribution.mtime_version = part.contribution.version + 1;
   const PartRow::OwnedFragment changed_fragment = *fragment;
   workspace_.put_changed_part(directory, std::move(part), changed_fragment);

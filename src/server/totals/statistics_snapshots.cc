@@ -79,7 +79,7 @@ void StatisticsSnapshots::take_snapshots() {
   }
 }
 
-void StatisticsSnapshots::account_committed_steps(Workspace& workspace, std::span<const Step> steps) {
+void StatisticsSnapshots::account_committed_steps(Workspace& workspace, std::span<const Step> steps, std::int64_t time_ns) {
   if (histories_.empty()) return;
   // Otherwise the commit of `workspace` could take snapshots that lack its changes.
   space_.state.begin_change();
@@ -98,7 +98,8 @@ void StatisticsSnapshots::account_committed_steps(Workspace& workspace, std::spa
       contribution.direct.add(after.direct);
       contribution.direct.add(before.direct, -1);
       if (after.mtime_version != before.mtime_version) {
-        contribution.mtime_ns = std::max(contribution.mtime_ns, after.mtime_ns);
+        // `after` may have the mtime of a change that is not committed.
+        contribution.mtime_ns = std::max(contribution.mtime_ns, time_ns);
         contribution.mtime_version = contribution.version + 1;
       }
       if (row) row->contributors.front().accounted = contribution;

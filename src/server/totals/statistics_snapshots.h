@@ -37,7 +37,7 @@ class StatisticsSnapshots {
   void take_snapshots();
   void drop_outdated_snapshots(History& history) const;
   /// Adds what `steps` have changed in `workspace` to the existing snapshots, or drops those.
-  void account_committed_steps(Workspace& workspace, std::span<const Step> steps);
+  void account_committed_steps(Workspace& workspace, std::span<const Step> steps, std::int64_t time_ns);
 
   Scheduler& scheduler_;
   ShardNamespace& space_;

@@ -328,7 +328,7 @@ Task<> Participant::finish(TransactionId id, Decision decision) {
     for (const LockRequest& lock : work->locks)
       check(branch->locks.holds(lock), "a prepared branch holds its locks until it is applied or aborted");
     workspace.erase(make_key(RowKind::prepared, id));
-    if (decision == Decision::commit) space_.on_committed_steps(workspace, work->steps);
+    if (decision == Decision::commit) space_.on_committed_steps(workspace, work->steps, work->time_ns);
     workspace.commit();
     if (decision == Decision::commit)
       barrier_.record_writes(branch->locks.client, work->locks, branch->predates_recovery);
