@@ -1,6 +1,8 @@
 #include "server/locking/lock_table.h"
 
 #include <algorithm>
+#include <iterator>
+#include <utility>
 
 #include "common/base/check.h"
 
@@ -31,7 +33,8 @@ TimePoint LockTable::get_reader_start_time(const LockKey& key) const {
 std::size_t LockTable::count_earlier_holders(const LockKey& key, const LockOwner* owner) const {
   const Lock* lock = find_lock(key);
   if (lock == nullptr) return 0;
-  return static_cast<std::size_t>(std::ranges::find(lock->holders, owner) - lock->holders.begin());
+  if (owner == nullptr || !owner->held_.contains(key)) return lock->holders.size();
+  return static_cast<std::size_t>(std::distance(lock->holders.begin(), std::ranges::find(lock->holders, owner)));
 }
 
 LockOwner* LockTable::find_prepared_writer(const LockKey& key, PrepareSequence sequence) const {
@@ -51,10 +54,12 @@ Task<> LockTable::wait_for_prepared_holders(LockKey key) {
 
 LockOwner* LockTable::find_prepared_holder(const Lock* lock, PrepareSequence sequence) {
   if (lock == nullptr) return nullptr;
-  const auto* holder = std::ranges::find_if(lock->holders, [&](const LockOwner* owner) {
-    return owner->prepare_sequence_ != 0 && owner->prepare_sequence_ <= sequence;
-  });
-  return holder == lock->holders.end() ? nullptr : *holder;
+  if (lock->mode == LockMode::exclusive) {
+    LockOwner* holder = lock->holders.front();
+    return holder->prepare_sequence_ != 0 && holder->prepare_sequence_ <= sequence ? holder : nullptr;
+  }
+  const auto later_holder = lock->prepared_holders.upper_bound(sequence);
+  return later_holder == lock->prepared_holders.begin() ? nullptr : std::prev(later_holder)->second;
 }
 
 std::vector<std::pair<LockKey, TimePoint>> LockTable::list_waits(ClientId client) const {
@@ -85,7 +90,7 @@ void LockTable::settle(const LockKey& key, Lock& lock) {
 
 bool LockOwner::holds(const LockRequest& request) const {
   const auto position = held_.find(request.key);
-  return position != held_.end() && covers(position->second, request.mode);
+  return position != held_.end() && covers(position->second.mode, request.mode);
 }
 
 bool LockOwner::can_acquire(std::span<const LockRequest> requests) const {
@@ -98,8 +103,9 @@ bool LockOwner::can_acquire(std::span<const LockRequest> requests) const {
 void LockOwner::add_hold(const LockKey& key, LockTable::Lock& lock, LockMode mode) {
   check(lock.admits(mode), "the holders of a lock are compatible");
   lock.mode = mode;
-  lock.holders.push_back(this);
-  check(held_.emplace(key, mode).second, "an owner holds a lock once");
+  check(held_.emplace(key, Hold{mode, &lock, lock.holders.insert(lock.holders.end(), this)}).second,
+        "an owner holds a lock once");
+  if (prepare_sequence_ != 0 && mode != LockMode::exclusive) lock.prepared_holders.emplace(prepare_sequence_, this);
 }
 
 void LockOwner::acquire_now(std::span<const LockRequest> requests) {
@@ -133,10 +139,8 @@ bool LockOwner::release_from(const LockKey& first_key) {
   const std::size_t held_count = held_.size();
   for (auto position = held_.lower_bound(first_key); position != held_.end();
        position = held_.erase(position)) {
-    LockTable::Lock& lock = table_.locks_.at(position->first);
-    auto* const holder = std::ranges::find(lock.holders, this);
-    check(holder != lock.holders.end(), "an owner is among the holders of each of its locks");
-    lock.holders.erase(holder);
+    LockTable::Lock& lock = *position->second.lock;
+    lock.holders.erase(position->second.position);
     table_.settle(position->first, lock);
   }
   return held_.size() != held_count;
@@ -149,7 +153,9 @@ void LockOwner::release_all() {
     end_wait(lock);
     table_.settle(key, lock);
   }
-  prepare_sequence_ = 0;
+  if (const LockTable::PrepareSequence sequence = std::exchange(prepare_sequence_, 0); sequence != 0) {
+    for (const auto& [key, hold] : held_) hold.lock->prepared_holders.erase(sequence);
+  }
   release_from({});
   release_waiters_.notify_all();
 }
@@ -157,6 +163,9 @@ void LockOwner::release_all() {
 void LockOwner::mark_prepared() {
   check(prepare_sequence_ == 0, "an owner is prepared once");
   prepare_sequence_ = ++table_.prepare_sequence_;
+  for (const auto& [key, hold] : held_) {
+    if (hold.mode != LockMode::exclusive) hold.lock->prepared_holders.emplace(prepare_sequence_, this);
+  }
 }
 
 }  // namespace fieldlock

@@ -1,10 +1,10 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
-#include <absl/container/inlined_vector.h>
 #include <absl/container/node_hash_map.h>
 
 #include <cstdint>
+#include <list>
 #include <map>
 #include <span>
 #include <vector>
@@ -71,7 +71,9 @@ class LockTable {
   using ClientWaiters = std::multimap<ClientId, const LockOwner*>;
   struct Lock {
     LockMode mode = LockMode::shared;
-    absl::InlinedVector<LockOwner*, 2> holders;  ///< In order of acquisition.
+    std::list<LockOwner*> holders;  ///< In order of acquisition.
+    /// The prepared ones among them, unless `mode` is exclusive.
+    absl::btree_map<PrepareSequence, LockOwner*> prepared_holders;
     WaiterQueue waiters;
 
     [[nodiscard]] bool admits(LockMode requested) const {
@@ -80,6 +82,7 @@ class LockTable {
   };
 
   [[nodiscard]] const Lock* find_lock(const LockKey& key) const;
+  /// Returns the latest such holder. It usually finishes last, so a waiter for all of them rarely waits twice.
   [[nodiscard]] static LockOwner* find_prepared_holder(const Lock* lock, PrepareSequence sequence);
   /// Admits waiters from the head of the queue, and erases the lock if it has no holder.
   void settle(const LockKey& key, Lock& lock);
@@ -128,6 +131,11 @@ class LockOwner {
  private:
   friend class LockTable;
 
+  struct Hold {
+    LockMode mode = LockMode::shared;
+    LockTable::Lock* lock = nullptr;
+    std::list<LockOwner*>::iterator position;
+  };
   struct Wait {
     LockKey key;
     LockTable::WaiterQueue::iterator queue_position;
@@ -139,7 +147,7 @@ class LockOwner {
   void end_wait(LockTable::Lock& lock);
 
   LockTable& table_;
-  absl::btree_map<LockKey, LockMode> held_;
+  absl::btree_map<LockKey, Hold> held_;
   std::optional<Wait> wait_;
   WaitQueue acquisition_waiters_;
   LockTable::PrepareSequence prepare_sequence_ = 0;  ///< 0 unless prepared.

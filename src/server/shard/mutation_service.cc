@@ -53,20 +53,34 @@ class PlannableMutation : public Plannable {
 
 }  // namespace
 
+bool MutationService::may_start(const Mutation& mutation) {
+  return environment_.barrier.get_admission().is_open(mutation.client) &&
+         !std::holds_alternative<LinkOperation>(mutation.operation) &&
+         environment_.space.prepared_results.find_owner(mutation.client, mutation.sequence) == nullptr &&
+         insertion_throttle_.try_admit(mutation);
+}
+
+Task<> MutationService::wait_for_start(const Mutation& mutation) {
+  ShardNamespace& space = environment_.space;
+  if (!insertion_throttle_.try_admit(mutation)) co_await insertion_throttle_.wait_for_move(mutation.target.inode);
+  if (const auto* link = std::get_if<LinkOperation>(&mutation.operation))
+    co_await space.locks.wait_for_older_links(link->inode);
+  // Afterwards, only this copy's own transaction or delegation can prepare a result of the mutation.
+  if (space.prepared_results.find_owner(mutation.client, mutation.sequence) != nullptr) {
+    environment_.context.counters.record("txn.result_awaited");
+    co_await space.prepared_results.wait_for_result(mutation.client, mutation.sequence);
+  }
+  co_await wait_for_turn(mutation.client);
+}
+
+Task<> MutationService::wait_for_turn(ClientId client) {
+  co_await environment_.barrier.get_admission().wait_for_turn(client);
+}
+
 Task<MutationService::Execution> MutationService::execute(const Mutation& mutation,
                                                           Cancellation& cancellation) {
   ShardState& state = environment_.space.state;
-  if (state.is_log_overfull()) co_await cancellation.run_interruptibly(state.wait_for_log_space());
-  if (!insertion_throttle_.try_admit(mutation))
-    co_await cancellation.run_interruptibly(insertion_throttle_.wait_for_move(mutation.target.inode));
-  if (const auto* link = std::get_if<LinkOperation>(&mutation.operation))
-    co_await cancellation.run_interruptibly(environment_.space.locks.wait_for_older_links(link->inode));
-  // From here on, only this copy's own transaction or delegation can prepare a result of the mutation.
-  const PreparedResults& prepared_results = environment_.space.prepared_results;
-  if (prepared_results.find_owner(mutation.client, mutation.sequence) != nullptr) {
-    environment_.context.counters.record("txn.result_awaited");
-    co_await cancellation.run_interruptibly(prepared_results.wait_for_result(mutation.client, mutation.sequence));
-  }
+  if (!may_start(mutation)) co_await cancellation.run_interruptibly(wait_for_start(mutation));
   PlannableMutation operation{mutation};
   const RecallPolicy recall_policy = get_recall_policy(mutation);
   if (recall_policy == RecallPolicy::recall_only) {
@@ -98,13 +112,15 @@ Task<MutationService::Execution> MutationService::execute(const Mutation& mutati
           ++executed_count_;
           co_return {MutationResult{}, *index, true};
         }
+        co_await cancellation.run_interruptibly(wait_for_turn(mutation.client));
       }
     }
     if (!required_index) required_index = co_await transaction.run();
     is_committed = transaction.is_committed();
     if (!required_index || operation.result_search.is_complete()) break;
     required_index.reset();
-    if (!co_await cancellation.run_interruptibly(results_.complete_search(operation.result_search, mutation)))
+    if (!co_await cancellation.run_interruptibly(results_.complete_search(operation.result_search, mutation)) ||
+        !co_await cancellation.run_interruptibly(wait_for_turn(mutation.client)))
       break;
   }
   if (!required_index && is_slow) co_return {MutationResult{.status = Status::busy}};

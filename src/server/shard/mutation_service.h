@@ -45,6 +45,10 @@ class MutationService {
 
   /// A coroutine of its own, so that the next mutation reuses its large frame while that is in the CPU cache.
   Task<Execution> execute(const Mutation& mutation, Cancellation& cancellation);
+  /// Returns false if `mutation` needs wait_for_start.
+  [[nodiscard]] bool may_start(const Mutation& mutation);
+  Task<> wait_for_start(const Mutation& mutation);
+  Task<> wait_for_turn(ClientId client);
   Task<> wait_for_earlier_copies(MutationId id);
 
   TransactionEnvironment& environment_;

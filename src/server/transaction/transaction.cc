@@ -16,6 +16,8 @@ constexpr std::size_t uncontended_try_count = 2;
 /// takes two round trips for each shard.
 constexpr std::size_t max_queued_try_count = 6;
 
+constexpr std::size_t usual_lock_count = 16;
+
 template <class Range>
 std::vector<LockRequest> to_vector(const Range& locks) {
   return {locks.begin(), locks.end()};
@@ -102,13 +104,19 @@ bool Transaction::run_plan() {
   inputs_.begin_run();
   plan_ = Planner{environment_.space, inputs_, local_locks_, time_ns_};
   operation_.plan(plan_);
+  // The admission of a mutation covers a plan with the usual number of locks.
+  PlanAdmission& admission = environment_.barrier.get_admission();
+  admission.charge_rows(plan_.get_workspace());
+  admission.charge_cost(plan_.get_locks().size() - std::min(plan_.get_locks().size(), usual_lock_count));
   return plan_.get_workspace().is_complete() && inputs_.is_complete();
 }
 
 Task<> Transaction::fetch_missing() {
   Workspace& workspace = plan_.get_workspace();
-  return workspace.is_complete() ? inputs_.fetch_missing(id_.value_or(TransactionId{}))
-                                 : workspace.load_missing_rows();
+  workspace.discard_changes();
+  co_await (workspace.is_complete() ? inputs_.fetch_missing(id_.value_or(TransactionId{}))
+                                    : workspace.load_missing_rows());
+  if (prepared_work_.empty()) co_await environment_.barrier.get_admission().wait_for_turn(client_, 0);
 }
 
 Task<bool> Transaction::complete_plan() {
@@ -181,8 +189,10 @@ Task<Vote> Transaction::acquire_in_order() {
   while (true) {
     if (const LockRequest* lock = find_unheld_lock(); lock != plan_.get_locks().end()) {
       operation_.forget_reads();
+      plan_.get_workspace().discard_changes();
       co_await release_from(lock->key);
       co_await acquire_run(lock);
+      co_await environment_.barrier.get_admission().wait_for_turn(client_);
     } else if (!co_await operation_.read_under_locks()) {
       co_return Vote::prepared;
     }
@@ -361,6 +371,7 @@ Task<> Transaction::clear_barriers() {
   check(!id_ && !local_locks_.holds_any(), "a transaction holds no lock while it waits for a client");
   // A participant may have corrected a fact, and the keys of the corrected plan are the ones to recall.
   while (!run_plan()) co_await fetch_missing();
+  plan_.get_workspace().discard_changes();
   const bool is_starving = std::exchange(has_cleared_barriers_, true) &&
                            environment_.context.scheduler.get_time() - start_time_ > reservation_duration &&
                            std::ranges::any_of(plan_.get_locks(), OrderedReservations::is_reservable);
@@ -374,6 +385,7 @@ Task<> Transaction::clear_barriers() {
   }
   co_await environment_.barrier.clear(client_, to_vector(plan_.get_locks(plan_.get_shard())), mode);
   for (const auto& call : calls) co_await call;
+  if (is_starving || !calls.empty()) co_await environment_.barrier.get_admission().wait_for_turn(client_);
 }
 
 const TransactionId& Transaction::get_id() {

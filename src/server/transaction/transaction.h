@@ -38,7 +38,8 @@ class Plannable {  // NOLINT(cppcoreguidelines-special-member-functions)
 ///
 /// It first tries to take all locks at once. After a conflict it releases everything and acquires them in the
 /// global order through FIFO queues, which excludes deadlock and starvation. Whenever a client's grant or
-/// explicit lock is in the way, it releases everything before it waits.
+/// explicit lock is in the way, it releases everything before it waits. It drops the rows of its plan before
+/// each wait, and takes a turn of the PlanAdmission afterwards, unless its participants are prepared.
 class Transaction {
  public:
   enum class Acquisition : std::uint8_t { try_first, ordered };

@@ -13,28 +13,41 @@ constexpr std::size_t max_interrupted_wait_count = 1024;
 
 class ExplicitLockQueues::QueuePosition {  // NOLINT(cppcoreguidelines-special-member-functions)
  public:
-  QueuePosition(ExplicitLockQueues& owner, InodeId inode, Groups groups)
-      : owner_(owner),
-        inode_(inode),
-        queue_(owner.queues_[inode]),
-        waiter_(queue_.emplace(queue_.end(), groups)) {}
+  QueuePosition(ExplicitLockQueues& owner, InodeId inode, Groups groups) : owner_(owner), inode_(inode) {
+    for (const Groups group : simple_groups) {
+      if (!has_any(groups, group)) continue;
+      Queue& queue = owner.queues_[inode][group];
+      elements_.push_back({group, &queue, queue.insert(queue.end(), this)});
+    }
+  }
   ~QueuePosition() {
-    queue_.erase(waiter_);
+    for (const auto& [group, queue, position] : elements_) {
+      queue->erase(position);
+      if (!queue->empty()) continue;
+      const auto queues = owner_.queues_.find(inode_);
+      queues->second.erase(group);
+      if (queues->second.empty()) owner_.queues_.erase(queues);
+    }
     owner_.notify_waiters(inode_);
-    if (queue_.empty()) owner_.queues_.erase(inode_);
   }
 
   [[nodiscard]] bool is_first() const {
-    return std::none_of(queue_.begin(), waiter_,
-                        [&](const Waiter& earlier) { return has_any(earlier.groups, waiter_->groups); });
+    return std::ranges::all_of(elements_, [this](const Element& element) { return element.queue->front() == this; });
   }
-  [[nodiscard]] Future<> wait() { return waiter_->wakeups.wait(owner_.context_.scheduler); }
+  [[nodiscard]] Future<> wait() { return wakeups_.wait(owner_.context_.scheduler); }
+  void notify() { wakeups_.notify_all(); }
 
  private:
+  struct Element {
+    Groups group = Groups::none;
+    Queue* queue = nullptr;
+    Queue::iterator position;
+  };
+
   ExplicitLockQueues& owner_;
   InodeId inode_;
-  std::list<Waiter>& queue_;
-  std::list<Waiter>::iterator waiter_;
+  absl::InlinedVector<Element, 1> elements_;
+  WaitQueue wakeups_;
 };
 
 class ExplicitLockQueues::BreakDeadline {  // NOLINT(cppcoreguidelines-special-member-functions)
@@ -78,26 +91,33 @@ Task<> ExplicitLockQueues::wait_for_holds(ClientId client, InodeId inode, std::v
   for (const LockRequest& request : locks) groups = groups | request.key.get_group();
   QueuePosition position{*this, inode, groups};
   std::optional<BreakDeadline> deadline;
-  Workspace workspace{space_};
   const bool is_write = locks.front().intent >= LockIntent::write;
   const ReservationKey reservation{inode, mode == BarrierMode::reserve ? client : ClientId{}};
-  for (bool needs_reservation = mode == BarrierMode::reserve;; needs_reservation = true) {
+  bool needs_reservation = mode == BarrierMode::reserve;
+  while (true) {
+    co_await admission_.wait_for_turn(client);
     bool is_own_lock = false;
+    bool has_conflict = false;
     std::vector<FencingToken> conflicting_tokens;
-    const bool has_conflict = co_await compute_with_rows(workspace, [&](Workspace& rows) {
-      const std::optional<InodeRow> row = rows.read_inode(inode);
-      if (!row) return false;
-      std::vector<ExplicitHold> holds = rows.read_holds(inode, *row);
+    Workspace workspace{space_};
+    if (const std::optional<InodeRow> row = workspace.read_inode(inode)) {
+      std::vector<ExplicitHold> holds = workspace.read_holds(inode, *row);
       is_own_lock = std::ranges::any_of(holds, [&](const ExplicitHold& hold) {
         return hold.client == client && has_any(hold.groups, groups);
       });
-      if (!drop_conflicting_holds(holds, client, locks)) return false;
-      for (const ExplicitHold& hold : holds) {
-        if (hold.groups == Groups::none) conflicting_tokens.push_back(hold.token);
+      has_conflict = drop_conflicting_holds(holds, client, locks);
+      if (has_conflict && position.is_first()) {
+        for (const ExplicitHold& hold : holds) {
+          if (hold.groups == Groups::none) conflicting_tokens.push_back(hold.token);
+        }
+        workspace.put_holds(inode, *row, std::move(holds));
       }
-      rows.put_holds(inode, *row, std::move(holds));
-      return true;
-    });
+    }
+    admission_.charge_rows(workspace);
+    if (!workspace.is_complete()) {
+      co_await workspace.load_missing_rows();
+      continue;
+    }
     // A holder's writes do not queue behind those who wait for its lock.
     const bool is_holder_write = is_own_lock && is_write;
     const bool is_first = position.is_first() && (is_write || !is_reserved(inode, groups));
@@ -106,14 +126,19 @@ Task<> ExplicitLockQueues::wait_for_holds(ClientId client, InodeId inode, std::v
       if (is_write && needs_reservation) reserve_groups(reservation, groups);
       co_return;
     }
+    needs_reservation = true;
     if (is_first && !deadline) deadline.emplace(*this, inode, groups, std::move(conflicting_tokens));
     if (deadline && context_.scheduler.get_time() >= deadline->get_time()) {
       deadline->finish_wait();
+      deadline.reset();
+      if (!has_conflict) continue;
       context_.counters.record("recall.explicit_lock_expired");
       workspace.commit();
-      if (is_write) reserve_groups(reservation, groups);
-      co_return;
+      // A successor would wait for another lease if this leader failed under the work of the waiters.
+      co_await space_.state.wait_for_commit(space_.state.get_latest_index());
+      continue;
     }
+    workspace.discard_changes();
     const Future<> wakeup = position.wait();
     const Timer timeout =
         deadline ? Timer{context_.scheduler, deadline->get_time(), [wakeup] { wakeup.set(); }} : Timer{};
@@ -152,12 +177,10 @@ bool ExplicitLockQueues::has_earlier_waiters(std::span<const LockRequest> locks)
 }
 
 void ExplicitLockQueues::notify_waiters(InodeId inode) {
-  const auto queue = queues_.find(inode);
-  if (queue == queues_.end()) return;
-  Groups earlier_groups = Groups::none;
-  for (Waiter& waiter : queue->second) {
-    if (!has_any(earlier_groups, waiter.groups)) waiter.wakeups.notify_all();
-    earlier_groups = earlier_groups | waiter.groups;
+  const auto queues = queues_.find(inode);
+  if (queues == queues_.end()) return;
+  for (const auto& [group, queue] : queues->second) {
+    if (queue.front()->is_first()) queue.front()->notify();
   }
 }
 

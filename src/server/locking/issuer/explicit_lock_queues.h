@@ -7,20 +7,23 @@
 #include <vector>
 
 #include "server/locking/issuer/explicit_holds.h"
+#include "server/locking/issuer/plan_admission.h"
 #include "server/mesh/server_context.h"
 #include "server/namespace/workspace.h"
 
 namespace fieldlock {
 
-/// The lockers and writers that wait for the explicit locks of one shard, in one FIFO queue for each inode.
+/// The lockers and writers that wait for the explicit locks of one shard, in one FIFO queue for each group of
+/// an inode.
 class ExplicitLockQueues {
  public:
   /// Only a write of the client ends its reservation. With ClientId{}, any write does.
   using ReservationKey = std::pair<InodeId, ClientId>;
 
-  ExplicitLockQueues(ServerContext context, ShardNamespace& space) : context_(context), space_(space) {}
+  ExplicitLockQueues(ServerContext context, ShardNamespace& space, PlanAdmission& admission) : context_(context), space_(space), admission_(admission) {}
 
-  /// Waits for the holds on `inode` that conflict with `locks`, and breaks them after one lease.
+  /// Waits for the holds on `inode` that conflict with `locks`, and breaks them after one lease. It
+  /// ends in a turn of the PlanAdmission.
   Task<> wait_for_holds(ClientId client, InodeId inode, std::vector<LockRequest> locks, BarrierMode mode);
   /// Starts or renews a reservation, which lasts for reservation_duration.
   void reserve_groups(ReservationKey key, Groups groups);
@@ -30,18 +33,15 @@ class ExplicitLockQueues {
   [[nodiscard]] bool has_earlier_waiters(std::span<const LockRequest> locks) const;
 
  private:
-  struct Waiter {
-    Groups groups = Groups::none;
-    WaitQueue wakeups;
-  };
   /// Keeps lockers away from groups that a writer has waited for, until its write or the timeout.
   struct Reservation {
     Groups groups = Groups::none;
     Timer timeout;
   };
 
-  /// A position in the FIFO queue of one inode's explicit locks.
+  /// A position in the queue of each of a waiter's groups.
   class QueuePosition;
+  using Queue = std::list<QueuePosition*>;
   /// The time at which the first waiter breaks the conflicting explicit locks.
   class BreakDeadline;
   /// How long dropped requests have waited for the same holds. It counts toward the lease of those holds,
@@ -57,7 +57,8 @@ class ExplicitLockQueues {
 
   ServerContext context_;
   ShardNamespace& space_;
-  std::map<InodeId, std::list<Waiter>> queues_;
+  PlanAdmission& admission_;
+  std::map<InodeId, std::map<Groups, Queue>> queues_;  ///< None is empty.
   std::map<ReservationKey, Reservation> reservations_;
   std::map<std::pair<InodeId, Groups>, InterruptedWait> interrupted_waits_;
 };

@@ -54,6 +54,8 @@ Task<> WriteBarrier::clear(ClientId client, std::vector<LockRequest> locks, Barr
   }
   for (const GrantKey& key : keys) co_await grants_.wait_for_recall(key);
   if (writer_recall) co_await *writer_recall;
+  // A locker has had its turn in the queue. In a second one, a later locker could overtake it.
+  if (!keys.empty()) co_await admission_.wait_for_turn(client);
 }
 
 Task<std::optional<Future<>>> WriteBarrier::start_writer_recall(InodeId inode) {

@@ -32,7 +32,8 @@ class WriteBarrier {
 
   /// Recalls the grants that conflict with `locks`, suspends new ones, and waits in FIFO order for
   /// conflicting explicit locks, which it breaks after one lease. Lockers that queued behind a writer stay
-  /// behind it while its transaction returns with the write. `mode` selects a part of this.
+  /// behind it while its transaction returns with the write. `mode` selects a part of this. After
+  /// a wait, it ends in a turn of the PlanAdmission.
   Task<> clear(ClientId client, std::vector<LockRequest> locks, BarrierMode mode = BarrierMode::clear);
 
   /// Follows the change that `locks` protected. See GrantTable::record_write for `predates_recovery`.
@@ -44,6 +45,7 @@ class WriteBarrier {
     return explicit_locks_.has_earlier_waiters(locks);
   }
   [[nodiscard]] const IntrusiveList<Wait, &Wait::hook>& get_waits() const { return waits_; }
+  [[nodiscard]] PlanAdmission& get_admission() { return admission_; }
 
  private:
   /// Returns the result of WriterRecalls::start_recall, or nothing if `inode` has no writer.
@@ -52,7 +54,8 @@ class WriteBarrier {
   ServerContext context_;
   ShardNamespace& space_;
   GrantTable& grants_;
-  ExplicitLockQueues explicit_locks_{context_, space_};
+  PlanAdmission admission_{context_, space_.state};
+  ExplicitLockQueues explicit_locks_{context_, space_, admission_};
   IntrusiveList<Wait, &Wait::hook> waits_;
 };
 

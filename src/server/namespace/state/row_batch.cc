@@ -15,7 +15,9 @@ std::optional<std::string_view> RowBatch::read_bytes(std::string_view key) {
     return std::nullopt;
   }
   required_index_ = std::max(required_index_, row->get_index());
-  return row->get_value();
+  const RowValue value = row->get_value();
+  if (value) byte_count_ += value->size();
+  return value;
 }
 
 void RowBatch::apply() {

@@ -63,6 +63,7 @@ class RowBatch {
     put_bytes(std::move(key), encode(row));
   }
   void put_bytes(std::string&& key, std::string&& bytes) {
+    byte_count_ += bytes.size();
     writes_.emplace_back(std::move(key), std::move(bytes), false);
   }
   /// A put of a key that is known to be absent.
@@ -83,6 +84,8 @@ class RowBatch {
   /// Returns the entry that must commit before anything read here is revealed.
   [[nodiscard]] LogIndex get_required_index() const { return required_index_; }
 
+  /// Returns the size of the values that were read or put.
+  [[nodiscard]] std::size_t get_byte_count() const { return byte_count_; }
   [[nodiscard]] bool has_writes() const { return !writes_.empty() || !unread_writes_.empty(); }
   void discard_writes() {
     writes_.clear();
@@ -103,6 +106,7 @@ class RowBatch {
   std::vector<Write> unread_writes_;
   std::vector<std::string> missing_keys_;
   LogIndex required_index_ = 0;
+  std::size_t byte_count_ = 0;
 };
 
 }  // namespace fieldlock

@@ -1,5 +1,6 @@
 #include "server/namespace/state/shard_state.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <absl/container/btree_map.h>
 
 #include <algorithm>
@@ -90,6 +91,24 @@ const CachedRow* ShardState::find(std::string_view key) {
 }
 
 Task<> ShardState::load(std::vector<std::string> keys) {
+  // Each of many waiters for one large row would otherwise read a copy of it.
+  for (std::size_t index = 0; index < keys.size();) {
+    const auto other_load = loading_keys_.find(keys[index]);
+    if (other_load == loading_keys_.end()) {
+      ++index;
+      continue;
+    }
+    co_await other_load->second->wait(scheduler_);
+    std::erase_if(keys, [this](const std::string& key) { return rows_.find(key) != nullptr; });
+    index = 0;
+  }
+  if (keys.empty()) co_return;
+  WaitQueue waiters;
+  for (const std::string& key : keys) loading_keys_.emplace(key, &waiters);
+  const absl::Cleanup end_load{[&] {
+    for (const std::string& key : keys) loading_keys_.erase(key);
+    waiters.notify_all();
+  }};
   const BulkRead read = co_await read_in_bulk(keys);
   for (std::size_t index = 0; index < keys.size(); ++index)
     rows_.insert_stored(keys[index], read.values[index], scheduler_.get_time());

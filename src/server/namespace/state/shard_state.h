@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <deque>
 #include <functional>
 #include <optional>
@@ -108,6 +110,7 @@ class ShardState {
   RowCache rows_;
   std::size_t write_count_ = 0;  ///< Of the rows in rows_.
   std::multiset<LogIndex> guarded_indexes_;
+  absl::flat_hash_map<std::string_view, WaitQueue*> loading_keys_;  ///< With the waiters for their load.
   PendingEntry pending_;
   TimePoint proposal_time_ = TimePoint::max();
   Timer proposal_timer_;
