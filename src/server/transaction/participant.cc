@@ -15,31 +15,9 @@ constexpr Duration inquiry_check_period = 50ms;
 constexpr std::size_t max_inquiry_count_per_check = 4096;
 constexpr std::size_t install_slice_row_count = 1024;
 
-/// Returns whether `step` may change the counts of `directory`, or of any directory if that is absent.
-bool may_change_counts(const Step& step, std::optional<InodeId> directory) {
-  const auto is_selected = [&](InodeId changed_directory) {
-    return !directory || directory == changed_directory;
-  };
-  // A rename to a new name in the same directory changes no count, and its coordinator sets the same mtime.
-  if (const auto* put = std::get_if<PutEntryStep>(&step))
-    return (put->is_counted || put->is_replacement) && is_selected(put->directory);
-  if (const auto* erase = std::get_if<EraseEntryStep>(&step)) return is_selected(erase->directory);
-  if (const auto* creation = std::get_if<CreateDirectoryStep>(&step)) return is_selected(creation->directory);
-  // A split or merge leaves the counters on their shards, and a gather includes prepared contributors.
-  return !std::holds_alternative<ExtendPartStep>(step) && !std::holds_alternative<InstallResultsStep>(step) &&
-         !std::holds_alternative<AddResultSourcesStep>(step) &&
-         !std::holds_alternative<RecordResultStep>(step) &&
-         !std::holds_alternative<AddContributorStep>(step) && !std::holds_alternative<SetLayoutStep>(step);
-}
-
-bool may_change_counts(const PreparedWork& work, std::optional<InodeId> directory) {
-  return std::ranges::any_of(work.steps,
-                             [&](const Step& step) { return may_change_counts(step, directory); });
-}
-
 }  // namespace
 
-std::shared_ptr<Participant::Branch> Participant::get_branch(const TransactionId& id) {
+std::shared_ptr<Branch> Participant::get_branch(const TransactionId& id) {
   std::shared_ptr<Branch>& branch = branches_[id];
   if (!branch) branch = std::make_shared<Branch>(space_.locks, context_.scheduler.get_time() + inquiry_delay);
   if (!inquiry_timer_.is_pending())
@@ -49,10 +27,12 @@ std::shared_ptr<Participant::Branch> Participant::get_branch(const TransactionId
 
 void Participant::end_branch(const TransactionId& id, Branch& branch) {
   if (std::exchange(branch.is_finished, true)) return;
-  if (branch.prepared) space_.prepared_results.remove_results(branch.prepared->steps, branch.locks);
+  if (branch.prepared) {
+    space_.prepared_results.remove_results(branch.prepared->steps, branch.locks);
+    counts_.remove_branch(id, branch.prepared->steps);
+  }
   branch.locks.release_all();
   branches_.erase(id);
-  counting_branches_.erase(id);
 }
 
 void Participant::hold_prepared(const TransactionId& id, const std::shared_ptr<Branch>& branch,
@@ -62,7 +42,7 @@ void Participant::hold_prepared(const TransactionId& id, const std::shared_ptr<B
   branch->locks.has_only_planned_locks = !branch->locks.holds_any();
   branch->locks.acquire_now(work.locks);
   branch->locks.mark_prepared();
-  if (may_change_counts(work, std::nullopt)) counting_branches_.emplace(id, branch);
+  counts_.add_branch(id, branch, work.steps);
   space_.prepared_results.add_results(work.steps, branch->locks);
   branch->prepared = std::move(work);
 }
@@ -88,51 +68,6 @@ void Participant::restore(const TransactionId& id, PreparedWork work) {
     return !is_usable;
   });
   hold_prepared(id, branch, std::move(work));
-}
-
-std::vector<ShardId> Participant::list_prepared_contributors(InodeId directory) const {
-  std::vector<ShardId> contributors;
-  if (!space_.locks.has_writer(LockKey::for_group(directory, Groups::dirstat))) return contributors;
-  for (const auto& [id, branch] : branches_) {
-    if (!branch->prepared) continue;
-    for (const Step& step : branch->prepared->steps) {
-      const auto* addition = std::get_if<AddContributorStep>(&step);
-      if (addition != nullptr && addition->directory == directory)
-        contributors.push_back(addition->contributor);
-    }
-  }
-  return contributors;
-}
-
-Task<> Participant::wait_for_acknowledged_changes(InodeId directory) {
-  std::vector<std::pair<TransactionId, std::shared_ptr<Branch>>> branches;
-  for (const auto& [id, branch] : counting_branches_) {
-    // No transaction commits before this shard's row has.
-    if (space_.state.is_committed(branch->prepared_index) && branch->prepared &&
-        may_change_counts(*branch->prepared, directory))
-      branches.emplace_back(id, branch);
-  }
-  const TimePoint inquiry_time = context_.scheduler.get_time() + options_.gather_inquiry_delay;
-  for (const auto& [id, branch] : branches) {
-    if (branch->is_finished || context_.scheduler.get_time() >= inquiry_time) continue;
-    const Future<> released = branch->locks.wait_for_release();
-    const Timer timeout{context_.scheduler, inquiry_time, [released] { released.set(); }};
-    co_await released;
-  }
-  std::erase_if(branches, [](const auto& element) { return element.second->is_finished; });
-  std::vector<Router::Pending<Decision>> calls;
-  calls.reserve(branches.size());
-  for (const auto& [id, branch] : branches)
-    calls.push_back(router_.call(id.coordinator, DecisionRequest{id}));
-  auto call = calls.begin();
-  for (const auto& [id, branch] : branches) {
-    const Decision decision = co_await *call++;
-    if (decision == Decision::pending) {
-      context_.counters.record("gather.pending_transaction_skipped");
-    } else if (decision != Decision::abort && !branch->is_finished) {
-      co_await branch->locks.wait_for_release();
-    }
-  }
 }
 
 Task<Completion> Participant::handle(RecallRequest request) {

@@ -8,6 +8,7 @@
 #include "server/locking/issuer/write_barrier.h"
 #include "server/locking/ownership_cache.h"
 #include "server/mesh/routing/router.h"
+#include "server/transaction/prepared_counts.h"
 #include "server/transaction/transaction_options.h"
 
 namespace fieldlock {
@@ -32,11 +33,11 @@ class Participant {
   /// Without inquiries, a restored transaction finishes only at a request.
   void set_inquiries_enabled(bool is_enabled) { are_inquiries_enabled_ = is_enabled; }
   [[nodiscard]] bool is_idle() const { return branches_.empty(); }
-  /// Returns the shards that prepared transactions add to the contributors of `directory`.
-  [[nodiscard]] std::vector<ShardId> list_prepared_contributors(InodeId directory) const;
-  /// Ends when this shard has applied every transaction that may change its counts of `directory`, and may be
-  /// acknowledged or visible elsewhere now.
-  Task<> wait_for_acknowledged_changes(InodeId directory);
+  /// See PreparedCounts for these two.
+  [[nodiscard]] std::vector<ShardId> list_prepared_contributors(InodeId directory) const {
+    return counts_.list_contributors(directory);
+  }
+  Task<> wait_for_acknowledged_changes(InodeId directory) { return counts_.wait_for_acknowledged_changes(directory); }
 
   Task<Completion> handle(RecallRequest request);
   Task<Facts> handle(AcquireRequest request);
@@ -45,18 +46,6 @@ class Participant {
   Task<Completion> handle(FinishRequest request);
 
  private:
-  /// This shard's share of one transaction. A handler that resumes checks `is_finished` first.
-  struct Branch {
-    Branch(LockTable& table, TimePoint time) : locks(table), inquiry_time(time) {}
-    LockOwner locks;
-    std::optional<PreparedWork> prepared;
-    LogIndex prepared_index = 0;
-    bool is_finished = false;
-    bool predates_recovery = false;  ///< It was prepared before the grants of earlier authorities were known.
-    Decision decision = Decision::undecided;
-    TimePoint inquiry_time;  ///< When to ask the coordinator whether the transaction still runs.
-  };
-
   std::shared_ptr<Branch> get_branch(const TransactionId& id);
   /// Does nothing if `branch` has ended, since `id` may have a later one.
   void end_branch(const TransactionId& id, Branch& branch);
@@ -83,7 +72,7 @@ class Participant {
   OwnershipCache& cache_;
   TransactionOptions options_;
   absl::btree_map<TransactionId, std::shared_ptr<Branch>> branches_;
-  std::map<TransactionId, std::shared_ptr<Branch>> counting_branches_;  ///< Prepared, and may change counts.
+  PreparedCounts counts_{context_, router_, space_.state, options_.gather_inquiry_delay};
   /// The latest term of each coordinator whose transactions a successor has resolved or delivered. A delayed
   /// PrepareRequest could otherwise prepare an applied transaction again, or commit an aborted one.
   std::map<ShardId, Term> ended_terms_;
