@@ -10,6 +10,7 @@
 
 #include "common/protocol/cluster_map.h"
 #include "server/locking/lock_table.h"
+#include "server/locking/move_suspensions.h"
 #include "server/locking/writer_recalls.h"
 #include "server/namespace/name_hash_cache.h"
 #include "server/namespace/placement_options.h"
@@ -105,6 +106,7 @@ struct ShardNamespace {
   ResultSources result_sources{shard, state, results, result_options};
   NumberAllocator numbers{state};
   WriterRecalls writer_recalls;
+  MoveSuspensions move_suspensions;
   /// By client and sequence.
   absl::flat_hash_map<std::pair<ClientId, std::uint64_t>, Delegation*> delegations;
   PreparedResults prepared_results;

@@ -89,7 +89,20 @@ Task<> Reporter::run_reports(InodeId directory, NextReport& next) {
                        is_home ? options_.totals_report_pause : options_.contribution_report_pause);
     if (has_sent_totals && outcome == ReportOutcome::accounted) co_await wait_for_more_changes(next);
   }
+  space_.move_suspensions.resume_moves(directory);
   reporting_.erase(directory);
+}
+
+void Reporter::update_move_suspension(InodeId directory, ReportOutcome outcome) {
+  std::uint32_t& deferral_count = reporting_.at(directory).deferral_count;
+  if (outcome != ReportOutcome::deferred) {
+    deferral_count = 0;
+    space_.move_suspensions.resume_moves(directory);
+  } else if (!space_.move_suspensions.is_suspended(directory) && ++deferral_count >= options_.max_deferral_count) {
+    deferral_count = 0;
+    context_.counters.record("report.moves_suspended");
+    space_.move_suspensions.suspend_moves(context_.scheduler, directory, options_.move_suspension_timeout);
+  }
 }
 
 Task<> Reporter::wait_for_more_changes(NextReport& next) {
@@ -125,12 +138,15 @@ Task<ReportOutcome> Reporter::report_totals(Workspace& workspace, InodeId direct
     Workspace parent_workspace{space_};
     if (const std::optional<ReportOutcome> outcome = co_await apply_report(parent_workspace, report)) {
       if (outcome == ReportOutcome::accounted) context_.counters.record("report.accounted_locally");
+      update_move_suspension(directory, *outcome);
       co_return *outcome;
     }
   }
   is_sent = true;
   co_await space_.state.wait_for_commit(workspace.get_required_index());
-  co_return co_await send_report(std::move(report));
+  const ReportOutcome outcome = co_await send_report(std::move(report));
+  update_move_suspension(directory, outcome);
+  co_return outcome;
 }
 
 Task<> Reporter::record_outcome(InodeId directory, std::uint64_t part_version, ReportOutcome outcome) {
@@ -173,6 +189,24 @@ Task<ReportOutcome> Reporter::handle(ContributionReport report) {
   co_return outcome;
 }
 
+std::array<LockRequest, 2> Reporter::list_entry_locks(const TotalsReport& report) const {
+  return {{{LockKey::for_part(report.parent, space_.shard)},
+           {LockKey::for_name(report.parent, space_.shard, space_.hash_name(report.parent, report.name))}}};
+}
+
+bool Reporter::is_entry_locked(const TotalsReport& report) const {
+  return std::ranges::any_of(list_entry_locks(report),
+                             [this](const LockRequest& lock) { return space_.locks.is_held_exclusively(lock.key); });
+}
+
+Task<> Reporter::acquire_entry_locks(LockOwner& owner, const TotalsReport& report) {
+  context_.counters.record("report.queued_for_entry");
+  const Timer timeout{context_.scheduler, options_.entry_lock_timeout, [&owner] { owner.release_all(); }};
+  for (const LockRequest& lock : list_entry_locks(report)) {
+    if (timeout.is_pending()) co_await owner.acquire_in_order(lock, space_.locks.get_reader_start_time(lock.key));
+  }
+}
+
 std::optional<ReportOutcome> Reporter::account(Workspace& workspace, const TotalsReport& report,
                                                Counts& change) {
   using Placement = NameQuery::Fact::Placement;
@@ -181,11 +215,7 @@ std::optional<ReportOutcome> Reporter::account(Workspace& workspace, const Total
   if (placement == Placement::elsewhere) return std::nullopt;
   const std::uint64_t name_hash = space_.hash_name(report.parent, report.name);
   // A rename or a split that holds the entry carries its accounted totals along as they are.
-  if (!entry || entry->inode != report.directory ||
-      space_.locks.is_held_exclusively(LockKey::for_name(report.parent, space_.shard, name_hash)) ||
-      space_.locks.is_held_exclusively(LockKey::for_part(report.parent, space_.shard))) {
-    return ReportOutcome::deferred;
-  }
+  if (!entry || entry->inode != report.directory || is_entry_locked(report)) return ReportOutcome::deferred;
   const VersionedTotals accounted = entry->accounted.value_or(VersionedTotals{});
   if (report.totals.version <= accounted.version) return ReportOutcome::accounted;
   entry->accounted = report.totals;
@@ -202,8 +232,14 @@ std::optional<ReportOutcome> Reporter::account(Workspace& workspace, const Total
 
 Task<std::optional<ReportOutcome>> Reporter::apply_report(Workspace& workspace, const TotalsReport& report) {
   Counts change;
-  const auto outcome =
-      co_await compute_with_rows(workspace, [&](Workspace& rows) { return account(rows, report, change); });
+  const auto compute = [&](Workspace& rows) { return account(rows, report, change); };
+  std::optional<ReportOutcome> outcome = co_await compute_with_rows(workspace, compute);
+  LockOwner owner{space_.locks};
+  if (outcome == ReportOutcome::deferred && is_entry_locked(report)) {
+    // Contending transactions pass a lock to each other, so a report that only polls it can starve.
+    co_await acquire_entry_locks(owner, report);
+    outcome = co_await compute_with_rows(workspace, compute);
+  }
   if (outcome != ReportOutcome::accounted) co_return outcome;
   workspace.commit();
   if (report.is_urgent) co_return outcome;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <functional>
 #include <map>
 #include <set>
@@ -56,6 +57,7 @@ class Reporter {
   /// What the next report of a directory inherits from the changes that it adds.
   struct NextReport {
     std::uint32_t hop_count = 0;
+    std::uint32_t deferral_count = 0;  ///< In a row, outside a suspension of moves.
     TimePoint oldest_change_time;
     std::optional<Future<>> pause_end;  ///< Present during wait_for_more_changes.
   };
@@ -71,6 +73,13 @@ class Reporter {
   /// Accounts `report` without waiting for a commit. Yields nothing if this shard does not own the name.
   Task<std::optional<ReportOutcome>> apply_report(Workspace& workspace, const TotalsReport& report);
   Task<> record_outcome(InodeId directory, std::uint64_t part_version, ReportOutcome outcome);
+  /// Keeps renames from overtaking every report of `directory`, whose latest one had `outcome`.
+  void update_move_suspension(InodeId directory, ReportOutcome outcome);
+  /// Returns the shared locks that keep renames and splits from copying the entry of `report`.
+  [[nodiscard]] std::array<LockRequest, 2> list_entry_locks(const TotalsReport& report) const;
+  [[nodiscard]] bool is_entry_locked(const TotalsReport& report) const;
+  /// Ends without the locks after entry_lock_timeout.
+  Task<> acquire_entry_locks(LockOwner& owner, const TotalsReport& report);
   /// Sets `change` to the difference from the previous report.
   std::optional<ReportOutcome> account(Workspace& workspace, const TotalsReport& report, Counts& change);
   Future<> wait_until_durable(bool is_urgent);

@@ -14,6 +14,12 @@ struct TotalsOptions {
   /// A directory whose entry is on another shard pauses until its oldest unreported change has this age. The
   /// age includes the levels below, so all these pauses together add at most this much to the lag.
   Duration max_coalescing_delay = 200ms;
+  /// A report waits at most this long for the locks of its entry, so that a rollup can continue without it.
+  Duration entry_lock_timeout = 250ms;
+  /// After this many deferred reports in a row, a directory is not renamed until one is accounted, or for
+  /// move_suspension_timeout.
+  std::uint32_t max_deferral_count = 2;
+  Duration move_suspension_timeout = 1s;
   /// A change that has passed through this many reports in a row requests a rollup.
   std::uint32_t max_hop_count = 16;
   /// The pause after a pass of rollups is the longer of these, which bounds their share of the servers' time.

@@ -14,7 +14,7 @@ bool WriteBarrier::is_blocked(Workspace& workspace, ClientId client,
                                request.kept_permissions))
         return true;
     }
-    if (request.intent == LockIntent::recall_writer) return true;
+    if (request.intent == LockIntent::recall_writer || space_.move_suspensions.is_blocked(request)) return true;
     if (!concerns_explicit_locks(request)) return false;
     const std::optional<InodeRow> row = workspace.read_inode(request.key.inode);
     if (!row) return false;
@@ -54,6 +54,10 @@ Task<> WriteBarrier::clear(ClientId client, std::vector<LockRequest> locks, Barr
   }
   for (const GrantKey& key : keys) co_await grants_.wait_for_recall(key);
   if (writer_recall) co_await *writer_recall;
+  for (const LockRequest& request : locks) {
+    if (mode != BarrierMode::reserve && space_.move_suspensions.is_blocked(request))
+      co_await space_.move_suspensions.wait_for_resumption(context_.scheduler, request.key.inode);
+  }
   // A locker has had its turn in the queue. In a second one, a later locker could overtake it.
   if (!keys.empty()) co_await admission_.wait_for_turn(client);
 }
