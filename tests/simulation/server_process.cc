@@ -40,7 +40,7 @@ void ServerProcess::start() {
   loop_work_.clear();
   for (std::size_t index = 0; index < hosts.size(); ++index) {
     Counters& counters = node_->get_counters(static_cast<LoopId>(index));
-    loop_work_.push_back({&counters.get("shard.background_rows")});
+    loop_work_.push_back({&counters.get("shard.background_rows"), &counters.get("mutation.executed")});
     counters.set_observer([this](std::string_view probe) {
       get_world().get_counters().record(probe);
       get_world().trace("server {} loop {} {}", std::to_underlying(get_id()), get_current_loop_index(),
@@ -130,6 +130,9 @@ Duration ServerProcess::charge_work(LoopWork& work) {
   const Duration duration = (frame_byte_cost * (received_byte_count_ + std::exchange(sent_byte_count_, 0))) +
                             (background_row_cost * row_count);
   work_peaks_.step_duration = std::max(work_peaks_.step_duration, duration);
+  work_peaks_.mutation_count =
+      std::max(work_peaks_.mutation_count, *work.mutation_count - work.previous_mutation_count);
+  work.previous_mutation_count = *work.mutation_count;
   return duration;
 }
 

@@ -27,6 +27,7 @@ struct CpuCost {
 struct WorkPeaks {
   Duration step_duration{};  ///< Without the CpuCost.
   std::size_t frame_bytes = 0;
+  std::uint64_t mutation_count = 0;  ///< Executed in one iteration.
 };
 
 /// Hosts a Node on a simulated disk, as fieldlockd does on a real one.
@@ -78,6 +79,8 @@ class ServerProcess final : public Process, public ServerEndpoint, private Trans
  private:
   struct LoopWork {
     std::uint64_t* background_row_count = nullptr;  ///< A counter of node_.
+    std::uint64_t* mutation_count = nullptr;        ///< Likewise.
+    std::uint64_t previous_mutation_count = 0;
     Duration last_iteration_duration{};
   };
 

@@ -34,7 +34,8 @@ std::size_t LockTable::count_earlier_holders(const LockKey& key, const LockOwner
   const Lock* lock = find_lock(key);
   if (lock == nullptr) return 0;
   if (owner == nullptr || !owner->held_.contains(key)) return lock->holders.size();
-  return static_cast<std::size_t>(std::distance(lock->holders.begin(), std::ranges::find(lock->holders, owner)));
+  return static_cast<std::size_t>(
+      std::distance(lock->holders.begin(), std::ranges::find(lock->holders, owner)));
 }
 
 LockOwner* LockTable::find_prepared_writer(const LockKey& key, PrepareSequence sequence) const {
@@ -105,7 +106,8 @@ void LockOwner::add_hold(const LockKey& key, LockTable::Lock& lock, LockMode mod
   lock.mode = mode;
   check(held_.emplace(key, Hold{mode, &lock, lock.holders.insert(lock.holders.end(), this)}).second,
         "an owner holds a lock once");
-  if (prepare_sequence_ != 0 && mode != LockMode::exclusive) lock.prepared_holders.emplace(prepare_sequence_, this);
+  if (prepare_sequence_ != 0 && mode != LockMode::exclusive)
+    lock.prepared_holders.emplace(prepare_sequence_, this);
 }
 
 void LockOwner::acquire_now(std::span<const LockRequest> requests) {

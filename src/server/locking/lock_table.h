@@ -82,7 +82,8 @@ class LockTable {
   };
 
   [[nodiscard]] const Lock* find_lock(const LockKey& key) const;
-  /// Returns the latest such holder. It usually finishes last, so a waiter for all of them rarely waits twice.
+  /// Returns the latest such holder. It usually finishes last, so a waiter for all of them rarely waits
+  /// twice.
   [[nodiscard]] static LockOwner* find_prepared_holder(const Lock* lock, PrepareSequence sequence);
   /// Admits waiters from the head of the queue, and erases the lock if it has no holder.
   void settle(const LockKey& key, Lock& lock);

@@ -8,13 +8,15 @@
 namespace fieldlock {
 
 /// The directories of one shard that must keep their names until their totals have reached their entries. A
-/// rename waits for that at the write barrier. A lock would deadlock, because the report then waits for a name.
+/// rename waits for that at the write barrier. A lock would deadlock, because the report then waits for a
+/// name.
 class MoveSuspensions {
  public:
   /// Does nothing if the moves of `directory` are suspended already.
   void suspend_moves(Scheduler& scheduler, InodeId directory, Duration timeout) {
     const auto [position, is_new] = suspensions_.try_emplace(directory);
-    if (is_new) position->second.timeout = {scheduler, timeout, [this, directory] { resume_moves(directory); }};
+    if (is_new)
+      position->second.timeout = {scheduler, timeout, [this, directory] { resume_moves(directory); }};
   }
   void resume_moves(InodeId directory) {
     if (const auto suspension = suspensions_.extract(directory)) suspension.mapped().waiters.notify_all();

@@ -74,8 +74,9 @@ std::optional<InodeRow> StepApplier::read_linked_inode(InodeId inode, std::uint6
                                                        bool has_link) const {
   std::optional<InodeRow> row = read_changed_inode(inode, false);
   if (!row) return std::nullopt;
-  const bool is_found = link_id == row->oldest_link_id ||
-                        (row->first_extra_link_id != 0 && workspace_.read_bytes(make_link_key(inode, link_id)));
+  const bool is_found =
+      link_id == row->oldest_link_id ||
+      (row->first_extra_link_id != 0 && workspace_.read_bytes(make_link_key(inode, link_id)));
   if (is_found == has_link) return row;
   workspace_.skip_step({inode, is_found ? "the new link's id is in use" : "the link is absent"});
   return std::nullopt;

@@ -12,8 +12,8 @@
 namespace fieldlock {
 
 /// The mutations whose results the prepared transactions of one shard would store. No other mutation with the
-/// same client and sequence may be executed meanwhile. Locks do not ensure that, because a client can give one
-/// sequence number to mutations of different names.
+/// same client and sequence may be executed meanwhile. Locks do not ensure that, because a client can give
+/// one sequence number to mutations of different names.
 class PreparedResults {
  public:
   /// `owner` holds the locks of the transaction with `steps`, and releases them when it has finished.

@@ -124,7 +124,8 @@ struct ShardNamespace {
   std::function<void(const Inconsistency&)> on_inconsistency = [](const Inconsistency& /*inconsistency*/) {};
   /// Precedes the commit of `workspace`, which applies `steps` of a committed transaction. That may be
   /// acknowledged before this change is durable.
-  std::function<void(Workspace& workspace, std::span<const Step> steps, std::int64_t time_ns)> on_committed_steps;
+  std::function<void(Workspace& workspace, std::span<const Step> steps, std::int64_t time_ns)>
+      on_committed_steps;
   /// Every call on a name reads the part of its directory.
   DecodedRowCache<PartRow> latest_part;
   mutable NameHashCache name_hashes{cluster_map.name_hash_seed};

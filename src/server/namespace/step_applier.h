@@ -7,9 +7,9 @@
 
 namespace fieldlock {
 
-/// Applies steps to one shard's state. The transaction's locks guarantee that each step can be applied, unless
-/// another shard has lost data. A decided step cannot be refused and every leader repeats it, so a step that
-/// contradicts this shard's rows is skipped.
+/// Applies steps to one shard's state. The transaction's locks guarantee that each step can be applied,
+/// unless another shard has lost data. A decided step cannot be refused and every leader repeats it, so a
+/// step that contradicts this shard's rows is skipped.
 class StepApplier {
  public:
   StepApplier(Workspace& workspace, std::int64_t time_ns) : workspace_(workspace), time_ns_(time_ns) {}

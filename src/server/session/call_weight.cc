@@ -4,6 +4,7 @@
 
 #include "common/base/codec.h"
 #include "common/protocol/validation.h"
+#include "server/session/mutation_voiding.h"
 
 namespace fieldlock {
 namespace {
@@ -12,8 +13,6 @@ namespace {
 constexpr std::size_t list_entry_count_per_call = 16;
 /// A call counts as one more for this many bytes, which bounds the memory of queued calls.
 constexpr std::size_t bytes_per_call = 1024;
-/// A void request is a mutation on every shard.
-constexpr std::size_t void_request_weight = 64;
 
 std::size_t count_variable_bytes(const Mutation& mutation) {
   const std::size_t byte_count = std::span{mutation.fences}.size_bytes();

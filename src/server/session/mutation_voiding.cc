@@ -1,6 +1,6 @@
 #include "server/session/mutation_voiding.h"
 
-#include <vector>
+#include <deque>
 
 namespace fieldlock {
 
@@ -11,13 +11,12 @@ Task<MutationResult> void_mutation(Router& router, std::uint32_t shard_count, co
                                .epoch = mutation.epoch,
                                .is_resent = true,
                                .retained_sequences = mutation.retained_sequences}};
-  std::vector<Router::Pending<MutationResult>> calls;
-  calls.reserve(shard_count);
-  for (std::uint32_t index = 0; index < shard_count; ++index)
-    calls.push_back(router.call(static_cast<ShardId>(index), request));
+  std::deque<Router::Pending<MutationResult>> calls;
   MutationResult answer{.status = Status::retry};
-  for (const auto& call : calls) {
-    const MutationResult result = co_await call;
+  for (std::uint32_t index = 0; index < shard_count || !calls.empty(); calls.pop_front()) {
+    while (index < shard_count && calls.size() < void_request_weight)
+      calls.push_back(router.call(static_cast<ShardId>(index++), request));
+    const MutationResult result = co_await calls.front();
     if (result.outcome == MutationOutcome::refused || result.outcome == MutationOutcome::unknown) {
       // After a refusal, the next attempt may still find the result.
       if (answer.outcome != MutationOutcome::refused) answer = result;

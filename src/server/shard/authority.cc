@@ -26,7 +26,8 @@ Authority::Authority(const AuthorityEnvironment& environment, ShardId shard, Sha
              .placement = environment.options.placement,
              .shard_loop_count = environment.options.shard_loop_count,
              .on_part_changed = [this](const PartChange& change) { handle_part_change(change); },
-             .on_inconsistency = std::bind_front(&Authority::report_inconsistency, this, environment.options.log_warning)},
+             .on_inconsistency =
+                 std::bind_front(&Authority::report_inconsistency, this, environment.options.log_warning)},
       grants_(context_, shard, log, environment.options.max_granted_key_count),
       holders_(context_, state_, grants_.get_leases()),
       absent_names_(context_, state_, grants_, environment.options.max_absent_grant_changes_per_second),
@@ -160,12 +161,15 @@ void Authority::handle_part_change(const PartChange& change) {
   if (change.temporary_name_change != 0) balancer_.consider_stem_split(change);
 }
 
-void Authority::report_inconsistency(void (*log_warning)(std::string_view), const Inconsistency& inconsistency) {
+void Authority::report_inconsistency(void (*log_warning)(std::string_view),
+                                     const Inconsistency& inconsistency) {
   context_.counters.record("txn.inconsistency_skipped");
   if (log_warning == nullptr || !std::has_single_bit(++inconsistency_count_)) return;
-  log_warning(fmt::format("shard {} skipped part of a transaction ({} in this term; run `fieldlock scrub`): {}{}",
-                          std::to_underlying(space_.shard), inconsistency_count_, inconsistency.description,
-                          inconsistency.inode != InodeId{} ? fmt::format(" (inode {})", std::to_underlying(inconsistency.inode)) : ""));
+  log_warning(fmt::format(
+      "shard {} skipped part of a transaction ({} in this term; run `fieldlock scrub`): {}{}",
+      std::to_underlying(space_.shard), inconsistency_count_, inconsistency.description,
+      inconsistency.inode != InodeId{} ? fmt::format(" (inode {})", std::to_underlying(inconsistency.inode))
+                                       : ""));
 }
 
 bool Authority::is_quiescent() const {

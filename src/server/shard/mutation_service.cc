@@ -62,7 +62,8 @@ bool MutationService::may_start(const Mutation& mutation) {
 
 Task<> MutationService::wait_for_start(const Mutation& mutation) {
   ShardNamespace& space = environment_.space;
-  if (!insertion_throttle_.try_admit(mutation)) co_await insertion_throttle_.wait_for_move(mutation.target.inode);
+  if (!insertion_throttle_.try_admit(mutation))
+    co_await insertion_throttle_.wait_for_move(mutation.target.inode);
   if (const auto* link = std::get_if<LinkOperation>(&mutation.operation))
     co_await space.locks.wait_for_older_links(link->inode);
   // Afterwards, only this copy's own transaction or delegation can prepare a result of the mutation.
@@ -119,7 +120,8 @@ Task<MutationService::Execution> MutationService::execute(const Mutation& mutati
     is_committed = transaction.is_committed();
     if (!required_index || operation.result_search.is_complete()) break;
     required_index.reset();
-    if (!co_await cancellation.run_interruptibly(results_.complete_search(operation.result_search, mutation)) ||
+    if (!co_await cancellation.run_interruptibly(
+            results_.complete_search(operation.result_search, mutation)) ||
         !co_await cancellation.run_interruptibly(wait_for_turn(mutation.client)))
       break;
   }
@@ -140,7 +142,8 @@ Task<MutationService::Execution> MutationService::execute(const Mutation& mutati
   // The error of a resent mutation is journaled too, so that a delayed first copy cannot apply later.
   if (!is_success(result) && !mutation.is_resent) co_return {result, *required_index};
   ++executed_count_;
-  if (!environment_.space.results.record_result(mutation, result, environment_.context.mesh.get_request_epoch()))
+  if (!environment_.space.results.record_result(mutation, result,
+                                                environment_.context.mesh.get_request_epoch()))
     environment_.space.on_inconsistency({mutation.target.inode, "a mutation was executed twice"});
   co_return {result, is_committed ? 0 : state.get_latest_index(), true};
 }

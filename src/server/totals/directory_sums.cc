@@ -39,7 +39,8 @@ TotalsReport make_totals_report(Workspace& workspace, InodeId directory, const D
 DirstatGroup sum_statistics(const DirectoryRow& row) {
   Counts counts;
   std::optional<std::int64_t> mtime_ns;
-  // The time of a mkdir or a touch is a lower bound. A later change can have an earlier plan or a slower clock.
+  // The time of a mkdir or a touch is a lower bound. A later change can have an earlier plan or a slower
+  // clock.
   if (row.mtime_ns == row.ctime_ns) mtime_ns = row.mtime_ns;
   std::int64_t ctime_ns = row.ctime_ns;
   for (const auto& [shard, contribution, mtime_floor] : row.contributors) {

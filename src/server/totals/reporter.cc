@@ -98,7 +98,8 @@ void Reporter::update_move_suspension(InodeId directory, ReportOutcome outcome) 
   if (outcome != ReportOutcome::deferred) {
     deferral_count = 0;
     space_.move_suspensions.resume_moves(directory);
-  } else if (!space_.move_suspensions.is_suspended(directory) && ++deferral_count >= options_.max_deferral_count) {
+  } else if (!space_.move_suspensions.is_suspended(directory) &&
+             ++deferral_count >= options_.max_deferral_count) {
     deferral_count = 0;
     context_.counters.record("report.moves_suspended");
     space_.move_suspensions.suspend_moves(context_.scheduler, directory, options_.move_suspension_timeout);
@@ -195,15 +196,17 @@ std::array<LockRequest, 2> Reporter::list_entry_locks(const TotalsReport& report
 }
 
 bool Reporter::is_entry_locked(const TotalsReport& report) const {
-  return std::ranges::any_of(list_entry_locks(report),
-                             [this](const LockRequest& lock) { return space_.locks.is_held_exclusively(lock.key); });
+  return std::ranges::any_of(list_entry_locks(report), [this](const LockRequest& lock) {
+    return space_.locks.is_held_exclusively(lock.key);
+  });
 }
 
 Task<> Reporter::acquire_entry_locks(LockOwner& owner, const TotalsReport& report) {
   context_.counters.record("report.queued_for_entry");
   const Timer timeout{context_.scheduler, options_.entry_lock_timeout, [&owner] { owner.release_all(); }};
   for (const LockRequest& lock : list_entry_locks(report)) {
-    if (timeout.is_pending()) co_await owner.acquire_in_order(lock, space_.locks.get_reader_start_time(lock.key));
+    if (timeout.is_pending())
+      co_await owner.acquire_in_order(lock, space_.locks.get_reader_start_time(lock.key));
   }
 }
 

@@ -79,7 +79,8 @@ void StatisticsSnapshots::take_snapshots() {
   }
 }
 
-void StatisticsSnapshots::account_committed_steps(Workspace& workspace, std::span<const Step> steps, std::int64_t time_ns) {
+void StatisticsSnapshots::account_committed_steps(Workspace& workspace, std::span<const Step> steps,
+                                                  std::int64_t time_ns) {
   if (histories_.empty()) return;
   // Otherwise the commit of `workspace` could take snapshots that lack its changes.
   space_.state.begin_change();

@@ -84,7 +84,8 @@ Task<Facts> Participant::handle(AcquireRequest request) {
     if (request.release_from && !branch->prepared) branch->locks.release_from(*request.release_from);
     const TimePoint start_time = context_.scheduler.get_time() - request.age;
     for (const LockRequest& lock : request.locks) {
-      if (!branch->is_finished && !branch->prepared) co_await branch->locks.acquire_in_order(lock, start_time);
+      if (!branch->is_finished && !branch->prepared)
+        co_await branch->locks.acquire_in_order(lock, start_time);
     }
   } else if (const auto known = branches_.find(request.transaction); known != branches_.end()) {
     branch = known->second;

@@ -37,7 +37,9 @@ class Participant {
   [[nodiscard]] std::vector<ShardId> list_prepared_contributors(InodeId directory) const {
     return counts_.list_contributors(directory);
   }
-  Task<> wait_for_acknowledged_changes(InodeId directory) { return counts_.wait_for_acknowledged_changes(directory); }
+  Task<> wait_for_acknowledged_changes(InodeId directory) {
+    return counts_.wait_for_acknowledged_changes(directory);
+  }
 
   Task<Completion> handle(RecallRequest request);
   Task<Facts> handle(AcquireRequest request);

@@ -24,7 +24,8 @@ std::optional<InodeId> find_counted_directory(const Step& step) {
           return typed.directory;
         } else if constexpr (OneOf<TypedStep, ExtendPartStep, InstallResultsStep, AddResultSourcesStep,
                                    RecordResultStep, AddContributorStep, SetLayoutStep>) {
-          // A split or merge leaves the counters on their shards, and a gather includes prepared contributors.
+          // A split or merge leaves the counters on their shards, and a gather includes prepared
+          // contributors.
           return std::nullopt;
         } else {
           return any_directory;
@@ -47,7 +48,8 @@ void PreparedCounts::add_branch(const TransactionId& id, const std::shared_ptr<B
 
 void PreparedCounts::remove_branch(const TransactionId& id, std::span<const Step> steps) {
   for (const Step& step : steps) {
-    if (const std::optional<InodeId> directory = find_counted_directory(step)) branches_.erase({*directory, id});
+    if (const std::optional<InodeId> directory = find_counted_directory(step))
+      branches_.erase({*directory, id});
     if (const auto* addition = std::get_if<AddContributorStep>(&step)) {
       const auto count = contributors_.find({addition->directory, addition->contributor});
       if (--count->second == 0) contributors_.erase(count);
@@ -109,7 +111,8 @@ Task<> PreparedCounts::wait_for_branches(Branches branches) {
     std::vector<std::pair<Branch*, Router::Pending<Decision>>> calls;
     for (; next != branches.end() && std::ssize(calls) < max_inquiry_count; ++next) {
       const auto& [id, branch] = *next;
-      if (!branch->is_finished) calls.emplace_back(branch.get(), router_.call(id.coordinator, DecisionRequest{id}));
+      if (!branch->is_finished)
+        calls.emplace_back(branch.get(), router_.call(id.coordinator, DecisionRequest{id}));
     }
     for (const auto& [branch, call] : calls) {
       const Decision decision = co_await call;

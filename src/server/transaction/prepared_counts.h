@@ -22,7 +22,8 @@ class PreparedCounts {
       : context_(context), router_(router), state_(state), inquiry_delay_(inquiry_delay) {}
 
   /// `steps` are the prepared ones of `branch`.
-  void add_branch(const TransactionId& id, const std::shared_ptr<Branch>& branch, std::span<const Step> steps);
+  void add_branch(const TransactionId& id, const std::shared_ptr<Branch>& branch,
+                  std::span<const Step> steps);
   void remove_branch(const TransactionId& id, std::span<const Step> steps);
 
   /// Returns the shards that prepared transactions add to the contributors of `directory`.

@@ -328,7 +328,9 @@ bool Transaction::matches_prepared() {
 
 void Transaction::decide() {
   check(inputs_.is_complete(), "a transaction decides a plan that had all its inputs");
-  if (is_committed_) environment_.space.on_committed_steps(plan_.get_workspace(), plan_.get_local_steps(), plan_.get_time_ns());
+  if (is_committed_)
+    environment_.space.on_committed_steps(plan_.get_workspace(), plan_.get_local_steps(),
+                                          plan_.get_time_ns());
   plan_.get_workspace().commit();
   environment_.barrier.record_writes(client_, plan_.get_locks(), is_committed_ && predates_recovery_);
   if (has_last_agent_) {

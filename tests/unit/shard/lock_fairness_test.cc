@@ -73,5 +73,18 @@ TEST_F(LockFairnessTest, OnlyItsOwnersWriteEndsARenewedReservation) {
   EXPECT_TRUE(locker->is_finished());
 }
 
+// See the script lock_waiter_queue_stalls_shard.
+TEST_F(LockFairnessTest, NoWaiterRunsBeforeTheBreakOfALockHasCommitted) {
+  locker.reset();
+  store_holds({{ClientId{1}, Groups::link, true}});
+  const StartedTask first{barrier.clear(ClientId{2}, write_locks)};
+  const StartedTask second{barrier.clear(ClientId{4}, write_locks)};
+  server.scheduler.advance(2 * server.cluster_map.lease_duration);
+  EXPECT_EQ(server.counters.get("recall.explicit_lock_expired"), 1);
+  EXPECT_FALSE(first.is_finished() || second.is_finished());
+  shard.commit();
+  EXPECT_TRUE(first.is_finished() && second.is_finished());
+}
+
 }  // namespace
 }  // namespace fieldlock

@@ -34,6 +34,7 @@ TEST(LockHolderLimitTest, ASharedLockerBreaksTheOldestHoldsAfterOneLease) {
   server.scheduler.advance(server.cluster_map.lease_duration);
   EXPECT_FALSE(cleared.is_finished());
   server.scheduler.advance(server.cluster_map.lease_duration / 10);
+  shard.commit();
   EXPECT_TRUE(cleared.is_finished());
   EXPECT_FALSE(is_blocked(locker));
   holds = Workspace{shard.space}.read_holds(file, {.has_explicit_locks = true});

@@ -1,5 +1,7 @@
 #include <gtest/gtest.h>
 
+#include <list>
+
 #include "server/namespace/rows.h"
 #include "server/namespace/step_applier.h"
 #include "server/shard/read_service.h"
@@ -148,6 +150,69 @@ TEST_F(TwoPhaseCommitTest, AContributorWaitsForAPreparedNameButNotForAPreparedSp
   const StartedTask during_rename{gatherer.handle(ContributionRead{directory})};
   shard.commit();
   EXPECT_FALSE(during_rename.is_finished());
+}
+
+// See the script gathers_multiply_inquiries.
+TEST_F(TwoPhaseCommitTest, TheGathersOfAllDirectoriesShareTheirInquiries) {
+  constexpr std::uint64_t transaction_count = 1000;
+  constexpr std::uint64_t gather_count = 200;
+  router.update_leader(ShardId{1}, ServerId{0}, Term{1});
+  participant.set_inquiries_enabled(false);
+  for (std::uint64_t number = 1; number <= transaction_count; ++number)
+    participant.restore({ShardId{1}, Term{1}, number},
+                        {0, {}, {MoveLinkStep{InodeId{number}, 0, directory}}});
+  std::list<StartedTask<void>> gathers;
+  while (gathers.size() < gather_count)
+    gathers.emplace_back(participant.wait_for_acknowledged_changes(InodeId{2000 + gathers.size()}));
+  std::size_t inquiry_count = 0;
+  for (int round = 0; round < 100; ++round) {
+    server.scheduler.advance(1ms);
+    inquiry_count += answer_requests<DecisionRequest>(Decision::pending);
+  }
+  EXPECT_TRUE(std::ranges::all_of(gathers, &StartedTask<void>::is_finished));
+  EXPECT_LE(inquiry_count, 5 * transaction_count);
+}
+
+TEST_F(TwoPhaseCommitTest, AGatherDoesNotUseTheAnswerToAnEarlierInquiry) {
+  router.update_leader(ShardId{1}, ServerId{0}, Term{1});
+  participant.restore(id, {0, {}, {RemoveLinkStep{InodeId{10}}}});
+  std::list<StartedTask<void>> gathers;
+  while (gathers.size() < 20) gathers.emplace_back(participant.wait_for_acknowledged_changes(directory));
+  server.scheduler.advance(10ms);
+  const StartedTask later{participant.wait_for_acknowledged_changes(directory)};
+  EXPECT_GT(answer_requests<DecisionRequest>(Decision::pending), 0);
+  EXPECT_TRUE(gathers.front().is_finished());
+  server.scheduler.advance(10ms);
+  answer_requests<DecisionRequest>(Decision::commit);
+  EXPECT_FALSE(later.is_finished());
+  finish({{id}, Decision::commit});
+  EXPECT_TRUE(later.is_finished());
+}
+
+// See the script reused_sequence_crash. Version 0.2.0 could store such rows.
+TEST_F(TwoPhaseCommitTest, RestoredTransactionsThatContradictEachOtherFinish) {
+  const TransactionId other_id{ShardId{2}, Term{1}, 1};
+  const RecordResultStep result{.client = ClientId{1}, .sequence = 1, .epoch = 1};
+  const LockRequest foreign_lock{LockKey::for_part(directory, ShardId{1})};
+  for (const TransactionId& transaction : {id, other_id})
+    participant.restore(transaction, {0, {{part_key, LockMode::exclusive}, foreign_lock}, {result}});
+  const StartedTask copy{shard.space.prepared_results.wait_for_result(result.client, result.sequence)};
+  finish({{other_id}, Decision::commit});
+  EXPECT_FALSE(copy.is_finished());
+  finish({{id}, Decision::commit});
+  EXPECT_TRUE(copy.is_finished());
+  EXPECT_TRUE(participant.is_idle() && shard.locks.is_empty());
+  EXPECT_EQ(shard.space.results.get_row_count(), 1);
+}
+
+TEST_F(TwoPhaseCommitTest, ASecondDecisionDoesNotReplaceACommitThatIsBeingApplied) {
+  participant.restore(id, {0, {}, {ExtendPartStep{directory, {HashRange{}}}}});
+  shard.set_needs_io(true);
+  const StartedTask commit{participant.handle(FinishRequest{{id}, Decision::commit})};
+  const StartedTask abort{participant.handle(FinishRequest{{id}, Decision::abort})};
+  server.scheduler.advance(100ms);
+  EXPECT_TRUE(abort.is_finished() && participant.is_idle());
+  EXPECT_EQ(get_fragment_count(), 1);
 }
 
 TEST_F(TwoPhaseCommitTest, RepeatedRequestsApplyOnce) {

@@ -32,7 +32,8 @@ class ExplicitLockQueues::QueuePosition {  // NOLINT(cppcoreguidelines-special-m
   }
 
   [[nodiscard]] bool is_first() const {
-    return std::ranges::all_of(elements_, [this](const Element& element) { return element.queue->front() == this; });
+    return std::ranges::all_of(elements_,
+                               [this](const Element& element) { return element.queue->front() == this; });
   }
   [[nodiscard]] Future<> wait() { return wakeups_.wait(owner_.context_.scheduler); }
   void notify() { wakeups_.notify_all(); }

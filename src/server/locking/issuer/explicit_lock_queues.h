@@ -20,7 +20,8 @@ class ExplicitLockQueues {
   /// Only a write of the client ends its reservation. With ClientId{}, any write does.
   using ReservationKey = std::pair<InodeId, ClientId>;
 
-  ExplicitLockQueues(ServerContext context, ShardNamespace& space, PlanAdmission& admission) : context_(context), space_(space), admission_(admission) {}
+  ExplicitLockQueues(ServerContext context, ShardNamespace& space, PlanAdmission& admission)
+      : context_(context), space_(space), admission_(admission) {}
 
   /// Waits for the holds on `inode` that conflict with `locks`, and breaks them after one lease. It
   /// ends in a turn of the PlanAdmission.

@@ -16,7 +16,8 @@ void PlanAdmission::Turn::await_suspend(std::coroutine_handle<> waiter) {
   const auto [queue, is_new] = admission_.queues_.try_emplace(client_);
   if (is_new) admission_.order_.push_back(client_);
   queue->second.push_back(*this);
-  // Without other waiters the shard lacks budget or log space, so the new task suspends before it resumes one.
+  // Without other waiters the shard lacks budget or log space, so the new task suspends before it resumes
+  // one.
   if (admission_.tasks_.get_task_count() == 0) admission_.tasks_.spawn(admission_.resume_waiters());
 }
 

@@ -13,9 +13,9 @@
 namespace fieldlock {
 
 /// Bounds the work and the log space that the mutations of one shard take in one iteration of the event loop.
-/// The work queue admits a mutation once, at a fixed cost. But its plan may be large, and one event can end the
-/// waits of all mutations. So each plan is charged what it cost, and runs only while the shard has budget and
-/// log space. Otherwise it waits here, and the clients take turns.
+/// The work queue admits a mutation once, at a fixed cost. But its plan may be large, and one event can end
+/// the waits of all mutations. So each plan is charged what it cost, and runs only while the shard has budget
+/// and log space. Otherwise it waits here, and the clients take turns.
 class PlanAdmission {
  public:
   /// In the units of the WorkQueue.

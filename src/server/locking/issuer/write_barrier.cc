@@ -14,7 +14,8 @@ bool WriteBarrier::is_blocked(Workspace& workspace, ClientId client,
                                request.kept_permissions))
         return true;
     }
-    if (request.intent == LockIntent::recall_writer || space_.move_suspensions.is_blocked(request)) return true;
+    if (request.intent == LockIntent::recall_writer || space_.move_suspensions.is_blocked(request))
+      return true;
     if (!concerns_explicit_locks(request)) return false;
     const std::optional<InodeRow> row = workspace.read_inode(request.key.inode);
     if (!row) return false;
