@@ -66,4 +66,4 @@ def use_mount_after_replacement(deployment):
     check_condition(not any(error_names), f"the creates gave {error_names}")
 
 
-run_reproduction(use_mount_after_replacement, timeout_s=150)
+run_reproduction(use_mount_after_replacement)

@@ -47,4 +47,4 @@ def move_into_deep_directory(deployment):
     check_condition(stall_count == 0, f"the servers logged a stalled event loop {stall_count} times")
 
 
-run_reproduction(move_into_deep_directory, max_resident_mib=3072, timeout_s=150)
+run_reproduction(move_into_deep_directory, max_resident_mib=3072)

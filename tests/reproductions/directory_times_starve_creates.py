@@ -23,4 +23,4 @@ def send_set_times_calls(deployment):
     check_condition(max_create_s <= 3, f"the longest create in /out took {max_create_s} s")
 
 
-run_reproduction(send_set_times_calls, timeout_s=180)
+run_reproduction(send_set_times_calls)

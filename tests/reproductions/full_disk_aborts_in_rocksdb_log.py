@@ -56,4 +56,4 @@ def fill_repeatedly(deployment):
                     if exit_messages else f"the server runs after {round_count} rounds")
 
 
-run_reproduction(fill_repeatedly, timeout_s=180)
+run_reproduction(fill_repeatedly)

@@ -38,4 +38,4 @@ def stat_beside_renames(deployment):
                     f"unrelated file took {max_bystander_s} s, and the servers logged {stall_count} stalled loops")
 
 
-run_reproduction(stat_beside_renames, max_resident_mib=3072, timeout_s=150)
+run_reproduction(stat_beside_renames, max_resident_mib=3072)

@@ -64,4 +64,4 @@ def replace_all_servers(deployment):
         check_condition(result == "ok", f"{call.__name__} after the change: {result}")
 
 
-run_reproduction(replace_all_servers, timeout_s=150)
+run_reproduction(replace_all_servers)

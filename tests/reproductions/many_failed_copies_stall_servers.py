@@ -39,4 +39,4 @@ def run_steps(deployment):
         print(directory.name, "stalls:", (directory / "server.log").read_text().count("event loop is stalled"))
 
 
-run_reproduction(run_steps, timeout_s=400)
+run_reproduction(run_steps)

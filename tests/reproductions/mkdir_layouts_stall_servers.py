@@ -25,4 +25,4 @@ def send_mkdir_calls(deployment):
     check_condition(max_create_s <= 4, f"the longest create in another directory took {max_create_s} s")
 
 
-run_reproduction(send_mkdir_calls, timeout_s=180)
+run_reproduction(send_mkdir_calls)

@@ -80,4 +80,4 @@ def add_server(deployment):
                     f"{describe_disk(data_path)}")
 
 
-run_reproduction(add_server, timeout_s=240)
+run_reproduction(add_server)

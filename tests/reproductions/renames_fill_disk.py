@@ -75,4 +75,4 @@ def fill_disks(deployment):
     check_deletes(deployment, locations[1000:2000], "after a restart")
 
 
-run_reproduction(fill_disks, timeout_s=240)
+run_reproduction(fill_disks)

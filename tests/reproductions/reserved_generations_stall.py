@@ -56,4 +56,4 @@ def run_removal(deployment):
     check_condition(max(durations_s) <= 3, f"chmod batches of unrelated files that took over 1 s: {slow_durations_s}")
 
 
-run_reproduction(run_removal, timeout_s=150)
+run_reproduction(run_removal)

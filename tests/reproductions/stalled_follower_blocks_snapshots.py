@@ -66,4 +66,4 @@ def replace_stalled_server(deployment):
             subprocess.run(["fsfreeze", "--unfreeze", data_path])
 
 
-run_reproduction(replace_stalled_server, timeout_s=180)
+run_reproduction(replace_stalled_server)

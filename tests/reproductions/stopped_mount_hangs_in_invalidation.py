@@ -107,4 +107,4 @@ def run_steps(deployment):
                                                             else "each mount exited"))
 
 
-run_reproduction(run_steps, timeout_s=240)
+run_reproduction(run_steps)

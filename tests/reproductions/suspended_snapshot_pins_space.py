@@ -69,4 +69,4 @@ def delete_files(deployment):
     check_condition(result != "ENOSPC", f"after all files were deleted, a create returned {result}")
 
 
-run_reproduction(delete_files, timeout_s=150)
+run_reproduction(delete_files)
