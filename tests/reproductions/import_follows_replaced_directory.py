@@ -9,7 +9,7 @@ import signal
 import subprocess
 import sys
 
-from harness import CLI, capture_result, check_condition, fieldlock, run_as_user, run_reproduction
+from harness import CLI, MissedRaceError, capture_result, check_condition, fieldlock, run_as_user, run_reproduction
 
 IS_CONTROL = "--control" in sys.argv
 OUTSIDE_CONTENT = b"outside the source directory"
@@ -31,7 +31,7 @@ def replace_directory_during_import(deployment):
             pass
         process.send_signal(signal.SIGSTOP)
         if client.stat("/imported/job").file_count > 3000:
-            raise RuntimeError("the import was paused too late")
+            raise MissedRaceError("the import was paused too late")
         (source / "job").rename(deployment.root / "moved")
         if not IS_CONTROL:
             (source / "job").symlink_to(outside)

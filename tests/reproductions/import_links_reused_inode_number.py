@@ -11,7 +11,7 @@ import signal
 import subprocess
 import sys
 
-from harness import CLI, capture_result, check_condition, run_reproduction, wait_until
+from harness import CLI, MissedRaceError, capture_result, check_condition, run_reproduction, wait_until
 
 OLD_NAMES = ("old", "old.link")
 
@@ -45,7 +45,8 @@ def import_live_tree(deployment):
     assert wait_until(lambda: any(deployment.data_directory.glob("[0-9]*/*")), 30)
     assert wait_until(lambda: all((mount_path / "i/runs" / first_name / name).exists() for name in OLD_NAMES), 30)
     process.send_signal(signal.SIGSTOP)
-    assert not (mount_path / "i/runs" / last_name).exists(), "the import has already reached the last directory"
+    if (mount_path / "i/runs" / last_name).exists():
+        raise MissedRaceError("the import has already reached the last directory")
     if "--control" in sys.argv:
         os.link(parent_path / first_name / "old", disk_path / "kept")
     for name in OLD_NAMES:

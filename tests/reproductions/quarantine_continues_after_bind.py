@@ -11,7 +11,7 @@ import signal
 import subprocess
 import sys
 
-from harness import BASE_PORT, CLI, Deployment, capture_result, check_condition, run_reproduction
+from harness import BASE_PORT, CLI, Deployment, MissedRaceError, capture_result, check_condition, run_reproduction
 
 IS_CONTROL = "--control" in sys.argv
 
@@ -49,7 +49,7 @@ def bind_during_quarantine(deployment):
         # The command starts its worker threads after it has checked the directory's identity.
         while not (has_open_path(process.pid, data_directory) and len(os.listdir(f"/proc/{process.pid}/task")) > 4):
             if process.poll() is not None:
-                raise RuntimeError("the command ended before it could be paused")
+                raise MissedRaceError("the command ended before it could be paused")
         process.send_signal(signal.SIGSTOP)
     new_cluster = start_named_cluster(root, "new", BASE_PORT + 3)
     new_cluster.run_cli("restore", "-q", root / "tree.backup")

@@ -11,7 +11,7 @@ import subprocess
 import sys
 import time
 
-from harness import CLI, capture_result, check_condition, run_reproduction
+from harness import CLI, MissedRaceError, capture_result, check_condition, run_reproduction
 
 IS_CONTROL = "--control" in sys.argv
 FILE_COUNT = 6000
@@ -39,7 +39,7 @@ def resume_after_outage(deployment):
                     deployment.server_processes[server_id].send_signal(signal_number)
                 time.sleep(delay_s)
         if process.wait() == 0:
-            raise RuntimeError("the import was not interrupted")
+            raise MissedRaceError("the import was not interrupted")
         for _ in range(2):
             result = deployment.run_cli(*arguments, "--resume", "--data-directory", deployment.data_directory,
                                         check=False)

@@ -9,7 +9,7 @@ import os
 import sys
 import time
 
-from harness import check_condition, measure_duration_s, run_reproduction
+from harness import MissedRaceError, check_condition, measure_duration_s, run_reproduction
 
 IS_CONTROL = "--control" in sys.argv
 
@@ -28,7 +28,7 @@ def resume_after_overwrite(deployment):
         if measure_duration_s(deployment.run_cli, *arguments, source, f"/{destination_name}") < 0.9:
             break
     else:
-        raise RuntimeError("each of 5 imports took over 0.9 s")
+        raise MissedRaceError("each of 5 imports took over 0.9 s")
     time.sleep(2)
     (source / "state").write_bytes(b"version 2")
     result = deployment.run_cli(*arguments, "--resume", source, f"/{destination_name}", check=False)

@@ -11,7 +11,7 @@ import subprocess
 import sys
 import time
 
-from harness import CLI, capture_result, check_condition, count_successes, run_reproduction
+from harness import CLI, MissedRaceError, capture_result, check_condition, count_successes, run_reproduction
 
 IS_CONTROL = "--control" in sys.argv
 DIRECTORY_COUNT, FILE_COUNT = 900, 60
@@ -33,7 +33,7 @@ def count_kept_files(api, root, command):
         api.rename(source, f"{root}/keep")
     start_time = time.monotonic()
     if len(api.listdir(f"{root}/keep")) != FILE_COUNT:
-        raise RuntimeError("the command had entered the directory before the rename")
+        raise MissedRaceError("the command had entered the directory before the rename")
     process.wait()
     print(f"{command[0]} exited with {process.returncode}, {time.monotonic() - start_time:.2f} s after the rename")
     return len(api.listdir(f"{root}/keep"))

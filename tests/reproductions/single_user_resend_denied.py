@@ -10,7 +10,7 @@ Expected: the resend returns the first result, the inode of the file. With --con
 import sys
 import time
 
-from harness import capture_result, check_condition, fieldlock, run_reproduction
+from harness import MissedRaceError, capture_result, check_condition, fieldlock, run_reproduction
 
 
 def run_scenario(deployment):
@@ -35,7 +35,7 @@ def run_scenario(deployment):
                     pending_error = error
                     break
         else:
-            raise RuntimeError("no create was both unknown and applied")
+            raise MissedRaceError("no create was both unknown and applied")
         if "--control" not in sys.argv:
             admin.chmod("/inbox", 0o700)
         results = []
