@@ -92,25 +92,60 @@ OrError<> check_prerequisites(const ChangeOptions& options) {
   return {};
 }
 
+/// Refuses a change whose target would lack a quorum of the servers that answer or are added.
+OrError<> check_target_quorum(const std::filesystem::path& directory, const MembershipReplies& replies,
+                              const Membership& membership) {
+  auto configs = read_cluster_configs(directory);
+  if (!configs) return std::unexpected(configs.error());
+  ClusterMap& map = configs->current_map;
+  map.set_membership(membership);
+  // A server that joins may be started after the command.
+  const auto is_silent = [&](ServerId server) {
+    const auto answer = replies.answers.find(server);
+    return membership.placement.contains(server) && answer != replies.answers.end() && !answer->second;
+  };
+  const auto has_quorum = [&](const std::vector<ServerId>& voters) {
+    return 2 * std::ranges::count_if(voters, is_silent) < std::ssize(voters);
+  };
+  for (std::uint32_t index = 0; index <= map.shard_count; ++index) {
+    const auto shard = static_cast<ShardId>(index);
+    const std::vector<ServerId> voters = map.get_target_voters(shard);
+    // Without a current quorum, the command waits for the end of the outage.
+    if (has_quorum(voters) || !has_quorum(map.get_voters(shard))) continue;
+    std::vector<std::uint32_t> silent_ids;
+    for (const ServerId voter : voters) {
+      if (is_silent(voter)) silent_ids.push_back(std::to_underlying(voter));
+    }
+    return make_failure(
+        "the change would leave shards without a quorum, because these servers do not answer: {}; start, "
+        "replace or remove them first",
+        fmt::join(silent_ids, " "));
+  }
+  return {};
+}
+
 OrError<ChangeReport> commit_change(const ChangeOptions& options) {
   const auto lock = lock_membership_changes(options.directory);
   if (!lock) return std::unexpected(lock.error());
   const auto authority = read_authority_config(get_authority_config_path(options.directory));
   if (!authority) return std::unexpected(authority.error());
   if (auto checked = check_prerequisites(options); !checked) return std::unexpected(checked.error());
-  const auto base =
-      read_newest_membership(options.directory, StatusCall{}, BootClock::now() + first_contact_timeout);
-  if (!base) return std::unexpected(base.error());
-  const auto change = make_change(options, *base, *authority);
+  const auto replies =
+      refresh_membership(options.directory, StatusCall{}, BootClock::now() + first_contact_timeout);
+  if (!replies) return std::unexpected(replies.error());
+  const Membership& base = replies->newest;
+  const auto change = make_change(options, base, *authority);
   if (!change) return std::unexpected(change.error());
-  const auto expected = begin_change(*base, *change);
+  const auto expected = begin_change(base, *change);
   if (!expected) return std::unexpected(expected.error());
+  if (auto checked = check_target_quorum(options.directory, *replies, *expected); !checked)
+    return std::unexpected(checked.error());
   const auto committed = submit_change(options.directory, *change);
   if (!committed) return std::unexpected(committed.error());
   if (committed->servers != expected->servers || committed->target != expected->target)
     return make_failure("another change of membership came first; repeat the command after it");
   ChangeReport report{.membership = *committed};
-  for (std::size_t id = base->servers.size(); id < committed->servers.size(); ++id)
+  for (std::size_t id = base.servers.size(); id < committed->servers.size(); ++id)
     report.added_servers.push_back(static_cast<std::uint32_t>(id));
   return report;
 }

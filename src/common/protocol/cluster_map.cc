@@ -104,9 +104,13 @@ std::vector<ServerId> ClusterMap::get_outgoing_voters(ShardId shard) const {
   return place_shard(shard, membership.placement, membership.servers);
 }
 
-std::vector<ServerId> ClusterMap::get_learners(ShardId shard) const {
+std::vector<ServerId> ClusterMap::get_target_voters(ShardId shard) const {
   if (membership.phase != MembershipPhase::learning) return {};
-  std::vector<ServerId> learners = place_shard(shard, membership.target, membership.servers);
+  return place_shard(shard, membership.target, membership.servers);
+}
+
+std::vector<ServerId> ClusterMap::get_learners(ShardId shard) const {
+  std::vector<ServerId> learners = get_target_voters(shard);
   for (const ServerId voter : get_voters(shard)) std::erase(learners, voter);
   return learners;
 }

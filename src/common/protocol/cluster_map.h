@@ -54,6 +54,8 @@ struct ClusterMap {
   [[nodiscard]] std::vector<ServerId> get_voters(ShardId shard) const;
   /// Returns the previous voters of `shard` in the joint phase, and otherwise nothing.
   [[nodiscard]] std::vector<ServerId> get_outgoing_voters(ShardId shard) const;
+  /// Returns the future voters of `shard` in the learning phase, and otherwise nothing.
+  [[nodiscard]] std::vector<ServerId> get_target_voters(ShardId shard) const;
   /// Returns the future voters of `shard` that do not vote yet.
   [[nodiscard]] std::vector<ServerId> get_learners(ShardId shard) const;
   bool operator==(const ClusterMap&) const = default;

@@ -24,8 +24,9 @@ struct EntryRun {
     entries.push_back({record.term, record.payload ? std::move(record.payload) : share_bytes({})});
   }
 
+  /// Returns whether the entries contain `base`, or begin right after it.
   [[nodiscard]] bool continues(LogPosition base) const {
-    if (first_index > base.index + 1 || get_end_index() <= base.index + 1) return false;
+    if (first_index > base.index + 1 || get_end_index() <= base.index) return false;
     return first_index > base.index ? entries.front().term >= base.term
                                     : entries[base.index - first_index].term == base.term;
   }
@@ -33,8 +34,9 @@ struct EntryRun {
 
 }  // namespace
 
-std::map<ShardId, RaftState> recover_raft_states(RecoveredJournal journal, const RecoveredStore& store) {
+RecoveredLogs recover_raft_states(RecoveredJournal journal, const RecoveredStore& store) {
   std::map<ShardId, RaftState> states;
+  std::vector<ShardId> mismatched_shards;
   std::map<ShardId, EntryRun> runs;
   for (JournalRecord& record : journal.records) {
     std::visit(Overloaded{[&](EntryRecord& entry) { runs[entry.shard].apply(entry); },
@@ -48,12 +50,15 @@ std::map<ShardId, RaftState> recover_raft_states(RecoveredJournal journal, const
   for (const auto& [shard, position] : store) states[shard].log = RaftLog{{position.term, position.index}};
   for (auto& [shard, run] : runs) {
     RaftLog& log = states[shard].log;
-    if (!run.continues(log.get_base())) continue;
+    if (!run.continues(log.get_base())) {
+      mismatched_shards.push_back(shard);
+      continue;
+    }
     for (LogIndex index = log.get_base().index + 1; index < run.get_end_index(); ++index)
       log.append(std::move(run.entries[index - run.first_index]));
   }
   for (auto& [shard, state] : states) state.term = std::max(state.term, state.log.get_last_position().term);
-  return states;
+  return {std::move(states), std::move(mismatched_shards)};
 }
 
 }  // namespace fieldlock

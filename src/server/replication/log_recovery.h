@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <vector>
 
 #include "server/replication/raft/raft_host.h"
 #include "server/storage/journal.h"
@@ -8,9 +9,14 @@
 
 namespace fieldlock {
 
-/// Returns the term, vote and log of each shard that has durable state. Each log's base is the shard's stored
-/// position; entries that do not continue that position are dropped.
-[[nodiscard]] std::map<ShardId, RaftState> recover_raft_states(RecoveredJournal journal,
-                                                               const RecoveredStore& store);
+struct RecoveredLogs {
+  /// The term, vote and log of each shard that has durable state. A log's base is its stored position.
+  std::map<ShardId, RaftState> states;
+  /// The shards whose journal entries neither reach nor continue the stored position, so that the journal or
+  /// the store is old. Those entries are dropped, and a ResetRecord must precede any further ones.
+  std::vector<ShardId> mismatched_shards;
+};
+
+[[nodiscard]] RecoveredLogs recover_raft_states(RecoveredJournal journal, const RecoveredStore& store);
 
 }  // namespace fieldlock

@@ -45,8 +45,13 @@ class Replicator::Components {
         learner_(environment_, storage.membership_store,
                  std::bind_front(&Components::adopt_membership, this)),
         coordinator_(context, storage.store, learner_, [this] { return are_groups_settled(); }) {
-    configure_replicas(recover_raft_states(std::move(storage.recovered_journal), storage.recovered_store),
-                       storage.is_rebuilding);
+    RecoveredLogs logs = recover_raft_states(std::move(storage.recovered_journal), storage.recovered_store);
+    // Later entries would join the dropped ones in the journal, and the next start would drop them too.
+    for (const ShardId shard : logs.mismatched_shards) {
+      context.counters.record("replication.journal_mismatched");
+      environment_.journal.append(ResetRecord{shard});
+    }
+    configure_replicas(std::move(logs.states), storage.is_rebuilding);
     tick_timer_ = {context.scheduler, Duration{}, [this] { tick(); }};
   }
 

@@ -16,7 +16,8 @@ RaftState assign_membership(RaftState state, ServerContext context, ShardId shar
 
 RaftConfiguration make_raft_configuration(const ClusterMap& cluster_map, ShardId shard) {
   return {cluster_map.membership.version, cluster_map.get_voters(shard),
-          cluster_map.get_outgoing_voters(shard), cluster_map.get_learners(shard)};
+          cluster_map.get_outgoing_voters(shard), cluster_map.get_learners(shard),
+          cluster_map.get_target_voters(shard)};
 }
 
 ShardReplica::ShardReplica(ReplicaEnvironment& environment, ShardId shard, RaftState state)

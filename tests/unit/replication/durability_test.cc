@@ -57,6 +57,33 @@ TEST(DurabilityTest, PowerLossWithOneEmptyDiskLosesNothing) {
   EXPECT_GE(cluster.get_disk(0).shards.at(ShardId{0}).pairs.size(), 100);
 }
 
+// As tests/reproductions/old_journal_drops_later_entries.py.
+TEST(DurabilityTest, EntriesAfterAnOldJournalSurviveTheNextRestart) {
+  ReplicatorCluster cluster{{.replication = {.checkpoint_interval = 1h}}};
+  commit_entries(cluster, 5);
+  cluster.isolate_server(0);
+  for (int count = 0; count < 10; ++count) ASSERT_TRUE(cluster.get_process(0).try_propose(ShardId{0}));
+  cluster.run_for(2s);
+  const SimulatedDisk backup = cluster.get_disk(0);
+  cluster.heal_network();
+  cluster.get_environment().replication.checkpoint_interval = 1s;
+  restart_with_disk(cluster, 0, backup);
+  ASSERT_TRUE(cluster.run_until_balanced(10s));
+  cluster.run_for(3s);
+  cluster.get_environment().replication.checkpoint_interval = 1h;
+  restart_with_disk(cluster, 0, {backup.first_sequence, backup.records, cluster.get_disk(0).shards});
+  ASSERT_TRUE(cluster.run_until_balanced(10s));
+
+  cluster.crash_server(2);
+  commit_entries(cluster, 20);
+  cluster.crash_server(0);
+  restart_with_disk(cluster, 1, {});
+  cluster.start_server(0);
+  cluster.start_server(2);
+  ASSERT_TRUE(cluster.run_until_balanced(10s));
+  EXPECT_GT(cluster.get_count("replication.journal_mismatched"), 0);
+}
+
 TEST(DurabilityTest, RecoveryNeedsAQuorumOfUndamagedDisks) {
   for (std::size_t damaged_count = 1; damaged_count <= 3; ++damaged_count) {
     ReplicatorCluster cluster{small_checkpoints};

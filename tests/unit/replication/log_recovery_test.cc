@@ -12,7 +12,7 @@ JournalRecord make_entry(LogIndex index, std::uint64_t term) {
 }
 
 LogPosition recover_last_position(std::vector<JournalRecord> records, AppliedPosition position = {}) {
-  return recover_raft_states({1, std::move(records)}, {{shard, position}}).at(shard).log.get_last_position();
+  return recover_raft_states({1, std::move(records)}, {{shard, position}}).states.at(shard).log.get_last_position();
 }
 
 TEST(LogRecoveryTest, EntryOfAnotherTermTruncates) {
@@ -42,9 +42,22 @@ TEST(LogRecoveryTest, LatestVoteSurvivesReset) {
   const auto states = recover_raft_states({1,
                                            {VoteRecord{shard, Term{3}, ServerId{1}},
                                             VoteRecord{shard, Term{4}, ServerId{2}}, ResetRecord{shard}}},
-                                          {});
+                                          {}).states;
   EXPECT_EQ(states.at(shard).term, Term{4});
   EXPECT_EQ(states.at(shard).voted_for, ServerId{2});
+}
+
+TEST(LogRecoveryTest, ReportsEntriesFromAnotherInstantThanTheStore) {
+  const auto is_mismatched = [](std::vector<JournalRecord> records) {
+    return !recover_raft_states({1, std::move(records)}, {{shard, {5, Term{2}}}}).mismatched_shards.empty();
+  };
+  EXPECT_TRUE(is_mismatched({make_entry(4, 2)}));
+  EXPECT_TRUE(is_mismatched({make_entry(5, 1)}));
+  EXPECT_TRUE(is_mismatched({make_entry(5, 3), make_entry(6, 3)}));
+  EXPECT_TRUE(is_mismatched({make_entry(7, 2)}));
+  EXPECT_FALSE(is_mismatched({}));
+  EXPECT_FALSE(is_mismatched({make_entry(4, 2), make_entry(5, 2)}));
+  EXPECT_FALSE(is_mismatched({make_entry(6, 2)}));
 }
 
 }  // namespace

@@ -142,5 +142,27 @@ TEST_F(MembershipTest, DrainedServerResumes) {
   get_cluster().expect_convergence();
 }
 
+// As tests/reproductions/drain_with_server_down.py.
+TEST_F(MembershipTest, ChangeWithoutATargetQuorumStaysAmendable) {
+  start_cluster(3, 1);
+  get_cluster().crash_server(2);
+  begin_change({.drained_servers = {ServerId{1}}});
+  get_cluster().run_for(10s);
+  ASSERT_EQ(get_map().membership.phase, MembershipPhase::learning);
+  expect_commit();
+  complete_change({.resumed_servers = {ServerId{1}}, .removed_servers = {ServerId{2}}});
+  expect_commit();
+}
+
+// As tests/reproductions/membership_starves_behind_slow_disk.py.
+TEST_F(MembershipTest, ChangeCompletesBehindALearnerThatNeverCatchesUp) {
+  start_cluster(3, 1);
+  get_cluster().crash_server(2);
+  get_cluster().get_process(3).get_journal().get_device().get_options() = {500ms, 600ms};
+  begin_change({.added_servers = {{}}, .removed_servers = {ServerId{2}}});
+  EXPECT_TRUE(get_cluster().run_until([&] { return get_map().membership.phase == MembershipPhase::stable; }, 30s));
+  expect_commit();
+}
+
 }  // namespace
 }  // namespace fieldlock

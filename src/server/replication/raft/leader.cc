@@ -99,14 +99,25 @@ bool Leader::is_configuration_settled() const {
   const auto has_configuration = [&](ServerId server) {
     if (server == state_.self) return state_.log.get_durable_index() >= configuration_index_;
     const FollowerProgress& follower = *find_follower(server);
-    const bool was_caught_up = follower.is_confirmed && follower.phase != Phase::snapshot &&
-                               is_responsive(follower) &&
-                               get_time() < follower.caught_up_time + max_caught_up_age;
-    return (is_caught_up(follower) || was_caught_up) && follower.match_index >= configuration_index_ &&
+    return follower.is_confirmed && follower.phase != Phase::snapshot && is_responsive(follower) &&
+           follower.match_index >= configuration_index_ &&
            follower.configuration_version >= configuration.version;
   };
-  return is_established_ && configuration.has_quorum(has_configuration) &&
-         std::ranges::all_of(configuration.learners, has_configuration);
+  const auto can_commit = [&](ServerId server) {
+    return has_configuration(server) && (server == state_.self || is_keeping_up(*find_follower(server)));
+  };
+  // The joint phase cannot be amended, so it begins only if its quorums can commit.
+  return is_established_ && configuration.has_quorum(can_commit) &&
+         std::ranges::all_of(configuration.learners, has_configuration) &&
+         (configuration.target_voters.empty() ||
+          RaftConfiguration::has_majority(configuration.target_voters, can_commit));
+}
+
+bool Leader::is_keeping_up(const FollowerProgress& follower) const {
+  return is_caught_up(follower) || get_time() < follower.caught_up_time + max_caught_up_age ||
+         (follower.match_index >= state_.log.get_base().index &&
+          state_.log.get_byte_count(follower.match_index, state_.log.get_last_index()) <=
+              context_.pipeline.max_unacknowledged_bytes);
 }
 
 const FollowerProgress* Leader::find_follower(ServerId server) const {

@@ -37,7 +37,7 @@ class Leader {  // NOLINT(cppcoreguidelines-special-member-functions)
   [[nodiscard]] bool is_caught_up(ServerId server) const;
 
   /// Returns whether the next configuration may follow: a quorum has this one and every entry that an earlier
-  /// one may have committed, and all learners are caught up.
+  /// one may have committed, all learners have them too, and a majority of the target voters keeps up.
   [[nodiscard]] bool is_configuration_settled() const;
   /// Replaces the state's configuration. This server can vote in `configuration`.
   void reconfigure(RaftConfiguration configuration);
@@ -67,6 +67,8 @@ class Leader {  // NOLINT(cppcoreguidelines-special-member-functions)
 
   [[nodiscard]] TimePoint get_time() const { return context_.scheduler.get_time(); }
   [[nodiscard]] bool is_caught_up(const FollowerProgress& follower) const;
+  /// Returns whether a commit that needed `follower` would wait only briefly.
+  [[nodiscard]] bool is_keeping_up(const FollowerProgress& follower) const;
   [[nodiscard]] const FollowerProgress* find_follower(ServerId server) const;
   /// Returns the greatest value that a quorum has reached; only confirmed followers count.
   template <class Value>

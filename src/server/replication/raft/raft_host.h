@@ -62,6 +62,7 @@ struct RaftConfiguration {
   std::vector<ServerId> voters;           ///< In order of preference as leader.
   std::vector<ServerId> outgoing_voters;  ///< If there are any, a quorum also needs a majority of them.
   std::vector<ServerId> learners;         ///< They receive the log, and count toward no quorum.
+  std::vector<ServerId> target_voters;    ///< The voters of the next phase, while the membership is learning.
 
   /// Returns the voters, followed by the other outgoing voters.
   [[nodiscard]] std::vector<ServerId> get_all_voters() const {
@@ -83,10 +84,13 @@ struct RaftConfiguration {
   /// Returns whether the servers that satisfy `is_counted` form a quorum.
   template <class Predicate>
   [[nodiscard]] bool has_quorum(Predicate is_counted) const {
-    const auto has_majority = [&](const std::vector<ServerId>& servers) {
-      return std::cmp_greater(std::ranges::count_if(servers, is_counted), servers.size() / 2);
-    };
-    return has_majority(voters) && (outgoing_voters.empty() || has_majority(outgoing_voters));
+    return has_majority(voters, is_counted) &&
+           (outgoing_voters.empty() || has_majority(outgoing_voters, is_counted));
+  }
+
+  template <class Predicate>
+  static bool has_majority(const std::vector<ServerId>& servers, Predicate is_counted) {
+    return std::cmp_greater(std::ranges::count_if(servers, is_counted), servers.size() / 2);
   }
 
   static bool contains_server(const std::vector<ServerId>& servers, ServerId server) {
