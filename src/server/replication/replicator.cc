@@ -146,9 +146,11 @@ class Replicator::Components {
 
   [[nodiscard]] bool is_out_of_space() const { return environment_.is_out_of_space; }
 
+  [[nodiscard]] bool is_superseded() const { return environment_.is_superseded; }
+
   [[nodiscard]] bool is_rebuilding() const {
     return std::ranges::any_of(replicas_, [](const auto& replica) {
-      return replica->is_member() && replica->get_state().is_rebuilding();
+      return replica->is_member() && replica->get_state().is_rebuilding;
     });
   }
 
@@ -187,7 +189,7 @@ class Replicator::Components {
       if (ShardReplica* replica = replicas_by_shard_[index]) {
         replica->get_group().reconfigure(std::move(configuration));
       } else if (configuration.is_member(self_) || recovered_states.contains(shard)) {
-        recovered_states[shard].has_discarded_log = is_rebuilding;
+        recovered_states[shard].is_rebuilding = is_rebuilding;
         replicas_.push_back(
             std::make_unique<ShardReplica>(environment_, shard, std::move(recovered_states[shard])));
         replicas_by_shard_[index] = replicas_.back().get();
@@ -430,6 +432,8 @@ bool Replicator::is_hot_leader(ServerId server) const {
 bool Replicator::is_out_of_space() const { return components_->is_out_of_space(); }
 
 bool Replicator::is_rebuilding() const { return components_->is_rebuilding(); }
+
+bool Replicator::is_superseded() const { return components_->is_superseded(); }
 
 bool Replicator::is_confirmed() const { return components_->is_confirmed(); }
 

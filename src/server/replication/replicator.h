@@ -60,6 +60,8 @@ class Replicator {
   [[nodiscard]] bool is_out_of_space() const;
   /// Returns whether a shard of this server still lacks data that the server discarded as damaged.
   [[nodiscard]] bool is_rebuilding() const;
+  /// Returns whether another process with this server's id was confirmed after this one, which must then exit.
+  [[nodiscard]] bool is_superseded() const;
   /// See FollowerRanking::is_hot_leader.
   [[nodiscard]] bool is_hot_leader(ServerId server) const;
   [[nodiscard]] ReplicationMetrics get_metrics() const;

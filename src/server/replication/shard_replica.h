@@ -29,6 +29,7 @@ struct ReplicaEnvironment {
   bool has_leadership_changed = false;  ///< Since the last ServerStatus.
   DiskSpace disk_space;                 ///< Of this server, at the last tick.
   bool is_out_of_space = false;         ///< See Replicator::is_out_of_space.
+  bool is_superseded = false;  ///< See Replicator::is_superseded.
 
   /// Returns the uncheckpointed_bytes above which the server proposes no entries.
   [[nodiscard]] std::size_t get_max_backlog_bytes() const {
@@ -106,6 +107,7 @@ class ShardReplica final : public ShardLog, private RaftHost {
   void on_leadership_acquired() override;
   void on_leadership_lost() override;
   void on_progress() override;
+  void on_superseded() override { environment_.is_superseded = true; }
 
   ReplicaEnvironment& environment_;
   ShardId shard_;

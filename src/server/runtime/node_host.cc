@@ -1,6 +1,7 @@
 #include "server/runtime/node_host.h"
 
 #include <algorithm>
+#include <cstdlib>
 
 #include "common/base/prefaulted_heap.h"
 #include "common/base/thread_placement.h"
@@ -9,6 +10,17 @@
 #include "server/runtime/thread_plan.h"
 
 namespace fieldlock {
+namespace {
+
+/// fieldlockd.service does not restart after it, because the restarted process would supersede the other one.
+constexpr int superseded_exit_code = 3;
+
+[[noreturn]] void exit_as_superseded() {
+  log_error("another process with this server_id has joined the cluster since this one; exiting");
+  std::_Exit(superseded_exit_code);
+}
+
+}  // namespace
 
 NodeHost::LoopTransport::LoopTransport(NodeHost& owner, EventLoop& loop, LoopId id, const TlsContext& tls)
     : host(owner),
@@ -103,6 +115,7 @@ void NodeHost::start_loop(LoopId id) {
                               &counters.get("network.client_bytes_sent")};
   EventLoop& loop = transport.clients.get_loop();
   loop.set_flush_hook([this, id, &loop] {
+    if (id == peer_loop && node_.is_superseded()) exit_as_superseded();
     node_.record_iteration(id, loop.get_last_iteration_duration());
     node_.flush(id);
   });

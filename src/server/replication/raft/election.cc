@@ -4,16 +4,40 @@ namespace fieldlock {
 
 void Election::add_vote(ServerId server, Incarnation incarnation, const VoteResponse& response,
                         TimePoint receive_time) {
-  votes_[server] = {incarnation, response.is_confirmed, response.is_rebuilding};
+  votes_[server] = {incarnation, response.is_confirmed, response.is_rebuilding, response.stamp};
   lost_servers_.insert(response.lost_servers.begin(), response.lost_servers.end());
   contact_bound_ = std::max(contact_bound_, receive_time - subtract_drift(response.leader_contact_age));
 }
 
-bool Election::has_confirmed_quorum() const {
-  return state_.is_confirmed && state_.configuration.has_quorum([&](ServerId voter) {
-    const auto vote = votes_.find(voter);
-    return vote != votes_.end() && vote->second.is_confirmed;
-  });
+bool Election::has_confirmed_vote(ServerId voter) const {
+  const auto vote = votes_.find(voter);
+  return vote != votes_.end() && vote->second.is_confirmed &&
+         vote->second.stamp >= state_.known_stamps.get_stamp(voter);
+}
+
+bool Election::has_quorum_of_confirmed_votes() const {
+  return state_.configuration.has_quorum([&](ServerId voter) { return has_confirmed_vote(voter); });
+}
+
+bool Election::has_confirmed_quorum() const { return state_.is_confirmed && has_quorum_of_confirmed_votes(); }
+
+// Only a confirmed quorum is sure to know the newest stamps. Without one, every earlier stamp must be outdated.
+std::vector<ServerId> Election::list_voters_to_restamp() const {
+  if (has_confirmed_quorum()) return {};
+  std::vector<ServerId> voters = state_.configuration.get_all_voters();
+  if (has_quorum_of_confirmed_votes())
+    std::erase_if(voters, [&](ServerId voter) { return has_confirmed_vote(voter); });
+  return voters;
+}
+
+bool Election::is_won() const {
+  if (has_confirmed_quorum()) return true;
+  if (!is_unanimous()) return false;
+  return kind_ == ElectionKind::pre_vote ||
+         (is_restamped(state_.self) &&
+          (has_quorum_of_confirmed_votes() ||
+           std::ranges::all_of(state_.configuration.get_all_voters(),
+                               [&](ServerId voter) { return is_restamped(voter); })));
 }
 
 bool Election::is_unanimous() const {

@@ -9,16 +9,18 @@ namespace fieldlock {
 
 /// Counts the votes of one pre-vote or election. A confirmed candidate wins with a quorum of confirmed
 /// voters. Any candidate wins a recovery election with the vote of every voter that is not declared lost,
-/// if a quorum of them is not rebuilding.
+/// if a quorum of them is not rebuilding. Its request gives new stamps to the voters that it will confirm.
 class Election {
  public:
   struct Vote {
     Incarnation incarnation{};
     bool is_confirmed = false;
     bool is_rebuilding = false;
+    ConfirmationStamp stamp;
   };
 
-  Election(const RaftState& state, Term term, ElectionKind kind) : state_(state), term_(term), kind_(kind) {}
+  Election(const RaftState& state, Term term, ElectionKind kind, std::vector<ServerId> restamped_voters)
+      : state_(state), term_(term), kind_(kind), restamped_voters_(std::move(restamped_voters)) {}
 
   [[nodiscard]] Term get_term() const { return term_; }
   [[nodiscard]] ElectionKind get_kind() const { return kind_; }
@@ -34,7 +36,12 @@ class Election {
 
   [[nodiscard]] bool has_confirmed_quorum() const;
   [[nodiscard]] bool is_unanimous() const;
-  [[nodiscard]] bool is_won() const { return has_confirmed_quorum() || is_unanimous(); }
+  [[nodiscard]] bool is_won() const;
+  /// Returns the voters that need new stamps in the election that follows this won pre-vote.
+  [[nodiscard]] std::vector<ServerId> list_voters_to_restamp() const;
+  [[nodiscard]] bool is_restamped(ServerId voter) const {
+    return RaftConfiguration::contains_server(restamped_voters_, voter);
+  }
   /// Returns whether the election is won only because voters are declared lost.
   [[nodiscard]] bool excludes_lost_voters() const {
     return !has_confirmed_quorum() && is_unanimous() &&
@@ -42,9 +49,14 @@ class Election {
   }
 
  private:
+  [[nodiscard]] bool has_confirmed_vote(ServerId voter) const;
+  /// As has_confirmed_quorum, but the candidate may be unconfirmed.
+  [[nodiscard]] bool has_quorum_of_confirmed_votes() const;
+
   const RaftState& state_;
   Term term_;
   ElectionKind kind_;
+  std::vector<ServerId> restamped_voters_;
   std::map<ServerId, Vote> votes_;
   std::set<ServerId> lost_servers_;
   std::set<ServerId> required_servers_;

@@ -6,10 +6,17 @@ void Follower::handle_append(AppendRequest request, bool is_paused) {
   check(request.term == state_.term, "a follower accepts entries only from the leader of its term");
   response_.send_time = request.send_time;
   response_.generation = request.generation;
+  if (request.known_stamps) {
+    state_.merge_stamps(*request.known_stamps, context_.host);
+    stamp_version_ = request.stamp_version;
+    response_.newer_stamps = state_.known_stamps.list_newer_entries(*request.known_stamps);
+  }
+  response_.stamp_version = stamp_version_ == request.stamp_version ? stamp_version_ : 0;
   // An earlier incarnation may have acknowledged the leader's configuration.
   if (request.confirmation && request.confirmation->incarnation == state_.incarnation &&
+      response_.stamp_version != 0 &&
       state_.configuration.version >= request.configuration_version)
-    confirmation_index_ = request.confirmation->index;
+    confirmation_ = request.confirmation;
   if (is_paused) {
     response_.outcome = AppendOutcome::paused;
     response_.probe_index = std::min(request.previous.index, state_.log.get_last_index());
@@ -107,12 +114,13 @@ LogIndex Follower::get_match_index() const {
 void Follower::respond(bool is_urgent) {
   response_.term = state_.term;
   response_.match_index = get_match_index();
-  if (!state_.is_confirmed && !is_diverged_ && confirmation_index_ &&
-      response_.match_index >= *confirmation_index_) {
-    state_.is_confirmed = true;
+  if (!state_.is_confirmed && !is_diverged_ && confirmation_ && response_.match_index >= confirmation_->index &&
+      confirmation_->stamp == state_.known_stamps.get_stamp(state_.self)) {
+    state_.accept_confirmation();
     context_.counters.record("raft.confirmed");
   }
   response_.is_confirmed = state_.is_confirmed;
+  response_.stamp = state_.stamp;
   response_.configuration_version = state_.configuration.version;
   context_.host.send(leader_, response_, is_urgent);
 }

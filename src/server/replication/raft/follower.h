@@ -39,7 +39,8 @@ class Follower {
   AppendResponse response_;
   LogIndex verified_index_ = 0;  ///< The log is known to equal the leader's up to here.
   LogIndex eager_index_ = 0;     ///< The leader awaits the acknowledgement of the entries up to here.
-  std::optional<LogIndex> confirmation_index_;
+  std::optional<Confirmation> confirmation_;
+  std::uint64_t stamp_version_ = 0;  ///< Of the latest stamps that the leader has sent.
   bool is_diverged_ = false;
 };
 

@@ -48,8 +48,9 @@ Leader::Leader(const RaftContext& context, RaftState& state, const Election& ele
   update_followers();
   for (FollowerProgress& follower : followers_) {
     const auto vote = election.get_votes().find(follower.server);
-    if (vote == election.get_votes().end() || !election.is_unanimous()) continue;
+    if (vote == election.get_votes().end() || !election.is_restamped(follower.server)) continue;
     follower.incarnation = vote->second.incarnation;
+    follower.issued_stamp = ConfirmationStamp{state_.term, 0};
     follower.confirmation_index = no_op_index_;
     follower.is_confirmable = true;
   }
@@ -244,9 +245,11 @@ void Leader::send_append(FollowerProgress& follower, AppendMode mode, std::vecto
                         .commit_index = state_.commit_index,
                         .last_index = log.get_last_index(),
                         .replicated_index = state_.replicated_index,
-                        .configuration_version = state_.configuration.version};
-  if (!follower.is_confirmed && follower.is_confirmable)
-    request.confirmation = Confirmation{follower.incarnation, follower.confirmation_index};
+                        .configuration_version = state_.configuration.version,
+                        .stamp_version = stamp_version_};
+  if (follower.stamp_version != stamp_version_) request.known_stamps = state_.known_stamps.get_entries();
+  if (!follower.is_confirmed && follower.is_confirmable && follower.issued_stamp)
+    request.confirmation = {follower.incarnation, follower.confirmation_index, *follower.issued_stamp};
   context_.host.send(follower.server, std::move(request), mode != AppendMode::lazy);
 }
 
@@ -277,7 +280,10 @@ void Leader::handle_response(ServerId server, Incarnation incarnation, const App
   follower.last_response_time = get_time();
   follower.match_index = response.match_index;
   follower.configuration_version = response.configuration_version;
-  follower.is_confirmed = response.is_confirmed && response.send_time >= configuration_time_;
+  follower.is_confirmed =
+      response.is_confirmed && response.stamp_version != 0 && response.send_time >= configuration_time_;
+  update_stamps(follower, response);
+  if (!state_.is_confirmed) return;
   if (follower.is_confirmed) follower.contact_time = std::max(follower.contact_time, response.send_time);
   if (response.generation == follower.generation) update_phase(follower, response);
   if (is_caught_up(follower)) follower.caught_up_time = get_time();
@@ -293,6 +299,33 @@ void Leader::reset_incarnation(FollowerProgress& follower, Incarnation incarnati
   follower.incarnation = incarnation;
   follower.contact_time = TimePoint::min();
   follower.caught_up_time = TimePoint::min();
+  follower.issued_stamp.reset();
+  restart_confirmation(follower);
+}
+
+void Leader::update_stamps(FollowerProgress& follower, const AppendResponse& response) {
+  StampTable& stamps = state_.known_stamps;
+  const auto discount_if_superseded = [&](FollowerProgress& other) {
+    if (other.stamp < stamps.get_stamp(other.server)) other.is_confirmed = false;
+  };
+  follower.stamp = response.stamp;
+  follower.stamp_version = response.stamp_version;
+  if (state_.merge_stamps(response.newer_stamps, context_.host)) {
+    ++stamp_version_;
+    std::ranges::for_each(followers_, discount_if_superseded);
+  }
+  discount_if_superseded(follower);
+  if (response.is_confirmed) {
+    if (stamps.merge_entry({follower.server, response.stamp, true})) ++stamp_version_;
+  } else if (follower.issued_stamp != stamps.get_stamp(follower.server)) {
+    // Each later request carries the stamp, so the quorum that makes the follower confirmable knows it.
+    follower.issued_stamp = ConfirmationStamp{state_.term, ++stamp_version_};
+    stamps.merge_entry({follower.server, *follower.issued_stamp});
+    restart_confirmation(follower);
+  }
+}
+
+void Leader::restart_confirmation(FollowerProgress& follower) {
   follower.is_confirmable = false;
   follower.confirmation_index = state_.log.get_last_index();
   follower.first_response_time = get_time();

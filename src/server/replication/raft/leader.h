@@ -46,6 +46,7 @@ class Leader {  // NOLINT(cppcoreguidelines-special-member-functions)
   /// Sends the proposed entries.
   void flush();
   void send_heartbeats();
+  /// The caller ends this role if the response has ended the leader's own confirmation.
   void handle_response(ServerId server, Incarnation incarnation, const AppendResponse& response);
   /// Recomputes the commit index and the quorum contact time, and reports progress to the host.
   void update_quorum();
@@ -80,6 +81,9 @@ class Leader {  // NOLINT(cppcoreguidelines-special-member-functions)
   void send_entries(FollowerProgress& follower);
   void send_append(FollowerProgress& follower, AppendMode mode, std::vector<LogEntry> entries = {});
   void reset_incarnation(FollowerProgress& follower, Incarnation incarnation);
+  /// Merges the stamps of `response`, and issues one for an unconfirmed `follower`.
+  void update_stamps(FollowerProgress& follower, const AppendResponse& response);
+  void restart_confirmation(FollowerProgress& follower);
   void update_phase(FollowerProgress& follower, const AppendResponse& response);
   bool update_commit_index();
   bool update_contact_time();
@@ -91,6 +95,7 @@ class Leader {  // NOLINT(cppcoreguidelines-special-member-functions)
   RaftState& state_;
   std::vector<FollowerProgress> followers_;  ///< In the order of the ranking at `ranking_version_`.
   std::uint64_t ranking_version_ = 0;
+  std::uint64_t stamp_version_ = 1;  ///< Rises with each change of the known stamps.
   LogIndex no_op_index_;
   LogIndex configuration_index_;  ///< The last index when this leader began to use the configuration.
   TimePoint configuration_time_ = TimePoint::min();  ///< Of the latest call of reconfigure.

@@ -52,7 +52,7 @@ void RaftGroup::receive(ServerId server, Incarnation incarnation, RaftMessage me
   std::visit(
       Overloaded{[&](AppendRequest& request) { handle_append_request(server, std::move(request)); },
                  [&](AppendResponse& response) { handle_append_response(server, incarnation, response); },
-                 [&](VoteRequest& request) { handle_vote_request(server, request); },
+                 [&](VoteRequest& request) { handle_vote_request(server, incarnation, request); },
                  [&](VoteResponse& response) { handle_vote_response(server, incarnation, response); },
                  [&](TransferRequest& request) { handle_transfer_request(server, request); },
                  [&](TermNotice& notice) {
@@ -85,6 +85,7 @@ void RaftGroup::handle_append_response(ServerId server, Incarnation incarnation,
                                        const AppendResponse& response) {
   if (!leader_ || response.term != state_.term) return;
   leader_->handle_response(server, incarnation, response);
+  if (!state_.is_confirmed) return end_role();
   schedule_transfer();
 }
 

@@ -15,13 +15,17 @@ bool RaftGroup::is_bound_by_promise(const VoteRequest& request) const {
          (leader_ || get_time() < leader_contact_time_ + context_.timing.promise_duration);
 }
 
-VoteResponse RaftGroup::make_vote_response(Term election_term, ElectionKind kind, bool is_granted) const {
+VoteResponse RaftGroup::make_vote_response(Incarnation candidate_incarnation, Term election_term, ElectionKind kind, bool is_granted) const {
   return {state_.term,   election_term,         kind,
           is_granted,    state_.is_confirmed,   get_time() - leader_contact_time_,
-          lost_servers_, state_.is_rebuilding()};
+          lost_servers_, state_.is_rebuilding, candidate_incarnation, state_.stamp, state_.known_stamps.get_entries()};
 }
 
-void RaftGroup::handle_vote_request(ServerId server, const VoteRequest& request) {
+void RaftGroup::restamp_voters(const std::vector<ServerId>& voters) {
+  for (const ServerId voter : voters) state_.merge_stamps({{voter, {state_.term, 0}}}, context_.host);
+}
+
+void RaftGroup::handle_vote_request(ServerId server, Incarnation incarnation, const VoteRequest& request) {
   const bool is_pre_vote = request.kind == ElectionKind::pre_vote;
   // A vote is never repeated: a candidate with an old disk may already have led this term.
   const bool is_term_open =
@@ -31,18 +35,19 @@ void RaftGroup::handle_vote_request(ServerId server, const VoteRequest& request)
                           request.last_position >= state_.log.get_last_position();
   if (is_pre_vote || !is_granted) {
     if (is_granted) yield_to_better_candidate(server, request.last_position);
-    context_.host.send(server, make_vote_response(request.term, request.kind, is_granted), true);
+    context_.host.send(server, make_vote_response(incarnation, request.term, request.kind, is_granted), true);
     return;
   }
   check(request.term > state_.term || (!leader_ && !follower_),
         "no vote is granted in a term whose leader is known");
   enter_term(request.term, server);
+  restamp_voters(request.restamped_voters);
   set_election_deadline(get_time() + context_.timing.ballot_duration + get_preference_delay());
   context_.host.request_sync();
-  context_.host.call_when_synced([this, server, term = request.term, kind = request.kind] {
+  context_.host.call_when_synced([this, server, incarnation, term = request.term, kind = request.kind] {
     if (state_.term != term) return;
     reset_election_timeout();
-    context_.host.send(server, make_vote_response(term, kind, true), true);
+    context_.host.send(server, make_vote_response(incarnation, term, kind, true), true);
   });
 }
 
@@ -68,8 +73,9 @@ void RaftGroup::handle_vote_response(ServerId server, Incarnation incarnation, c
   }
   if (!election_ || election_->get_term() != response.election_term ||
       election_->get_kind() != response.kind || get_time() >= ballot_deadline_ ||
-      !state_.configuration.can_vote(server))
+      response.candidate_incarnation != state_.incarnation || !state_.configuration.can_vote(server))
     return;
+  state_.merge_stamps(response.known_stamps, context_.host);
   if (response.is_granted) {
     election_->add_vote(server, incarnation, response, get_time());
     conclude_election();
@@ -88,31 +94,32 @@ void RaftGroup::start_pre_vote() {
   request_votes(Term{std::to_underlying(state_.term) + 1}, ElectionKind::pre_vote, true);
 }
 
-void RaftGroup::start_election(ElectionKind kind, bool may_exclude_lost_voters) {
+void RaftGroup::start_election(ElectionKind kind, bool may_exclude_lost_voters, std::vector<ServerId> restamped_voters) {
   const Term term{std::to_underlying(state_.term) + (may_exclude_lost_voters ? lost_voter_term_gap : 1)};
   context_.counters.record("raft.election_started");
   enter_term(term, state_.self);
   set_election_deadline(TimePoint::max());
   context_.host.request_sync();
-  context_.host.call_when_synced([this, term, kind, may_exclude_lost_voters] {
+  context_.host.call_when_synced([this, term, kind, may_exclude_lost_voters, voters = std::move(restamped_voters)] {
     if (election_deadline_ == TimePoint::max())
       set_election_deadline(get_time() + context_.timing.ballot_duration);
     if (state_.term == term && state_.voted_for == state_.self)
-      request_votes(term, kind, may_exclude_lost_voters);
+      request_votes(term, kind, may_exclude_lost_voters, voters);
   });
 }
 
-void RaftGroup::request_votes(Term term, ElectionKind kind, bool may_exclude_lost_voters) {
+void RaftGroup::request_votes(Term term, ElectionKind kind, bool may_exclude_lost_voters, const std::vector<ServerId>& restamped_voters) {
   if (!state_.configuration.can_vote(state_.self)) return;
-  Election& election = election_.emplace(state_, term, kind);
+  restamp_voters(restamped_voters);
+  Election& election = election_.emplace(state_, term, kind, restamped_voters);
   ballot_deadline_ = get_time() + context_.timing.ballot_duration;
   for (const ServerId voter : state_.configuration.get_all_voters()) {
     if (!may_exclude_lost_voters) election.require_vote(voter);
     if (voter != state_.self)
       context_.host.send(
-          voter, VoteRequest{term, kind, state_.log.get_last_position(), state_.configuration.version}, true);
+          voter, VoteRequest{term, kind, state_.log.get_last_position(), state_.configuration.version, restamped_voters}, true);
   }
-  election.add_vote(state_.self, state_.incarnation, make_vote_response(term, kind, true), get_time());
+  election.add_vote(state_.self, state_.incarnation, make_vote_response(state_.incarnation, term, kind, true), get_time());
   conclude_election();
 }
 
@@ -120,7 +127,7 @@ void RaftGroup::conclude_election() {
   if (!election_ || !election_->is_won()) return;
   const bool excludes_lost_voters = election_->excludes_lost_voters();
   if (election_->get_kind() == ElectionKind::pre_vote) {
-    start_election(ElectionKind::vote, excludes_lost_voters);
+    start_election(ElectionKind::vote, excludes_lost_voters, election_->list_voters_to_restamp());
     return;
   }
   if (excludes_lost_voters) context_.counters.record("raft.lost_voters_excluded");
@@ -128,7 +135,7 @@ void RaftGroup::conclude_election() {
                                                              : "raft.recovery_election_won");
   check(election_->get_term() == state_.term && !leader_ && !follower_,
         "an election is won in the current term, which has no other leader");
-  state_.is_confirmed = true;
+  state_.accept_confirmation();
   leader_ = std::make_unique<Leader>(context_, state_, *election_);
   election_.reset();
   set_election_deadline(TimePoint::max());

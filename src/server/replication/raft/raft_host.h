@@ -43,6 +43,8 @@ class RaftHost {  // NOLINT(cppcoreguidelines-special-member-functions)
   virtual void on_leadership_lost() = 0;
   /// Between those two events, the commit index or the quorum contact time advanced.
   virtual void on_progress() = 0;
+  /// Another process with this server's id was confirmed after this one.
+  virtual void on_superseded() = 0;
 };
 
 struct RaftContext {
@@ -110,10 +112,31 @@ struct RaftState {
   LogIndex replicated_index = 0;  ///< Every voter is known to hold the log up to here.
   /// Whether this incarnation is known to hold everything that an earlier one may have acknowledged.
   bool is_confirmed = false;
-  /// Whether an earlier incarnation's log is known to be lost, because its files were damaged.
-  bool has_discarded_log = false;
+  /// Whether an earlier incarnation's log is known to be lost, and this one has not been confirmed yet.
+  bool is_rebuilding = false;
+  ConfirmationStamp stamp;  ///< Of this incarnation's latest confirmation.
+  StampTable known_stamps;
 
-  [[nodiscard]] bool is_rebuilding() const { return has_discarded_log && !is_confirmed; }
+  /// Confirms this incarnation with the newest stamp of its server.
+  void accept_confirmation() {
+    is_confirmed = true;
+    is_rebuilding = false;
+    stamp = known_stamps.get_stamp(self);
+    known_stamps.merge_entry({self, stamp, true});
+  }
+
+  /// Returns whether any of `entries` was new. A newer stamp of this server ends its confirmation.
+  bool merge_stamps(const std::vector<ServerStamp>& entries, RaftHost& host) {
+    bool has_changed = false;
+    for (const ServerStamp& entry : entries) {
+      has_changed |= known_stamps.merge_entry(entry);
+      if (entry.server != self || entry.stamp <= stamp) continue;
+      is_confirmed = false;
+      // A stamp that nobody accepted may have been issued for the delayed message of a dead process.
+      if (entry.is_accepted && stamp != ConfirmationStamp{}) host.on_superseded();
+    }
+    return has_changed;
+  }
 
   [[nodiscard]] std::size_t get_quorum_size() const { return (configuration.voters.size() / 2) + 1; }
 

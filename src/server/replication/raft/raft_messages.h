@@ -9,6 +9,7 @@
 #include "common/base/bytes.h"
 #include "common/base/clock.h"
 #include "common/base/ids.h"
+#include "server/replication/raft/stamp_table.h"
 
 namespace fieldlock {
 
@@ -36,6 +37,8 @@ struct VoteRequest {
   ElectionKind kind = ElectionKind::pre_vote;
   LogPosition last_position;
   std::uint64_t configuration_version = 0;
+  /// In a recovery election, the voters that get a new stamp. The winner confirms them.
+  std::vector<ServerId> restamped_voters;
 };
 
 struct VoteResponse {
@@ -48,6 +51,9 @@ struct VoteResponse {
   Duration leader_contact_age{};
   std::vector<ServerId> lost_servers;  ///< Those that an operator has declared lost at the voter.
   bool is_rebuilding = false;          ///< See RaftState.
+  Incarnation candidate_incarnation{};  ///< Two processes with one id may both be candidates.
+  ConfirmationStamp stamp;  ///< The voter's own.
+  std::vector<ServerStamp> known_stamps;
 };
 
 enum class AppendMode : std::uint8_t {
@@ -61,6 +67,7 @@ enum class AppendMode : std::uint8_t {
 struct Confirmation {
   Incarnation incarnation{};
   LogIndex index = 0;
+  ConfirmationStamp stamp;
 };
 
 struct AppendRequest {
@@ -75,6 +82,8 @@ struct AppendRequest {
   LogIndex replicated_index = 0;  ///< Every voter holds the log up to here.
   std::optional<Confirmation> confirmation;
   std::uint64_t configuration_version = 0;
+  std::uint64_t stamp_version = 0;  ///< Of the leader's stamps; it begins at 1 in each term.
+  std::optional<std::vector<ServerStamp>> known_stamps;  ///< Absent if the follower has `stamp_version`.
 };
 
 enum class AppendOutcome : std::uint8_t {
@@ -95,6 +104,9 @@ struct AppendResponse {
   LogIndex match_index = 0;  ///< The follower durably holds the leader's log up to here.
   bool is_confirmed = false;
   std::uint64_t configuration_version = 0;  ///< The follower's.
+  ConfirmationStamp stamp;  ///< The follower's own.
+  std::uint64_t stamp_version = 0;  ///< That of the request, or 0 if the follower lacks those stamps.
+  std::vector<ServerStamp> newer_stamps;  ///< Those that the follower knows and the leader lacked.
 };
 
 /// The leader of `term` has stepped down, and asks the receiver to start an election at once.

@@ -292,6 +292,8 @@ std::uint32_t Node::get_request_epoch() const { return components_->mesh.get_req
 
 bool Node::has_stalled_loop() const { return components_->watchdog.has_stalled_loop(); }
 
+bool Node::is_superseded() const { return components_->replicator.is_superseded(); }
+
 StatusResult Node::get_status() { return components_->get_status(); }
 
 void Node::collect_metrics(std::move_only_function<void(NodeMetrics)> on_metrics) {

@@ -75,6 +75,8 @@ class Node {
   [[nodiscard]] std::uint64_t get_sent_message_count() const;
   [[nodiscard]] std::uint32_t get_request_epoch() const;
   [[nodiscard]] bool has_stalled_loop() const;
+  /// See Replicator::is_superseded.
+  [[nodiscard]] bool is_superseded() const;
   /// Returns the status without counters.
   [[nodiscard]] StatusResult get_status();
   /// `on_metrics` runs when every loop has answered.
