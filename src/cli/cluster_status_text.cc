@@ -50,11 +50,11 @@ std::string format_storage_warnings(const ClusterStatus& status) {
       format_flagged_servers(status, &ServerReport::is_out_of_space,
                              "These servers refuse growth with ENOSPC (delete files or add disk space)") +
       format_flagged_servers(status, &ServerReport::is_rebuilding,
-                             "These servers are rebuilding after damage to their data");
+                             "These servers are rebuilding after damage to their data, or its loss");
   if (status.get_serving_shard_count() < status.shard_count &&
       std::ranges::count_if(status.servers, &ServerReport::is_rebuilding) > status.failure_tolerance) {
     text +=
-        "A shard does not recover while most of its copies are damaged. See \"Damaged data\" in "
+        "A shard does not recover while most of its copies are damaged or lost. See \"Damaged data\" in "
         "guide/operations.md.\n";
   }
   return text;

@@ -9,6 +9,7 @@
 
 #include "cli/cluster/certificates.h"
 #include "common/config/files.h"
+#include "common/config/first_start_marker.h"
 #include "common/config/membership_file.h"
 #include "common/net/listener.h"
 #include "common/net/random_seed.h"
@@ -55,6 +56,10 @@ OrError<> write_server_directory(const std::filesystem::path& cluster_directory,
   if (auto created = create_directory_tree(directory); !created) return created;
   if (auto serial = record_certificate(cluster_directory, config.credentials.certificate); !serial)
     return std::unexpected(serial.error());
+  // The repetition of an interrupted command may find a server that has already run.
+  if (!is_present(get_server_config_path(directory))) {
+    if (auto written = write_first_start_marker(directory); !written) return written;
+  }
   return write_server_config(get_server_config_path(directory), config);
 }
 
@@ -267,6 +272,11 @@ OrError<> update_cluster_files(const std::filesystem::path& cluster_directory, c
     if (auto written = write_added_server(cluster_directory, config, *address, membership); !written)
       return written;
     client.servers.push_back(*address);
+  }
+  // The servers that hold shards have run, so a copy of their directories must not pass for a new server.
+  for (const ServerId server : membership.placement.servers) {
+    const auto directory = get_server_directory(cluster_directory, std::to_underlying(server));
+    if (auto deleted = delete_first_start_marker(directory); !deleted) return deleted;
   }
   if (client != configs.client) {
     if (auto written = write_client_config(get_client_config_path(cluster_directory), client); !written)

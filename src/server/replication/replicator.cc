@@ -44,14 +44,15 @@ class Replicator::Components {
         snapshot_receiver_(environment_, checkpointer_, storage.store),
         learner_(environment_, storage.membership_store,
                  std::bind_front(&Components::adopt_membership, this)),
-        coordinator_(context, storage.store, learner_, [this] { return are_groups_settled(); }) {
+        coordinator_(context, storage.store, learner_, [this] { return are_groups_settled(); }),
+        has_lost_data_(storage.is_rebuilding) {
     RecoveredLogs logs = recover_raft_states(std::move(storage.recovered_journal), storage.recovered_store);
     // Later entries would join the dropped ones in the journal, and the next start would drop them too.
     for (const ShardId shard : logs.mismatched_shards) {
       context.counters.record("replication.journal_mismatched");
       environment_.journal.append(ResetRecord{shard});
     }
-    configure_replicas(std::move(logs.states), storage.is_rebuilding);
+    configure_replicas(std::move(logs.states));
     tick_timer_ = {context.scheduler, Duration{}, [this] { tick(); }};
   }
 
@@ -182,14 +183,14 @@ class Replicator::Components {
 
  private:
   /// A group with a recovered state gets a replica even on a former member, which keeps its vote durable.
-  void configure_replicas(std::map<ShardId, RaftState> recovered_states, bool is_rebuilding = false) {
+  void configure_replicas(std::map<ShardId, RaftState> recovered_states) {
     for (std::size_t index = 0; index < replicas_by_shard_.size(); ++index) {
       const auto shard = static_cast<ShardId>(index);
       RaftConfiguration configuration = make_raft_configuration(context_.cluster_map, shard);
       if (ShardReplica* replica = replicas_by_shard_[index]) {
         replica->get_group().reconfigure(std::move(configuration));
       } else if (configuration.is_member(self_) || recovered_states.contains(shard)) {
-        recovered_states[shard].is_rebuilding = is_rebuilding;
+        recovered_states[shard].is_rebuilding = has_lost_data_;
         replicas_.push_back(
             std::make_unique<ShardReplica>(environment_, shard, std::move(recovered_states[shard])));
         replicas_by_shard_[index] = replicas_.back().get();
@@ -298,6 +299,7 @@ class Replicator::Components {
     snapshot_receiver_.tick();
     status_peers_.tick();
     if (!is_membership_current_) verify_membership();
+    if (has_lost_data_ && is_confirmed()) has_lost_data_ = false;
     broadcast_status();
     if (tick_count_ % progress_report_tick_count == 0) report_membership_progress();
   }
@@ -402,6 +404,8 @@ class Replicator::Components {
   SnapshotReceiver snapshot_receiver_;
   MembershipLearner learner_;
   MembershipCoordinator coordinator_;
+  /// Until the server is confirmed, it also applies to the groups of a membership that is learned later.
+  bool has_lost_data_;
   Timer tick_timer_;
   std::uint64_t tick_count_ = 0;
   bool is_membership_current_ = false;  ///< It was verified at some time since the start.

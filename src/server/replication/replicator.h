@@ -25,7 +25,7 @@ struct Storage {
   RecoveredStore recovered_store;
   /// If it is null, the membership is fixed and there is no membership group. It must be so on all servers.
   MembershipStore* membership_store = nullptr;
-  /// The server has discarded damaged data, and has not been confirmed in all its shards since.
+  /// The server has lost its data or discarded it as damaged, and has not been confirmed in all its shards since.
   bool is_rebuilding = false;
 };
 
@@ -58,7 +58,7 @@ class Replicator {
   /// Returns whether a group of this server has a voter whose disk is low, and no quorum of other running
   /// voters.
   [[nodiscard]] bool is_out_of_space() const;
-  /// Returns whether a shard of this server still lacks data that the server discarded as damaged.
+  /// Returns whether a shard of this server still lacks data that the server lost or discarded as damaged.
   [[nodiscard]] bool is_rebuilding() const;
   /// Returns whether another process with this server's id was confirmed after this one, which must then exit.
   [[nodiscard]] bool is_superseded() const;

@@ -5,11 +5,14 @@
 #include <xxhash.h>
 
 #include <algorithm>
+#include <array>
 #include <cstdio>
 #include <ctime>
+#include <ranges>
 #include <vector>
 
 #include "common/config/files.h"
+#include "server/replication/log_recovery.h"
 #include "server/runtime/log.h"
 #include "server/storage/disk_reserve.h"
 
@@ -46,9 +49,13 @@ OrError<std::optional<std::string>> read_identity_file(const std::filesystem::pa
   return identity;
 }
 
+/// The identity file does not count as contents.
 bool is_absent_or_empty(const std::filesystem::path& directory) {
+  if (!is_present(directory)) return true;
   std::error_code error;
-  return !is_present(directory) || std::filesystem::is_empty(directory, error);
+  std::filesystem::directory_iterator entries{directory, error};
+  return !error &&
+         std::ranges::all_of(entries, [](const auto& entry) { return entry.path().filename() == identity_name; });
 }
 
 std::vector<std::filesystem::path> list_damaged_directories(const std::filesystem::path& data_directory) {
@@ -58,6 +65,11 @@ std::vector<std::filesystem::path> list_damaged_directories(const std::filesyste
     if (entry.path().filename().string().starts_with(damaged_prefix)) directories.push_back(entry.path());
   }
   return directories;
+}
+
+/// Returns the directories that have an identity file, in the order in which these are written.
+std::array<std::filesystem::path, 3> list_identified_directories(const std::filesystem::path& data_directory) {
+  return {data_directory / journal_name, data_directory / store_name, data_directory};
 }
 
 std::unexpected<OpenError> make_open_error(OpenError::Kind kind, std::string message) {
@@ -93,15 +105,33 @@ OrError<DataDirectory> DataDirectory::lock_directory(const std::filesystem::path
 }
 
 OrError<> DataDirectory::check_identity() const {
-  const auto stored = read_identity_file(path_ / identity_name);
-  if (!stored) return std::unexpected(stored.error());
-  if (stored->value_or(identity_) == identity_) return {};
-  return make_failure("data_directory {} belongs to {}, but the configuration describes {}", path_.string(),
-                      **stored, identity_);
+  for (const std::filesystem::path& directory : list_identified_directories(path_) | std::views::reverse) {
+    const auto stored = read_identity_file(directory / identity_name);
+    if (!stored) return std::unexpected(stored.error());
+    if (stored->value_or(identity_) == identity_) continue;
+    return make_failure("{}{} belongs to {}, but the configuration describes {}",
+                        directory == path_ ? "data_directory " : "", directory.string(), **stored, identity_);
+  }
+  return {};
 }
 
-OrError<OpenedStorage> DataDirectory::open_storage(const CompletionPoster& poster) const {
-  auto storage = open_existing_files(poster);
+OrError<> DataDirectory::write_missing_identity_files() const {
+  for (const std::filesystem::path& directory : list_identified_directories(path_)) {
+    const auto stored = read_identity_file(directory / identity_name);
+    if (!stored) return std::unexpected(stored.error());
+    if (stored->has_value()) continue;
+    auto written = replace_file(directory / identity_name, format_identity_file(identity_), public_file_mode);
+    if (!written) return written;
+  }
+  return {};
+}
+
+OrError<> DataDirectory::write_rebuilding_marker() const {
+  return replace_file(path_ / rebuilding_marker_name, "", public_file_mode);
+}
+
+OrError<OpenedStorage> DataDirectory::open_storage(const CompletionPoster& poster, bool is_first_start) const {
+  auto storage = open_existing_files(poster, is_first_start);
   if (!storage && storage.error().kind == OpenError::Kind::damaged) {
     const std::string damage = fmt::format("{} is damaged: {}", path_.string(), storage.error().message);
     if (!has_replicas_) {
@@ -110,14 +140,14 @@ OrError<OpenedStorage> DataDirectory::open_storage(const CompletionPoster& poste
     const auto destination = move_damaged_files();
     if (!destination) return std::unexpected(destination.error());
     log_warning(fmt::format("{}; moved its files to {}, starting empty", damage, destination->string()));
-    storage = open_existing_files(poster);
+    storage = open_existing_files(poster, false);
   }
   if (!storage) return make_failure("cannot open {}: {}", path_.string(), storage.error().message);
   return std::move(*storage);
 }
 
 std::expected<OpenedStorage, OpenError> DataDirectory::open_existing_files(
-    const CompletionPoster& poster) const {
+    const CompletionPoster& poster, bool is_first_start) const {
   using enum OpenError::Kind;
   const auto identity = read_identity_file(path_ / identity_name);
   if (!identity) return make_open_error(io, identity.error());
@@ -135,15 +165,24 @@ std::expected<OpenedStorage, OpenError> DataDirectory::open_existing_files(
     if (!journal->recovered.records.empty() || !store->recovered.empty()) {
       return make_open_error(damaged, "the identity file is missing or corrupt");
     }
-    const auto written =
-        replace_file(path_ / identity_name, format_identity_file(identity_), public_file_mode);
-    if (!written) return make_open_error(io, written.error());
+    if (!is_first_start && !is_present(path_ / rebuilding_marker_name)) {
+      if (const auto marked = write_rebuilding_marker(); !marked) return make_open_error(io, marked.error());
+      log_warning(fmt::format(
+          "{} has no data, and the file first-start is absent; this server's shards need copies on other "
+          "servers. If its disk is not mounted, stop the server and mount it. If the cluster is new, or the "
+          "shards should be empty, delete {} and restart the server",
+          path_.string(), (path_ / rebuilding_marker_name).string()));
+    }
   }
+  // With replicas, the server counts as one with an old disk.
+  if (!has_replicas_ && !recover_raft_states(journal->recovered, store->recovered).mismatched_shards.empty())
+    return make_open_error(damaged, "the journal and the store are from different times");
+  if (const auto written = write_missing_identity_files(); !written) return make_open_error(io, written.error());
   return OpenedStorage{std::move(*journal), std::move(*store), is_present(path_ / rebuilding_marker_name)};
 }
 
 OrError<std::filesystem::path> DataDirectory::move_damaged_files() const {
-  if (auto marked = replace_file(path_ / rebuilding_marker_name, "", public_file_mode); !marked)
+  if (auto marked = write_rebuilding_marker(); !marked)
     return std::unexpected(marked.error());
   std::string destination = path_ / fmt::format("{}{}-XXXXXX", damaged_prefix, std::time(nullptr));
   if (mkdtemp(destination.data()) == nullptr) return make_file_failure("create", destination);

@@ -13,10 +13,11 @@ namespace fieldlock {
 struct OpenedStorage {
   FileJournal::Opened journal;
   RocksStore::Opened store;
-  bool is_rebuilding = false;  ///< Damaged data was moved away, and finish_rebuild has not followed.
+  bool is_rebuilding = false;  ///< The data was lost or moved away as damaged, and finish_rebuild has not followed.
 };
 
-/// A server's `journal/` and `store/`, and the file `identity`, which is written once both exist.
+/// A server's `journal/` and `store/`, and the file `identity`, which is written once both exist. Each of the
+/// two has its own `identity` too.
 class DataDirectory {
  public:
   /// Creates `path` if it is absent, and locks it. Fails, changing nothing, if another process holds it or
@@ -28,8 +29,8 @@ class DataDirectory {
   void set_failure_tolerance(std::uint32_t failure_tolerance) { has_replicas_ = failure_tolerance > 0; }
 
   /// Moves damaged data to a `damaged-*` subdirectory and opens empty storage, unless the cluster has no
-  /// other copy.
-  [[nodiscard]] OrError<OpenedStorage> open_storage(const CompletionPoster& poster) const;
+  /// other copy. Absent data counts as lost, unless `is_first_start`.
+  [[nodiscard]] OrError<OpenedStorage> open_storage(const CompletionPoster& poster, bool is_first_start) const;
 
   /// Records that the server is up, so that its `damaged-*` subdirectories hold nothing that it still needs.
   [[nodiscard]] OrError<> finish_rebuild() const;
@@ -41,7 +42,9 @@ class DataDirectory {
 
   [[nodiscard]] OrError<> check_identity() const;
   [[nodiscard]] std::expected<OpenedStorage, OpenError> open_existing_files(
-      const CompletionPoster& poster) const;
+      const CompletionPoster& poster, bool is_first_start) const;
+  [[nodiscard]] OrError<> write_missing_identity_files() const;
+  [[nodiscard]] OrError<> write_rebuilding_marker() const;
   [[nodiscard]] OrError<std::filesystem::path> move_damaged_files() const;
 
   std::filesystem::path path_;

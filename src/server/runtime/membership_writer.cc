@@ -5,13 +5,44 @@
 #include <system_error>
 
 #include "common/base/thread_placement.h"
+#include "common/config/files.h"
 #include "common/config/membership_file.h"
 #include "server/runtime/log.h"
 #include "server/storage/failure_handler.h"
 
 namespace fieldlock {
 
+OrError<StoredMap> reconcile_membership_files(StoredMap stored_map) {
+  ClusterMap& map = stored_map.cluster_map;
+  const bool has_copy = is_present(get_membership_path(stored_map.data_directory));
+  const auto copy = read_current_map(stored_map.data_directory, map);
+  // A damaged copy is replaced, unless it is the only one.
+  if (!copy && map.membership.version == 0) return std::unexpected(copy.error());
+  OrError<> written;
+  if (copy && copy->membership.version > map.membership.version) {
+    map = *copy;
+    written = write_membership_file(stored_map.server_directory, map.name_hash_seed, map.membership);
+  } else if (map.membership.version > 0 && (!has_copy || !copy || *copy != map)) {
+    written = write_membership_file(stored_map.data_directory, map.name_hash_seed, map.membership);
+  }
+  if (!written) return std::unexpected(written.error());
+  return stored_map;
+}
+
+MembershipWriter::MembershipWriter(EventLoop& loop, const StoredMap& stored_map, FileJournal& journal)
+    : loop_(loop),
+      journal_(journal),
+      directories_{stored_map.server_directory, stored_map.data_directory},
+      name_hash_seed_(stored_map.cluster_map.name_hash_seed) {
+  configure_journal(stored_map.cluster_map.get_membership());
+}
+
+void MembershipWriter::configure_journal(const Membership& membership) {
+  journal_.set_sole_copy(membership.placement.failure_tolerance == 0 || membership.target.failure_tolerance == 0);
+}
+
 void MembershipWriter::write_membership(const Membership& membership, Action on_durable) {
+  configure_journal(membership);
   log_info(fmt::format("learned membership version {}: {} servers, failure_tolerance {}{}",
                        membership.version, membership.target.servers.size(),
                        membership.target.failure_tolerance,
@@ -20,7 +51,10 @@ void MembershipWriter::write_membership(const Membership& membership, Action on_
     place_thread(ThreadRole::worker);
     OrError<> written;
     retry_while_disk_is_full([&] {
-      written = write_membership_file(directory_, name_hash_seed_, membership);
+      for (const std::filesystem::path& directory : directories_) {
+        written = write_membership_file(directory, name_hash_seed_, membership);
+        if (!written) break;
+      }
       // Each attempt writes a new file, so one whose sync has failed can be repeated too.
       if (!written && (errno == ENOSPC || errno == EDQUOT))
         throw std::system_error{errno, std::generic_category(), "cannot write the membership file"};

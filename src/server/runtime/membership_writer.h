@@ -2,23 +2,40 @@
 
 #include <filesystem>
 #include <thread>
+#include <vector>
 
 #include "common/net/event_loop.h"
+#include "common/protocol/cluster_map.h"
 #include "server/replication/membership_store.h"
+#include "server/storage/file_journal.h"
 
 namespace fieldlock {
 
-/// Writes the membership file on a thread of its own, so that a slow sync delays no heartbeat.
+/// The cluster map with the latest membership, and the directories whose membership files hold that.
+struct StoredMap {
+  ClusterMap cluster_map;
+  std::filesystem::path server_directory;
+  std::filesystem::path data_directory;
+};
+
+/// Returns `stored_map`, which has the membership of its server directory, with the newer of its two
+/// memberships. Replaces the other file.
+[[nodiscard]] OrError<StoredMap> reconcile_membership_files(StoredMap stored_map);
+
+/// Writes the membership files on a thread of its own, so that a slow sync delays no heartbeat.
 class MembershipWriter final : public MembershipStore {
  public:
-  MembershipWriter(EventLoop& loop, std::filesystem::path directory, std::uint64_t name_hash_seed)
-      : loop_(loop), directory_(std::move(directory)), name_hash_seed_(name_hash_seed) {}
+  /// It also tells `journal` whether the membership leaves it the only copy of any entry.
+  MembershipWriter(EventLoop& loop, const StoredMap& stored_map, FileJournal& journal);
 
   void write_membership(const Membership& membership, Action on_durable) override;
 
  private:
+  void configure_journal(const Membership& membership);
+
   EventLoop& loop_;
-  std::filesystem::path directory_;
+  FileJournal& journal_;
+  std::vector<std::filesystem::path> directories_;
   std::uint64_t name_hash_seed_;
   std::jthread thread_;
 };

@@ -20,12 +20,6 @@ struct ListeningSockets {
   Descriptor metrics;  ///< Closed if none is configured.
 };
 
-/// The cluster map with the latest membership, and the directory whose membership file holds that.
-struct StoredMap {
-  ClusterMap cluster_map;
-  std::filesystem::path directory;
-};
-
 /// Connects a Node to real sockets, storage and threads. `loop` is the peer loop, which the caller runs.
 class NodeHost {  // NOLINT(cppcoreguidelines-special-member-functions)
  public:

@@ -10,6 +10,7 @@
 #include "common/base/prefaulted_heap.h"
 #include "common/base/thread_placement.h"
 #include "common/config/files.h"
+#include "common/config/first_start_marker.h"
 #include "common/config/membership_file.h"
 #include "common/config/server_lock.h"
 #include "server/runtime/cpu_capacity.h"
@@ -89,9 +90,10 @@ OrError<> run_node(const ServerConfig& config, const StoredMap& stored_map, cons
   const std::jthread reload_thread = start_reload_thread(std::move(on_reload));
   std::optional<MetricsService> metrics;
   if (sockets.metrics.is_open())
-    metrics.emplace(std::move(sockets.metrics), stored_map.directory / config.data_directory);
-  auto storage = data_directory.open_storage(std::bind_front(&EventLoop::post, &loop));
+    metrics.emplace(std::move(sockets.metrics), stored_map.data_directory);
+  auto storage = data_directory.open_storage(std::bind_front(&EventLoop::post, &loop), has_first_start_marker(stored_map.server_directory));
   if (!storage) return std::unexpected(storage.error());
+  if (auto deleted = delete_first_start_marker(stored_map.server_directory); !deleted) return deleted;
   // The node counts its wait after a restart from this time, and opening the storage may have taken long.
   loop.get_scheduler().set_time(BootClock::now(), read_wall_time_ns());
   const bool is_rebuilding = storage->is_rebuilding;
@@ -132,20 +134,22 @@ OrError<> run_server(const std::filesystem::path& config_path) {
   if (!sockets) return std::unexpected(sockets.error());
   auto data_directory = DataDirectory::lock_directory(directory / config->data_directory, *config);
   if (!data_directory) return std::unexpected(data_directory.error());
-  data_directory->set_failure_tolerance(cluster_map->failure_tolerance);
   const auto lock = lock_server_directory(directory);
   if (!lock) return std::unexpected(lock.error());
   if (auto written = replace_file(directory / "pid", fmt::format("{}\n", getpid()), public_file_mode);
       !written) {
     return written;
   }
+  const auto stored_map = reconcile_membership_files({*cluster_map, directory, directory / config->data_directory});
+  if (!stored_map) return std::unexpected(stored_map.error());
+  data_directory->set_failure_tolerance(stored_map->cluster_map.failure_tolerance);
 
   log_info(fmt::format("starting server {} of {} with pid {}; clients on {}, peers on {}",
                        std::to_underlying(config->server), describe_cluster(*config), getpid(),
                        format_address(config->client_listen_address),
                        format_address(config->peer_listen_address)));
   StorageRecovery recovery{config_path};
-  return run_node(*config, {*cluster_map, directory}, *tls, std::move(*sockets), *data_directory, recovery,
+  return run_node(*config, *stored_map, *tls, std::move(*sockets), *data_directory, recovery,
                   [&] { reload_credentials(config_path, *config, *tls); });
 }
 

@@ -17,6 +17,7 @@ struct FileJournal::State {
   JournalSequence trim_sequence = 1;
   std::vector<JournalRecord> buffered_records;
   bool is_syncing = false;
+  bool is_sole_copy = false;
   JobDispatcher dispatcher{poster};
   WorkerPool sync_thread{"journal-sync", 1, ThreadRole::journal};
 };
@@ -54,14 +55,18 @@ void FileJournal::sync(Action on_synced) {
   const JournalSequence first_sequence = state.next_sequence - records.size();
   state.dispatcher.dispatch(
       state.sync_thread,
-      [&state, records = std::move(records), first_sequence, trim_sequence = state.trim_sequence] {
-        if (!records.empty()) state.writer.write_batch(records, first_sequence, trim_sequence);
+      [&state, records = std::move(records), first_sequence, trim_sequence = state.trim_sequence, is_sole_copy = state.is_sole_copy] {
+        if (records.empty()) return;
+        state.writer.write_batch(records, first_sequence, trim_sequence);
+        if (is_sole_copy) state.writer.sync_mark();
       },
       [&state, on_synced = std::move(on_synced)]() mutable {
         state.is_syncing = false;
         on_synced();
       });
 }
+
+void FileJournal::set_sole_copy(bool is_sole_copy) { state_->is_sole_copy = is_sole_copy; }
 
 void FileJournal::trim(JournalSequence sequence) {
   state_->trim_sequence = std::clamp(sequence, state_->trim_sequence, state_->next_sequence);

@@ -21,6 +21,8 @@ class JournalWriter {
   /// Makes `records` durable, then retires the segments below `trim_sequence`.
   void write_batch(const std::vector<JournalRecord>& records, JournalSequence first_sequence,
                    JournalSequence trim_sequence);
+  /// Makes it durable that the written batches are durable.
+  void sync_mark() const { synced_mark_.sync_sequence(); }
 
  private:
   void request_next_segment();

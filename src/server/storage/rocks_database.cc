@@ -195,6 +195,7 @@ void RocksDatabase::ingest_files(const std::vector<std::string>& paths) {
   check_status(database_->IngestExternalFile(paths, options));
   ingesting_file_count_ -= paths.size();
   ingested_mark_.write_sequence(get_sequence());
+  ingested_mark_.sync_sequence();
 }
 
 void RocksDatabase::adjust_compaction_readahead() {

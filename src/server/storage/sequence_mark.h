@@ -8,8 +8,8 @@
 namespace fieldlock {
 
 /// The file SEQUENCE, with a sequence number up to which a log is known to be durable. A corrupt or missing
-/// tail of a log resembles a torn write, and only this number tells them apart. It is a lower bound, so the
-/// file needs no sync. Methods block and throw.
+/// tail of a log resembles a torn write, and only this number tells them apart. It is a lower bound, so
+/// without a sync it only covers less. Methods block and throw.
 class SequenceMark {
  public:
   explicit SequenceMark(const std::filesystem::path& directory);
@@ -18,6 +18,7 @@ class SequenceMark {
   [[nodiscard]] std::uint64_t read_sequence() const;
   /// The log must be durable up to `sequence`.
   void write_sequence(std::uint64_t sequence) const;
+  void sync_sequence() const { file_.sync_data(); }
 
  private:
   PosixFile file_;

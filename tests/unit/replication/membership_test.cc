@@ -164,5 +164,29 @@ TEST_F(MembershipTest, ChangeCompletesBehindALearnerThatNeverCatchesUp) {
   expect_commit();
 }
 
+// As tests/reproductions/grown_cluster_loses_one_disk.py.
+TEST_F(MembershipTest, FormerSoleVoterWithLostDataAndMembershipWaitsForTheOthers) {
+  start_cluster(1, 2);
+  complete_change({.added_servers = {{}, {}}});
+  get_cluster().crash_server(0);
+  get_cluster().get_disk(0) = {.is_rebuilding = true};
+  get_cluster().isolate_server(0);
+  get_cluster().start_server(0);
+  get_cluster().run_for(10s);
+  EXPECT_FALSE(get_cluster().is_up(0));
+  get_cluster().heal_network();
+  get_cluster().expect_convergence();
+}
+
+// As tests/reproductions/sole_voter_skips_start_wait.py.
+TEST_F(MembershipTest, SoleVoterLetsItsPromisesExpireAfterARestart) {
+  start_cluster(1, 1);
+  get_cluster().crash_server(0);
+  get_cluster().start_server(0);
+  get_cluster().run_for(RaftTiming::from_lease(get_map().lease_duration).promise_duration);
+  EXPECT_FALSE(get_cluster().find_lease_holder(0));
+  expect_commit();
+}
+
 }  // namespace
 }  // namespace fieldlock

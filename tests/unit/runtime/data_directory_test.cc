@@ -3,7 +3,9 @@
 #include <gmock/gmock.h>
 
 #include "common/config/files.h"
+#include "common/config/membership_file.h"
 #include "common/net/event_loop.h"
+#include "server/runtime/membership_writer.h"
 #include "support/temporary_directory.h"
 
 namespace fieldlock {
@@ -13,15 +15,15 @@ using ::testing::HasSubstr;
 
 class DataDirectoryTest : public ::testing::Test {
  protected:
-  OrError<OpenedStorage> open_storage() {
+  OrError<OpenedStorage> open_storage(bool is_first_start = true) {
     const auto locked = DataDirectory::lock_directory(path, config);
     if (!locked) return std::unexpected(locked.error());
-    return locked->open_storage(std::bind_front(&EventLoop::post, &loop));
+    return locked->open_storage(std::bind_front(&EventLoop::post, &loop), is_first_start);
   }
 
-  void write_record() {
+  void write_record(JournalRecord record = VoteRecord{.term = Term{7}}) {
     const OpenedStorage storage = open_storage().value();
-    storage.journal.journal->append(VoteRecord{.term = Term{7}});
+    storage.journal.journal->append(std::move(record));
     storage.journal.journal->sync([this] { loop.stop(); });
     loop.run();
   }
@@ -110,6 +112,63 @@ TEST_F(DataDirectoryTest, RefusesASecondLock) {
   const auto second = DataDirectory::lock_directory(path, config);
   ASSERT_TRUE(first && !second);
   EXPECT_THAT(second.error(), HasSubstr("in use by another process"));
+}
+
+// As tests/reproductions/foreign_store_accepted.py.
+TEST_F(DataDirectoryTest, RefusesTheJournalOrStoreOfAnotherCluster) {
+  write_record();
+  const std::filesystem::path foreign_path = std::exchange(path, directory.get_path() / "own");
+  config.cluster_id = "own";
+  write_record();
+  for (const char* name : {"journal", "store"}) {
+    std::filesystem::rename(path / name, path / "saved");
+    std::filesystem::rename(foreign_path / name, path / name);
+    const auto storage = open_storage();
+    ASSERT_FALSE(storage) << name;
+    EXPECT_THAT(storage.error(), HasSubstr(std::string{name} + R"( belongs to server 0 of cluster "test")"));
+    std::filesystem::remove_all(path / name);
+    std::filesystem::rename(path / "saved", path / name);
+  }
+  EXPECT_EQ(count_recovered_records(), 1U);
+}
+
+TEST_F(DataDirectoryTest, AddsTheIdentitiesThatEarlierReleasesLack) {
+  write_record();
+  for (const char* name : {"journal/identity", "store/identity"}) ASSERT_TRUE(std::filesystem::remove(path / name));
+  EXPECT_EQ(count_recovered_records(), 1U);
+  for (const char* name : {"journal/identity", "store/identity"})
+    EXPECT_EQ(read_file(path / name), read_file(path / "identity"));
+}
+
+// As tests/reproductions/sole_copy_empty_data_served.py.
+TEST_F(DataDirectoryTest, AbsentDataCountsAsLostAfterTheFirstStart) {
+  EXPECT_FALSE(open_storage(true).value().is_rebuilding);
+  EXPECT_FALSE(open_storage(false).value().is_rebuilding);
+  std::filesystem::remove_all(path);
+  EXPECT_TRUE(open_storage(false).value().is_rebuilding);
+  EXPECT_TRUE(open_storage(false).value().is_rebuilding);
+  std::filesystem::remove(path / "rebuilding");
+  EXPECT_FALSE(open_storage(false).value().is_rebuilding);
+}
+
+TEST_F(DataDirectoryTest, RefusesAnOnlyCopyWhoseStoreIsOlderThanItsJournal) {
+  config.cluster_map.failure_tolerance = 0;
+  write_record(EntryRecord{.index = 5, .term = Term{1}, .payload = share_bytes({})});
+  const auto storage = open_storage();
+  ASSERT_FALSE(storage);
+  EXPECT_THAT(storage.error(), HasSubstr("from different times"));
+}
+
+TEST_F(DataDirectoryTest, KeepsTheMembershipAfterTheLossOfEitherFile) {
+  ASSERT_TRUE(create_directory_tree(path));
+  const std::filesystem::path& server_directory = directory.get_path();
+  const Membership membership = begin_change(config.cluster_map.get_membership(), {.added_servers = {{}}}).value();
+  ASSERT_TRUE(write_membership_file(server_directory, config.cluster_map.name_hash_seed, membership));
+  for (const std::filesystem::path& lost_directory : {path, server_directory, path}) {
+    std::filesystem::remove(get_membership_path(lost_directory));
+    const ClusterMap map = read_current_map(server_directory, config.cluster_map).value();
+    EXPECT_TRUE(reconcile_membership_files({map, server_directory, path}).value().cluster_map.membership == membership);
+  }
 }
 
 }  // namespace

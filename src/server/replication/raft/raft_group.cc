@@ -13,8 +13,8 @@ constexpr Duration transfer_delay = 1ms;
 RaftGroup::RaftGroup(const RaftContext& context, RaftState state)
     : context_(context),
       state_(std::move(state)),
-      // A sole voter has made no vote or promise that another server relies on.
-      start_wait_end_(get_time() + (state_.is_sole_voter() ? Duration{} : context.timing.get_start_wait())),
+      // A sole voter waits too: its promises may date from the previous configuration, or its own be outdated.
+      start_wait_end_(get_time() + context.timing.get_start_wait()),
       leader_contact_time_(get_time()) {
   state_.log.begin_sync();
   state_.log.finish_sync();
