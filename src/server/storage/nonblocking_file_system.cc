@@ -9,6 +9,7 @@
 #include <utility>
 
 #include "server/storage/failure_handler.h"
+#include "server/storage/info_logger.h"
 #include "server/storage/posix_file.h"
 #include "server/storage/table_file.h"
 #include "server/storage/table_format.h"
@@ -127,6 +128,13 @@ class NonblockingFileSystem final : public rocksdb::FileSystemWrapper {
                                     std::unique_ptr<rocksdb::FSWritableFile>* result,
                                     rocksdb::IODebugContext* /*context*/) override {
     return catch_io_status([&] { *result = std::make_unique<PacedFile>(path); });
+  }
+
+  rocksdb::IOStatus NewLogger(const std::string& path, const rocksdb::IOOptions& /*options*/,
+                              std::shared_ptr<rocksdb::Logger>* result,
+                              rocksdb::IODebugContext* /*context*/) override {
+    *result = make_info_logger(path);
+    return rocksdb::IOStatus::OK();
   }
 
   rocksdb::IOStatus LinkFile(const std::string& source, const std::string& destination,
