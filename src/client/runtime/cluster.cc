@@ -189,11 +189,15 @@ Result<void> Cluster::declare_lost(const std::vector<std::uint32_t>& servers) co
   if (!status) return std::unexpected(status.error());
   std::vector<ServerId> recipients;
   for (const ServerReport& report : status->servers) {
-    if (report.state != ServerState::up && report.state != ServerState::catching_up) continue;
-    if (std::ranges::count(servers, report.id) != 0) {
+    const bool has_answered = report.state == ServerState::up || report.state == ServerState::catching_up;
+    if (std::ranges::count(servers, report.id) == 0) {
+      if (has_answered) recipients.push_back(static_cast<ServerId>(report.id));
+    } else if (has_answered) {
       return make_error(Status::busy, fmt::format("server {} is reachable, so it is not lost", report.id));
+    } else if (report.is_stalled || report.is_at_connection_limit) {
+      return make_error(Status::busy, fmt::format("server {} accepts connections, so it is not lost; resume its "
+                                                  "process, or stop it if its data is lost", report.id));
     }
-    recipients.push_back(static_cast<ServerId>(report.id));
   }
   if (recipients.empty()) return make_error(Status::retry, "no server is reachable");
   const bool lacks_quorum = status->shard_count_without_quorum > 0;
