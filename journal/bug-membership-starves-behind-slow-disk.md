@@ -1,15 +1,25 @@
-# Bug: A change of membership starves behind a slow learner (also simulator seed 42742)
+# A change of membership starved behind a slow learner
 
-State: open. Seen on commit 05c7f69. The scripts are in `tests/reproductions/`. A cause that was only read in the code is
-a suspicion, and its line numbers are those of that commit.
+Found by an independent test of the servers' recorded and suspected faults, by a model.
+Clients wrote 8 MB/s, the new server's disk took 4 MB/s, and `replace-server` was incomplete after 70 s. Simulator seed 42742 showed the same.
 
-## `membership_starves_behind_slow_disk`
+## Cause
 
-Replacing a dead server never completes while clients write faster than the new server's disk.
+The learning phase needed every learner of every group to have been caught up within the same 2 s. Safety needs none of that.
 
-- Observed: the namespace is 4 MB, clients overwrite 8 MB/s, and the new server's disk writes 4 MB/s (LD_PRELOAD): `after 70 s with writes of 8.0 MB/s, the change is complete: False`.
-  It is still incomplete 25 s after the writes stop, though a snapshot would take about 1 s. Status says only `It needs each new server to be up`.
-- Repeated: 3 of 3. Control (0.5 MB/s): PASS after 7 s.
-- Cause (read): src/server/replication/raft/leader.cc:97-109 needs every learner caught up within 2 s, and nothing slows the writers. Guess: the learner replays
-  the retained log (up to 1 GiB), and never gets the much smaller snapshot.
-- Found by an independent test of the servers' recorded and suspected faults, by a model that wrote none of the code.
+## Fix
+
+A learner must be confirmed, respond, and hold the log as of the configuration. Only a majority of the target voters must keep up, so that the joint phase
+does not stall commits, and a lag of at most `max_unacknowledged_bytes` counts as keeping up.
+
+## Tests
+
+`membership_starves_behind_slow_disk`, `MembershipTest.ChangeCompletesBehindALearnerThatNeverCatchesUp`, and seed 42742.
+
+## Cost
+
+A change can complete while a new server lags. If another server fails then, commits wait for it, as for any slow follower.
+
+## Other options, and what remains
+
+A learner that a target quorum needs, and that is always slower than the writers, still holds up the change. Only delaying proposals would end that.

@@ -51,6 +51,7 @@ class Cluster(Workspace):
         if self.is_server:
             self.server_config_path.touch(0o600)
             self.server_config_path.write_text(apply_settings(texts[self.series.index], self.options.server_setting))
+            (self.directory / "first-start").touch()
             self.wait_for_start(self.start_server(), self.is_ready)
         self.barrier.broadcast_value()
 

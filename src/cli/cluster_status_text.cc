@@ -135,8 +135,9 @@ std::string format_status_table(const ClusterStatus& status, bool includes_count
                         first, second);
   }
   if (status.is_membership_changing)
-    text += "A change of membership is in progress. It needs each new server, and a majority of "
-            "the future copies of each shard, to be up.\n";
+    text +=
+        "A change of membership is in progress. It needs each new server, and a majority of "
+        "the future copies of each shard, to be up.\n";
   return text + warnings + format_recovery_advice(status);
 }
 

@@ -92,6 +92,10 @@ add_broken_variants(restart one_leader_per_term
   VOTE_BEFORE_CONFIRMATION MAJORITY_RECOVERY CONFIRM_WITHOUT_QUORUM COUNT_REBUILDING_VOTES)
 add_broken_variants(restart committed_entries_survive
   CONFIRM_BEFORE_CATCH_UP COUNT_UNCONFIRMED_ACKNOWLEDGEMENTS NO_START_WAIT)
+add_model_test(restart verified SECOND_PROCESS MAX_TERM=2 MAX_RESTART_COUNT=3)
+foreach(variant COUNT_SUPERSEDED_PROCESS IGNORE_STAMPS_OF_RESPONSES RECOVER_WITHOUT_STAMPS)
+  add_model_test(restart one_leader_per_term SECOND_PROCESS ${variant})
+endforeach()
 
 add_model_test(file_locks verified)
 add_broken_variants(file_locks confirmed_locks_are_held COUNT_FROM_RECEIPT NO_WAIT_AFTER_FAILOVER ANSWER_BEFORE_COMMIT

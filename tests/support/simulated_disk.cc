@@ -2,6 +2,18 @@
 
 namespace fieldlock {
 
+void SimulatedDisk::restore_parts(const SimulatedDisk& image, std::uint64_t seed) {
+  if (seed % 3 != 0) {
+    first_sequence = image.first_sequence;
+    records = image.records;
+  }
+  if (seed % 3 != 1) {
+    shards = image.shards;
+    received_segments = image.received_segments;
+  }
+  if (seed % 2 == 0) membership = image.membership;
+}
+
 RecoveredJournal SimulatedDisk::recover_journal() const {
   return {first_sequence, {records.begin(), records.end()}};
 }

@@ -36,6 +36,10 @@ struct SimulatedDisk {
   DiskSpace space;             ///< What the store reports. It limits no write.
   bool is_rebuilding = false;  ///< See Storage.
 
+  /// Replaces the journal, the store or both with those of `image`, and possibly the membership. `seed`
+  /// selects.
+  void restore_parts(const SimulatedDisk& image, std::uint64_t seed);
+
   [[nodiscard]] RecoveredJournal recover_journal() const;
   [[nodiscard]] RecoveredStore recover_store() const;
 };

@@ -88,6 +88,13 @@ class Launcher {
       const auto status = cluster.get_status();
       if (auto running = check_launched_servers(); !running) return abandon_start(running.error());
       if (!status) return abandon_start(status.error().message);
+      if (std::ranges::all_of(directories_,
+                              [&](const auto& item) { return status->servers[item.first].is_rebuilding; })) {
+        return abandon_start(
+            fmt::format("the data of every server in {} is absent or damaged; see \"Damaged data\" in "
+                        "guide/operations.md",
+                        options_.directory.string()));
+      }
       const Duration elapsed = BootClock::now() - start_time;
       if (is_serving(*status) && have_launched_servers(*status, {ServerState::up})) return {};
       if (is_serving(*status) && !is_first_start_ && elapsed >= catch_up_timeout &&

@@ -180,13 +180,14 @@ Result<ClusterStatus> Cluster::get_status(std::chrono::milliseconds timeout) con
 
 Result<void> Cluster::declare_lost(const std::vector<std::uint32_t>& servers) const {
   if (servers.empty()) return make_local_error(Status::invalid_argument, "the list of lost servers is empty");
+  // The answers reveal the servers that client.toml does not list.
+  const Result<ClusterStatus> status = get_status();
+  if (!status) return std::unexpected(status.error());
   DeclareLostCall declaration;
   for (const std::uint32_t id : servers) {
     if (id >= get_server_count()) return make_unknown_server_error(id, get_server_count());
     declaration.servers.push_back(static_cast<ServerId>(id));
   }
-  const Result<ClusterStatus> status = get_status();
-  if (!status) return std::unexpected(status.error());
   std::vector<ServerId> recipients;
   for (const ServerReport& report : status->servers) {
     const bool has_answered = report.state == ServerState::up || report.state == ServerState::catching_up;
@@ -195,8 +196,10 @@ Result<void> Cluster::declare_lost(const std::vector<std::uint32_t>& servers) co
     } else if (has_answered) {
       return make_error(Status::busy, fmt::format("server {} is reachable, so it is not lost", report.id));
     } else if (report.is_stalled || report.is_at_connection_limit) {
-      return make_error(Status::busy, fmt::format("server {} accepts connections, so it is not lost; resume its "
-                                                  "process, or stop it if its data is lost", report.id));
+      return make_error(Status::busy,
+                        fmt::format("server {} accepts connections, so it is not lost; resume its "
+                                    "process, or stop it if its data is lost",
+                                    report.id));
     }
   }
   if (recipients.empty()) return make_error(Status::retry, "no server is reachable");

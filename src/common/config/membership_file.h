@@ -7,8 +7,8 @@
 
 namespace fieldlock {
 
-/// A server has the file in its own directory and in its data directory, so that it knows the voters after the
-/// loss of either.
+/// A server has the file in its own directory and in its data directory, so that it knows the voters after
+/// the loss of either.
 [[nodiscard]] std::filesystem::path get_membership_path(const std::filesystem::path& directory);
 
 /// Returns `initial_map` with the membership that `directory` holds, if any.

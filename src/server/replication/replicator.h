@@ -25,7 +25,8 @@ struct Storage {
   RecoveredStore recovered_store;
   /// If it is null, the membership is fixed and there is no membership group. It must be so on all servers.
   MembershipStore* membership_store = nullptr;
-  /// The server has lost its data or discarded it as damaged, and has not been confirmed in all its shards since.
+  /// The server has lost its data or discarded it as damaged, and has not been confirmed in all its shards
+  /// since.
   bool is_rebuilding = false;
 };
 
@@ -60,7 +61,8 @@ class Replicator {
   [[nodiscard]] bool is_out_of_space() const;
   /// Returns whether a shard of this server still lacks data that the server lost or discarded as damaged.
   [[nodiscard]] bool is_rebuilding() const;
-  /// Returns whether another process with this server's id was confirmed after this one, which must then exit.
+  /// Returns whether another process with this server's id was confirmed after this one, which must then
+  /// exit.
   [[nodiscard]] bool is_superseded() const;
   /// See FollowerRanking::is_hot_leader.
   [[nodiscard]] bool is_hot_leader(ServerId server) const;

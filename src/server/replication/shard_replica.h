@@ -29,7 +29,7 @@ struct ReplicaEnvironment {
   bool has_leadership_changed = false;  ///< Since the last ServerStatus.
   DiskSpace disk_space;                 ///< Of this server, at the last tick.
   bool is_out_of_space = false;         ///< See Replicator::is_out_of_space.
-  bool is_superseded = false;  ///< See Replicator::is_superseded.
+  bool is_superseded = false;           ///< See Replicator::is_superseded.
 
   /// Returns the uncheckpointed_bytes above which the server proposes no entries.
   [[nodiscard]] std::size_t get_max_backlog_bytes() const {

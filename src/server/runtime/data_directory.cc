@@ -54,8 +54,8 @@ bool is_absent_or_empty(const std::filesystem::path& directory) {
   if (!is_present(directory)) return true;
   std::error_code error;
   std::filesystem::directory_iterator entries{directory, error};
-  return !error &&
-         std::ranges::all_of(entries, [](const auto& entry) { return entry.path().filename() == identity_name; });
+  return !error && std::ranges::all_of(
+                       entries, [](const auto& entry) { return entry.path().filename() == identity_name; });
 }
 
 std::vector<std::filesystem::path> list_damaged_directories(const std::filesystem::path& data_directory) {
@@ -68,7 +68,8 @@ std::vector<std::filesystem::path> list_damaged_directories(const std::filesyste
 }
 
 /// Returns the directories that have an identity file, in the order in which these are written.
-std::array<std::filesystem::path, 3> list_identified_directories(const std::filesystem::path& data_directory) {
+std::array<std::filesystem::path, 3> list_identified_directories(
+    const std::filesystem::path& data_directory) {
   return {data_directory / journal_name, data_directory / store_name, data_directory};
 }
 
@@ -130,7 +131,8 @@ OrError<> DataDirectory::write_rebuilding_marker() const {
   return replace_file(path_ / rebuilding_marker_name, "", public_file_mode);
 }
 
-OrError<OpenedStorage> DataDirectory::open_storage(const CompletionPoster& poster, bool is_first_start) const {
+OrError<OpenedStorage> DataDirectory::open_storage(const CompletionPoster& poster,
+                                                   bool is_first_start) const {
   auto storage = open_existing_files(poster, is_first_start);
   if (!storage && storage.error().kind == OpenError::Kind::damaged) {
     const std::string damage = fmt::format("{} is damaged: {}", path_.string(), storage.error().message);
@@ -146,8 +148,8 @@ OrError<OpenedStorage> DataDirectory::open_storage(const CompletionPoster& poste
   return std::move(*storage);
 }
 
-std::expected<OpenedStorage, OpenError> DataDirectory::open_existing_files(
-    const CompletionPoster& poster, bool is_first_start) const {
+std::expected<OpenedStorage, OpenError> DataDirectory::open_existing_files(const CompletionPoster& poster,
+                                                                           bool is_first_start) const {
   using enum OpenError::Kind;
   const auto identity = read_identity_file(path_ / identity_name);
   if (!identity) return make_open_error(io, identity.error());
@@ -177,13 +179,13 @@ std::expected<OpenedStorage, OpenError> DataDirectory::open_existing_files(
   // With replicas, the server counts as one with an old disk.
   if (!has_replicas_ && !recover_raft_states(journal->recovered, store->recovered).mismatched_shards.empty())
     return make_open_error(damaged, "the journal and the store are from different times");
-  if (const auto written = write_missing_identity_files(); !written) return make_open_error(io, written.error());
+  if (const auto written = write_missing_identity_files(); !written)
+    return make_open_error(io, written.error());
   return OpenedStorage{std::move(*journal), std::move(*store), is_present(path_ / rebuilding_marker_name)};
 }
 
 OrError<std::filesystem::path> DataDirectory::move_damaged_files() const {
-  if (auto marked = write_rebuilding_marker(); !marked)
-    return std::unexpected(marked.error());
+  if (auto marked = write_rebuilding_marker(); !marked) return std::unexpected(marked.error());
   std::string destination = path_ / fmt::format("{}{}-XXXXXX", damaged_prefix, std::time(nullptr));
   if (mkdtemp(destination.data()) == nullptr) return make_file_failure("create", destination);
   // A crash between the renames leaves files that count as damaged again.

@@ -13,7 +13,8 @@ namespace fieldlock {
 struct OpenedStorage {
   FileJournal::Opened journal;
   RocksStore::Opened store;
-  bool is_rebuilding = false;  ///< The data was lost or moved away as damaged, and finish_rebuild has not followed.
+  bool is_rebuilding =
+      false;  ///< The data was lost or moved away as damaged, and finish_rebuild has not followed.
 };
 
 /// A server's `journal/` and `store/`, and the file `identity`, which is written once both exist. Each of the
@@ -30,7 +31,8 @@ class DataDirectory {
 
   /// Moves damaged data to a `damaged-*` subdirectory and opens empty storage, unless the cluster has no
   /// other copy. Absent data counts as lost, unless `is_first_start`.
-  [[nodiscard]] OrError<OpenedStorage> open_storage(const CompletionPoster& poster, bool is_first_start) const;
+  [[nodiscard]] OrError<OpenedStorage> open_storage(const CompletionPoster& poster,
+                                                    bool is_first_start) const;
 
   /// Records that the server is up, so that its `damaged-*` subdirectories hold nothing that it still needs.
   [[nodiscard]] OrError<> finish_rebuild() const;
@@ -41,8 +43,8 @@ class DataDirectory {
   DataDirectory(std::filesystem::path path, const ServerConfig& config);
 
   [[nodiscard]] OrError<> check_identity() const;
-  [[nodiscard]] std::expected<OpenedStorage, OpenError> open_existing_files(
-      const CompletionPoster& poster, bool is_first_start) const;
+  [[nodiscard]] std::expected<OpenedStorage, OpenError> open_existing_files(const CompletionPoster& poster,
+                                                                            bool is_first_start) const;
   [[nodiscard]] OrError<> write_missing_identity_files() const;
   [[nodiscard]] OrError<> write_rebuilding_marker() const;
   [[nodiscard]] OrError<std::filesystem::path> move_damaged_files() const;

@@ -38,7 +38,8 @@ MembershipWriter::MembershipWriter(EventLoop& loop, const StoredMap& stored_map,
 }
 
 void MembershipWriter::configure_journal(const Membership& membership) {
-  journal_.set_sole_copy(membership.placement.failure_tolerance == 0 || membership.target.failure_tolerance == 0);
+  journal_.set_sole_copy(membership.placement.failure_tolerance == 0 ||
+                         membership.target.failure_tolerance == 0);
 }
 
 void MembershipWriter::write_membership(const Membership& membership, Action on_durable) {

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "common/net/event_loop.h"
+#include "common/net/or_error.h"
 #include "common/protocol/cluster_map.h"
 #include "server/replication/membership_store.h"
 #include "server/storage/file_journal.h"

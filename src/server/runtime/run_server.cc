@@ -89,9 +89,9 @@ OrError<> run_node(const ServerConfig& config, const StoredMap& stored_map, cons
   const auto signal_watcher = std::make_shared<SignalWatcher>(loop);
   const std::jthread reload_thread = start_reload_thread(std::move(on_reload));
   std::optional<MetricsService> metrics;
-  if (sockets.metrics.is_open())
-    metrics.emplace(std::move(sockets.metrics), stored_map.data_directory);
-  auto storage = data_directory.open_storage(std::bind_front(&EventLoop::post, &loop), has_first_start_marker(stored_map.server_directory));
+  if (sockets.metrics.is_open()) metrics.emplace(std::move(sockets.metrics), stored_map.data_directory);
+  auto storage = data_directory.open_storage(std::bind_front(&EventLoop::post, &loop),
+                                             has_first_start_marker(stored_map.server_directory));
   if (!storage) return std::unexpected(storage.error());
   if (auto deleted = delete_first_start_marker(stored_map.server_directory); !deleted) return deleted;
   // The node counts its wait after a restart from this time, and opening the storage may have taken long.
@@ -140,7 +140,8 @@ OrError<> run_server(const std::filesystem::path& config_path) {
       !written) {
     return written;
   }
-  const auto stored_map = reconcile_membership_files({*cluster_map, directory, directory / config->data_directory});
+  const auto stored_map =
+      reconcile_membership_files({*cluster_map, directory, directory / config->data_directory});
   if (!stored_map) return std::unexpected(stored_map.error());
   data_directory->set_failure_tolerance(stored_map->cluster_map.failure_tolerance);
 

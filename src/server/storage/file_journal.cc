@@ -55,7 +55,8 @@ void FileJournal::sync(Action on_synced) {
   const JournalSequence first_sequence = state.next_sequence - records.size();
   state.dispatcher.dispatch(
       state.sync_thread,
-      [&state, records = std::move(records), first_sequence, trim_sequence = state.trim_sequence, is_sole_copy = state.is_sole_copy] {
+      [&state, records = std::move(records), first_sequence, trim_sequence = state.trim_sequence,
+       is_sole_copy = state.is_sole_copy] {
         if (records.empty()) return;
         state.writer.write_batch(records, first_sequence, trim_sequence);
         if (is_sole_copy) state.writer.sync_mark();

@@ -41,8 +41,8 @@ class FileJournal final : public Journal {
   void sync(Action on_synced) override;
   void trim(JournalSequence sequence) override;
 
-  /// While `is_sole_copy`, each sync takes a second one, after which recovery can tell damage to the last batch
-  /// from a torn write.
+  /// While `is_sole_copy`, each sync takes a second one, after which recovery can tell damage to the last
+  /// batch from a torn write.
   void set_sole_copy(bool is_sole_copy);
 
  private:

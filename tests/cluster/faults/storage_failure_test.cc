@@ -9,6 +9,7 @@
 #include <random>
 
 #include "cluster/support/scenario.h"
+#include "common/config/first_start_marker.h"
 
 namespace fieldlock {
 namespace {
@@ -83,6 +84,7 @@ class FullDiskTest : public StorageFailureTest {
     for (const std::uint32_t server : list_servers(0, server_count)) {
       if (::mount("tmpfs", get_data_directory(server).c_str(), "tmpfs", 0, "size=160m,mode=0700") != 0)
         GTEST_SKIP() << "needs the right to mount: " << describe_errno();
+      ASSERT_TRUE(write_first_start_marker(cluster.get_server_directory(server)));
     }
     cluster.start_all_servers();
     admin = cluster.open_session();

@@ -84,6 +84,26 @@ TEST(DurabilityTest, EntriesAfterAnOldJournalSurviveTheNextRestart) {
   EXPECT_GT(cluster.get_count("replication.journal_mismatched"), 0);
 }
 
+// As tests/reproductions/superseded_process_still_votes.py.
+TEST(DurabilityTest, SupersededProcessFormsNoQuorumAndExits) {
+  ReplicatorCluster cluster{{}};
+  commit_entries(cluster, 10);
+  cluster.swap_processes(2);
+  cluster.start_server(2);
+  ASSERT_TRUE(cluster.run_until_balanced(10s));
+  cluster.run_for(1s);
+  const std::size_t entry_count = cluster.get_committed_entry_count(0);
+  cluster.set_load(5ms);
+  cluster.isolate_server(1);
+  cluster.swap_processes(2);
+  cluster.run_for(5s);
+  EXPECT_EQ(cluster.get_committed_entry_count(0), entry_count);
+  EXPECT_FALSE(cluster.is_running(2));
+  cluster.swap_processes(2);
+  cluster.heal_network();
+  cluster.expect_convergence();
+}
+
 TEST(DurabilityTest, RecoveryNeedsAQuorumOfUndamagedDisks) {
   for (std::size_t damaged_count = 1; damaged_count <= 3; ++damaged_count) {
     ReplicatorCluster cluster{small_checkpoints};

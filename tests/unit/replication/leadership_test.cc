@@ -16,7 +16,8 @@ bool has_other_lease_holder(ReplicatorCluster& cluster, std::size_t server) {
 
 TEST(LeadershipTest, SingleServerCommitsAndRecovers) {
   ReplicatorCluster cluster{{.cluster_map = {}}};
-  ASSERT_TRUE(cluster.run_until_balanced(500ms));
+  ASSERT_TRUE(cluster.run_until_balanced(
+      RaftTiming::from_lease(ClusterMap{}.lease_duration).get_start_wait() + 500ms));
   cluster.set_load(10ms);
   cluster.run_for(1s);
   EXPECT_GE(cluster.get_committed_entry_count(0), 99);

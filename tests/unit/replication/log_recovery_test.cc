@@ -12,7 +12,9 @@ JournalRecord make_entry(LogIndex index, std::uint64_t term) {
 }
 
 LogPosition recover_last_position(std::vector<JournalRecord> records, AppliedPosition position = {}) {
-  return recover_raft_states({1, std::move(records)}, {{shard, position}}).states.at(shard).log.get_last_position();
+  return recover_raft_states({1, std::move(records)}, {{shard, position}})
+      .states.at(shard)
+      .log.get_last_position();
 }
 
 TEST(LogRecoveryTest, EntryOfAnotherTermTruncates) {
@@ -42,7 +44,8 @@ TEST(LogRecoveryTest, LatestVoteSurvivesReset) {
   const auto states = recover_raft_states({1,
                                            {VoteRecord{shard, Term{3}, ServerId{1}},
                                             VoteRecord{shard, Term{4}, ServerId{2}}, ResetRecord{shard}}},
-                                          {}).states;
+                                          {})
+                          .states;
   EXPECT_EQ(states.at(shard).term, Term{4});
   EXPECT_EQ(states.at(shard).voted_for, ServerId{2});
 }

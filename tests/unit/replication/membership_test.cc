@@ -160,7 +160,8 @@ TEST_F(MembershipTest, ChangeCompletesBehindALearnerThatNeverCatchesUp) {
   get_cluster().crash_server(2);
   get_cluster().get_process(3).get_journal().get_device().get_options() = {500ms, 600ms};
   begin_change({.added_servers = {{}}, .removed_servers = {ServerId{2}}});
-  EXPECT_TRUE(get_cluster().run_until([&] { return get_map().membership.phase == MembershipPhase::stable; }, 30s));
+  EXPECT_TRUE(
+      get_cluster().run_until([&] { return get_map().membership.phase == MembershipPhase::stable; }, 30s));
   expect_commit();
 }
 

@@ -41,7 +41,8 @@ class FaultInjector {
       : cluster_(cluster), backups_(cluster.get_server_count()) {}
 
   void inject_fault() {
-    std::erase_if(outdated_servers_, [&](std::size_t server) { return cluster_.is_up(server); });
+    std::erase_if(outdated_servers_,
+                  [&](std::size_t server) { return cluster_.is_up(server) && server != duplicated_server_; });
     const std::size_t server = draw_server();
     const std::size_t kind = draw(16);
     if (kind < 3) {
@@ -59,6 +60,28 @@ class FaultInjector {
     } else {
       disturb_network(server);
     }
+  }
+
+  /// Injects an operator's mistake with disks or processes, or continues one.
+  void inject_mistake() {
+    const std::size_t kind = draw(6);
+    if (kind == 0) restore_mixed_images(draw_server());
+    if (kind == 1 || kind == 2) run_second_process();
+    if (kind == 3 && draw(4) == 0) remove_second_process();
+    // Before its next checkpoint, a server has only its journal.
+    if (kind == 4 && restored_server_) {
+      cluster_.crash_server(*restored_server_);
+      cluster_.start_server(*restored_server_);
+    }
+  }
+
+  /// The remaining process may be the superseded one, so it counts as current only after a restart.
+  void remove_second_process() {
+    if (!duplicated_server_) return;
+    cluster_.remove_second_process(*duplicated_server_);
+    cluster_.crash_server(*duplicated_server_);
+    cluster_.start_server(*duplicated_server_);
+    duplicated_server_.reset();
   }
 
   void change_membership() {
@@ -84,12 +107,39 @@ class FaultInjector {
   std::size_t draw(std::size_t bound) { return cluster_.get_environment().random() % bound; }
   std::size_t draw_server() { return draw(cluster_.get_server_count()); }
 
+  bool can_outdate(std::size_t server) {
+    return outdated_servers_.contains(server) ||
+           outdated_servers_.size() < cluster_.get_environment().initial_map.failure_tolerance;
+  }
+
+  void restore_mixed_images(std::size_t server) {
+    if (!can_outdate(server)) return;
+    outdated_servers_.insert(server);
+    restored_server_ = server;
+    cluster_.crash_server(server);
+    cluster_.get_disk(server).restore_parts(backups_[server], cluster_.get_environment().random());
+    cluster_.start_server(server);
+  }
+
+  void run_second_process() {
+    if (duplicated_server_) {
+      for (std::size_t count = 1 + draw(6); count > 0; --count) {
+        cluster_.swap_processes(*duplicated_server_);
+        cluster_.run_for(draw_duration() / 4);
+      }
+    } else if (const std::size_t server = draw_server(); can_outdate(server)) {
+      outdated_servers_.insert(server);
+      duplicated_server_ = server;
+      const SimulatedDisk copy = cluster_.get_disk(server);
+      cluster_.swap_processes(server);
+      cluster_.get_disk(server) = draw(2) == 0 ? SimulatedDisk{} : copy;
+      cluster_.start_server(server);
+    }
+  }
+
   void restart_server(std::size_t server) {
     cluster_.crash_server(server);
-    const bool is_tolerated =
-        outdated_servers_.contains(server) ||
-        outdated_servers_.size() < cluster_.get_environment().initial_map.failure_tolerance;
-    if (is_tolerated && draw(3) != 0) {
+    if (can_outdate(server) && draw(3) != 0) {
       outdated_servers_.insert(server);
       cluster_.get_disk(server) = draw(2) == 0 ? SimulatedDisk{} : backups_[server];
     }
@@ -126,9 +176,12 @@ class FaultInjector {
   ReplicatorCluster& cluster_;
   std::vector<SimulatedDisk> backups_;
   std::set<std::size_t> outdated_servers_;
+  std::optional<std::size_t> restored_server_;
+  std::optional<std::size_t> duplicated_server_;
 };
 
-void run_seed(std::uint64_t seed, Counters& totals, std::optional<Duration> max_listener_delay = {}) {
+void run_seed(std::uint64_t seed, Counters& totals, std::optional<Duration> max_listener_delay = {},
+              bool has_mistakes = false) {
   constexpr int fault_count = 40;
   SCOPED_TRACE("seed " + std::to_string(seed));
   ClusterOptions options = draw_options(seed);
@@ -140,7 +193,9 @@ void run_seed(std::uint64_t seed, Counters& totals, std::optional<Duration> max_
     cluster.run_for(injector.draw_duration());
     injector.change_membership();
     injector.inject_fault();
+    if (has_mistakes) injector.inject_mistake();
   }
+  injector.remove_second_process();
   injector.recover();
   // A change that was proposed may still be unknown to every server.
   if (cluster.get_environment().has_membership_group) cluster.run_for(10s);
@@ -149,6 +204,8 @@ void run_seed(std::uint64_t seed, Counters& totals, std::optional<Duration> max_
   EXPECT_TRUE(cluster.run_until([&] { return cluster.get_committed_entry_count(0) > entry_count; }, 10s));
   cluster.expect_convergence();
   EXPECT_EQ(cluster.get_count("raft.diverged"), 0);
+  // With one copy, a mismatch keeps the server from starting.
+  if (!has_mistakes) EXPECT_EQ(cluster.get_count("replication.journal_mismatched"), 0);
   for (const auto& [name, count] : cluster.get_environment().counters.get_all()) totals.get(name) += count;
 }
 
@@ -177,6 +234,39 @@ TEST(RandomFaultsTest, KeepsGuaranteesForListenerOnAnotherLoop) {
     run_seed(seed, totals, seed % 3 == 0 ? 1ms : 150ms);
   if (seed_count < default_seed_count || HasFailure()) return;
   EXPECT_GT(totals.get("raft.transfer_started"), 0);
+}
+
+TEST(RandomFaultsTest, KeepsGuaranteesWithMixedImagesAndSecondProcesses) {
+  constexpr std::uint64_t default_seed_count = 100;
+  const std::uint64_t first_seed = read_number_variable("FIELDLOCK_FIRST_SEED", 1);
+  const std::uint64_t seed_count = read_number_variable("FIELDLOCK_SEED_COUNT", default_seed_count);
+  Counters totals;
+  for (std::uint64_t seed = first_seed; seed < first_seed + seed_count && !HasFailure(); ++seed)
+    run_seed(seed, totals, std::nullopt, true);
+  if (seed_count < default_seed_count || HasFailure()) return;
+  EXPECT_GT(totals.get("replication.journal_mismatched"), 0);
+  EXPECT_GT(totals.get("test.superseded"), 0);
+}
+
+TEST(RandomFaultsTest, NoChangeStopsAClusterWhoseServersStayDown) {
+  const std::uint64_t first_seed = read_number_variable("FIELDLOCK_FIRST_SEED", 1);
+  const std::uint64_t seed_count = read_number_variable("FIELDLOCK_SEED_COUNT", 40);
+  for (std::uint64_t seed = first_seed; seed < first_seed + seed_count && !HasFailure(); ++seed) {
+    SCOPED_TRACE("seed " + std::to_string(seed));
+    ReplicatorCluster cluster{draw_options((2 * seed) + 1)};
+    ClusterEnvironment& environment = cluster.get_environment();
+    cluster.set_load(47ms, 3);
+    ASSERT_TRUE(cluster.run_until_balanced(20s));
+    for (std::uint32_t count = 0; count < environment.initial_map.failure_tolerance; ++count)
+      cluster.crash_server(environment.random() % environment.initial_map.server_count);
+    for (int count = 0; count < 3; ++count) {
+      cluster.run_for(3s);
+      cluster.request_membership_change(draw_membership_change(
+          environment.cluster_map.get_membership(), cluster.get_server_count(), 0, environment.random()));
+      cluster.run_for(7s);
+      EXPECT_TRUE(cluster.run_until([&] { return cluster.has_all_leases(); }, 20s));
+    }
+  }
 }
 
 TEST(RandomFaultsTest, SeedDeterminesRun) {

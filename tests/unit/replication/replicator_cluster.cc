@@ -27,7 +27,7 @@ ReplicatorCluster::ReplicatorCluster(const ClusterOptions& options)
 void ReplicatorCluster::start_server(std::size_t server) {
   if (is_running(server)) return;
   servers_[server].process =
-      std::make_unique<ReplicatorProcess>(environment_, static_cast<ServerId>(server), servers_[server].disk);
+      std::make_unique<ReplicatorProcess>(environment_, static_cast<ServerId>(server), get_disk(server));
 }
 
 void ReplicatorCluster::crash_server(std::size_t server) {
@@ -37,6 +37,17 @@ void ReplicatorCluster::crash_server(std::size_t server) {
 
 void ReplicatorCluster::pause_server(std::size_t server, Duration duration) {
   servers_.at(server).pause_end = environment_.time + duration;
+}
+
+void ReplicatorCluster::swap_processes(std::size_t server) {
+  duplicated_servers_.insert(static_cast<ServerId>(server));
+  std::swap(servers_.at(server).disk, servers_[server].second_disk);
+  std::swap(servers_[server].process, servers_[server].second_process);
+}
+
+void ReplicatorCluster::remove_second_process(std::size_t server) {
+  servers_.at(server).second_process.reset();
+  *servers_[server].second_disk = {};
 }
 
 void ReplicatorCluster::isolate_server(std::size_t server) {
@@ -86,8 +97,11 @@ void ReplicatorCluster::send_frame(ServerId sender, ServerId receiver, std::stri
 
 void ReplicatorCluster::expect_no_earlier_lease(ShardId shard, Term term) {
   for (Server& server : servers_) {
-    const ShardLog* log = server.process ? server.process->find_log(shard) : nullptr;
-    EXPECT_FALSE(log != nullptr && log->get_term() < term && log->has_read_lease()) << "read leases overlap";
+    for (ReplicatorProcess* process : {server.process.get(), server.second_process.get()}) {
+      const ShardLog* log = process != nullptr ? process->find_log(shard) : nullptr;
+      EXPECT_FALSE(log != nullptr && log->get_term() < term && log->has_read_lease())
+          << "read leases overlap";
+    }
   }
 }
 
@@ -119,6 +133,11 @@ void ReplicatorCluster::deliver_next_frame() {
     frames_.insert(std::move(frame));
   } else if (receiver.process) {
     receiver.process->run(frame.mapped().sender, frame.mapped().bytes);
+    if (receiver.process->get_replicator().is_superseded()) {
+      EXPECT_TRUE(duplicated_servers_.contains(frame.mapped().receiver)) << "a sole process exits";
+      environment_.counters.record("test.superseded");
+      crash_server(std::to_underlying(frame.mapped().receiver));
+    }
   }
 }
 

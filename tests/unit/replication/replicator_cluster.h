@@ -40,6 +40,11 @@ class ReplicatorCluster {
   void start_server(std::size_t server);
   void crash_server(std::size_t server);
   void pause_server(std::size_t server, Duration duration);
+  /// Pauses the process of `server`, and resumes the one that the previous call paused. Each has its own
+  /// disk. After the first call the server has an empty disk, and does not run.
+  void swap_processes(std::size_t server);
+  /// Ends the process that swap_processes has paused, and erases its disk.
+  void remove_second_process(std::size_t server);
   void block_link(std::size_t sender, std::size_t receiver) { blocked_links_.emplace(sender, receiver); }
   void isolate_server(std::size_t server);
   void heal_network() { blocked_links_.clear(); }
@@ -72,15 +77,17 @@ class ReplicatorCluster {
   /// Returns whether `server` has the latest membership, and is confirmed in all its groups.
   [[nodiscard]] bool is_confirmed(std::size_t server);
   [[nodiscard]] ReplicatorProcess& get_process(std::size_t server) { return *servers_.at(server).process; }
-  [[nodiscard]] SimulatedDisk& get_disk(std::size_t server) { return servers_.at(server).disk; }
+  [[nodiscard]] SimulatedDisk& get_disk(std::size_t server) { return *servers_.at(server).disk; }
   [[nodiscard]] ClusterEnvironment& get_environment() { return environment_; }
   [[nodiscard]] NetworkOptions& get_network() { return network_; }
   [[nodiscard]] std::size_t get_server_count() const { return servers_.size(); }
 
  private:
   struct Server {
-    SimulatedDisk disk;
+    std::unique_ptr<SimulatedDisk> disk = std::make_unique<SimulatedDisk>();
     std::unique_ptr<ReplicatorProcess> process;
+    std::unique_ptr<SimulatedDisk> second_disk = std::make_unique<SimulatedDisk>();
+    std::unique_ptr<ReplicatorProcess> second_process;
     TimePoint pause_end;
   };
 
@@ -103,6 +110,7 @@ class ReplicatorCluster {
   std::vector<Server> servers_;
   std::multimap<TimePoint, Frame> frames_;
   std::set<std::pair<std::size_t, std::size_t>> blocked_links_;
+  std::set<ServerId> duplicated_servers_;  ///< Those that have had two processes at once.
   std::map<std::pair<ServerId, ServerId>, TimePoint> last_arrival_times_;
   Duration proposal_interval_{};
   std::size_t loaded_shard_count_ = 0;

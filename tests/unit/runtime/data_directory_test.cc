@@ -134,7 +134,8 @@ TEST_F(DataDirectoryTest, RefusesTheJournalOrStoreOfAnotherCluster) {
 
 TEST_F(DataDirectoryTest, AddsTheIdentitiesThatEarlierReleasesLack) {
   write_record();
-  for (const char* name : {"journal/identity", "store/identity"}) ASSERT_TRUE(std::filesystem::remove(path / name));
+  for (const char* name : {"journal/identity", "store/identity"})
+    ASSERT_TRUE(std::filesystem::remove(path / name));
   EXPECT_EQ(count_recovered_records(), 1U);
   for (const char* name : {"journal/identity", "store/identity"})
     EXPECT_EQ(read_file(path / name), read_file(path / "identity"));
@@ -162,12 +163,14 @@ TEST_F(DataDirectoryTest, RefusesAnOnlyCopyWhoseStoreIsOlderThanItsJournal) {
 TEST_F(DataDirectoryTest, KeepsTheMembershipAfterTheLossOfEitherFile) {
   ASSERT_TRUE(create_directory_tree(path));
   const std::filesystem::path& server_directory = directory.get_path();
-  const Membership membership = begin_change(config.cluster_map.get_membership(), {.added_servers = {{}}}).value();
+  const Membership membership =
+      begin_change(config.cluster_map.get_membership(), {.added_servers = {{}}}).value();
   ASSERT_TRUE(write_membership_file(server_directory, config.cluster_map.name_hash_seed, membership));
   for (const std::filesystem::path& lost_directory : {path, server_directory, path}) {
     std::filesystem::remove(get_membership_path(lost_directory));
     const ClusterMap map = read_current_map(server_directory, config.cluster_map).value();
-    EXPECT_TRUE(reconcile_membership_files({map, server_directory, path}).value().cluster_map.membership == membership);
+    EXPECT_TRUE(reconcile_membership_files({map, server_directory, path}).value().cluster_map.membership ==
+                membership);
   }
 }
 

@@ -21,7 +21,8 @@ bool Election::has_quorum_of_confirmed_votes() const {
 
 bool Election::has_confirmed_quorum() const { return state_.is_confirmed && has_quorum_of_confirmed_votes(); }
 
-// Only a confirmed quorum is sure to know the newest stamps. Without one, every earlier stamp must be outdated.
+// Only a confirmed quorum is sure to know the newest stamps. Without one, every earlier stamp must be
+// outdated.
 std::vector<ServerId> Election::list_voters_to_restamp() const {
   if (has_confirmed_quorum()) return {};
   std::vector<ServerId> voters = state_.configuration.get_all_voters();

@@ -14,8 +14,7 @@ void Follower::handle_append(AppendRequest request, bool is_paused) {
   response_.stamp_version = stamp_version_ == request.stamp_version ? stamp_version_ : 0;
   // An earlier incarnation may have acknowledged the leader's configuration.
   if (request.confirmation && request.confirmation->incarnation == state_.incarnation &&
-      response_.stamp_version != 0 &&
-      state_.configuration.version >= request.configuration_version)
+      response_.stamp_version != 0 && state_.configuration.version >= request.configuration_version)
     confirmation_ = request.confirmation;
   if (is_paused) {
     response_.outcome = AppendOutcome::paused;
@@ -114,7 +113,8 @@ LogIndex Follower::get_match_index() const {
 void Follower::respond(bool is_urgent) {
   response_.term = state_.term;
   response_.match_index = get_match_index();
-  if (!state_.is_confirmed && !is_diverged_ && confirmation_ && response_.match_index >= confirmation_->index &&
+  if (!state_.is_confirmed && !is_diverged_ && confirmation_ &&
+      response_.match_index >= confirmation_->index &&
       confirmation_->stamp == state_.known_stamps.get_stamp(state_.self)) {
     state_.accept_confirmation();
     context_.counters.record("raft.confirmed");

@@ -28,8 +28,8 @@ struct FollowerProgress {
   std::uint64_t configuration_version = 0;
 
   bool is_confirmed = false;
-  ConfirmationStamp stamp;  ///< The one that the follower reports.
-  std::uint64_t stamp_version = 0;  ///< Of the leader's stamps that the follower has.
+  ConfirmationStamp stamp;                        ///< The one that the follower reports.
+  std::uint64_t stamp_version = 0;                ///< Of the leader's stamps that the follower has.
   std::optional<ConfirmationStamp> issued_stamp;  ///< The one that this leader issued for this incarnation.
   /// The leader's last index and time when it first heard this incarnation, or issued its stamp.
   LogIndex confirmation_index = 0;

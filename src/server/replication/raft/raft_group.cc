@@ -13,7 +13,8 @@ constexpr Duration transfer_delay = 1ms;
 RaftGroup::RaftGroup(const RaftContext& context, RaftState state)
     : context_(context),
       state_(std::move(state)),
-      // A sole voter waits too: its promises may date from the previous configuration, or its own be outdated.
+      // A sole voter waits too: its promises may date from the previous configuration, or its own be
+      // outdated.
       start_wait_end_(get_time() + context.timing.get_start_wait()),
       leader_contact_time_(get_time()) {
   state_.log.begin_sync();

@@ -71,11 +71,14 @@ class RaftGroup {  // NOLINT(cppcoreguidelines-special-member-functions)
   void handle_vote_request(ServerId server, Incarnation incarnation, const VoteRequest& request);
   void handle_vote_response(ServerId server, Incarnation incarnation, const VoteResponse& response);
   [[nodiscard]] bool is_bound_by_promise(const VoteRequest& request) const;
-  [[nodiscard]] VoteResponse make_vote_response(Incarnation candidate_incarnation, Term election_term, ElectionKind kind, bool is_granted) const;
+  [[nodiscard]] VoteResponse make_vote_response(Incarnation candidate_incarnation, Term election_term,
+                                                ElectionKind kind, bool is_granted) const;
   void yield_to_better_candidate(ServerId server, LogPosition last_position);
   void start_pre_vote();
-  void start_election(ElectionKind kind, bool may_exclude_lost_voters, std::vector<ServerId> restamped_voters = {});
-  void request_votes(Term term, ElectionKind kind, bool may_exclude_lost_voters, const std::vector<ServerId>& restamped_voters = {});
+  void start_election(ElectionKind kind, bool may_exclude_lost_voters,
+                      std::vector<ServerId> restamped_voters = {});
+  void request_votes(Term term, ElectionKind kind, bool may_exclude_lost_voters,
+                     const std::vector<ServerId>& restamped_voters = {});
   /// Gives `voters` the stamp of the recovery election of the current term.
   void restamp_voters(const std::vector<ServerId>& voters);
   void conclude_election();

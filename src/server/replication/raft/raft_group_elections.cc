@@ -15,10 +15,19 @@ bool RaftGroup::is_bound_by_promise(const VoteRequest& request) const {
          (leader_ || get_time() < leader_contact_time_ + context_.timing.promise_duration);
 }
 
-VoteResponse RaftGroup::make_vote_response(Incarnation candidate_incarnation, Term election_term, ElectionKind kind, bool is_granted) const {
-  return {state_.term,   election_term,         kind,
-          is_granted,    state_.is_confirmed,   get_time() - leader_contact_time_,
-          lost_servers_, state_.is_rebuilding, candidate_incarnation, state_.stamp, state_.known_stamps.get_entries()};
+VoteResponse RaftGroup::make_vote_response(Incarnation candidate_incarnation, Term election_term,
+                                           ElectionKind kind, bool is_granted) const {
+  return {state_.term,
+          election_term,
+          kind,
+          is_granted,
+          state_.is_confirmed,
+          get_time() - leader_contact_time_,
+          lost_servers_,
+          state_.is_rebuilding,
+          candidate_incarnation,
+          state_.stamp,
+          state_.known_stamps.get_entries()};
 }
 
 void RaftGroup::restamp_voters(const std::vector<ServerId>& voters) {
@@ -94,21 +103,24 @@ void RaftGroup::start_pre_vote() {
   request_votes(Term{std::to_underlying(state_.term) + 1}, ElectionKind::pre_vote, true);
 }
 
-void RaftGroup::start_election(ElectionKind kind, bool may_exclude_lost_voters, std::vector<ServerId> restamped_voters) {
+void RaftGroup::start_election(ElectionKind kind, bool may_exclude_lost_voters,
+                               std::vector<ServerId> restamped_voters) {
   const Term term{std::to_underlying(state_.term) + (may_exclude_lost_voters ? lost_voter_term_gap : 1)};
   context_.counters.record("raft.election_started");
   enter_term(term, state_.self);
   set_election_deadline(TimePoint::max());
   context_.host.request_sync();
-  context_.host.call_when_synced([this, term, kind, may_exclude_lost_voters, voters = std::move(restamped_voters)] {
-    if (election_deadline_ == TimePoint::max())
-      set_election_deadline(get_time() + context_.timing.ballot_duration);
-    if (state_.term == term && state_.voted_for == state_.self)
-      request_votes(term, kind, may_exclude_lost_voters, voters);
-  });
+  context_.host.call_when_synced(
+      [this, term, kind, may_exclude_lost_voters, voters = std::move(restamped_voters)] {
+        if (election_deadline_ == TimePoint::max())
+          set_election_deadline(get_time() + context_.timing.ballot_duration);
+        if (state_.term == term && state_.voted_for == state_.self)
+          request_votes(term, kind, may_exclude_lost_voters, voters);
+      });
 }
 
-void RaftGroup::request_votes(Term term, ElectionKind kind, bool may_exclude_lost_voters, const std::vector<ServerId>& restamped_voters) {
+void RaftGroup::request_votes(Term term, ElectionKind kind, bool may_exclude_lost_voters,
+                              const std::vector<ServerId>& restamped_voters) {
   if (!state_.configuration.can_vote(state_.self)) return;
   restamp_voters(restamped_voters);
   Election& election = election_.emplace(state_, term, kind, restamped_voters);
@@ -116,10 +128,13 @@ void RaftGroup::request_votes(Term term, ElectionKind kind, bool may_exclude_los
   for (const ServerId voter : state_.configuration.get_all_voters()) {
     if (!may_exclude_lost_voters) election.require_vote(voter);
     if (voter != state_.self)
-      context_.host.send(
-          voter, VoteRequest{term, kind, state_.log.get_last_position(), state_.configuration.version, restamped_voters}, true);
+      context_.host.send(voter,
+                         VoteRequest{term, kind, state_.log.get_last_position(), state_.configuration.version,
+                                     restamped_voters},
+                         true);
   }
-  election.add_vote(state_.self, state_.incarnation, make_vote_response(state_.incarnation, term, kind, true), get_time());
+  election.add_vote(state_.self, state_.incarnation, make_vote_response(state_.incarnation, term, kind, true),
+                    get_time());
   conclude_election();
 }
 

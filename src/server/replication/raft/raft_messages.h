@@ -49,10 +49,10 @@ struct VoteResponse {
   bool is_confirmed = false;
   /// The time since the voter last accepted a message from a leader, had a quorum as leader, or started.
   Duration leader_contact_age{};
-  std::vector<ServerId> lost_servers;  ///< Those that an operator has declared lost at the voter.
-  bool is_rebuilding = false;          ///< See RaftState.
+  std::vector<ServerId> lost_servers;   ///< Those that an operator has declared lost at the voter.
+  bool is_rebuilding = false;           ///< See RaftState.
   Incarnation candidate_incarnation{};  ///< Two processes with one id may both be candidates.
-  ConfirmationStamp stamp;  ///< The voter's own.
+  ConfirmationStamp stamp;              ///< The voter's own.
   std::vector<ServerStamp> known_stamps;
 };
 
@@ -104,9 +104,9 @@ struct AppendResponse {
   LogIndex match_index = 0;  ///< The follower durably holds the leader's log up to here.
   bool is_confirmed = false;
   std::uint64_t configuration_version = 0;  ///< The follower's.
-  ConfirmationStamp stamp;  ///< The follower's own.
-  std::uint64_t stamp_version = 0;  ///< That of the request, or 0 if the follower lacks those stamps.
-  std::vector<ServerStamp> newer_stamps;  ///< Those that the follower knows and the leader lacked.
+  ConfirmationStamp stamp;                  ///< The follower's own.
+  std::uint64_t stamp_version = 0;          ///< That of the request, or 0 if the follower lacks those stamps.
+  std::vector<ServerStamp> newer_stamps;    ///< Those that the follower knows and the leader lacked.
 };
 
 /// The leader of `term` has stepped down, and asks the receiver to start an election at once.

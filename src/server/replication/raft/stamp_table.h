@@ -30,7 +30,8 @@ class StampTable {
   [[nodiscard]] ServerStamp get_entry(ServerId server) const;
   [[nodiscard]] ConfirmationStamp get_stamp(ServerId server) const { return get_entry(server).stamp; }
   /// Returns the entries that merging into `other_entries` would add or replace.
-  [[nodiscard]] std::vector<ServerStamp> list_newer_entries(const std::vector<ServerStamp>& other_entries) const;
+  [[nodiscard]] std::vector<ServerStamp> list_newer_entries(
+      const std::vector<ServerStamp>& other_entries) const;
   /// Returns whether `entry` was new.
   bool merge_entry(const ServerStamp& entry);
 
