@@ -174,12 +174,16 @@ void WriteLock::flush_writes() {
   }
 }
 
-void WriteLock::discard_writes(int error_number) {
+void WriteLock::record_error(int error_number) {
   print_diagnostic("fieldlock", fmt::format("unpublished writes to inode {} may be lost: {}",
                                             std::to_underlying(file_.get_inode()),
                                             std::generic_category().message(error_number)));
-  ++error_count_;
   last_error_number_ = error_number;
+  ++error_count_;
+}
+
+void WriteLock::discard_writes(int error_number) {
+  record_error(error_number);
   unpublished_.reset();
   if (!is_held()) return;
   has_discarded_writes_ = true;

@@ -30,7 +30,10 @@ class WriteLock {
   void adopt_initial_lock(WriterId writer, TimePoint request_time);
 
   [[nodiscard]] bool is_held() const { return state_ != State::unlocked; }
-  /// Counts the times that writes were lost after they had returned.
+  // These three are thread-safe.
+  /// Notes that writes may be lost after they have returned.
+  void record_error(int error_number);
+  /// Counts the calls of record_error.
   [[nodiscard]] std::uint64_t get_error_count() const { return error_count_; }
   [[nodiscard]] int get_last_error_number() const { return last_error_number_; }
   /// Returns the published size group with the unpublished writes applied.
@@ -129,8 +132,8 @@ class WriteLock {
   bool is_append_incomplete_ = false;
   std::optional<TimePoint> append_wait_start_time_;
 
-  std::uint64_t error_count_ = 0;
-  int last_error_number_ = 0;
+  std::atomic<std::uint64_t> error_count_ = 0;
+  std::atomic<int> last_error_number_ = 0;
 };
 
 }  // namespace fieldlock::mount
