@@ -121,6 +121,8 @@ void WriteLock::open_contents() {
     return;
   }
   if (length > group.written_size) contents.set_length(group.written_size);
+  // A power loss must not restore truncated bytes once the tail is valid. An earlier cut may be unsynced too.
+  if (length > group.written_size || (length != 0 && !group.content.is_tail_valid)) contents.sync_writes();
   contents_ = std::move(contents);
 }
 
