@@ -15,9 +15,11 @@ constexpr std::int64_t memory_bytes = 100;
 
 class PageImagesTest : public testing::Test {
  protected:
-  void write_back(std::string pages) {
-    images_.merge_writeback(pages, 0, read_page_);
-    file_.replace(0, pages.size(), pages);
+  void write_back(const std::string& pages) {
+    std::string merged = pages;
+    images_.merge_writeback(merged, 0, read_page_);
+    file_.replace(0, merged.size(), merged);
+    images_.record_write(pages, 0, read_page_);
   }
 
   std::string file_ = "abcdef";
@@ -58,6 +60,23 @@ TEST_F(PageImagesTest, WithoutMemoryOnlyAConflictFails) {
   EXPECT_EQ(file_, "AXcdef");
   file_ = "AXCdef";
   EXPECT_THROW(write_back("1Xcdef"), std::system_error);
+}
+
+TEST_F(PageImagesTest, AStoreIsWrittenAgainAfterAFailedWriteback) {
+  images_.record_read(file_, 0);
+  std::string unwritten = "Abcdef";
+  images_.merge_writeback(unwritten, 0, read_page_);
+  write_back("Abcdef");
+  EXPECT_EQ(file_, "Abcdef");
+}
+
+TEST_F(PageImagesTest, WithoutMemoryATruncationKeepsTheImageOfItsLastPage) {
+  available_bytes_ = 0;
+  images_.record_read(file_, 0);
+  images_.retain_image(/*size=*/5, read_page_);
+  file_.resize(5);
+  write_back("abcdE");
+  EXPECT_EQ(file_, "abcdE");
 }
 
 TEST_F(PageImagesTest, PagesOfZerosNeedNoMemory) {
