@@ -54,7 +54,7 @@ WalkResult DentryUpdater::move_dentry(InodeId directory, const CallOptions& opti
     std::vector<std::string> path = find_path(directory, options);
     const auto names = directories_.find_names(directory);
     const PendingMoves::Scope move{pending_moves_, names ? names->confirmed.parent : InodeId{}};
-    return walk_in_kernel(mount_point_, std::move(path), directory, options.credentials);
+    return walk_in_kernel(locator_, std::move(path), directory, options.credentials);
   } catch (const std::system_error& error) {
     // Another user's lookup may have moved the dentry.
     if (error.code().value() == EACCES) return WalkResult::reached;
@@ -123,8 +123,7 @@ bool DentryUpdater::drop_dentry(InodeId directory, const Credentials& credential
   std::vector<std::string> names;
   for (const auto& ancestor : list_cached_ancestors(directory)) names.push_back(ancestor.second.name);
   std::ranges::reverse(names);
-  if (walk_in_kernel(mount_point_, std::move(names), directory, credentials) == WalkResult::blocked)
-    return false;
+  if (walk_in_kernel(locator_, std::move(names), directory, credentials) == WalkResult::blocked) return false;
   directories_.clear_names(directory);
   return true;
 }

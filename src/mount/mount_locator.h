@@ -1,0 +1,32 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <filesystem>
+#include <utility>
+
+#include "fieldlock/types.h"
+
+namespace fieldlock::mount {
+
+/// Finds the root of this process's own mount, also after the path of its mount point has changed. It holds
+/// no descriptor, which would keep the mount busy.
+class MountLocator {
+ public:
+  /// `mount_point` is canonical.
+  explicit MountLocator(std::filesystem::path mount_point) : mount_point_(std::move(mount_point)) {}
+
+  /// Must follow the mounting, and precede any other call. It sends no request.
+  void record_device();
+  /// Gives this thread its own descriptors, `credentials`, and the mount's root as its own working directory.
+  [[nodiscard]] bool isolate_thread(const Credentials& credentials) const;
+
+ private:
+  [[nodiscard]] bool try_enter_root(const char* path) const;
+  [[nodiscard]] bool enter_root() const;
+
+  std::filesystem::path mount_point_;
+  dev_t device_ = 0;
+};
+
+}  // namespace fieldlock::mount
