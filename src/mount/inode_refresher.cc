@@ -1,0 +1,149 @@
+#include "mount/inode_refresher.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+#include <thread>
+#include <tuple>
+#include <utility>
+
+#include "common/json/terminal_escape.h"
+#include "common/net/descriptor.h"
+#include "mount/errors.h"
+#include "mount/request_wait.h"
+
+namespace fieldlock::mount {
+namespace {
+
+/// A struct file_handle as fuse_encode_fh fills it.
+struct NodeHandle {
+  unsigned byte_count = 3 * sizeof(std::uint32_t);
+  int type = 0x81;
+  std::array<std::uint32_t, 3> words{};  ///< The halves of the node id, and the generation.
+};
+
+/// The working directory must be on the mount.
+Descriptor open_node(InodeId inode) {
+  const std::uint64_t node_id = std::to_underlying(inode);
+  NodeHandle handle{
+      .words = {static_cast<std::uint32_t>(node_id >> 32U), static_cast<std::uint32_t>(node_id)}};
+  return Descriptor{
+      ::open_by_handle_at(AT_FDCWD, reinterpret_cast<file_handle*>(&handle), O_PATH | O_CLOEXEC)};
+}
+
+int send_setattr(int descriptor) {
+  return ::fchownat(descriptor, "", -1, -1, AT_EMPTY_PATH) == 0 ? 0 : errno;
+}
+
+}  // namespace
+
+bool InodeRefresher::refresh_ownership(InodeId inode) {
+  if (state_->lacks_capability) return false;
+  const auto is_cancelled = std::make_shared<std::atomic<bool>>(false);
+  const absl::Cleanup cancellation{[&] { *is_cancelled = true; }};
+  const auto compare_ownership = [is_cancelled](int descriptor) {
+    constexpr unsigned mask = STATX_MODE | STATX_UID | STATX_GID;
+    while (!*is_cancelled) {
+      struct statx replied{};
+      struct statx cached{};
+      if (::statx(descriptor, "", AT_EMPTY_PATH | AT_STATX_FORCE_SYNC, mask, &replied) != 0 ||
+          ::statx(descriptor, "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, mask, &cached) != 0) {
+        return errno;
+      }
+      if (replied.stx_mode == cached.stx_mode && replied.stx_uid == cached.stx_uid &&
+          replied.stx_gid == cached.stx_gid)
+        return 0;
+    }
+    return EAGAIN;
+  };
+  return wait_for_thread(start_thread({inode, /*is_of_ownership=*/true}, compare_ownership)).has_value();
+}
+
+std::optional<pid_t> InodeRefresher::send_empty_setattr(InodeId inode) {
+  if (state_->lacks_capability) return std::nullopt;
+  return wait_for_thread(start_thread({inode}, send_setattr));
+}
+
+void InodeRefresher::start_empty_setattr(InodeId inode) {
+  if (!state_->lacks_capability) start_thread({inode}, send_setattr);
+}
+
+bool InodeRefresher::is_refresh_thread(pid_t thread_id) {
+  if (!state_->has_refreshes) return false;
+  const std::scoped_lock lock{state_->mutex};
+  return state_->refreshes.contains(thread_id);
+}
+
+void InodeRefresher::wait_for_ownership(InodeId inode) {
+  if (!state_->has_refreshes) return;
+  std::unique_lock lock{state_->mutex};
+  const std::uint64_t end_sequence = state_->next_sequence;
+  wait_until_deadline(state_->condition, lock, [&] {
+    return std::ranges::none_of(state_->refreshes, [&](const auto& item) {
+      const Refresh& refresh = item.second;
+      return refresh.inode == inode && refresh.is_of_ownership && refresh.sequence < end_sequence;
+    });
+  });
+}
+
+int InodeRefresher::run_action(State& state, const MountLocator& locator, InodeId inode,
+                               const Action& action) {
+  const auto report_failure = [&](std::string_view reason) {
+    if (state.has_reported_failure.exchange(true)) return;
+    print_diagnostic("fieldlock",
+                     fmt::format("cannot correct the kernel's mode, owner or size of inode {}: {}",
+                                 std::to_underlying(inode), reason));
+  };
+  errno = 0;
+  if (!locator.isolate_thread({})) {
+    if (is_timeout(errno)) return errno;
+    report_failure("no path leads to the mount's root");
+    return ENOENT;
+  }
+  const Descriptor node = open_node(inode);
+  const int error_number = node.is_open() ? 0 : errno;
+  std::ignore = ::chdir("/");
+  // After ESTALE, the kernel has no inode to correct.
+  if (error_number == EPERM || error_number == ENOSYS) {
+    state.lacks_capability = true;
+    report_failure("open_by_handle_at needs CAP_DAC_READ_SEARCH");
+  }
+  return node.is_open() ? action(node.get()) : error_number;
+}
+
+auto InodeRefresher::start_thread(Refresh refresh, Action action) -> std::future<Outcome> {
+  std::packaged_task<Outcome()> task{
+      [state = state_, locator = locator_, refresh, action = std::move(action)]() mutable {
+        const pid_t thread_id = ::gettid();
+        std::unique_lock lock{state->mutex};
+        refresh.sequence = state->next_sequence++;
+        state->refreshes.emplace(thread_id, refresh);
+        state->has_refreshes = true;
+        lock.unlock();
+        const int error_number = run_action(*state, locator, refresh.inode, action);
+        lock.lock();
+        state->refreshes.erase(thread_id);
+        state->has_refreshes = !state->refreshes.empty();
+        state->condition.notify_all();
+        return Outcome{thread_id, error_number};
+      }};
+  std::future<Outcome> outcome = task.get_future();
+  std::thread{std::move(task)}.detach();
+  return outcome;
+}
+
+std::optional<pid_t> InodeRefresher::wait_for_thread(std::future<Outcome> outcome) {
+  if (!poll_until_deadline(
+          [&](Duration timeout) { return outcome.wait_for(timeout) == std::future_status::ready; }))
+    throw_errno(EAGAIN);
+  const auto [thread_id, error_number] = outcome.get();
+  if (is_timeout(error_number)) throw_errno(EAGAIN);
+  return error_number == 0 ? std::optional{thread_id} : std::nullopt;
+}
+
+}  // namespace fieldlock::mount

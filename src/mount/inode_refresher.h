@@ -1,0 +1,74 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <sys/types.h>
+
+#include <atomic>
+#include <condition_variable>
+#include <cstdint>
+#include <functional>
+#include <future>
+#include <memory>
+#include <mutex>
+#include <optional>
+
+#include "fieldlock/types.h"
+#include "mount/mount_locator.h"
+
+namespace fieldlock::mount {
+
+/// Corrects the attributes in the kernel's inodes, by system calls on this process's own mount. The kernel
+/// discards a reply to a getattr or a lookup that overlaps a write, an invalidation or another reply, and no
+/// notification sets a mode or lowers a size. It needs CAP_DAC_READ_SEARCH. Thread-safe.
+class InodeRefresher {
+ public:
+  explicit InodeRefresher(const MountLocator& locator) : locator_(locator) {}
+
+  // These two block, and throw EAGAIN if the request must end first.
+  /// Repeats a getattr until the kernel's mode, uid and gid equal those of a reply. Returns false if it
+  /// cannot. It takes no lock in the kernel.
+  [[nodiscard]] bool refresh_ownership(InodeId inode);
+  /// Sends a setattr without fields, whose reply the kernel always applies. It takes the kernel's lock of
+  /// `inode`. Returns the thread id in that request, or nothing if it cannot be sent.
+  [[nodiscard]] std::optional<pid_t> send_empty_setattr(InodeId inode);
+  /// The same without a wait.
+  void start_empty_setattr(InodeId inode);
+
+  /// Returns whether a request of `thread_id` comes from one of those methods.
+  [[nodiscard]] bool is_refresh_thread(pid_t thread_id);
+  /// Waits for the running calls of refresh_ownership, which a stream of writes would otherwise starve.
+  void wait_for_ownership(InodeId inode);
+
+ private:
+  struct Refresh {
+    InodeId inode{};
+    bool is_of_ownership = false;
+    std::uint64_t sequence = 0;
+  };
+  /// The threads are detached, and may outlive the mount.
+  struct State {
+    std::mutex mutex;
+    std::condition_variable condition;
+    absl::flat_hash_map<pid_t, Refresh> refreshes;  ///< By thread id.
+    std::uint64_t next_sequence = 0;
+    std::atomic<bool> has_refreshes = false;
+    std::atomic<bool> lacks_capability = false;
+    std::atomic<bool> has_reported_failure = false;
+  };
+  struct Outcome {
+    pid_t thread_id = 0;
+    int error_number = 0;
+  };
+  /// Takes an O_PATH descriptor, and returns 0 or an errno.
+  using Action = std::function<int(int)>;
+
+  [[nodiscard]] static int run_action(State& state, const MountLocator& locator, InodeId inode,
+                                      const Action& action);
+  std::future<Outcome> start_thread(Refresh refresh, Action action);
+  [[nodiscard]] static std::optional<pid_t> wait_for_thread(std::future<Outcome> outcome);
+
+  const MountLocator& locator_;
+  const std::shared_ptr<State> state_ = std::make_shared<State>();
+};
+
+}  // namespace fieldlock::mount
