@@ -35,6 +35,26 @@ void LockOwners::remove_handle(const FileLock& lock, std::uint64_t handle,
   is_empty_ = owners_.empty();
 }
 
+void LockOwners::record_acquisition(const FileLock& lock) {
+  const std::scoped_lock guard{mutex_};
+  if (const auto owner = owners_.find(get_key(lock)); owner != owners_.end())
+    owner->second.has_acquired = true;
+}
+
+void LockOwners::record_failure(const FileLock& lock, const std::function<void(const FileLock&)>& unlock) {
+  const std::scoped_lock guard{mutex_};
+  const auto owner = owners_.find(get_key(lock));
+  if (owner == owners_.end()) return;
+  unlock(owner->second.unlock);
+  owner->second.has_lost_locks = owner->second.has_acquired;
+}
+
+bool LockOwners::has_lost_locks(const FileLock& lock) {
+  const std::scoped_lock guard{mutex_};
+  const auto owner = owners_.find(get_key(lock));
+  return owner != owners_.end() && owner->second.has_lost_locks;
+}
+
 void LockOwners::record_close(const FileLock& lock) {
   const std::scoped_lock guard{mutex_};
   if (const auto owner = owners_.find(get_key(lock)); owner != owners_.end())

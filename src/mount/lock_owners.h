@@ -26,6 +26,8 @@ class LockOwners {
     std::set<std::uint64_t> handles;
     TimePoint confirmed_end_time = TimePoint::min();  ///< Its locks cannot be lost before this time.
     TimePoint close_time = TimePoint::min();          ///< Of the latest close of one of its handles.
+    bool has_acquired = false;
+    bool has_lost_locks = false;  ///< This mount has released them without the owner's request.
   };
 
   // In these, the inode, kind and owner of `lock` select the owner.
@@ -34,6 +36,10 @@ class LockOwners {
   [[nodiscard]] bool has_owner(const FileLock& lock);
   /// If that was the owner's last handle, removes the owner and calls `unlock` before it can be added again.
   void remove_handle(const FileLock& lock, std::uint64_t handle, const std::function<void()>& unlock);
+  void record_acquisition(const FileLock& lock);
+  /// Calls `unlock` with the owner's unlock. An owner with earlier locks has lost them until its removal.
+  void record_failure(const FileLock& lock, const std::function<void(const FileLock&)>& unlock);
+  [[nodiscard]] bool has_lost_locks(const FileLock& lock);
   void record_close(const FileLock& lock);
   /// Returns whether the owner may be a closed description, whose id the kernel has reused for `handle`.
   [[nodiscard]] bool is_release_expected(const FileLock& lock, std::uint64_t handle);

@@ -12,6 +12,11 @@ class KernelSizeTest : public testing::Test {
     const TimePoint request_time = advance_time();
     size_.record_report({size, thread_id, request_time, is_open_for_writing}, advance_time());
   }
+  void force_size(std::uint64_t size) {
+    size_.start_forced_report(/*caller_thread_id=*/1);
+    size_.record_forced_report(size, advance_time());
+  }
+  void store_size(std::uint64_t size) { size_.finish_store(size_.start_store(size), advance_time()); }
   [[nodiscard]] bool may_equal(std::uint64_t offset) const {
     return size_.match_offset(offset) == SizeMatch::possible;
   }
@@ -47,7 +52,7 @@ TEST_F(KernelSizeTest, AReportThatOverlapsAWriteOrATruncationAddsNoOlderSize) {
   size_.record_write(20, advance_time());
   size_.record_report({10, 2, request_time, /*is_open_for_writing=*/true}, advance_time());
   EXPECT_FALSE(may_equal(10));
-  size_.record_truncation(5, advance_time());
+  force_size(5);
   size_.record_report({20, 2, request_time, /*is_open_for_writing=*/true}, advance_time());
   EXPECT_FALSE(may_equal(20));
   EXPECT_TRUE(may_equal(5));
@@ -78,6 +83,54 @@ TEST_F(KernelSizeTest, AReportOfARemoteTruncationCountsBesideAWrite) {
   size_.record_write(5, advance_time());
   size_.record_report({10, 2, request_time, /*is_open_for_writing=*/true}, advance_time());
   EXPECT_NE(size_.match_offset(10), SizeMatch::impossible);
+}
+
+TEST_F(KernelSizeTest, OnlyAStoreRaisesTheLowerBound) {
+  report_size(10, 1, /*is_open_for_writing=*/true);
+  report_size(20, 1, /*is_open_for_writing=*/true);
+  size_.record_write(30, advance_time());
+  EXPECT_EQ(size_.get_min_size(), 10);
+  EXPECT_FALSE(size_.may_have_padding(30));
+  EXPECT_TRUE(size_.may_have_padding(31));
+  store_size(40);
+  EXPECT_EQ(size_.get_min_size(), 40);
+  report_size(5, 1, /*is_open_for_writing=*/true);
+  EXPECT_EQ(size_.get_min_size(), 5);
+  EXPECT_TRUE(size_.needs_forced_report(5));
+}
+
+TEST_F(KernelSizeTest, AForcedReportCanUndoAStoreUntilItIsConfirmed) {
+  report_size(10, 1, /*is_open_for_writing=*/true);
+  force_size(10);
+  EXPECT_FALSE(size_.needs_forced_report(10));
+  store_size(20);
+  EXPECT_EQ(size_.get_min_size(), 10);
+  size_.confirm_forced_report(/*caller_thread_id=*/2);
+  EXPECT_TRUE(size_.needs_forced_report(20));
+  size_.confirm_forced_report(/*caller_thread_id=*/1);
+  EXPECT_FALSE(size_.needs_forced_report(20));
+  store_size(20);
+  EXPECT_EQ(size_.get_min_size(), 20);
+}
+
+TEST_F(KernelSizeTest, AStoreThatOverlapsATruncationMayLeaveEitherSize) {
+  report_size(10, 1, /*is_open_for_writing=*/true);
+  const KernelSize::Store store = size_.start_store(20);
+  force_size(5);
+  size_.confirm_forced_report(std::nullopt);
+  EXPECT_TRUE(may_equal(20) && size_.needs_forced_report(5));
+  size_.finish_store(store, advance_time());
+  EXPECT_TRUE(may_equal(5) && may_equal(20) && size_.needs_forced_report(5));
+  EXPECT_EQ(size_.get_min_size(), 5);
+}
+
+TEST_F(KernelSizeTest, ASizeBelowAStoreIsPossibleUntilItIsRetired) {
+  report_size(10, 1, /*is_open_for_writing=*/true);
+  store_size(20);
+  EXPECT_TRUE(may_equal(10));
+  size_.retire_passed_sizes();
+  EXPECT_FALSE(may_equal(10));
+  EXPECT_TRUE(may_equal(20));
 }
 
 TEST_F(KernelSizeTest, NoSizeIsForgottenBeyondTheLimitOfCandidates) {
