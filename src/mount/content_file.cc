@@ -43,11 +43,6 @@ auto ContentFile::read_metadata() const -> Metadata {
   return *metadata;
 }
 
-bool ContentFile::is_hole(std::uint64_t offset, std::uint64_t end_offset) const {
-  const off_t data_offset = ::lseek(get_descriptor(), static_cast<off_t>(offset), SEEK_DATA);
-  return data_offset < 0 ? errno == ENXIO : std::cmp_greater_equal(data_offset, end_offset);
-}
-
 void ContentFile::set_length(std::uint64_t length) const {
   check_io(::ftruncate(get_descriptor(), static_cast<off_t>(length)));
 }

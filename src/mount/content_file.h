@@ -39,8 +39,6 @@ class ContentFile {
   /// file.
   [[nodiscard]] std::optional<Metadata> find_metadata() const;
   [[nodiscard]] Metadata read_metadata() const;
-  /// Returns false if the file system does not report holes.
-  [[nodiscard]] bool is_hole(std::uint64_t offset, std::uint64_t end_offset) const;
   void set_length(std::uint64_t length) const;
   /// A failure leaves the length unchanged.
   void allocate_range(const Allocation& allocation) const;

@@ -174,9 +174,44 @@ TEST_P(MountAppends, OverwritesAndDisjointRangesKeepTheirOffsets) {
   const Descriptor second = open_log(*second_, O_WRONLY);
   ASSERT_EQ(write_at(first, make_block('x'), 0), block_bytes);
   ASSERT_EQ(write_at(second, make_block('c'), 2 * block_bytes), block_bytes);
+  // This offset is the kernel's size of the file, so the request equals that of an RWF_APPEND.
+  if (is_io_uring()) {
+    ASSERT_EQ(write_at(first, make_block('b'), block_bytes), -ESTALE);
+    ASSERT_TRUE(read_log() == make_block('x') + make_block('\0') + make_block('c'));
+    ASSERT_EQ(stat_path(first_->get_path("log")).st_size, 3 * block_bytes);
+  }
   ASSERT_EQ(write_at(first, make_block('b'), block_bytes), block_bytes);
   ASSERT_EQ(write_at(first, make_block('a'), 0), block_bytes);
   EXPECT_TRUE(read_log() == make_block('a') + make_block('b') + make_block('c'));
+}
+
+TEST_P(MountAppends, AnAppendByFlagNeverLandsInSpaceThatAnotherMountHasReserved) {
+  const Descriptor file = open_log(*first_, O_WRONLY);
+  ASSERT_EQ(::truncate(second_->get_path("log").c_str(), 4), 0);
+  if (is_io_uring()) {
+    ASSERT_EQ(write_at(file, "a", 0, RWF_APPEND), -ESTALE);
+    ASSERT_EQ(stat_path(first_->get_path("log")).st_size, 4);
+  }
+  ASSERT_EQ(write_at(file, "a", 0, RWF_APPEND), 1);
+  EXPECT_EQ(read_log(), std::string(4, '\0') + "a");
+}
+
+TEST_P(MountAppends, WritesAtTheFilePositionAdvanceIt) {
+  if (GetParam().write == write_by_aio) GTEST_SKIP() << "AIO has no file position";
+  const Descriptor file = open_log(*first_, O_RDWR);
+  for (const std::string text : {"aa", "bb", "cc"}) ASSERT_EQ(write_at(file, text, -1), 2);
+  EXPECT_EQ(read_log(), "aabbcc");
+}
+
+TEST_P(MountAppends, AWriteThatFailsInTheKernelDoesNotTruncateAnotherMountsBytes) {
+  for (const int flags : {O_WRONLY, append_flags}) {
+    write_path(second_->get_path("log"), "a");
+    const Descriptor file = open_log(*first_, flags);
+    append_elsewhere("BBB");
+    const iovec unreadable{nullptr, 4096};
+    ASSERT_EQ(GetParam().write({file.get(), {&unreadable, 1}}), -EFAULT);
+    EXPECT_EQ(read_log(), "aBBB");
+  }
 }
 
 TEST_P(MountAppends, ASizeFromBeforeTheOpenIsAnOrdinaryOffset) {
