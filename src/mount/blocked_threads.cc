@@ -6,6 +6,7 @@
 #include <memory>
 #include <span>
 
+#include "mount/proc_directory.h"
 #include "mount/request_loop.h"
 
 namespace fieldlock::mount {
@@ -20,7 +21,8 @@ std::unordered_map<pid_t, std::string> list_blocked_threads() {
   glob_t paths{};
   const std::unique_ptr<glob_t, void (*)(glob_t*)> owner{&paths, ::globfree};
   // NOLINTNEXTLINE(concurrency-mt-unsafe): only the expansion of "~" is unsafe.
-  if (::glob("/proc/[0-9]*/task/*/status", GLOB_NOSORT, nullptr, &paths) != 0) return {};
+  if (::glob((get_proc_directory() + "/[0-9]*/task/*/status").c_str(), GLOB_NOSORT, nullptr, &paths) != 0)
+    return {};
   std::unordered_map<pid_t, std::string> threads;
   for (const char* path : std::span{paths.gl_pathv, paths.gl_pathc}) {
     std::ifstream status{path};
