@@ -196,6 +196,20 @@ TEST_P(MountAppends, AnAppendByFlagNeverLandsInSpaceThatAnotherMountHasReserved)
   EXPECT_EQ(read_log(), std::string(4, '\0') + "a");
 }
 
+TEST_P(MountAppends, AReadAfterAnAppendByFlagShowsItOnlyAtTheTrueEnd) {
+  if (is_io_uring()) GTEST_SKIP() << "such an append is refused";
+  const Descriptor file = open_log(*first_, O_RDWR);
+  const Descriptor reader = open_path(first_->get_path("log"), O_RDONLY);
+  for (off_t offset = 0; offset < 100; offset += 2) {
+    std::ignore = read_text(reader);
+    append_elsewhere("B");
+    ASSERT_EQ(write_at(file, "a", 0, RWF_APPEND), 1);
+    char letter = 0;
+    ASSERT_EQ(::pread(reader.get(), &letter, 1, offset), 1);
+    ASSERT_EQ(letter, 'B') << "at offset " << offset;
+  }
+}
+
 TEST_P(MountAppends, WritesAtTheFilePositionAdvanceIt) {
   if (GetParam().write == write_by_aio) GTEST_SKIP() << "AIO has no file position";
   const Descriptor file = open_log(*first_, O_RDWR);
@@ -292,6 +306,7 @@ TEST_P(MountAppends, AFailedWriteDoesNotTruncateAnotherMountsBytes) {
 
 INSTANTIATE_TEST_SUITE_P(Interfaces, MountAppends,
                          testing::Values(Interface{"Pwritev2", write_by_pwritev2},
+                                         Interface{"DirectPwritev2", write_by_pwritev2, O_DIRECT},
                                          Interface{"Aio", write_by_aio},
                                          Interface{"DirectAio", write_by_aio, O_DIRECT},
                                          Interface{"IoUring", write_by_io_uring},

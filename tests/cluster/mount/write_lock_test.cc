@@ -13,6 +13,7 @@
 #include <thread>
 
 #include "cluster/mount/mount_fixture.h"
+#include "cluster/mount/shared_mapping.h"
 
 namespace fieldlock {
 namespace {
@@ -27,25 +28,6 @@ int flush_file(const Descriptor& file) {
 }
 
 std::int64_t convert_time_ns(timespec time) { return (time.tv_sec * std::nano::den) + time.tv_nsec; }
-
-class SharedMapping {  // NOLINT(cppcoreguidelines-special-member-functions)
- public:
-  SharedMapping(const std::string& path, std::size_t size)
-      : size_(size),
-        address_(::mmap(nullptr, size, PROT_WRITE, MAP_SHARED, open_path(path, O_RDWR).get(), 0)) {
-    EXPECT_NE(address_, MAP_FAILED);
-  }
-  ~SharedMapping() { ::munmap(address_, size_); }
-
-  void store_text(std::size_t offset, std::string_view text) const {
-    std::ranges::copy(text, &std::span{static_cast<char*>(address_), size_}[offset]);
-  }
-  [[nodiscard]] int sync_pages() const { return get_error_number(::msync(address_, size_, MS_SYNC)); }
-
- private:
-  std::size_t size_;
-  void* address_;
-};
 
 class MountWrites : public Mount {
  protected:

@@ -1,0 +1,247 @@
+// The size, mode and pages of the kernel's inode, while another mount changes the file.
+
+#include <fcntl.h>
+#include <sys/file.h>
+#include <unistd.h>
+
+#include <array>
+#include <atomic>
+#include <csignal>
+#include <future>
+#include <mutex>
+#include <random>
+#include <thread>
+#include <vector>
+
+#include "cluster/mount/mount_fixture.h"
+#include "cluster/mount/run_as_user.h"
+#include "cluster/mount/shared_mapping.h"
+#include "common/config/server_config.h"
+
+namespace fieldlock {
+namespace {
+
+/// Returns 0 or the errno.
+int set_range_lock(const Descriptor& file, int command, int type, off_t start) {
+  struct flock lock{.l_type = static_cast<short>(type), .l_start = start, .l_len = 1};
+  return get_error_number(::fcntl(file.get(), command, &lock));
+}
+
+/// Sends no request.
+std::uint64_t get_kernel_size(const Descriptor& file) {
+  struct statx status{};
+  EXPECT_EQ(::statx(file.get(), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_SIZE, &status), 0);
+  return status.stx_size;
+}
+
+class MountInode : public Mount {
+ protected:
+  /// With one server and the longest lease, a stalled host costs no lock and causes no election.
+  void SetUp() override {
+    if (!can_mount_fuse()) GTEST_SKIP() << "needs /dev/fuse and the right to mount";
+    cluster_.emplace(TestClusterOptions{.server_count = 1, .lease_ms = max_lease_ms});
+    std::filesystem::permissions(cluster_->get_temporary_directory(), std::filesystem::perms{0755});
+    first_.emplace(*cluster_, "first");
+    second_.emplace(*cluster_, "second");
+  }
+};
+
+TEST_F(MountInode, ALockSetsTheKernelsSize) {
+  write_path(second_->get_path("file"), "abc");
+  const Descriptor file = open_path(first_->get_path("file"), O_RDWR);
+  for (const off_t size : {10'000, 5, 6, 0, 4096}) {
+    ASSERT_EQ(::truncate(second_->get_path("file").c_str(), size), 0);
+    ASSERT_EQ(::flock(file.get(), LOCK_EX), 0);
+    EXPECT_EQ(get_kernel_size(file), size);
+    ASSERT_EQ(::flock(file.get(), LOCK_UN), 0);
+  }
+}
+
+// The mount relies on an undocumented order: a store notification raises the size before it copies any byte.
+TEST_F(MountInode, RaisingTheKernelsSizeChangesNoDirtyByte) {
+  const Descriptor file = open_path(first_->get_path("file"), O_RDWR | O_CREAT);
+  write_text(file, "abc");
+  const SharedMapping mapping{file, 3};
+  mapping.store_text(0, "ABC");
+  EXPECT_EQ(stat_path(first_->get_path("file")).st_size, 3);
+  EXPECT_EQ(mapping.load_text(0, 3), "ABC");
+  ASSERT_EQ(mapping.sync_pages(), 0);
+  EXPECT_EQ(read_path(second_->get_path("file")), "ABC");
+}
+
+// As tests/reproductions/lookup_waits_for_unrelated_create.py and stat_waits_for_unrelated_chmod.py.
+TEST_F(MountInode, AStatWaitsForNoChangeOfAnotherFile) {
+  std::filesystem::create_directory(first_->get_path("output"));
+  write_path(first_->get_path("output/cached"), "");
+  for (const char* text : {"old", "new"}) write_path(first_->get_path("file"), text);
+  for (int count = 0; count < 3; ++count) {
+    ASSERT_FALSE(std::filesystem::exists(second_->get_path("output/absent")));
+    std::ignore = stat_path(second_->get_path("output/cached"));
+  }
+  const auto count_revokes = [&] { return sum_counters(*cluster_, "session.revokes"); };
+  const std::array<std::function<void()>, 2> changes{
+      [&] { EXPECT_EQ(::chmod(first_->get_path("output/cached").c_str(), 0600), 0); },
+      [&] { write_path(first_->get_path("output/absent"), ""); }};
+  second_->send_signal(SIGSTOP);
+  std::vector<std::future<void>> results;
+  for (const auto& change : changes) {
+    std::promise<std::uint64_t> initial_count;
+    results.push_back(std::async(std::launch::async, [&] {
+      EXPECT_EQ(::truncate(first_->get_path("file").c_str(), 3), 0);
+      initial_count.set_value(count_revokes());
+      change();
+    }));
+    const std::uint64_t revoke_count = initial_count.get_future().get();
+    EXPECT_TRUE(wait_until([&] { return count_revokes() > revoke_count; }));
+    EXPECT_EQ(stat_path(first_->get_path("file")).st_size, 3);
+    EXPECT_EQ(results.back().wait_for(0s), std::future_status::timeout);
+  }
+  second_->send_signal(SIGCONT);
+}
+
+TEST_F(Mount, AFailedWritebackFailsEveryWriterAndItsCloseStillUnlocks) {
+  write_path(first_->get_path("file"), "abc");
+  first_->allow_diagnostics("fieldlock: unpublished writes");
+  Descriptor locker = open_path(first_->get_path("file"), O_RDWR);
+  const Descriptor writer = open_path(first_->get_path("file"), O_RDWR);
+  Descriptor reader = open_path(first_->get_path("file"), O_RDONLY);
+  ASSERT_EQ(set_range_lock(locker, F_SETLK, F_WRLCK, 0), 0);
+  // The mapping keeps the kernel from releasing the handle of `locker`.
+  const SharedMapping mapping{locker, 3};
+  mapping.store_text(0, "A");
+  for (const auto& entry : std::filesystem::recursive_directory_iterator{get_data_directory(*cluster_)}) {
+    if (entry.is_regular_file() && entry.path().parent_path() != get_data_directory(*cluster_))
+      std::filesystem::resize_file(entry.path(), 0);
+  }
+  EXPECT_EQ(get_error_number(::close(::fcntl(reader.get(), F_DUPFD_CLOEXEC, 0))), 0);
+  EXPECT_EQ(set_range_lock(open_path(second_->get_path("file"), O_RDWR), F_SETLK, F_WRLCK, 0), 0);
+  for (const int descriptor : {locker.get(), writer.get()})
+    EXPECT_EQ(get_error_number(::close(::fcntl(descriptor, F_DUPFD_CLOEXEC, 0))), EIO);
+  EXPECT_EQ(mapping.sync_pages(), EIO);
+}
+
+/// Threads on two mounts change one file under a lock, and compare it with a model. Other threads use its
+/// header without the lock, which makes the kernel discard replies.
+class MountInodeStress : public MountInode {
+ protected:
+  static constexpr std::size_t header_bytes = 8;
+  static constexpr std::size_t max_file_bytes = 40'000;
+
+  /// Needs the file's lock. No call asks for the size before it uses it.
+  void change_file(const Descriptor& file, const SharedMapping& mapping, std::mt19937& generator) {
+    const std::scoped_lock lock{model_mutex_};
+    const auto select_number = [&](std::size_t min, std::size_t max) {
+      return std::uniform_int_distribution{min, max}(generator);
+    };
+    ASSERT_EQ(get_kernel_size(file), model_.size());
+    const std::size_t offset = select_number(header_bytes, model_.size());
+    const std::size_t tail_bytes = model_.size() - offset;
+    const std::string text(select_number(1, 6000), static_cast<char>(select_number('a', 'c')));
+    switch (model_.size() + text.size() > max_file_bytes ? 0 : select_number(0, 6)) {
+      case 0:
+        ASSERT_EQ(get_error_number(::ftruncate(file.get(), offset)), 0);
+        model_.resize(offset);
+        break;
+      case 1:
+      case 2:
+        ASSERT_EQ(::lseek(file.get(), 0, SEEK_END), model_.size());
+        write_text(file, text);
+        model_ += text;
+        break;
+      case 3:
+      case 4: {
+        const std::string part = text.substr(0, tail_bytes);
+        mapping.store_text(model_.size() - part.size(), part);
+        model_.replace(model_.size() - part.size(), part.size(), part);
+        break;
+      }
+      case 5: {
+        const std::size_t byte_count = std::min(text.size(), tail_bytes);
+        if (byte_count == 0) break;
+        ASSERT_EQ(get_error_number(::fallocate(file.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, offset,
+                                               byte_count)),
+                  0);
+        model_.replace(offset, byte_count, byte_count, '\0');
+        break;
+      }
+      default:
+        ASSERT_TRUE(mapping.load_text(offset, tail_bytes) == model_.substr(offset));
+    }
+    ASSERT_TRUE(read_text(file).substr(header_bytes) == model_.substr(header_bytes));
+  }
+
+  void change_under_lock(const std::string& path, unsigned seed) {
+    std::mt19937 generator{seed};
+    const Descriptor file = open_path(path, O_RDWR);
+    const SharedMapping mapping{file, max_file_bytes};
+    for (int round = 0; round < 60 && !HasFailure(); ++round) {
+      ASSERT_EQ(::flock(file.get(), LOCK_EX), 0);
+      change_file(file, mapping, generator);
+      ASSERT_EQ(::flock(file.get(), LOCK_UN), 0);
+    }
+    EXPECT_EQ(get_error_number(::fsync(file.get())), 0);
+  }
+
+  /// Each thread has its own byte of the header.
+  void start_unlocked_calls(const std::string& path, off_t header_offset) {
+    const auto start_loop = [&](auto action) {
+      threads_.emplace_back([=](const std::stop_token& stop_token) {
+        const Descriptor file = open_path(path, O_RDWR);
+        const SharedMapping mapping{file, header_bytes};
+        for (char letter = 0; !stop_token.stop_requested() && !HasFailure(); ++letter) {
+          action(file, mapping, std::string{letter});
+          std::this_thread::sleep_for(1ms);
+        }
+      });
+    };
+    start_loop([=](const auto& /*file*/, const auto& /*mapping*/, const auto& /*text*/) {
+      std::ignore = stat_path(path);
+    });
+    start_loop([=](const Descriptor& file, const auto& /*mapping*/, const std::string& text) {
+      EXPECT_EQ(get_error_number(::pwrite(file.get(), text.data(), 1, header_offset)), 0);
+    });
+    start_loop([=](const auto& /*file*/, const SharedMapping& mapping, const std::string& text) {
+      mapping.store_text(header_offset + 1, text);
+    });
+    start_loop([=](const Descriptor& file, const auto& /*mapping*/, const auto& /*text*/) {
+      for (const int type : {F_WRLCK, F_UNLCK})
+        EXPECT_EQ(set_range_lock(file, F_OFD_SETLKW, type, header_offset), 0);
+    });
+  }
+
+  void start_chmods() {
+    threads_.emplace_back([this](const std::stop_token& stop_token) {
+      std::array paths{first_->get_path("file"), second_->get_path("file")};
+      for (; !stop_token.stop_requested() && !HasFailure(); std::swap(paths[0], paths[1])) {
+        for (const mode_t mode : {0600, 0644}) {
+          EXPECT_EQ(get_error_number(::chmod(paths[0].c_str(), mode)), 0);
+          run_as_user(1000, [&] {
+            EXPECT_EQ(get_error_number(::faccessat(AT_FDCWD, paths[1].c_str(), R_OK, AT_EACCESS)),
+                      mode == 0600 ? EACCES : 0);
+          });
+        }
+      }
+    });
+  }
+
+  std::mutex model_mutex_;
+  std::string model_ = std::string(header_bytes, '.');
+  std::vector<std::jthread> threads_;
+};
+
+TEST_F(MountInodeStress, MappedStoresTruncationsLocksStatsAndChmodsAgreeWithAModel) {
+  write_path(first_->get_path("file"), model_);
+  start_unlocked_calls(first_->get_path("file"), 0);
+  start_unlocked_calls(second_->get_path("file"), 2);
+  start_chmods();
+  std::vector<std::jthread> lockers;
+  for (unsigned seed = 0; seed < 4; ++seed)
+    lockers.emplace_back(
+        [=, this] { change_under_lock((seed % 2 == 0 ? first_ : second_)->get_path("file"), seed); });
+  lockers.clear();
+  threads_.clear();
+  EXPECT_TRUE(read_path(second_->get_path("file")).substr(header_bytes) == model_.substr(header_bytes));
+}
+
+}  // namespace
+}  // namespace fieldlock
