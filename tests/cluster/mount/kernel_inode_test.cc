@@ -1,6 +1,7 @@
 // The size, mode and pages of the kernel's inode, while another mount changes the file.
 
 #include <fcntl.h>
+#include <fmt/format.h>
 #include <sys/file.h>
 #include <unistd.h>
 
@@ -127,6 +128,20 @@ class MountInodeStress : public MountInode {
   static constexpr std::size_t header_bytes = 8;
   static constexpr std::size_t max_file_bytes = 40'000;
 
+  void expect_model(const std::string& text) const {
+    if (HasFailure()) return;
+    ASSERT_EQ(text.size(), model_.size()) << history_;
+    std::vector<std::size_t> offsets;
+    for (std::size_t offset = header_bytes; offset < text.size(); ++offset) {
+      if (text[offset] != model_[offset]) offsets.push_back(offset);
+    }
+    ASSERT_TRUE(offsets.empty()) << history_
+                                 << fmt::format(
+                                        "{} bytes from offset {} to {} differ; the first is {:?}, not {:?}",
+                                        offsets.size(), offsets.front(), offsets.back(),
+                                        text[offsets.front()], model_[offsets.front()]);
+  }
+
   /// Needs the file's lock. No call asks for the size before it uses it.
   void change_file(const Descriptor& file, const SharedMapping& mapping, std::mt19937& generator) {
     const std::scoped_lock lock{model_mutex_};
@@ -137,7 +152,10 @@ class MountInodeStress : public MountInode {
     const std::size_t offset = select_number(header_bytes, model_.size());
     const std::size_t tail_bytes = model_.size() - offset;
     const std::string text(select_number(1, 6000), static_cast<char>(select_number('a', 'c')));
-    switch (model_.size() + text.size() > max_file_bytes ? 0 : select_number(0, 6)) {
+    const std::size_t kind = model_.size() + text.size() > max_file_bytes ? 0 : select_number(0, 6);
+    history_ += fmt::format("descriptor {}: kind {}, size {}, offset {}, {} bytes '{}'\n", file.get(), kind,
+                            model_.size(), offset, text.size(), text[0]);
+    switch (kind) {
       case 0:
         ASSERT_EQ(get_error_number(::ftruncate(file.get(), offset)), 0);
         model_.resize(offset);
@@ -165,9 +183,9 @@ class MountInodeStress : public MountInode {
         break;
       }
       default:
-        ASSERT_TRUE(mapping.load_text(offset, tail_bytes) == model_.substr(offset));
+        expect_model(mapping.load_text(0, model_.size()));
     }
-    ASSERT_TRUE(read_text(file).substr(header_bytes) == model_.substr(header_bytes));
+    expect_model(read_text(file));
   }
 
   void change_under_lock(const std::string& path, unsigned seed) {
@@ -226,6 +244,7 @@ class MountInodeStress : public MountInode {
 
   std::mutex model_mutex_;
   std::string model_ = std::string(header_bytes, '.');
+  std::string history_;
   std::vector<std::jthread> threads_;
 };
 
@@ -240,7 +259,7 @@ TEST_F(MountInodeStress, MappedStoresTruncationsLocksStatsAndChmodsAgreeWithAMod
         [=, this] { change_under_lock((seed % 2 == 0 ? first_ : second_)->get_path("file"), seed); });
   lockers.clear();
   threads_.clear();
-  EXPECT_TRUE(read_path(second_->get_path("file")).substr(header_bytes) == model_.substr(header_bytes));
+  expect_model(read_path(second_->get_path("file")));
 }
 
 }  // namespace
