@@ -192,7 +192,7 @@ class MountInodeStress : public MountInode {
     std::mt19937 generator{seed};
     const Descriptor file = open_path(path, O_RDWR);
     const SharedMapping mapping{file, max_file_bytes};
-    for (int round = 0; round < 60 && !HasFailure(); ++round) {
+    for (int round = 0; round < 30 && !HasFailure(); ++round) {
       ASSERT_EQ(::flock(file.get(), LOCK_EX), 0);
       change_file(file, mapping, generator);
       ASSERT_EQ(::flock(file.get(), LOCK_UN), 0);

@@ -79,6 +79,16 @@ TEST_F(PageImagesTest, WithoutMemoryATruncationKeepsTheImageOfItsLastPage) {
   EXPECT_EQ(file_, "abcdE");
 }
 
+TEST_F(PageImagesTest, AZeroBeyondTheKernelsSizeIsNoStore) {
+  images_.record_read(file_, 0);
+  images_.record_padding(/*size=*/2);
+  write_back("\0b\0D"s);
+  EXPECT_EQ(file_, "\0bcDef"s);
+  images_.record_read(file_, 0);
+  write_back("\0b\0D"s);
+  EXPECT_EQ(file_, "\0b\0Def"s);
+}
+
 TEST_F(PageImagesTest, PagesOfZerosNeedNoMemory) {
   available_bytes_ = 0;
   images_.record_read("\0\0\0\0"s, 0);
