@@ -202,7 +202,7 @@ class MountInodeStress : public MountInode {
 
   /// Each thread has its own byte of the header.
   void start_unlocked_calls(const std::string& path, off_t header_offset) {
-    const auto start_loop = [&](auto action) {
+    const auto start_loop = [&](const auto& action) {
       threads_.emplace_back([=](const std::stop_token& stop_token) {
         const Descriptor file = open_path(path, O_RDWR);
         const SharedMapping mapping{file, header_bytes};
