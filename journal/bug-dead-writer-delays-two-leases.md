@@ -1,6 +1,6 @@
 # Bug: Waits are too long, spread to other files, or ignore signals
 
-State: open. Seen on commit 05c7f69. The scripts are in `tests/reproductions/`. A cause that was only read in the code is
+State: partly fixed; see the last section. Seen on commit 05c7f69. The scripts are in `tests/reproductions/`. A cause that was only read in the code is
 a suspicion, and its line numbers are those of that commit.
 
 ## `dead_writer_delays_two_leases`
@@ -50,3 +50,8 @@ A stat of one file waits for a paused client that holds only another file's gran
   /proc/TID/stack: of another file, or of another mount. Each `open` sends that getattr too.
 - Same mistake elsewhere (guess): if that chmod waits for an unavailable shard, the stat of a healthy file fails with EAGAIN after the timeout.
 - Found by an independent test of programs on mounts, by a model that wrote none of the code.
+
+## Fixed so far
+
+`stat_waits_for_unrelated_chmod`: a thread's next setattr erases the record of its truncation. The test is
+`MountInode.AStatWaitsForNoChangeOfAnotherFile`.

@@ -1,6 +1,6 @@
 # Bug: Callers in another PID namespace get double renames, torn appends and wrong groups
 
-State: open. Seen on commit 05c7f69. The scripts are in `tests/reproductions/`. A cause that was only read in the code is
+State: partly fixed; see the last section. Seen on commit 05c7f69. The scripts are in `tests/reproductions/`. A cause that was only read in the code is
 a suspicion, and its line numbers are those of that commit.
 
 ## `equal_renames_both_succeed`
@@ -70,3 +70,8 @@ A mount ignores a caller's supplementary groups after the first 1,024.
 - Cause (by reading; the control agrees): the `std::clamp` in `get_caller_options` (src/mount/file_system.cc:90).
 - Same mistake elsewhere: pid_namespace_drops_groups and pid_namespace_drops_groups, which guessed this case.
 - Found by an independent test of the mount's recorded and suspected faults, by a model that wrote none of the code.
+
+## Fixed so far
+
+`foreign_proc_gives_wrong_groups`: if `/proc` belongs to an outer PID namespace, the mount mounts a private one by `fsmount`, or else
+refuses to start. Refusing in every case would have ended mounts that work under `unshare --pid`. The script is the test.

@@ -1,6 +1,6 @@
 # Bug: A rename elsewhere gives a lasting `ESTALE` or `ENOENT`, or unmounts
 
-State: open. Seen on commit 05c7f69. The scripts are in `tests/reproductions/`. A cause that was only read in the code is
+State: partly fixed; see the last section. Seen on commit 05c7f69. The scripts are in `tests/reproductions/`. A cause that was only read in the code is
 a suspicion, and its line numbers are those of that commit.
 
 ## `moved_working_directory_estale`
@@ -57,3 +57,8 @@ A rename on another mount silently unmounts a file system beneath the renamed di
   dentry has moved, and `d_invalidate` detaches all mounts beneath it. NFS behaves alike (not checked).
 - Same mistake elsewhere (guess): a container's bind mounts below that directory; later writes there go to the covered directory.
 - Found by an independent test of the mount's recorded and suspected faults, by a model that wrote none of the code.
+
+## Fixed so far
+
+`moved_mount_point_estale`: `MountLocator` finds the mount's root by its device number, in `/proc/self/mounts`. A descriptor of the root
+would keep the mount busy. The script is the test.

@@ -1,11 +1,5 @@
-# Bug: reader close takes enospc
+# Bug: A reader's close takes the ENOSPC of a lost mapped store
 
-On a full data directory, a reader's close takes the error of a mapped store, and the writer gets none.
-
-State: open. Found by an independent test, by a model. Script: `tests/reproductions/reader_close_takes_enospc.py`.
-A cause that was only read in the code is a suspicion.
-
-- Observed, with no free blocks and with no free inodes: `the reader got ENOSPC`, and `blocks: close and munmap gave [None, None]; B reads b'\x00\x00\x00\x00\x00\x00'`.
-- Repeats: 2 of 2 runs, both cases. Control (no reader): PASS, the writer's `close` gives `ENOSPC`.
-- Cause (read): that of `mapped_store_lost_in_outage`, with another trigger. `OpenFile::write_back_pages` (src/mount/open_file_io.cc) fails without raising the
-  file's error count, and the kernel reports the error only to the first `close`. The two cases fail in `write_contents` and in `lock_for_writing`.
+Found on commit 05c7f69 by an independent test of the mount, by a model. With no free blocks or inodes in the data directory, a reader's
+`close` gave `ENOSPC`, and the writer's succeeded although its store was lost. `tests/reproductions/reader_close_takes_enospc.py` shows it,
+and is the test. Its cause, fix and cost are those of [a store that is lost in an outage](bug-mapped-store-after-punch-hole.md).
