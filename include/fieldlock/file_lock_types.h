@@ -36,6 +36,13 @@ struct FileLock {
   bool is_open = false;
 };
 
+/// For mounts: identifies the locks that one owner holds in a file under one lock lease.
+struct FileLockFence {
+  std::uint64_t lease = 0;  ///< Unique on the file's shard.
+  FileLockKind kind = FileLockKind::range;
+  std::uint64_t owner = 0;
+};
+
 /// One range that is held or awaited.
 struct FileLockEntry {
   FileLock lock;

@@ -29,7 +29,8 @@ class FileLocks {
   /// Returns the argument of cancel_wait.
   std::uint64_t set_lock_async(const FileLock& lock, bool should_wait, const CallOptions& options,
                                Callback<void> callback) const;
-  /// Makes the call end within 200 ms, as at its timeout. It may still succeed.
+  /// Makes the call end within 200 ms, as at its timeout. It may still succeed. If the owner repeats the
+  /// call within 1 s, it keeps its position among the waiters.
   void cancel_wait(std::uint64_t call_id) const;
   void cancel_all_waits() const;
 
@@ -46,6 +47,10 @@ class FileLocks {
                                                                const CallOptions& options = {}) const;
   void confirm_locks_async(const FileLock& lock, const CallOptions& options,
                            Callback<std::chrono::nanoseconds> callback) const;
+
+  /// For mounts: confirms the locks likewise, and yields the value of SetSize::file_lock_fence.
+  void get_fence_async(const FileLock& lock, const CallOptions& options,
+                       Callback<FileLockFence> callback) const;
 
   [[nodiscard]] Result<FileLockReport> list_locks(InodeId inode, const CallOptions& options = {}) const;
 

@@ -9,6 +9,7 @@
 #include <variant>
 #include <vector>
 
+#include "fieldlock/file_lock_types.h"
 #include "fieldlock/types.h"
 #include "fieldlock/write_lock.h"
 
@@ -128,6 +129,8 @@ struct SetSize {
   /// The caller's content store holds all `size` bytes. See SizeGroup::written_size.
   bool is_written = false;
   write_lock::Step step{};  ///< For mounts.
+  /// For mounts: unless that owner still holds a lock on the file, the call fails with Status::no_locks.
+  std::optional<FileLockFence> file_lock_fence{};
 };
 struct SetTimes {
   using Reply = EmptyReply;
@@ -164,6 +167,8 @@ struct Unlink {
 struct Rmdir {
   using Reply = EmptyReply;
   Location location;
+  /// For mounts: unless it is zero, a call that would remove another directory fails with Status::lock_lost.
+  InodeId expected_inode{};
 };
 struct Readlink {
   using Reply = ReadlinkReply;
@@ -176,6 +181,9 @@ struct Rename {
   bool no_replace = false;
   RecallPolicy recall_policy = RecallPolicy::wait;
   bool should_exchange = false;  ///< Swaps two existing names, as RENAME_EXCHANGE does.
+  /// For mounts: unless it is zero, a call that would succeed without replacing this inode fails with
+  /// Status::lock_lost. An exchange ignores it.
+  InodeId expected_target{};
 };
 /// Adds the name `new_location` to the inode at `location`. A symlink at `location` is not followed.
 struct Link {
@@ -189,6 +197,8 @@ struct List {
   std::string cursor;          ///< Empty: the start.
   std::uint32_t limit = 1000;  ///< Values above max_list_entry_count count as that limit.
   Groups groups = Groups::none;
+  /// The caller checked read permission when it opened the directory. It has no effect with `groups`.
+  bool is_open = false;
 };
 /// Takes an explicit lock on simple groups, which fences the session's later writes to them.
 struct Lock {

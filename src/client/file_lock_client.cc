@@ -14,6 +14,8 @@ namespace {
 constexpr std::chrono::milliseconds unlimited_timeout = std::chrono::days{30};
 /// An attempt in flight gets this long after a cancellation, so that signals do not fail an uncontended lock.
 constexpr Duration cancellation_timeout = 200ms;
+/// The kernel restarts a wait after each handled signal. A repeat within this time continues the wait.
+constexpr Duration max_restart_delay = 1s;
 /// Above FileLockOptions::max_poll_duration.
 constexpr Duration poll_timeout = 6s;
 constexpr Duration state_check_interval = 2ms;
@@ -108,11 +110,11 @@ Task<Result<void>> FileLockClient::run_lock_call(LockCall call) {
   co_return Result<void>{};
 }
 
-Task<FileLockOutcome> FileLockClient::try_change(LockCall& call, FileLockMode mode) {
+Task<FileLockOutcome> FileLockClient::try_change(LockCall& call, FileLockMode mode, bool is_last_attempt) {
   const Future<FileLockOutcome> outcome{context_.get_scheduler()};
-  const bool should_wait = call.should_wait && mode != FileLockMode::unlocked;
-  call.change = std::make_shared<LockLease::Change>(
-      LockLease::Change{call.lock, outcome, call.credentials, should_wait ? call.id : 0, call.start_time});
+  const bool should_wait = (call.should_wait || is_last_attempt) && mode != FileLockMode::unlocked;
+  call.change = std::make_shared<LockLease::Change>(LockLease::Change{
+      call.lock, outcome, call.credentials, should_wait ? call.id : 0, call.start_time, is_last_attempt});
   call.change->lock.mode = mode;
   get_lease(call.lock.inode).submit_change(call.change);
   if (context_.get_time() >= call.deadline) expire_call(call);
@@ -140,6 +142,9 @@ Task<bool> FileLockClient::wait_for_release(FileLockOutcome outcome, TimePoint f
 
 Task<Status> FileLockClient::wait_for_lock(LockCall& call) {
   LockLease& lease = get_lease(call.lock.inode);
+  const FileLock& lock = call.lock;
+  const WaitKey key{lock.inode, lock.kind, lock.owner, lock.mode, lock.start, lock.length};
+  if (const auto previous = cancelled_waits_.extract(key)) call.start_time = previous.mapped().start_time;
   lease.begin_wait();
   Status status = (co_await try_change(call, call.lock.mode)).status;
   while (status == Status::busy && call.should_wait) {
@@ -151,6 +156,15 @@ Task<Status> FileLockClient::wait_for_lock(LockCall& call) {
     // A change that was sent during an outage would understate the time waited.
     if (poll_status != Status::busy && poll_status != Status::retry && call.should_wait)
       status = (co_await try_change(call, call.lock.mode)).status;
+  }
+  // After a cancellation, this claims an offer or leaves the queue. A waiter that stayed there after its call
+  // had returned would make other owners' calls fail with Status::deadlock.
+  if (status == Status::busy && context_.get_time() < call.deadline)
+    status = (co_await try_change(call, lock.mode, /*is_last_attempt=*/true)).status;
+  if (status != Status::ok && call.is_cancelled) {
+    cancelled_waits_[key] = {call.start_time, {context_.get_scheduler(), max_restart_delay, [this, key] {
+                                                 cancelled_waits_.erase(key);
+                                               }}};
   }
   lease.end_wait(call.id, status == Status::ok);
   co_return status;
@@ -180,6 +194,7 @@ void FileLockClient::cancel_wait(std::uint64_t call_id) {
   const auto position = lock_calls_.find(call_id);
   if (position == lock_calls_.end()) return;
   LockCall& call = *position->second;
+  call.is_cancelled = true;
   call.should_wait = false;
   if (call.poll) call.poll->set(Status::busy);
   set_deadline(call, std::min(call.deadline, context_.get_time() + cancellation_timeout));
@@ -228,6 +243,18 @@ Task<Result<TimePoint>> FileLockClient::run_confirmation(FileLock lock, TimePoin
     if (is_closed_ || context_.get_time() >= deadline) co_return make_lock_error(Status::retry);
     co_await sleep_for(context_.get_scheduler(), state_check_interval);
   }
+}
+
+void FileLockClient::get_fence(const FileLock& lock, const CallOptions& options,
+                               Callback<FileLockFence> callback) {
+  tasks_.spawn(run_call(check_call({.mode = FileLockMode::unlocked}, options),
+                        run_fence_query(lock, get_deadline(options)), std::move(callback)));
+}
+
+Task<Result<FileLockFence>> FileLockClient::run_fence_query(FileLock lock, TimePoint deadline) {
+  Result<TimePoint> end_time = co_await run_confirmation(lock, TimePoint::min(), deadline);
+  if (!end_time) co_return std::unexpected(std::move(end_time.error()));
+  co_return FileLockFence{std::to_underlying(get_lease(lock.inode).get_id()), lock.kind, lock.owner};
 }
 
 void FileLockClient::announce_release(const FileLock& lock, const CallOptions& options,

@@ -4,6 +4,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <tuple>
 
 #include "client/lock_lease.h"
 #include "fieldlock/client.h"
@@ -25,6 +26,7 @@ class FileLockClient {
   /// Yields until when the locks last, which is after `min_time` and after the scheduler's time.
   void confirm_locks(const FileLock& lock, TimePoint min_time, const CallOptions& options,
                      Callback<TimePoint> callback);
+  void get_fence(const FileLock& lock, const CallOptions& options, Callback<FileLockFence> callback);
   void announce_release(const FileLock& lock, const CallOptions& options, Callback<void> callback);
 
   /// The cluster refuses this session, so its locks will expire.
@@ -38,12 +40,21 @@ class FileLockClient {
     std::uint64_t id = 0;
     FileLock lock;
     bool should_wait = false;
+    bool is_cancelled = false;
     Credentials credentials;
     TimePoint start_time;
     TimePoint deadline;
     Timer deadline_timer;
     std::shared_ptr<LockLease::Change> change;  ///< The latest attempt.
     std::optional<Future<Status>> poll;
+  };
+
+  /// All that a repeated call has in common with the cancelled one.
+  using WaitKey =
+      std::tuple<InodeId, FileLockKind, std::uint64_t, FileLockMode, std::uint64_t, std::uint64_t>;
+  struct CancelledWait {
+    TimePoint start_time;
+    Timer expiry_timer;
   };
 
   [[nodiscard]] TimePoint get_deadline(const CallOptions& options) const;
@@ -54,7 +65,7 @@ class FileLockClient {
   [[nodiscard]] std::optional<Error> check_call(const FileLock& lock, const CallOptions& options) const;
 
   Task<Result<void>> run_lock_call(LockCall call);
-  Task<FileLockOutcome> try_change(LockCall& call, FileLockMode mode);
+  Task<FileLockOutcome> try_change(LockCall& call, FileLockMode mode, bool is_last_attempt = false);
   Task<Status> try_lock(LockCall& call);
   Task<Status> wait_for_lock(LockCall& call);
   Task<> run_poll(ShardId shard, std::uint64_t wait_id, Future<Status> result);
@@ -63,6 +74,7 @@ class FileLockClient {
 
   Task<Result<FileLockReport>> run_query(FileLockQuery query, TimePoint deadline);
   Task<Result<TimePoint>> run_confirmation(FileLock lock, TimePoint min_time, TimePoint deadline);
+  Task<Result<FileLockFence>> run_fence_query(FileLock lock, TimePoint deadline);
   Task<Result<void>> run_notice(FileLockReleaseNotice notice, TimePoint deadline);
   /// Returns true after a delay if a call should be repeated, because the holder may be about to unlock.
   Task<bool> wait_for_release(FileLockOutcome outcome, TimePoint first_conflict_time, TimePoint deadline);
@@ -71,6 +83,7 @@ class FileLockClient {
   CallTable& calls_;
   std::map<ShardId, LockLease> leases_;
   std::map<std::uint64_t, LockCall*> lock_calls_;
+  std::map<WaitKey, CancelledWait> cancelled_waits_;
   std::size_t call_count_ = 0;
   bool is_closed_ = false;
   TaskScope tasks_;

@@ -163,7 +163,8 @@ std::optional<FileLockChange> LockLease::prepare_change(Change& change) {
                          .pid = is_unlock ? hold.pid : lock.pid,
                          .ranges = change.max_modes ? intersect_ranges(hold.ranges, *change.max_modes)
                                                     : replace_range(hold.ranges, get_range(lock)),
-                         .wait_id = change.wait_id};
+                         .wait_id = change.wait_id,
+                         .is_last_attempt = change.is_last_attempt};
   if (is_unlock && message.ranges == hold.ranges) {
     change.outcome.set({clear_lost_ranges(change)});
   } else if (!is_unlock && lost_ranges_.contains(get_owner_key(lock))) {

@@ -28,6 +28,7 @@ class LockLease {
     Credentials credentials;
     std::uint64_t wait_id = 0;
     TimePoint wait_start_time;
+    bool is_last_attempt = false;
     /// Replaces the range of an unlock: the change weakens each offset to its mode here.
     std::optional<LockRanges> max_modes;
     std::optional<LockRanges> sent_ranges;  ///< Set while the change is in flight.
@@ -42,6 +43,7 @@ class LockLease {
   void begin_wait() { ++wait_count_; }
   void end_wait(std::uint64_t wait_id, bool is_granted);
 
+  [[nodiscard]] LockLeaseId get_id() const { return id_; }
   /// Returns until when the locks of the owner of `lock` last, Status::lock_lost or Status::no_locks.
   [[nodiscard]] std::expected<TimePoint, Status> get_expiry_time(const FileLock& lock) const;
   /// An owner that has lost a range counts as unlocked.

@@ -24,12 +24,13 @@ MutationPlan make_plan(const Symlink& symlink) {
 }
 MutationPlan make_plan(const Link& link) { return {&link.new_location, LinkOperation{}, &link.location}; }
 MutationPlan make_plan(const Unlink& unlink) { return {&unlink.location, UnlinkOperation{}}; }
-MutationPlan make_plan(const Rmdir& rmdir) { return {&rmdir.location, RmdirOperation{}}; }
+MutationPlan make_plan(const Rmdir& rmdir) { return {&rmdir.location, RmdirOperation{rmdir.expected_inode}}; }
 MutationPlan make_plan(const Rename& rename) {
   return {&rename.location,
           RenameOperation{.no_replace = rename.no_replace,
                           .recall_policy = rename.recall_policy,
-                          .should_exchange = rename.should_exchange},
+                          .should_exchange = rename.should_exchange,
+                          .expected_target = rename.expected_target},
           &rename.new_location};
 }
 MutationPlan make_plan(const Chmod& chmod) {
@@ -43,7 +44,8 @@ MutationPlan make_plan(const SetSize& set) {
   return {&set.location, SetSizeOperation{.size = set.size,
                                           .is_open_for_writing = set.is_open_for_writing,
                                           .is_written = set.is_written,
-                                          .step = set.step}};
+                                          .step = set.step,
+                                          .file_lock_fence = set.file_lock_fence}};
 }
 MutationPlan make_plan(const SetTimes& set) {
   return {&set.location, SetTimesOperation{set.atime, set.mtime}, nullptr, set.follow};

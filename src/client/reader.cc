@@ -15,8 +15,12 @@ Result<CallBody> make_call(const List& list, Binding binding, const Credentials&
   if (list.limit == 0) return make_error(Status::invalid_argument, "limit is 0");
   std::optional<ListCursor> cursor = parse_cursor(list.cursor);
   if (!cursor) return make_error(Status::invalid_argument, "cursor does not come from a listing");
-  return ListCall{credentials, binding.inode, std::move(*cursor), std::min(list.limit, max_list_entry_count),
-                  list.groups & Groups::all};
+  return ListCall{credentials,
+                  binding.inode,
+                  std::move(*cursor),
+                  std::min(list.limit, max_list_entry_count),
+                  list.groups & Groups::all,
+                  list.is_open};
 }
 
 Result<CallBody> make_call(const Totals& /*totals*/, Binding binding, const Credentials& /*credentials*/) {

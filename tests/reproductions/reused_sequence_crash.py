@@ -36,7 +36,7 @@ def send_renames(raw_user, sources, destinations, is_reused):
                         CALL_INDEX, call_id, timeout_ms, MUTATION_INDEX,
                         session.client_id, sequence, 0, session.request_epoch, False, 1000, 1000, 0, 0,
                         directory, f"f{index}",
-                        RENAME_INDEX, random.choice(destinations), "target", False, False, 0, False, False,
+                        RENAME_INDEX, random.choice(destinations), "target", False, False, 0, False, False, 0,
                         0, False)
                 session.send_frame(frame)
                 session.discard_frames(0.005)

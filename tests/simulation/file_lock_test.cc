@@ -55,6 +55,27 @@ class FileLockScenario : public testing::Test {
       locks.confirm_locks({inode_}, TimePoint::min(), {}, callback);
     }));
   }
+  FileLockFence get_fence(std::size_t client_index) {
+    FileLockFence fence;
+    const PendingStatus status = start_call(client_index, [&](auto& locks, const auto& callback) {
+      locks.get_fence({inode_}, {}, [&fence, callback](Result<FileLockFence> result) {
+        fence = result.value_or(fence);
+        callback(result);
+      });
+    });
+    EXPECT_EQ(wait_for_status(status), Status::ok);
+    return fence;
+  }
+  /// Another session sends it, as on a mount.
+  Status truncate_file(const FileLockFence& fence, std::uint64_t size, write_lock::Step step = {}) {
+    const SetSize request{.location = inode_, .size = size, .step = step, .file_lock_fence = fence};
+    const auto result = cluster_.execute(cluster_.clients[4], request).result;
+    return result ? Status::ok : result.error().status;
+  }
+  void cancel_wait(std::size_t client_index, std::uint64_t call_id) {
+    start_call(client_index,
+               [call_id](auto& locks, const auto& /*callback*/) { locks.cancel_wait(call_id); });
+  }
   void restart_servers(Duration outage) {
     for (ServerProcess& server : cluster_.servers) server.crash(true);
     cluster_.world.run_for(outage);
@@ -156,6 +177,62 @@ TEST_F(FileLockScenario, CancelledAndDeadWaitersLeaveTheQueue) {
   const PendingStatus waiter = start_lock(3, {});
   ASSERT_EQ(try_lock(0, {.mode = unlocked}), Status::ok);
   EXPECT_EQ(wait_for_status(waiter, 1300ms), Status::ok);
+}
+
+// The reproduction ftruncate_applies_after_lost_lock.
+TEST_F(FileLockScenario, AFencedTruncationAppliesOnlyWhileItsLockIsHeld) {
+  ASSERT_EQ(try_lock(0, {}), Status::ok);
+  const FileLockFence fence = get_fence(0);
+  restart_servers(1s);
+  EXPECT_EQ(truncate_file(fence, 1), Status::ok);
+
+  cluster_.clients[0].pause(12s);
+  ASSERT_EQ(wait_for_status(start_lock(1, {}), 20s), Status::ok);
+  EXPECT_EQ(truncate_file(fence, 2), Status::no_locks);
+  EXPECT_EQ(truncate_file(fence, 2, write_lock::Acquire{WriterId{1}, true}), Status::no_locks);
+  ASSERT_EQ(try_lock(1, {.mode = unlocked}), Status::ok);
+  ASSERT_EQ(try_lock(0, {.mode = unlocked}), Status::lock_lost);
+  ASSERT_EQ(try_lock(0, {}), Status::ok);
+  EXPECT_EQ(truncate_file(fence, 3), Status::no_locks);
+
+  const FileLockFence next_fence = get_fence(0);
+  ASSERT_EQ(try_lock(0, {.kind = FileLockKind::flock}), Status::ok);
+  ASSERT_EQ(try_lock(0, {.mode = unlocked}), Status::ok);
+  EXPECT_EQ(truncate_file(next_fence, 4), Status::no_locks);
+  const auto status = cluster_.execute(cluster_.clients[4], Stat{inode_}).result;
+  EXPECT_EQ(std::get<StatReply>(status.value()).attributes.size->size, 1);
+}
+
+// The reproduction restarted_lock_wait_starves.
+TEST_F(FileLockScenario, ARepeatedWaitKeepsItsPositionOnlyDirectlyAfterItsCancellation) {
+  ASSERT_EQ(try_lock(0, {}), Status::ok);
+  start_lock(1, {});
+  cancel_wait(1, last_call_id_);
+  start_lock(2, {});
+  const std::uint64_t restarted_call_id = last_call_id_;
+  const PendingStatus later_waiter = start_lock(3, {});
+  cluster_.world.run_for(1s);
+  const PendingStatus late_repeat = start_lock(1, {});
+  cancel_wait(2, restarted_call_id);
+  const PendingStatus restarted_waiter = start_lock(2, {});
+  ASSERT_EQ(try_lock(0, {.mode = unlocked}), Status::ok);
+  ASSERT_EQ(wait_for_status(restarted_waiter), Status::ok);
+  ASSERT_EQ(try_lock(2, {.mode = unlocked}), Status::ok);
+  EXPECT_EQ(wait_for_status(later_waiter), Status::ok);
+  EXPECT_EQ(*late_repeat, std::nullopt);
+}
+
+// The reproduction false_edeadlk_after_eintr.
+TEST_F(FileLockScenario, ACancelledWaitHasLeftTheQueueWhenItReturns) {
+  for (std::size_t index = 0; index < 2; ++index)
+    ASSERT_EQ(try_lock(index, {.start = index, .length = 1}), Status::ok);
+  const PendingStatus cancelled = start_lock(0, {.start = 1, .length = 1});
+  ClientProcess& client = cluster_.clients[0];
+  client.run_after(0s, [&client, call_id = last_call_id_] { client.get_file_locks().cancel_wait(call_id); });
+  ASSERT_EQ(wait_for_status(cancelled), Status::busy);
+  // The client sends nothing more.
+  client.pause(2s);
+  EXPECT_EQ(wait_for_status(start_lock(1, {.start = 0, .length = 1}), 1s), std::nullopt);
 }
 
 TEST_F(FileLockScenario, AReaderWaitsBehindAWriterButNotForever) {

@@ -101,6 +101,8 @@ struct ListCall {
   ListCursor cursor{ListPosition{}};
   std::uint32_t limit = 0;
   Groups groups = Groups::none;
+  bool is_open = false;  ///< Without `groups`, it replaces the permission check within `open_file_scope`.
+  OpenFileScope open_file_scope = OpenFileScope::all_files;  ///< Set by the session server.
 };
 
 /// Answered with TotalsResult.

@@ -47,7 +47,8 @@ struct FileLockChange {
   std::optional<FileAccess> access;  ///< Not needed for a release.
   /// Unless it is 0, a conflict queues the change under this id, and a later change claims its turn.
   std::uint64_t wait_id = 0;
-  Duration wait_duration{};  ///< So far. It restores the order of a queue after a change of leader.
+  Duration wait_duration{};      ///< So far. It restores the order of a queue after a change of leader.
+  bool is_last_attempt = false;  ///< A conflict ends the wait instead of queueing the change.
 };
 
 /// Renews the lease, and applies `changes` in order. A client has one batch in flight for each shard.

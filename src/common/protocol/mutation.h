@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "common/base/ids.h"
+#include "fieldlock/file_lock_types.h"
 #include "fieldlock/status.h"
 #include "fieldlock/types.h"
 #include "fieldlock/write_lock.h"
@@ -44,7 +45,9 @@ struct LinkOperation {
   InodeId inode{};
 };
 struct UnlinkOperation {};
-struct RmdirOperation {};
+struct RmdirOperation {
+  InodeId expected_inode{};
+};
 /// The target is the old name.
 struct RenameOperation {
   Target destination;
@@ -54,6 +57,7 @@ struct RenameOperation {
   bool should_exchange = false;
   /// In an exchange, the new path ended with a slash. `must_be_directory` is then about the old path only.
   bool must_replace_directory = false;
+  InodeId expected_target{};
 };
 
 // The target of these operations is an inode or a name. A name saves the lookup when it is bound to a
@@ -80,6 +84,7 @@ struct SetSizeOperation {
   OpenFileScope open_file_scope = OpenFileScope::all_files;  ///< Set by the session server.
   bool is_written = false;
   write_lock::Step step;
+  std::optional<FileLockFence> file_lock_fence;
 };
 struct SetTimesOperation {
   TimeUpdate atime;

@@ -126,6 +126,8 @@ struct ShardNamespace {
   /// acknowledged before this change is durable.
   std::function<void(Workspace& workspace, std::span<const Step> steps, std::int64_t time_ns)>
       on_committed_steps;
+  /// Returns whether the owner of the fence holds a file lock on the inode, as of the latest change.
+  std::function<bool(InodeId, const FileLockFence&)> holds_file_lock;
   /// Every call on a name reads the part of its directory.
   DecodedRowCache<PartRow> latest_part;
   mutable NameHashCache name_hashes{cluster_map.name_hash_seed};

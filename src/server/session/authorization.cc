@@ -55,7 +55,10 @@ void restrict_call(const Principal& principal, ClientId client, CallBody& body) 
       selection.groups = selection.groups | Groups::ownership;
     return principal.restrict_credentials(read->credentials);
   }
-  if (auto* list = std::get_if<ListCall>(&body)) principal.restrict_credentials(list->credentials);
+  if (auto* list = std::get_if<ListCall>(&body)) {
+    principal.restrict_credentials(list->credentials);
+    list->open_file_scope = get_open_file_scope(principal);
+  }
   if (auto* lock_call = std::get_if<FileLockCall>(&body))
     restrict_file_lock_call(principal, client, *lock_call);
 }

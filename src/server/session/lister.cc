@@ -32,9 +32,11 @@ bool has_room(const ListCall& call, const ListPage& page) {
 
 Task<ListPage> Lister::list_directory(const ListCall& call) {
   const std::uint32_t access_mask = call.groups == Groups::none ? read_access : read_access | execute_access;
-  const Status access =
-      (co_await reader_.read_directory(call.directory, call.credentials, access_mask)).status;
-  ListPage page{access, {}, call.cursor};
+  const InodeRead read = co_await reader_.read_directory(call.directory, call.credentials, access_mask);
+  const std::optional<OwnershipGroup>& ownership = read.value.attributes.ownership;
+  const bool is_open = call.is_open && call.groups == Groups::none && ownership &&
+                       is_in_scope(call.open_file_scope, call.credentials, *ownership);
+  ListPage page{read.status == Status::access_denied && is_open ? Status::ok : read.status, {}, call.cursor};
   while (has_room(call, page)) {
     const std::size_t complete_count = page.entries.size();
     co_await append_entries(call, page);

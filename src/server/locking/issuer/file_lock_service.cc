@@ -3,6 +3,8 @@
 #include "server/locking/issuer/file_lock_service.h"
 
 #include <algorithm>
+#include <functional>
+#include <ranges>
 #include <string>
 #include <utility>
 
@@ -30,7 +32,17 @@ FileLockService::FileLockService(ServerContext context, ShardNamespace& space, c
       space_(space),
       options_(options),
       lease_duration_(std::max(options.min_lease_duration,
-                               options.min_grant_lease_count * context.cluster_map.lease_duration)) {}
+                               options.min_grant_lease_count * context.cluster_map.lease_duration)) {
+  space_.holds_file_lock = std::bind_front(&FileLockService::holds_lock, this);
+}
+
+bool FileLockService::holds_lock(InodeId inode, const FileLockFence& fence) const {
+  const auto table = tables_.find({inode, fence.kind});
+  return table != tables_.end() &&
+         std::ranges::any_of(table->second.get_holds() | std::views::keys, [&](const FileLockOwner& owner) {
+           return owner.number == fence.owner && leases_.at(owner.client).row.id == LockLeaseId{fence.lease};
+         });
+}
 
 void FileLockService::restore_row(const KeyValue& row) {
   const std::string_view key_suffix = std::string_view{row.key}.substr(1);
@@ -152,6 +164,7 @@ FileLockOutcome FileLockService::request_ranges(Lease& lease, const FileLockChan
     const auto conflict = table.find_conflict(request);
     return {Status::busy, conflict && now < conflict->hold->release_notice_end_time};
   }
+  if (change.is_last_attempt) return {Status::busy};
   if (table.would_deadlock(request)) return {Status::deadlock};
   context_.counters.record("file_lock.queued");
   const FileLockTable::WaitKey key{*start_time, request.owner.client, change.wait_id};

@@ -63,6 +63,7 @@ class FileLockService {
   Task<FileLockResult> handle_request(ClientId client, FileLockQuery query);
   Task<Permission> read_permission(LockedFile file, const FileAccess& access);
 
+  [[nodiscard]] bool holds_lock(InodeId inode, const FileLockFence& fence) const;
   /// Returns whether `batch` starts a lease while the client has an earlier one.
   [[nodiscard]] bool is_replacing_lease(ClientId client, const FileLockBatch& batch) const;
   /// Returns null if `batch` belongs to a lease that has ended.

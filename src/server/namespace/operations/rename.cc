@@ -130,10 +130,13 @@ Status plan_rename(MutationPlanner& planner, const RenameOperation& operation, c
       changes_parent ? check_ancestry(planner.get_planner(), source, moved, destination) : Status::ok;
   if (status != Status::ok) return status;
   if (operation.must_be_directory && moved.type != FileType::directory) return Status::not_directory;
-  if (destination.entry && destination.entry->inode == moved.inode) return Status::ok;
+  const InodeId replaced_inode = destination.entry ? destination.entry->inode : InodeId{};
+  const bool has_condition = operation.expected_target != InodeId{};
+  if (replaced_inode == moved.inode) return has_condition ? Status::lock_lost : Status::ok;
   status = check_permissions(planner, source, moved, destination);
   if (status == Status::ok && destination.entry) status = planner.remove_link(*destination.entry);
   if (status != Status::ok) return status;
+  if (has_condition && replaced_inode != operation.expected_target) return Status::lock_lost;
   // A name can take several times the space of the rest of its file.
   const bool is_growth = !destination.entry && destination.target->name.size() > source.target->name.size();
   if (is_growth && planner.get_planner().get_workspace().get_namespace().state.is_out_of_space())

@@ -145,6 +145,11 @@ Status plan_operation(MutationPlanner& planner, const SetSizeOperation& operatio
     return Status::access_denied;
   }
   if (operation.size > max_file_size_bytes) return Status::file_too_large;
+  // The plan commits without a suspension, so it precedes the next holder's lock in the shard's journal.
+  if (operation.file_lock_fence && !planner.get_planner().get_workspace().get_namespace().holds_file_lock(
+                                       inode->id, *operation.file_lock_fence)) {
+    return Status::no_locks;
+  }
 
   if (!std::visit(SizeStepPlanner{planner, *inode, operation}, operation.step)) return Status::lock_lost;
   planner.get_planner().get_workspace().put_inode(inode->id, row);
