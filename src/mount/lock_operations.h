@@ -3,15 +3,22 @@
 // The requests on file locks, and what the other requests on a file do for them. docs/reference/file-locks.md
 // describes the behaviour. These functions neither block nor call the cluster for a file without locks.
 
+#include <optional>
+
 #include "mount/file_system.h"
 
 namespace fieldlock::mount {
 
 void add_lock_operations(fuse_lowlevel_ops& operations);
 
-/// Throws EIO if a lock was lost that was taken through the handle of `info`, or by its lock owner. For a
-/// writeback, any lost lock of the file counts.
+/// Throws EIO if a lock was lost that was taken through the handle of `info`, or by its lock owner. If those
+/// hold none, the locks of the calling process count. A writeback has no caller, so every lock counts under
+/// which the file may be written. A request without a handle passes an empty `info`.
 void check_file_locks(const Request& request, InodeId inode, const fuse_file_info& info);
+
+/// Like check_file_locks, and returns the fence of one of those locks. They all share one lock lease.
+[[nodiscard]] std::optional<FileLockFence> get_file_lock_fence(const Request& request, InodeId inode,
+                                                               const fuse_file_info& info);
 
 /// Ends the locks of the closing process. Throws EIO if it had lost one, or if the handle has.
 void close_file_locks(const Request& request, InodeId inode, const fuse_file_info& info);

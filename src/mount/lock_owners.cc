@@ -1,5 +1,8 @@
 #include "mount/lock_owners.h"
 
+#include <algorithm>
+#include <utility>
+
 #include "common/protocol/file_lock_calls.h"
 
 namespace fieldlock::mount {
@@ -10,6 +13,7 @@ void LockOwners::add_owner(const FileLock& lock, std::uint64_t handle) {
   owner.unlock = {
       .inode = lock.inode, .mode = FileLockMode::unlocked, .kind = lock.kind, .owner = lock.owner};
   owner.handles.insert(handle);
+  owner.process_id = static_cast<pid_t>(lock.pid);
   is_empty_ = false;
 }
 
@@ -35,10 +39,19 @@ void LockOwners::remove_handle(const FileLock& lock, std::uint64_t handle,
   is_empty_ = owners_.empty();
 }
 
-void LockOwners::record_acquisition(const FileLock& lock) {
+void LockOwners::record_acquisition(const FileLock& lock, std::optional<std::uint64_t> error_count) {
   const std::scoped_lock guard{mutex_};
-  if (const auto owner = owners_.find(get_key(lock)); owner != owners_.end())
-    owner->second.has_acquired = true;
+  const auto owner = owners_.find(get_key(lock));
+  if (owner == owners_.end()) return;
+  owner->second.has_acquired = true;
+  if (!owner->second.error_count) owner->second.error_count = error_count;
+}
+
+bool LockOwners::take_write_error(const FileLock& lock, std::uint64_t error_count) {
+  const std::scoped_lock guard{mutex_};
+  const auto owner = owners_.find(get_key(lock));
+  return owner != owners_.end() && owner->second.error_count &&
+         std::exchange(owner->second.error_count, error_count) != error_count;
 }
 
 void LockOwners::record_failure(const FileLock& lock, const std::function<void(const FileLock&)>& unlock) {
@@ -57,15 +70,19 @@ bool LockOwners::has_lost_locks(const FileLock& lock) {
 
 void LockOwners::record_close(const FileLock& lock) {
   const std::scoped_lock guard{mutex_};
-  if (const auto owner = owners_.find(get_key(lock)); owner != owners_.end())
-    owner->second.close_time = BootClock::now();
+  const auto owner = owners_.find(get_key(lock));
+  if (owner == owners_.end()) return;
+  owner->second.close_time = BootClock::now();
+  // All processes of other PID namespaces have the id 0.
+  if (owner->second.process_id != 0) owner->second.is_description = true;
 }
 
-bool LockOwners::is_release_expected(const FileLock& lock, std::uint64_t handle) {
+bool LockOwners::is_release_expected(const FileLock& lock, std::uint64_t handle, TimePoint request_time) {
   const std::scoped_lock guard{mutex_};
   const auto owner = owners_.find(get_key(lock));
-  return owner != owners_.end() && !owner->second.handles.contains(handle) &&
-         owner->second.close_time > BootClock::now() - release_notice_duration;
+  if (owner == owners_.end() || owner->second.handles.contains(handle)) return false;
+  return owner->second.is_description ||
+         std::min(owner->second.close_time, request_time) > BootClock::now() - release_notice_duration;
 }
 
 void LockOwners::set_confirmed_end_time(const FileLock& lock, TimePoint time) {

@@ -1,10 +1,13 @@
 #pragma once
 
+#include <sys/types.h>
+
 #include <atomic>
 #include <cstdint>
 #include <functional>
 #include <map>
 #include <mutex>
+#include <optional>
 #include <set>
 #include <tuple>
 #include <vector>
@@ -24,8 +27,13 @@ class LockOwners {
   struct Owner {
     FileLock unlock;  ///< Of the whole file.
     std::set<std::uint64_t> handles;
+    pid_t process_id = 0;  ///< That last locked. 0 outside this process's PID namespace.
     TimePoint confirmed_end_time = TimePoint::min();  ///< Its locks cannot be lost before this time.
-    TimePoint close_time = TimePoint::min();          ///< Of the latest close of one of its handles.
+    TimePoint close_time = TimePoint::min();  ///< Of the latest close that may have been its process's.
+    bool is_description = false;              ///< It has outlived a close by its process.
+    /// OpenFile::get_error_count when it first acquired a lock under which it may write, or last reported
+    /// one.
+    std::optional<std::uint64_t> error_count;
     bool has_acquired = false;
     bool has_lost_locks = false;  ///< This mount has released them without the owner's request.
   };
@@ -36,13 +44,18 @@ class LockOwners {
   [[nodiscard]] bool has_owner(const FileLock& lock);
   /// If that was the owner's last handle, removes the owner and calls `unlock` before it can be added again.
   void remove_handle(const FileLock& lock, std::uint64_t handle, const std::function<void()>& unlock);
-  void record_acquisition(const FileLock& lock);
+  /// `error_count` is the file's, and is absent if `lock` only permits reading.
+  void record_acquisition(const FileLock& lock, std::optional<std::uint64_t> error_count);
+  /// Returns whether writes were lost under the owner's locks since the previous call.
+  [[nodiscard]] bool take_write_error(const FileLock& lock, std::uint64_t error_count);
   /// Calls `unlock` with the owner's unlock. An owner with earlier locks has lost them until its removal.
   void record_failure(const FileLock& lock, const std::function<void(const FileLock&)>& unlock);
   [[nodiscard]] bool has_lost_locks(const FileLock& lock);
+  /// Follows a close of one of the owner's handles that did not name the owner, and came from its process.
   void record_close(const FileLock& lock);
-  /// Returns whether the owner may be a closed description, whose id the kernel has reused for `handle`.
-  [[nodiscard]] bool is_release_expected(const FileLock& lock, std::uint64_t handle);
+  /// Returns whether the owner may be a closed description, whose id the kernel has reused for `handle` in a
+  /// request of `request_time`.
+  [[nodiscard]] bool is_release_expected(const FileLock& lock, std::uint64_t handle, TimePoint request_time);
   void set_confirmed_end_time(const FileLock& lock, TimePoint time);
 
   [[nodiscard]] std::vector<Owner> list_owners(InodeId inode);

@@ -21,14 +21,14 @@ PAUSE_COUNT = 5
 def increment_counter(path, offset, deadline):
     """Returns the count of increments, the count of those that the next read lacked, and the result of close."""
     descriptor = os.open(path, os.O_RDWR)
-    expected_value = increment_count = lost_count = 0
+    expected_values, increment_count, lost_count = {0}, 0, 0
     while time.monotonic() < deadline:
         fcntl.lockf(descriptor, fcntl.LOCK_EX, 8, offset)
         value = int.from_bytes(os.pread(descriptor, 8, offset), "little")
-        lost_count += value != expected_value
-        expected_value = value + 1
-        os.pwrite(descriptor, expected_value.to_bytes(8, "little"), offset)
-        fcntl.lockf(descriptor, fcntl.LOCK_UN, 8, offset)
+        lost_count += value not in expected_values
+        os.pwrite(descriptor, (value + 1).to_bytes(8, "little"), offset)
+        unlock_error = capture_result(fcntl.lockf, descriptor, fcntl.LOCK_UN, 8, offset)
+        expected_values = {value, value + 1} if unlock_error == "EIO" else {value + 1}
         increment_count += 1
     return increment_count, lost_count, capture_result(os.close, descriptor)
 

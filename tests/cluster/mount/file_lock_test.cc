@@ -5,6 +5,7 @@
 
 #include <array>
 #include <csignal>
+#include <functional>
 #include <future>
 #include <thread>
 
@@ -23,10 +24,21 @@ int set_flock(const Descriptor& file, int operation) {
   return get_error_number(::flock(file.get(), operation));
 }
 
+int wait_for_flock(const Descriptor& file) { return set_flock(file, LOCK_EX); }
+
 class FileLockMount : public Mount {
  protected:
   [[nodiscard]] static Descriptor open_file(const std::optional<TestMount>& mount, int flags = O_RDWR) {
     return open_path(mount->get_path("file"), flags | O_CREAT);
+  }
+
+  /// Pauses the first mount until the second has locked the whole file with `lock_file`, and written `text`.
+  void replace_holder(const std::function<int(const Descriptor&)>& lock_file, std::string_view text) {
+    const Descriptor waiter = open_file(second_);
+    first_->send_signal(SIGSTOP);
+    EXPECT_EQ(lock_file(waiter), 0);
+    write_text(waiter, text);
+    first_->send_signal(SIGCONT);
   }
 
   /// Returns the output of `fieldlock locks` once it shows a waiter.
@@ -130,6 +142,71 @@ TEST_F(FileLockMount, APausedHolderGetsEioUntilItUnlocks) {
   EXPECT_EQ(set_range_lock(holder, F_SETLK, F_WRLCK), 0);
   EXPECT_EQ(::pread(holder.get(), &byte, 1, 0), 1);
   EXPECT_EQ(read_path(first_->get_path("file")), "new");
+}
+
+// The reproduction ftruncate_applies_after_lost_lock.
+TEST_F(FileLockMount, AProcessThatHasLostALockCannotChangeTheFileThroughAnotherDescriptor) {
+  const std::string path = first_->get_path("file");
+  const Descriptor holder = open_file(first_, O_RDONLY);
+  const Descriptor other = open_file(first_);
+  // The thread that locks has ended before the other calls.
+  ASSERT_EQ(std::async(std::launch::async, wait_for_flock, std::cref(holder)).get(), 0);
+  replace_holder(wait_for_flock, "new");
+
+  char byte = 'x';
+  EXPECT_EQ(get_error_number(::ftruncate(other.get(), 0)), EIO);
+  EXPECT_EQ(get_error_number(::truncate(path.c_str(), 1)), EIO);
+  EXPECT_EQ(get_error_number(::open(path.c_str(), O_WRONLY | O_TRUNC | O_CLOEXEC)), EIO);
+  EXPECT_EQ(get_error_number(::fallocate(other.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, 0, 3)),
+            EIO);
+  EXPECT_EQ(get_error_number(::pread(other.get(), &byte, 1, 0)), EIO);
+  EXPECT_EQ(get_error_number(::pwrite(other.get(), &byte, 1, 0)), EIO);
+  EXPECT_EQ(get_error_number(::fsync(other.get())), EIO);
+  EXPECT_EQ(read_path(second_->get_path("file")), "new");
+
+  // Another process and a descriptor with a lock of its own are not affected.
+  EXPECT_EQ((ChildProcess{{"/usr/bin/truncate", "--size=2", path}}.wait_for_exit(60s).exit_code), 0);
+  ASSERT_EQ(set_flock(other, LOCK_EX), 0);
+  EXPECT_EQ(get_error_number(::ftruncate(other.get(), 1)), 0);
+  EXPECT_EQ(read_path(second_->get_path("file")), "n");
+}
+
+TEST_F(FileLockMount, ATruncationSucceedsWhileAnotherThreadLocksAndUnlocks) {
+  const Descriptor locked = open_file(first_);
+  const Descriptor truncated = open_file(first_);
+  const std::jthread locker{[&](const std::stop_token& stop_token) {
+    while (!stop_token.stop_requested()) {
+      EXPECT_EQ(set_flock(locked, LOCK_EX), 0);
+      EXPECT_EQ(set_flock(locked, LOCK_UN), 0);
+    }
+  }};
+  for (off_t size = 0; size < 200; ++size) ASSERT_EQ(get_error_number(::ftruncate(truncated.get(), size)), 0);
+}
+
+// The reproduction lost_lock_drops_other_mapped_stores.
+TEST_F(FileLockMount, ALostLockRefusesStoresOnlyIfItsHolderMayWriteAndTheUnlockReportsThat) {
+  first_->allow_diagnostics("fieldlock: unpublished writes");
+  write_path(second_->get_path("file"), "0");
+  const Descriptor reader = open_file(first_, O_RDONLY);
+  const Descriptor lost_writer = open_file(first_);
+  ASSERT_EQ(set_flock(reader, LOCK_SH), 0);
+  ASSERT_EQ(set_range_lock(lost_writer, F_OFD_SETLK, F_WRLCK), 0);
+  replace_holder(wait_for_flock, "1");
+
+  const Descriptor writer = open_file(first_);
+  auto* byte = static_cast<char*>(::mmap(nullptr, 1, PROT_READ | PROT_WRITE, MAP_SHARED, writer.get(), 0));
+  ASSERT_NE(byte, MAP_FAILED);
+  ASSERT_EQ(set_flock(writer, LOCK_EX), 0);
+  *byte = '2';
+  EXPECT_EQ(set_flock(writer, LOCK_UN), EIO);
+  EXPECT_EQ(read_path(second_->get_path("file")), "1");
+
+  EXPECT_EQ(set_range_lock(lost_writer, F_OFD_SETLK, F_UNLCK), EIO);
+  ASSERT_EQ(set_flock(writer, LOCK_EX), 0);
+  *byte = '3';
+  EXPECT_EQ(set_flock(writer, LOCK_UN), 0);
+  EXPECT_EQ(read_path(second_->get_path("file")), "3");
+  ::munmap(byte, 1);
 }
 
 TEST_F(FileLockMount, ALockOutlivesTheFilesName) {
