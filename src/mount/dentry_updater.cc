@@ -79,7 +79,8 @@ void DentryUpdater::watch_working_directories(const std::stop_token& stop_token)
       const CallOptions options = prefer_root_credentials({owner, watch_call_timeout});
       try {
         for (const auto& [directory, name] : list_cached_ancestors(working_directory)) {
-          if (!is_bound(name, directory, options)) update_dentry(directory, options);
+          if (directories_.is_dropped(directory) || !is_bound(name, directory, options))
+            update_dentry(directory, options);
         }
       } catch (const std::system_error&) {  // NOLINT(bugprone-empty-catch): the next pass repeats the check.
       }

@@ -23,7 +23,8 @@ void DirectoryStream::read_dot_entries() {
 }
 
 void DirectoryStream::read_page() {
-  Result<ListReply> result = call_until_deadline(client_, List{directory_, *cursor_}, options_);
+  const List call{.location = directory_, .cursor = *cursor_, .is_open = true};
+  Result<ListReply> result = call_until_deadline(client_, call, options_);
   if (has_status(result, Status::stale)) throw_errno(ENOENT);
   ListReply page = check_result(std::move(result));
   scans_.add_entries(directory_, page.entries, BootClock::now());

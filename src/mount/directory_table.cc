@@ -6,6 +6,7 @@ bool DirectoryTable::add_reference(InodeId directory, const EntryName& name) {
   const std::scoped_lock lock{mutex_};
   Entry& entry = entries_[directory];
   ++entry.reference_count;
+  entry.is_dropped = false;
   // The kernel may have moved the dentry to the latest name, so a move back needs a confirmation too.
   if (entry.names && entry.names->confirmed.parent == name.parent)
     entry.names->confirmed = entry.names->latest;
@@ -45,6 +46,19 @@ void DirectoryTable::record_removal(const EntryName& name) {
   if (position != directories_by_latest_name_.end()) set_names(position->second, std::nullopt);
 }
 
+void DirectoryTable::record_lookup(const EntryName& name, InodeId inode) {
+  const std::scoped_lock lock{mutex_};
+  const auto position = directories_by_latest_name_.find(name);
+  if (position != directories_by_latest_name_.end() && position->second != inode)
+    entries_.at(position->second).is_dropped = true;
+}
+
+bool DirectoryTable::is_dropped(InodeId directory) {
+  const std::scoped_lock lock{mutex_};
+  const auto position = entries_.find(directory);
+  return position != entries_.end() && position->second.is_dropped;
+}
+
 void DirectoryTable::clear_names(InodeId directory) {
   const std::scoped_lock lock{mutex_};
   if (entries_.contains(directory)) set_names(directory, std::nullopt);
@@ -58,6 +72,20 @@ bool DirectoryTable::confirm_parent(InodeId directory, InodeId parent) {
   if (names.latest.parent != parent) return false;
   names.confirmed = names.latest;
   return true;
+}
+
+InodeId DirectoryTable::find_directory(const RenamedEntry& entry) {
+  const std::scoped_lock lock{mutex_};
+  if (entry.inode) return entries_.contains(*entry.inode) ? *entry.inode : InodeId{};
+  const auto position = directories_by_latest_name_.find(entry.name);
+  return position != directories_by_latest_name_.end() ? position->second : InodeId{};
+}
+
+void DirectoryTable::record_mismatch(const EntryName& name, InodeId directory) {
+  const std::scoped_lock lock{mutex_};
+  const auto position = directories_by_latest_name_.find(name);
+  if (position != directories_by_latest_name_.end() && position->second == directory)
+    directories_by_latest_name_.erase(position);
 }
 
 auto DirectoryTable::find_names(InodeId directory) -> std::optional<Names> {

@@ -42,9 +42,20 @@ class DirectoryTable {
   void record_rename(const RenamedEntry& source, const RenamedEntry& target, bool is_exchange);
   void record_removal(const EntryName& name);
 
+  /// Precedes the reply to a lookup, with zero for an error. The kernel drops a dentry with another inode.
+  void record_lookup(const EntryName& name, InodeId inode);
+  /// Returns whether the kernel has dropped the dentry since its last lookup, so that getcwd fails beneath
+  /// it.
+  [[nodiscard]] bool is_dropped(InodeId directory);
+
   void clear_names(InodeId directory);
   /// Confirms the latest name if its parent is `parent`, and returns whether it is.
   bool confirm_parent(InodeId directory, InodeId parent);
+
+  /// Returns the directory of the dentry that a rename or an rmdir holds, or zero if it is none.
+  [[nodiscard]] InodeId find_directory(const RenamedEntry& entry);
+  /// Records that `directory` no longer has `name`, although its dentry may.
+  void record_mismatch(const EntryName& name, InodeId directory);
 
   /// Returns nothing for the root and for a removed directory.
   [[nodiscard]] std::optional<Names> find_names(InodeId directory);
@@ -57,6 +68,7 @@ class DirectoryTable {
   struct Entry {
     std::optional<Names> names;
     std::uint64_t reference_count = 0;
+    bool is_dropped = false;
   };
 
   /// Needs `mutex_`.

@@ -145,6 +145,41 @@ TEST_P(MountRaces, ARenameBesideExchangesOfItsNamesHasALocalResult) {
   }
 }
 
+TEST_P(MountRaces, ConcurrentRemovalsAndReplacementsOfOneDirectoryNameGiveNoEstale) {
+  const auto change_directories = [](const TestMount* mount, const std::string& source) {
+    for (int round = 0; round < 200; ++round) {
+      EXPECT_EQ(get_error_number(::mkdir(mount->get_path(source).c_str(), 0777)), 0);
+      EXPECT_EQ(rename_entry(*mount, source, "target", 0), 0);
+      if (round % 2 != 0) continue;
+      const int error_number = get_error_number(::rmdir(mount->get_path("target").c_str()));
+      EXPECT_TRUE(error_number == 0 || error_number == ENOENT) << error_number;
+    }
+  };
+  const std::jthread other{change_directories, &*second_, "second"};
+  change_directories(&*first_, "first");
+}
+
+// The reproduction live_directory_marked_dead.
+TEST_F(Mount, AnRmdirOrARenameWithAnExpectedDirectoryRemovesNoOther) {
+  Client client = cluster_->open_session();
+  const InodeId moved = client.call(Mkdir{"/moved"}).value().inode;
+  const InodeId target = client.call(Mkdir{"/target"}).value().inode;
+  const InodeId source = client.call(Mkdir{"/source"}).value().inode;
+  const auto get_status = [&](auto request) {
+    const auto result = client.call(std::move(request));
+    return result ? Status::ok : result.error().status;
+  };
+  EXPECT_EQ(get_status(Rmdir{"/target", moved}), Status::lock_lost);
+  for (const char* name : {"/target", "/absent", "/source"}) {
+    EXPECT_EQ(get_status(Rename{.location = "/source", .new_location = name, .expected_target = moved}),
+              Status::lock_lost)
+        << name;
+  }
+  EXPECT_EQ(get_status(Rename{.location = "/source", .new_location = "/target", .expected_target = target}),
+            Status::ok);
+  EXPECT_EQ(get_status(Rmdir{"/target", source}), Status::ok);
+}
+
 TEST_P(MountRaces, ALookupOfAMovedFileAndARenameOfHardLinksSucceed) {
   write_path(first_->get_path("old"), "text");
   const Descriptor root = open_path(first_->get_root(), O_PATH);

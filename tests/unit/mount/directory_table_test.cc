@@ -22,6 +22,19 @@ TEST(DirectoryTableTest, AMoveBackBeforeAConfirmationIsAMove) {
   EXPECT_FALSE(table.add_reference(directory, first_name));
 }
 
+TEST(DirectoryTableTest, RecordsADroppedDentryUntilItsNextLookup) {
+  constexpr InodeId directory{10};
+  const EntryName name{InodeId{2}, "name"};
+  DirectoryTable table;
+  table.add_reference(directory, name);
+  table.record_lookup(name, directory);
+  EXPECT_FALSE(table.is_dropped(directory));
+  table.record_lookup(name, InodeId{});
+  EXPECT_TRUE(table.is_dropped(directory));
+  table.add_reference(directory, name);
+  EXPECT_FALSE(table.is_dropped(directory));
+}
+
 TEST(DirectoryTableTest, ARenameMovesTheDirectoriesOfItsOwnLookups) {
   constexpr pid_t thread_id = 100;
   const EntryName source{InodeId{2}, "directory"};
