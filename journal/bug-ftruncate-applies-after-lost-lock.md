@@ -1,16 +1,19 @@
-# Bug: ftruncate applies after lost lock
+# Bug: the truncation of a holder applies after its file lock has ended
 
-The ftruncate of a cut-off holder applies after its lock has ended, and destroys the next holder's fsynced bytes.
+State: fixed. Script: `ftruncate_applies_after_lost_lock`. Found by an independent test of the mount, by a model that wrote none of the code.
 
-State: open. Found by an independent test, by a model. Script: `tests/reproductions/ftruncate_applies_after_lost_lock.py`.
-A cause that was only read in the code is a suspicion.
-
-- Observed: A holds the lock, is cut off, and calls `ftruncate(0)`. After the lock lease B gets the lock, writes, fsyncs and closes. A's link returns.
-  `flock: the old holder's call returned None; the file has b''`; the same for `lockf`, and for `other_descriptor`.
-- Repeats: 2 of 2 runs, all three cases. Control (`pwrite` in place of `ftruncate`): PASS, `EIO` and B's record is intact.
-- Cause 1 (read; the control agrees): `handle_setattr` (src/mount/attribute_operations.cc) calls `check_file_locks` once, at the start, when the lease still has up
-  to 10 s. The library then resends the `SetSize` for the mount's whole timeout (30 s). Nothing fences it at the server: `Acquire{should_truncate}` and
-  `Truncate{}` recall any holder, and `WriteLock::truncate_file` falls back to them if `Truncate{writer}` gives `lock_lost`. Writes check again after they hold the write lock.
-- Cause 2 (`other_descriptor`; no call is in flight during the outage): `check_file_locks` finds a POSIX owner by the handle that locked, or by `info.lock_owner`,
-  which libfuse does not fill in for a setattr. So `ftruncate` through the process's second descriptor is never refused, while `pwrite` through it is.
-- Same mistake elsewhere (guess): a paused mount; a timed-out `ftruncate` that applies later; `fallocate`, `fsync` and cached reads through a second descriptor (cause 2).
+- **Symptom.** A holder was cut off and called `ftruncate(0)`. The next holder wrote and synced a record. When the link returned, the `ftruncate` succeeded and
+  emptied the file. Through a second descriptor of the process, it also succeeded after the repair.
+- **Cause 1.** The mount checked the lock once, and the library then resent the request for 30 s. The cluster did not know that it depended on a lock.
+- **Cause 2.** The check found an owner by the handle or by `lock_owner`. libfuse passes that only for direct reads and writes, and `truncate` and `O_TRUNC` have no handle.
+- **Fix.** `SetSize` carries a `FileLockFence`: the lock lease and the owner. The inode's shard also keeps its file locks, so the plan checks the fence in the
+  step that commits, and before it recalls the next holder's write lock. A refused request is repeated if another thread has merely unlocked.
+  A call whose handle holds no lock is under the locks of its process, found by `tgkill`. That covers reads, writes, `fallocate` and `fsync` too.
+- **Rejected.** Taking the write lock first, as writes do, and sending `Truncate{writer}`. It needs no new field, but a next holder that has only read
+  recalls nobody, so the file would still shrink under its lock. Reading `lock_owner` from the raw request would serve only POSIX locks and truncations.
+- **Tests.** The script, `FileLockScenario.AFencedTruncationAppliesOnlyWhileItsLockIsHeld`, and in `FileLockMount`:
+  `AProcessThatHasLostALockCannotChangeTheFileThroughAnotherDescriptor` and `ATruncationSucceedsWhileAnotherThreadLocksAndUnlocks`.
+- **Cost.** A field in the protocol, and no further call to the cluster. `flock` reads `/proc/TID/status`. A process with a lost lock cannot use the file through
+  unlocked descriptors either, and callers of other PID namespaces share that state.
+- **Remains** (read, not reproduced). A mount that is paused between its last check and its `pwrite` writes late, unless the next holder has written. No call can fence
+  a write to the data directory. A child that opens the file itself, as under `flock FILE COMMAND`, is not known to depend on its parent's lock.

@@ -1,12 +1,11 @@
-# Bug: inotify wrong for assumed target
+# Bug: a rename sends wrong `inotify` events for its target
 
-A rename onto a name that the kernel has not looked up sends false inotify events, or omits true ones.
+State: fixed. Script and test: `inotify_wrong_for_assumed_target`. Found by an independent test of the mount, by a model that wrote none of the code.
 
-State: open. Found by an independent test, by a model. Script: `tests/reproductions/inotify_wrong_for_assumed_target.py`.
-A cause that was only read in the code is a suspicion.
-
-- Observed: `rename_between_hard_links returned ['MOVED_FROM', 'MOVED_TO'] (local file system: [])`, and
-  `replace_watched_file returned [] (local file system: ['ATTRIB', 'DELETE_SELF', 'IGNORED'])`. The rename is made through the watching mount.
-- Repeats: 4 of 4 runs. Control (`stat` of the target's names first): PASS.
-- Cause (read; the control agrees): `try_answer_locked_lookup` (src/mount/lookup_operations.cc) answers the lookup of a rename's target as absent if the kernel has no dentry
-  for it. So the kernel sees neither the replaced inode nor that both names are one inode.
+- **Symptom.** A rename between two hard links sent `MOVED_FROM` and `MOVED_TO`, and a rename onto a watched file sent nothing.
+- **Cause 1.** The mount answered the lookup of a rename's target as absent without a call. It ended when the guessed lookups were deleted.
+- **Cause 2.** `DELETE_SELF` was still missing on Linux 7.3 if another mount had renamed the watched file. The kernel kept a dentry of the old name. A `stat`
+  of that name made the event appear, and a `stat` of the new name or a delay did not.
+- **Fix.** Before its reply to an unlink or a replacing rename, the mount sends `FUSE_NOTIFY_PRUNE` for that inode (`fuse_notify_prune`, fs/fuse).
+- **Rejected.** Invalidating the old name: the mount would have to keep each file's names, and that notification takes the parent's lock, which a rename may hold.
+- **Cost.** One write to `/dev/fuse` for each such call. Callers outside the mount's PID namespace get no pruning. It was not run on other kernels.

@@ -34,17 +34,12 @@ After the mount point's path changes, a directory that another mount moves gives
 
 ## `getcwd_enoent_after_rename_back`
 
-getcwd fails with ENOENT, without recovery, after another mount renames the working directory away and back.
+Fixed. Found by an independent test of programs on mounts, by a model that wrote none of the code.
 
-- Observed: a job works in /job on A. B renames it to /job.tmp and back. In between, any process on A calls `stat /job` (ENOENT).
-  `getcwd after 5 s: ENOENT`, although the directory exists under its old name.
-- Repeats: 2 of 2 runs, 6 of 8 rounds (it needs both renames between two scans, 0.5 s apart). Control (no `stat` in between): PASS.
-- Cause (by reading): the failed revalidation unhashes the dentry, and `reply_to_lookup` (lookup_operations.cc) does not tell `DirectoryTable`.
-  The watcher (dentry_updater.cc:81) only tests `is_bound(name, directory)`, which is true again, so it never walks the path.
-  Only a later lookup of that name on A should repair it.
-- Also seen: after a single rename and such a `stat`, `getcwd` gives ENOENT, not the old path, until the next scan. And a tmpfs that was mounted
-  beneath the renamed directory was silently unmounted by that `stat` (a mount by root, Linux 7.3); the manual states that only for denied lookups on 6.1.
-- Found by an independent test of programs on mounts, by a model that wrote none of the code.
+- Symptom: another mount renamed a working directory away and back, and a `stat` of the old name ran in between. `getcwd` then gave `ENOENT` for good.
+- Cause: the failed revalidation dropped the dentry. The watcher only tested whether the name was still bound, which it was again.
+- Fix: `DirectoryTable` records each lookup that drops a directory's dentry, and the watcher walks to such a directory. It costs one map search for each lookup.
+- Tests: the script, and `DirectoryTable.RecordsADroppedDentryUntilItsNextLookup`.
 
 ## `submount_lost_after_remote_rename`
 
