@@ -107,7 +107,7 @@ bool CallTable::start(Exchange& exchange, CallContext& call, std::coroutine_hand
   request_wake(exchange.deadline);
   channel_.request_server();
   if (exchange.is_delayed) back_off(exchange);
-  if (exchange.is_shareable && join_equal_read(exchange, call)) return true;
+  if (exchange.is_shareable && join_equal_read(exchange)) return true;
   send_if_ready(exchange);
   return true;
 }
@@ -119,12 +119,12 @@ void CallTable::adopt_chained_mutation(Exchange& exchange, const Exchange& looku
   channel_.expect_result();
 }
 
-// A read that left before `call` began may return a value older than a write acknowledged before `call`. In
-// that case `exchange` is sent at once instead of waiting, and later calls join it.
-bool CallTable::join_equal_read(Exchange& exchange, const CallContext& call) {
+// A read that has left may return a value older than the start of the call, or than the call's previous step.
+// In that case `exchange` is sent at once instead of waiting, and later steps join it.
+bool CallTable::join_equal_read(Exchange& exchange) {
   const auto& read = std::get<ReadCall>(exchange.call.body);
   Exchange*& latest = latest_shareable_reads_[ReadKey{read.target.inode, read.target.name}];
-  if (latest == nullptr || (latest->frame_number && *latest->frame_number < call.first_frame_number) ||
+  if (latest == nullptr || (latest->frame_number && *latest->frame_number < channel_.get_frame_number()) ||
       !is_equal_read(std::get<ReadCall>(latest->call.body), read)) {
     latest = &exchange;
     return false;

@@ -19,8 +19,6 @@ namespace fieldlock::client {
 struct CallContext {
   Credentials credentials;
   TimePoint deadline;
-  /// The call may use the answer to any read that is sent in this frame or a later one.
-  std::uint64_t first_frame_number = 0;
   bool is_cached = true;                          ///< No exchange has been needed so far.
   unsigned stale_count = 0;                       ///< How often an inode that a path led to had been removed.
   std::vector<std::uint64_t> reserving_call_ids;  ///< The lookups whose names are reserved.
@@ -106,7 +104,7 @@ class CallTable final : private ChannelObserver {
   [[nodiscard]] bool handle_result(CallResult& result) override;
 
   [[nodiscard]] bool start(Exchange& exchange, CallContext& call, std::coroutine_handle<> waiter);
-  [[nodiscard]] bool join_equal_read(Exchange& exchange, const CallContext& call);
+  [[nodiscard]] bool join_equal_read(Exchange& exchange);
   void send_if_ready(Exchange& exchange);
   void send(Exchange& exchange);
   void send_paced_calls();

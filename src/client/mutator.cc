@@ -85,7 +85,6 @@ Task<Result<AnyReply>> Mutator::run(const AnyRequest& request, MutationPlan& pla
     } else {
       co_return make_reply(plan, mutation, *result);
     }
-    call.first_frame_number = calls_.get_channel().get_frame_number();
   }
 }
 

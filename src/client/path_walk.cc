@@ -134,6 +134,7 @@ void PathWalk::take_name_step() {
   }
   if (!require_search()) return;
   if (!cached->binding) return finish(Status::not_found);
+  is_answer_outdated_ = true;
   enter_binding(*cached->binding, cached->link_target);
 }
 
@@ -244,6 +245,7 @@ void PathWalk::accept_value(Status status, std::optional<InodeValue>&& value) {
   if (status == Status::stale && inode_ != location_.base) return start();
   if (status != Status::ok) return finish(status);
   answer_ = std::move(value);
+  is_answer_outdated_ = false;
   const Binding binding{answer_->attributes.inode, answer_->attributes.type};
   if (std::exchange(state_, State::walking) == State::reading_inode) {
     type_ = binding.type;
@@ -275,7 +277,7 @@ std::optional<Status> PathWalk::check_search() {
 }
 
 const InodeValue* PathWalk::find_value(const Selection& selection) {
-  if (answer_ && answer_->attributes.inode == inode_ &&
+  if (answer_ && !is_answer_outdated_ && answer_->attributes.inode == inode_ &&
       covers_selection(*answer_, answer_->attributes.get_groups(), selection)) {
     return &*answer_;
   }

@@ -131,6 +131,7 @@ class PathWalk {
   bool is_reading_ancestor_ = false;
   bool needs_directory_ownership_ = false;
   std::optional<InodeValue> answer_;  ///< The latest value that this walk read.
+  bool is_answer_outdated_ = false;   ///< A later step has used the cache, and steps must read in order.
 
   const InodeValue* value_ = nullptr;
   std::string_view link_target_;

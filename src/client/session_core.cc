@@ -38,8 +38,7 @@ struct SessionCore::State {
   CallContext start_call(Credentials credentials, std::chrono::milliseconds timeout) {
     cache.mark_read();
     return {.credentials = std::move(credentials),
-            .deadline = context.get_time() + std::clamp(timeout, 0ms, max_timeout),
-            .first_frame_number = calls.get_channel().get_frame_number()};
+            .deadline = context.get_time() + std::clamp(timeout, 0ms, max_timeout)};
   }
 
   [[nodiscard]] std::optional<Error> check_admission(const Credentials& credentials) const {

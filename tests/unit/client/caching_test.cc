@@ -86,6 +86,67 @@ TEST_F(CachingTest, SharesAncestorReadOnlyWithCallsThatBeganBeforeItWasSent) {
   EXPECT_EQ(get_status(wait_for_result(late_call)), Status::access_denied);
 }
 
+// shared_read_resolves_out_of_order.py shows this on real servers.
+TEST_F(CachingTest, StepSharesNoReadThatWasSentBeforeThePreviousStepEnded) {
+  server.add_symlink(root_inode, "link", "/elsewhere");
+  server.is_granting = false;
+  server.is_withholding_results = true;
+  const Outcome through_link = start_call(Stat{"/link/b/file"});
+  const Outcome direct = start_call(Stat{"/a/b/file"});
+  deliver_frames();
+  ASSERT_EQ(server.calls.size(), 2U);
+  const CallResult old_answer = server.answer_call(server.calls[1]);
+
+  const InodeId new_file = server.add_inode(directory_b, "file", FileType::file);
+  server.add_symlink(root_inode, "link", "/a");
+  send_to_client(server.answer_call(server.calls[0]));
+  send_to_client(old_answer);
+  server.is_withholding_results = false;
+  EXPECT_EQ(std::get<StatReply>(wait_for_result(direct).value()).attributes.inode, file);
+  EXPECT_EQ(std::get<StatReply>(wait_for_result(through_link).value()).attributes.inode, new_file);
+}
+
+TEST_F(CachingTest, SecondPathSharesNoReadThatWasSentBeforeTheFirstWasResolved) {
+  server.is_granting = false;
+  server.is_withholding_results = true;
+  const Outcome link = start_call(Link{"/source", "/a/b/new"});
+  const Outcome rename = start_call(Rename{"/staging/file", "/a/b/other"});
+  start_call(Mkdir{"/a/b/directory/"});
+  deliver_frames();
+  ASSERT_EQ(server.calls.size(), 3U);
+  const CallResult old_answer = server.answer_call(server.calls[2]);
+
+  const InodeId new_directory = server.add_inode(directory_a, "b", FileType::directory);
+  server.add_inode(root_inode, "source", FileType::file);
+  server.add_inode(root_inode, "staging", FileType::directory);
+  send_to_client(server.answer_call(server.calls[0]));
+  send_to_client(server.answer_call(server.calls[1]));
+  send_to_client(old_answer);
+  server.is_withholding_results = false;
+  ASSERT_EQ(get_status(wait_for_result(link)), Status::ok);
+  ASSERT_EQ(get_status(wait_for_result(rename)), Status::ok);
+  const std::vector<Mutation> mutations = server.get_mutations();
+  ASSERT_EQ(mutations.size(), 3U);
+  EXPECT_EQ(mutations[1].target, (Target{new_directory, "new"}));
+  EXPECT_EQ(std::get<RenameOperation>(mutations[2].operation).destination, (Target{new_directory, "other"}));
+}
+
+TEST_F(CachingTest, SearchCheckReusesNoAnswerFromBeforeACachedStep) {
+  run_stat("/a/b", Groups::all);
+  send_to_client(Revoke{1, {GrantKey::for_group(directory_a, Groups::ownership)}});
+  server.calls.clear();
+  server.is_granting = false;
+  server.is_withholding_results = true;
+  const Outcome outcome = start_call(Stat{"/a/b/../b/file", Groups::none});
+  deliver_frames();
+  ASSERT_EQ(server.calls.size(), 1U);
+  const CallResult old_answer = server.answer_call(server.calls[0]);
+  server.inodes[directory_a].attributes.ownership->mode = 0700;
+  server.is_withholding_results = false;
+  send_to_client(old_answer);
+  EXPECT_EQ(get_status(wait_for_result(outcome)), Status::access_denied);
+}
+
 TEST_F(CachingTest, SharedReadSurvivesTimeoutOfItsFirstCall) {
   server.is_withholding_results = true;
   options.timeout = 100ms;
