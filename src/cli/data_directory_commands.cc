@@ -2,6 +2,7 @@
 
 #include "cli/data_directory_commands.h"
 
+#include <algorithm>
 #include <cstdlib>
 #include <thread>
 
@@ -30,6 +31,8 @@ ContentReport check_contents(const Cluster& cluster, DataDirectory directory, Qu
   run_job("contents", arguments, invocation,
           [&](MaintenanceSession& session) { return check_inodes(session, check); });
   get_value_or_throw(check_buckets(check));
+  if (!store.get_directory().verify_identity())
+    throw CommandError{"the identity of the data directory changed during the check, or cannot be read"};
   check.report.quarantined_file_count = check.quarantine.get_file_count();
   if (check.report.quarantined_file_count != 0) {
     check.report.quarantine_name = check.quarantine.get_name();
@@ -58,10 +61,20 @@ int print_report(const ContentReport& report, const Invocation& invocation) {
   return report.problem_count == 0 ? EXIT_SUCCESS : problem_exit_code;
 }
 
-bool is_own_directory(const mount::DirectoryInspection& inspection, const NamespaceIdentity& expected) {
+std::string read_authority_certificate(const Invocation& invocation) {
+  return get_value_or_throw(read_client_config(invocation.get_config_path()))
+      .credentials.authority_certificate;
+}
+
+bool is_own_directory(const mount::DirectoryInspection& inspection, const NamespaceIdentity& expected,
+                      const Invocation& invocation) {
   const bool is_recorded = expected.data_directory != DataDirectoryId{};
   // A backup of version 0.1 says nothing about its data directory.
-  if (!inspection.identity) return inspection.version_1_certificate && expected.is_upgraded && !is_recorded;
+  if (!inspection.identity) {
+    return inspection.version_1_certificate && expected.is_upgraded && !is_recorded &&
+           (expected.is_restored ||
+            inspection.version_1_certificate == read_authority_certificate(invocation));
+  }
   return inspection.identity->namespace_id == expected.namespace_id &&
          (!is_recorded || inspection.identity->data_directory == expected.data_directory);
 }
@@ -76,7 +89,7 @@ int run_bind(const DirectoryArguments& arguments, const Invocation& invocation) 
         invocation);
   }
   const auto inspection = get_value_or_throw(mount::inspect_directory(arguments.path));
-  if (!arguments.is_forced && !is_own_directory(inspection, description.identity)) {
+  if (!arguments.is_forced && !is_own_directory(inspection, description.identity, invocation)) {
     throw CommandError{
         fmt::format("{:?} is not the data directory of this namespace; to use it nevertheless, pass --force",
                     arguments.path)};
@@ -84,14 +97,29 @@ int run_bind(const DirectoryArguments& arguments, const Invocation& invocation) 
   const DataDirectoryId proposed_id =
       inspection.identity ? inspection.identity->data_directory : DataDirectoryId{read_random_seed() | 1U};
   description = get_value_or_throw(caller.call(DirectoryBinding{description.identity.epoch, proposed_id}));
-  // Without an epoch, the directory is refused by new mounts, and running ones leave it at their next pass.
+  const bool is_first_binding =
+      inspection.identity && inspection.identity->namespace_id == description.identity.namespace_id &&
+      !get_value_or_throw(mount::has_former_epoch(arguments.path, description.identity.epoch));
+  if (inspection.identity && inspection.identity->epoch != NamespaceEpoch{})
+    get_value_or_throw(mount::record_former_epoch(arguments.path, inspection.identity->epoch));
+  // Without an epoch, the directory is refused by new users, and running ones cannot renew their lease.
   DirectoryIdentity identity{description.identity.data_directory, description.identity.namespace_id};
   get_value_or_throw(mount::replace_identity(arguments.path, identity));
-  if (inspection.identity)
-    std::this_thread::sleep_for(2 * description.content_retention / retention_pass_count);
+  // The rest of the wait is for system calls in progress. Mounts of version 0.2 check only at their passes.
+  if (inspection.identity) {
+    std::this_thread::sleep_for(2 * std::max<Duration>(mount::identity_lease_duration,
+                                                       description.content_retention / retention_pass_count));
+  }
+  const auto open_directory = [&] {
+    return get_value_or_throw(DataDirectory::open_with_identity(arguments.path, description, identity));
+  };
   const ContentReport report =
-      check_contents(cluster, get_value_or_throw(DataDirectory::open_unchecked(arguments.path, description)),
-                     QuarantinePolicy::newer_than_backup, arguments, invocation);
+      check_contents(cluster, open_directory(),
+                     is_first_binding ? QuarantinePolicy::newer_than_backup_and_foreign
+                                      : QuarantinePolicy::newer_than_backup,
+                     arguments, invocation);
+  // Another bind may have ended meanwhile.
+  open_directory();
   identity.epoch = description.identity.epoch;
   get_value_or_throw(mount::replace_identity(arguments.path, identity));
   return print_report(report, invocation);
@@ -107,7 +135,6 @@ int run_quarantine(const DirectoryArguments& arguments, const Invocation& invoca
 
 DataDirectory attach_data_directory(const Cluster& cluster, const std::string& path,
                                     const Invocation& invocation) {
-  const ClientConfig config = get_value_or_throw(read_client_config(invocation.get_config_path()));
   const auto scan_inodes = [&] {
     client::DirectConnections connections{cluster};
     MaintenanceSession session{
@@ -115,7 +142,7 @@ DataDirectory attach_data_directory(const Cluster& cluster, const std::string& p
     return connections.run_task(find_contents(session));
   };
   return get_value_or_throw(DataDirectory::attach(
-      cluster, {path, config.credentials.authority_certificate, get_timeout(invocation), scan_inodes}));
+      cluster, {path, read_authority_certificate(invocation), get_timeout(invocation), scan_inodes}));
 }
 
 ContentReport check_data_directory(const std::string& path, QuarantinePolicy policy,

@@ -8,6 +8,7 @@
 #include <ratio>
 #include <vector>
 
+#include "mount/data_directory.h"
 #include "mount/errors.h"
 
 namespace fieldlock::mount {
@@ -28,6 +29,11 @@ std::uint64_t Allocation::get_min_size() const {
   return (mode & FALLOC_FL_KEEP_SIZE) != 0 ? 0 : offset + length;
 }
 
+int ContentFile::get_descriptor_for_change() const {
+  if (directory_ != nullptr) directory_->require_identity();
+  return get_descriptor();
+}
+
 auto ContentFile::find_metadata() const -> std::optional<Metadata> {
   struct statx status{};
   const int result =
@@ -44,12 +50,12 @@ auto ContentFile::read_metadata() const -> Metadata {
 }
 
 void ContentFile::set_length(std::uint64_t length) const {
-  check_io(::ftruncate(get_descriptor(), static_cast<off_t>(length)));
+  check_io(::ftruncate(get_descriptor_for_change(), static_cast<off_t>(length)));
 }
 
 void ContentFile::allocate_range(const Allocation& allocation) const {
   const std::uint64_t length = read_metadata().length;
-  if (::fallocate(get_descriptor(), allocation.mode, static_cast<off_t>(allocation.offset),
+  if (::fallocate(get_descriptor_for_change(), allocation.mode, static_cast<off_t>(allocation.offset),
                   static_cast<off_t>(allocation.length)) == 0) {
     return;
   }
@@ -70,7 +76,8 @@ std::size_t ContentFile::read_bytes(std::span<char> buffer, std::uint64_t offset
 }
 
 std::size_t ContentFile::write_bytes(std::span<const char> bytes, std::uint64_t offset) const {
-  return check_io(::pwrite(get_descriptor(), bytes.data(), bytes.size(), static_cast<off_t>(offset)));
+  return check_io(
+      ::pwrite(get_descriptor_for_change(), bytes.data(), bytes.size(), static_cast<off_t>(offset)));
 }
 
 void ContentFile::flush_writes() const {

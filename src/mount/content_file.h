@@ -10,6 +10,8 @@
 
 namespace fieldlock::mount {
 
+class DataDirectory;
+
 /// The arguments of fallocate.
 struct Allocation {
   int mode = 0;
@@ -31,7 +33,9 @@ class ContentFile {
   };
 
   ContentFile() = default;
-  explicit ContentFile(Descriptor descriptor) : descriptor_(std::move(descriptor)) {}
+  /// Each change needs the identity of `directory`, which must outlive the file.
+  ContentFile(Descriptor descriptor, const DataDirectory& directory)
+      : descriptor_(std::move(descriptor)), directory_(&directory) {}
 
   [[nodiscard]] bool is_open() const { return descriptor_.is_open(); }
   [[nodiscard]] int get_descriptor() const { return descriptor_.get(); }
@@ -57,7 +61,10 @@ class ContentFile {
   [[nodiscard]] std::uint64_t compute_checksum(std::uint64_t seed) const;
 
  private:
+  [[nodiscard]] int get_descriptor_for_change() const;
+
   Descriptor descriptor_;
+  const DataDirectory* directory_ = nullptr;
 };
 
 }  // namespace fieldlock::mount

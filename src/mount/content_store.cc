@@ -46,10 +46,10 @@ Descriptor ContentStore::open_path(const std::string& path, int flags) const {
 }
 
 ContentFile ContentStore::create_path(InodeId inode, const std::string& path) const {
-  if (ContentFile file{open_path(path, O_RDWR | O_CREAT)}; file.is_open()) return file;
+  if (ContentFile file{open_path(path, O_RDWR | O_CREAT), directory_}; file.is_open()) return file;
   directory_.create_subdirectory(get_bucket_path(inode));
   revalidate_bucket(inode);
-  ContentFile file{open_path(path, O_RDWR | O_CREAT)};
+  ContentFile file{open_path(path, O_RDWR | O_CREAT), directory_};
   if (!file.is_open()) throw_errno(EIO);
   return file;
 }
@@ -65,9 +65,9 @@ ContentFile ContentStore::open_file(ContentId content, ContentAccess access) con
   const std::string path = get_content_path(content);
   if (access == ContentAccess::create) return create_path(content.inode, path);
   const int flags = access == ContentAccess::read ? O_RDONLY : O_RDWR;
-  if (ContentFile file{open_path(path, flags)}; file.is_open()) return file;
+  if (ContentFile file{open_path(path, flags), directory_}; file.is_open()) return file;
   revalidate_bucket(content.inode);
-  return ContentFile{open_path(path, flags)};
+  return ContentFile{open_path(path, flags), directory_};
 }
 
 ContentFile ContentStore::create_anonymous_file(InodeId inode) const {

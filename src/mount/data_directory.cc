@@ -99,18 +99,30 @@ OrError<DataDirectory> DataDirectory::open(const fs::path& path, const Namespace
         path.string(), std::to_underlying(actual.data_directory), std::to_underlying(actual.namespace_id),
         std::to_underlying(expected.data_directory), std::to_underlying(expected.namespace_id));
   }
-  return open_unchecked(path, description);
+  return open_with_identity(path, description, expected);
 }
 
-OrError<DataDirectory> DataDirectory::open_unchecked(const fs::path& path,
-                                                     const NamespaceDescription& description) {
+OrError<DataDirectory> DataDirectory::open_with_identity(const fs::path& path,
+                                                         const NamespaceDescription& description,
+                                                         const DirectoryIdentity& identity) {
   Descriptor descriptor{::open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC)};
   if (!descriptor.is_open()) return make_file_failure("open", path);
-  return DataDirectory{std::move(descriptor), description};
+  DataDirectory directory{std::move(descriptor), description, identity};
+  if (!directory.verify_identity())
+    return make_failure("the identity of the data directory {} has changed, or cannot be read",
+                        path.string());
+  return directory;
+}
+
+void DataDirectory::require_identity() const {
+  // The process may have been paused during a verification.
+  while (is_detached() || BootClock::now() >= state_->lease_expiry.load()) {
+    if (!verify_identity()) throw_errno(EIO);
+  }
 }
 
 int DataDirectory::get_descriptor() const {
-  if (is_detached()) throw_errno(EIO);
+  require_identity();
   return descriptor_.get();
 }
 
@@ -123,16 +135,26 @@ fs::path DataDirectory::create_subdirectory(const std::string& name) const {
 }
 
 void DataDirectory::detach(std::string_view reason) const {
-  if (is_detached_->exchange(true)) return;
-  print_diagnostic("fieldlock",
-                   fmt::format("{}, so this mount no longer serves contents; unmount it", reason));
+  if (state_->is_detached.exchange(true)) return;
+  print_diagnostic(
+      "fieldlock",
+      fmt::format("{}, so this process no longer uses its contents; unmount it if it is a mount", reason));
 }
 
 bool DataDirectory::verify_identity() const {
-  const OrError<DirectoryIdentity> identity = read_identity(get_path());
-  if (identity && *identity != get_expected_identity(namespace_.identity))
-    detach("the data directory was bound to a restored cluster");
-  return identity && !is_detached();
+  if (is_detached()) return false;
+  const std::scoped_lock lock{state_->mutex};
+  const TimePoint start_time = BootClock::now();
+  const std::optional<IdentityVersion> version = find_identity_version(descriptor_.get());
+  if (!version) return false;
+  if (version != state_->confirmed_version) {
+    const OrError<DirectoryIdentity> identity = read_identity(get_path());
+    if (identity && *identity != identity_) detach("the data directory was bound to a restored cluster");
+    if (identity != identity_) return false;
+    state_->confirmed_version = version;
+  }
+  state_->lease_expiry = start_time + identity_lease_duration;
+  return !is_detached();
 }
 
 }  // namespace fieldlock::mount

@@ -4,6 +4,8 @@
 #include <filesystem>
 #include <functional>
 #include <memory>
+#include <mutex>
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -13,6 +15,10 @@
 #include "mount/directory_identity.h"
 
 namespace fieldlock::mount {
+
+/// How long a reading of the identity permits changes. It depends on no cluster's settings or health, and a
+/// bind waits for longer.
+inline constexpr Duration identity_lease_duration = 1s;
 
 struct AttachOptions {
   std::filesystem::path directory;
@@ -32,11 +38,15 @@ class DataDirectory {
   /// Changes nothing. Fails unless `path` is bound to the namespace and epoch of `description`.
   [[nodiscard]] static OrError<DataDirectory> open(const std::filesystem::path& path,
                                                    const NamespaceDescription& description);
-  [[nodiscard]] static OrError<DataDirectory> open_unchecked(const std::filesystem::path& path,
-                                                             const NamespaceDescription& description);
+  /// Opens a directory that must keep `identity`, which has no epoch during a bind.
+  [[nodiscard]] static OrError<DataDirectory> open_with_identity(const std::filesystem::path& path,
+                                                                 const NamespaceDescription& description,
+                                                                 const DirectoryIdentity& identity);
 
   [[nodiscard]] const NamespaceDescription& get_namespace() const { return namespace_; }
-  /// Throws EIO if the directory is detached.
+  /// Precedes each change. Throws EIO unless the directory had its identity within identity_lease_duration.
+  void require_identity() const;
+  /// Calls require_identity.
   [[nodiscard]] int get_descriptor() const;
   /// Returns a path that leads to the descriptor. The original path may since lead elsewhere, or through this
   /// mount.
@@ -44,19 +54,29 @@ class DataDirectory {
   /// Creates the private directory `name` if it is absent, and returns its path. Throws std::system_error.
   std::filesystem::path create_subdirectory(const std::string& name) const;
 
-  [[nodiscard]] bool is_detached() const { return *is_detached_; }
+  [[nodiscard]] bool is_detached() const { return state_->is_detached; }
   /// Makes every later use fail, and logs `reason` once.
   void detach(std::string_view reason) const;
   /// Reads the identity again, and detaches the directory if it has changed. Returns whether it is confirmed.
   bool verify_identity() const;
 
  private:
-  DataDirectory(Descriptor descriptor, const NamespaceDescription& description)
-      : descriptor_(std::move(descriptor)), namespace_(description) {}
+  struct State {
+    std::atomic<bool> is_detached = false;
+    std::atomic<TimePoint> lease_expiry = TimePoint::min();
+    std::mutex mutex;
+    /// Of the file in which the identity was last read. It saves a descriptor, which may be unavailable.
+    std::optional<IdentityVersion> confirmed_version;
+  };
+
+  DataDirectory(Descriptor descriptor, const NamespaceDescription& description,
+                const DirectoryIdentity& identity)
+      : descriptor_(std::move(descriptor)), namespace_(description), identity_(identity) {}
 
   Descriptor descriptor_;
   NamespaceDescription namespace_;
-  std::unique_ptr<std::atomic<bool>> is_detached_ = std::make_unique<std::atomic<bool>>(false);
+  DirectoryIdentity identity_;
+  std::unique_ptr<State> state_ = std::make_unique<State>();
 };
 
 }  // namespace fieldlock::mount

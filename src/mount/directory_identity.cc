@@ -1,5 +1,7 @@
 #include "mount/directory_identity.h"
 
+#include <fcntl.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <cstdio>
@@ -24,6 +26,10 @@ std::string format_identity(const DirectoryIdentity& identity) {
       "format_version = {}\ndata_directory = \"{:016x}\"\nnamespace = \"{:016x}\"\nepoch = \"{:016x}\"\n",
       format_version, std::to_underlying(identity.data_directory), std::to_underlying(identity.namespace_id),
       std::to_underlying(identity.epoch));
+}
+
+fs::path get_former_epoch_path(const fs::path& directory, NamespaceEpoch epoch) {
+  return directory / fmt::format("former-epochs/{:016x}", std::to_underlying(epoch));
 }
 
 /// Writes `text` under a name that no other host uses, and gives it the name `path` with `set_name`, which is
@@ -77,6 +83,27 @@ OrError<DirectoryIdentity> read_identity(const fs::path& directory) {
                                    NamespaceEpoch{reader.read_hexadecimal("epoch")}};
   if (auto finished = reader.finish_reading(); !finished) return std::unexpected(finished.error());
   return identity;
+}
+
+std::optional<IdentityVersion> find_identity_version(int directory_descriptor) {
+  struct statx status{};
+  // The directory comes first, so that a cached entry for the name is dropped if it was replaced.
+  for (const char* name : {".", identity_name}) {
+    if (::statx(directory_descriptor, name, AT_STATX_FORCE_SYNC, STATX_INO | STATX_CTIME, &status) != 0)
+      return std::nullopt;
+  }
+  return IdentityVersion{status.stx_ino, status.stx_ctime.tv_sec, status.stx_ctime.tv_nsec};
+}
+
+OrError<> record_former_epoch(const fs::path& directory, NamespaceEpoch epoch) {
+  return install_file(get_former_epoch_path(directory, epoch), "", ::rename);
+}
+
+OrError<bool> has_former_epoch(const fs::path& directory, NamespaceEpoch epoch) {
+  const fs::path path = get_former_epoch_path(directory, epoch);
+  if (::access(path.c_str(), F_OK) == 0) return true;
+  if (errno != ENOENT) return make_file_failure("examine", path);
+  return false;
 }
 
 OrError<DirectoryIdentity> create_identity(const fs::path& directory, const DirectoryIdentity& identity) {

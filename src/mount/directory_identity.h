@@ -2,9 +2,11 @@
 
 // The files in which a data directory records the namespace that it belongs to.
 
+#include <cstdint>
 #include <filesystem>
 #include <optional>
 #include <string>
+#include <tuple>
 
 #include "common/net/or_error.h"
 #include "common/protocol/content_rows.h"
@@ -18,6 +20,9 @@ struct DirectoryIdentity {
   bool operator==(const DirectoryIdentity&) const = default;
 };
 
+/// The inode number and the change time of the file that holds an identity.
+using IdentityVersion = std::tuple<std::uint64_t, std::int64_t, std::uint32_t>;
+
 struct DirectoryInspection {
   std::optional<DirectoryIdentity> identity;
   /// Without `identity`: the authority certificate by which format version 1 named its cluster.
@@ -28,6 +33,12 @@ struct DirectoryInspection {
 /// An absent `directory` counts as an empty one.
 [[nodiscard]] OrError<DirectoryInspection> inspect_directory(const std::filesystem::path& directory);
 [[nodiscard]] OrError<DirectoryIdentity> read_identity(const std::filesystem::path& directory);
+/// Bypasses the caches of a network file system. Returns nothing if the file cannot be examined.
+[[nodiscard]] std::optional<IdentityVersion> find_identity_version(int directory_descriptor);
+
+/// Durably records that `directory` has been bound to `epoch`, before another epoch takes it.
+[[nodiscard]] OrError<> record_former_epoch(const std::filesystem::path& directory, NamespaceEpoch epoch);
+[[nodiscard]] OrError<bool> has_former_epoch(const std::filesystem::path& directory, NamespaceEpoch epoch);
 
 /// Creates `directory` if needed, and stores `identity` unless another process has stored one. Returns the
 /// stored identity.

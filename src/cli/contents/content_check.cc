@@ -6,6 +6,7 @@
 #include <map>
 
 #include "cli/maintenance/ancestry.h"
+#include "cli/maintenance/first_counter.h"
 #include "mount/content_caller.h"
 #include "mount/errors.h"
 
@@ -47,9 +48,17 @@ std::vector<RequiredContent> list_required_contents(const RowBlock& block) {
   return contents;
 }
 
+bool is_foreign(const ContentCheck& check, ContentId content) {
+  return check.first_foreign_counter && get_inode_counter(content.inode) >= *check.first_foreign_counter;
+}
+
+std::optional<std::uint64_t> find_own_length(const ContentCheck& check, ContentId content) {
+  return is_foreign(check, content) ? std::nullopt : check.store.find_length(content);
+}
+
 OrError<> check_length(ContentCheck& check, Client& client, const RequiredContent& required) {
   const auto& [content, written_size] = required;
-  const std::optional<std::uint64_t> length = check.store.find_length(content);
+  const std::optional<std::uint64_t> length = find_own_length(check, content);
   if (length >= written_size) return {};
   // The file may have been removed, replaced or truncated since the cut.
   const Result<StatReply> current = client.stat(
@@ -61,7 +70,7 @@ OrError<> check_length(ContentCheck& check, Client& client, const RequiredConten
   }
   const SizeGroup& size = *current->attributes.size;
   if (size.content.generation != content.generation || size.written_size < written_size ||
-      check.store.find_length(content) != length) {
+      find_own_length(check, content) != length) {
     return {};
   }
   const std::string path = mount::get_content_path(content);
@@ -93,7 +102,7 @@ Task<OrError<>> find_paths(Cut& cut, std::vector<ScrubProblem>& problems) {
 }
 
 void check_usage(ContentCheck& check, const ContentUsage& usage) {
-  const bool is_restored = check.policy == QuarantinePolicy::newer_than_backup;
+  const bool is_restored = check.policy >= QuarantinePolicy::newer_than_backup;
   if (usage.kind != ContentUsage::Kind::unknown && !is_restored) return;
   // A mount may have deleted the file, and then its record, since the listing.
   const std::optional<std::uint64_t> length = check.store.find_length(usage.content);
@@ -103,7 +112,7 @@ void check_usage(ContentCheck& check, const ContentUsage& usage) {
         {.kind = "unknown_contents",
          .inode = usage.content.inode,
          .message = fmt::format("no inode refers to {}", mount::get_content_path(usage.content))});
-  } else if (usage.written_size == 0) {
+  } else if (usage.written_size == 0 || is_foreign(check, usage.content)) {
     check.quarantine.move_file(usage.content);
   } else if (*length > usage.written_size) {
     check.quarantine.copy_file(usage.content, *length);
@@ -154,6 +163,12 @@ Task<OrError<>> check_inodes(MaintenanceSession& session, ContentCheck& check) {
   Cut cut{session};
   co_return co_await cut.run_with_cut([&]() -> Task<OrError<>> {
     OrError<> result = co_await cut.resolve_transactions();
+    if (result && check.policy == QuarantinePolicy::newer_than_backup_and_foreign) {
+      result = co_await cut.read_rows(RowKind::identity, [&](ShardId /*shard*/, const KeyValue& row) {
+        if (row.key == make_first_counter_key())
+          check.first_foreign_counter = decode<std::uint64_t>(row.value);
+      });
+    }
     for (std::size_t shard = 0; result && shard < cut.get_shard_count(); ++shard)
       result = co_await cut.read_pages(static_cast<ShardId>(shard), RowsQuery{range}, check_page);
     if (result && !check.report.problems.empty()) result = co_await find_paths(cut, check.report.problems);

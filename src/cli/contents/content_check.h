@@ -17,6 +17,9 @@ enum class QuarantinePolicy : std::uint8_t {
   unknown_contents,
   /// Also keeps every byte that a writer of a restored inode would overwrite or truncate. No mount may run.
   newer_than_backup,
+  /// Also moves the files of numbers that this epoch has issued. It has never had the directory, so another
+  /// epoch wrote them.
+  newer_than_backup_and_foreign,
 };
 
 struct ContentReport {
@@ -36,6 +39,8 @@ struct ContentCheck {
   Quarantine quarantine{store};
   std::mutex report_mutex;
   ContentReport report;
+  /// The files of inodes with this counter or a greater one are foreign. check_inodes sets it.
+  std::optional<std::uint64_t> first_foreign_counter;
 
   /// Thread-safe.
   void add_problem(ScrubProblem problem);

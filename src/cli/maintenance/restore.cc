@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <deque>
 
+#include "cli/maintenance/first_counter.h"
 #include "cli/maintenance/restore_target.h"
 
 namespace fieldlock {
@@ -10,9 +11,6 @@ namespace {
 
 /// Bounds the client's memory, and what it queues for one server.
 constexpr std::size_t max_blocks_in_flight = 24;
-/// The backup's cluster went on allocating. Skipping this many counter values keeps the handles and contents
-/// of its later inodes from matching new inodes.
-constexpr std::uint64_t skipped_counter_count = std::uint64_t{1} << 32U;
 
 using BlockLocation = BackupReader::BlockLocation;
 
@@ -127,13 +125,12 @@ class Restorer {
 
   /// Every shard continues above all numbers, also those of shards that this cluster lacks.
   [[nodiscard]] ShardRows make_allocators() const {
-    const std::uint64_t used_end = backup_.get_summary().header.allocator_end;
-    const std::uint64_t free_count = (std::uint64_t{1} << inode_counter_bit_count) - used_end;
+    const std::uint64_t first_counter =
+        select_first_counter(backup_.get_summary().header.allocator_end, session_.draw_id());
     ShardRows rows;
-    for (std::uint32_t shard = 0; shard < session_.get_cluster_map().shard_count; ++shard) {
-      rows.add_row(static_cast<ShardId>(shard), make_key(RowKind::allocator),
-                   used_end + std::min(skipped_counter_count, free_count / 16));
-    }
+    for (std::uint32_t shard = 0; shard < session_.get_cluster_map().shard_count; ++shard)
+      rows.add_row(static_cast<ShardId>(shard), make_key(RowKind::allocator), first_counter);
+    rows.add_row(get_home_shard(root_inode), make_first_counter_key(), first_counter);
     return rows;
   }
 
@@ -152,7 +149,8 @@ OrError<NamespaceIdentity> make_restored_identity(MaintenanceSession& session, B
   for (const BlockLocation& block : backup.find_blocks({RowKind::identity})) {
     const OrError<std::vector<KeyValue>> rows = backup.read_rows(block);
     if (!rows) return std::unexpected(rows.error());
-    if (!rows->empty()) identity = decode<NamespaceIdentity>(rows->front().value);
+    if (!rows->empty() && rows->front().key == make_identity_key())
+      identity = decode<NamespaceIdentity>(rows->front().value);
   }
   if (!identity) return make_failure("the identity of the backup's namespace is malformed");
   identity->epoch = NamespaceEpoch{session.draw_id()};

@@ -152,6 +152,70 @@ TEST_F(DataDirectoryTest, ARestoredClusterNeedsABindingWhichKeepsNewerContents) 
   EXPECT_GT(stat_path(mount.get_path("new")).st_ino, newer_inode + 1'000'000'000);
 }
 
+// old_mount_writes_after_bind.py shows the same with an old cluster that has lost shards.
+TEST_F(DataDirectoryTest, ABindingStopsAMountThatChecksRarely) {
+  const TestCluster old_cluster{{}, [](const ClusterSandbox& sandbox) { configure_retention(sandbox, 1h); }};
+  const fs::path directory = get_data_directory(old_cluster);
+  TestMount old_mount{old_cluster, "old"};
+  for (const std::string name : {"written", "truncated", "punched"})
+    write_path(old_mount.get_path(name), name);
+  const Descriptor written = open_path(old_mount.get_path("written"), O_WRONLY);
+  const Descriptor truncated = open_path(old_mount.get_path("truncated"), O_WRONLY);
+  const Descriptor punched = open_path(old_mount.get_path("punched"), O_WRONLY);
+  run_report(old_cluster, {"backup", root_ / "tree.backup"});
+  run_report(cluster_, {"restore", root_ / "tree.backup"});
+  run_report(cluster_, {"data-directory", "bind", directory});
+
+  EXPECT_EQ(::pwrite(written.get(), "old", 3, 0), -1);
+  EXPECT_EQ(::fallocate(punched.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, 0, 3), -1);
+  // The old servers may still record the size.
+  std::ignore = ::ftruncate(truncated.get(), 1);
+  EXPECT_THAT(old_mount.stop_process(SIGKILL).standard_error, HasSubstr("bound to a restored cluster"));
+  const TestMount mount{cluster_, "mount", directory};
+  for (const std::string name : {"written", "truncated", "punched"})
+    EXPECT_EQ(try_read_path(mount.get_path(name)), name);
+}
+
+TEST_F(DataDirectoryTest, OnlyTheFirstBindingOfAnEpochTakesTheContentsOfItsNumbersAsForeign) {
+  write_path(TestMount{cluster_, "mount"}.get_path("kept"), "kept");
+  run_report(cluster_, {"backup", root_ / "tree.backup"});
+  const TestCluster restored{{}, configure_short_retention};
+  run_report(restored, {"restore", root_ / "tree.backup"});
+  Client client = restored.open_session();
+  const auto inode = std::to_underlying(take_value(client.call(Create{"/imported"})).inode);
+  take_value(client.call(SetSize{.location = "/imported", .size = 7, .is_written = true}));
+  // Another restore has issued the same number.
+  fs::create_directory(directory_ / std::to_string(inode % 4093));
+  write_path(directory_ / fmt::format("{}/{}", inode % 4093, inode), "foreign");
+
+  const json report = run_report(restored, {"data-directory", "bind", directory_}, 4);
+  EXPECT_THAT(list_problems(report), ElementsAre("missing_contents /imported"));
+  EXPECT_THAT(read_tree(directory_ / report.at("quarantine")), ElementsAre("foreign"));
+  write_path(TestMount{restored, "first", directory_}.get_path("imported"), "own");
+
+  // A mistaken binding, and the documented way to undo it.
+  const json mistake = run_report(cluster_, {"data-directory", "bind", directory_});
+  fs::copy(directory_ / mistake.at("quarantine"), directory_,
+           fs::copy_options::recursive | fs::copy_options::skip_existing);
+  run_report(restored, {"data-directory", "bind", directory_});
+  const TestMount mount{restored, "second", directory_};
+  EXPECT_EQ(try_read_path(mount.get_path("imported")), "own");
+  EXPECT_EQ(try_read_path(mount.get_path("kept")), "kept");
+  run_report(restored, {"scrub"});
+  run_report(restored, {"backup", root_ / "second.backup"});
+  run_report(TestCluster{}, {"restore", root_ / "second.backup"});
+}
+
+TEST_F(DataDirectoryTest, TwoRestoresOfABackupIssueDifferentNumbers) {
+  run_report(cluster_, {"backup", root_ / "tree.backup"});
+  const auto create_after_restore = [&] {
+    const TestCluster restored;
+    run_report(restored, {"restore", root_ / "tree.backup"});
+    return take_value(restored.open_session().call(Create{"/file"})).inode;
+  };
+  EXPECT_NE(create_after_restore(), create_after_restore());
+}
+
 TEST_F(DataDirectoryTest, AForcedBindingReplacesALostDirectory) {
   write_path(TestMount{cluster_, "mount"}.get_path("file"), "text");
   fs::remove_all(directory_);
