@@ -121,6 +121,8 @@ void ServerSelector::record_failure(ServerId server, std::string_view reason) {
 }
 
 void ServerSelector::shuffle_candidates() {
+  // Another session of the process may have learned of more servers.
+  raise_server_count(context_.get_transport().learn_addresses({}));
   candidates_.clear();
   for (std::uint32_t index = 0; index < server_count_; ++index) {
     const auto server = static_cast<ServerId>(index);

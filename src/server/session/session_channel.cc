@@ -20,13 +20,17 @@ bool is_connected_to_quorum(const ServerContext& context) {
   return heard_count > context.cluster_map.failure_tolerance;
 }
 
-void SessionChannel::send_lease_update(LeasedClient& client, Duration duration) {
-  Session& session = get_session(client);
+void SessionChannel::announce_addresses(Session& session) {
   const Membership& membership = context_.cluster_map.membership;
   if (membership.version > 0 && session.announced_server_count < membership.servers.size()) {
     session.announced_server_count = membership.servers.size();
     sessions_.send(session, ServerAddresses{membership.get_client_addresses()});
   }
+}
+
+void SessionChannel::send_lease_update(LeasedClient& client, Duration duration) {
+  Session& session = get_session(client);
+  announce_addresses(session);
   const ClientLease& lease = session.lease;
   sessions_.send(session,
                  LeaseUpdate{lease.client_sent_time, duration, lease.epoch, context_.mesh.get_request_epoch(),

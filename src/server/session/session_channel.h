@@ -17,6 +17,8 @@ class SessionChannel final : public ClientChannel {
     return sessions_.find(connection);
   }
   void erase_client(ConnectionId connection) override { sessions_.erase(connection); }
+  /// Sends the servers' addresses to `session`, unless it has them.
+  void announce_addresses(Session& session);
   void send_lease_update(LeasedClient& client, Duration duration) override;
   std::uint64_t add_revoked_key(LeasedClient& client, const GrantKey& key) override;
   [[nodiscard]] bool needs_flush(LeasedClient& client) override;

@@ -57,9 +57,17 @@ class SessionServer::Components {
     leases_.close_session(*session);
   }
 
-  void close_revoked_sessions() {
+  void handle_membership_change() {
     for (const ConnectionId connection : sessions_.find_revoked_sessions(context_.cluster_map.membership))
       reject_revoked(*sessions_.find(connection));
+    // An idle session gets no lease update, and its server may be removed next.
+    std::vector<ConnectionId> connections;
+    for (const auto& [connection, session] : sessions_.get_all()) {
+      if (session.client) connections.push_back(connection);
+    }
+    std::ranges::sort(connections);
+    for (const ConnectionId connection : connections)
+      channel_.announce_addresses(*sessions_.find(connection));
   }
 
   void flush() {
@@ -247,7 +255,7 @@ void SessionServer::handle_client_disconnect(ConnectionId connection) {
   components_->handle_client_disconnect(connection);
 }
 
-void SessionServer::close_revoked_sessions() { components_->close_revoked_sessions(); }
+void SessionServer::handle_membership_change() { components_->handle_membership_change(); }
 
 void SessionServer::receive(Peer sender, const HolderMessage& message) {
   components_->get_holder().receive(sender, message);

@@ -66,8 +66,9 @@ class SessionServer {
   void receive_from_client(ConnectionId connection, std::string_view frame);
   /// The session's grants stay until its lease expires.
   void handle_client_disconnect(ConnectionId connection);
-  /// Closes the sessions of the certificates that the cluster map revokes, as if they had disconnected.
-  void close_revoked_sessions();
+  /// Closes the sessions of the certificates that the cluster map revokes, as if they had disconnected, and
+  /// tells the others the addresses of added servers.
+  void handle_membership_change();
 
   /// Also tells the router that `sender` leads the shard.
   void receive(Peer sender, const HolderMessage& message);

@@ -84,7 +84,7 @@ TEST_F(AuthorizationTest, RevocationClosesASessionAndHonorsItsLease) {
   ASSERT_EQ(read_ownership(client, file), Groups::ownership);
   const TimePoint lease_end = clients[client].get_lease_end();
   cluster_map.membership.revoked_certificates = {CertificateSerial{5}};
-  server->close_revoked_sessions();
+  server->handle_membership_change();
   EXPECT_EQ(clients[client].get_last<Rejection>().cause, RejectionCause::revoked_certificate);
   EXPECT_TRUE(clients[client].is_closed);
   EXPECT_FALSE(clients[other_client].is_closed);

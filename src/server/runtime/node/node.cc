@@ -112,11 +112,11 @@ class Node::Components : public LeadershipListener, public Administration, priva
 
   void on_membership_learned(const Membership& membership) override {
     options.cluster_map.set_membership(membership);
-    loops.front().get_sessions().close_revoked_sessions();
+    loops.front().get_sessions().handle_membership_change();
     for (std::size_t index = 1; index < loops.size(); ++index) {
       mesh.post(static_cast<LoopId>(index), [this, index, membership] {
         other_states[index - 1].cluster_map.set_membership(membership);
-        loops[index].get_sessions().close_revoked_sessions();
+        loops[index].get_sessions().handle_membership_change();
       });
     }
   }
