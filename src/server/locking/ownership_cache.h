@@ -18,6 +18,8 @@ class OwnershipCache {  // NOLINT(cppcoreguidelines-special-member-functions)
   /// bits, and a subset of its access bits. What that permits, the directory permits. Using it requests a
   /// cached value.
   [[nodiscard]] virtual std::optional<OwnershipGroup> find_ownership_lower_bound(InodeId directory) = 0;
+  /// Returns whether the cached ownership of `inode`, which a client gave as a directory, is another type's.
+  [[nodiscard]] virtual bool is_cached_non_directory(InodeId /*inode*/) { return false; }
   /// Requests a cached value, and ends when the authority has answered, with or without one. Concurrent calls
   /// share one request. The task may be destroyed at any time.
   virtual Task<> fetch_ownership(InodeId directory) = 0;

@@ -161,6 +161,11 @@ std::optional<OwnershipGroup> Reader::find_ownership(InodeId directory) {
   return cached ? cached->value.attributes.ownership : std::nullopt;
 }
 
+bool Reader::is_cached_non_directory(InodeId inode) {
+  const CachedValueReference cached = cache_.find(GrantKey::for_group(inode, Groups::ownership));
+  return cached && cached->value.attributes.type != FileType::directory;
+}
+
 std::optional<OwnershipGroup> Reader::find_ownership_lower_bound(InodeId directory) {
   const std::optional<OwnershipGroup> bound = cache_.find_lower_bound(directory);
   if (bound && bounded_directories_.insert(directory).second) tasks_.spawn(replace_lower_bound(directory));

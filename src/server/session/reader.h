@@ -45,6 +45,7 @@ class Reader final : public OwnershipCache {
 
   [[nodiscard]] std::optional<OwnershipGroup> find_ownership(InodeId directory) override;
   [[nodiscard]] std::optional<OwnershipGroup> find_ownership_lower_bound(InodeId directory) override;
+  [[nodiscard]] bool is_cached_non_directory(InodeId inode) override;
   Task<> fetch_ownership(InodeId directory) override;
 
  private:

@@ -61,6 +61,7 @@ PlanInputs::CacheLookup RemoteInputs::find_cached_ownership(InodeId directory) {
   for (const auto& [used_directory, ownership] : used_ownerships_) {
     if (used_directory == directory) return {ownership};
   }
+  if (environment_.cache.is_cached_non_directory(directory)) return {.is_unavailable = true};
   std::optional<OwnershipGroup> ownership = environment_.cache.find_ownership(directory);
   if (!ownership && !needs_exact_ownership_) {
     ownership = environment_.cache.find_ownership_lower_bound(directory);
