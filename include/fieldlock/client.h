@@ -134,6 +134,9 @@ class Client {
   [[nodiscard]] Result<AnyReply> resend(const std::shared_ptr<PendingMutation>& pending,
                                         std::chrono::milliseconds timeout = std::chrono::seconds{30});
 
+  /// Returns a value for Lock::scope that no other call in this process returns.
+  [[nodiscard]] static LockScope make_lock_scope();
+
   /// Returns the credentials that a call acts under if it asserts `credentials`. The role of the certificate
   /// can squash root, or fix the user.
   [[nodiscard]] Credentials get_effective_credentials(Credentials credentials) const;

@@ -63,6 +63,7 @@ struct ListReply {
 };
 struct LockReply {
   FencingToken token{};
+  InodeId inode{};  ///< The locked inode, whatever its path names later.
 };
 struct LocateReply {
   std::uint32_t server = 0;                     ///< The inode's authority.
@@ -200,17 +201,27 @@ struct List {
   /// The caller checked read permission when it opened the directory. It has no effect with `groups`.
   bool is_open = false;
 };
-/// Takes an explicit lock on simple groups, which fences the session's later writes to them.
+/// Identifies one acquisition of an explicit lock. Client::make_lock_scope returns a new one.
+enum class LockScope : std::uint64_t {};
+/// Takes an explicit lock on simple groups, which fences the session's later writes to them. Without `scope`,
+/// it replaces the session's other locks without one on these groups.
 struct Lock {
   using Reply = LockReply;
   Location location;
   Groups groups = Groups::simple;
   bool is_exclusive = true;
+  /// For ScopedLock and bindings: the lock replaces no other, and only an Unlock with this scope releases it.
+  /// A lock that a resend acquires has no scope.
+  LockScope scope{};
 };
+/// Without `scope`, it releases `groups` of the locks without one that the session has when the call begins.
 struct Unlock {
   using Reply = EmptyReply;
   Location location;
   Groups groups = Groups::simple;
+  /// Ends this scope at once, also if its Lock is still in flight; `location` and `groups` are ignored. After
+  /// Status::unknown the session continues to release the lock by itself.
+  LockScope scope{};
 };
 struct Locate {
   using Reply = LocateReply;

@@ -8,14 +8,16 @@
 namespace fieldlock {
 
 /// Holds an explicit lock until release or destruction. It makes blocking calls, so a callback cannot use it.
-/// The Client must outlive it and must not be moved.
+/// The Client must outlive it and must not be moved. Several may overlap on one inode: each keeps its groups
+/// locked and fenced until its own release.
 class ScopedLock {
  public:
   /// Blocks until the lock is held.
   [[nodiscard]] static Result<ScopedLock> acquire(Client& client, Lock request, CallOptions options = {}) {
+    request.scope = Client::make_lock_scope();
     Result<LockReply> reply = client.call(request, options);
     if (!reply) return std::unexpected(std::move(reply.error()));
-    return ScopedLock{client, Unlock{std::move(request.location), request.groups}, std::move(options),
+    return ScopedLock{client, Unlock{reply->inode, request.groups, request.scope}, std::move(options),
                       reply->token};
   }
 
@@ -32,6 +34,7 @@ class ScopedLock {
   [[nodiscard]] FencingToken get_token() const { return token_; }
 
   /// Unlocks, and reports an error that the destructor would ignore. After a success it does nothing.
+  /// Later writes are not fenced by this lock, even after Status::unknown.
   [[nodiscard]] Result<void> release() {
     if (client_ == nullptr) return {};
     Result<EmptyReply> reply = client_->call(unlock_, options_);

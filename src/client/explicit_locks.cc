@@ -1,27 +1,95 @@
 #include "client/explicit_locks.h"
 
 #include <algorithm>
+#include <ranges>
 
+#include "client/path_walk.h"
 #include "fieldlock/limits.h"
 
 namespace fieldlock::client {
+namespace {
+
+using Entry = ExplicitLocks::Entry;
+
+bool is_plain(const Entry& entry) { return entry.scope == LockScope{}; }
+
+bool is_open_scope(const Entry& entry) { return !is_plain(entry) && !entry.is_ended; }
+
+bool is_same_lock(const Fence& left, const Fence& right) {
+  return left.inode == right.inode && left.token == right.token;
+}
+
+bool is_among(const Entry& entry, std::span<const Fence> fences) {
+  return std::ranges::any_of(fences, [&](const Fence& fence) { return is_same_lock(fence, entry.fence); });
+}
+
+bool has_no_groups(const Entry& entry) { return entry.fence.groups == Groups::none; }
+
+}  // namespace
 
 std::vector<Fence> ExplicitLocks::get_fences() const {
   std::vector<Fence> fences;
   fences.reserve(entries_.size());
-  for (const Entry& entry : entries_) fences.push_back(entry.fence);
+  for (const Entry& entry : entries_) {
+    if (!entry.is_ended) fences.push_back(entry.fence);
+  }
   return fences;
+}
+
+ExplicitLocks::Usages ExplicitLocks::get_usages() const {
+  Usages usages;
+  for (const Entry& entry : entries_) {
+    if (is_open_scope(entry)) usages.push_back(entry.usage);
+  }
+  return usages;
+}
+
+void ExplicitLocks::record_lost_lock(InodeId inode, FencingToken token) {
+  for (Entry& entry : entries_) {
+    if (entry.fence.inode == inode && entry.fence.token == token) entry.is_lost = true;
+  }
+}
+
+bool ExplicitLocks::is_full() const { return entries_.size() + reservation_count_ >= max_session_lock_count; }
+
+bool ExplicitLocks::reserve(const Target& target, const LockOperation& lock) {
+  const auto is_replaced = [&](const Entry& entry) {
+    return is_plain(entry) && entry.fence.inode == target.inode &&
+           entry.fence.groups - lock.groups == Groups::none;
+  };
+  // Of two concurrent requests that replace one entry, each could leave an entry.
+  const bool replaces_entry = lock.replaced_holds.is_complement && target.name.empty() &&
+                              entries_.size() + reservation_count_ == max_session_lock_count &&
+                              std::ranges::any_of(entries_, is_replaced);
+  if (is_full() && !replaces_entry) return false;
+  ++reservation_count_;
+  return true;
+}
+
+void ExplicitLocks::insert(Entry entry, bool replaces_plain_locks) {
+  const Groups groups = entry.fence.groups;
+  for (Entry& other : entries_) {
+    if (!is_plain(other) || other.fence.inode != entry.fence.inode) continue;
+    // Replies may arrive in another order than the acquisitions, which the tokens record.
+    if (other.fence.token > entry.fence.token) {
+      if (replaces_plain_locks) entry.fence.groups = entry.fence.groups - other.fence.groups;
+    } else if (replaces_plain_locks || other.is_lost) {
+      other.fence.groups = other.fence.groups - groups;
+    }
+  }
+  entries_.push_back(std::move(entry));
+  std::erase_if(entries_, has_no_groups);
 }
 
 bool ExplicitLocks::holds_any(InodeId inode, Groups groups) const {
   return std::ranges::any_of(entries_, [&](const Entry& entry) {
-    return entry.fence.inode == inode && has_any(entry.fence.groups, groups);
+    return is_plain(entry) && entry.fence.inode == inode && has_any(entry.fence.groups, groups);
   });
 }
 
 std::optional<InodeId> ExplicitLocks::find_inode(const Location& location, Groups groups) const {
-  for (const Entry& entry : entries_) {
-    if (entry.location.base == location.base && entry.location.path == location.path &&
+  for (const Entry& entry : std::views::reverse(entries_)) {
+    if (is_plain(entry) && entry.location.base == location.base && entry.location.path == location.path &&
         has_any(entry.fence.groups, groups)) {
       return entry.fence.inode;
     }
@@ -29,34 +97,90 @@ std::optional<InodeId> ExplicitLocks::find_inode(const Location& location, Group
   return std::nullopt;
 }
 
-bool ExplicitLocks::is_full() const { return entries_.size() + reservation_count_ >= max_session_lock_count; }
-
-bool ExplicitLocks::reserve(const Target& target, Groups groups) {
-  const auto is_replaced = [&](const Entry& entry) {
-    return entry.fence.inode == target.inode && entry.fence.groups - groups == Groups::none;
-  };
-  if (is_full() && !(target.name.empty() && std::ranges::any_of(entries_, is_replaced))) return false;
-  ++reservation_count_;
-  return true;
-}
-
-void ExplicitLocks::insert(Entry entry) {
-  // Replies may arrive in another order than the acquisitions, which the tokens record.
-  for (const Entry& other : entries_) {
-    if (other.fence.inode == entry.fence.inode && other.fence.token > entry.fence.token) {
-      entry.fence.groups = entry.fence.groups - other.fence.groups;
-    }
+HoldSelection ExplicitLocks::select_replaced_holds() const {
+  HoldSelection selection;
+  for (const Entry& entry : entries_) {
+    if (!is_plain(entry)) selection.tokens.push_back(entry.fence.token);
   }
-  if (entry.fence.groups == Groups::none) return;
-  erase(entry.fence.inode, entry.fence.groups);
-  entries_.push_back(std::move(entry));
+  return selection;
 }
 
-void ExplicitLocks::erase(InodeId inode, Groups groups) {
+HoldSelection ExplicitLocks::select_released_holds(InodeId inode, std::span<const Fence> fences) const {
+  HoldSelection selection{.is_complement = unknown_lock_count_ != 0};
+  for (const Entry& entry : entries_) {
+    const bool is_released = is_plain(entry) && is_among(entry, fences);
+    if (entry.fence.inode == inode && is_released != selection.is_complement)
+      selection.tokens.push_back(entry.fence.token);
+  }
+  return selection;
+}
+
+void ExplicitLocks::erase_plain_locks(InodeId inode, Groups groups, std::span<const Fence> fences) {
   for (Entry& entry : entries_) {
-    if (entry.fence.inode == inode) entry.fence.groups = entry.fence.groups - groups;
+    if (is_plain(entry) && entry.fence.inode == inode && is_among(entry, fences))
+      entry.fence.groups = entry.fence.groups - groups;
   }
-  std::erase_if(entries_, [](const Entry& entry) { return entry.fence.groups == Groups::none; });
+  std::erase_if(entries_, has_no_groups);
+}
+
+void ExplicitLocks::finish_acquisition(LockScope scope) {
+  const auto acquisition = acquisitions_.extract(scope);
+  if (acquisition && acquisition.mapped()) end_scope(scope);
+}
+
+bool ExplicitLocks::has_open_scope() const { return std::ranges::any_of(entries_, is_open_scope); }
+
+std::optional<FencingToken> ExplicitLocks::share_lock(const Lock& request, Binding binding,
+                                                      const Credentials& credentials) {
+  const Groups groups = request.groups & get_applicable_groups(binding.type) & Groups::simple;
+  const auto covering = std::ranges::find_if(entries_, [&](const Entry& entry) {
+    return is_open_scope(entry) && !entry.is_lost && entry.fence.inode == binding.inode &&
+           groups - entry.fence.groups == Groups::none && (entry.is_exclusive || !request.is_exclusive) &&
+           is_same_user(entry.credentials, credentials);
+  });
+  if (groups == Groups::none || covering == entries_.end() || is_full()) return std::nullopt;
+  Entry entry = *covering;
+  entry.scope = request.scope;
+  return entries_.emplace_back(std::move(entry)).fence.token;
+}
+
+void ExplicitLocks::end_scope(LockScope scope) {
+  if (const auto acquisition = acquisitions_.find(scope); acquisition != acquisitions_.end())
+    acquisition->second = true;
+  const auto ended = std::ranges::find(entries_, scope, &Entry::scope);
+  if (ended == entries_.end()) return;
+  ended->is_ended = true;
+  const auto shares_lock = [&](const Entry& entry) {
+    return !entry.is_ended && is_same_lock(entry.fence, ended->fence);
+  };
+  if (std::ranges::any_of(entries_, shares_lock)) entries_.erase(ended);
+}
+
+std::optional<InodeId> ExplicitLocks::find_unreleased_inode(LockScope scope) const {
+  const auto entry = std::ranges::find(entries_, scope, &Entry::scope);
+  return entry != entries_.end() && entry->is_ended ? std::optional{entry->fence.inode} : std::nullopt;
+}
+
+UnlockOperation ExplicitLocks::make_scope_release(InodeId inode) const {
+  Groups open_groups = Groups::none;
+  for (const Entry& entry : entries_) {
+    if (is_open_scope(entry) && entry.fence.inode == inode) open_groups = open_groups | entry.fence.groups;
+  }
+  UnlockOperation unlock{.released_holds = {.is_complement = false}};
+  for (const Entry& entry : entries_) {
+    const bool is_in_use = has_any(entry.fence.groups, open_groups) && entry.usage.use_count() > 1;
+    if (!entry.is_ended || entry.fence.inode != inode || is_in_use) continue;
+    unlock.groups = unlock.groups | entry.fence.groups;
+    unlock.released_holds.tokens.push_back(entry.fence.token);
+  }
+  return unlock;
+}
+
+void ExplicitLocks::erase_ended_scopes(InodeId inode, std::span<const FencingToken> tokens) {
+  std::erase_if(entries_, [&](const Entry& entry) {
+    return entry.is_ended && entry.fence.inode == inode &&
+           std::ranges::find(tokens, entry.fence.token) != tokens.end();
+  });
 }
 
 }  // namespace fieldlock::client

@@ -1,42 +1,89 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
+#include <memory>
 #include <optional>
+#include <span>
 #include <vector>
 
-#include "common/protocol/mutation.h"
+#include "common/protocol/client_messages.h"
 #include "fieldlock/requests.h"
 
 namespace fieldlock::client {
 
 /// The explicit locks that a session believes it holds. A lost lock stays here, so that writes to its groups
-/// keep failing until the session unlocks them or locks them again.
+/// keep failing until the session unlocks it or replaces it.
+///
+/// A lock is scoped or plain. Only the end of its scope releases a scoped lock. A plain lock is replaced and
+/// released by inode and groups.
 class ExplicitLocks {
  public:
   struct Entry {
     Fence fence;
     Location location;  ///< As the Lock request named the inode.
     Credentials credentials;
+    LockScope scope{};
+    bool is_exclusive = false;
+    bool is_ended = false;  ///< The scope has ended, and the servers may still have its hold.
+    bool is_lost = false;   ///< A write has failed with Status::lock_lost because of this lock.
+    /// Shared with the writes in flight that carry the fence.
+    std::shared_ptr<void> usage = std::make_shared<char>();
   };
+  using Usages = std::vector<std::shared_ptr<void>>;
 
   [[nodiscard]] const std::vector<Entry>& get_entries() const { return entries_; }
+  /// Returns what a mutation that begins now carries through all its sends.
   [[nodiscard]] std::vector<Fence> get_fences() const;
-  [[nodiscard]] bool holds_any(InodeId inode, Groups groups) const;
-  /// Returns the inode of the oldest lock on any of `groups` that was taken through `location`.
-  [[nodiscard]] std::optional<InodeId> find_inode(const Location& location, Groups groups) const;
+  /// A write keeps the result while it is in flight.
+  [[nodiscard]] Usages get_usages() const;
+  void record_lost_lock(InodeId inode, FencingToken token);
 
   /// Returns whether a lock that replaces no other would exceed max_session_lock_count.
   [[nodiscard]] bool is_full() const;
   /// Counts a lock request in flight toward the limit. Returns false if there is no room.
-  [[nodiscard]] bool reserve(const Target& target, Groups groups);
+  [[nodiscard]] bool reserve(const Target& target, const LockOperation& lock);
   void release_reservation() { --reservation_count_; }
+  /// With `replaces_plain_locks`, it replaces the earlier plain locks on the same groups. Otherwise it
+  /// replaces only those whose loss a write has reported.
+  void insert(Entry entry, bool replaces_plain_locks);
 
-  /// Replaces the earlier locks on the same groups.
-  void insert(Entry entry);
-  void erase(InodeId inode, Groups groups);
+  /// A Lock with an unknown outcome may have left a hold whose token the session does not know.
+  void record_unknown_lock() { ++unknown_lock_count_; }
+  void record_resolved_lock() { --unknown_lock_count_; }
+
+  // Plain locks. An Unlock concerns only those among `fences`, with which it began.
+
+  [[nodiscard]] bool holds_any(InodeId inode, Groups groups) const;
+  /// Returns the inode of the latest lock on any of `groups` that was taken through `location`.
+  [[nodiscard]] std::optional<InodeId> find_inode(const Location& location, Groups groups) const;
+  [[nodiscard]] HoldSelection select_replaced_holds() const;
+  [[nodiscard]] HoldSelection select_released_holds(InodeId inode, std::span<const Fence> fences) const;
+  void erase_plain_locks(InodeId inode, Groups groups, std::span<const Fence> fences);
+
+  // Scoped locks.
+
+  /// These enclose a Lock call, whose scope may end before it does.
+  void begin_acquisition(LockScope scope) { acquisitions_.emplace(scope, false); }
+  void finish_acquisition(LockScope scope);
+  [[nodiscard]] bool has_open_scope() const;
+  /// Gives the scope of `request` the token of an open scope that covers it on `binding`, if there is one.
+  [[nodiscard]] std::optional<FencingToken> share_lock(const Lock& request, Binding binding,
+                                                       const Credentials& credentials);
+  /// Later writes no longer carry the fence of `scope`.
+  void end_scope(LockScope scope);
+  /// Returns the inode on which the servers may still have a hold for the ended `scope`.
+  [[nodiscard]] std::optional<InodeId> find_unreleased_inode(LockScope scope) const;
+  /// Selects the holds of the ended scopes on `inode`. While an open scope overlaps one, it omits a hold
+  /// whose token a write in flight carries, because that write may belong to the open scope.
+  [[nodiscard]] UnlockOperation make_scope_release(InodeId inode) const;
+  void erase_ended_scopes(InodeId inode, std::span<const FencingToken> tokens);
 
  private:
   std::vector<Entry> entries_;
+  absl::flat_hash_map<LockScope, bool> acquisitions_;  ///< Whether the scope has ended.
   std::size_t reservation_count_ = 0;
+  std::size_t unknown_lock_count_ = 0;
 };
 
 }  // namespace fieldlock::client

@@ -76,8 +76,13 @@ Task<> FileLockClient::run_call(std::optional<Error> argument_error, Task<Result
                                 Callback<Value> callback) {
   if (argument_error) co_return callback(std::unexpected(std::move(*argument_error)));
   ++call_count_;
+  const std::uint64_t initial_rejection_count = rejection_count_;
   Result<Value> result = co_await task;
   --call_count_;
+  if (!result && rejection_count_ != initial_rejection_count &&
+      (result.error().status == Status::retry || result.error().status == Status::access_denied)) {
+    result = make_error(Status::access_denied, last_rejection_);
+  }
   callback(std::move(result));
 }
 
@@ -274,7 +279,9 @@ Task<Result<void>> FileLockClient::run_notice(FileLockReleaseNotice notice, Time
   co_return Result<void>{};
 }
 
-void FileLockClient::handle_rejection() {
+void FileLockClient::handle_rejection(std::string_view reason) {
+  ++rejection_count_;
+  last_rejection_ = reason;
   for (const auto& [call_id, call] : lock_calls_) {
     if (call->poll) call->poll->set(Status::access_denied);
   }

@@ -30,7 +30,7 @@ class FileLockClient {
   void announce_release(const FileLock& lock, const CallOptions& options, Callback<void> callback);
 
   /// The cluster refuses this session, so its locks will expire.
-  void handle_rejection();
+  void handle_rejection(std::string_view reason);
   /// Ends all calls, and releases all locks within `timeout`.
   Task<> close(Duration timeout);
 
@@ -85,6 +85,8 @@ class FileLockClient {
   std::map<std::uint64_t, LockCall*> lock_calls_;
   std::map<WaitKey, CancelledWait> cancelled_waits_;
   std::size_t call_count_ = 0;
+  std::uint64_t rejection_count_ = 0;
+  std::string last_rejection_;
   bool is_closed_ = false;
   TaskScope tasks_;
 };

@@ -57,10 +57,15 @@ MutationPlan make_plan(const RemoveXattr& remove) {
   return {&remove.location, RemoveXattrOperation{remove.name}};
 }
 MutationPlan make_plan(const Lock& lock) {
-  return {&lock.location, LockOperation{lock.groups & Groups::all, lock.is_exclusive}};
+  const HoldSelection replaced_holds{.is_complement = lock.scope == LockScope{}};
+  return {.location = &lock.location,
+          .operation = LockOperation{lock.groups & Groups::all, lock.is_exclusive, replaced_holds},
+          .scope = lock.scope};
 }
 MutationPlan make_plan(const Unlock& unlock) {
-  return {&unlock.location, UnlockOperation{unlock.groups & Groups::all}};
+  return {.location = &unlock.location,
+          .operation = UnlockOperation{unlock.groups & Groups::all},
+          .scope = unlock.scope};
 }
 
 }  // namespace

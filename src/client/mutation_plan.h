@@ -13,6 +13,7 @@ struct MutationPlan {
   Operation operation;
   const Location* other_location = nullptr;  ///< The destination of a rename, or the source of a link.
   bool follow = true;
+  LockScope scope{};  ///< Of a lock or an unlock.
 };
 
 /// Returns nothing if `request` is a read. The plan points into `request`.

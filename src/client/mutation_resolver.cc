@@ -116,9 +116,12 @@ Task<Status> MutationResolver::resolve_rename(const MutationPlan& plan, Mutation
                                               CallContext& call) {
   auto& rename = std::get<RenameOperation>(mutation.operation);
   if (rename.should_exchange && rename.no_replace) co_return Status::invalid_argument;
+  // The source's search check must precede the steps of the destination, so the server's would be too late.
+  const WalkGoal source_goal =
+      plan.other_location->path.contains('/') ? WalkGoal::searched_parent : WalkGoal::parent;
   // The second pass runs only if the error of the first one disappeared meanwhile.
   while (true) {
-    auto source = co_await find_last_component(*plan.location, WalkGoal::parent, call);
+    auto source = co_await find_last_component(*plan.location, source_goal, call);
     if (!source) co_return source.error();
     auto destination = co_await find_last_component(*plan.other_location, WalkGoal::parent, call);
     if (destination && is_entry_name(source->target.name) && is_entry_name(destination->target.name)) {
@@ -164,13 +167,9 @@ Task<Status> MutationResolver::resolve_inode(const MutationPlan& plan, bool need
 Task<Status> MutationResolver::resolve_unlock(const MutationPlan& plan, Mutation& mutation,
                                               CallContext& call) {
   const Groups groups = std::get<UnlockOperation>(mutation.operation).groups;
-  const Status status = co_await resolve_inode(plan, true, mutation, call);
-  if (status == Status::retry || (status == Status::ok && locks_.holds_any(mutation.target.inode, groups))) {
-    co_return status;
-  }
-  // The locked inode may have been renamed, replaced or removed.
+  // The locked inode may have been renamed, replaced or removed, and the path may name another locked one.
   const std::optional<InodeId> locked_inode = locks_.find_inode(*plan.location, groups);
-  if (!locked_inode) co_return status;
+  if (!locked_inode) co_return co_await resolve_inode(plan, true, mutation, call);
   mutation.target = {*locked_inode};
   co_return Status::ok;
 }

@@ -49,12 +49,64 @@ std::optional<Result<AnyReply>> find_early_result(const MutationPlan& plan) {
 
 Task<Result<AnyReply>> Mutator::run(const AnyRequest& request, MutationPlan& plan, CallContext& call,
                                     std::shared_ptr<PendingMutation> pending) {
+  if (std::holds_alternative<Lock>(request)) return run_lock(request, plan, call, std::move(pending));
+  if (plan.scope != LockScope{}) return run_scoped_unlock(request, call);
+  return run_mutation(request, plan, call, std::move(pending));
+}
+
+Task<Result<AnyReply>> Mutator::run_lock(const AnyRequest& request, MutationPlan& plan, CallContext& call,
+                                         std::shared_ptr<PendingMutation> pending) {
   if (auto result = find_early_result(plan)) co_return std::move(*result);
+  // The owner of the scope has received an error, so a plain Unlock must release what a resend acquires.
+  if (pending) plan.scope = {};
+  std::optional<LockReply> shared;
+  if (plan.scope != LockScope{}) {
+    locks_.begin_acquisition(plan.scope);
+    if (locks_.has_open_scope()) shared = co_await share_lock(std::get<Lock>(request), call);
+  }
+  Result<AnyReply> result = shared.value_or(LockReply{});
+  if (!shared) result = co_await run_mutation(request, plan, call, pending);
+  locks_.finish_acquisition(plan.scope);
+  const bool is_unknown = !result && result.error().status == Status::unknown;
+  if (is_unknown && !pending) locks_.record_unknown_lock();
+  if (!is_unknown && pending) locks_.record_resolved_lock();
+  co_return result;
+}
+
+Task<std::optional<LockReply>> Mutator::share_lock(const Lock& lock, CallContext& call) {
+  const OrStatus<Binding> binding = co_await reader_.find_binding(lock.location, true, call);
+  const auto token = binding ? locks_.share_lock(lock, *binding, call.credentials) : std::nullopt;
+  if (!token) co_return std::nullopt;
+  context_.record("client.shared_lock");
+  co_return LockReply{*token, binding->inode};
+}
+
+Task<Result<AnyReply>> Mutator::run_scoped_unlock(const AnyRequest& request, CallContext& call) {
+  const LockScope scope = std::get<Unlock>(request).scope;
+  locks_.end_scope(scope);
+  const Location location{locks_.find_unreleased_inode(scope).value_or(InodeId{})};
+  UnlockOperation unlock = locks_.make_scope_release(location.base);
+  if (unlock.groups == Groups::none) co_return EmptyReply{};
+  MutationPlan plan{.location = &location, .operation = std::move(unlock), .scope = scope};
+  Result<AnyReply> result = co_await run_mutation(request, plan, call, nullptr);
+  if (result || result.error().status != Status::retry) co_return result;
+  // The scope has ended, so Status::retry, which says that nothing happened, would be false.
+  auto pending = std::make_shared<PendingMutation>(context_.get_client_id(), request);
+  pending->mutation.credentials = call.credentials;
+  co_return std::unexpected(Error{.status = Status::unknown, .pending = std::move(pending)});
+}
+
+Task<Result<AnyReply>> Mutator::run_mutation(const AnyRequest& request, MutationPlan& plan, CallContext& call,
+                                             std::shared_ptr<PendingMutation> pending) {
+  if (auto result = find_early_result(plan)) co_return std::move(*result);
+  const bool is_write = !std::holds_alternative<Lock>(request) && !std::holds_alternative<Unlock>(request);
+  const ExplicitLocks::Usages usages = is_write ? locks_.get_usages() : ExplicitLocks::Usages{};
   Exchange exchange;
   Mutation& mutation =
       exchange.call.body.emplace<Mutation>(pending ? pending->mutation
                                                    : Mutation{.client = context_.get_client_id(),
                                                               .credentials = call.credentials,
+                                                              .fences = locks_.get_fences(),
                                                               .operation = std::move(plan.operation)});
   std::optional<InodePair> stale_inodes;
   for (bool needs_inode = false;;) {
@@ -66,7 +118,7 @@ Task<Result<AnyReply>> Mutator::run(const AnyRequest& request, MutationPlan& pla
         co_return make_error(addresses_handle(plan, *stale_inodes) ? Status::stale : Status::not_found);
       }
     }
-    const OrStatus<MutationResult> result = co_await submit(exchange, plan.follow, call);
+    const OrStatus<MutationResult> result = co_await submit(exchange, plan, call);
     if (!result) {
       if (!mutation.is_resent) co_return make_error(result.error());
       Result<AnyReply> unknown = make_unknown_error(request, std::move(mutation), std::move(pending));
@@ -137,14 +189,16 @@ Task<bool> Mutator::chain_mutation(const MutationPlan& plan, PathWalk& walk, Exc
   co_return false;
 }
 
-Task<OrStatus<MutationResult>> Mutator::submit(Exchange& exchange, bool follow, CallContext& call) {
+Task<OrStatus<MutationResult>> Mutator::submit(Exchange& exchange, const MutationPlan& plan,
+                                               CallContext& call) {
   auto& mutation = std::get<Mutation>(exchange.call.body);
   const auto* lock = std::get_if<LockOperation>(&mutation.operation);
   while (true) {
-    if (lock != nullptr && !locks_.reserve(mutation.target, lock->groups)) {
+    if (lock != nullptr && !locks_.reserve(mutation.target, *lock)) {
       co_return std::unexpected(Status::no_locks);
     }
     if (!mutation.is_resent && !exchange.frame_number) assign_sequence(mutation);
+    if (plan.scope == LockScope{}) select_holds(mutation);
     co_await calls_.perform(exchange, call);
     if (lock != nullptr) locks_.release_reservation();
     const auto* result = exchange.result != nullptr ? &std::get<MutationResult>(*exchange.result) : nullptr;
@@ -163,7 +217,7 @@ Task<OrStatus<MutationResult>> Mutator::submit(Exchange& exchange, bool follow, 
     if (exchange.is_delayed) continue;
     if (result->outcome == MutationOutcome::decided) co_return *result;
     context_.record("client.redirected_mutation");
-    if (follow && result->type == FileType::symlink) co_return *result;
+    if (plan.follow && result->type == FileType::symlink) co_return *result;
     mutation.target = {result->inode};
   }
 }
@@ -177,7 +231,14 @@ void Mutator::assign_sequence(Mutation& mutation) {
       !std::exchange(has_recent_burst_, true) && !release_timer_.is_pending()) {
     handle_release_timer();
   }
-  mutation.fences = locks_.get_fences();
+}
+
+void Mutator::select_holds(Mutation& mutation) const {
+  auto* lock = std::get_if<LockOperation>(&mutation.operation);
+  if (lock != nullptr && lock->replaced_holds.is_complement)
+    lock->replaced_holds = locks_.select_replaced_holds();
+  if (auto* unlock = std::get_if<UnlockOperation>(&mutation.operation))
+    unlock->released_holds = locks_.select_released_holds(mutation.target.inode, mutation.fences);
 }
 
 void Mutator::handle_release_timer() {
@@ -202,17 +263,22 @@ Result<AnyReply> Mutator::make_reply(const MutationPlan& plan, const Mutation& m
   const auto* unlock = std::get_if<UnlockOperation>(&operation);
   if (unlock != nullptr && (result.status == Status::ok || result.status == Status::stale)) {
     const InodeId inode = mutation.target.inode;
-    if (result.status == Status::stale && !locks_.holds_any(inode, unlock->groups)) {
+    if (plan.scope != LockScope{}) {
+      locks_.erase_ended_scopes(inode, unlock->released_holds.tokens);
+    } else if (result.status == Status::stale && !locks_.holds_any(inode, unlock->groups)) {
       return make_error(inode == plan.location->base ? Status::stale : Status::not_found);
+    } else {
+      locks_.erase_plain_locks(inode, unlock->groups, mutation.fences);
     }
-    locks_.erase(inode, unlock->groups);
     return EmptyReply{};
   }
+  if (result.status == Status::lock_lost) locks_.record_lost_lock(result.inode, result.token);
   if (result.status != Status::ok) return make_error(result.status);
   if (const auto* lock = std::get_if<LockOperation>(&operation)) {
     const Fence fence{result.inode, lock->groups & get_applicable_groups(result.type), result.token};
-    locks_.insert({fence, *plan.location, mutation.credentials});
-    return LockReply{result.token};
+    locks_.insert({fence, *plan.location, mutation.credentials, plan.scope, lock->is_exclusive},
+                  lock->replaced_holds.is_complement);
+    return LockReply{result.token, result.inode};
   }
   if (std::holds_alternative<CreateOperation>(operation) ||
       std::holds_alternative<MkdirOperation>(operation) ||

@@ -26,6 +26,17 @@ class Mutator {
   void release_all_results();
 
  private:
+  Task<Result<AnyReply>> run_mutation(const AnyRequest& request, MutationPlan& plan, CallContext& call,
+                                      std::shared_ptr<PendingMutation> pending);
+  Task<Result<AnyReply>> run_lock(const AnyRequest& request, MutationPlan& plan, CallContext& call,
+                                  std::shared_ptr<PendingMutation> pending);
+  /// Returns the reply to a scoped `lock` that an open scope covers. A request to the servers would queue
+  /// behind those who wait for the open scope's lock, until they break it.
+  Task<std::optional<LockReply>> share_lock(const Lock& lock, CallContext& call);
+  /// It releases by token, so a repetition is harmless, and a resend starts again.
+  Task<Result<AnyReply>> run_scoped_unlock(const AnyRequest& request, CallContext& call);
+  /// Selects the holds that the next copy of a plain lock or unlock affects.
+  void select_holds(Mutation& mutation) const;
   /// Like MutationResolver::resolve, but it may leave the mutation of `exchange` in flight, or as a void
   /// request.
   Task<Status> resolve(const MutationPlan& plan, bool needs_inode, Exchange& exchange, CallContext& call);
@@ -35,7 +46,7 @@ class Mutator {
   /// Returns whether the server may have started it. Otherwise `walk` continues.
   Task<bool> chain_mutation(const MutationPlan& plan, PathWalk& walk, Exchange& exchange, CallContext& call);
   /// Returns a decided result, a redirection to a symlink that must be followed, or an error of the library.
-  Task<OrStatus<MutationResult>> submit(Exchange& exchange, bool follow, CallContext& call);
+  Task<OrStatus<MutationResult>> submit(Exchange& exchange, const MutationPlan& plan, CallContext& call);
   void assign_sequence(Mutation& mutation);
   /// Releases the results of a burst of mutations once it has ended.
   void handle_release_timer();

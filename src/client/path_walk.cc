@@ -114,7 +114,7 @@ void PathWalk::take_step() {
 void PathWalk::take_special_step() {
   prefix_ = nullptr;
   const bool is_dot_dot = name_ == ".." && inode_ != root_inode;
-  if (!require_search(is_dot_dot ? Groups::link : Groups::none)) return;
+  if (!require_search()) return;
   if (name_.size() > max_name_bytes) return finish(Status::name_too_long);
   if (is_dot_dot) {
     const InodeValue* value = find_value({Groups::link});
@@ -126,7 +126,8 @@ void PathWalk::take_special_step() {
 
 void PathWalk::take_name_step() {
   const CachedName* cached = cache_ != nullptr ? cache_->find_name(inode_, name_) : nullptr;
-  if (cached != nullptr) type_ = FileType::directory;
+  // Removing a directory revokes its groups but not its absent names, so those say nothing about a handle.
+  if (cached != nullptr && cached->binding) type_ = FileType::directory;
   if (cached == nullptr || (is_last_ && !check_search())) {
     // The server checks search permission along with the name, so that one call does both.
     return options_.goal == WalkGoal::inode_or_name && is_plain_last_name() ? finish(Status::ok)
@@ -195,8 +196,9 @@ void PathWalk::read_name() {
   state_ = State::reading_name;
   read_selection_ = is_last_ ? options_.selection : Selection{search_groups};
   is_reading_ancestor_ = !is_last_;
-  needs_directory_ownership_ =
-      search_groups != Groups::none && (directory == nullptr || !directory->attributes.ownership);
+  const bool has_unusable_name = cache_ != nullptr && !type_ && cache_->find_name(inode_, name_) != nullptr;
+  needs_directory_ownership_ = (search_groups != Groups::none || has_unusable_name) &&
+                               (directory == nullptr || !directory->attributes.ownership);
 }
 
 ReadCall PathWalk::make_read(bool reserves_name) const {
@@ -256,10 +258,10 @@ void PathWalk::accept_value(Status status, std::optional<InodeValue>&& value) {
   }
 }
 
-bool PathWalk::require_search(Groups further_groups) {
+bool PathWalk::require_search() {
   const std::optional<Status> status = check_search();
   if (!status) {
-    read_inode({Groups::ownership | further_groups}, true);
+    read_inode({Groups::ownership}, true);
   } else if (*status != Status::ok) {
     finish(*status);
   }

@@ -103,7 +103,7 @@ class PathWalk {
   [[nodiscard]] std::vector<PathStep> list_further_steps() const;
 
   /// Returns whether the current inode is a directory that may be searched. Otherwise the state changes.
-  [[nodiscard]] bool require_search(Groups further_groups = Groups::none);
+  [[nodiscard]] bool require_search();
   [[nodiscard]] std::optional<Status> check_search();
   [[nodiscard]] const InodeValue* find_value(const Selection& selection);
   [[nodiscard]] bool is_plain_last_name() const;

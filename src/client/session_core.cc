@@ -22,6 +22,13 @@ namespace {
 constexpr std::chrono::milliseconds max_timeout = std::chrono::days{30};
 /// A lock that is not released in this time ends one lease after someone waits for it.
 constexpr std::chrono::milliseconds unlock_timeout = 1s;
+/// Of each attempt to release the lock of an ended scope in the background.
+constexpr std::chrono::milliseconds scope_release_timeout = 60s;
+
+bool is_end_of_scope(const AnyRequest& request) {
+  const auto* unlock = std::get_if<Unlock>(&request);
+  return unlock != nullptr && unlock->scope != LockScope{};
+}
 
 }  // namespace
 
@@ -41,14 +48,15 @@ struct SessionCore::State {
             .deadline = context.get_time() + std::clamp(timeout, 0ms, max_timeout)};
   }
 
-  [[nodiscard]] std::optional<Error> check_admission(const Credentials& credentials) const {
+  [[nodiscard]] std::optional<Error> check_admission(const Credentials& credentials,
+                                                     bool is_limited = true) const {
     if (credentials.supplementary_gids.size() > max_supplementary_gid_count) {
       return make_local_error(Status::invalid_argument,
                               fmt::format("more than {} supplementary_gids", max_supplementary_gid_count))
           .error();
     }
     if (is_closed) return make_local_error(Status::retry, "the session is closed").error();
-    if (tasks.get_task_count() < max_session_call_count) return std::nullopt;
+    if (!is_limited || tasks.get_task_count() < max_session_call_count) return std::nullopt;
     return make_local_error(Status::retry,
                             fmt::format("the session has {} calls in flight", max_session_call_count))
         .error();
@@ -76,7 +84,21 @@ struct SessionCore::State {
     calls.release_names(call);
     describe_error(result, call);
     if (!result) client::explain_argument_error(request, result.error());
+    // The scope ended during its Lock, or its Unlock failed.
+    if (plan && plan->scope != LockScope{} && result.has_value() != is_end_of_scope(request))
+      tasks.spawn(release_scope(plan->scope, call.credentials));
     callback(std::move(result));
+  }
+
+  /// No caller can release the lock of an ended scope, so the session does.
+  Task<> release_scope(LockScope scope, Credentials credentials) {
+    const AnyRequest request = Unlock{.scope = scope};
+    while (!is_closed && rejection.empty() && mutator.get_locks().find_unreleased_inode(scope)) {
+      CallContext call = start_call(credentials, scope_release_timeout);
+      client::MutationPlan plan = *client::plan_mutation(request);
+      std::ignore = co_await mutator.run(request, plan, call);
+      if (context.get_time() < call.deadline) break;
+    }
   }
 
   Task<> run_resend(std::shared_ptr<PendingMutation> pending, CallContext call, Callback<AnyReply> callback) {
@@ -96,7 +118,7 @@ struct SessionCore::State {
     // The extra count stands for the file locks.
     remaining_release_count = locks.size() + 1;
     for (const auto& lock : locks) {
-      tasks.spawn(run_call(Unlock{lock.fence.inode, lock.fence.groups},
+      tasks.spawn(run_call(Unlock{lock.fence.inode, lock.fence.groups, lock.scope},
                            start_call(lock.credentials, unlock_timeout),
                            [this](const Result<AnyReply>& /*result*/) { finish_release(); }));
     }
@@ -138,7 +160,7 @@ SessionCore::SessionCore(Scheduler& scheduler, ClientTransport& transport, const
 SessionCore::~SessionCore() = default;
 
 void SessionCore::execute(AnyRequest request, CallOptions options, Callback<AnyReply> callback) {
-  if (auto error = state_->check_admission(options.credentials)) {
+  if (auto error = state_->check_admission(options.credentials, !is_end_of_scope(request))) {
     return callback(std::unexpected(std::move(*error)));
   }
   state_->tasks.spawn(state_->run_call(std::move(request),
@@ -173,7 +195,7 @@ void SessionCore::handle_disconnect(ServerId server, std::string_view reason) {
 void SessionCore::reject_calls(std::string_view reason) {
   state_->calls.get_channel().close();
   state_->rejection = reason;
-  state_->file_locks.handle_rejection();
+  state_->file_locks.handle_rejection(reason);
   state_->calls.abort_all();
   state_->rejection = {};
 }

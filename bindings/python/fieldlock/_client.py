@@ -222,13 +222,13 @@ class Client:
     def lock(self, path: Location, groups: Groups = Groups.SIMPLE, *, shared: bool = False) -> Iterator[int]:
         """Hold an explicit lock on `groups` during a with block, and yield its fencing token.
 
-        The lock belongs to the session, so it does not exclude threads that share this client.
+        The lock belongs to the session, so it does not exclude threads that share this client. Blocks may overlap on
+        one inode, and each keeps its lock and its fence until it ends.
         """
-        token = self._call(_native.make_lock(path, groups, not shared), path)
-        try:
-            yield token
-        finally:
-            self.unlock(path, groups)
+        scope = _native.make_lock_scope()
+        request = _native.make_lock(path, groups, not shared, scope)
+        with self._release_at_exit(lambda: self._call(_native.make_scoped_unlock(scope), path)):
+            yield self._call(request, path)
 
     def unlock(self, path: Location, groups: Groups = Groups.SIMPLE) -> None:
         """Release an explicit lock that no with block holds, such as one that resend acquired."""
@@ -303,12 +303,24 @@ class Client:
                 raise make_error(reply, path)
             return reply
 
-        try:
-            # An interrupted call may still acquire the lock.
+        with self._release_at_exit(lambda: set_mode(_native.FileLockMode.unlocked)):
             set_mode(_native.FileLockMode.shared if shared else _native.FileLockMode.exclusive)
             yield confirm_lock
-        finally:
-            set_mode(_native.FileLockMode.unlocked)
+
+    @contextlib.contextmanager
+    def _release_at_exit(self, release_lock: Callable[[], None]) -> Iterator[None]:
+        """Enclose a lock's acquisition too, because an interrupted call may still acquire the lock.
+
+        The error of `release_lock` never replaces that of the block. The session completes an unanswered release.
+        """
+        try:
+            yield
+        except BaseException:
+            with contextlib.suppress(OSError, ValueError):
+                release_lock()
+            raise
+        if not self._session.is_inherited():
+            release_lock()
 
     def _make_options(self, timeout: float) -> _native.CallOptions:
         if not timeout > 0:

@@ -50,6 +50,8 @@ Groups convert_groups(std::uint32_t groups) {
   return static_cast<Groups>(groups);
 }
 
+LockScope convert_scope(std::uint64_t scope) { return LockScope{scope}; }
+
 TimeUpdate convert_time(std::optional<std::int64_t> time_ns) {
   return time_ns ? TimeUpdate{TimeUpdate::Kind::value, *time_ns} : TimeUpdate{TimeUpdate::Kind::now};
 }
@@ -69,6 +71,8 @@ template <>
 struct Parameter<Location> : ConvertedParameter<py::handle, convert_location> {};
 template <>
 struct Parameter<Groups> : ConvertedParameter<std::uint32_t, convert_groups> {};
+template <>
+struct Parameter<LockScope> : ConvertedParameter<std::uint64_t, convert_scope> {};
 template <>
 struct Parameter<TimeUpdate> : ConvertedParameter<std::optional<std::int64_t>, convert_time> {};
 
@@ -122,8 +126,11 @@ void define_requests(py::module_& module) {
   define_request<GetXattr, string>(module, "make_get_xattr");
   define_request<ListXattr>(module, "make_list_xattr");
   define_request<RemoveXattr, string>(module, "make_remove_xattr");
-  define_request<Lock, Groups, bool>(module, "make_lock");
+  module.def("make_lock_scope", [] { return std::to_underlying(Client::make_lock_scope()); });
+  define_request<Lock, Groups, bool, LockScope>(module, "make_lock");
   define_request<Unlock, Groups>(module, "make_unlock");
+  module.def("make_scoped_unlock",
+             [](std::uint64_t scope) { return Request{Unlock{.scope = LockScope{scope}}}; });
 }
 
 template <class Group>
@@ -281,6 +288,7 @@ void define_session(py::module_& module) {
            })
       .def("set_file_lock", set_file_lock)
       .def("confirm_file_locks", confirm_file_locks)
+      .def("is_inherited", &Session::is_inherited)
       .def("close", &Session::close);
 }
 

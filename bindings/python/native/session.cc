@@ -66,6 +66,16 @@ Value get_or_throw(Result<Value> result) {
   return std::move(*result);
 }
 
+/// Needs the GIL. Returns false if a signal handler has raised an exception.
+template <class Value>
+bool wait_until_ready(const std::future<Value>& future) {
+  while (PyErr_CheckSignals() == 0) {
+    const GilRelease without_gil;
+    if (future.wait_for(signal_check_interval) == std::future_status::ready) return true;
+  }
+  return false;
+}
+
 }  // namespace
 
 Session::Session(const std::string& config_path, const SessionOptions& options)
@@ -111,19 +121,21 @@ Result<void> Session::set_file_lock(const FileLock& lock, bool should_wait,
   const std::uint64_t call_id = FileLocks{*get_client()}.set_lock_async(
       lock, should_wait, options,
       [promise = std::move(promise)](Result<void> result) mutable { promise.set_value(std::move(result)); });
-  while (PyErr_CheckSignals() == 0) {
-    const GilRelease without_gil;
-    if (future.wait_for(signal_check_interval) == std::future_status::ready) return future.get();
-  }
+  if (wait_until_ready(future)) return future.get();
   if (client_) FileLocks{*client_}.cancel_wait(call_id);
   throw py::error_already_set{};
 }
 
 Result<std::chrono::nanoseconds> Session::confirm_file_locks(const FileLock& lock,
                                                              const CallOptions& options) const {
-  const std::shared_ptr<Client> client = get_client();
-  const GilRelease without_gil;
-  return FileLocks{*client}.confirm_locks(lock, options);
+  using Confirmation = Result<std::chrono::nanoseconds>;
+  std::promise<Confirmation> promise;
+  std::future<Confirmation> future = promise.get_future();
+  FileLocks{*get_client()}.confirm_locks_async(
+      lock, options,
+      [promise = std::move(promise)](Confirmation result) mutable { promise.set_value(std::move(result)); });
+  if (!wait_until_ready(future)) throw py::error_already_set{};
+  return future.get();
 }
 
 void Session::close() {
@@ -135,7 +147,7 @@ void Session::close() {
 
 std::shared_ptr<Client> Session::get_client() const {
   if (!client_) throw std::invalid_argument{"the client is closed"};
-  if (fork_generation_ != get_fork_generation()) {
+  if (is_inherited()) {
     throw std::invalid_argument{"the client was opened before a fork; open a new one in the child process"};
   }
   return client_;

@@ -31,6 +31,7 @@ class Session {
   [[nodiscard]] Result<std::chrono::nanoseconds> confirm_file_locks(const FileLock& lock,
                                                                     const CallOptions& options) const;
   void close();
+  [[nodiscard]] bool is_inherited() const { return fork_generation_ != get_fork_generation(); }
 
  private:
   /// Throws std::invalid_argument if the session is closed or belongs to the parent process.

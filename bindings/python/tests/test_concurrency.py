@@ -43,6 +43,25 @@ def test_write_under_lost_lock_raises(client, other_client, directory):
     assert client.getxattr(directory, "user.key") == b"other"
 
 
+def test_threads_with_overlapping_lock_blocks_lose_no_lock(client, directory):
+    def write_in_blocks(groups):
+        for _ in range(100):
+            with client.lock(directory, groups):
+                client.setxattr(directory, "user.key", b"")
+
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        assert list(executor.map(write_in_blocks, [Groups.XATTR, Groups.SIMPLE] * 2)) == [None] * 4
+
+
+@pytest.mark.parametrize("method_name", ["lock", "flock"])
+def test_failed_unlock_keeps_the_error_of_the_block(client, directory, method_name):
+    path = f"{directory}/file"
+    client.create(path)
+    with pytest.raises(KeyError), getattr(client, method_name)(path):
+        client.close()
+        raise KeyError
+
+
 @pytest.mark.parametrize("path_count", [1, 2000])
 def test_waiting_batch_releases_gil(client, directory, path_count):
     paths = [f"{directory}/{index}" for index in range(path_count)]

@@ -1,6 +1,7 @@
 // The C functions that make one request each.
 
 #include <algorithm>
+#include <bit>
 
 #include "client/c_api/calls.h"
 
@@ -81,7 +82,8 @@ fieldlock_status fieldlock_create(fieldlock_client* client, fieldlock_location l
 fieldlock_status fieldlock_mknod(fieldlock_client* client, fieldlock_location location,
                                  fieldlock_file_type type, uint32_t mode, uint64_t device_number,
                                  uint64_t* inode, const fieldlock_options* options) {
-  if (type > FIELDLOCK_BLOCK_DEVICE) return reject_argument("type is not a fieldlock_file_type");
+  if (std::bit_cast<std::uint32_t>(type) > FIELDLOCK_BLOCK_DEVICE)
+    return reject_argument("type is not a fieldlock_file_type");
   const Create request{.location = convert_location(location),
                        .mode = mode,
                        .type = static_cast<FileType>(type),

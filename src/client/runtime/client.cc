@@ -1,5 +1,7 @@
 #include "fieldlock/client.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <atomic>
 #include <shared_mutex>
 
@@ -10,6 +12,8 @@
 
 namespace fieldlock {
 namespace {
+
+constexpr unsigned max_callback_nesting_depth = 16;
 
 /// Readers write no memory of the session, so each calling thread has its own prefix. It is null for a call
 /// from a destructor that runs while the thread or the process exits.
@@ -121,6 +125,11 @@ Client::~Client() {
   });
 }
 
+LockScope Client::make_lock_scope() {
+  static std::atomic<std::uint64_t> last_scope = 0;
+  return LockScope{++last_scope};
+}
+
 Credentials Client::get_effective_credentials(Credentials credentials) const {
   session_->get_principal().restrict_credentials(credentials);
   return credentials;
@@ -153,6 +162,12 @@ Result<AnyReply> Client::execute(AnyRequest request, const CallOptions& options)
 void Client::execute_async(AnyRequest request, const CallOptions& options, Callback<AnyReply> callback) {
   if (session_->is_inherited()) return callback(Cluster::Runtime::make_inherited_error());
   const EffectiveOptions effective{session_->get_principal(), options};
+  // A call that needs no message runs its callback here, and that callback may start the next call.
+  thread_local unsigned nesting_depth = 0;
+  if (nesting_depth >= max_callback_nesting_depth && !session_->is_closing_on_this_thread())
+    callback = session_->defer_callback(std::move(callback));
+  ++nesting_depth;
+  const absl::Cleanup leave_call = [] { --nesting_depth; };
   // On its own thread the core answers from the cache too, and a miss is then not walked twice.
   if (!session_->is_on_io_thread()) {
     if (auto cached = read_cache(session_->get_cache(), request, effective.get_options().credentials)) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <set>
+#include <system_error>
 
 #include "client/errors.h"
 #include "client/runtime/server_broadcast.h"
@@ -130,8 +131,13 @@ Result<Cluster> Cluster::open(const std::filesystem::path& config_path, const Cl
     return make_local_error(Status::invalid_argument,
                             fmt::format("{}: {}", config_path.string(), tls.error()));
   }
-  return Cluster{
-      std::make_shared<Runtime>(std::move(config->servers), std::move(*tls), options.io_thread_count)};
+  try {
+    return Cluster{
+        std::make_shared<Runtime>(std::move(config->servers), std::move(*tls), options.io_thread_count)};
+  } catch (const std::system_error& error) {
+    return make_local_error(Status::invalid_argument,
+                            fmt::format("cannot start an I/O thread: {}", error.what()));
+  }
 }
 
 Result<Client> Cluster::open_session(const SessionOptions& options) const {

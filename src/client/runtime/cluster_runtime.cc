@@ -1,5 +1,7 @@
 #include "client/runtime/cluster_runtime.h"
 
+#include <system_error>
+
 #include "client/errors.h"
 #include "common/net/random_seed.h"
 #include "common/protocol/cluster_map.h"
@@ -22,8 +24,14 @@ Cluster::Runtime::~Runtime() {
     return;
   }
   // A callback can drop the last reference, and a thread cannot join itself.
-  if (client::IoThread::get_current() != nullptr) {
-    std::thread{[threads = std::move(threads_)]() mutable { threads.clear(); }}.detach();
+  if (client::IoThread::get_current() == nullptr) return;
+  std::vector<client::IoThread*> threads;
+  for (auto& thread : threads_) threads.push_back(thread.release());
+  try {
+    std::thread{[threads] {
+      for (const client::IoThread* thread : threads) delete thread;
+    }}.detach();
+  } catch (const std::system_error&) {  // NOLINT(bugprone-empty-catch): the idle I/O threads stay until exit.
   }
 }
 

@@ -17,8 +17,7 @@ template <class Value, class Start>
 void post_call(Client::Session& session, CallOptions options, Callback<Value> callback, Start start) {
   if (session.is_inherited()) return callback(Cluster::Runtime::make_inherited_error());
   session.get_principal().restrict_credentials(options.credentials);
-  if (session.is_closing_on_this_thread())
-    return callback(client::make_local_error(Status::retry, "the session is closed"));
+  if (session.is_closing_on_this_thread()) return session.reject_late_call<Value>(std::move(callback));
   session.post_to_file_locks(
       [options = std::move(options), callback = std::move(callback), start](FileLockClient& locks) mutable {
         start(locks, options, std::move(callback));

@@ -1,5 +1,6 @@
 #include "client/runtime/io_thread.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <openssl/crypto.h>
 #include <pthread.h>
 
@@ -24,8 +25,8 @@ IoThread::IoThread() {
   sigset_t previous_mask;
   sigfillset(&all_signals);
   pthread_sigmask(SIG_SETMASK, &all_signals, &previous_mask);
+  const absl::Cleanup restore_mask = [&] { pthread_sigmask(SIG_SETMASK, &previous_mask, nullptr); };
   thread_ = std::thread{[this] { run(); }};
-  pthread_sigmask(SIG_SETMASK, &previous_mask, nullptr);
 }
 
 IoThread::~IoThread() {

@@ -54,7 +54,7 @@ Client::Session::Session(std::shared_ptr<Cluster::Runtime> runtime, const Sessio
             make_core_options(*runtime_, thread_, options)),
       cache_(core_->get_cache()) {}
 
-// Posted actions run in order and shut_down is posted last, so they need not own the session.
+// Posted actions run in order and the end of shut_down is posted last, so they need not own the session.
 
 void Client::Session::execute(AnyRequest request, const CallOptions& options, Callback<AnyReply> callback) {
   if (is_closing_on_this_thread()) return reject_late_call(std::move(callback));
@@ -77,16 +77,22 @@ void Client::Session::execute(AnyRequest request, const CallOptions& options, Ca
 
 // A callback may start a call after every result. Recursion would overflow the stack, and a loop without
 // max_late_call_count would keep ~Client from returning.
-void Client::Session::reject_late_call(Callback<AnyReply> callback) {
+void Client::Session::run_late_rejection(Action rejection) {
   if (++late_call_count_ > max_late_call_count) return;
-  late_callbacks_.push_back(std::move(callback));
-  if (late_callbacks_.size() > 1) return;
-  // NOLINTNEXTLINE(modernize-loop-convert): the callbacks append to late_callbacks_.
-  for (std::size_t index = 0; index < late_callbacks_.size(); ++index) {
-    Callback<AnyReply> next_callback = std::move(late_callbacks_[index]);
-    next_callback(client::make_local_error(Status::retry, "the session is closed"));
-  }
-  late_callbacks_.clear();
+  late_rejections_.push_back(std::move(rejection));
+  if (late_rejections_.size() > 1) return;
+  // NOLINTNEXTLINE(modernize-loop-convert): the callbacks append to late_rejections_.
+  for (std::size_t index = 0; index < late_rejections_.size(); ++index)
+    std::exchange(late_rejections_[index], nullptr)();
+  late_rejections_.clear();
+}
+
+Callback<AnyReply> Client::Session::defer_callback(Callback<AnyReply> callback) {
+  return [&loop = thread_.get_loop(), callback = std::move(callback)](Result<AnyReply> result) mutable {
+    loop.post([callback = std::move(callback), result = std::move(result)]() mutable {
+      callback(std::move(result));
+    });
+  };
 }
 
 void Client::Session::resend(std::shared_ptr<PendingMutation> pending, std::chrono::milliseconds timeout,
@@ -102,11 +108,14 @@ void Client::Session::shut_down(Action on_closed) {
     actions_.stop_batching();
     is_closing_ = true;
     core_->close([this, on_closed = std::move(on_closed)]() mutable {
-      check(connections_.empty(), "a closed session has no connection");
-      closing_connection_ = {};
-      thread_.cancel_flush(*core_);
-      if (!is_process_exiting()) core_.reset();
-      on_closed();
+      // Callbacks may have posted actions behind this one, before is_closing_ was set.
+      thread_.get_loop().post([this, on_closed = std::move(on_closed)]() mutable {
+        check(connections_.empty(), "a closed session has no connection");
+        closing_connection_ = {};
+        thread_.cancel_flush(*core_);
+        if (!is_process_exiting()) core_.reset();
+        on_closed();
+      });
     });
   });
 }

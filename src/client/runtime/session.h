@@ -6,6 +6,7 @@
 #include <set>
 #include <vector>
 
+#include "client/errors.h"
 #include "client/runtime/action_batcher.h"
 #include "client/runtime/cluster_runtime.h"
 #include "client/session_core.h"
@@ -31,6 +32,15 @@ class Client::Session final : private ClientTransport {
   void post_to_file_locks(auto action) {
     actions_.post_action([this, action = std::move(action)]() mutable { action(core_->get_file_locks()); });
   }
+  /// Returns a callback that runs `callback` in a later iteration of the I/O thread.
+  [[nodiscard]] Callback<AnyReply> defer_callback(Callback<AnyReply> callback);
+  /// Fails a call that a callback starts while the session closes.
+  template <class Value>
+  void reject_late_call(Callback<Value> callback) {
+    run_late_rejection([callback = std::move(callback)]() mutable {
+      callback(client::make_local_error(Status::retry, "the session is closed"));
+    });
+  }
   /// `on_closed` runs on the I/O thread. From then on, any thread may destroy the session.
   void shut_down(Action on_closed);
 
@@ -49,8 +59,7 @@ class Client::Session final : private ClientTransport {
   /// Once every server has rejected this client, calls fail with `summary` and `reason`.
   void handle_rejection(ServerId server, const std::string& reason, std::string_view summary);
   [[nodiscard]] bool is_rejected_by_all_servers() const;
-  /// Fails a call that a callback starts while the session closes.
-  void reject_late_call(Callback<AnyReply> callback);
+  void run_late_rejection(Action rejection);
 
   std::shared_ptr<Cluster::Runtime> runtime_;
   client::IoThread& thread_;
@@ -61,7 +70,7 @@ class Client::Session final : private ClientTransport {
   std::set<ServerId> rejecting_servers_;
   bool is_closing_ = false;
   std::size_t late_call_count_ = 0;
-  std::vector<Callback<AnyReply>> late_callbacks_;
+  std::vector<Action> late_rejections_;
   std::optional<SessionCore> core_;  ///< Empty after shut_down, because its timers belong to the I/O thread.
   const client::GrantCache& cache_;
 };

@@ -15,7 +15,9 @@ namespace {
 bool is_control_character(std::string_view character) {
   // NOLINTBEGIN(misc-misleading-bidirectional)
   return character < " " || (character >= "\x7F" && character <= "\xC2\x9F") ||
-         (character >= "\u2028" && character <= "\u202E") || (character >= "\u2066" && character <= "\u2069");
+         (character >= "\u2028" && character <= "\u202E") ||
+         (character >= "\u2066" && character <= "\u2069") || character == "\u061C" || character == "\u200E" ||
+         character == "\u200F";
   // NOLINTEND(misc-misleading-bidirectional)
 }
 

@@ -6,6 +6,9 @@
 #include <algorithm>
 #include <array>
 
+#include <cerrno>
+#include <system_error>
+
 #include "common/base/check.h"
 #include "common/base/thread_placement.h"
 #include "common/net/loop_buffers.h"
@@ -34,8 +37,10 @@ EventLoop::EventLoop()
       buffers_(std::make_unique<LoopBuffers>()),
       resolver_(std::make_unique<Resolver>(*this)) {
   // Edge-triggered, so that each write wakes the loop and the counter never has to be read.
-  check(control_epoll(epoll_, EPOLL_CTL_ADD, wake_event_.get(), EPOLLIN | EPOLLET, nullptr) == 0,
-        "an event loop can open an epoll descriptor and an eventfd");
+  if (!epoll_.is_open() || !wake_event_.is_open() ||
+      control_epoll(epoll_, EPOLL_CTL_ADD, wake_event_.get(), EPOLLIN | EPOLLET, nullptr) != 0) {
+    throw std::system_error{errno, std::generic_category(), "cannot open the descriptors of an event loop"};
+  }
   reserve_descriptor_table(epoll_);
   update_time();
 }

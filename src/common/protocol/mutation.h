@@ -97,14 +97,21 @@ struct SetXattrOperation {
 struct RemoveXattrOperation {
   std::string name;
 };
-/// Replaces the client's hold on `groups`. Groups that the type lacks are ignored.
+/// Some of a client's holds on one inode: those with `tokens`, or with `is_complement` all others.
+struct HoldSelection {
+  bool is_complement = true;
+  std::vector<FencingToken> tokens;
+};
+/// Adds a hold on `groups` under a new token. Groups that the type lacks are ignored.
 struct LockOperation {
   Groups groups = Groups::none;
   bool is_exclusive = true;
+  HoldSelection replaced_holds;  ///< They lose `groups`.
 };
 /// Succeeds also where the client holds nothing.
 struct UnlockOperation {
   Groups groups = Groups::none;
+  HoldSelection released_holds;  ///< They lose `groups`.
 };
 
 using Operation =
@@ -143,7 +150,7 @@ struct Mutation {
   std::uint32_t epoch = 0;           ///< The server's request epoch at the first send; resends keep it.
   bool is_resent = false;            ///< An earlier copy may have reached an authority.
   Credentials credentials;
-  std::vector<Fence> fences;  ///< All of the session's explicit locks.
+  std::vector<Fence> fences;  ///< The session's explicit locks when the call began.
   Target target;
   Operation operation;
   std::vector<SequenceRange> retained_sequences;  ///< Ascending and disjoint.
@@ -168,7 +175,7 @@ struct MutationResult {
   Status status = Status::ok;
   InodeId inode{};  ///< The inode that was created, locked, unlocked or redirected to.
   FileType type = FileType::file;
-  FencingToken token{};  ///< Of a LockOperation.
+  FencingToken token{};  ///< Of a LockOperation. With Status::lock_lost: of a lost lock on `inode`.
   bool operator==(const MutationResult&) const = default;
 };
 

@@ -24,7 +24,8 @@ Status validate_link_target(std::string_view link_target) {
   return require(!link_target.contains('\0'));
 }
 
-Status validate_lock_groups(Groups groups) {
+Status validate_lock(Groups groups, const HoldSelection& holds) {
+  if (holds.tokens.size() > max_session_lock_count) return Status::invalid_argument;
   return require(groups != Groups::none && !has_any(groups, Groups::dirstat));
 }
 
@@ -49,7 +50,8 @@ Status validate_operation(const Operation& operation) {
       Overloaded{
           [](const CreateOperation& create) {
             // Linux has 32-bit device numbers.
-            return require(create.type != FileType::directory && create.type != FileType::symlink &&
+            return require(create.type <= FileType::last && create.type != FileType::directory &&
+                           create.type != FileType::symlink &&
                            (create.type == FileType::file || create.writer == WriterId{}) &&
                            std::in_range<std::uint32_t>(create.device_number));
           },
@@ -61,8 +63,8 @@ Status validate_operation(const Operation& operation) {
             return require(set.xattr.value.size() <= max_xattr_value_bytes, Status::value_too_large);
           },
           [](const RemoveXattrOperation& remove) { return validate_xattr_name(remove.name); },
-          [](const LockOperation& lock) { return validate_lock_groups(lock.groups); },
-          [](const UnlockOperation& unlock) { return validate_lock_groups(unlock.groups); },
+          [](const LockOperation& lock) { return validate_lock(lock.groups, lock.replaced_holds); },
+          [](const UnlockOperation& unlock) { return validate_lock(unlock.groups, unlock.released_holds); },
           [](const auto& /*operation*/) { return Status::ok; },
       },
       operation);

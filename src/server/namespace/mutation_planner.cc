@@ -32,7 +32,7 @@ bool uses_allocated_number(const Operation& operation) {
 std::optional<MutationResult> MutationPlanner::plan() {
   Status status = std::visit([&](const auto& operation) { return plan_operation(*this, operation); },
                              mutation_.operation);
-  if (is_lock_lost_) status = Status::lock_lost;
+  if (lost_fence_ != nullptr) status = Status::lock_lost;
   if (status == Status::ok && is_growth(mutation_.operation) &&
       planner_.get_workspace().get_namespace().state.is_out_of_space())
     status = Status::no_space;
@@ -43,6 +43,8 @@ std::optional<MutationResult> MutationPlanner::plan() {
   if (status == Status::access_denied) planner_.get_inputs().require_exact_ownership();
   planner_.discard_changes();
   if (is_on_wrong_shard_) return std::nullopt;
+  if (lost_fence_ != nullptr)
+    return MutationResult{.status = status, .inode = lost_fence_->inode, .token = lost_fence_->token};
   return result_.outcome == MutationOutcome::redirected ? result_ : MutationResult{.status = status};
 }
 
@@ -199,7 +201,7 @@ void MutationPlanner::lock_for_write(InodeId inode, FileType type, Groups group,
     if (fence.inode != inode || !has_any(fence.groups, group)) continue;
     if (!planner_.read(get_home_shard(inode), FenceQuery{inode, group, mutation_.client, fence.token},
                        true)) {
-      is_lock_lost_ = true;
+      lost_fence_ = &fence;
     }
   }
 }

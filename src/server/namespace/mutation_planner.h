@@ -80,7 +80,7 @@ class MutationPlanner {
   const Mutation& mutation_;
   MutationResult result_;
   bool is_on_wrong_shard_ = false;
-  bool is_lock_lost_ = false;
+  const Fence* lost_fence_ = nullptr;
 };
 
 // One file in operations/ defines each of these. The steps and writes of an operation that fails are

@@ -1,5 +1,8 @@
 // lock and unlock. An explicit lock is a stored row, so it survives a change of leader as it is.
 
+#include <algorithm>
+#include <utility>
+
 #include "common/protocol/permissions.h"
 #include "fieldlock/limits.h"
 #include "server/namespace/mutation_planner.h"
@@ -7,14 +10,28 @@
 namespace fieldlock {
 namespace {
 
-/// Returns the holds on `inode` without the client's holds on `groups`.
-std::vector<ExplicitHold> release_groups(MutationPlanner& planner, const LocalInode& inode, Groups groups) {
+/// Returns the holds on `inode`, after those of the client that `selection` names have lost `groups`.
+std::vector<ExplicitHold> release_groups(MutationPlanner& planner, const LocalInode& inode, Groups groups,
+                                         const HoldSelection& selection) {
   std::vector<ExplicitHold> holds = planner.get_planner().get_workspace().read_holds(inode.id, inode.row);
   for (ExplicitHold& hold : holds) {
-    if (hold.client == planner.get_mutation().client) hold.groups = hold.groups - groups;
+    if (hold.client != planner.get_mutation().client) continue;
+    const bool is_listed = std::ranges::find(selection.tokens, hold.token) != selection.tokens.end();
+    if (is_listed != selection.is_complement) hold.groups = hold.groups - groups;
   }
   planner.get_result() = {.inode = inode.id, .type = inode.row.type};
   return holds;
+}
+
+/// Bounds the holds of one client. Beyond the limit of a session, it has holds whose tokens it never learned.
+void drop_unknown_holds(std::vector<ExplicitHold>& holds, const Mutation& mutation) {
+  if (std::cmp_less(std::ranges::count(holds, mutation.client, &ExplicitHold::client),
+                    max_session_lock_count))
+    return;
+  std::erase_if(holds, [&](const ExplicitHold& hold) {
+    return hold.client == mutation.client &&
+           std::ranges::find(mutation.fences, hold.token, &Fence::token) == mutation.fences.end();
+  });
 }
 
 }  // namespace
@@ -39,7 +56,8 @@ Status plan_operation(MutationPlanner& planner, const LockOperation& operation) 
     plan.lock(LockKey::for_group(inode->id, group), LockMode::exclusive,
               operation.is_exclusive ? LockIntent::hold_exclusive : LockIntent::hold_shared);
   }
-  std::vector<ExplicitHold> holds = release_groups(planner, *inode, groups);
+  std::vector<ExplicitHold> holds = release_groups(planner, *inode, groups, operation.replaced_holds);
+  drop_unknown_holds(holds, planner.get_mutation());
   if (!operation.is_exclusive && holds.size() >= max_inode_lock_holder_count) return Status::no_locks;
   // Allocated in the deciding run, so that tokens ascend in the order of acquisition.
   planner.get_result().token = FencingToken{plan.get_workspace().get_namespace().numbers.allocate()};
@@ -52,7 +70,8 @@ Status plan_operation(MutationPlanner& planner, const LockOperation& operation) 
 Status plan_operation(MutationPlanner& planner, const UnlockOperation& operation) {
   const auto inode = planner.resolve_inode();
   if (!inode) return inode.error();
-  std::vector<ExplicitHold> holds = release_groups(planner, *inode, operation.groups);
+  std::vector<ExplicitHold> holds =
+      release_groups(planner, *inode, operation.groups, operation.released_holds);
   if (!holds.empty())
     planner.get_planner().get_workspace().put_holds(inode->id, inode->row, std::move(holds));
   return Status::ok;
