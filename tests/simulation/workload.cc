@@ -8,6 +8,7 @@ namespace fieldlock::simulation {
 namespace {
 
 constexpr std::uint32_t final_call_count = 4;
+constexpr std::size_t max_nested_lock_count = 3;
 
 Status get_status(const HistoryRecord& record) {
   return record.result ? Status::ok : record.result.error().status;
@@ -15,10 +16,6 @@ Status get_status(const HistoryRecord& record) {
 
 bool has_answer(const HistoryRecord& record) {
   return get_status(record) != Status::unknown && get_status(record) != Status::retry;
-}
-
-bool is_lock_request(const AnyRequest& request) {
-  return std::holds_alternative<Lock>(request) || std::holds_alternative<Unlock>(request);
 }
 
 }  // namespace
@@ -44,7 +41,8 @@ Workload::Workload(World& world, std::uint64_t seed, std::vector<ClientProcess*>
     const std::uint64_t worker_count = random_.draw_between(1, 3);
     for (std::uint64_t index = 0; index < worker_count; ++index) workers_.push_back({client, Role::mixed});
     if (random_.draw_percent(60)) workers_.push_back({client, Role::cached_reader});
-    if (has_lockers && random_.draw_percent(60)) workers_.push_back({client, Role::locker});
+    const std::uint32_t locker_count = has_lockers ? random_.pick({0U, 0U, 1U, 1U, 2U}) : 0;
+    workers_.insert(workers_.end(), locker_count, {client, Role::locker});
   }
   const std::size_t writer_count = clients_.size() - (has_polling_client ? 1 : 0);
   const auto add_workers = [&](Role role, std::uint32_t count) {
@@ -118,7 +116,7 @@ void Workload::schedule_step(Worker& worker) {
 
 void Workload::run_step(Worker& worker) {
   if (!worker.unknown_calls.empty() && (is_finishing_ || random_.draw_percent(60))) {
-    return resend_unknown_call(worker);
+    return resend_unknown_call(worker, [this, &worker] { schedule_step(worker); });
   }
   if (is_finishing_ && worker.remaining_call_count-- == 0) {
     worker.is_stopped = true;
@@ -134,9 +132,27 @@ void Workload::run_step(Worker& worker) {
         worker.role == Role::mixed ? generator_.draw_request() : generator_.draw_cacheable_read();
     return run_request(worker, std::move(request), generator_.draw_credentials());
   }
-  const Lock lock = generator_.draw_lock();
-  execute(worker, lock, {}, [this, &worker, lock](const HistoryRecord& record) {
-    run_locked_writes(worker, lock, record.result ? random_.draw_between(1, 4) : 0);
+  acquire_lock(worker, {});
+}
+
+void Workload::acquire_lock(Worker& worker, std::vector<Lock> locks) {
+  Lock lock = generator_.draw_lock();
+  if (!locks.empty() && random_.draw_percent(50)) lock.location = locks.back().location;
+  if (random_.draw_percent(50)) lock.scope = LockScope{++last_lock_scope_};
+  locks.push_back(lock);
+  execute(worker, lock, {}, [this, &worker, locks = std::move(locks)](const HistoryRecord& record) {
+    if (record.result && locks.size() < max_nested_lock_count && random_.draw_percent(30))
+      return acquire_lock(worker, locks);
+    run_locked_writes(worker, locks, record.result ? random_.draw_between(1, 4) : 0);
+  });
+}
+
+void Workload::release_lock(Worker& worker, std::vector<Lock> locks) {
+  if (random_.draw_percent(25)) std::swap(locks.front(), locks.back());
+  const Unlock unlock{locks.back().location, locks.back().groups, locks.back().scope};
+  locks.pop_back();
+  execute(worker, unlock, {}, [this, &worker, locks = std::move(locks)](const HistoryRecord& /*record*/) {
+    locks.empty() ? schedule_step(worker) : run_locked_writes(worker, locks, random_.draw_between(1, 2));
   });
 }
 
@@ -168,27 +184,30 @@ void Workload::run_cleanup(Worker& worker) {
           });
 }
 
-void Workload::run_locked_writes(Worker& worker, const Lock& lock, std::uint64_t write_count) {
-  if (write_count == 0) return run_request(worker, Unlock{lock.location, lock.groups}, {});
+void Workload::run_locked_writes(Worker& worker, const std::vector<Lock>& locks, std::uint64_t write_count) {
+  if (write_count == 0) return release_lock(worker, locks);
   // Some holders outlast the lease that they keep after a waiter arrives.
   const Duration max_delay = is_finishing_ ? 1ms : random_.pick<Duration>({5ms, 100ms, 100ms, 3s});
-  worker.client->run_after(random_.draw_duration(0ms, max_delay), [this, &worker, lock, write_count] {
-    execute(worker, generator_.draw_fenced_write(lock), {},
-            [this, &worker, lock, write_count](const HistoryRecord& /*record*/) {
-              run_locked_writes(worker, lock, write_count - 1);
-            });
+  worker.client->run_after(random_.draw_duration(0ms, max_delay), [this, &worker, locks, write_count] {
+    const auto resume = [=, this, &worker] { run_locked_writes(worker, locks, write_count - 1); };
+    if (!worker.unknown_calls.empty() && random_.draw_percent(30)) return resend_unknown_call(worker, resume);
+    execute(worker, generator_.draw_fenced_write(random_.pick_from(locks)), {},
+            [resume](const HistoryRecord& /*record*/) { resume(); });
   });
 }
 
-void Workload::resend_unknown_call(Worker& worker) {
+void Workload::resend_unknown_call(Worker& worker, std::function<void()> resume) {
   const HistoryRecord unknown = std::move(worker.unknown_calls.back());
   worker.unknown_calls.pop_back();
-  worker.client->resend(unknown, draw_timeout(),
-                        track_result(worker, [this, &worker, unknown](const HistoryRecord& record) {
-                          const bool is_repeated = has_answer(record) && random_.draw_percent(15);
-                          if (is_repeated) worker.unknown_calls.push_back(unknown);
-                          schedule_step(worker);
-                        }));
+  auto continuation = [this, &worker, unknown, resume = std::move(resume)](const HistoryRecord& record) {
+    const bool is_repeated = has_answer(record) && random_.draw_percent(15);
+    if (is_repeated) worker.unknown_calls.push_back(unknown);
+    const auto* lock = std::get_if<Lock>(&record.request);
+    if (lock == nullptr || !record.result) return resume();
+    execute(worker, Unlock{lock->location, lock->groups}, {},
+            [resume](const HistoryRecord& /*unlock*/) { resume(); });
+  };
+  worker.client->resend(unknown, draw_timeout(), track_result(worker, std::move(continuation)));
 }
 
 void Workload::execute(Worker& worker, AnyRequest request, const Credentials& credentials,
@@ -218,8 +237,7 @@ Workload::Continuation Workload::track_result(Worker& worker, Continuation conti
       }
     } else if (needs_answer && !has_answer(record)) {
       add_failure(worker, "a call on the healed cluster got no answer", record);
-    } else if (status == Status::unknown && !is_lock_request(record.request) &&
-               !random_.draw_percent(abandon_percent_)) {
+    } else if (status == Status::unknown && !random_.draw_percent(abandon_percent_)) {
       worker.unknown_calls.push_back(record);
     }
     continuation(record);

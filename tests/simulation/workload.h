@@ -62,8 +62,11 @@ class Workload {
   void run_replacement(Worker& worker);
   /// Creates a file, renames it and unlinks it. Its name and its inode are then often on different shards.
   void run_cleanup(Worker& worker);
-  void run_locked_writes(Worker& worker, const Lock& lock, std::uint64_t write_count);
-  void resend_unknown_call(Worker& worker);
+  // `locks` are those that the worker has requested and not released.
+  void acquire_lock(Worker& worker, std::vector<Lock> locks);
+  void run_locked_writes(Worker& worker, const std::vector<Lock>& locks, std::uint64_t write_count);
+  void release_lock(Worker& worker, std::vector<Lock> locks);
+  void resend_unknown_call(Worker& worker, std::function<void()> resume);
 
   void execute(Worker& worker, AnyRequest request, const Credentials& credentials, Continuation continuation);
   Continuation track_result(Worker& worker, Continuation continuation);
@@ -79,6 +82,7 @@ class Workload {
   Duration burst_interval_;
   std::uint32_t abandon_percent_;
   std::deque<Worker> workers_;
+  std::uint64_t last_lock_scope_ = 0;
   bool is_started_ = false;
   ExpiryPredicate is_expiry_explained_;
   bool is_finishing_ = false;

@@ -19,6 +19,7 @@ bool Execution::advance() {
   walk_results_.clear();
   min_update_time_ = input_.update_start;
   max_update_time_ = max_time;
+  reset_read_order();
   trace_ = {};
   if (choices_.empty()) return false;
   reads_.resize(choices_.back().read_count);
@@ -37,6 +38,10 @@ const Observation& Execution::choose_observation() {
   step_count_ += observation.versions.size();
   trace_.last_check = observation.check;
   if (observation.is_update && expects_success()) narrow_update_time(observation);
+  if (is_ordering_reads_ && !observation.versions.empty()) {
+    const Version* earliest = std::ranges::min(observation.versions, {}, &Version::announce_time);
+    min_read_time_ = std::max(min_read_time_, earliest->announce_time);
+  }
   return trace_.observations.emplace_back(observation);
 }
 

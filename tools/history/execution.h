@@ -106,6 +106,13 @@ class Execution {
   /// Makes `result` of a finished walk a part of all later states.
   void record_walk_result(InodeId result);
 
+  /// Between these calls, each read sees a version that was current no earlier than the previous one's. With
+  /// ExecutionInput::merges_walks they have no effect, because a state of a walk has no time.
+  void begin_ordered_reads() { is_ordering_reads_ = !input_.merges_walks; }
+  void end_ordered_reads() { is_ordering_reads_ = false; }
+  /// Lets the next ordered read precede the earlier ones.
+  void reset_read_order() { min_read_time_ = get_start(); }
+
   /// Reads `key`, and branches only where `project` gives different results. Absent: it has no version yet.
   template <class Stored, class Projection>
   auto observe(const RegisterKey& key, Check check, bool is_update, Projection project) {
@@ -169,7 +176,8 @@ class Execution {
     };
     const bool is_during_call =
         input_.options.resolves_paths_during_calls && check == Check::path && !is_update;
-    Register& source = visit_versions(key, is_update ? min_update_time_ : get_start(), [&](Version& version) {
+    const Time read_time = is_ordering_reads_ ? min_read_time_ : get_start();
+    Register& source = visit_versions(key, is_update ? min_update_time_ : read_time, [&](Version& version) {
       if (is_update && version.announce_time > max_update_time_) return;
       if (is_during_call && version.announce_time > input_.call.end) return;
       // Most registers have one version, and need no table.
@@ -216,6 +224,8 @@ class Execution {
   // A successful mutation applies at one instant, at which all that it updates is current. These bound it.
   Time min_update_time_ = input_.update_start;
   Time max_update_time_ = max_time;
+  bool is_ordering_reads_ = false;
+  Time min_read_time_ = input_.call.start;  ///< Of the next ordered read.
   std::uint64_t step_count_ = 0;
   Trace trace_;
 };

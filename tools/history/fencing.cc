@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
+#include <tuple>
 
 #include "common/base/overloaded.h"
 
@@ -33,29 +35,72 @@ CallList::const_iterator find_first_after(const CallList& calls, Time time) {
   return std::ranges::upper_bound(calls, time, {}, &Call::start);
 }
 
+FencingToken get_token(const Call& lock) { return std::get<LockReply>(*lock.reply).token; }
+
+/// Returns the scope that alone releases `lock`, or zero.
+LockScope get_scope(const Call& lock) {
+  return lock.is_resent ? LockScope{} : std::get<Lock>(*lock.request).scope;
+}
+
+/// Returns the scoped locks that got the token of another scope of their session, and so acquired nothing.
+std::set<const Call*> find_sharing_locks(const std::vector<Call>& calls) {
+  CallList locks;
+  for (const Call& call : calls) {
+    if (std::holds_alternative<Lock>(*call.request) && call.status == Status::ok &&
+        get_scope(call) != LockScope{})
+      locks.push_back(&call);
+  }
+  std::ranges::sort(locks, {}, [](const Call* lock) { return std::pair{lock->end, lock->record_index}; });
+  std::set<std::tuple<std::uint64_t, InodeId, FencingToken>> holds;
+  std::set<const Call*> sharing_locks;
+  for (const Call* lock : locks) {
+    const auto& reply = std::get<LockReply>(*lock->reply);
+    if (!holds.emplace(lock->session, reply.inode, reply.token).second) sharing_locks.insert(lock);
+  }
+  return sharing_locks;
+}
+
+/// Returns whether `call`, a lock or unlock with `subject`, may end the fence of its session's `lock` on
+/// `inode`.
+bool may_release(const Call& call, InodeId subject, const Call& lock, InodeId inode) {
+  const Groups groups = std::get<Lock>(*lock.request).groups;
+  if (const auto* unlock = std::get_if<Unlock>(call.request)) {
+    if (unlock->scope != get_scope(lock)) return false;
+    if (unlock->scope != LockScope{}) return true;
+    const InodeId handle = std::get<LockReply>(*lock.reply).inode;
+    const bool is_other_handle =
+        unlock->location.path.empty() && handle != InodeId{} && unlock->location.base != handle;
+    // However late it is resent, it concerns only the locks that the session had when it began.
+    return call.start >= lock.start && has_any(unlock->groups, groups) && !is_other_handle;
+  }
+  return &call != &lock && get_scope(lock) == LockScope{} && call.end >= lock.start &&
+         call.may_have_applied() && has_any(std::get<Lock>(*call.request).groups, groups) &&
+         (subject == inode || subject == InodeId{});
+}
+
 class FencingCheck {
  public:
   FencingCheck(const std::vector<Call>& calls, const std::vector<InodeId>& subjects, Report& report)
-      : report_(report) {
+      : report_(report), sharing_locks_(find_sharing_locks(calls)) {
     for (std::size_t index = 0; index < calls.size(); ++index) {
       const Call& call = calls[index];
       const bool is_lock = std::holds_alternative<Lock>(*call.request);
       if (is_lock || std::holds_alternative<Unlock>(*call.request))
-        lock_calls_[call.session].push_back(&call);
-      if (call.status != Status::ok || subjects[index] == InodeId{}) continue;
-      if (is_lock) locks_[subjects[index]].push_back(&call);
+        lock_calls_[call.session].emplace_back(&call, subjects[index]);
+      if (is_lock && call.status == Status::ok && subjects[index] != InodeId{})
+        locks_[subjects[index]].push_back(&call);
     }
     for (std::size_t index = 0; index < calls.size(); ++index) {
-      if (calls[index].status == Status::ok && locks_.contains(subjects[index])) {
-        successes_[subjects[index]].push_back(&calls[index]);
-      }
+      const Call& call = calls[index];
+      if (call.status == Status::ok && locks_.contains(subjects[index]) && !sharing_locks_.contains(&call))
+        successes_[subjects[index]].push_back(&call);
     }
   }
 
   void run() {
     for (const auto& [inode, locks] : locks_) {
       check_tokens(locks);
-      for (const Call* lock : locks) check_hold(*lock, successes_.at(inode));
+      for (const Call* lock : locks) check_hold(*lock, inode, successes_[inode]);
     }
   }
 
@@ -67,28 +112,27 @@ class FencingCheck {
     std::optional<FencingToken> greatest;
     for (const Call* lock : locks) {
       for (; earlier != by_end.end() && (*earlier)->end < lock->start; ++earlier) {
-        greatest = std::max(greatest, std::optional{std::get<LockReply>(*(*earlier)->reply).token});
+        greatest = std::max(greatest, std::optional{get_token(**earlier)});
       }
-      if (!greatest) continue;
+      if (!greatest || sharing_locks_.contains(lock)) continue;
       ++report_.get_counts(Check::fencing).case_count;
-      if (std::get<LockReply>(*lock->reply).token > *greatest) continue;
+      if (get_token(*lock) > *greatest) continue;
       report_.add_violation(Check::fencing, lock->record_index,
                             describe_call(*lock) + " returned a token that is not above an earlier one");
     }
   }
 
-  /// Returns when the session may next have released or replaced `lock`.
-  [[nodiscard]] Time find_release_time(const Call& lock) const {
-    const CallList& calls = lock_calls_.at(lock.session);
-    auto position = std::ranges::lower_bound(calls, lock.start, {}, &Call::start);
-    while (*position != &lock) ++position;
-    if (position != calls.begin() && (*std::prev(position))->end > lock.start) return min_time;
-    return ++position != calls.end() ? (*position)->start : max_time;
+  /// Returns when the session may first have released or replaced `lock`.
+  [[nodiscard]] Time find_release_time(const Call& lock, InodeId inode) const {
+    for (const auto& [call, subject] : lock_calls_.at(lock.session)) {
+      if (may_release(*call, subject, lock, inode)) return call->start;
+    }
+    return max_time;
   }
 
-  void check_hold(const Call& lock, const CallList& successes) {
+  void check_hold(const Call& lock, InodeId inode, const CallList& successes) {
     const auto& request = std::get<Lock>(*lock.request);
-    const Time release_time = find_release_time(lock);
+    const Time release_time = find_release_time(lock, inode);
     CallList others;
     for (auto position = find_first_after(successes, lock.end);
          position != successes.end() && (*position)->start < release_time; ++position) {
@@ -98,7 +142,7 @@ class FencingCheck {
         continue;
       }
       const Groups fenced = get_written_groups(*call.request) & request.groups;
-      if (fenced == Groups::none || call.end > release_time) continue;
+      if (fenced == Groups::none) continue;
       ++report_.get_counts(Check::fencing).case_count;
       for (const Call* other : others) {
         if (other->end >= call.start || !is_conflicting(*other, fenced, request.is_exclusive)) continue;
@@ -110,7 +154,9 @@ class FencingCheck {
   }
 
   Report& report_;
-  std::map<std::uint64_t, CallList> lock_calls_;  ///< Lock and unlock calls by session, with any result.
+  std::set<const Call*> sharing_locks_;
+  /// Lock and unlock calls by session, with any result, and their subjects.
+  std::map<std::uint64_t, std::vector<std::pair<const Call*, InodeId>>> lock_calls_;
   std::map<InodeId, CallList> locks_;
   std::map<InodeId, CallList> successes_;
 };

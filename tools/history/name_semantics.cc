@@ -25,6 +25,14 @@ std::optional<Entry> resolve_entry(Execution& execution, const Location& locatio
   return std::nullopt;
 }
 
+/// Returns whether the new path has steps that follow those of the old one. One walk serves a common prefix.
+bool has_own_walk(const Rename& rename) {
+  const auto get_prefix = [](std::string_view path) { return path.substr(0, path.rfind('/') + 1); };
+  const std::string_view prefix = get_prefix(rename.new_location.path);
+  return !prefix.empty() &&
+         (rename.location.base != rename.new_location.base || get_prefix(rename.location.path) != prefix);
+}
+
 InodeId look_up(Execution& execution, const Entry& entry) {
   return execution.look_up(entry.directory, entry.name, Check::name, true);
 }
@@ -232,6 +240,7 @@ void execute(Execution& execution, const Rmdir& request) { remove_name(execution
 
 void execute(Execution& execution, const Rename& request) {
   const std::optional<Entry> from = resolve_entry(execution, request.location);
+  if (!has_own_walk(request)) execution.reset_read_order();
   const std::optional<Entry> to = from ? resolve_entry(execution, request.new_location) : std::nullopt;
   if (!from || !to) return;
   const InodeId source = look_up(execution, *from);

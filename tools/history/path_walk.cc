@@ -149,14 +149,18 @@ bool finish_walk(Execution& execution, InodeId result) {
 std::optional<Entry> resolve_parent(Execution& execution, const Location& location) {
   PathWalk walk{execution};
   const std::optional<InodeId> base = walk.resolve_base(location);
+  execution.begin_ordered_reads();
   const std::optional<Entry> entry = base ? walk.walk_to_parent(*base, location.path) : std::nullopt;
+  execution.end_ordered_reads();
   return entry && finish_walk(execution, entry->directory) ? entry : std::nullopt;
 }
 
 std::optional<InodeId> resolve_inode(Execution& execution, const Location& location, bool follow) {
   PathWalk walk{execution};
   const std::optional<InodeId> base = walk.resolve_base(location);
+  execution.begin_ordered_reads();
   const std::optional<InodeId> inode = base ? walk.walk(*base, location.path, follow, Check::name) : base;
+  execution.end_ordered_reads();
   if (!inode || !finish_walk(execution, *inode)) return std::nullopt;
   // A mutation is bound to the inode that it resolved, which can go before it applies. A read by path must
   // not fail for that reason: a name that a rename replaces is never absent.

@@ -1,6 +1,7 @@
 #pragma once
 
-// Path resolution as in Linux. Each step is a separate read. An absent result means that the execution ended.
+// Path resolution as in Linux. Each step is a separate read, no earlier than the previous step of the
+// execution. An absent result means that the execution ended.
 
 #include <optional>
 

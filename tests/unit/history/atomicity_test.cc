@@ -127,6 +127,35 @@ TEST(FencingCheck, HolderCannotWriteAfterAnotherSessionDid) {
   EXPECT_TRUE(write_after_other(conflicting, EmptyReply{}).violates(Check::fencing));
 }
 
+TEST(FencingCheck, OnlyItsOwnUnlockEndsAFence) {
+  const auto write_after_unlock = [](LockScope scope, std::int64_t unlock_start, const Unlock& unlock) {
+    HistoryBuilder history;
+    history.add(10, 20, Lock{"/d/f", Groups::xattr, true, scope}, LockReply{FencingToken{5}, file_inode})
+        .session = 1;
+    history.add(unlock_start, 25, unlock).session = 1;
+    history.add(30, 40, SetXattr{"/d/f", "user.y", "other"});
+    history.add(50, 60, SetXattr{"/d/f", "user.x", "holder"}).session = 1;
+    return history;
+  };
+  const auto is_released = [](const HistoryBuilder& history) {
+    return history.check().get_verdict() == Verdict::passed;
+  };
+  EXPECT_TRUE(is_released(write_after_unlock({}, 22, {"/d/f"})));
+  EXPECT_TRUE(is_released(write_after_unlock(LockScope{1}, 22, {.scope = LockScope{1}})));
+  EXPECT_TRUE(write_after_unlock({}, 5, {"/d/f"}).violates(Check::fencing));
+  EXPECT_TRUE(write_after_unlock({}, 22, {directory_inode}).violates(Check::fencing));
+  EXPECT_TRUE(write_after_unlock({}, 22, {"/d/f", Groups::size}).violates(Check::fencing));
+  EXPECT_TRUE(write_after_unlock(LockScope{1}, 22, {"/d/f"}).violates(Check::fencing));
+  EXPECT_TRUE(write_after_unlock(LockScope{1}, 22, {.scope = LockScope{2}}).violates(Check::fencing));
+}
+
+TEST(FencingCheck, WriteStaysFencedIfItEndsAfterTheUnlock) {
+  HistoryBuilder history = make_locked_history().with(30, 40, SetXattr{"/d/f", "user.y", "other"});
+  history.add(50, 90, SetXattr{"/d/f", "user.x", "holder"}).session = 1;
+  history.add(60, 70, Unlock{"/d/f"}).session = 1;
+  EXPECT_TRUE(history.violates(Check::fencing));
+}
+
 TEST(FencingCheck, TokensIncrease) {
   const HistoryBuilder history = make_locked_history();
   EXPECT_TRUE(history.with(30, 40, Lock{"/d/f"}, LockReply{FencingToken{6}}).passes(Check::fencing));

@@ -30,6 +30,33 @@ TEST(NameCheck, RmdirNeedsAnEmptyDirectory) {
   EXPECT_TRUE(history.with(10, 20, Rmdir{"/d"}).with(15, 30, Unlink{"/d/f"}).passes(Check::name));
 }
 
+/// /d/f is replaced by other_inode, and then /link appears.
+HistoryBuilder make_published_history() {
+  return HistoryBuilder{}
+      .with(20, 25, Create{"/d/g"}, InodeReply{other_inode})
+      .with(30, 35, Rename{"/d/f", "/old"})
+      .with(40, 45, Rename{"/d/g", "/d/f"})
+      .with(50, 55, Symlink{"/link", "d"}, InodeReply{InodeId{13}});
+}
+
+TEST(PathCheck, StepSeesNoOlderStateThanThePreviousStep) {
+  const HistoryBuilder history = make_published_history();
+  EXPECT_TRUE(history.with(10, 90, Stat{"/d/f"}, make_stat(file_inode)).passes(Check::name));
+  EXPECT_TRUE(history.with(10, 90, Stat{"/link/f"}, make_stat(other_inode)).passes(Check::name));
+  EXPECT_EQ(history.with(10, 90, Stat{"/link/f"}, make_stat(file_inode)).check().get_verdict(),
+            Verdict::violated);
+}
+
+TEST(PathCheck, SecondPathSeesNoOlderStateThanTheFirst) {
+  const auto history = HistoryBuilder{}
+                           .with(20, 25, Rename{"/d", "/old"})
+                           .with(30, 35, Mkdir{"/new", 0777}, InodeReply{InodeId{13}})
+                           .with(40, 45, Create{"/new/g"}, InodeReply{other_inode});
+  EXPECT_TRUE(history.with(10, 90, Link{"/new/g", "/old/g"}).passes(Check::path));
+  EXPECT_EQ(history.with(10, 90, Link{"/new/g", "/d/g"}).check().get_verdict(), Verdict::violated);
+  EXPECT_EQ(history.with(10, 90, Rename{"/new/g", "/d/g"}).check().get_verdict(), Verdict::violated);
+}
+
 TEST(FieldGroupCheck, NoReadSeesAnOlderValueThanAnEarlierRead) {
   const auto history =
       HistoryBuilder{}.with(10, 100, SetSize{"/d/f", 7}).with(20, 30, Stat{"/d/f"}, make_size_stat(7));

@@ -134,12 +134,18 @@ TEST(MergedWalks, DecideChainsOfReplacedSymlinks) {
   HistoryBuilder history;
   history.add(1, 2, Chmod{"/0", 0600}, make_error(Status::unknown));
   std::int64_t time = 10;
-  for (int index = 0; index < name_count * name_count; ++index, time += 4) {
-    const std::string path = fmt::format("/{}", name_count - 1 - (index / name_count));
-    const std::string target = index == 0 ? "/d/f" : fmt::format("/{}", index % name_count);
-    history.add(time, time + 1, Symlink{path, target}, InodeReply{static_cast<InodeId>(100 + index)});
-    history.add(time + 2, time + 3, Unlink{path});
-  }
+  const auto add_round = [&] {
+    for (int index = 0; index < name_count * name_count; ++index, time += 3) {
+      const std::string path = fmt::format("/{}", name_count - 1 - (index / name_count));
+      const std::string target = index == 0 ? "/d/f" : fmt::format("/{}", index % name_count);
+      history.add(time, time, Symlink{path, target}, InodeReply{static_cast<InodeId>(100 + time)});
+      history.add(time + 1, time + 1, Unlink{path});
+    }
+  };
+  add_round();
+  // The only symlink to /d/f is gone before /0 exists.
+  EXPECT_EQ(check_with_audit(history, 0600).get_verdict(), Verdict::violated);
+  add_round();
   EXPECT_EQ(check_with_audit(history, 0600).get_verdict(), Verdict::passed);
   EXPECT_EQ(check_with_audit(history, 0111).get_verdict(), Verdict::violated);
 }
