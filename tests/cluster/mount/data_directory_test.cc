@@ -170,7 +170,7 @@ TEST_F(DataDirectoryTest, ABindingStopsAMountThatChecksRarely) {
   EXPECT_EQ(::fallocate(punched.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, 0, 3), -1);
   // The old servers may still record the size.
   std::ignore = ::ftruncate(truncated.get(), 1);
-  EXPECT_THAT(old_mount.stop_process(SIGKILL).standard_error, HasSubstr("bound to a restored cluster"));
+  EXPECT_THAT(old_mount.stop_process(SIGTERM).standard_error, HasSubstr("bound to a restored cluster"));
   const TestMount mount{cluster_, "mount", directory};
   for (const std::string name : {"written", "truncated", "punched"})
     EXPECT_EQ(try_read_path(mount.get_path(name)), name);
