@@ -1,13 +1,13 @@
-# Bug: concurrent relocks disable session
+# Concurrent relocks at the limit disabled a session
 
-Two concurrent relocks give a session 257 locks, and then all its mutations fail with EINVAL.
+**Found by** an independent test, by a model, from a lead in the code. Script: `concurrent_relocks_disable_session`.
 
-State: open. Found by an independent test, by a model. Script: `tests/reproductions/concurrent_relocks_disable_session.py`.
-A cause that was only read in the code is a suspicion.
+**How it showed.** With 256 explicit locks, two threads relocked one inode with overlapping groups. Every later mutation of the session, the unlocks included, gave `EINVAL`.
 
-- Trigger: a session holds 256 explicit locks, and two threads relock one of those inodes at once with overlapping but different groups.
-- Observed: both relocks succeed. Every later mutation of the session then fails, the unlocks included, so it cannot recover, and its close releases nothing:
-  `a create of the same session gave EINVAL; 256 of 256 unlocks failed: {'EINVAL'}; after the close, another session's setxattr took 1.53 s`
-- Repeated: 3 of 3. Control (one relock after the other): PASS, the second gives `ENOLCK`.
-- Cause (predicted from the code): src/client/explicit_locks.cc, `reserve`, admits any number of calls that each replace the same entry. `insert` then splits it into two
-  entries. `Mutator::assign_sequence` puts all 257 fences in each mutation, which `validate_mutation` (src/common/protocol/validation.cc:84) rejects, also for `Unlock`.
+**Cause.** `ExplicitLocks::reserve` admitted any number of calls that each replace the same entry. Their replies split it, so mutations carried 257 fences.
+
+**Fix.** At the limit, only one replacing call may be in flight.
+
+**Tests.** The script, and `MutationTest.ConcurrentRelocksStayWithinTheLockCount`.
+
+**Cost.** At exactly 256 locks, a second concurrent relock gives `ENOLCK` even if it would have fitted.

@@ -1,32 +1,18 @@
-# Bug: Ctrl-C is ignored; statuses and output are wrong
+# Ctrl-C was ignored; statuses and output are wrong
 
-State: open. Seen on commit 05c7f69. The scripts are in `tests/reproductions/`. A cause that was only read in the code is
-a suspicion, and its line numbers are those of that commit.
+**Found by** an independent test of the client libraries, by a model. The scripts are also the tests.
 
-## `python_ctrl_c_ignored_in_file_lock`
+| Script | How it showed, and the cause | Fix |
+|---|---|---|
+| `python_ctrl_c_ignored_in_file_lock` | `KeyboardInterrupt` came 28.9 s after the signal, because the function that `flock` yields made a blocking call | It waits as the other calls do, and checks for signals |
+| `c_api_wrong_statuses` | `fieldlock_mknod` with type -1 passed its range check, and each server refused the frame until the timeout | The check is unsigned, and C++ `Create` has one too |
+| `c_api_wrong_statuses` | With a revoked certificate, a query of file locks took the abort for a timeout and gave `retry` | Every file lock call that a rejection ends gives `EACCES` with its reason |
 
-Ctrl-C does not interrupt the function that a Python flock block yields, while the cluster is unreachable.
+The fixes cost nothing.
 
-- Observed, with all servers paused for 11 s: `not ok: KeyboardInterrupt came 28.9 s after SIGINT`. No Python signal handler runs meanwhile.
-- Repeated: 3 of 3. Control (`chmod` in the same loop): PASS, 0.0 s.
-- Cause (read): bindings/python/native/session.cc:126 makes the blocking `confirm_locks` call, with no `PyErr_CheckSignals` loop.
-- Found by an independent test of the client libraries, by a model that wrote none of the code.
+## Open: `command_output_deviations`
 
-## `c_api_wrong_statuses`
-
-Two C calls that can never succeed report `unknown` or `retry`.
-
-1. `fieldlock_mknod` with type -1 gives `unknown (no result within the timeout; server 2: the frame is malformed)` after the whole timeout.
-   Cause (read): the check `type > FIELDLOCK_BLOCK_DEVICE` in src/client/c_api/operations.cc lets negative values pass. The library then sends a frame that
-   each server refuses, so the session that other threads share keeps changing server. C++ `Create` seems to have no range check either.
-2. With a revoked certificate, `fieldlock_find_file_lock_conflict` gives `retry (no result before the timeout ...)` at once, so a caller
-   that follows the manual loops for ever. `set_file_lock` gives EACCES, without the promised message.
-   Cause (read): `FileLockClient::handle_rejection` (src/client/file_lock_client.cc) ends lock calls only; `run_query` and `run_notice` see the abort as a timeout.
-- Found by an independent test of the client libraries, by a model that wrote none of the code.
-
-## `command_output_deviations`
-
-Four independent deviations of `batch` and the commands from their manual.
+Four independent deviations of `batch` and the commands from their manual, as seen on commit 05c7f69. The fourth is fixed.
 
 1. The manual ("`--json` prints one object per result, errors included"): `ls --json /absent` and `du --json /absent` print nothing on standard
    output. `TreeWalker::report_error` (src/cli/tree_walker.cc) writes only text, and these two commands print no summary.

@@ -1,17 +1,11 @@
-# Bug: A rename below a file's handle has the wrong error
+# A rename below a file's handle had the wrong error
 
-State: open. Seen on commit 05c7f69. The scripts are in `tests/reproductions/`. A cause that was only read in the code is
-a suspicion, and its line numbers are those of that commit.
+**Found by** an independent test of the namespace, locks and totals, by a model. Script, which is also the test: `rename_into_file_handle_errno`.
 
-## `rename_into_file_handle_errno`
+**How it showed.** `rename((directory, "missing"), (file, "x"))` gave `ENOENT` or `EACCES` instead of `ENOTDIR`, if the file was on another shard.
 
-A rename whose destination is below the handle of a regular file gives ENOENT or EACCES instead of ENOTDIR.
+**Cause.** The planner took any cached ownership for that of a directory.
 
-- Observed: `rename((directory, "missing"), (file_handle, "x"))`, with the file on another shard than the source directory:
-  `root got ['ENOENT'] (local file system: ENOTDIR); uid 1000 got ['EACCES'] (local file system: ENOTDIR)`
-  With both on one shard the answer is ENOTDIR.
-- Repeated: 3 of 3. Control (the destination as a path): PASS.
-- Cause (from the code): `read_directory_ownership` (src/server/namespace/mutation_planner.cc:81) returns `FileType::directory` for any cached ownership;
-  `Reader::find_ownership` (src/server/session/reader.cc) does not check the type. With an absent source, rename.cc:114 relies on that check alone.
-- Same mistake elsewhere: the other callers validate the type through the name's placement, so none was found.
-- Found by an independent test of the namespace, locks and totals, by a model that wrote none of the code.
+**Fix.** The planner uses no cached ownership of another type of inode. It reads the ownership and the type under a lock instead.
+
+**Cost.** None for directories.

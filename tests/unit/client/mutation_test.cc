@@ -190,6 +190,20 @@ TEST_F(MutationTest, BoundsLockCount) {
   EXPECT_EQ(run_for_status(Lock{InodeId{100}}), Status::ok);
 }
 
+// concurrent_relocks_disable_session.py shows this on real servers.
+TEST_F(MutationTest, ConcurrentRelocksStayWithinTheLockCount) {
+  for (std::uint64_t index = 0; index < max_session_lock_count; ++index) {
+    server.mutation_results = {{.inode = InodeId{100 + index}, .token = FencingToken{1 + index}}};
+    ASSERT_EQ(run_for_status(Lock{InodeId{100 + index}, Groups::xattr}), Status::ok);
+  }
+  server.mutation_results = {{.inode = InodeId{100}, .token = FencingToken{1000}}};
+  const Outcome first = start_call(Lock{InodeId{100}, Groups::xattr | Groups::size});
+  const Outcome second = start_call(Lock{InodeId{100}, Groups::xattr | Groups::link});
+  EXPECT_EQ(get_status(wait_for_result(first)), Status::ok);
+  EXPECT_EQ(get_status(wait_for_result(second)), Status::no_locks);
+  EXPECT_EQ(get_fences().size(), max_session_lock_count);
+}
+
 TEST_F(MutationTest, CloseEndsCallsReleasesLocksAndSaysGoodbye) {
   lock_file(Groups::xattr, 1);
   server.is_withholding_results = true;
