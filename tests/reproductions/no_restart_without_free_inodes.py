@@ -20,6 +20,7 @@ def restart_server(deployment):
     config_path = shutil.copy(directory / "server.toml", deployment.root)
     subprocess.run(["mount", "-t", "tmpfs", "-o", "size=1G,nr_inodes=300", "tmpfs", directory], check=True)
     shutil.copy(config_path, directory)
+    (directory / "first-start").touch()
     deployment.start_servers()
     deployment.wait_for_cluster()
 

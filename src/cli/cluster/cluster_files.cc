@@ -72,7 +72,7 @@ OrError<> write_added_server(const std::filesystem::path& cluster_directory, Ser
   if (auto written = write_server_directory(cluster_directory, config); !written) return written;
   // A server that already runs from the directory may have a newer membership.
   if (is_present(get_membership_path(directory))) return {};
-  return write_membership_file(directory, config.cluster_map.name_hash_seed, membership);
+  return write_membership_file(directory, config, membership);
 }
 
 OrError<Descriptor> lock_path(const std::filesystem::path& path) {
@@ -227,7 +227,7 @@ OrError<ClusterConfigs> read_cluster_configs(const std::filesystem::path& cluste
     }
   }
   if (configs.servers.empty()) return std::unexpected(errors.begin()->second);
-  auto map = read_current_map(cluster_directory, configs.servers.front().cluster_map);
+  auto map = read_current_map(cluster_directory, configs.servers.front());
   if (!map) return std::unexpected(map.error());
   configs.current_map = std::move(*map);
   const Membership& membership = configs.current_map.membership;
@@ -282,7 +282,7 @@ OrError<> update_cluster_files(const std::filesystem::path& cluster_directory, c
     if (auto written = write_client_config(get_client_config_path(cluster_directory), client); !written)
       return written;
   }
-  return write_membership_file(cluster_directory, config.cluster_map.name_hash_seed, membership);
+  return write_membership_file(cluster_directory, config, membership);
 }
 
 OrError<> init_cluster(const std::filesystem::path& directory, const std::vector<std::string>& hosts,

@@ -13,9 +13,15 @@ struct MembershipFile {
   std::uint64_t checksum = 0;
 };
 
-std::uint64_t compute_checksum(const Membership& membership, std::uint64_t name_hash_seed) {
-  const std::string bytes = encode(membership);
-  return XXH3_64bits_withSeed(bytes.data(), bytes.size(), name_hash_seed);
+std::uint64_t compute_checksum(const Membership& membership, const ServerConfig& config,
+                               bool has_cluster_id) {
+  const std::string bytes = encode(membership) + (has_cluster_id ? config.cluster_id : "");
+  return XXH3_64bits_withSeed(bytes.data(), bytes.size(), config.cluster_map.name_hash_seed);
+}
+
+bool has_checksum(const std::optional<MembershipFile>& file, const ServerConfig& config,
+                  bool has_cluster_id) {
+  return file && file->checksum == compute_checksum(file->membership, config, has_cluster_id);
 }
 
 }  // namespace
@@ -24,26 +30,32 @@ std::filesystem::path get_membership_path(const std::filesystem::path& directory
   return directory / "membership";
 }
 
-OrError<ClusterMap> read_current_map(const std::filesystem::path& directory, ClusterMap initial_map) {
+OrError<ClusterMap> read_current_map(const std::filesystem::path& directory, const ServerConfig& config) {
   const std::filesystem::path path = get_membership_path(directory);
-  if (!is_present(path)) return initial_map;
+  ClusterMap map = config.cluster_map;
+  if (!is_present(path)) return map;
   const auto contents = read_file(path);
   if (!contents) return std::unexpected(contents.error());
   auto file = decode<MembershipFile>(*contents);
-  if (!file || file->checksum != compute_checksum(file->membership, initial_map.name_hash_seed) ||
+  if (!file || !(has_checksum(file, config, true) || has_checksum(file, config, false)) ||
       !file->membership.is_valid()) {
     return make_failure(
         "{} is damaged or belongs to another cluster; replace it with that of a running server",
         path.string());
   }
-  initial_map.set_membership(std::move(file->membership));
-  return initial_map;
+  map.set_membership(std::move(file->membership));
+  return map;
 }
 
-OrError<> write_membership_file(const std::filesystem::path& directory, std::uint64_t name_hash_seed,
+bool lacks_cluster_id(const std::filesystem::path& directory, const ServerConfig& config) {
+  const auto contents = read_file(get_membership_path(directory));
+  return contents && has_checksum(decode<MembershipFile>(*contents), config, false);
+}
+
+OrError<> write_membership_file(const std::filesystem::path& directory, const ServerConfig& config,
                                 const Membership& membership) {
   return replace_file(get_membership_path(directory),
-                      encode(MembershipFile{membership, compute_checksum(membership, name_hash_seed)}),
+                      encode(MembershipFile{membership, compute_checksum(membership, config, true)}),
                       public_file_mode);
 }
 

@@ -2,8 +2,7 @@
 
 #include <filesystem>
 
-#include "common/net/or_error.h"
-#include "common/protocol/cluster_map.h"
+#include "common/config/server_config.h"
 
 namespace fieldlock {
 
@@ -11,12 +10,16 @@ namespace fieldlock {
 /// the loss of either.
 [[nodiscard]] std::filesystem::path get_membership_path(const std::filesystem::path& directory);
 
-/// Returns `initial_map` with the membership that `directory` holds, if any.
+/// Returns the cluster map of `config` with the membership that `directory` holds, if any.
 [[nodiscard]] OrError<ClusterMap> read_current_map(const std::filesystem::path& directory,
-                                                   ClusterMap initial_map);
+                                                   const ServerConfig& config);
 
-/// `name_hash_seed` is that of the cluster; a cluster with another one rejects the file.
+/// Returns whether a release before 0.3.0 wrote the file. Its checksum then does not cover the cluster id,
+/// but only the name hash seed, which a restored cluster shares with the cluster of its backup.
+[[nodiscard]] bool lacks_cluster_id(const std::filesystem::path& directory, const ServerConfig& config);
+
+/// A cluster other than that of `config` rejects the file.
 [[nodiscard]] OrError<> write_membership_file(const std::filesystem::path& directory,
-                                              std::uint64_t name_hash_seed, const Membership& membership);
+                                              const ServerConfig& config, const Membership& membership);
 
 }  // namespace fieldlock

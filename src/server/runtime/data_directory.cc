@@ -15,6 +15,8 @@
 #include "server/replication/log_recovery.h"
 #include "server/runtime/log.h"
 #include "server/storage/disk_reserve.h"
+#include "server/storage/sequence_mark.h"
+#include "server/storage/storage_exception.h"
 
 namespace fieldlock {
 namespace {
@@ -116,6 +118,11 @@ OrError<> DataDirectory::check_identity() const {
   return {};
 }
 
+bool DataDirectory::is_from_earlier_release() const {
+  return is_present(path_ / identity_name) && !is_present(path_ / journal_name / identity_name) &&
+         !is_present(path_ / store_name / identity_name);
+}
+
 OrError<> DataDirectory::write_missing_identity_files() const {
   for (const std::filesystem::path& directory : list_identified_directories(path_)) {
     const auto stored = read_identity_file(directory / identity_name);
@@ -157,6 +164,15 @@ std::expected<OpenedStorage, OpenError> DataDirectory::open_existing_files(const
   for (const char* name : {journal_name, store_name}) {
     if (is_initialized && is_absent_or_empty(path_ / name)) {
       return make_open_error(damaged, fmt::format("the {} is missing", name));
+    }
+    // Nothing else would reveal a lost end of the only copy. Earlier releases did not sync the file.
+    if (has_replicas_ || !is_present(path_ / name / identity_name)) continue;
+    const auto is_intact = catch_open_error([&] { return SequenceMark::is_intact(path_ / name); });
+    if (!is_intact) return std::unexpected(is_intact.error());
+    if (!*is_intact) {
+      return make_open_error(damaged, fmt::format("{0}/SEQUENCE is corrupt or missing, so the {0} may be "
+                                                  "incomplete (to accept that, delete {0}/identity)",
+                                                  name));
     }
   }
   auto journal = FileJournal::open(path_ / journal_name, poster);

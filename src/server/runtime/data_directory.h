@@ -29,6 +29,9 @@ class DataDirectory {
   /// Replaces the failure tolerance of the configuration with that of the current membership.
   void set_failure_tolerance(std::uint32_t failure_tolerance) { has_replicas_ = failure_tolerance > 0; }
 
+  /// Returns whether the data exists, and no release since 0.3.0 has opened it.
+  [[nodiscard]] bool is_from_earlier_release() const;
+
   /// Moves damaged data to a `damaged-*` subdirectory and opens empty storage, unless the cluster has no
   /// other copy. Absent data counts as lost, unless `is_first_start`.
   [[nodiscard]] OrError<OpenedStorage> open_storage(const CompletionPoster& poster,

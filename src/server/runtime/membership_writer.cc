@@ -5,35 +5,39 @@
 #include <system_error>
 
 #include "common/base/thread_placement.h"
-#include "common/config/files.h"
 #include "common/config/membership_file.h"
 #include "server/runtime/log.h"
 #include "server/storage/failure_handler.h"
 
 namespace fieldlock {
 
-OrError<StoredMap> reconcile_membership_files(StoredMap stored_map) {
+OrError<StoredMap> reconcile_membership_files(StoredMap stored_map, const ServerConfig& config,
+                                              bool has_earlier_data) {
   ClusterMap& map = stored_map.cluster_map;
-  const bool has_copy = is_present(get_membership_path(stored_map.data_directory));
-  const auto copy = read_current_map(stored_map.data_directory, map);
+  if (!has_earlier_data && lacks_cluster_id(stored_map.server_directory, config)) {
+    log_warning(fmt::format("ignoring {}, because it names no cluster; the other servers have the membership",
+                            get_membership_path(stored_map.server_directory).string()));
+    map = config.cluster_map;
+  }
+  const auto copy = read_current_map(stored_map.data_directory, config);
   // A damaged copy is replaced, unless it is the only one.
   if (!copy && map.membership.version == 0) return std::unexpected(copy.error());
-  OrError<> written;
-  if (copy && copy->membership.version > map.membership.version) {
-    map = *copy;
-    written = write_membership_file(stored_map.server_directory, map.name_hash_seed, map.membership);
-  } else if (map.membership.version > 0 && (!has_copy || !copy || *copy != map)) {
-    written = write_membership_file(stored_map.data_directory, map.name_hash_seed, map.membership);
+  if (copy && copy->membership.version > map.membership.version) map = *copy;
+  if (map.membership.version == 0) return stored_map;
+  for (const std::filesystem::path& directory : {stored_map.server_directory, stored_map.data_directory}) {
+    if (read_current_map(directory, config) == map && !lacks_cluster_id(directory, config)) continue;
+    if (auto written = write_membership_file(directory, config, map.membership); !written)
+      return std::unexpected(written.error());
   }
-  if (!written) return std::unexpected(written.error());
   return stored_map;
 }
 
-MembershipWriter::MembershipWriter(EventLoop& loop, const StoredMap& stored_map, FileJournal& journal)
+MembershipWriter::MembershipWriter(EventLoop& loop, ServerConfig config, const StoredMap& stored_map,
+                                   FileJournal& journal)
     : loop_(loop),
       journal_(journal),
       directories_{stored_map.server_directory, stored_map.data_directory},
-      name_hash_seed_(stored_map.cluster_map.name_hash_seed) {
+      config_(std::move(config)) {
   configure_journal(stored_map.cluster_map.get_membership());
 }
 
@@ -53,7 +57,7 @@ void MembershipWriter::write_membership(const Membership& membership, Action on_
     OrError<> written;
     retry_while_disk_is_full([&] {
       for (const std::filesystem::path& directory : directories_) {
-        written = write_membership_file(directory, name_hash_seed_, membership);
+        written = write_membership_file(directory, config_, membership);
         if (!written) break;
       }
       // Each attempt writes a new file, so one whose sync has failed can be repeated too.

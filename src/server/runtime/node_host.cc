@@ -46,7 +46,7 @@ NodeHost::NodeHost(EventLoop& loop, const ServerConfig& config, const LoopOption
       loop_options_(loop_options),
       threads_(loop_options.get_loop_count() - 1),
       storage_(std::move(storage)),
-      membership_writer_(loop, stored_map, *storage_.journal.journal),
+      membership_writer_(loop, config, stored_map, *storage_.journal.journal),
       peers_(loop, tls, config, std::move(sockets.peer),
              [this](ServerId server, std::string_view frame) {
                if (!node_.receive_from_server(server, frame)) peers_.reject_link(server);

@@ -128,7 +128,7 @@ OrError<> run_server(const std::filesystem::path& config_path) {
   // The order of these steps lets each usual mistake fail before a file is created.
   const std::filesystem::path directory = std::filesystem::absolute(config_path).parent_path();
   if (auto unlocked = wait_for_unlocked_directory(directory); !unlocked) return unlocked;
-  const auto cluster_map = read_current_map(directory, config->cluster_map);
+  const auto cluster_map = read_current_map(directory, *config);
   if (!cluster_map) return std::unexpected(cluster_map.error());
   auto sockets = wait_for_listening_sockets(*config);
   if (!sockets) return std::unexpected(sockets.error());
@@ -141,7 +141,8 @@ OrError<> run_server(const std::filesystem::path& config_path) {
     return written;
   }
   const auto stored_map =
-      reconcile_membership_files({*cluster_map, directory, directory / config->data_directory});
+      reconcile_membership_files({*cluster_map, directory, directory / config->data_directory}, *config,
+                                 data_directory->is_from_earlier_release());
   if (!stored_map) return std::unexpected(stored_map.error());
   data_directory->set_failure_tolerance(stored_map->cluster_map.failure_tolerance);
 

@@ -12,9 +12,12 @@ namespace fieldlock {
 /// without a sync it only covers less. Methods block and throw.
 class SequenceMark {
  public:
+  /// Durably replaces a file that is not intact with one that holds 0.
   explicit SequenceMark(const std::filesystem::path& directory);
 
-  /// Returns 0 if the file is new or corrupt.
+  /// Returns false if the file in `directory` is absent, unreadable or corrupt.
+  [[nodiscard]] static bool is_intact(const std::filesystem::path& directory);
+
   [[nodiscard]] std::uint64_t read_sequence() const;
   /// The log must be durable up to `sequence`.
   void write_sequence(std::uint64_t sequence) const;

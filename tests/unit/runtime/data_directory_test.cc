@@ -165,12 +165,49 @@ TEST_F(DataDirectoryTest, KeepsTheMembershipAfterTheLossOfEitherFile) {
   const std::filesystem::path& server_directory = directory.get_path();
   const Membership membership =
       begin_change(config.cluster_map.get_membership(), {.added_servers = {{}}}).value();
-  ASSERT_TRUE(write_membership_file(server_directory, config.cluster_map.name_hash_seed, membership));
+  ASSERT_TRUE(write_membership_file(server_directory, config, membership));
   for (const std::filesystem::path& lost_directory : {path, server_directory, path}) {
     std::filesystem::remove(get_membership_path(lost_directory));
-    const ClusterMap map = read_current_map(server_directory, config.cluster_map).value();
-    EXPECT_TRUE(reconcile_membership_files({map, server_directory, path}).value().cluster_map.membership ==
-                membership);
+    const ClusterMap map = read_current_map(server_directory, config).value();
+    EXPECT_TRUE(reconcile_membership_files({map, server_directory, path}, config, false)
+                    .value()
+                    .cluster_map.membership == membership);
+  }
+}
+
+// As tests/reproductions/restored_cluster_adopts_old_membership.py.
+TEST_F(DataDirectoryTest, TakesNoMembershipOfAnotherClusterWithTheSameSeed) {
+  ASSERT_TRUE(create_directory_tree(path));
+  const std::filesystem::path& server_directory = directory.get_path();
+  const Membership membership =
+      begin_change(config.cluster_map.get_membership(), {.added_servers = {{}}}).value();
+  ServerConfig other = config;
+  other.cluster_id = "other";
+  ASSERT_TRUE(write_membership_file(server_directory, other, membership));
+  EXPECT_FALSE(read_current_map(server_directory, config));
+
+  // This is the file of a release before 0.3.0.
+  other.cluster_id.clear();
+  ASSERT_TRUE(write_membership_file(server_directory, other, membership));
+  const StoredMap stored_map{read_current_map(server_directory, config).value(), server_directory, path};
+  EXPECT_EQ(reconcile_membership_files(stored_map, config, false).value().cluster_map.membership.version, 0U);
+  EXPECT_EQ(reconcile_membership_files(stored_map, config, true).value().cluster_map.membership.version, 1U);
+  EXPECT_FALSE(lacks_cluster_id(server_directory, config));
+}
+
+// As tests/reproductions/damaged_sequence_file_hides_loss.py.
+TEST_F(DataDirectoryTest, RefusesAnOnlyCopyWithADamagedSequenceFile) {
+  config.cluster_map.failure_tolerance = 0;
+  write_record();
+  for (const char* name : {"journal", "store"}) {
+    for (const char* contents : {"", "0123456789abcdef"}) {
+      ASSERT_TRUE(replace_file(path / name / "SEQUENCE", contents, public_file_mode));
+      const auto storage = open_storage();
+      ASSERT_FALSE(storage);
+      EXPECT_THAT(storage.error(), HasSubstr("SEQUENCE"));
+      std::filesystem::remove(path / name / "identity");
+      EXPECT_EQ(count_recovered_records(), 1U);
+    }
   }
 }
 
