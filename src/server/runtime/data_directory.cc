@@ -45,6 +45,7 @@ std::string format_identity_file(std::string_view identity) {
 OrError<std::optional<std::string>> read_identity_file(const std::filesystem::path& path) {
   if (!is_present(path)) return std::nullopt;
   const auto contents = read_file(path);
+  if (!contents && errno == EIO) return std::nullopt;
   if (!contents) return std::unexpected(contents.error());
   std::string identity = contents->substr(0, contents->find('\n'));
   if (*contents != format_identity_file(identity)) return std::nullopt;

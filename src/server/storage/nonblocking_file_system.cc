@@ -2,6 +2,8 @@
 
 #include <rocksdb/file_system.h>
 
+#include <fcntl.h>
+
 #include <cerrno>
 #include <filesystem>
 #include <string>
@@ -67,6 +69,33 @@ class NonblockingFile final : public rocksdb::FSRandomAccessFile {
   TableFile file_;
 };
 
+/// RocksDB's own file reports an unreadable manifest as an I/O error, which is not damage.
+class SequentialFile final : public rocksdb::FSSequentialFile {
+ public:
+  explicit SequentialFile(const std::string& path) : file_(path, O_RDONLY) {}
+
+  rocksdb::IOStatus Read(std::size_t byte_count, const rocksdb::IOOptions& /*options*/,
+                         rocksdb::Slice* result, char* scratch,
+                         rocksdb::IODebugContext* /*context*/) override {
+    *result = {};
+    return catch_io_status(
+        [&] {
+          *result = {scratch, file_.read_at(offset_, {scratch, byte_count})};
+          offset_ += result->size();
+        },
+        /*is_read=*/true);
+  }
+
+  rocksdb::IOStatus Skip(std::uint64_t byte_count) override {
+    offset_ += byte_count;
+    return rocksdb::IOStatus::OK();
+  }
+
+ private:
+  PosixFile file_;
+  std::uint64_t offset_ = 0;
+};
+
 class PacedFile final : public rocksdb::FSWritableFile {
  public:
   explicit PacedFile(const std::filesystem::path& path)
@@ -122,6 +151,12 @@ class NonblockingFileSystem final : public rocksdb::FileSystemWrapper {
                                         std::unique_ptr<rocksdb::FSRandomAccessFile>* result,
                                         rocksdb::IODebugContext* /*context*/) override {
     return catch_io_status([&] { *result = std::make_unique<NonblockingFile>(path); }, /*is_read=*/true);
+  }
+
+  rocksdb::IOStatus NewSequentialFile(const std::string& path, const rocksdb::FileOptions& /*options*/,
+                                      std::unique_ptr<rocksdb::FSSequentialFile>* result,
+                                      rocksdb::IODebugContext* /*context*/) override {
+    return catch_io_status([&] { *result = std::make_unique<SequentialFile>(path); }, /*is_read=*/true);
   }
 
   rocksdb::IOStatus NewWritableFile(const std::string& path, const rocksdb::FileOptions& /*options*/,
