@@ -7,7 +7,11 @@ namespace {
 
 /// A reader keeps the store from compacting away any row of any shard that existed when it was opened. The
 /// limit is long enough for the follower's host to reboot.
-constexpr Duration max_suspension_duration = 30min;
+constexpr Duration max_stall_duration = 30min;
+/// Replaces it while this server needs the space of deleted rows.
+constexpr Duration max_stall_duration_on_low_disk = 20s;
+/// After this time without progress, a transfer takes no slot from the other followers.
+constexpr Duration max_stall_duration_in_slot = 3s;
 
 }  // namespace
 
@@ -31,15 +35,31 @@ bool SnapshotSender::is_active(const Transfers::value_type& item) {
   return find_phase(item.first.first, item.second) == FollowerProgress::Phase::snapshot;
 }
 
+Duration SnapshotSender::get_stall_duration(const Transfer& transfer) const {
+  return environment_.context.scheduler.get_time() - transfer.progress_time;
+}
+
+// A follower with a hung disk still answers heartbeats, so its transfers stay active.
+bool SnapshotSender::has_free_slot(ServerId server) const {
+  return std::ranges::count_if(transfers_, [&](const auto& item) {
+           return is_active(item) && (item.first.first == server ||
+                                      get_stall_duration(item.second) < max_stall_duration_in_slot);
+         }) < max_snapshot_transfer_count;
+}
+
 void SnapshotSender::cancel_unneeded_transfers() {
-  const TimePoint time = environment_.context.scheduler.get_time();
-  for (auto& [key, transfer] : transfers_ | std::views::filter(is_active)) transfer.last_active_time = time;
+  const bool is_disk_low = environment_.disk_space.state != DiskState::normal;
   std::erase_if(transfers_, [&](const auto& item) {
     const auto& [key, transfer] = item;
+    // The follower acknowledges the last chunk only after it has verified and installed the whole snapshot.
+    const bool is_installing =
+        is_active(item) && transfer.is_read_complete && transfer.unacknowledged_chunks.size() <= 1;
+    const Duration timeout =
+        is_disk_low && !is_installing ? max_stall_duration_on_low_disk : max_stall_duration;
     // A follower with a full disk would occupy a transfer slot, and its reader pin deleted rows,
     // indefinitely.
     return !is_needed(key.first, transfer) || peers_.get_disk_state(key.first) == DiskState::full ||
-           time > transfer.last_active_time + max_suspension_duration;
+           get_stall_duration(transfer) > timeout;
   });
 }
 
@@ -67,15 +87,14 @@ void SnapshotSender::tick() {
 void SnapshotSender::start_transfer(const ShardReplica& replica, ServerId server) {
   const TransferKey key{server, replica.get_shard()};
   if (peers_.get_disk_state(server) == DiskState::full) return;
-  if (transfers_.contains(key) || std::ranges::count_if(transfers_, is_active) >= max_snapshot_transfer_count)
-    return;
+  if (transfers_.contains(key) || !has_free_slot(server)) return;
   environment_.context.counters.record("replication.snapshot_started");
   const std::uint64_t id = environment_.context.random();
   transfers_[key] = {.id = id,
                      .snapshot_id = id,
                      .replica = &replica,
                      .term = replica.get_term(),
-                     .last_active_time = environment_.context.scheduler.get_time()};
+                     .progress_time = environment_.context.scheduler.get_time()};
   store_.open_snapshot_reader(replica.get_shard(), [this, key, id](std::unique_ptr<SnapshotReader> reader) {
     const auto position = transfers_.find(key);
     if (position == transfers_.end() || position->second.snapshot_id != id) return;
@@ -109,6 +128,7 @@ void SnapshotSender::resume_transfer(Transfer& transfer, std::uint64_t segment_i
   transfer.id = environment_.context.random();
   transfer.first_segment_index = segment_index;
   transfer.must_seek = true;
+  transfer.progress_time = environment_.context.scheduler.get_time();
   transfer.is_read_complete = false;
   transfer.acknowledged_chunk_count = 0;
   transfer.unacknowledged_chunks.clear();
@@ -142,6 +162,7 @@ void SnapshotSender::handle_acknowledgement(ServerId server, const SnapshotAckno
          !transfer.unacknowledged_chunks.empty()) {
     transfer.unacknowledged_chunks.pop_front();
     ++transfer.acknowledged_chunk_count;
+    transfer.progress_time = environment_.context.scheduler.get_time();
   }
   if (transfer.unacknowledged_chunks.empty()) transfer.resend_time = TimePoint::max();
   read_next_chunk(position->first, transfer);

@@ -32,7 +32,7 @@ class SnapshotSender {
     bool must_seek = false;  ///< The reader is not at `first_segment_index` yet.
     const ShardReplica* replica = nullptr;
     Term term{};
-    TimePoint last_active_time;
+    TimePoint progress_time;  ///< Of the start, or of the latest acknowledgement of a new chunk.
     std::unique_ptr<SnapshotReader> reader;
     bool is_reading = false;
     bool is_read_complete = false;
@@ -47,6 +47,8 @@ class SnapshotSender {
   static std::optional<FollowerProgress::Phase> find_phase(ServerId server, const Transfer& transfer);
   static bool is_active(const Transfers::value_type& item);
   static bool is_needed(ServerId server, const Transfer& transfer);
+  [[nodiscard]] Duration get_stall_duration(const Transfer& transfer) const;
+  [[nodiscard]] bool has_free_slot(ServerId server) const;
   void cancel_unneeded_transfers();
   void start_transfer(const ShardReplica& replica, ServerId server);
   void resume_transfer(Transfer& transfer, std::uint64_t segment_index);

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/core.h>
+#include <rocksdb/convenience.h>
 #include <rocksdb/listener.h>
 
 #include <algorithm>
@@ -206,6 +207,30 @@ void RocksDatabase::adjust_compaction_readahead() {
       get_compaction_readahead_bytes(std::stoull(file_count) + ingesting_file_count_);
   if (byte_count != database_->GetDBOptions().compaction_readahead_size)
     check_status(database_->SetDBOptions({{"compaction_readahead_size", std::to_string(byte_count)}}));
+}
+
+std::uint64_t RocksDatabase::get_oldest_visible_sequence() const {
+  const std::uint64_t latest_sequence = get_sequence();
+  std::uint64_t sequence = 0;
+  check(database_->GetIntProperty(rocksdb::DB::Properties::kOldestSnapshotSequence, &sequence),
+        "RocksDB has the property kOldestSnapshotSequence");
+  return sequence == 0 ? latest_sequence : sequence;
+}
+
+void RocksDatabase::delete_erased_tables(std::string_view begin, std::string_view end) {
+  // Each scan and each ingestion has a snapshot, but only briefly.
+  constexpr int max_attempt_count = 20;
+  constexpr std::chrono::milliseconds poll_interval{10};
+  const std::uint64_t erasure_sequence = get_sequence();
+  for (int attempt_count = 1; get_oldest_visible_sequence() < erasure_sequence; ++attempt_count) {
+    if (attempt_count == max_attempt_count) return;
+    std::this_thread::sleep_for(poll_interval);
+  }
+  const rocksdb::Slice begin_key{begin};
+  const rocksdb::Slice end_key{end};
+  check_status(rocksdb::DeleteFilesInRange(database_.get(), database_->DefaultColumnFamily(), &begin_key,
+                                           &end_key,
+                                           /*include_end=*/false));
 }
 
 std::uint64_t RocksDatabase::get_live_bytes() const {

@@ -45,6 +45,12 @@ class RocksDatabase {
   void ingest_files(const std::vector<std::string>& paths);
   /// Returns a number that every ingestion raises.
   [[nodiscard]] std::uint64_t get_sequence() const { return database_->GetLatestSequenceNumber(); }
+  /// Returns the sequence number up to which a compaction can drop the values that were overwritten or
+  /// erased.
+  [[nodiscard]] std::uint64_t get_oldest_visible_sequence() const;
+  /// Deletes the tables that have only keys with begin <= key < end, which were just erased. Unlike a
+  /// compaction, that needs no space. It does nothing while a snapshot may still read them.
+  void delete_erased_tables(std::string_view begin, std::string_view end);
   /// Returns the size of the current tables, which excludes obsolete ones and the output of running
   /// compactions.
   [[nodiscard]] std::uint64_t get_live_bytes() const;

@@ -97,7 +97,7 @@ bool SpaceManager::is_compaction_useful() const {
   // Overwritten values alone should not make the disk low.
   if (state_ == DiskState::normal)
     return database_.get_live_bytes() > last_compaction_.live_bytes + (last_compaction_.live_bytes / 4);
-  if (has_room_to_compact_) return database_.get_sequence() != last_compaction_.sequence;
+  if (has_room_to_compact_) return database_.get_oldest_visible_sequence() != last_compaction_.sequence;
   // After further deletes, the result may fit nevertheless.
   return state_ == DiskState::low && database_.count_tombstones() > last_compaction_.tombstone_count;
 }
@@ -109,7 +109,7 @@ void SpaceManager::reclaim_space() {
   const Clock::time_point start_time = Clock::now();
   const std::uint64_t replaced_shard_count = replaced_shard_count_;
   const std::uint64_t tombstone_count = database_.count_tombstones();
-  const std::uint64_t sequence = database_.get_sequence();
+  const std::uint64_t sequence = database_.get_oldest_visible_sequence();
   const bool has_succeeded = database_.compact_all_tables();
   const Clock::time_point end_time = Clock::now();
   last_compaction_ = {.sequence = has_succeeded ? sequence : 0,

@@ -31,7 +31,7 @@ class SpaceManager {
   using Clock = std::chrono::steady_clock;
 
   struct FullCompaction {
-    std::uint64_t sequence = 0;         ///< Of its input, if it succeeded.
+    std::uint64_t sequence = 0;         ///< The oldest visible one at its start, if it succeeded.
     std::uint64_t tombstone_count = 0;  ///< Of its input, if it failed.
     std::uint64_t live_bytes = 0;       ///< At its end.
     Clock::time_point pause_end;        ///< Full compactions run for at most half of the time.

@@ -290,6 +290,33 @@ TEST(DurabilityTest, SuspendedSnapshotsLeaveRoomForAnotherFollower) {
   EXPECT_TRUE(cluster.run_until([&] { return cluster.is_confirmed(3); }, 60s));
 }
 
+// As tests/reproductions/stalled_follower_blocks_snapshots.py.
+TEST(DurabilityTest, StalledSnapshotsLeaveRoomForAnotherFollower) {
+  ClusterOptions options = small_chunks;
+  options.cluster_map = {.server_count = 5, .shard_count = 25, .failure_tolerance = 2};
+  ReplicatorCluster cluster{options};
+  cluster.set_load(10ms);
+  cluster.run_for(3s);
+  cluster.expect_convergence();
+  restart_with_disk(cluster, 4, {});
+  cluster.get_process(4).get_store().get_device().stall(1h);
+  cluster.run_for(10s);
+  restart_with_disk(cluster, 3, {});
+  EXPECT_TRUE(cluster.run_until([&] { return cluster.is_confirmed(3); }, 120s));
+}
+
+// As tests/reproductions/suspended_snapshot_pins_space.py.
+TEST(DurabilityTest, SuspendedSnapshotIsCancelledWhenItsSendersDiskIsLow) {
+  ReplicatorCluster cluster{small_chunks};
+  start_long_snapshot(cluster);
+  cluster.crash_server(2);
+  cluster.get_disk(0).space.state = DiskState::low;
+  cluster.run_for(30s);
+  cluster.start_server(2);
+  cluster.expect_convergence();
+  EXPECT_EQ(cluster.get_count("replication.snapshot_started"), 2);
+}
+
 TEST(DurabilityTest, SnapshotOfANewLeaderReplacesTheReceivedSegments) {
   ReplicatorCluster cluster{small_chunks};
   start_long_snapshot(cluster);
