@@ -16,6 +16,8 @@ namespace {
 constexpr Duration poll_interval = 100ms;
 /// How long a serving cluster waits for its restarted servers to be up. Copying a large store takes longer.
 constexpr Duration catch_up_timeout = 30s;
+/// Servers that have each lost other shards elect leaders well within this time.
+constexpr Duration lost_data_timeout = 10s;
 
 OrError<ClusterConfigs> create_local_cluster(const StartOptions& options) {
   const std::uint32_t server_count = options.server_count.value_or(default_server_count);
@@ -82,14 +84,14 @@ class Launcher {
 
   OrError<> start_servers(const Cluster& cluster, StartReport& report) {
     const TimePoint start_time = BootClock::now();
-    for (;; std::this_thread::sleep_for(poll_interval)) {
+    for (TimePoint intact_time = start_time;; std::this_thread::sleep_for(poll_interval)) {
       if (auto launched = launch_missing_servers(); !launched) return abandon_start(launched.error());
       report.started_server_count = static_cast<std::uint32_t>(processes_.size());
       const auto status = cluster.get_status();
       if (auto running = check_launched_servers(); !running) return abandon_start(running.error());
       if (!status) return abandon_start(status.error().message);
-      if (std::ranges::all_of(directories_,
-                              [&](const auto& item) { return status->servers[item.first].is_rebuilding; })) {
+      if (!has_lost_all_data(*status)) intact_time = BootClock::now();
+      if (BootClock::now() - intact_time >= lost_data_timeout) {
         return abandon_start(
             fmt::format("the data of every server in {} is absent or damaged; see \"Damaged data\" in "
                         "guide/operations.md",
@@ -133,6 +135,12 @@ class Launcher {
   [[nodiscard]] OrError<> abandon_start(const std::string& message) const {
     const auto stopped = stop_processes(processes_);
     return std::unexpected(stopped ? message : message + "; " + stopped.error());
+  }
+
+  [[nodiscard]] bool has_lost_all_data(const ClusterStatus& status) const {
+    return status.get_serving_shard_count() == 0 && std::ranges::all_of(directories_, [&](const auto& item) {
+             return status.servers[item.first].is_rebuilding;
+           });
   }
 
   [[nodiscard]] bool is_serving(const ClusterStatus& status) const {

@@ -45,7 +45,8 @@ class Replicator::Components {
         learner_(environment_, storage.membership_store,
                  std::bind_front(&Components::adopt_membership, this)),
         coordinator_(context, storage.store, learner_, [this] { return are_groups_settled(); }),
-        has_lost_data_(storage.is_rebuilding) {
+        has_lost_data_(storage.is_rebuilding),
+        lost_shards_(std::move(storage.lost_shards)) {
     RecoveredLogs logs = recover_raft_states(std::move(storage.recovered_journal), storage.recovered_store);
     // Later entries would join the dropped ones in the journal, and the next start would drop them too.
     for (const ShardId shard : logs.mismatched_shards) {
@@ -190,7 +191,8 @@ class Replicator::Components {
       if (ShardReplica* replica = replicas_by_shard_[index]) {
         replica->get_group().reconfigure(std::move(configuration));
       } else if (configuration.is_member(self_) || recovered_states.contains(shard)) {
-        recovered_states[shard].is_rebuilding = has_lost_data_;
+        recovered_states[shard].is_rebuilding =
+            has_lost_data_ && (!lost_shards_ || lost_shards_->contains(shard));
         replicas_.push_back(
             std::make_unique<ShardReplica>(environment_, shard, std::move(recovered_states[shard])));
         replicas_by_shard_[index] = replicas_.back().get();
@@ -406,6 +408,7 @@ class Replicator::Components {
   MembershipCoordinator coordinator_;
   /// Until the server is confirmed, it also applies to the groups of a membership that is learned later.
   bool has_lost_data_;
+  std::optional<std::set<ShardId>> lost_shards_;  ///< See Storage.
   Timer tick_timer_;
   std::uint64_t tick_count_ = 0;
   bool is_membership_current_ = false;  ///< It was verified at some time since the start.

@@ -2,6 +2,7 @@
 
 #include <memory>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "server/mesh/server_context.h"
@@ -28,6 +29,8 @@ struct Storage {
   /// The server has lost its data or discarded it as damaged, and has not been confirmed in all its shards
   /// since.
   bool is_rebuilding = false;
+  /// If it is set, a rebuilding server has lost only these shards.
+  std::optional<std::set<ShardId>> lost_shards;
 };
 
 /// Runs all Raft groups of a server on its one journal: messages, syncs, checkpoints, trimming and snapshots.

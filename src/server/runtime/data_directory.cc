@@ -1,5 +1,6 @@
 #include "server/runtime/data_directory.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
 #include <sys/file.h>
 #include <xxhash.h>
@@ -9,6 +10,7 @@
 #include <cstdio>
 #include <ctime>
 #include <ranges>
+#include <sstream>
 #include <vector>
 
 #include "common/config/files.h"
@@ -17,6 +19,7 @@
 #include "server/storage/disk_reserve.h"
 #include "server/storage/sequence_mark.h"
 #include "server/storage/storage_exception.h"
+#include "server/storage/store_salvage.h"
 
 namespace fieldlock {
 namespace {
@@ -24,6 +27,7 @@ namespace {
 constexpr const char* identity_name = "identity";
 constexpr const char* journal_name = "journal";
 constexpr const char* store_name = "store";
+constexpr const char* salvage_name = "salvage";
 constexpr const char* reserve_name = "reserve";
 constexpr const char* rebuilding_marker_name = "rebuilding";
 constexpr const char* replaced_marker_name = "replaced";
@@ -74,6 +78,11 @@ std::vector<std::filesystem::path> list_damaged_directories(const std::filesyste
 std::array<std::filesystem::path, 3> list_identified_directories(
     const std::filesystem::path& data_directory) {
   return {data_directory / journal_name, data_directory / store_name, data_directory};
+}
+
+std::string format_shards(const std::set<ShardId>& shards) {
+  return fmt::to_string(fmt::join(
+      shards | std::views::transform([](ShardId shard) { return std::to_underlying(shard); }), " "));
 }
 
 std::unexpected<OpenError> make_open_error(OpenError::Kind kind, std::string message) {
@@ -135,21 +144,43 @@ OrError<> DataDirectory::write_missing_identity_files() const {
   return {};
 }
 
-OrError<> DataDirectory::write_rebuilding_marker() const {
-  return replace_file(path_ / rebuilding_marker_name, "", public_file_mode);
+// The marker lists the lost shards in the format of an identity file. Any other contents stand for all
+// shards.
+OrError<> DataDirectory::write_rebuilding_marker(const std::optional<std::set<ShardId>>& lost_shards) const {
+  return replace_file(path_ / rebuilding_marker_name,
+                      lost_shards ? format_identity_file(format_shards(*lost_shards)) : "", public_file_mode);
+}
+
+std::optional<std::set<ShardId>> DataDirectory::read_lost_shards() const {
+  const std::optional<std::string> text =
+      read_identity_file(path_ / rebuilding_marker_name).value_or(std::nullopt);
+  if (!text) return std::nullopt;
+  std::set<ShardId> shards;
+  std::istringstream stream{*text};
+  for (unsigned number = 0; stream >> number;) shards.insert(static_cast<ShardId>(number));
+  return shards;
 }
 
 OrError<OpenedStorage> DataDirectory::open_storage(const CompletionPoster& poster,
                                                    bool is_first_start) const {
   auto storage = open_existing_files(poster, is_first_start);
-  if (!storage && storage.error().kind == OpenError::Kind::damaged) {
-    const std::string damage = fmt::format("{} is damaged: {}", path_.string(), storage.error().message);
-    if (!has_replicas_) {
-      return make_failure("{}; failure_tolerance is 0, so no other server has a copy", damage);
-    }
+  const auto is_damaged = [&] { return !storage && storage.error().kind == OpenError::Kind::damaged; };
+  const auto describe_damage = [&] {
+    return fmt::format("{} is damaged: {}", path_.string(), storage.error().message);
+  };
+  if (is_damaged() && !has_replicas_)
+    return make_failure("{}; failure_tolerance is 0, so no other server has a copy", describe_damage());
+  if (is_damaged() && is_damage_recorded(path_ / store_name)) {
+    log_warning(fmt::format("{}; copying its intact shards", describe_damage()));
+    const OrError<std::string> outcome = replace_damaged_store();
+    log_warning(outcome ? *outcome : "kept no shard: " + outcome.error());
+    if (outcome) storage = open_existing_files(poster, false);
+  }
+  if (is_damaged()) {
     const auto destination = move_damaged_files();
     if (!destination) return std::unexpected(destination.error());
-    log_warning(fmt::format("{}; moved its files to {}, starting empty", damage, destination->string()));
+    log_warning(
+        fmt::format("{}; moved its files to {}, starting empty", describe_damage(), destination->string()));
     storage = open_existing_files(poster, false);
   }
   if (!storage) return make_failure("cannot open {}: {}", path_.string(), storage.error().message);
@@ -184,7 +215,7 @@ std::expected<OpenedStorage, OpenError> DataDirectory::open_existing_files(const
     if (!journal->recovered.records.empty() || !store->recovered.empty()) {
       return make_open_error(damaged, "the identity file is missing or corrupt");
     }
-    if (!is_first_start && !is_present(path_ / rebuilding_marker_name)) {
+    if (!is_first_start && (!is_present(path_ / rebuilding_marker_name) || read_lost_shards())) {
       if (const auto marked = write_rebuilding_marker(); !marked) return make_open_error(io, marked.error());
       log_warning(fmt::format(
           "{} has no data, and the file first-start is absent; this server's shards need copies on other "
@@ -198,21 +229,56 @@ std::expected<OpenedStorage, OpenError> DataDirectory::open_existing_files(const
     return make_open_error(damaged, "the journal and the store are from different times");
   if (const auto written = write_missing_identity_files(); !written)
     return make_open_error(io, written.error());
-  return OpenedStorage{std::move(*journal), std::move(*store), is_present(path_ / rebuilding_marker_name)};
+  return OpenedStorage{std::move(*journal), std::move(*store), is_present(path_ / rebuilding_marker_name),
+                       read_lost_shards()};
+}
+
+OrError<std::filesystem::path> DataDirectory::create_damaged_directory() const {
+  std::string directory = path_ / fmt::format("{}{}-XXXXXX", damaged_prefix, std::time(nullptr));
+  if (mkdtemp(directory.data()) == nullptr) return make_file_failure("create", directory);
+  return directory;
+}
+
+OrError<std::string> DataDirectory::replace_damaged_store() const {
+  const std::filesystem::path store_path = path_ / store_name;
+  const std::filesystem::path copy_path = path_ / salvage_name;
+  const auto delete_copy = [&] {
+    std::error_code ignored;  // Opening the copy reports what remains.
+    std::filesystem::remove_all(copy_path, ignored);
+  };
+  delete_copy();
+  const absl::Cleanup cleanup{delete_copy};
+  const auto lost_shards = salvage_store(store_path, copy_path);
+  if (!lost_shards) return std::unexpected(lost_shards.error().message);
+  // An earlier rebuild may be unfinished.
+  auto all_lost_shards =
+      is_present(path_ / rebuilding_marker_name) ? read_lost_shards() : std::set<ShardId>{};
+  if (all_lost_shards) all_lost_shards->insert(lost_shards->begin(), lost_shards->end());
+  if (auto marked = write_rebuilding_marker(all_lost_shards); !marked) return std::unexpected(marked.error());
+  const auto destination = create_damaged_directory();
+  if (!destination) return std::unexpected(destination.error());
+  // A crash between two renames would leave no store.
+  if (renameat2(AT_FDCWD, copy_path.c_str(), AT_FDCWD, store_path.c_str(), RENAME_EXCHANGE) != 0)
+    return make_file_failure("replace", store_path);
+  if (rename(copy_path.c_str(), (*destination / store_name).c_str()) != 0)
+    return make_file_failure("move", copy_path);
+  if (auto synced = sync_parent_directory(store_path); !synced) return std::unexpected(synced.error());
+  return fmt::format("moved the store to {}, starting with a copy that lacks {} shards: {}",
+                     destination->string(), lost_shards->size(), format_shards(*lost_shards));
 }
 
 OrError<std::filesystem::path> DataDirectory::move_damaged_files() const {
   if (auto marked = write_rebuilding_marker(); !marked) return std::unexpected(marked.error());
-  std::string destination = path_ / fmt::format("{}{}-XXXXXX", damaged_prefix, std::time(nullptr));
-  if (mkdtemp(destination.data()) == nullptr) return make_file_failure("create", destination);
+  auto destination = create_damaged_directory();
+  if (!destination) return destination;
   // A crash between the renames leaves files that count as damaged again.
   for (const char* name : {journal_name, store_name, identity_name}) {
     const std::filesystem::path source = path_ / name;
-    if (rename(source.c_str(), (std::filesystem::path{destination} / name).c_str()) != 0 && errno != ENOENT) {
+    if (rename(source.c_str(), (*destination / name).c_str()) != 0 && errno != ENOENT) {
       return make_file_failure("move", source);
     }
   }
-  if (auto synced = sync_parent_directory(destination); !synced) return std::unexpected(synced.error());
+  if (auto synced = sync_parent_directory(*destination); !synced) return std::unexpected(synced.error());
   return destination;
 }
 

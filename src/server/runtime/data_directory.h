@@ -1,6 +1,8 @@
 #pragma once
 
 #include <filesystem>
+#include <optional>
+#include <set>
 #include <string>
 
 #include "common/config/server_config.h"
@@ -15,6 +17,7 @@ struct OpenedStorage {
   RocksStore::Opened store;
   bool is_rebuilding =
       false;  ///< The data was lost or moved away as damaged, and finish_rebuild has not followed.
+  std::optional<std::set<ShardId>> lost_shards;  ///< Of a rebuilding server that has kept its other shards.
 };
 
 /// A server's `journal/` and `store/`, and the file `identity`, which is written once both exist. Each of the
@@ -32,8 +35,8 @@ class DataDirectory {
   /// Returns whether the data exists, and no release since 0.3.0 has opened it.
   [[nodiscard]] bool is_from_earlier_release() const;
 
-  /// Moves damaged data to a `damaged-*` subdirectory and opens empty storage, unless the cluster has no
-  /// other copy. Absent data counts as lost, unless `is_first_start`.
+  /// Moves damaged data to a `damaged-*` subdirectory and opens storage with only the intact shards, unless
+  /// the cluster has no other copy. Absent data counts as lost, unless `is_first_start`.
   [[nodiscard]] OrError<OpenedStorage> open_storage(const CompletionPoster& poster,
                                                     bool is_first_start) const;
 
@@ -49,7 +52,13 @@ class DataDirectory {
   [[nodiscard]] std::expected<OpenedStorage, OpenError> open_existing_files(const CompletionPoster& poster,
                                                                             bool is_first_start) const;
   [[nodiscard]] OrError<> write_missing_identity_files() const;
-  [[nodiscard]] OrError<> write_rebuilding_marker() const;
+  /// Without `lost_shards`, all are lost.
+  [[nodiscard]] OrError<> write_rebuilding_marker(
+      const std::optional<std::set<ShardId>>& lost_shards = {}) const;
+  [[nodiscard]] std::optional<std::set<ShardId>> read_lost_shards() const;
+  [[nodiscard]] OrError<std::filesystem::path> create_damaged_directory() const;
+  /// Replaces the store with a copy of its intact shards. Returns what it did.
+  [[nodiscard]] OrError<std::string> replace_damaged_store() const;
   [[nodiscard]] OrError<std::filesystem::path> move_damaged_files() const;
 
   std::filesystem::path path_;

@@ -70,7 +70,8 @@ NodeHost::NodeHost(EventLoop& loop, const ServerConfig& config, const LoopOption
              .recovered_journal = std::move(storage_.journal.recovered),
              .recovered_store = std::move(storage_.store.recovered),
              .membership_store = &membership_writer_,
-             .is_rebuilding = storage_.is_rebuilding}),
+             .is_rebuilding = storage_.is_rebuilding,
+             .lost_shards = storage_.lost_shards}),
       acceptor_(std::move(sockets.client), transports_.front().clients, list_session_connections()) {
   Counters& counters = node_.get_counters(peer_loop);
   peer_traffic_ = {&counters.get("network.peer_frames_sent"), &counters.get("network.peer_bytes_sent")};

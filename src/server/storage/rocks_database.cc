@@ -27,17 +27,16 @@ namespace {
 
 namespace fs = std::filesystem;
 
-/// Opening reads few blocks, so without this file a server would restart into the same corrupt block forever.
-constexpr std::string_view damage_marker_name = "DAMAGED";
-
-void throw_if_failed(const fs::path& directory, const rocksdb::Status& status) {
+void throw_if_failed(const fs::path& directory, const rocksdb::Status& status, bool records_damage = true) {
   if (status.ok()) return;
   const std::string message = fmt::format("store {}: {}", directory.string(), status.ToString());
   if (!status.IsCorruption() && !status.IsPathNotFound()) {
     throw StorageException{{.kind = OpenError::Kind::io, .message = message}};
   }
-  PosixFile{directory / damage_marker_name, O_WRONLY | O_CREAT}.write_at(0, status.ToString());
-  report_storage_damage(message);
+  if (records_damage) {
+    PosixFile{directory / damage_marker_name, O_WRONLY | O_CREAT}.write_at(0, status.ToString());
+    report_storage_damage(message);
+  }
   throw StorageException{{.kind = OpenError::Kind::damaged, .message = message}};
 }
 
@@ -57,26 +56,6 @@ void check_directory(const fs::path& directory) {
   if (!fs::exists(directory / "CURRENT") && count_tables(directory) > 0) {
     throw_damage("table files exist, but the file CURRENT is missing");
   }
-}
-
-/// RocksDB takes a manifest record with a corrupt length for a torn write. Opening for writing would then
-/// delete the tables that the later records add.
-void check_manifest(const fs::path& directory, rocksdb::Options options, std::uint64_t min_sequence) {
-  if (min_sequence == 0) return;
-  // With a limit, opening reads only a few tables.
-  constexpr int max_open_file_count = 20;
-  options.max_open_files = max_open_file_count;
-  options.sst_file_manager = nullptr;
-  options.create_if_missing = false;
-  rocksdb::DB* opened_database = nullptr;
-  throw_if_failed(directory, rocksdb::DB::OpenForReadOnly(options, directory, &opened_database));
-  const std::uint64_t sequence = std::unique_ptr<rocksdb::DB> {
-    opened_database
-  } -> GetLatestSequenceNumber();
-  if (sequence >= min_sequence) return;
-  throw_if_failed(directory, rocksdb::Status::Corruption(
-                                 fmt::format("the manifest ends at sequence number {}, expected at least {}",
-                                             sequence, min_sequence)));
 }
 
 fs::path prepare_directory(const fs::path& directory) {
@@ -112,9 +91,17 @@ class BackgroundListener final : public rocksdb::EventListener {
 
 }  // namespace
 
-RocksDatabase::RocksDatabase(const fs::path& directory, rocksdb::Options options)
-    : directory_(prepare_directory(directory)), options_(std::move(options)), ingested_mark_(directory) {
-  check_manifest(directory, options_, ingested_mark_.read_sequence());
+RocksDatabase::RocksDatabase(const fs::path& directory, rocksdb::Options options, Mode mode)
+    : mode_(mode),
+      directory_(mode == Mode::normal ? prepare_directory(directory) : directory),
+      options_(std::move(options)),
+      ingested_mark_(directory) {
+  if (mode == Mode::salvage) {
+    database_ = open_read_only();
+    check_manifest(*database_);
+    return;
+  }
+  if (ingested_mark_.read_sequence() > 0) check_manifest(*open_read_only());
   options_.listeners.push_back(std::make_shared<BackgroundListener>(directory));
   // Opening can start a compaction, and the levels of the tables are not known before.
   options_.compaction_readahead_size = get_compaction_readahead_bytes(count_tables(directory));
@@ -123,6 +110,28 @@ RocksDatabase::RocksDatabase(const fs::path& directory, rocksdb::Options options
   database_.reset(database);
   fs::remove_all(directory / staging_directory_name);
   fs::create_directory(directory / staging_directory_name);
+}
+
+std::unique_ptr<rocksdb::DB> RocksDatabase::open_read_only() const {
+  // With a limit, opening reads only a few tables.
+  constexpr int max_open_file_count = 20;
+  rocksdb::Options options = options_;
+  options.max_open_files = max_open_file_count;
+  options.sst_file_manager = nullptr;
+  options.create_if_missing = false;
+  rocksdb::DB* database = nullptr;
+  check_status(rocksdb::DB::OpenForReadOnly(options, directory_, &database));
+  return std::unique_ptr<rocksdb::DB>{database};
+}
+
+// RocksDB takes a manifest record with a corrupt length for a torn write. Opening for writing would then
+// delete the tables that the later records add.
+void RocksDatabase::check_manifest(const rocksdb::DB& database) const {
+  const std::uint64_t sequence = database.GetLatestSequenceNumber();
+  const std::uint64_t min_sequence = ingested_mark_.read_sequence();
+  if (sequence >= min_sequence) return;
+  check_status(rocksdb::Status::Corruption(
+      fmt::format("the manifest ends at sequence number {}, expected at least {}", sequence, min_sequence)));
 }
 
 Store::Lookup RocksDatabase::try_get(std::string_view key, std::string& value) const {
@@ -267,7 +276,9 @@ void RocksDatabase::begin_shutdown() {
   database_->DisableManualCompaction();
 }
 
-void RocksDatabase::check_status(const rocksdb::Status& status) const { throw_if_failed(directory_, status); }
+void RocksDatabase::check_status(const rocksdb::Status& status) const {
+  throw_if_failed(directory_, status, mode_ == Mode::normal);
+}
 
 void RocksDatabase::wait_for_compaction() const {
   // RocksDB's own write stalls do not apply to ingestion.

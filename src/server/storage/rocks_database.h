@@ -16,6 +16,9 @@
 
 namespace fieldlock {
 
+/// Opening reads few blocks, so without this file a server would restart into the same corrupt block forever.
+inline constexpr std::string_view damage_marker_name = "DAMAGED";
+
 /// A RocksDB database that changes only by ingesting table files, so it uses no memtable and no WAL. Methods
 /// are thread-safe, and except for try_get they block and throw.
 class RocksDatabase {
@@ -23,7 +26,11 @@ class RocksDatabase {
   /// Returns false to end the scan.
   using PairVisitor = absl::FunctionRef<bool(std::string_view key, std::string_view value)>;
 
-  RocksDatabase(const std::filesystem::path& directory, rocksdb::Options options);
+  /// With `salvage`, the database is read-only, opens in spite of recorded damage, and only throws for
+  /// damage.
+  enum class Mode : std::uint8_t { normal, salvage };
+
+  RocksDatabase(const std::filesystem::path& directory, rocksdb::Options options, Mode mode = Mode::normal);
 
   [[nodiscard]] Store::Lookup try_get(std::string_view key, std::string& value) const;
   [[nodiscard]] std::optional<std::string> get(std::string_view key,
@@ -75,7 +82,10 @@ class RocksDatabase {
  private:
   [[nodiscard]] int count_level0_checkpoints() const;
   void adjust_compaction_readahead();
+  [[nodiscard]] std::unique_ptr<rocksdb::DB> open_read_only() const;
+  void check_manifest(const rocksdb::DB& database) const;
 
+  Mode mode_;
   std::filesystem::path directory_;
   rocksdb::Options options_;
   SequenceMark ingested_mark_;

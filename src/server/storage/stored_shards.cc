@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <future>
 #include <numeric>
+#include <tuple>
 #include <utility>
 
 #include "common/base/check.h"
@@ -90,6 +91,11 @@ void stage_changes(StagedTables& tables, Part checkpoints, KeyVisitor on_put) {
 
 RecoveredStore recover_shards(RocksDatabase& database) {
   upgrade_format_version(database);
+  return read_positions(database);
+}
+
+RecoveredStore read_positions(const RocksDatabase& database) {
+  std::ignore = read_format_version(database);
   RecoveredStore recovered;
   database.scan(position_key_prefix, format_version_key, [&](std::string_view key, std::string_view value) {
     unsigned shard_number = 0;

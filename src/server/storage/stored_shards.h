@@ -14,6 +14,9 @@ namespace fieldlock {
 /// Checks the format version, raises it to the current one, and returns the shards' positions.
 [[nodiscard]] RecoveredStore recover_shards(RocksDatabase& database);
 
+/// As recover_shards, but it does not upgrade the format version.
+[[nodiscard]] RecoveredStore read_positions(const RocksDatabase& database);
+
 /// Returns the zero position for a shard without state.
 [[nodiscard]] AppliedPosition read_position(const RocksDatabase& database, ShardId shard,
                                             const rocksdb::ReadOptions& options);

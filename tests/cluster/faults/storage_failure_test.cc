@@ -68,7 +68,7 @@ TEST_F(StorageFailureTest, AServerThatFindsDamageRebuildsItselfFromItsPeers) {
   // A scrub reads every block of every replica.
   EXPECT_THAT(cluster.run_cli({"scrub", "--quiet"}).standard_output, HasSubstr(" 0 problems"));
   require_condition("server 0 has rebuilt", [&] {
-    return cluster.read_server_log(0).contains("starting empty") &&
+    return cluster.read_server_log(0).contains((data_directory / "damaged-").string()) &&
            !fs::exists(data_directory / "rebuilding") && cluster.is_healthy();
   });
   EXPECT_EQ(cluster.get_server_pid(0), pid);

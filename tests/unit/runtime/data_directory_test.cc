@@ -1,11 +1,16 @@
 #include "server/runtime/data_directory.h"
 
+#include <fcntl.h>
 #include <gmock/gmock.h>
+
+#include <random>
 
 #include "common/config/files.h"
 #include "common/config/membership_file.h"
 #include "common/net/event_loop.h"
 #include "server/runtime/membership_writer.h"
+#include "server/storage/change_batch.h"
+#include "server/storage/posix_file.h"
 #include "support/temporary_directory.h"
 
 namespace fieldlock {
@@ -26,6 +31,41 @@ class DataDirectoryTest : public ::testing::Test {
     storage.journal.journal->append(std::move(record));
     storage.journal.journal->sync([this] { loop.stop(); });
     loop.run();
+  }
+
+  /// Returns a value of several blocks that does not compress.
+  static std::string make_value(unsigned shard_number) {
+    std::string value(20'000, '\0');
+    std::ranges::generate(value, [random = std::minstd_rand{shard_number + 1}]() mutable {
+      return static_cast<char>(random());
+    });
+    return value;
+  }
+
+  void write_shards(unsigned shard_count) {
+    std::vector<ShardCheckpoint> checkpoints;
+    for (unsigned number = 0; number < shard_count; ++number) {
+      const std::string value = make_value(number);
+      ChangeBatchBuilder builder;
+      builder.add({ChangeKind::put, "a", make_value(number + shard_count)});
+      builder.add({ChangeKind::put, "b", value});
+      builder.add({ChangeKind::put, "c", make_value(number + shard_count)});
+      checkpoints.push_back({static_cast<ShardId>(number), {1, Term{1}}, {builder.finish()}});
+    }
+    const OpenedStorage storage = open_storage().value();
+    storage.store.store->write_checkpoint(std::move(checkpoints), [this] { loop.stop(); });
+    loop.run();
+  }
+
+  /// Also writes the marker of the read that would find the damage.
+  void corrupt_shard(unsigned shard_number) const {
+    for (const auto& entry : std::filesystem::directory_iterator{path / "store"}) {
+      if (entry.path().extension() != ".sst") continue;
+      const PosixFile file{entry.path(), O_RDWR};
+      const std::size_t offset = file.read_all().find(make_value(shard_number).substr(10'000, 32));
+      if (offset != std::string::npos) file.write_at(offset, "corrupt");
+    }
+    ASSERT_TRUE(replace_file(path / "store/DAMAGED", "", public_file_mode));
   }
 
   std::size_t count_recovered_records() { return open_storage().value().journal.recovered.records.size(); }
@@ -209,6 +249,30 @@ TEST_F(DataDirectoryTest, RefusesAnOnlyCopyWithADamagedSequenceFile) {
       EXPECT_EQ(count_recovered_records(), 1U);
     }
   }
+}
+
+// As tests/reproductions/damage_in_different_shards_stops_cluster.py.
+TEST_F(DataDirectoryTest, KeepsTheJournalAndTheIntactShardsOfADamagedStore) {
+  write_record();
+  write_shards(3);
+  std::set<ShardId> lost_shards;
+  for (const unsigned shard_number : {1U, 0U}) {
+    corrupt_shard(shard_number);
+    lost_shards.insert(static_cast<ShardId>(shard_number));
+    const OpenedStorage storage = open_storage().value();
+    EXPECT_TRUE(storage.is_rebuilding);
+    EXPECT_EQ(storage.lost_shards, lost_shards);
+    EXPECT_EQ(storage.journal.recovered.records.size(), 1U);
+    EXPECT_EQ(storage.store.recovered.size(), 3 - lost_shards.size());
+    storage.store.store->get(ShardId{2}, {"b"}, [&](const std::vector<std::optional<std::string>>& values) {
+      EXPECT_TRUE(values.front() == make_value(2));
+      loop.stop();
+    });
+    loop.run();
+  }
+  EXPECT_EQ(count_damaged_directories(), 2);
+  std::filesystem::remove_all(path / "journal");
+  EXPECT_EQ(open_storage().value().lost_shards, std::nullopt);
 }
 
 }  // namespace

@@ -1,0 +1,64 @@
+#include "server/storage/store_salvage.h"
+
+#include <tuple>
+
+#include "server/storage/received_segments.h"
+#include "server/storage/rocks_store.h"
+#include "server/storage/rocks_tuning.h"
+#include "server/storage/segment_cursor.h"
+#include "server/storage/storage_exception.h"
+#include "server/storage/stored_shards.h"
+
+namespace fieldlock {
+namespace {
+
+constexpr std::size_t cache_byte_count = std::size_t{64} << 20U;
+constexpr std::size_t chunk_byte_count = std::size_t{1} << 20U;
+
+/// Copies `shard` as a snapshot does, with the same checks. Returns the staged tables of `destination`.
+std::vector<std::string> copy_shard(RocksDatabase& source, RocksDatabase& destination, ShardId shard) {
+  const auto plan = std::make_shared<SnapshotPlan>(
+      plan_snapshot(source, shard, RocksStoreOptions{}.max_snapshot_segment_bytes));
+  ReceivedSegments segments{destination, shard, 0};
+  for (std::size_t index = 0; index < plan->get_segment_count(); ++index) {
+    for (SegmentCursor cursor{plan, index}; !cursor.is_finished();)
+      segments.write_chunk(*cursor.read_chunk(chunk_byte_count));
+  }
+  return segments.move_to_staging();
+}
+
+}  // namespace
+
+bool is_damage_recorded(const std::filesystem::path& directory) {
+  std::error_code ignored;
+  return std::filesystem::exists(directory / damage_marker_name, ignored);
+}
+
+std::expected<std::set<ShardId>, OpenError> salvage_store(const std::filesystem::path& source,
+                                                          const std::filesystem::path& destination) {
+  return catch_open_error([&] {
+    RocksDatabase damaged{source, make_rocks_options(cache_byte_count, 0), RocksDatabase::Mode::salvage};
+    const RecoveredStore positions = read_positions(damaged);
+    rocksdb::Options options = make_rocks_options(cache_byte_count, 0);
+    options.disable_auto_compactions = true;
+    RocksDatabase copy{destination, options};
+    std::ignore = recover_shards(copy);
+    StagedTables tables{copy};
+    std::set<ShardId> lost_shards;
+    for (const auto& [shard, position] : positions) {
+      const auto paths = catch_open_error([&] { return copy_shard(damaged, copy, shard); });
+      if (paths) {
+        tables.adopt_files(*paths);
+        stage_position(tables, shard, position);
+      } else if (paths.error().kind == OpenError::Kind::damaged) {
+        lost_shards.insert(shard);
+      } else {
+        throw StorageException{paths.error()};
+      }
+    }
+    tables.commit();
+    return lost_shards;
+  });
+}
+
+}  // namespace fieldlock
