@@ -1,16 +1,29 @@
-# Bug: One bad block discards all of a server's shards; two such blocks stop the cluster, and three lose data
+# One bad block discarded all shards of a server
 
-State: open. Seen on commit 05c7f69. The scripts are in `tests/reproductions/`. A cause that was only read in the code is
-a suspicion, and its line numbers are those of that commit.
+Found by an independent test of the servers' recorded and suspected faults, by a model.
+One flipped bit on each of two servers, in different shards, stopped every shard. With a third, the manual's remedy kept 11 of 64 values, although each had two intact copies.
 
-## `damage_in_different_shards_stops_cluster`
+## Cause
 
-One flipped bit on each of two servers, in different shards, stops every shard for good.
+A server with any damage moved its journal and its whole store away, and counted as rebuilding in every shard.
 
-- Trigger: one flipped bit on server 0, one in another shard on server 1, and then the recommended `scrub`.
-- Observed: scrub prints `0 problems`, and then `0 of 32 shards serve`, `rebuilding after damage to their data: 0 1`, `0 of 64 xattrs are readable` after 40 s.
-  With a third bit on server 2, in a third shard, the manual's remedy gives `every shard serves: True` and `11 of 64 xattrs are readable`, though each row had two intact copies.
-- Repeated: 3 of 3; `--three` 1 of 1. Control (one damaged server): PASS.
-- Cause (read): src/server/runtime/data_directory.cc, `move_damaged_files`, discards the journal and every shard for one bad block, without asking whether
-  another server is rebuilding. Scrub reads all replicas at once, so it triggers all latent damage together. election.cc, `is_unanimous`, then lacks a quorum.
-- Found by an independent test of the servers' recorded and suspected faults, by a model that wrote none of the code.
+## Fix
+
+It now opens the damaged store read-only, and copies each shard with the code and the checks of a snapshot. It exchanges the directories atomically, and keeps its journal. The marker `rebuilding`
+lists the shards that failed, and only those count as rebuilding.
+
+## Tests
+
+`damage_in_different_shards_stops_cluster`, also with `--three`, and `DataDirectoryTest.KeepsTheJournalAndTheIntactShardsOfADamagedStore`.
+`StorageFailureTest.AServerThatFindsDamageRebuildsItselfFromItsPeers` now looks for the moved files in the log, instead of "starting empty".
+
+## Cost
+
+The server is down while it copies its store. Its time was not measured on a large one.
+
+## Other options, and what remains
+
+Erasing only the damaged shard in place would leave the bad block for the next compaction to find.
+
+A scrub that finds damage on several servers still restarts them together, so their shards pause until the copies are made. Damage to the journal, the manifest or a block of the shards'
+positions still loses every shard of that server.

@@ -1,13 +1,21 @@
-# Bug: damaged sequence file hides loss
+# A damaged `SEQUENCE` hid a loss
 
-A SEQUENCE file with a wrong checksum counts as 0, so a sole copy silently loses synced changes.
+Found by an independent test, by a model.
+On a sole server with a flipped bit in `journal/SEQUENCE` and a zeroed end of the journal, 100 of 200 acknowledged files were gone without an error.
 
-State: open. Found by an independent test, by a model. Script: `tests/reproductions/damaged_sequence_file_hides_loss.py`.
-A cause that was only read in the code is a suspicion.
+## Cause
 
-- Observed: `100 of 200 acknowledged files give ENOENT; the log mentions damage: False`. Scrub reports `0 problems`.
-- Repeated: 4 of 4. Control (`SEQUENCE` is intact): PASS, the server exits with `the synced records 168 to 268 are corrupt or missing`.
-- Cause (confirmed by the control): src/server/storage/sequence_mark.cc, `read_sequence`, returns 0 for a wrong checksum and for a short or absent file.
-  `SegmentDirectory::recover` then takes any missing end of the journal for a torn write.
-- Same mistake: the store's mark (rocks_database.cc:116). With a damaged mark and a truncated manifest the server starts, but two attempts lost nothing:
-  once the journal still had the records, and once a missing table was detected.
+A corrupt, short or absent file counted as 0, so any missing end passed for a torn write.
+
+## Fix
+
+Opening a journal or a store leaves an intact and synced file. Without replicas, a file that is not intact at the next start is damage. Earlier releases did not sync it, so the rule applies only to a
+directory that has `identity`; deleting that file accepts the risk.
+
+## Tests
+
+`damaged_sequence_file_hides_loss`, `DataDirectoryTest.RefusesAnOnlyCopyWithADamagedSequenceFile`.
+
+## Cost
+
+With tolerance 0, damage to that file alone needs the operator.

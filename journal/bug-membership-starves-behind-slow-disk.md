@@ -11,15 +11,17 @@ The learning phase needed every learner of every group to have been caught up wi
 
 A learner must be confirmed, respond, and hold the log as of the configuration. Only a majority of the target voters must keep up, so that the joint phase
 does not stall commits, and a lag of at most `max_unacknowledged_bytes` counts as keeping up.
+While that majority lags, `CatchUpThrottle` allows one byte of proposals for each two that it acknowledges.
 
 ## Tests
 
-`membership_starves_behind_slow_disk`, `MembershipTest.ChangeCompletesBehindALearnerThatNeverCatchesUp`, and seed 42742.
+`membership_starves_behind_slow_disk`, `MembershipTest.ChangeCompletesBehindALearnerThatNeverCatchesUp` and `WritesSlowDownForLearnersThatTheTargetQuorumNeeds`, and seed 42742.
 
 ## Cost
 
-A change can complete while a new server lags. If another server fails then, commits wait for it, as for any slow follower.
+A change can complete while a new server lags. If another server fails then, commits wait for it, as for any slow follower. A throttled write waits up to 0.5 s for each commit.
 
 ## Other options, and what remains
 
-A learner that a target quorum needs, and that is always slower than the writers, still holds up the change. Only delaying proposals would end that.
+Holding back all proposals until the learner has caught up would stop a shard for as long as that takes, and for good behind a hung disk. The throttle has a floor
+for that reason, so a learner that cannot take two entries a second of each shard still holds up the change.

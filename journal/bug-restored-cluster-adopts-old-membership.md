@@ -1,16 +1,21 @@
-# Bug: restored cluster adopts old membership
+# A restored cluster adopted the old cluster's membership
 
-A cluster that was created for a restore takes the `membership` file of the backup's cluster for its own.
+Found by an independent test of the operator's tools, by a model.
+One server of a restored cluster started beside the old cluster's `membership` file. All servers adopted it, and no shard served again.
 
-State: open. Found by an independent test of the operator's tools, by a model. Script: `tests/reproductions/restored_cluster_adopts_old_membership.py`.
-A cause that was only read in the code is a suspicion.
+## Cause
 
-- Trigger: the new cluster has the backup's `--name-hash-seed`, as maintenance.md advises. One of its servers starts on a host of the old cluster, with the new `server.toml`
-  and without `data/`. The old `membership` file lies beside `server.toml`, outside `data/`, and is still there.
-- Observed: no warning. The other servers adopt the foreign membership, and write it to their own files:
-  `writable files of 64, every 2 s: 0 0 0 0 0 0 0 0`; servers 1 and 2 are `removed`, `0 of 32 shards serve`, `Recovery is waiting for these servers: 3 4`, which never existed here.
-  It is the same after that server has returned to its own directory and all have restarted.
-- With an old cluster that had shrunk to one server (1 probe), the reused host's server aborted instead: `raft_group.cc:70: invariant violated: a term has one leader`.
-- Repeated: 2 of 2. Control (a random seed; the server exits with "belongs to another cluster"): PASS.
-- Cause (read; the control confirms it): src/common/config/membership_file.cc ties the file to its cluster only by a checksum that is seeded with `name_hash_seed`,
-  and not by `cluster.id`. Peers then accept any valid membership with a higher version (`MembershipLearner::learn_membership`).
+Only a checksum with the name hash seed tied the file to its cluster, and a restored cluster has the backup's seed.
+
+## Fix
+
+The checksum also covers the cluster id. A file of an earlier release counts only beside data that no later release has opened, and is then rewritten. Otherwise the server ignores it with a
+warning, which is safe because it has the copy in `data/`, or is rebuilding.
+
+## Tests
+
+`restored_cluster_adopts_old_membership`, `DataDirectoryTest.TakesNoMembershipOfAnotherClusterWithTheSameSeed`.
+
+## Cost
+
+Release 0.2.0 refuses a `membership` file that 0.3.0 has written.

@@ -1,39 +1,23 @@
-# Bug: A stalled snapshot blocks all others, and pins deleted data
+# A stalled snapshot blocked all others, and pinned deleted rows
 
-State: open. Seen on commit 05c7f69. The scripts are in `tests/reproductions/`. A cause that was only read in the code is
-a suspicion, and its line numbers are those of that commit.
+Found by an independent test of replication, disks and membership, by a model.
 
-## `stalled_follower_blocks_snapshots`
+- `stalled_follower_blocks_snapshots`: a server with a hung disk took all transfer slots, so its replacement never caught up.
+- `suspended_snapshot_pins_space`: after a server crashed during its catch-up, deleting every file freed no space on the others.
 
-A server whose disk hangs while it catches up takes all snapshot slots, so its replacement never catches up.
+## Cause
 
-- Trigger: one fault. The disk of a server hangs while it catches up (here: an empty disk, then `fsfreeze`). The operator
-  replaces that server.
-- Observed: the new server 3 has a healthy disk and a few kilobytes to copy, but stays `catching_up`:
-  `not ok: the replacement is incomplete after 40 s`; `after SIGKILL of server 2, it completes in 7.7 s`.
-  Status only says "It needs each new server to be up". Meanwhile the cluster runs on 2 copies, and tolerates no failure.
-- Repeated: 3 of 3. Control (the disk does not hang): PASS, 2 of 2.
-- Cause (read in the code; the completion after the kill fits it): src/server/replication/snapshot_sender.cc:70 allows 4
-  active transfers for each leader, shared by all followers. The stalled follower still answers heartbeats, which need no
-  sync, so its transfers stay active. Line 41 cancels a transfer only for a full disk or a silent follower; nothing
-  times out one that makes no progress. Its chunks are resent for ever, and no other follower gets a slot.
-- Same mistake (not run): with f >= 2, any wiped or rebuilding server waits behind the stalled one. A slow disk or link
-  delays the others by its whole catch-up.
-- Found by an independent test of replication, disks and membership, by a model that wrote none of the code.
+A transfer was active while its follower answered heartbeats, whatever its progress. A suspended one kept its RocksDB snapshot for 30 minutes, also on a low disk.
 
-## `suspended_snapshot_pins_space`
+## Fix
 
-After a server crashes during its catch-up, deletes free no space on the others, and ENOSPC persists.
+Transfers are timed from their last acknowledged chunk. After 3 s without one they take no slot from other followers, and on a low disk they are cancelled after 20 s, unless the follower has every
+chunk and is installing. A full compaction is also repeated once a snapshot that held back its predecessor is released.
 
-- Trigger: the disks are low, and one server crashes while it catches up (f = 1, one fault). The user deletes all files.
-- Observed: `1969 files; a create returns ENOSPC; tables in MiB: 123 123 31`, then
-  `51 s after the last unlink: Totals(file_count=0, ...); tables in MiB: 123 123 31`;
-  `not ok: after all files were deleted, a create returned ENOSPC`.
-- Repeated: 3 of 3. Control (the same server is down, with no snapshot in progress): PASS, 2 of 2.
-- Cause (read in the code; the control fits it): src/server/replication/snapshot_sender.cc:10 and 41 keep the reader of a
-  suspended transfer for 30 minutes. Its RocksDB snapshot pins every row of every shard, so the leaders' compactions
-  free nothing. The transfer is cancelled if the FOLLOWER's disk is full, but not if the leader's own disk is low. The
-  other way out, 128 MiB of commits, is unlikely while growth is refused. The script waited 50 s, not the 30 minutes.
-- Same mistake (not run): the transfer to a follower with a hung disk stays active, and pins the rows with no time limit
-  (see stalled_follower_blocks_snapshots).
-- Found by an independent test of replication, disks and membership, by a model that wrote none of the code.
+## Tests
+
+Both scripts, `DurabilityTest.StalledSnapshotsLeaveRoomForAnotherFollower` and `SuspendedSnapshotIsCancelledWhenItsSendersDiskIsLow`.
+
+## Cost
+
+A leader can hold four transfers for each stalled follower. While its disk is low, a follower that is away for over 20 s starts those shards again.
