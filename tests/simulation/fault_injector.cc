@@ -151,7 +151,18 @@ void FaultInjector::replace_disk() {
   const auto backup = backups_.find(server.get_id());
   const bool is_rolled_back = backup != backups_.end() && random_.draw_percent(75);
   record(is_rolled_back ? "disk_rolled_back" : "disk_wiped");
-  server.get_disk() = is_rolled_back ? backup->second : SimulatedDisk{};
+  if (is_rolled_back && targets_.has_mixed_images) {
+    record("disk_images_mixed");
+    server.get_disk().restore_parts(backup->second, random_.draw_seed());
+    // Until its next checkpoint, the server has its new entries only in that journal.
+    world_.schedule(random_.draw_duration(2s, 6s), [this, &server] {
+      if (!is_active_) return;
+      server.crash(true);
+      restart_later(server);
+    });
+  } else {
+    server.get_disk() = is_rolled_back ? backup->second : SimulatedDisk{};
+  }
   restart_later(server);
 }
 

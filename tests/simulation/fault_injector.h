@@ -11,6 +11,7 @@ struct FaultTargets {
   std::vector<ServerProcess*> servers;
   std::vector<ClientProcess*> clients;
   std::uint32_t failure_tolerance = 0;
+  bool has_mixed_images = false;  ///< See SimulationOptions.
 };
 
 /// Injects a mix of faults that the seed selects, within the assumptions of the promises.

@@ -118,6 +118,8 @@ int run_command(int argument_count, char** arguments) {
   app.add_flag("--no-faults", is_fault_free, "Run the same workloads without faults");
   app.add_flag("--small-result-limits", simulation.has_small_result_limits,
                "Expire and evict stored results within seconds");
+  app.add_flag("--mixed-images", simulation.has_mixed_images,
+               "Roll journals, stores and memberships back separately");
   CLI11_PARSE(app, argument_count, arguments);
   if (sizes->count() != 0) return print_traffic(server_counts, traffic);
   simulation.has_faults = !is_fault_free;

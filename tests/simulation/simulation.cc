@@ -55,7 +55,7 @@ class Simulation {
                         has_file_locks ? get_pointers(clients_) : std::vector<ClientProcess*>{});
     injector_.emplace(world_, random_.draw_seed(),
                       FaultTargets{network_, *workload_, get_pointers(servers_), get_pointers(clients_),
-                                   map.failure_tolerance});
+                                   map.failure_tolerance, options.has_mixed_images});
     changer_.emplace(world_, random_.draw_seed(), get_pointers(servers_), map.failure_tolerance);
   }
 

@@ -15,6 +15,8 @@ struct SimulationOptions {
   bool has_faults = true;
   /// Shards erase results within seconds. A call may report that only if can_result_expire holds.
   bool has_small_result_limits = false;
+  /// A disk that is rolled back gets its journal, its store and its membership from different instants.
+  bool has_mixed_images = false;
 };
 
 struct SimulationResult {

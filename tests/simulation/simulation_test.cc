@@ -87,6 +87,12 @@ TEST(Simulation, PromisesHoldWithSmallResultLimits) {
                            "results.remote_lookup", "results.sources_expired", "client.expired_result"});
 }
 
+TEST(Simulation, PromisesHoldWithMixedImages) {
+  const CampaignResult result = run_seeds(3001, 3150, {.has_mixed_images = true});
+  expect_no_failure(result);
+  expect_counters(result, {"fault.disk_images_mixed"});
+}
+
 TEST(Simulation, OnlyAnExceededLimitExplainsAnExpiredResult) {
   const Mutation mutation{.sequence = 10, .epoch = 20};
   EXPECT_FALSE(can_result_expire({}, mutation, 200, 1000, 20));

@@ -7,11 +7,12 @@ namespace {
 
 class MembershipTest : public testing::Test {
  protected:
-  void start_cluster(std::uint32_t server_count, std::size_t spare_server_count) {
-    cluster_ = std::make_unique<ReplicatorCluster>(
-        ClusterOptions{.cluster_map = {server_count, 16, get_max_failure_tolerance(server_count)},
-                       .replication = {.checkpoint_bytes = 4000, .checkpoint_interval = 1s},
-                       .spare_server_count = spare_server_count});
+  void start_cluster(std::uint32_t server_count, std::size_t spare_server_count,
+                     const PipelineOptions& pipeline = {}) {
+    cluster_ = std::make_unique<ReplicatorCluster>(ClusterOptions{
+        .cluster_map = {server_count, 16, get_max_failure_tolerance(server_count)},
+        .replication = {.checkpoint_bytes = 4000, .checkpoint_interval = 1s, .pipeline = pipeline},
+        .spare_server_count = spare_server_count});
     cluster_->set_load(50ms, 4);
     ASSERT_TRUE(cluster_->run_until_balanced(10s));
     cluster_->run_for(3s);
@@ -187,6 +188,20 @@ TEST_F(MembershipTest, SoleVoterLetsItsPromisesExpireAfterARestart) {
   get_cluster().run_for(RaftTiming::from_lease(get_map().lease_duration).promise_duration);
   EXPECT_FALSE(get_cluster().find_lease_holder(0));
   expect_commit();
+}
+
+TEST_F(MembershipTest, WritesSlowDownForLearnersThatTheTargetQuorumNeeds) {
+  start_cluster(1, 2, {.max_message_bytes = 1000, .max_unacknowledged_bytes = 8000});
+  get_cluster().set_load(2ms, 2);
+  for (const std::size_t server : {1, 2})
+    get_cluster().get_process(server).get_journal().get_device().get_options() = {200ms, 220ms};
+  begin_change({.added_servers = {{}, {}}});
+  for (int count = 0; count < 60 && get_map().membership.phase == MembershipPhase::learning; ++count) {
+    const std::size_t entry_count = get_cluster().get_committed_entry_count(0);
+    get_cluster().run_for(1s);
+    EXPECT_GT(get_cluster().get_committed_entry_count(0), entry_count);
+  }
+  EXPECT_NE(get_map().membership.phase, MembershipPhase::learning);
 }
 
 }  // namespace

@@ -128,7 +128,24 @@ const FollowerProgress* Leader::find_follower(ServerId server) const {
 
 LogIndex Leader::get_proposal_limit() const {
   if (transfer_target_ || context_.host.get_backlog() != Backlog::none) return 0;
-  return state_.commit_index + context_.pipeline.max_in_flight_entry_count;
+  const LogIndex limit = state_.commit_index + context_.pipeline.max_in_flight_entry_count;
+  return std::min(limit, throttle_.find_proposal_limit(state_.log, get_time()).value_or(limit));
+}
+
+std::optional<LogIndex> Leader::find_target_match_index() const {
+  const std::vector<ServerId>& voters = state_.configuration.target_voters;
+  std::vector<LogIndex> indexes;
+  for (const ServerId voter : voters) {
+    if (voter == state_.self) {
+      indexes.push_back(state_.log.get_last_index());
+    } else if (const FollowerProgress& follower = *find_follower(voter);
+               follower.is_confirmed && is_responsive(follower)) {
+      indexes.push_back(follower.match_index);
+    }
+  }
+  if (indexes.size() <= voters.size() / 2) return std::nullopt;
+  std::ranges::sort(indexes, std::greater{});
+  return indexes[voters.size() / 2];
 }
 
 TimePoint Leader::get_quorum_contact_time() const {
@@ -166,6 +183,7 @@ bool Leader::is_caught_up(ServerId server) const {
 void Leader::propose(SharedBytes payload) {
   check(state_.voted_for == state_.self && state_.is_confirmed, "a leader is confirmed and has its own vote");
   context_.ranking.record_proposal(payload->size());
+  throttle_.record_proposal(get_time());
   state_.append_entry({state_.term, std::move(payload)}, context_.host);
   if (is_eager_) context_.host.request_sync();
 }
@@ -259,6 +277,9 @@ void Leader::send_heartbeats() {
     transfer_target_.reset();
     context_.counters.record("raft.transfer_abandoned");
   }
+  // Half of what is_keeping_up allows leaves room for the proposals until the next heartbeat.
+  throttle_.update(state_.log, find_target_match_index(), context_.pipeline.max_unacknowledged_bytes / 2,
+                   get_time());
   state_.replicated_index = state_.commit_index;
   for (const FollowerProgress& follower : followers_)
     state_.replicated_index = std::min(state_.replicated_index, follower.match_index);

@@ -3,6 +3,7 @@
 #include <optional>
 #include <vector>
 
+#include "server/replication/raft/catch_up_throttle.h"
 #include "server/replication/raft/election.h"
 #include "server/replication/raft/follower_progress.h"
 #include "server/replication/raft/raft_host.h"
@@ -75,6 +76,8 @@ class Leader {  // NOLINT(cppcoreguidelines-special-member-functions)
   template <class Value>
   [[nodiscard]] std::optional<Value> find_quorum_value(Value own_value,
                                                        Value FollowerProgress::* field) const;
+  /// Returns the index that a confirmed and responsive majority of the target voters holds.
+  [[nodiscard]] std::optional<LogIndex> find_target_match_index() const;
   /// Makes `followers_` match the configuration.
   void update_followers();
   void select_eager_followers();
@@ -107,6 +110,7 @@ class Leader {  // NOLINT(cppcoreguidelines-special-member-functions)
   LogIndex heartbeat_commit_index_ = 0;  ///< The commit index at the latest heartbeat.
   LogIndex caught_up_index_ = 0;         ///< The commit index at the heartbeat before that.
   CommitWatch watch_;
+  CatchUpThrottle throttle_;
   std::optional<ServerId> transfer_target_;
   TimePoint transfer_deadline_;
   TimePoint next_transfer_time_;
