@@ -44,7 +44,15 @@ rocksdb::IOStatus catch_io_status(Function function, bool is_read = false) {
 
 class NonblockingFile final : public rocksdb::FSRandomAccessFile {
  public:
-  explicit NonblockingFile(const std::string& path) : file_(path) {}
+  NonblockingFile(const std::string& path, bool has_exact_reads)
+      : file_(path), has_exact_reads_(has_exact_reads) {}
+
+  rocksdb::IOStatus Prefetch(std::uint64_t offset, std::size_t byte_count, const rocksdb::IOOptions& options,
+                             rocksdb::IODebugContext* context) override {
+    if (!has_exact_reads_) return FSRandomAccessFile::Prefetch(offset, byte_count, options, context);
+    file_.prefetch_bytes(offset, byte_count);
+    return rocksdb::IOStatus::OK();
+  }
 
   rocksdb::IOStatus Read(std::uint64_t offset, std::size_t byte_count, const rocksdb::IOOptions& /*options*/,
                          rocksdb::Slice* result, char* scratch,
@@ -67,6 +75,7 @@ class NonblockingFile final : public rocksdb::FSRandomAccessFile {
 
  private:
   TableFile file_;
+  bool has_exact_reads_;
 };
 
 /// RocksDB's own file reports an unreadable manifest as an I/O error, which is not damage.
@@ -143,14 +152,16 @@ class PacedFile final : public rocksdb::FSWritableFile {
 
 class NonblockingFileSystem final : public rocksdb::FileSystemWrapper {
  public:
-  NonblockingFileSystem() : FileSystemWrapper(rocksdb::FileSystem::Default()) {}
+  explicit NonblockingFileSystem(bool has_exact_reads)
+      : FileSystemWrapper(rocksdb::FileSystem::Default()), has_exact_reads_(has_exact_reads) {}
 
   [[nodiscard]] const char* Name() const override { return "NonblockingFileSystem"; }
 
   rocksdb::IOStatus NewRandomAccessFile(const std::string& path, const rocksdb::FileOptions& /*options*/,
                                         std::unique_ptr<rocksdb::FSRandomAccessFile>* result,
                                         rocksdb::IODebugContext* /*context*/) override {
-    return catch_io_status([&] { *result = std::make_unique<NonblockingFile>(path); }, /*is_read=*/true);
+    return catch_io_status([&] { *result = std::make_unique<NonblockingFile>(path, has_exact_reads_); },
+                           /*is_read=*/true);
   }
 
   rocksdb::IOStatus NewSequentialFile(const std::string& path, const rocksdb::FileOptions& /*options*/,
@@ -194,6 +205,9 @@ class NonblockingFileSystem final : public rocksdb::FileSystemWrapper {
     delete_page_checksums(path);
     return FileSystemWrapper::DeleteFile(path, options, context);
   }
+
+ private:
+  bool has_exact_reads_;
 };
 
 }  // namespace
@@ -204,8 +218,8 @@ NonblockingReadScope::NonblockingReadScope() { current_scope = this; }
 
 NonblockingReadScope::~NonblockingReadScope() { current_scope = nullptr; }
 
-std::shared_ptr<rocksdb::FileSystem> make_nonblocking_file_system() {
-  return std::make_shared<NonblockingFileSystem>();
+std::shared_ptr<rocksdb::FileSystem> make_nonblocking_file_system(bool has_exact_reads) {
+  return std::make_shared<NonblockingFileSystem>(has_exact_reads);
 }
 
 }  // namespace fieldlock

@@ -35,7 +35,8 @@ class NonblockingReadScope {
 };
 
 /// Returns RocksDB's default file system, with random reads that obey NonblockingReadScope, and with paced
-/// writes.
-[[nodiscard]] std::shared_ptr<rocksdb::FileSystem> make_nonblocking_file_system();
+/// writes. With `has_exact_reads`, the kernel reads ahead instead of RocksDB, so that a corrupt page fails
+/// only the reads that need it.
+[[nodiscard]] std::shared_ptr<rocksdb::FileSystem> make_nonblocking_file_system(bool has_exact_reads = false);
 
 }  // namespace fieldlock

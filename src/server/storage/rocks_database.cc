@@ -97,6 +97,9 @@ RocksDatabase::RocksDatabase(const fs::path& directory, rocksdb::Options options
       options_(std::move(options)),
       ingested_mark_(directory) {
   if (mode == Mode::salvage) {
+    static const std::unique_ptr<rocksdb::Env> environment =
+        rocksdb::NewCompositeEnv(make_nonblocking_file_system(/*has_exact_reads=*/true));
+    options_.env = environment.get();
     database_ = open_read_only();
     check_manifest(*database_);
     return;
@@ -155,6 +158,7 @@ std::optional<std::string> RocksDatabase::get(std::string_view key,
 void RocksDatabase::scan(std::string_view begin, std::string_view end, PairVisitor visit,
                          rocksdb::ReadOptions options) const {
   if (begin >= end) return;
+  if (mode_ == Mode::salvage) options.readahead_size = 0;
   const auto own_snapshot = options.snapshot == nullptr ? take_snapshot() : nullptr;
   if (own_snapshot) options.snapshot = own_snapshot.get();
   check_status(scan_range(*database_, std::move(options), begin, end, visit));
@@ -165,6 +169,7 @@ void RocksDatabase::verify_pair_count(std::string_view begin, std::string_view e
                                       std::uint64_t expected_count, rocksdb::ReadOptions options) const {
   const rocksdb::Slice lower_bound{begin};
   const rocksdb::Slice upper_bound{end};
+  if (mode_ == Mode::salvage) options.readahead_size = 0;
   options.iterate_lower_bound = &lower_bound;
   options.iterate_upper_bound = &upper_bound;
   const std::unique_ptr<rocksdb::Iterator> pairs{database_->NewIterator(options)};

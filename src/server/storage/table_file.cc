@@ -42,6 +42,11 @@ TableFile::TableFile(const std::filesystem::path& path)
   ::posix_fadvise(file_.get_descriptor(), 0, 0, POSIX_FADV_RANDOM);
 }
 
+void TableFile::prefetch_bytes(std::uint64_t offset, std::size_t byte_count) const {
+  ::posix_fadvise(file_.get_descriptor(), static_cast<off_t>(offset), static_cast<off_t>(byte_count),
+                  POSIX_FADV_WILLNEED);
+}
+
 PageChecksums TableFile::open_checksums() const {
   const std::optional<TableMetadata> metadata = read_table_metadata(file_);
   if (!metadata) throw_damage("corrupt table metadata");

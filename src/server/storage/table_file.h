@@ -26,6 +26,8 @@ class TableFile {
   [[nodiscard]] std::size_t read_at(std::uint64_t offset, std::span<char> buffer) const;
   /// Returns whether the page cache had intact data for all of `buffer`. Never blocks or throws.
   [[nodiscard]] bool try_read_at(std::uint64_t offset, std::span<char> buffer) const;
+  /// Lets the kernel read the bytes into the page cache.
+  void prefetch_bytes(std::uint64_t offset, std::size_t byte_count) const;
 
  private:
   [[nodiscard]] PageChecksums open_checksums() const;
