@@ -43,7 +43,7 @@ class ReceivedSegments {
   std::map<std::size_t, TableWriter> partial_segments_;  ///< By index.
 };
 
-/// Deletes the segments that were received over a day ago.
+/// Creates the directory of the segments, and deletes those that were received over a day ago.
 void delete_abandoned_segments(const RocksDatabase& database);
 
 }  // namespace fieldlock

@@ -43,6 +43,7 @@ std::expected<std::set<ShardId>, OpenError> salvage_store(const std::filesystem:
     options.disable_auto_compactions = true;
     RocksDatabase copy{destination, options};
     std::ignore = recover_shards(copy);
+    delete_abandoned_segments(copy);
     StagedTables tables{copy};
     std::set<ShardId> lost_shards;
     for (const auto& [shard, position] : positions) {
