@@ -26,7 +26,8 @@ The server is down while it copies its store. Its time was not measured on a lar
 Erasing only the damaged shard in place would leave the bad block for the next compaction to find.
 
 The first attempt kept no shard: RocksDB reads the last 512 KiB of a table when it opens it, and one wrong page checksum failed that whole read. The copy now leaves all
-readahead to the kernel. A neighboring shard can still be lost with the damaged one, because a scan ends in the first block after its range.
+readahead to the kernel. A neighboring shard can still be lost with the damaged one, because they share a block or a page, or its scan ends there.
+The script chose its shards at random, and a run with `--three` lost one shard on two servers, probably for that reason. It now chooses distant ones.
 
 A scrub that finds damage on several servers still restarts them together, so their shards pause until the copies are made. Damage to the journal, the manifest or a block of the shards'
 positions still loses every shard of that server.

@@ -9,9 +9,9 @@ The learning phase needed every learner of every group to have been caught up wi
 
 ## Fix
 
-A learner must be confirmed, respond, and hold the log as of the configuration. Only a majority of the target voters must keep up, so that the joint phase
+A learner must be confirmed, and respond. Only a majority of the target voters must keep up, so that the joint phase
 does not stall commits, and a lag of at most `max_unacknowledged_bytes` counts as keeping up.
-While that majority lags, `CatchUpThrottle` allows one byte of proposals for each two that it acknowledges.
+While that majority or an unconfirmed learner lags, `CatchUpThrottle` allows one byte of proposals for each two that it acknowledges.
 
 ## Tests
 
@@ -22,6 +22,9 @@ While that majority lags, `CatchUpThrottle` allows one byte of proposals for eac
 A change can complete while a new server lags. If another server fails then, commits wait for it, as for any slow follower. A throttled write waits up to 0.5 s for each commit.
 
 ## Other options, and what remains
+
+The first fix also required the log as of the configuration from each learner, and did not slow the writes for it. The script passed after 45 s, and then failed on a loaded host with the
+learner confirmed. The likely cause is a change of leader, which moves that index to the end of the log.
 
 Holding back all proposals until the learner has caught up would stop a shard for as long as that takes, and for good behind a hung disk. The throttle has a floor
 for that reason, so a learner that cannot take two entries a second of each shard still holds up the change.

@@ -8,7 +8,6 @@ Expected: within 40 s, all 64 xattrs can be read.
 With --control, only server 0 is damaged. With --three, server 2 is damaged too, in a third shard, and the manual's
 remedy (delete data/rebuilding) is applied if the cluster does not serve.
 """
-import json
 import os
 import subprocess
 import sys
@@ -39,9 +38,8 @@ def damage_different_shards(deployment):
         values = {inode: os.urandom(60000) for inode in create_probe_files(client)}
         for inode, value in values.items():
             client.setxattr(inode, "user.value", value)
-    # Inodes that different servers lead are on different shards.
-    inodes = {json.loads(deployment.run_cli("locate", "--json", "--uid", 0, f"/d{index}/f").stdout)["server"]: inode
-              for index, inode in enumerate(values)}
+    # An inode number begins with its shard. Adjacent shards can share a block, which would damage two copies of one.
+    inodes = sorted(values)[10::21]
     time.sleep(13)
     deployment.stop_servers()
     for server_id in range(1 if "--control" in sys.argv else 3 if "--three" in sys.argv else 2):

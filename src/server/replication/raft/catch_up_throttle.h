@@ -7,11 +7,11 @@
 
 namespace fieldlock {
 
-/// Slows a leader's proposals while the future quorum of a change of membership lags, so that it catches up
-/// even if the writers are faster. Each two bytes that the quorum acknowledges allow one.
+/// Slows a leader's proposals while a change of membership waits for lagging servers, so that they catch up
+/// even if the writers are faster. Each two bytes that they acknowledge allow one.
 class CatchUpThrottle {
  public:
-  /// `match_index` is that of the future quorum, if there is one. A lag of `min_lag_bytes` is never
+  /// `match_index` is that of those servers, if there are any. A lag of `min_lag_bytes` is never
   /// throttled.
   void update(const RaftLog& log, std::optional<LogIndex> match_index, std::size_t min_lag_bytes,
               TimePoint time) {
@@ -45,7 +45,7 @@ class CatchUpThrottle {
  private:
   /// Bounds the delay of a write.
   static constexpr Duration max_proposal_interval = 500ms;
-  /// A quorum that makes no progress for this long would not catch up anyway.
+  /// A server that makes no progress for this long would not catch up anyway.
   static constexpr Duration max_stall_duration = 20s;
 
   std::optional<LogIndex> match_index_;

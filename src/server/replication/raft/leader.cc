@@ -97,19 +97,19 @@ void Leader::reconfigure(RaftConfiguration configuration) {
 
 bool Leader::is_configuration_settled() const {
   const RaftConfiguration& configuration = state_.configuration;
-  const auto has_configuration = [&](ServerId server) {
-    if (server == state_.self) return state_.log.get_durable_index() >= configuration_index_;
+  const auto is_ready = [&](ServerId server) {
     const FollowerProgress& follower = *find_follower(server);
     return follower.is_confirmed && follower.phase != Phase::snapshot && is_responsive(follower) &&
-           follower.match_index >= configuration_index_ &&
            follower.configuration_version >= configuration.version;
   };
   const auto can_commit = [&](ServerId server) {
-    return has_configuration(server) && (server == state_.self || is_keeping_up(*find_follower(server)));
+    if (server == state_.self) return state_.log.get_durable_index() >= configuration_index_;
+    const FollowerProgress& follower = *find_follower(server);
+    return is_ready(server) && follower.match_index >= configuration_index_ && is_keeping_up(follower);
   };
   // The joint phase cannot be amended, so it begins only if its quorums can commit.
   return is_established_ && configuration.has_quorum(can_commit) &&
-         std::ranges::all_of(configuration.learners, has_configuration) &&
+         std::ranges::all_of(configuration.learners, is_ready) &&
          (configuration.target_voters.empty() ||
           RaftConfiguration::has_majority(configuration.target_voters, can_commit));
 }
@@ -132,7 +132,7 @@ LogIndex Leader::get_proposal_limit() const {
   return std::min(limit, throttle_.find_proposal_limit(state_.log, get_time()).value_or(limit));
 }
 
-std::optional<LogIndex> Leader::find_target_match_index() const {
+std::optional<LogIndex> Leader::find_awaited_match_index() const {
   const std::vector<ServerId>& voters = state_.configuration.target_voters;
   std::vector<LogIndex> indexes;
   for (const ServerId voter : voters) {
@@ -143,9 +143,18 @@ std::optional<LogIndex> Leader::find_target_match_index() const {
       indexes.push_back(follower.match_index);
     }
   }
-  if (indexes.size() <= voters.size() / 2) return std::nullopt;
   std::ranges::sort(indexes, std::greater{});
-  return indexes[voters.size() / 2];
+  std::optional<LogIndex> index;
+  if (indexes.size() > voters.size() / 2) index = indexes[voters.size() / 2];
+  // Each new leader needs a later index to confirm a learner, so one that falls behind might never be
+  // confirmed.
+  for (const ServerId learner : state_.configuration.learners) {
+    const FollowerProgress& follower = *find_follower(learner);
+    if (!follower.is_confirmed && follower.issued_stamp && follower.phase == Phase::streaming &&
+        is_responsive(follower))
+      index = std::min(index.value_or(follower.match_index), follower.match_index);
+  }
+  return index;
 }
 
 TimePoint Leader::get_quorum_contact_time() const {
@@ -278,7 +287,7 @@ void Leader::send_heartbeats() {
     context_.counters.record("raft.transfer_abandoned");
   }
   // Half of what is_keeping_up allows leaves room for the proposals until the next heartbeat.
-  throttle_.update(state_.log, find_target_match_index(), context_.pipeline.max_unacknowledged_bytes / 2,
+  throttle_.update(state_.log, find_awaited_match_index(), context_.pipeline.max_unacknowledged_bytes / 2,
                    get_time());
   state_.replicated_index = state_.commit_index;
   for (const FollowerProgress& follower : followers_)

@@ -38,7 +38,7 @@ class Leader {  // NOLINT(cppcoreguidelines-special-member-functions)
   [[nodiscard]] bool is_caught_up(ServerId server) const;
 
   /// Returns whether the next configuration may follow: a quorum has this one and every entry that an earlier
-  /// one may have committed, all learners have them too, and a majority of the target voters keeps up.
+  /// one may have committed, all learners are confirmed, and a majority of the target voters keeps up.
   [[nodiscard]] bool is_configuration_settled() const;
   /// Replaces the state's configuration. This server can vote in `configuration`.
   void reconfigure(RaftConfiguration configuration);
@@ -76,8 +76,9 @@ class Leader {  // NOLINT(cppcoreguidelines-special-member-functions)
   template <class Value>
   [[nodiscard]] std::optional<Value> find_quorum_value(Value own_value,
                                                        Value FollowerProgress::* field) const;
-  /// Returns the index that a confirmed and responsive majority of the target voters holds.
-  [[nodiscard]] std::optional<LogIndex> find_target_match_index() const;
+  /// Returns the index that a confirmed and responsive majority of the target voters holds, or the lower one
+  /// of an unconfirmed learner that receives the log.
+  [[nodiscard]] std::optional<LogIndex> find_awaited_match_index() const;
   /// Makes `followers_` match the configuration.
   void update_followers();
   void select_eager_followers();
