@@ -1,16 +1,18 @@
 """After a shard has become empty, an unlink or rename of a name whose inode it held must not abort a server.
 
 1. A cluster has 3 servers and failure_tolerance 0. Files are created in 24 directories, and renamed into /.
-2. Server 1 restarts with an empty data directory, so its shards are empty, and names in / lack their inodes.
+2. Server 1 restarts with an empty data directory, and the operator accepts the loss by deleting data/rebuilding.
+   So its shards are empty, and names in / lack their inodes.
 3. One such name is unlinked (with --rename: renamed). A server that exited is started again, twice.
 
 Expected: any result, and no server exits. With --control, server 1 keeps its data.
 """
+import re
 import shutil
 import sys
 import time
 
-from harness import capture_result, check_condition, run_reproduction
+from harness import capture_result, check_condition, run_reproduction, wait_until
 
 
 def run_scenario(deployment):
@@ -27,6 +29,12 @@ def run_scenario(deployment):
     deployment.stop_servers(1)
     if "--control" not in sys.argv:
         shutil.rmtree(deployment.server_directories[1] / "data")
+        deployment.start_servers(1)
+        marker_path = deployment.server_directories[1] / "data/rebuilding"
+        wait_until(lambda: marker_path.exists() and re.search(
+            r"(?m)^ +1 .* (up|catching_up) ", deployment.run_cli("cluster", "status", check=False).stdout), 30)
+        deployment.stop_servers(1)
+        marker_path.unlink(missing_ok=True)
     deployment.start_servers(1)
     deployment.wait_for_cluster()
     name = next(f"/f{index}" for index, inode in enumerate(inodes) if (inode >> 52) % 3 == 1)
