@@ -15,7 +15,7 @@ a suspicion, and its line numbers are those of that commit.
 - Repeated: 5 of 5. Control (no `-l`): PASS, 120 of 120 listings.
 - Cause (read): src/cli/tree_reports.cc:46-47 reads the target by inode number, and `report_entry_error` takes ESTALE for a removed
   entry and drops the row. The server's lister handles this case by looking the name up again (src/server/session/lister.cc).
-- Fix: `ls` reads the target by name, and looks the name up again if it is no symlink any more. The script is the test.
+- First fix: `ls` read the target by name, and looks the name up again if it is no symlink any more. The script is the test.
 - Same mistake: see python_flock_replaced_name_estale.md.
 - Found by an independent test of the client libraries, by a model that wrote none of the code.
 
@@ -35,3 +35,9 @@ Python's flock and lockf raise ESTALE for a path that always exists, if another 
 - Same mistake (read, not run): `fieldlock_list` (src/client/c_api/operations.cc), `fieldlock list` (src/cli/operation_commands.cc:43), and the
   operands of `ls`, `du`, `chmod -R` and `chown -R`: a stat by path, then calls by handle, and no second resolution.
 - Found by an independent test of the client libraries, by a model that wrote none of the code.
+
+## Found in the first fix
+
+By an independent test of that fix, by a model that wrote none of the code. Each is fixed, and its script is its test.
+
+`ls_mixes_two_symlinks`: reading the target by name paired it with the size and inode of the previous symlink. `ls` reads it by handle again, and after `ESTALE` takes the whole row from a new lookup.

@@ -15,3 +15,15 @@ State: fixed. Scripts: `resume_reverts_directory_mode`, `resume_keeps_stale_cont
   help directories, and a name can already have 255 bytes. A marker for every entry: two more commits for each file.
 - **Tests.** The scripts, and `ImportTest.Resume*`. `ResumesAfterEachStep` now also creates the root's marker in its setup; its assertions are unchanged.
 - **Cost.** Five more calls for each import, and one for each failed entry. An import that 0.2.0 left incomplete has no markers, so its gaps are reported and not filled.
+
+## Found in the first fix
+
+By an independent test of that fix, by a model that wrote none of the code. Each is fixed, and its script is its test.
+
+| Script | Mistake | Fix |
+|---|---|---|
+| `import_never_completes_large_xattrs` | `ENOSPC` counted as an outage, but it also means too many xattrs, so the whole tree stayed closed for good | Only a failed marker shows that the disks are full |
+| `resume_before_source_is_mounted` | A resume completed a directory whose source was empty for the moment, and dropped markers that it had not visited | A name or marker that the source lacks is reported, and keeps the copy incomplete |
+| `resume_counts_xattrs` | An equal count was taken for equal xattrs | The names are compared |
+| `resume_fills_users_file_at_marked_name` | A vanished source name got a marker, and a user's new file there got the private bytes | It gets none, and in a complete directory only the importer's own inodes are filled |
+| `resume_reverts_chmod_of_marked_entry` | After a failed chown, mode 600 or 700 looked like the initial mode | A marker says that the mode was set |

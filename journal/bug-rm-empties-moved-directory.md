@@ -9,3 +9,9 @@ State: fixed. Scripts: `rm_empties_moved_directory`, `tree_commands_skip_search_
   entry, because they change files by handle too. A directory that moves after it was entered is finished, as with GNU's commands.
 - **Tests.** Both scripts, and `TreeCommands.DoNotActBelowADirectoryWithoutSearchPermission`.
 - **Cost.** One more call for each directory; for `chmod -R` and `chown -R`, for each entry.
+
+## Found in the first fix
+
+By an independent test of that fix, by a model that wrote none of the code. Each is fixed, and its script is its test.
+
+`recursive_chmod_skips_renamed_entry`: `chmod -R` silently skipped a directory that was renamed within its parent. It now asks for the listed inode's parent, goes on if that is unchanged, and otherwise reports the entry.

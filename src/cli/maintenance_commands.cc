@@ -13,6 +13,7 @@
 #include "cli/maintenance_job.h"
 #include "cli/terminal_text.h"
 #include "common/config/files.h"
+#include "common/net/random_seed.h"
 
 namespace fieldlock::cli {
 namespace {
@@ -117,7 +118,8 @@ BackupReport write_backup(const fs::path& path, const MaintenanceArguments& argu
 int run_backup(const MaintenanceArguments& arguments, const Invocation& invocation) {
   if (fs::exists(fs::symlink_status(arguments.path)))
     throw CommandError{fmt::format("{:?} exists; a backup replaces no file", arguments.path)};
-  const fs::path partial_path = fmt::format("{}.{}.partial", arguments.path, ::getpid());
+  const fs::path partial_path =
+      fmt::format("{}.{:08x}.partial", arguments.path, static_cast<std::uint32_t>(read_random_seed()));
   // A backup reveals every name and xattr. A default ACL overrides the umask, but not the mode of open.
   if (const OrError<> created = create_private_file(partial_path); !created)
     throw CommandError{created.error()};

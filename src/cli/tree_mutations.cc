@@ -90,10 +90,30 @@ Task<Result<TreeEntry>> find_removable_operand(TreeWalker& walker, std::string p
 bool changes_directory_first(const Chmod& request) { return (request.mode & 0500U) == 0500U; }
 bool changes_directory_first(const Chown& /*request*/) { return false; }
 
+/// Like TreeWalker::refresh_entry, but a renamed entry must not silently keep its old mode or owner.
+Task<bool> refresh_changed_entry(TreeWalker& walker, TreeEntry& entry) {
+  Result<StatReply> stat = co_await walker.call(Stat{entry.location, Groups::none, /*follow=*/false});
+  if (!stat && stat.error().status == Status::not_found) {
+    stat = co_await walker.call(Stat{entry.attributes.inode, Groups::link, /*follow=*/false});
+    if (stat && stat->attributes.link->parent != entry.location.base) {
+      walker.report_error(
+          entry.build_path(),
+          {.status = Status::not_found, .message = "it left its directory meanwhile, and is unchanged"});
+      co_return false;
+    }
+  }
+  if (stat) {
+    entry.attributes = stat->attributes;
+  } else {
+    walker.report_entry_error(entry, stat.error());
+  }
+  co_return stat.has_value();
+}
+
 /// Addresses `entry` by handle, so that a name replaced by a symlink after the listing is not followed.
 template <class Request>
 Task<> change_entry(TreeWalker& walker, Request request, TreeEntry entry) {
-  if (entry.depth > 0 && !co_await walker.refresh_entry(entry)) co_return;
+  if (entry.depth > 0 && !co_await refresh_changed_entry(walker, entry)) co_return;
   if (std::same_as<Request, Chmod> && entry.attributes.type == FileType::symlink) co_return;
   request.location = entry.attributes.inode;
   if (changes_directory_first(request)) walker.record_result(entry, co_await walker.call(request));

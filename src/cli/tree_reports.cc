@@ -43,11 +43,11 @@ struct LsReport {
   Task<> add_entry(TreeEntry& entry) {
     std::optional<std::string> target;
     while (arguments.is_long && entry.attributes.type == FileType::symlink && !target) {
-      // By name, because another client may have replaced the symlink, even with another type.
-      const Result<ReadlinkReply> link = co_await walker.call(Readlink{entry.location});
+      // If another client has replaced the symlink, the row shows the new inode.
+      const Result<ReadlinkReply> link = co_await walker.call(Readlink{entry.attributes.inode});
       if (link) {
         target = link->target;
-      } else if (link.error().status != Status::invalid_argument) {
+      } else if (link.error().status != Status::stale) {
         co_return walker.report_entry_error(entry, link.error());
       } else if (!co_await walker.refresh_entry(entry, get_groups())) {
         co_return;

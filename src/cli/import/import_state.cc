@@ -11,7 +11,7 @@ namespace fieldlock::cli {
 namespace {
 
 /// The ends of the markers' names, by RemainingWork.
-constexpr std::array<std::string_view, 3> marker_suffixes{"all", "ownership", "xattrs"};
+constexpr std::array<std::string_view, 4> marker_suffixes{"all", "ownership", "owner", "xattrs"};
 
 /// A name can have the maximum length, so other names can contain only its hash.
 std::string format_name_hash(std::string_view name) {
@@ -99,6 +99,8 @@ Task<Result<void>> ImportState::remove_state() {
     const Result<void> removed = co_await set_marker(markers_.begin()->first, RemainingWork::none);
     if (!removed) co_return removed;
   }
+  directory_.reset();
+  owner_uid_.reset();
   co_return discard_reply(co_await walker_.call(Rmdir{location_}));
 }
 

@@ -13,6 +13,7 @@ namespace fieldlock::cli {
 enum class RemainingWork : std::uint8_t {
   all,  ///< The entry may be absent. A directory has mode 700, and all entries below it have this value too.
   ownership,
+  owner,  ///< The entry has the mode of its source, without the set-id bits.
   xattrs,
   none,
 };
@@ -31,7 +32,8 @@ class ImportState {
 
   [[nodiscard]] RemainingWork get_remaining_work(const Location& entry) const;
   [[nodiscard]] bool has_markers_in(InodeId directory) const;
-  [[nodiscard]] bool has_markers() const { return !markers_.empty(); }
+  [[nodiscard]] std::size_t get_marker_count() const { return markers_.size(); }
+  [[nodiscard]] const std::string& get_directory_name() const { return location_.path; }
   /// The first marker must be set without concurrent calls, because it creates the state directory.
   Task<Result<void>> set_remaining_work(Location entry, RemainingWork work);
 

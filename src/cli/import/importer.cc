@@ -1,10 +1,12 @@
 #include "cli/import/importer.h"
 
 #include <fcntl.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <array>
 #include <map>
+#include <set>
 #include <utility>
 
 #include "cli/import/acl.h"
@@ -23,11 +25,12 @@ struct SourceEntry {
   Location destination;
   SourceEntry* parent = nullptr;  ///< Null for the root.
   SourceInode source;
+  std::optional<Error> open_error;
   struct stat status{};                      ///< The mode grants no more than the ACL.
   std::optional<std::vector<Xattr>> xattrs;  ///< Absent if they are unreadable.
   RemainingWork work = RemainingWork::none;
-  /// A call for this entry, or for one below it, timed out or found no space. So would a new marker, and the
-  /// ancestors stay incomplete instead.
+  /// A call for this entry, or for one below it, timed out. So would a new marker, and the ancestors stay
+  /// incomplete instead.
   bool is_interrupted = false;
 
   [[nodiscard]] bool is_in_incomplete_directory() const {
@@ -35,9 +38,8 @@ struct SourceEntry {
   }
 };
 
-SourceEntry make_child(SourceEntry& parent, InodeId directory, const std::string& name) {
-  return {.path = parent.path / name, .destination = {directory, name}, .parent = &parent};
-}
+/// Each concurrent walk keeps a descriptor for each level of its depth.
+std::size_t get_max_directory_task_count() { return static_cast<std::size_t>(::sysconf(_SC_OPEN_MAX)) / 128; }
 
 bool has_several_names(const SourceEntry& entry) {
   return !S_ISDIR(entry.status.st_mode) && entry.status.st_nlink != 1;
@@ -61,7 +63,7 @@ class Importer {
 
   Task<> import_root() {
     const auto make_root = [&] {
-      return SourceEntry{.path = options_.source_directory, .destination = root_};
+      return open_entry({.path = options_.source_directory, .destination = root_});
     };
     SourceEntry root = make_root();
     if (!check_result(root, co_await begin_import())) co_return;
@@ -69,9 +71,15 @@ class Importer {
     if (options_.is_resumed) co_await find_linked_inodes(make_root());
     if (is_link_search_incomplete_) co_return;
     co_await import_entry(make_root());
-    // Without a failure, the remaining markers are those of names that have left the source.
-    if (!state_.has_markers() || walker_.get_failure_count() == 0)
+    if (state_.get_marker_count() == 0) {
       check_result(root, co_await state_.remove_state());
+    } else if (walker_.get_failure_count() == 0) {
+      check_result(
+          root,
+          Result<void>{make_conflict(fmt::format(
+              "the source no longer has {} incomplete entries; to accept that, remove {} beside the copy",
+              state_.get_marker_count(), state_.get_directory_name()))});
+    }
   }
 
  private:
@@ -94,8 +102,7 @@ class Importer {
   bool check_result(SourceEntry& entry, const Result<Value>& result) {
     if (result) return true;
     const Status status = result.error().status;
-    entry.is_interrupted |=
-        status == Status::retry || status == Status::unknown || status == Status::no_space;
+    entry.is_interrupted |= status == Status::retry || status == Status::unknown;
     walker_.report_error(entry.path.native(), result.error());
     return false;
   }
@@ -111,29 +118,65 @@ class Importer {
       co_return std::unexpected(existing.error());
     const Result<void> loaded = co_await state_.load_markers();
     if (!loaded || existing) co_return loaded;
+    // Any markers belong to a copy that was removed.
+    if (const Result<void> removed = co_await state_.remove_state(); !removed) co_return removed;
     co_return co_await state_.set_remaining_work(root_, RemainingWork::all);
   }
 
-  Result<void> open_entry(SourceEntry& entry) const {
-    entry.work = entry.is_in_incomplete_directory() ? RemainingWork::all
-                                                    : state_.get_remaining_work(entry.destination);
+  [[nodiscard]] SourceEntry open_entry(SourceEntry entry) const {
     Result<SourceInode> source =
         entry.parent == nullptr
             ? SourceInode::open(AT_FDCWD, entry.path)
             : SourceInode::open(entry.parent->source.get_descriptor(), entry.destination.path);
-    if (!source) return std::unexpected(source.error());
+    if (!source) {
+      entry.open_error = source.error();
+      return entry;
+    }
     entry.source = std::move(*source);
     entry.status = entry.source.get_status();
-    return {};
+    return entry;
+  }
+
+  void load_remaining_work(SourceEntry& entry) const {
+    entry.work = entry.is_in_incomplete_directory() ? RemainingWork::all
+                                                    : state_.get_remaining_work(entry.destination);
+  }
+
+  Task<> visit_children(SourceEntry& parent, InodeId directory, const std::vector<std::string>& names,
+                        Task<> (Importer::*visit)(SourceEntry)) {
+    TreeWalker::TaskGroup children{walker_};
+    for (const std::string& name : names) {
+      SourceEntry child =
+          open_entry({.path = parent.path / name, .destination = {directory, name}, .parent = &parent});
+      const bool is_directory = S_ISDIR(child.status.st_mode);
+      Task<> task = (this->*visit)(std::move(child));
+      if (!is_directory) {
+        co_await children.start_task(std::move(task));
+      } else if (directory_task_count_ < max_directory_task_count_) {
+        co_await children.start_task(run_directory_task(std::move(task)));
+      } else {
+        co_await task;
+      }
+    }
+    co_await children.wait_for_tasks();
+  }
+
+  Task<> run_directory_task(Task<> task) {
+    ++directory_task_count_;
+    co_await task;
+    --directory_task_count_;
   }
 
   Task<> import_entry(SourceEntry entry) {
-    if (check_result(entry, open_entry(entry))) {
-      if (has_several_names(entry)) {
-        co_await import_hard_link(entry);
-      } else {
-        co_await import_inode(entry);
-      }
+    load_remaining_work(entry);
+    if (entry.open_error) {
+      walker_.report_error(entry.path.native(), *entry.open_error);
+      // A name that has left the source needs no marker.
+      if (entry.open_error->status == Status::not_found) co_return;
+    } else if (has_several_names(entry)) {
+      co_await import_hard_link(entry);
+    } else {
+      co_await import_inode(entry);
     }
     if (!entry.is_interrupted &&
         check_result(entry, co_await state_.set_remaining_work(entry.destination, entry.work)))
@@ -171,7 +214,8 @@ class Importer {
 
   /// Ignores lasting errors, which the import then meets again.
   Task<> find_linked_inodes(SourceEntry entry) {
-    if (!open_entry(entry)) co_return;
+    if (entry.open_error) co_return;
+    load_remaining_work(entry);
     const bool is_directory = S_ISDIR(entry.status.st_mode);
     if (!is_directory && !has_several_names(entry)) co_return;
     const Result<StatReply> existing = co_await stat_destination(entry.destination);
@@ -186,10 +230,8 @@ class Importer {
       linked.work = std::max(linked.work, entry.work);
       co_return;
     }
-    TreeWalker::TaskGroup children{walker_};
-    for (const std::string& name : entry.source.read_names().value_or(std::vector<std::string>{}))
-      co_await children.start_task(find_linked_inodes(make_child(entry, attributes.inode, name)));
-    co_await children.wait_for_tasks();
+    if (const Result<std::vector<std::string>> names = entry.source.read_names())
+      co_await visit_children(entry, attributes.inode, *names, &Importer::find_linked_inodes);
   }
 
   /// Returns the inode at the destination of `entry`. If the entry may be absent, `create` is run first.
@@ -286,15 +328,27 @@ class Importer {
     entry.xattrs = std::move(*xattrs);
   }
 
-  static bool is_size_resumable(const SourceEntry& entry, const Attributes& existing) {
+  [[nodiscard]] std::array<std::uint32_t, 2> get_importer_uids() const {
+    return {options_.uid, state_.get_owner_uid().value_or(options_.uid)};
+  }
+
+  /// In a complete directory, another user can have taken a name that the import failed to create.
+  [[nodiscard]] bool is_own_inode(const SourceEntry& entry, const Attributes& existing) const {
+    return entry.is_in_incomplete_directory() ||
+           std::ranges::count(get_importer_uids(), existing.ownership->uid) != 0;
+  }
+
+  [[nodiscard]] bool is_size_resumable(const SourceEntry& entry, const Attributes& existing) const {
     return (has_source_size(entry.status, existing) && has_source_mtime(entry.status, existing)) ||
-           (entry.work == RemainingWork::all && has_initial_times(entry.status, existing));
+           (entry.work == RemainingWork::all && is_own_inode(entry, existing) &&
+            has_initial_times(entry.status, existing));
   }
 
   /// Fails unless `existing` is a copy of the source's present version, complete or not.
   Task<Result<void>> check_existing_inode(const SourceEntry& entry, const Attributes& existing) {
     if ((entry.status.st_mode & S_IFMT) != get_type_bits(existing.type)) co_return make_conflict();
     if (existing.type == FileType::directory) {
+      if (entry.work == RemainingWork::all && !is_own_inode(entry, existing)) co_return make_conflict();
       const bool is_accessible = (existing.ownership->mode & (S_IRWXG | S_IRWXO)) != 0;
       if (entry.work == RemainingWork::all && !entry.is_in_incomplete_directory() && is_accessible)
         co_return make_conflict("the incomplete copy no longer has mode 700, so users may have changed it");
@@ -333,6 +387,24 @@ class Importer {
     co_return co_await copy_times(entry, destination.inode);
   }
 
+  /// An entry that the source now lacks, as below an unmounted file system, may be incomplete. So its
+  /// directory stays so.
+  Task<> check_extra_names(SourceEntry& entry, const Attributes& existing,
+                           const std::vector<std::string>& names) {
+    const std::set<std::string_view> source_names{names.begin(), names.end()};
+    const auto check_name = [&](TreeEntry child) -> Task<> {
+      if (source_names.contains(child.location.path)) co_return;
+      entry.is_interrupted = true;
+      walker_.report_error(
+          (entry.path / child.location.path).native(),
+          {.status = Status::not_found,
+           .message = "its copy may be incomplete; restore it, or remove the copy, and resume"});
+    };
+    const TreeEntry directory{.location = entry.destination, .attributes = existing};
+    if (!check_result(entry, co_await walker_.visit_children(directory, Groups::none, check_name)))
+      entry.is_interrupted = true;
+  }
+
   /// Copies the entries and the times of a directory. Returns whether other users may now enter it.
   Task<bool> fill_directory(SourceEntry& entry, const DestinationInode& destination) {
     const Result<std::vector<std::string>> names = entry.source.read_names();
@@ -341,10 +413,9 @@ class Importer {
     const bool needs_times =
         entry.work == RemainingWork::all ||
         (state_.has_markers_in(destination.inode) && has_source_mtime(entry.status, *destination.existing));
-    TreeWalker::TaskGroup children{walker_};
-    for (const std::string& name : *names)
-      co_await children.start_task(import_entry(make_child(entry, destination.inode, name)));
-    co_await children.wait_for_tasks();
+    if (entry.work == RemainingWork::all && destination.existing)
+      co_await check_extra_names(entry, *destination.existing, *names);
+    co_await visit_children(entry, destination.inode, *names, &Importer::import_entry);
     if (entry.is_interrupted || (needs_times && !co_await copy_times(entry, destination.inode)))
       co_return false;
     if (state_.get_remaining_work(entry.destination) != RemainingWork::all) co_return true;
@@ -355,19 +426,27 @@ class Importer {
   /// Copies the xattrs, the owner and the mode. An entry whose ACL is unreadable stays the caller's.
   Task<> copy_attributes(SourceEntry& entry, const DestinationInode& destination) {
     if (entry.work == RemainingWork::none || !entry.xattrs) co_return;
-    const std::optional<Attributes>& existing = destination.existing;
-    bool has_xattrs = true;
-    if (!existing || existing->xattr->xattr_count != entry.xattrs->size()) {
-      for (const Xattr& xattr : *entry.xattrs) {
-        const Result<EmptyReply> reply = co_await walker_.call(
-            SetXattr{destination.inode, xattr.name, xattr.value, XattrCondition::create});
-        if (!reply && reply.error().status != Status::exists) has_xattrs = check_result(entry, reply);
-      }
-    }
+    const bool has_xattrs = co_await copy_xattrs(entry, destination);
     if (entry.is_interrupted ||
-        (entry.work == RemainingWork::ownership && !co_await copy_ownership(entry, destination)))
+        (entry.work < RemainingWork::xattrs && !co_await copy_ownership(entry, destination)))
       co_return;
     entry.work = has_xattrs ? RemainingWork::none : RemainingWork::xattrs;
+  }
+
+  Task<bool> copy_xattrs(SourceEntry& entry, const DestinationInode& destination) {
+    // The final mode may forbid even the attempt to set an existing xattr.
+    Result<ListXattrReply> existing;
+    if (destination.existing && !entry.xattrs->empty())
+      existing = co_await walker_.call(ListXattr{destination.inode});
+    if (!check_result(entry, existing)) co_return false;
+    bool has_xattrs = true;
+    for (const Xattr& xattr : *entry.xattrs) {
+      if (std::ranges::count(existing->names, xattr.name) != 0) continue;
+      const Result<EmptyReply> reply =
+          co_await walker_.call(SetXattr{destination.inode, xattr.name, xattr.value, XattrCondition::create});
+      if (!reply && reply.error().status != Status::exists) has_xattrs = check_result(entry, reply);
+    }
+    co_return has_xattrs;
   }
 
   Task<bool> copy_ownership(SourceEntry& entry, const DestinationInode& destination) {
@@ -375,8 +454,9 @@ class Importer {
     if (destination.existing) {
       const OwnershipGroup& ownership = *destination.existing->ownership;
       if (has_source_ownership(status, ownership)) co_return true;
-      const std::array importer_uids{options_.uid, state_.get_owner_uid().value_or(options_.uid)};
-      if (!is_intermediate_ownership(status, ownership, importer_uids))
+      const bool is_mode_changed = entry.work == RemainingWork::owner && !S_ISLNK(status.st_mode) &&
+                                   (ownership.mode & 01777U) != (status.st_mode & 01777U);
+      if (is_mode_changed || !is_intermediate_ownership(status, ownership, get_importer_uids()))
         co_return check_result(entry, Result<void>{make_conflict()});
     }
     const bool has_owner = check_result(
@@ -386,14 +466,18 @@ class Importer {
     const std::uint32_t mode = status.st_mode & (has_owner ? 07777U : 01777U);
     const bool has_mode = S_ISLNK(status.st_mode) || (!destination.existing && !S_ISDIR(status.st_mode) &&
                                                       mode == get_initial_mode(status));
-    co_return (has_mode || check_result(entry, co_await walker_.call(Chmod{destination.inode, mode}))) &&
-        has_owner;
+    if (!has_mode && !check_result(entry, co_await walker_.call(Chmod{destination.inode, mode})))
+      co_return false;
+    entry.work = RemainingWork::owner;
+    co_return has_owner;
   }
 
   TreeWalker& walker_;
   const ImportOptions& options_;
   Location root_;
   ImportState state_;
+  std::size_t max_directory_task_count_ = get_max_directory_task_count();
+  std::size_t directory_task_count_ = 0;
   std::map<std::string, LinkedInode> linked_inodes_;  ///< By SourceInode::read_identity.
   /// Going on could create a second inode for a file with several names.
   bool is_link_search_incomplete_ = false;

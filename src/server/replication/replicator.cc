@@ -308,15 +308,19 @@ class Replicator::Components {
 
   [[nodiscard]] bool is_disk_full() const { return environment_.disk_space.state == DiskState::full; }
 
-  /// A minority of low disks stops nothing, like any other failure of a minority.
   void update_disk_space() {
     environment_.disk_space = store_.get_disk_space();
+    environment_.is_out_of_space = lacks_quorum_below(DiskState::low);
+    environment_.is_space_critical = environment_.is_out_of_space && lacks_quorum_below(DiskState::critical);
+  }
+
+  /// A minority of low disks stops nothing, like any other failure of a minority.
+  [[nodiscard]] bool lacks_quorum_below(DiskState state) const {
     const auto is_low = [&](ServerId server) {
-      return (server == self_ ? environment_.disk_space.state : peers_.get_disk_state(server)) !=
-             DiskState::normal;
+      return (server == self_ ? environment_.disk_space.state : peers_.get_disk_state(server)) >= state;
     };
     const auto has_space = [&](ServerId server) { return !is_silent(server) && !is_low(server); };
-    environment_.is_out_of_space = std::ranges::any_of(replicas_, [&](const auto& replica) {
+    return std::ranges::any_of(replicas_, [&](const auto& replica) {
       const RaftConfiguration& configuration = replica->get_state().configuration;
       return replica->is_member() &&
              (std::ranges::any_of(configuration.voters, is_low) ||

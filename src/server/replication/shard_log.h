@@ -18,6 +18,7 @@ struct LogProgress {
   TimePoint quorum_contact_time;
   TimePoint read_lease_end;
   bool is_out_of_space = false;
+  bool is_space_critical = false;
 };
 
 /// A shard's replicated log as its leader uses it, during one term.
@@ -43,6 +44,8 @@ class ShardLog {  // NOLINT(cppcoreguidelines-special-member-functions)
   [[nodiscard]] virtual bool is_ready_for_proposal() const = 0;
   /// Returns whether too few disks have room for the shard to grow. Entries can still be proposed.
   [[nodiscard]] virtual bool is_out_of_space() const { return false; }
+  /// Like is_out_of_space, for DiskState::critical.
+  [[nodiscard]] virtual bool is_space_critical() const { return false; }
   /// Appends an entry at the last index + 1.
   virtual void propose(SharedBytes payload) = 0;
   /// Counts `byte_count` toward the next checkpoint, for an entry whose rows take far more memory than its

@@ -31,6 +31,7 @@ class ShardLogBridge::Proxy final : public ShardLog {
   [[nodiscard]] LogIndex get_checkpoint_index() const override { return progress_.checkpoint_index; }
   [[nodiscard]] bool is_ready_for_proposal() const override { return last_index_ < progress_.proposal_limit; }
   [[nodiscard]] bool is_out_of_space() const override { return progress_.is_out_of_space; }
+  [[nodiscard]] bool is_space_critical() const override { return progress_.is_space_critical; }
   [[nodiscard]] TimePoint get_quorum_contact_time() const override { return progress_.quorum_contact_time; }
   [[nodiscard]] TimePoint get_predecessor_contact_bound() const override {
     return predecessor_contact_bound_;
@@ -129,7 +130,8 @@ void ShardLogBridge::publish_progress() {
     if (!std::exchange(source.has_progressed, false) &&
         progress.checkpoint_index == published.checkpoint_index &&
         progress.proposal_limit == published.proposal_limit &&
-        progress.is_out_of_space == published.is_out_of_space)
+        progress.is_out_of_space == published.is_out_of_space &&
+        progress.is_space_critical == published.is_space_critical)
       continue;
     source.published_progress = progress;
     post_to_listener_([this, shard, progress] {

@@ -45,7 +45,8 @@ LogProgress ShardReplica::get_progress() const {
           .proposal_limit = leader.get_proposal_limit(),
           .quorum_contact_time = leader.get_quorum_contact_time(),
           .read_lease_end = leader.get_read_lease_end(),
-          .is_out_of_space = is_out_of_space()};
+          .is_out_of_space = is_out_of_space(),
+          .is_space_critical = is_space_critical()};
 }
 
 bool ShardReplica::is_ready_for_proposal() const { return get_leader_role().is_ready_for_proposal(); }

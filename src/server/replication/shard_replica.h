@@ -29,6 +29,7 @@ struct ReplicaEnvironment {
   bool has_leadership_changed = false;  ///< Since the last ServerStatus.
   DiskSpace disk_space;                 ///< Of this server, at the last tick.
   bool is_out_of_space = false;         ///< See Replicator::is_out_of_space.
+  bool is_space_critical = false;       ///< See ShardLog::is_space_critical.
   bool is_superseded = false;           ///< See Replicator::is_superseded.
 
   /// Returns the uncheckpointed_bytes above which the server proposes no entries.
@@ -78,6 +79,7 @@ class ShardReplica final : public ShardLog, private RaftHost {
   [[nodiscard]] std::vector<SharedBytes> get_payloads_after_checkpoint() const override;
   [[nodiscard]] bool is_ready_for_proposal() const override;
   [[nodiscard]] bool is_out_of_space() const override { return environment_.is_out_of_space; }
+  [[nodiscard]] bool is_space_critical() const override { return environment_.is_space_critical; }
   void propose(SharedBytes payload) override;
   void record_excess_bytes(std::size_t byte_count) override { on_commit(byte_count); }
   [[nodiscard]] bool has_read_lease() const override;

@@ -7,8 +7,9 @@ namespace fieldlock {
 
 enum class DiskState : std::uint8_t {
   normal,
-  low,   ///< Further growth would leave no room to compact the whole store.
-  full,  ///< Writes wait for space, or are about to.
+  low,       ///< Further growth would leave no room to compact the whole store.
+  critical,  ///< Half of the margin is used too.
+  full,      ///< Writes wait for space, or are about to.
   last = full,
 };
 

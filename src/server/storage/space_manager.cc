@@ -86,6 +86,8 @@ void SpaceManager::measure_space() {
   has_room_to_compact_ = usable_bytes >= live_bytes + compaction_min_available_bytes;
   if (space.available < full_disk_available_bytes) {
     state_ = DiskState::full;
+  } else if (usable_bytes + hysteresis_bytes + (margin_bytes / 2) < required_bytes) {
+    state_ = DiskState::critical;
   } else {
     state_ = usable_bytes < required_bytes ? DiskState::low : DiskState::normal;
   }
@@ -99,7 +101,7 @@ bool SpaceManager::is_compaction_useful() const {
     return database_.get_live_bytes() > last_compaction_.live_bytes + (last_compaction_.live_bytes / 4);
   if (has_room_to_compact_) return database_.get_oldest_visible_sequence() != last_compaction_.sequence;
   // After further deletes, the result may fit nevertheless.
-  return state_ == DiskState::low && database_.count_tombstones() > last_compaction_.tombstone_count;
+  return state_ != DiskState::full && database_.count_tombstones() > last_compaction_.tombstone_count;
 }
 
 void SpaceManager::reclaim_space() {

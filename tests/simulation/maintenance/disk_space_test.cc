@@ -40,7 +40,7 @@ TEST_F(DiskSpaceTest, LowFollowersStopOnlyGrowth) {
   EXPECT_EQ(get_call_status(Create{"/g"}), Status::ok);
 }
 
-// Replaces the script renames_fill_disk.
+// Replaces the scripts renames_fill_disk and equal_length_renames_fill_disk.
 TEST_F(DiskSpaceTest, LowDisksRefuseOnlyTheRenamesThatAddBytes) {
   for (const char* path : {"/file", "/replaced", "/exchanged-file"})
     ASSERT_EQ(get_call_status(Create{path}), Status::ok);
@@ -51,6 +51,10 @@ TEST_F(DiskSpaceTest, LowDisksRefuseOnlyTheRenamesThatAddBytes) {
        {Rename{"/file", "/same"}, Rename{"/same", "/a"}, Rename{"/a", "/replaced"},
         Rename{.location = "/replaced", .new_location = "/exchanged-file", .should_exchange = true}})
     EXPECT_EQ(get_call_status(request), Status::ok) << request.new_location.path;
+  set_disk_state(1, DiskState::critical);
+  set_disk_state(2, DiskState::critical);
+  EXPECT_EQ(get_call_status(Rename{"/replaced", "/other"}), Status::no_space);
+  EXPECT_EQ(get_call_status(Rename{"/exchanged-file", "/exchanged"}), Status::ok);
 }
 
 TEST_F(DiskSpaceTest, OneFullDiskLosesItsShardsAndStopsGrowthOnlyIfAQuorumNeedsIt) {

@@ -59,6 +59,14 @@ Status check_permissions(MutationPlanner& planner, const NameSlot& source, const
   return check_parent_change(planner, moved);
 }
 
+/// A name can take several times the space of the rest of its file. Even an equally long one can compress far
+/// worse.
+bool has_space_for_name(MutationPlanner& planner, std::string_view old_name, std::string_view new_name) {
+  const ShardState& state = planner.get_planner().get_workspace().get_namespace().state;
+  if (state.is_space_critical()) return old_name.contains(new_name);
+  return !state.is_out_of_space() || new_name.size() <= old_name.size();
+}
+
 void move_link(MutationPlanner& planner, const EntryRow& moved, const NameSlot& destination,
                bool changes_parent) {
   const ShardId shard = get_home_shard(moved.inode);
@@ -137,9 +145,7 @@ Status plan_rename(MutationPlanner& planner, const RenameOperation& operation, c
   if (status == Status::ok && destination.entry) status = planner.remove_link(*destination.entry);
   if (status != Status::ok) return status;
   if (has_condition && replaced_inode != operation.expected_target) return Status::lock_lost;
-  // A name can take several times the space of the rest of its file.
-  const bool is_growth = !destination.entry && destination.target->name.size() > source.target->name.size();
-  if (is_growth && planner.get_planner().get_workspace().get_namespace().state.is_out_of_space())
+  if (!destination.entry && !has_space_for_name(planner, source.target->name, destination.target->name))
     return Status::no_space;
 
   move_link(planner, moved, destination, changes_parent);

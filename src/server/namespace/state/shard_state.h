@@ -74,6 +74,7 @@ class ShardState {
   }
   [[nodiscard]] Term get_term() const { return log_.get_term(); }
   [[nodiscard]] bool is_out_of_space() const { return log_.is_out_of_space(); }
+  [[nodiscard]] bool is_space_critical() const { return log_.is_space_critical(); }
   [[nodiscard]] bool is_committed(LogIndex index) const { return index <= log_.get_commit_index(); }
   /// Returns whether state up to `index` may be revealed now.
   [[nodiscard]] bool is_readable(LogIndex index) const {
