@@ -226,12 +226,22 @@ TEST_F(FileLockScenario, ARepeatedWaitKeepsItsPositionOnlyDirectlyAfterItsCancel
 TEST_F(FileLockScenario, ACancelledWaitHasLeftTheQueueWhenItReturns) {
   for (std::size_t index = 0; index < 2; ++index)
     ASSERT_EQ(try_lock(index, {.start = index, .length = 1}), Status::ok);
-  const PendingStatus cancelled = start_lock(0, {.start = 1, .length = 1});
   ClientProcess& client = cluster_.clients[0];
-  client.run_after(0s, [&client, call_id = last_call_id_] { client.get_file_locks().cancel_wait(call_id); });
+  const PendingStatus cancelled =
+      start_call(0, [&, call_id = ++last_call_id_](auto& locks, const auto& callback) {
+        locks.set_lock(call_id, {.inode = inode_, .start = 1, .length = 1}, /*should_wait=*/true, {},
+                       [&client, callback](Result<void> result) {
+                         client.pause(2s);
+                         callback(result);
+                       });
+      });
+  // The cancellation must wait for the batch of another owner.
+  client.run_after(0s, [&client, lock = FileLock{.inode = inode_, .start = 2, .owner = 1}] {
+    client.get_file_locks().set_lock(UINT64_MAX, lock, /*should_wait=*/false, {}, [](auto /*result*/) {});
+  });
+  client.run_after(10us,
+                   [&client, call_id = last_call_id_] { client.get_file_locks().cancel_wait(call_id); });
   ASSERT_EQ(wait_for_status(cancelled), Status::busy);
-  // The client sends nothing more.
-  client.pause(2s);
   EXPECT_EQ(wait_for_status(start_lock(1, {.start = 0, .length = 1}), 1s), std::nullopt);
 }
 
