@@ -27,6 +27,7 @@ class RaftGroupTest : public testing::Test, public RaftHost {
   void on_leadership_acquired() override { is_authority = true; }
   void on_leadership_lost() override { is_authority = false; }
   void on_progress() override {}
+  void on_superseded() override { ADD_FAILURE() << "no test starts a second process"; }
 
   void advance_time(Duration duration) {
     scheduler.set_time(scheduler.get_time() + duration, 0);
