@@ -39,6 +39,7 @@ OrError<> install_file(const fs::path& path, std::string_view text,
   const std::string temporary_path = fmt::format("{}.{:016x}", path.string(), read_random_seed());
   OrError<> result = create_directory_tree(path.parent_path());
   if (result) result = replace_file(temporary_path, text, public_file_mode);
+  if (result) copy_ownership(path, temporary_path, true);
   if (result && set_name(temporary_path.c_str(), path.c_str()) != 0 && errno != EEXIST)
     result = make_file_failure("write", path);
   ::unlink(temporary_path.c_str());
@@ -46,6 +47,8 @@ OrError<> install_file(const fs::path& path, std::string_view text,
 }
 
 }  // namespace
+
+fs::path get_identity_path(const fs::path& directory) { return directory / identity_name; }
 
 OrError<DirectoryInspection> inspect_directory(const fs::path& directory) {
   DirectoryInspection inspection;
@@ -95,8 +98,18 @@ std::optional<IdentityVersion> find_identity_version(int directory_descriptor) {
   return IdentityVersion{status.stx_ino, status.stx_ctime.tv_sec, status.stx_ctime.tv_nsec};
 }
 
+void copy_ownership(const fs::path& model, const fs::path& path, bool with_mode) {
+  struct stat status{};
+  if (::stat(model.c_str(), &status) != 0) return;
+  std::ignore = ::lchown(path.c_str(), status.st_uid, status.st_gid);
+  if (with_mode) ::fchmodat(AT_FDCWD, path.c_str(), status.st_mode & ALLPERMS, AT_SYMLINK_NOFOLLOW);
+}
+
 OrError<> record_former_epoch(const fs::path& directory, NamespaceEpoch epoch) {
-  return install_file(get_former_epoch_path(directory, epoch), "", ::rename);
+  const fs::path path = get_former_epoch_path(directory, epoch);
+  OrError<> result = install_file(path, "", ::rename);
+  copy_ownership(get_identity_path(directory), path.parent_path(), false);
+  return result;
 }
 
 OrError<bool> has_former_epoch(const fs::path& directory, NamespaceEpoch epoch) {

@@ -30,11 +30,17 @@ struct DirectoryInspection {
   bool has_buckets = false;
 };
 
+/// The mounts' user owns this file.
+[[nodiscard]] std::filesystem::path get_identity_path(const std::filesystem::path& directory);
 /// An absent `directory` counts as an empty one.
 [[nodiscard]] OrError<DirectoryInspection> inspect_directory(const std::filesystem::path& directory);
 [[nodiscard]] OrError<DirectoryIdentity> read_identity(const std::filesystem::path& directory);
 /// Bypasses the caches of a network file system. Returns nothing if the file cannot be examined.
 [[nodiscard]] std::optional<IdentityVersion> find_identity_version(int directory_descriptor);
+
+/// Gives the new `path` the owner and group of `model`, as far as the caller may, so that a command of root
+/// takes nothing from the mounts' user. With `with_mode`, it also gives it the mode.
+void copy_ownership(const std::filesystem::path& model, const std::filesystem::path& path, bool with_mode);
 
 /// Durably records that `directory` has been bound to `epoch`, before another epoch takes it.
 [[nodiscard]] OrError<> record_former_epoch(const std::filesystem::path& directory, NamespaceEpoch epoch);

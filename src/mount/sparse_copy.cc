@@ -9,9 +9,9 @@
 
 namespace fieldlock::mount {
 
-void copy_sparse_file(int source, int destination, std::uint64_t byte_count) {
+void copy_sparse_file(int source, int destination, std::uint64_t byte_count, std::uint64_t start_offset) {
   const auto length = static_cast<off_t>(byte_count);
-  for (off_t offset = 0; offset < length;) {
+  for (auto offset = static_cast<off_t>(start_offset); offset < length;) {
     offset = ::lseek(source, offset, SEEK_DATA);
     if (offset < 0 && errno == ENXIO) break;
     const off_t data_end = std::min(length, check_call(::lseek(source, check_call(offset), SEEK_HOLE)));

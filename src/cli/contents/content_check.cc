@@ -114,8 +114,13 @@ void check_usage(ContentCheck& check, const ContentUsage& usage) {
          .message = fmt::format("no inode refers to {}", mount::get_content_path(usage.content))});
   } else if (usage.written_size == 0 || is_foreign(check, usage.content)) {
     check.quarantine.move_file(usage.content);
-  } else if (*length > usage.written_size) {
-    check.quarantine.copy_file(usage.content, *length);
+  } else if (*length > usage.written_size &&
+             !check.quarantine.copy_file(usage.content, *length, usage.written_size)) {
+    check.add_problem({.kind = "partial_copy",
+                       .inode = usage.content.inode,
+                       .message = fmt::format(
+                           "for lack of space, the quarantine has only the bytes of {} from offset {} on",
+                           mount::get_content_path(usage.content), usage.written_size)});
   }
 }
 
