@@ -1,12 +1,11 @@
 #include "mount/proc_directory.h"
 
 #include <fmt/format.h>
-#include <sys/mount.h>
 #include <unistd.h>
 
 #include <fstream>
 
-#include "common/net/descriptor.h"
+#include "mount/private_mount.h"
 
 namespace fieldlock::mount {
 namespace {
@@ -36,18 +35,13 @@ OrError<> open_proc_directory() {
   if (::access("/proc/self/status", R_OK) != 0)
     return make_failure("/proc does not show this process: {}", describe_errno());
   if (!is_proc_of_outer_namespace()) return {};
-  ProcDirectory& state = get_state();
-  const Descriptor context{::fsopen("proc", FSOPEN_CLOEXEC)};
-  const int descriptor =
-      context.is_open() && ::fsconfig(context.get(), FSCONFIG_CMD_CREATE, nullptr, nullptr, 0) == 0
-          ? ::fsmount(context.get(), FSMOUNT_CLOEXEC, 0)
-          : -1;
-  if (descriptor < 0) {
+  Descriptor private_mount = mount_privately("proc");
+  if (!private_mount.is_open()) {
     return make_failure(
         "/proc belongs to another PID namespace, and mounting one for this namespace failed: {}",
         describe_errno());
   }
-  state = {fmt::format("/proc/self/fd/{}", descriptor), Descriptor{descriptor}};
+  get_state() = {fmt::format("/proc/self/fd/{}", private_mount.get()), std::move(private_mount)};
   return {};
 }
 

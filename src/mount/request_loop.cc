@@ -9,8 +9,12 @@
 
 #include <algorithm>
 #include <array>
+#include <csignal>
 #include <cstdlib>
+#include <cstring>
+#include <future>
 #include <iterator>
+#include <tuple>
 #include <utility>
 
 #include "common/base/thread_placement.h"
@@ -27,7 +31,19 @@ constexpr Duration completion_poll_interval = 1ms;
 /// Not null while this thread is a reader.
 thread_local RequestLoop* reading_loop = nullptr;
 
+std::atomic<bool> has_stop_signal = false;  // NOLINT(cppcoreguidelines-avoid-non-const-global-variables)
+
 }  // namespace
+
+void RequestLoop::handle_stop_signals() {
+  std::signal(SIGPIPE, SIG_IGN);
+  // A shell starts a background job with SIGINT ignored. nohup must keep its effect.
+  for (const int signal_number : {SIGINT, SIGTERM, SIGHUP}) {
+    const auto previous_handler =
+        std::signal(signal_number, [](int /*signal_number*/) { has_stop_signal = true; });
+    if (previous_handler == SIG_IGN && signal_number != SIGINT) std::signal(signal_number, SIG_IGN);
+  }
+}
 
 // Polling saves a wake-up per request, but on a small machine it would take the core of the caller.
 RequestLoop::RequestLoop()
@@ -39,19 +55,48 @@ OrError<> RequestLoop::serve_session(fuse_session* session, const std::function<
   wake_event_ = Descriptor{::eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)};
   if (!wake_event_.is_open() || ::fcntl(fuse_session_fd(session), F_SETFL, O_NONBLOCK) != 0)
     return make_failure("cannot prepare to poll /dev/fuse: {}", describe_errno());
-  // libfuse's signal handler only sets a flag. The loop also repeats a failed start of a thread.
-  while (fuse_session_exited(session_) == 0) {
+  // The signal handler only sets a flag. The loop also repeats a failed start of a thread.
+  while (!should_stop()) {
     ensure_reader();
     ::usleep(signal_poll_interval / 1us);
     complete_calls_of_killed_callers();
   }
-  stop_threads();
+  const std::jthread refuser{std::bind_front(&RequestLoop::refuse_requests, this)};
+  // A thread may wait for a request of the mount's own, whose completion no reader runs any more.
+  const std::future<void> stop = std::async(std::launch::async, &RequestLoop::stop_threads, this);
+  while (stop.wait_for(completion_poll_interval) != std::future_status::ready) {
+    while (try_run_completion()) {
+    }
+  }
   cancel_waits();
   while (suspended_request_count_ != 0) {
     if (!try_run_completion()) std::this_thread::sleep_for(completion_poll_interval);
   }
   if (read_error_number_ == 0) return {};
   return make_failure("cannot read /dev/fuse: {}", describe_errno(read_error_number_));
+}
+
+bool RequestLoop::should_stop() const { return has_stop_signal || fuse_session_exited(session_) != 0; }
+
+void RequestLoop::refuse_requests(const std::stop_token& stop_token) const {
+  constexpr std::size_t max_request_bytes = std::size_t{257}
+                                            << 16U;  // A header and 256 pages of up to 64 KiB.
+  const auto buffer = std::make_unique_for_overwrite<char[]>(max_request_bytes);  // NOLINT(*-avoid-c-arrays)
+  pollfd device{.fd = fuse_session_fd(session_), .events = POLLIN};
+  while (!stop_token.stop_requested()) {
+    if (::poll(&device, 1, completion_poll_interval / 1ms) <= 0) continue;
+    if (::read(device.fd, buffer.get(), max_request_bytes) < 0) {
+      if (errno == EAGAIN || errno == EINTR || errno == ENOENT) continue;
+      return;
+    }
+    fuse_in_header request{};
+    std::memcpy(&request, buffer.get(), sizeof request);
+    if (request.opcode == FUSE_FORGET || request.opcode == FUSE_BATCH_FORGET ||
+        request.opcode == FUSE_INTERRUPT)
+      continue;
+    const fuse_out_header reply{.len = sizeof(fuse_out_header), .error = -ENOTCONN, .unique = request.unique};
+    std::ignore = ::write(device.fd, &reply, sizeof reply);
+  }
 }
 
 void RequestLoop::prepare_to_block() {
@@ -110,7 +155,7 @@ void RequestLoop::run_reader(fuse_buf& buffer) {
   std::size_t consecutive_request_count = 0;
   std::uint32_t previous_caller_id = 0;
   TimePoint last_request_time = BootClock::now();
-  while (fuse_session_exited(session_) == 0) {
+  while (!should_stop()) {
     if (const bool is_completion = try_run_completion(); is_completion || try_serve_request(buffer)) {
       if (reading_loop == nullptr && !try_resume_reading()) break;
       if (colocator_.is_active()) {

@@ -44,8 +44,12 @@ class RequestLoop {
 
   RequestLoop();
 
-  /// Returns once `session` has exited and every request has its reply. `cancel_waits` follows the last
-  /// request, and must end the suspended ones that have no timeout.
+  /// Makes SIGINT, SIGTERM and SIGHUP end serve_session. With libfuse's handlers, a reader could drop a
+  /// request.
+  static void handle_stop_signals();
+
+  /// Returns once `session` has exited or such a signal has arrived, and every request has its reply.
+  /// `cancel_waits` follows the last request, and must end the suspended ones that have no timeout.
   [[nodiscard]] OrError<> serve_session(fuse_session* session, const std::function<void()>& cancel_waits);
 
   [[nodiscard]] fuse_session* get_session() const { return session_; }
@@ -63,6 +67,9 @@ class RequestLoop {
 
  private:
   void complete_calls_of_killed_callers();
+  [[nodiscard]] bool should_stop() const;
+  /// Answers each request with ENOTCONN. A notification of a stopping thread may wait for one.
+  void refuse_requests(const std::stop_token& stop_token) const;
   void run_thread();
   /// Returns when this thread is no longer a reader.
   void run_reader(fuse_buf& buffer);
