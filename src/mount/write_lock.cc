@@ -144,8 +144,12 @@ void WriteLock::record_write(std::uint64_t end_offset, std::size_t byte_count) {
   if (!unpublished_) unpublished_ = UnpublishedWrites{last_use_time_};
   unpublished_->end_offset = std::max(unpublished_->end_offset, end_offset);
   unpublished_->mtime_ns = read_wall_time_ns();
+  ++write_count_;
   unflushed_bytes_ += byte_count;
-  if (unflushed_bytes_ >= tuning_.max_unflushed_bytes) flush_writes();
+  if (unflushed_bytes_ >= tuning_.max_unflushed_bytes) {
+    flush_writes();
+    sync_growth();
+  }
   if (has_discarded_writes_) throw_errno(last_error_number_);
 }
 
@@ -192,8 +196,8 @@ void WriteLock::discard_writes(int error_number) {
   state_ = State::releasing;
 }
 
-void WriteLock::publish_writes(bool should_release) {
-  if (unpublished_) send_publication(should_release);
+void WriteLock::publish_writes(bool should_release, bool is_close) {
+  if (unpublished_) send_publication(should_release, is_close);
 }
 
 void WriteLock::release_lock() {
@@ -216,9 +220,26 @@ void WriteLock::send_release_async(WriterId writer, bool is_tail_valid) {
       {.credentials = options_.credentials}, [](const Result<EmptyReply>& /*result*/) {});
 }
 
-void WriteLock::send_publication(bool should_release) {
+void WriteLock::sync_growth() {
+  if (!unpublished_ || unpublished_->end_offset <= file_.get_size_group().written_size ||
+      synced_write_count_ == write_count_)
+    return;
+  try {
+    contents_->sync_writes();
+    if (named_generation_ != generation_) file_.get_store().sync_name(file_.get_inode());
+    named_generation_ = generation_;
+    synced_write_count_ = write_count_;
+  } catch (const std::system_error& error) {
+    discard_writes(error.code().value());
+  }
+}
+
+void WriteLock::send_publication(bool should_release, bool is_close) {
   RequestLoop::prepare_to_block();
   flush_writes();
+  // A power loss must not leave the content file shorter than the written size: all of its bytes would then
+  // be unreadable, the synced ones too.
+  if (!is_close || file_.get_size_group().written_size != 0) sync_growth();
   SizeGroup group = get_size_group();
   // A truncation whose outcome is unknown may have invalidated the tail since the last refresh.
   const bool is_state_known = state_ == State::locked && confirmation_time_;

@@ -64,8 +64,13 @@ class WriteLock {
   void flush_writes();
   /// Gives up the unpublished writes, which the data directory may have lost.
   void discard_writes(int error_number);
-  /// Has no effect without unpublished writes.
-  void publish_writes(bool should_release);
+  /// Has no effect without unpublished writes. With `is_close`, a file's first bytes are published unsynced.
+  void publish_writes(bool should_release, bool is_close = false);
+  /// Returns the argument for record_sync, which follows a sync of the content file and its name.
+  [[nodiscard]] std::uint64_t get_write_count() const { return write_count_; }
+  void record_sync(std::uint64_t write_count) {
+    synced_write_count_ = std::max(synced_write_count_, write_count);
+  }
   /// Waits for the commit only if there are unpublished writes.
   void release_lock();
   /// Never waits for the cluster. Unpublished writes are left to service_lock.
@@ -98,7 +103,9 @@ class WriteLock {
   void record_acquisition(WriterId writer, Duration min_poll_interval);
   void open_contents();
   void record_write(std::uint64_t end_offset, std::size_t byte_count);
-  void send_publication(bool should_release);
+  /// Makes the unpublished bytes durable if they extend the written size.
+  void sync_growth();
+  void send_publication(bool should_release, bool is_close = false);
   void send_release_async(WriterId writer, bool is_tail_valid);
   /// Follows a refresh that shows another holder, or none.
   void handle_lock_loss();
@@ -127,6 +134,10 @@ class WriteLock {
   std::uint64_t generation_ = 0;         ///< Of `contents_`.
   std::optional<UnpublishedWrites> unpublished_;
   std::size_t unflushed_bytes_ = 0;
+  std::uint64_t write_count_ = 0;
+  std::uint64_t synced_write_count_ = 0;
+  std::optional<std::uint64_t>
+      named_generation_;  ///< sync_growth has made the name of its content file durable.
   bool has_discarded_writes_ = false;
   bool was_recalled_ = false;  ///< Of the previous acquisition.
   bool is_append_incomplete_ = false;

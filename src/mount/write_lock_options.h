@@ -38,7 +38,7 @@ struct WriteLockOptions {
   std::chrono::milliseconds background_timeout = 5s;
   std::size_t max_monitor_thread_count = 256;
 
-  /// Bounds the time for which a recall waits for the client of a network file system.
+  /// Bounds the time for which a recall waits for the data directory.
   std::size_t max_unflushed_bytes = std::size_t{16} << 20U;
   /// The memory of all PageImages of a mount. Further pages keep only a hash.
   std::size_t max_page_image_bytes = std::size_t{256} << 20U;

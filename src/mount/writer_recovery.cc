@@ -73,6 +73,8 @@ void publish_foreign_writes(PublishedFile& file, Duration recovery_delay, const 
     const Duration wait_duration = BootClock::now() - start_time;
     Status status = Status::ok;
     if (content.is_abandoned || wait_duration >= recovery_delay) {
+      contents->sync_writes();
+      file.get_store().sync_name(file.get_inode());
       const write_lock::RecoverSize step{content.writer, content.generation, group.ctime_ns,
                                          metadata.mtime_ns};
       status = file.send_step(step, metadata.length, options);
