@@ -53,14 +53,23 @@ void ContentFile::set_length(std::uint64_t length) const {
   check_io(::ftruncate(get_descriptor_for_change(), static_cast<off_t>(length)));
 }
 
+// Another mount may publish the length at any time, so it is never lowered.
 void ContentFile::allocate_range(const Allocation& allocation) const {
+  const auto allocate = [&](int mode) {
+    return ::fallocate(get_descriptor_for_change(), mode, static_cast<off_t>(allocation.offset),
+                       static_cast<off_t>(allocation.length)) == 0
+               ? 0
+               : errno;
+  };
   const std::uint64_t length = read_metadata().length;
-  if (::fallocate(get_descriptor_for_change(), allocation.mode, static_cast<off_t>(allocation.offset),
-                  static_cast<off_t>(allocation.length)) == 0) {
-    return;
-  }
-  const int error_number = errno;
-  if (read_metadata().length > length) set_length(length);
+  const bool is_extension = allocation.get_min_size() > length;
+  int error_number = allocate(allocation.mode | (is_extension ? FALLOC_FL_KEEP_SIZE : 0));
+  // NFS allocates only without that flag.
+  if (error_number == EOPNOTSUPP && is_extension) error_number = allocate(allocation.mode);
+  if (error_number == 0 && is_extension) set_length(allocation.get_min_size());
+  if (error_number == 0) return;
+  // This frees the space that was allocated beyond the end.
+  if (is_extension && error_number != EOPNOTSUPP) set_length(read_metadata().length);
   throw_errno(error_number == ESTALE ? EIO : error_number);
 }
 

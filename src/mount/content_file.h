@@ -44,7 +44,7 @@ class ContentFile {
   [[nodiscard]] std::optional<Metadata> find_metadata() const;
   [[nodiscard]] Metadata read_metadata() const;
   void set_length(std::uint64_t length) const;
-  /// A failure leaves the length unchanged.
+  /// A failure leaves the length unchanged, unless the file system lacks FALLOC_FL_KEEP_SIZE.
   void allocate_range(const Allocation& allocation) const;
 
   /// Returns the count of bytes read, which is short only at the end of the file, or if another host has

@@ -135,7 +135,14 @@ std::size_t WriteLock::write_bytes(std::span<const char> bytes, std::uint64_t of
 
 void WriteLock::allocate_range(const Allocation& allocation) {
   if (allocation.get_min_size() > max_file_size_bytes) throw_errno(EFBIG);
-  contents_->allocate_range(allocation);
+  try {
+    contents_->allocate_range(allocation);
+  } catch (const std::system_error&) {
+    if (const std::uint64_t length = contents_->read_metadata().length;
+        length > get_size_group().written_size)
+      record_write(length, 0);
+    throw;
+  }
   record_write(allocation.get_min_size(), 0);
 }
 
