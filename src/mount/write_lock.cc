@@ -73,6 +73,18 @@ void WriteLock::poll_attributes(const CallOptions& options) {
 }
 
 void WriteLock::prepare_to_write() {
+  acquire_contents();
+  // This process may have been paused for so long, during a call, that the lock has passed to another mount.
+  if (is_held() && confirmation_time_ && BootClock::now() - *confirmation_time_ > tuning_.lease_duration / 2)
+    acquire_contents();
+  // A background publication has waited for the end of the previous append.
+  if (append_wait_start_time_ && !is_append_in_progress()) {
+    send_publication(/*should_release=*/false);
+    acquire_contents();
+  }
+}
+
+void WriteLock::acquire_contents() {
   if (state_ == State::locked) confirm_attributes(options_);
   if (state_ == State::releasing || (is_recall_due() && !should_wait_for_append()))
     send_publication(/*should_release=*/true);

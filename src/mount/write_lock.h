@@ -99,6 +99,7 @@ class WriteLock {
   };
 
   void poll_attributes(const CallOptions& options);
+  void acquire_contents();
   bool send_acquisition(SetSize request, bool should_truncate, const CallOptions& options);
   void record_acquisition(WriterId writer, Duration min_poll_interval);
   void open_contents();
