@@ -17,11 +17,13 @@ class OpenFileTable {
   /// Keeps a file in the table. The last reference closes it.
   using Reference = std::shared_ptr<OpenFile>;
 
-  OpenFileTable(Client& client, const ContentStore& store)
+  /// `call_timeout` is that of a request.
+  OpenFileTable(Client& client, const ContentStore& store, Duration call_timeout)
       : environment_{client,
                      store,
                      [this](InodeId inode, Duration delay) { monitor_.add_file(acquire_file(inode), delay); },
-                     {.lease_duration = store.get_directory().get_namespace().lease_duration}} {}
+                     {.lease_duration = store.get_directory().get_namespace().lease_duration,
+                      .call_timeout = call_timeout}} {}
   OpenFileTable(const OpenFileTable&) = delete;
   OpenFileTable& operator=(const OpenFileTable&) = delete;
 

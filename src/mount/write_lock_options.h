@@ -12,6 +12,7 @@ namespace fieldlock::mount {
 struct WriteLockOptions {
   /// The cluster's. A holder must answer a recall within it.
   Duration lease_duration{};
+  Duration call_timeout{};  ///< Of a request of the kernel.
 
   /// The age at which a write is published without a close or an fsync.
   Duration publication_delay = 700ms;
@@ -33,7 +34,7 @@ struct WriteLockOptions {
   Duration max_confirmation_age = std::min<Duration>(100ms, lease_duration / 4);
 
   /// How long a reader waits for a writer's publication before it publishes the content file's length itself.
-  Duration recovery_delay = lease_duration;
+  Duration recovery_delay = std::min(lease_duration, call_timeout / 2);
   /// The timeout of one attempt of a call that no request of the kernel waits for.
   std::chrono::milliseconds background_timeout = 5s;
   std::size_t max_monitor_thread_count = 256;
