@@ -90,7 +90,9 @@ std::size_t ContentFile::write_bytes(std::span<const char> bytes, std::uint64_t 
 }
 
 void ContentFile::flush_writes() const {
-  check_io(::close(check_io(::fcntl(get_descriptor(), F_DUPFD_CLOEXEC, 0))));
+  const int duplicate = ::fcntl(get_descriptor(), F_DUPFD_CLOEXEC, 0);
+  if (duplicate < 0 && is_descriptor_limit(errno)) return sync_writes();
+  check_io(::close(check_io(duplicate)));
 }
 
 void ContentFile::sync_writes() const { check_io(::fdatasync(get_descriptor())); }

@@ -103,7 +103,10 @@ void ContentStore::remove_file(ContentId content) const {
 }
 
 void ContentStore::sync_name(InodeId inode) const {
-  check_call(::fsync(open_path(get_bucket_path(inode), O_RDONLY | O_DIRECTORY).get()));
+  const Descriptor bucket{::openat(directory_.get_descriptor(), get_bucket_path(inode).c_str(),
+                                   O_RDONLY | O_DIRECTORY | O_CLOEXEC | O_NOFOLLOW)};
+  if (!bucket.is_open() && !is_descriptor_limit(errno)) throw_errno(errno);
+  check_call(bucket.is_open() ? ::fsync(bucket.get()) : ::syncfs(directory_.get_descriptor()));
   check_call(::fsync(directory_.get_descriptor()));
 }
 

@@ -45,10 +45,15 @@ std::shared_ptr<const ContentFile> PublishedFile::open_contents() {
     contents_.reset();
   if (contents_ && opened_ctime_ns_ == group.ctime_ns) return contents_;
   opened_metadata_.reset();
-  if (ContentFile file = store_.open_file({inode_, opened_generation_}, ContentAccess::read);
-      file.is_open()) {
-    opened_metadata_ = file.find_metadata();  // Also revalidates the cached pages under NFS's option nocto.
-    contents_ = std::make_shared<const ContentFile>(std::move(file));
+  try {
+    if (ContentFile file = store_.open_file({inode_, opened_generation_}, ContentAccess::read);
+        file.is_open()) {
+      opened_metadata_ = file.find_metadata();  // Also revalidates the cached pages under NFS's option nocto.
+      contents_ = std::make_shared<const ContentFile>(std::move(file));
+    }
+  } catch (const std::system_error& error) {
+    if (!contents_ || !is_descriptor_limit(error.code().value())) throw;
+    opened_metadata_ = contents_->find_metadata();
   }
   opened_ctime_ns_ = group.ctime_ns;
   return contents_;
