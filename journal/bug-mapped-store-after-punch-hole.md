@@ -23,7 +23,7 @@ count. So `msync`, `fsync` and `close` fail on every descriptor that was open fo
 
 ## Tests
 
-The scripts, `PageImagesTest`, `MountInodeStress` and `Mount.AFailedWritebackFailsEveryWriterAndItsCloseStillUnlocks`.
+The scripts, `PageImagesTest`, `MountInodeStress` and `MountInode.AFailedWritebackFailsEveryWriterAndItsCloseStillUnlocks`.
 
 ## Cost
 

@@ -45,6 +45,14 @@ class MountInode : public Mount {
     first_.emplace(*cluster_, "first");
     second_.emplace(*cluster_, "second");
   }
+
+  [[nodiscard]] std::filesystem::path find_content_file() const {
+    for (std::filesystem::recursive_directory_iterator position{get_data_directory(*cluster_)}, end;
+         position != end; ++position) {
+      if (position.depth() == 1) return position->path();
+    }
+    throw std::runtime_error{"the data directory has no content file"};
+  }
 };
 
 TEST_F(MountInode, ALockSetsTheKernelsSize) {
@@ -56,6 +64,22 @@ TEST_F(MountInode, ALockSetsTheKernelsSize) {
     EXPECT_EQ(get_kernel_size(file), size);
     ASSERT_EQ(::flock(file.get(), LOCK_UN), 0);
   }
+}
+
+TEST_F(MountInode, ALockWhoseFileCannotBeRefreshedFailsAndIsReleased) {
+  const Descriptor file = open_path(first_->get_path("file"), O_RDWR | O_CREAT);
+  ASSERT_EQ(set_range_lock(file, F_OFD_SETLK, F_WRLCK, 0), 0);
+  write_text(open_path(second_->get_path("file"), O_WRONLY), "abc");
+  // The mount follows no symlink in the data directory.
+  const std::filesystem::path content_path = find_content_file();
+  const std::filesystem::path saved_path = cluster_->get_temporary_directory() / "saved";
+  std::filesystem::rename(content_path, saved_path);
+  std::filesystem::create_symlink(saved_path, content_path);
+  EXPECT_EQ(set_range_lock(file, F_OFD_SETLK, F_WRLCK, 1), ENOLCK);
+  std::filesystem::rename(saved_path, content_path);
+  const Descriptor other = open_path(second_->get_path("file"), O_RDWR);
+  for (const off_t start : {0, 1}) EXPECT_EQ(set_range_lock(other, F_OFD_SETLKW, F_WRLCK, start), 0);
+  EXPECT_EQ(get_error_number(::pwrite(file.get(), "x", 1, 0)), EIO);
 }
 
 // The mount relies on an undocumented order: a store notification raises the size before it copies any byte.
@@ -100,7 +124,7 @@ TEST_F(MountInode, AStatWaitsForNoChangeOfAnotherFile) {
   second_->send_signal(SIGCONT);
 }
 
-TEST_F(Mount, AFailedWritebackFailsEveryWriterAndItsCloseStillUnlocks) {
+TEST_F(MountInode, AFailedWritebackFailsEveryWriterAndItsCloseStillUnlocks) {
   write_path(first_->get_path("file"), "abc");
   first_->allow_diagnostics("fieldlock: unpublished writes");
   Descriptor locker = open_path(first_->get_path("file"), O_RDWR);
@@ -110,10 +134,7 @@ TEST_F(Mount, AFailedWritebackFailsEveryWriterAndItsCloseStillUnlocks) {
   // The mapping keeps the kernel from releasing the handle of `locker`.
   const SharedMapping mapping{locker, 3};
   mapping.store_text(0, "A");
-  for (const auto& entry : std::filesystem::recursive_directory_iterator{get_data_directory(*cluster_)}) {
-    if (entry.is_regular_file() && entry.path().parent_path() != get_data_directory(*cluster_))
-      std::filesystem::resize_file(entry.path(), 0);
-  }
+  std::filesystem::resize_file(find_content_file(), 0);
   EXPECT_EQ(get_error_number(::close(::fcntl(reader.get(), F_DUPFD_CLOEXEC, 0))), 0);
   EXPECT_EQ(set_range_lock(open_path(second_->get_path("file"), O_RDWR), F_SETLK, F_WRLCK, 0), 0);
   for (const int descriptor : {locker.get(), writer.get()})
