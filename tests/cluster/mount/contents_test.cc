@@ -139,6 +139,18 @@ TEST_F(Mount, FsyncPublishesTheSize) {
   EXPECT_EQ(read_path(second_->get_path("file")), "text");
 }
 
+// As tests/reproductions/short_timeout_never_recovers_writer.py.
+TEST_F(Mount, AMountWithATimeoutBelowTheLeaseRecoversADeadWritersBytes) {
+  const TestMount mount{*cluster_, "short", get_data_directory(*cluster_), /*timeout_ms=*/1400};
+  const Descriptor file = open_path(first_->get_path("file"), O_WRONLY | O_CREAT);
+  write_text(file, "text");
+  first_->stop_process(SIGKILL);
+  EXPECT_TRUE(wait_until([&] {
+    struct stat status{};
+    return ::stat(mount.get_path("file").c_str(), &status) == 0 && status.st_size == 4;
+  }));
+}
+
 TEST_F(Mount, WritesThroughAMappingArrive) {
   write_path(first_->get_path("file"), "before");
   void* address =

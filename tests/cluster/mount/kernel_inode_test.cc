@@ -3,11 +3,15 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/file.h>
+#include <sys/mount.h>
+#include <sys/wait.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <atomic>
 #include <csignal>
+#include <fstream>
 #include <future>
 #include <mutex>
 #include <random>
@@ -33,6 +37,14 @@ std::uint64_t get_kernel_size(const Descriptor& file) {
   struct statx status{};
   EXPECT_EQ(::statx(file.get(), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_SIZE, &status), 0);
   return status.stx_size;
+}
+
+bool has_uninterruptible_thread(pid_t process_id) {
+  return std::ranges::any_of(
+      std::filesystem::directory_iterator{fmt::format("/proc/{}/task", process_id)}, [](const auto& thread) {
+        std::string status;
+        return std::getline(std::ifstream{thread.path() / "stat"}, status) && status.contains(") D ");
+      });
 }
 
 class MountInode : public Mount {
@@ -140,6 +152,35 @@ TEST_F(MountInode, AFailedWritebackFailsEveryWriterAndItsCloseStillUnlocks) {
   for (const int descriptor : {locker.get(), writer.get()})
     EXPECT_EQ(get_error_number(::close(::fcntl(descriptor, F_DUPFD_CLOEXEC, 0))), EIO);
   EXPECT_EQ(mapping.sync_pages(), EIO);
+}
+
+// As tests/reproductions/stopped_mount_hangs_in_invalidation.py.
+TEST_F(MountInode, AStoppedOrKilledMountExitsWhileItsInvalidationWaitsForAWriteback) {
+  const std::size_t page_bytes = ::getpagesize();
+  for (const int signal_number : {SIGKILL, SIGTERM}) {
+    const std::string name = fmt::format("signal-{}", signal_number);
+    write_path(second_->get_path(name), std::string(3 * page_bytes, '.'));
+    TestMount mount{*cluster_, name, get_data_directory(*cluster_), /*timeout_ms=*/10'000};
+    const Descriptor file = open_path(mount.get_path(name), O_RDWR);
+    const SharedMapping mapping{file, 3 * page_bytes};
+    for (const std::size_t page_index : {0, 2}) mapping.store_text(page_index * page_bytes, "x");
+    // The first writeback waits for the write lock of the paused mount. The second follows the signal.
+    const Descriptor holder = open_path(second_->get_path(name), O_WRONLY);
+    write_text(holder, "y");
+    second_->send_signal(SIGSTOP);
+    const std::jthread caller{[&] { ::futimens(file.get(), nullptr); }};
+    EXPECT_TRUE(wait_until([&] { return has_uninterruptible_thread(mount.get_process_id()); }));
+    mount.send_signal(signal_number);
+    const bool has_exited = wait_until([&] {
+      siginfo_t information{};
+      return ::waitid(P_PID, mount.get_process_id(), &information, WEXITED | WNOHANG | WNOWAIT) == 0 &&
+             information.si_signo != 0;
+    });
+    EXPECT_TRUE(has_exited) << "signal " << signal_number;
+    if (!has_exited) ::umount2(mount.get_root().c_str(), MNT_FORCE);
+    second_->send_signal(SIGCONT);
+    mount.stop_process(SIGKILL);
+  }
 }
 
 /// Threads on two mounts change one file under a lock, and compare it with a model. Other threads use its
