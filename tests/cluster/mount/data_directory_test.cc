@@ -6,6 +6,7 @@
 
 #include "cluster/maintenance/maintenance_support.h"
 #include "cluster/mount/mount_fixture.h"
+#include "common/config/first_start_marker.h"
 
 namespace fieldlock {
 namespace {
@@ -58,7 +59,10 @@ class DataDirectoryTest : public testing::Test {
 
   void empty_servers() const {
     cluster_.kill_servers({0, 1, 2});
-    for (const std::uint32_t server : {0, 1, 2}) cluster_.wipe_server(server);
+    for (const std::uint32_t server : {0, 1, 2}) {
+      cluster_.wipe_server(server);
+      take_value(write_first_start_marker(cluster_.get_server_directory(server)));
+    }
     cluster_.start_all_servers();
   }
 
