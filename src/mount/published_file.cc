@@ -80,7 +80,9 @@ void PublishedFile::include_content_tail() {
   if (!metadata || metadata->length <= group.written_size) return;
   // A writer first removes the truncated bytes, unless it had lost its lock.
   const bool is_trimmed = !group.content.is_abandoned && opened_metadata_ && metadata != opened_metadata_;
-  if (!group.content.is_tail_valid && !is_trimmed) return;
+  // A truncation to 0 starts a new generation, so one without written bytes had none to cut off.
+  const bool was_empty = !group.content.is_abandoned && group.written_size == 0;
+  if (!group.content.is_tail_valid && !is_trimmed && !was_empty) return;
   group.written_size = metadata->length;
   group.size = std::max(group.size, metadata->length);
   group.mtime_ns = metadata->mtime_ns;
