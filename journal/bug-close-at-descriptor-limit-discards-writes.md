@@ -1,6 +1,6 @@
 # Bug: At the descriptor limit, writes are discarded and calls hang
 
-State: open. Seen on commit 05c7f69. The scripts are in `tests/reproductions/`. A cause that was only read in the code is
+State: partly fixed; see the last section. Seen on commit 05c7f69. The scripts are in `tests/reproductions/`. A cause that was only read in the code is
 a suspicion, and its line numbers are those of that commit.
 
 ## `close_at_descriptor_limit_discards_writes`
@@ -41,3 +41,14 @@ With the mount process at its descriptor limit, its first blocking flock of an u
   (src/mount/lock_operations.cc:131) gives a waiting call no timeout, even before any server has answered.
 - Same mistake elsewhere (guess): any reconnection of the mount at that limit.
 - Found by an independent test of the mount's recorded and suspected faults, by a model that wrote none of the code.
+
+## Fixed so far
+
+`close_at_descriptor_limit_discards_writes`: at the limit, a flush syncs in place of closing a duplicate, a name is made durable by
+`syncfs`, and the contents keep their descriptor.
+
+`idle_threads_keep_descriptors`: a file of `/proc` is closed after each use, which costs an `open` for each permission check of a directory.
+The scripts are the tests.
+
+`flock_hangs_at_descriptor_limit` remains. A timeout would fail blocking locks in every long outage, and connecting the lock session at the
+start would double the connections of mounts without locks.

@@ -75,3 +75,6 @@ A mount ignores a caller's supplementary groups after the first 1,024.
 
 `foreign_proc_gives_wrong_groups`: if `/proc` belongs to an outer PID namespace, the mount mounts a private one by `fsmount`, or else
 refuses to start. Refusing in every case would have ended mounts that work under `unshare --pid`. The script is the test.
+
+`many_groups_give_eacces`: for a caller with over 1,024 groups, the mount sends those that an inode which it has seen belongs to, or that a
+chown has named. If there are still too many, the call fails with `EINVAL`. The script is the test.

@@ -1,6 +1,6 @@
 # Bug: An append is cut short, or a write appends
 
-State: open. Seen on commit 05c7f69. The scripts are in `tests/reproductions/`. A cause that was only read in the code is
+State: partly fixed; see the last section. Seen on commit 05c7f69. The scripts are in `tests/reproductions/`. A cause that was only read in the code is
 a suspicion, and its line numbers are those of that commit.
 
 ## `fast_large_append_is_torn`
@@ -26,3 +26,11 @@ An io_uring write with RWF_NOAPPEND reports success at the wrong offset, or fail
 - Repeats: 4 of 4. Control (`pwritev2`): PASS.
 - Cause (by reading): src/mount/open_file_io.cc:174. The request equals that of a plain O_APPEND write, so a fix may have to refuse both.
 - Found by an independent test of the mount's recorded and suspected faults, by a model that wrote none of the code.
+
+## Fixed so far
+
+`fast_large_append_is_torn`: a publication that has waited for one append is now sent before the next, so each append gets the whole wait.
+The script is the test.
+
+`uring_noappend_appends` remains: its request equals that of a plain append through `io_uring`, and refusing both would fail all of those
+after another mount's append.

@@ -1,6 +1,6 @@
 # Bug: `fchmod` is judged by the old owner or group
 
-State: open. Seen on commit 05c7f69. The scripts are in `tests/reproductions/`. A cause that was only read in the code is
+State: partly fixed; see the last section. Seen on commit 05c7f69. The scripts are in `tests/reproductions/`. A cause that was only read in the code is
 a suspicion, and its line numbers are those of that commit.
 
 ## `fchmod_drops_setgid_after_chgrp`
@@ -23,3 +23,10 @@ After a chown on another mount has returned, the new owner gets EPERM.
 - Cause (from memory of fs/fuse; the control agrees): with `default_permissions` (src/mount/mount.cc), `setattr_prepare` checks the cached owner
   and sends no request. The mount does not invalidate or refresh it after a remote chown.
 - Found by an independent test of the mount's recorded and suspected faults, by a model that wrote none of the code.
+
+## Fixed so far
+
+`fchmod_drops_setgid_after_chgrp`: the mount takes setgid from the arguments of `fchmod`, and the cluster checks the group. If they cannot
+be read and the group has changed, it refreshes the kernel's inode and answers `ESTALE`. The script is the test.
+
+`new_owner_gets_eperm` remains, because the mount gets no request.

@@ -1,16 +1,33 @@
-# Bug: fsynced bytes unreadable after power loss
+# Bug: Fsynced bytes are unreadable after a power loss
 
-After a power loss of the data directory, an append without fsync makes the fsynced bytes of its file unreadable.
+Found on commit 05c7f69 by an independent test of the mount, by a model. The scripts are in `tests/reproductions/`.
 
-State: open. Found by an independent test, by a model. Script: `tests/reproductions/fsynced_bytes_unreadable_after_power_loss.py`.
-A cause that was only read in the code is a suspicion.
+## Symptom
 
-- Observed: write, fsync, append without fsync, power loss of the data directory 1.5 s later: `mount: reading the fsynced record gives EIO, and an append gives EIO`.
-  An SQLite database (default rollback journal) with a committed row and an open transaction: `mount: the database gives disk I/O error`.
-  Directly on the same ext4, both are readable.
-- Repeats: 4 of 4 runs for the log, 2 of 2 for SQLite. Control (`syncfs` before the power loss): PASS.
-- Cause (read): a publication journals the written size of bytes that are only in the page cache (`WriteLock::send_publication`). After the power loss the content
-  file is shorter. `ContentView::read_bytes` (src/mount/open_file_io.cc) fails the whole request, and a cached read asks for whole pages, so the fsynced part
-  of the last page is unreadable. `WriteLock::open_contents` and `copy_generation` refuse all writes. The cluster does not record which size was synced.
-  For SQLite (inferred) it is the unsynced `-journal`, whose `EIO` blocks each open of the database.
-- Who meets it: every file that was written in the 30 s before a power loss of the data directory's host.
+After an append without `fsync` and a power loss of the data directory, the file's fsynced record gave `EIO`, as did an SQLite database with
+an open transaction (`fsynced_bytes_unreadable_after_power_loss`).
+
+## Cause
+
+A publication journaled a written size whose bytes were only in the page cache. The content file was then too short, which fails reads of
+its last page and all writes.
+
+## Fix
+
+Bytes that extend the written size are synced before their publication, and after each 16 MiB, so that a recall waits for little. A reader
+that publishes for a dead writer syncs too. Only the `close` that publishes a file's first bytes skips the sync: that file has no synced
+byte to lose.
+
+## Tests
+
+The script.
+
+## Cost
+
+An `fdatasync` in each such publication, and in each turn of the write lock among appenders. Large writes run at the speed of the disk. A
+disk that stalls for a lease can cost a writer its lock, and the next one a copy.
+
+## Rejected options and what remains
+
+Recording the synced size in the cluster would cost no sync, but a short content file could then not be told from damage. A new file that
+was closed without `fsync` can still give `EIO` after a power loss.

@@ -8,3 +8,8 @@ State: fixed. Script: `paused_mount_drops_locked_write`. Found by an independent
 - **Tests.** The script, and `FileLockMount.ALostLockRefusesStoresOnlyIfItsHolderMayWriteAndTheUnlockReportsThat`. The script's docstring always allowed a failed unlock,
   but its code raised the error. It now accepts either value after `EIO`, and still fails on 05c7f69 (4 of 2,485).
 - **Cost.** The unlock also fails if the lost write was another process's on that mount.
+
+## The write lock
+
+A mount that was paused during the confirmation of its write lock then wrote to a replaced generation. `WriteLock::prepare_to_write` now
+repeats a confirmation that is over half a lease old. The script misses its race in some runs on commit 05c7f69.

@@ -1,6 +1,6 @@
 # Bug: A removed open file has the wrong bytes
 
-State: open. Seen on commit 05c7f69. The scripts are in `tests/reproductions/`. A cause that was only read in the code is
+State: partly fixed; see the last section. Seen on commit 05c7f69. The scripts are in `tests/reproductions/`. A cause that was only read in the code is
 a suspicion, and its line numbers are those of that commit.
 
 ## `removed_file_shows_truncated_bytes`
@@ -43,3 +43,11 @@ On a local data directory, a mount that was paused beyond the retention loses a 
 - Same mistake elsewhere: With DEFAULT settings a pause of 9 s gave EIO too (1 run), when another mount took the lock over and removed the
   file: a superseded generation goes within a tenth of the retention.
 - Found by an independent test of the mount's contents, by a model that wrote none of the code.
+
+## Fixed so far
+
+`removed_empty_file_lacks_appends`: a generation without written bytes has no truncated ones, so its content file's length counts. The
+script is the test.
+
+A mount now keeps a descriptor of each file that it has written, which covers two of the three cases of
+`removed_file_unreadable_after_pause`. The rest needs the final size in the removal record.

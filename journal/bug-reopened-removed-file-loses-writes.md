@@ -1,12 +1,24 @@
-# Bug: reopened removed file loses writes
+# Bug: A removed file loses its writes at its last close
 
-A removed file that an O_PATH descriptor or a bind mount keeps in use loses fsynced writes at its last close.
+Found on commit 05c7f69 by an independent test of the mount, by a model. The scripts are in `tests/reproductions/`.
 
-State: open. Found by an independent test, by a model. Script: `tests/reproductions/reopened_removed_file_loses_writes.py`.
-A cause that was only read in the code is a suspicion.
+## Symptom
 
-- Observed, with one mount and no fault: bind-mount a file, replace its name, rewrite it through the bind mount with `O_TRUNC`, `fsync`, `close`, and read it again:
-  `rewrite_through_bind_mount returned b'first bytes' (local file system: b'later bytes')`. The same through `/proc/self/fd` of an `O_PATH` descriptor.
-- Repeats: 2 of 2 runs. Control (an ordinary descriptor stays open): PASS.
-- Cause (read): an orphan's private copy belongs to the `OpenFile` (src/mount/orphan_contents.cc), which `OpenFileTable::release_file` destroys at the last release, although
-  the kernel still holds the inode. The next open reads the old generation. `bound_removed_file_is_reclaimed` has the same root.
+A replaced file was rewritten through a bind mount, fsynced and closed. The next open read its old bytes
+(`reopened_removed_file_loses_writes`).
+
+## Cause
+
+An orphan's private copy belonged to its `OpenFile`, which ended at the last release, although the kernel still held the inode.
+
+## Fix
+
+The node keeps the `OpenFile` of a changed orphan until the kernel forgets the inode.
+
+## Tests
+
+The script.
+
+## Cost
+
+Such a file keeps its space and a descriptor while the kernel caches its inode.

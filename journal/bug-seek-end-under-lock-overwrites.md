@@ -28,7 +28,7 @@ and read the file's last byte.
 
 ## Tests
 
-The scripts, `KernelSizeTest`, `MountInode.ALockSetsTheKernelsSize` and `MountInodeStress`.
+The scripts, `KernelSizeTest`, `MountInode.ALockSetsTheKernelsSize`, `MountInode.ALockWhoseFileCannotBeRefreshedFailsAndIsReleased` and `MountInodeStress`.
 `MountInode.RaisingTheKernelsSizeChangesNoDirtyByte` and the first test guard the undocumented order in `fuse_notify_store`.
 
 ## Cost

@@ -1,12 +1,23 @@
-# Bug: short timeout never recovers writer
+# Bug: A mount with a short timeout never recovers a dead writer's bytes
 
-A mount whose timeout is below the lease never publishes a dead writer's bytes, and each stat takes that timeout.
+Found on commit 05c7f69 by an independent test of the mount, by a model. The scripts are in `tests/reproductions/`.
 
-State: open. Found by an independent test, by a model. Script: `tests/reproductions/short_timeout_never_recovers_writer.py`.
-A cause that was only read in the code is a suspicion.
+## Symptom
 
-- Observed: with `--timeout-ms 1000` and the default lease, from 3 s after the writer's mount was killed: `B reads b'' in 5.2 s`, three times in a row.
-- Repeats: 2 of 2 runs. Control (a timeout of 3 s): PASS.
-- Cause (read): `publish_foreign_writes` (src/mount/writer_recovery.cc) counts the lease from the start of each request, and returns the old size without an error at
-  `is_request_ending()`. It does not remember that a publication was requested long ago, so no request ever reaches `RecoverSize`.
-- Same mistake elsewhere (guess): a `lease_ms` above 30,000 with the default timeout.
+With `--timeout-ms 1000`, each read returned the old size, for good (`short_timeout_never_recovers_writer`).
+
+## Cause
+
+A request recovered the size after one lease from its own start, and ended before that.
+
+## Fix
+
+It recovers after one lease or half of the timeout, whichever is shorter. The writer keeps its lock, so an early recovery loses nothing.
+
+## Tests
+
+The script, and `Mount.AMountWithATimeoutBelowTheLeaseRecoversADeadWritersBytes`.
+
+## Cost
+
+None.

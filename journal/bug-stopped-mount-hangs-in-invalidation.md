@@ -1,18 +1,34 @@
-# Bug: stopped mount hangs in invalidation
+# Bug: A stopped or killed mount hangs in an invalidation
 
-A mount that gets SIGTERM or SIGKILL beside file I/O never exits, and its callers never return.
+Found on commit 05c7f69 by an independent test of the mount, by a model. The scripts are in `tests/reproductions/`.
 
-State: open. Found by an independent test, by a model. Script: `tests/reproductions/stopped_mount_hangs_in_invalidation.py`.
-A cause that was only read in the code is a suspicion.
+## Symptom
 
-- Observed: `mapping-SIGTERM-4: the mount hangs; after a further SIGKILL has_exited=False, is_invalidating=True, unkillable callers: 1, exit code of
-  fusermount3 -u: 1`. The same with SIGKILL, and with both signals for plain `read` beside `pwrite` without any mapping or lock (within 12 trials each).
-  One process that inserts into SQLite in WAL mode: 3 of 8 SIGKILLs. Only `umount -f` (an abort of the connection) ends it.
-- Repeats: 3 of 3 runs, all four cases each. Control (the workload ends before the signal): PASS, 100 of 100 mounts exit.
-- Cause (confirmed by /proc/TID/stack): a thread of the mount is in `FileSystem::invalidate_pages` (src/mount/file_system.cc):
-  `writev(/dev/fuse) > fuse_reverse_inval_inode > invalidate_inode_pages2_range > [fuse_launder_folio >] folio_wait_bit_common`, in state D. It waits for a
-  READ or a write-back that only this process can answer. After SIGTERM the readers have left their loop (`RequestLoop::run_reader`), and `stop_threads`
-  joins that thread before the unmount. After SIGKILL that thread keeps the descriptor table, so /dev/fuse is never closed and the kernel aborts nothing.
-- Same mistake elsewhere (read): every caller of `invalidate_pages` (handle_write, lock_operations.cc, size_growth.cc) and `fuse_lowlevel_notify_store`.
-  A crash or an OOM kill acts like SIGKILL. kernel_walk.cc (`isolate_thread`) avoids the same hazard for path walks, but a notification needs the descriptor,
-  so SIGKILL probably needs a separate process that aborts the connection.
+After SIGTERM or SIGKILL beside file I/O, the mount never exited, and its callers could not be killed until `umount -f`
+(`stopped_mount_hangs_in_invalidation`).
+
+## Cause
+
+A notification waits uninterruptibly for a page, whose read or writeback only the mount answers. After SIGTERM the readers had ended, and
+the loop joined the waiting thread. After SIGKILL that thread kept `/dev/fuse` open, so the kernel aborted nothing.
+
+## Fix
+
+A stopping mount answers each new request with `ENOTCONN` until its threads have ended. It has its own signal handler, because libfuse drops
+a request that it reads after its exit flag is set. A child process, `ConnectionWatchdog`, writes to the connection's `abort` file when the
+mount dies.
+
+## Tests
+
+The script, and `MountInode.AStoppedOrKilledMountExitsWhileItsInvalidationWaitsForAWriteback`.
+
+## Cost
+
+One idle process for each mount.
+
+## Rejected options and what remains
+
+A thread with its own cloned descriptor would not help: the kernel ends the unread requests only at the last close, and SIGKILL ends every
+thread that could read them.
+
+The hang remains if one SIGKILL reaches the child too, as for a whole cgroup, or if `fusectl` is neither mounted nor mountable.

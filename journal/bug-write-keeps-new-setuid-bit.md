@@ -1,12 +1,24 @@
-# Bug: write keeps new setuid bit
+# Bug: A write keeps a new setuid bit
 
-A write just after another mount's chown and chmod leaves the setuid bit of a file that root now owns.
+Found on commit 05c7f69 by an independent test of the mount, by a model. The scripts are in `tests/reproductions/`.
 
-State: open. Found by an independent test, by a model. Script: `tests/reproductions/write_keeps_new_setuid_bit.py`.
-A cause that was only read in the code is a suspicion.
+## Symptom
 
-- Observed: uid 1000 has its file open on A. On B, root's `chown 0:0` and `chmod 4755` return. Then uid 1000 writes:
-  `count_remaining_setuid_bits returned 40 (local file system: 0)`, of 40 files.
-- Repeats: 2 of 2 runs. Control (0.3 s between the `chmod` and the write): PASS.
-- Cause (read): `OpenFile::has_privileges_to_clear` (src/mount/open_file.cc) skips the refresh for the owner, who "could set the bits again anyway". But it takes the
-  owner from the same stale attributes, which `confirm_attributes` trusts for up to 100 ms while the write lock is held.
+After root's `chown` and `chmod 4755` on another mount, the former owner's write left the bit in 40 of 40 files
+(`write_keeps_new_setuid_bit`).
+
+## Cause
+
+The owner's writes skipped the refresh of the mode, but the owner was taken from attributes that could be 100 ms old.
+
+## Fix
+
+Every write by a user reads the current ownership.
+
+## Tests
+
+The script.
+
+## Cost
+
+One read for each such write, usually from the library's cache. In an outage such a write fails once the lease has ended.
