@@ -167,6 +167,9 @@ TEST_F(RuntimeTest, ReportsStatusOfReachableAndSilentServers) {
 TEST_F(RuntimeTest, DeclaresOnlyUnreachableServersLost) {
   EXPECT_EQ(cluster.declare_lost({0}).error().status, Status::busy);
   EXPECT_EQ(cluster.declare_lost({2}).error().status, Status::invalid_argument);
+  // A server that accepts connections is only stalled.
+  EXPECT_EQ(cluster.declare_lost({1}).error().status, Status::busy);
+  server.close_silent_socket();
   ASSERT_TRUE(cluster.declare_lost({1}));
   const Call call = server.access_script([](ScriptedServer& script) { return script.calls.back(); });
   EXPECT_EQ(std::get<DeclareLostCall>(call.body).servers, std::vector{ServerId{1}});

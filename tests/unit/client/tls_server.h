@@ -49,6 +49,9 @@ class TlsServer {
     return result.get();
   }
 
+  /// Server 1 then refuses connections.
+  void close_silent_socket() { silent_socket_ = Descriptor{}; }
+
   void broadcast(const ServerMessage& message) {
     access_script([&](ScriptedServer&) {
       for (Connection& connection : connections_) connection.send(encode(message));
