@@ -43,12 +43,12 @@ using ShardRequestBody =
                  PrepareRequest, FinishRequest, DecisionRequest, MergeRequest, ContributionReport,
                  TotalsReport, ContributionRead, ShardAttributes, CancelRequest, RollupNotice, RollupRequest,
                  ReleaseNameRequest, ResultLookupRequest, ResultReleaseRequest, ContentCall, FileLockCall,
-                 ResolveRequest, DelegatedRename>;
+                 ResolveRequest, DelegatedRename, ValidateRequest>;
 
 /// The authority may drop such a request at any wait, because nothing but its reply depends on it.
 template <class Request>
 concept DroppableRead = OneOf<Request, ShardRead, ShardList, ShardAttributes, ShardTotals, ShardLayout,
-                              ContributionRead, ResultLookupRequest>;
+                              ContributionRead, ResultLookupRequest, ValidateRequest>;
 
 /// Returns whether a CancelRequest can drop `body`.
 [[nodiscard]] inline bool is_cancellable(const ShardRequestBody& body) {

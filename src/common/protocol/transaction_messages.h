@@ -45,6 +45,14 @@ struct RecallRequest {
   BarrierMode mode = BarrierMode::clear;
 };
 
+/// Answers `queries` without locks, so that a plan recalls only what it will write. Like a read, it first waits
+/// for the prepared writers of `keys`, which may be acknowledged.
+struct ValidateRequest {
+  using Result = Facts;
+  std::vector<LockKey> keys;
+  std::vector<Query> queries;
+};
+
 /// Releases the transaction's locks from `release_from` on, waits for each of `locks`, and answers `queries`.
 struct AcquireRequest {
   using Result = Facts;

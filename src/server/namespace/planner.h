@@ -63,8 +63,8 @@ class Planner {
  public:
   using Locks = absl::InlinedVector<LockRequest, 8>;
 
-  Planner(ShardNamespace& space, PlanInputs& inputs, const LockOwner& owner, std::int64_t time_ns)
-      : workspace_(space), inputs_(&inputs), owner_(&owner), time_ns_(time_ns) {}
+  Planner(ShardNamespace& space, PlanInputs& inputs, const LockOwner& owner, std::int64_t time_ns, PlanPurpose purpose = PlanPurpose::commit)
+      : workspace_(space), inputs_(&inputs), owner_(&owner), time_ns_(time_ns), purpose_(purpose) {}
 
   [[nodiscard]] ShardId get_shard() const { return workspace_.get_namespace().shard; }
   [[nodiscard]] const ClusterMap& get_cluster_map() const { return workspace_.get_namespace().cluster_map; }
@@ -83,7 +83,7 @@ class Planner {
   template <class TypedQuery, class Fact = typename TypedQuery::Fact>
   [[nodiscard]] Fact read(ShardId shard, TypedQuery query,
                           std::optional<std::type_identity_t<Fact>> guess = {}) {
-    if (shard == get_shard()) return QueryEvaluator{workspace_, owner_}(query);
+    if (shard == get_shard()) return QueryEvaluator{workspace_, owner_, purpose_}(query);
     RemoteWork& work = remote_work_[shard];
     const AnyFact* known =
         inputs_->find_fact(shard, work.queries.emplace_back(std::move(query)), guess.has_value());
@@ -99,7 +99,7 @@ class Planner {
   void apply_local_steps();
 
   /// Drops everything that was planned.
-  void reset_plan() { *this = Planner{workspace_.get_namespace(), *inputs_, *owner_, time_ns_}; }
+  void reset_plan() { *this = Planner{workspace_.get_namespace(), *inputs_, *owner_, time_ns_, purpose_}; }
 
   [[nodiscard]] std::span<const Step> get_local_steps() const { return local_steps_; }
   /// Returns the locks in the global order.
@@ -113,6 +113,7 @@ class Planner {
   PlanInputs* inputs_;
   const LockOwner* owner_;
   std::int64_t time_ns_;
+  PlanPurpose purpose_;
   Locks locks_;
   absl::btree_map<ShardId, RemoteWork> remote_work_;
   absl::InlinedVector<Step, 2> local_steps_;

@@ -36,8 +36,9 @@ LinkTargetQuery::Fact QueryEvaluator::operator()(const LinkTargetQuery& query) c
 
 bool QueryEvaluator::operator()(const LastLinkQuery& query) const {
   const std::optional<InodeRow> row = workspace_.read_inode(query.inode);
+  if (!row || row->link.link_count <= 1) return true;
   const LockKey key = LockKey::for_group(query.inode, Groups::link);
-  return !row ||
+  return purpose_ == PlanPurpose::commit &&
          row->link.link_count <= 1 + workspace_.get_namespace().locks.count_earlier_holders(key, owner_);
 }
 

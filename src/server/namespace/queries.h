@@ -1,16 +1,21 @@
 #pragma once
 
+#include <cstdint>
 #include <string>
 
 #include "server/namespace/workspace.h"
 
 namespace fieldlock {
 
+/// A plan that commits must allow for concurrent transactions. One that only selects the keys to recall must
+/// not, because it would take away grants and explicit locks on keys that it never writes.
+enum class PlanPurpose : std::uint8_t { commit, recall };
+
 /// Answers queries from one shard's state.
 class QueryEvaluator {
  public:
   /// `owner` holds the locks of the asking transaction, if it has any.
-  QueryEvaluator(Workspace& workspace, const LockOwner* owner) : workspace_(workspace), owner_(owner) {}
+  QueryEvaluator(Workspace& workspace, const LockOwner* owner, PlanPurpose purpose = PlanPurpose::commit) : workspace_(workspace), owner_(owner), purpose_(purpose) {}
 
   NameQuery::Fact operator()(const NameQuery& query) const;
   OwnershipQuery::Fact operator()(const OwnershipQuery& query) const;
@@ -33,6 +38,7 @@ class QueryEvaluator {
  private:
   Workspace& workspace_;
   const LockOwner* owner_;
+  PlanPurpose purpose_;
 };
 
 /// Returns the error for a name that is nowhere.

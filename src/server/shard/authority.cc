@@ -207,6 +207,8 @@ auto Authority::run_read(Peer sender, Request&& request) {
     return gatherer_.handle(request);
   } else if constexpr (OneOf<Request, ResultLookupRequest>) {
     return results_.handle(request);
+  } else if constexpr (OneOf<Request, ValidateRequest>) {
+    return participant_.handle(std::forward<Request>(request));
   } else {
     return reads_.handle(std::forward<Request>(request));
   }

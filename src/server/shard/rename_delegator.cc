@@ -62,7 +62,9 @@ Task<std::optional<EntryRow>> RenameDelegator::prepare_source(const Mutation& mu
         if (environment_.barrier.is_blocked(rows, mutation.client, locks)) blocked_locks = std::move(locks);
         return name.entry;
       });
-  if (!blocked_locks.empty()) co_await environment_.barrier.clear(mutation.client, std::move(blocked_locks));
+  // The rename may yet fail, so it leaves explicit locks alone. With one in the way, a batch declines it.
+  if (!blocked_locks.empty())
+    co_await environment_.barrier.clear(mutation.client, std::move(blocked_locks), BarrierMode::recall);
   co_return entry;
 }
 

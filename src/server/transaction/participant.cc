@@ -75,6 +75,18 @@ Task<Completion> Participant::handle(RecallRequest request) {
   co_return Completion{};
 }
 
+Task<Facts> Participant::handle(ValidateRequest request) {
+  const LockTable::PrepareSequence sequence = space_.locks.get_prepare_sequence();
+  for (const LockKey& key : request.keys) {
+    if (space_.locks.find_prepared_writer(key, sequence) != nullptr)
+      co_await space_.locks.wait_for_prepared_writers(key, sequence);
+  }
+  Workspace workspace{space_};
+  co_return co_await compute_with_rows(workspace, [&](Workspace& rows) {
+    return QueryEvaluator{rows, nullptr, PlanPurpose::recall}.evaluate_all(request.queries);
+  });
+}
+
 Task<Facts> Participant::handle(AcquireRequest request) {
   std::shared_ptr<Branch> branch;
   if (request.release_from || !request.locks.empty()) {

@@ -42,6 +42,7 @@ class Participant {
   }
 
   Task<Completion> handle(RecallRequest request);
+  Task<Facts> handle(ValidateRequest request);
   Task<Facts> handle(AcquireRequest request);
   Task<PrepareResult> handle(PrepareRequest request);
   Task<PrepareResult> handle(ResolveRequest request);

@@ -16,6 +16,9 @@ constexpr std::size_t uncontended_try_count = 2;
 /// takes two round trips for each shard.
 constexpr std::size_t max_queued_try_count = 6;
 
+/// A corrected fact can lead to a further guess, as the destination of a rename does to its link count. Beyond
+/// that, a contended name would never stop changing.
+constexpr std::size_t max_validation_count = 4;
 constexpr std::size_t usual_lock_count = 16;
 
 template <class Range>
@@ -98,11 +101,11 @@ bool Transaction::may_try_again(Vote vote, std::size_t attempt_count, Contention
          attempt_count < (contention == Contention::stop ? uncontended_try_count : max_try_count);
 }
 
-bool Transaction::run_plan() {
+bool Transaction::run_plan(PlanPurpose purpose) {
   // The participants journal the time with their steps.
   if (prepared_work_.empty()) time_ns_ = environment_.context.scheduler.get_wall_time_ns();
   inputs_.begin_run();
-  plan_ = Planner{environment_.space, inputs_, local_locks_, time_ns_};
+  plan_ = Planner{environment_.space, inputs_, local_locks_, time_ns_, purpose};
   operation_.plan(plan_);
   // The admission of a mutation covers a plan with the usual number of locks.
   PlanAdmission& admission = environment_.barrier.get_admission();
@@ -170,8 +173,9 @@ std::optional<Vote> Transaction::check_local_locks() {
   const Planner::Locks& locks = is_local ? plan_.get_locks() : subset;
   const bool is_blocked = environment_.barrier.is_blocked(plan_.get_workspace(), client_, locks);
   if (!plan_.get_workspace().is_complete()) return std::nullopt;
-  if (is_blocked) return Vote::needs_recall;
+  // The other transaction may change the facts, and with them the keys to recall.
   if (!local_locks_.can_acquire(locks)) return Vote::conflict;
+  if (is_blocked) return Vote::needs_recall;
   // A local plan takes effect before anything else runs, so it need not enter the lock table.
   if (!is_local) local_locks_.acquire_now(locks);
   return Vote::prepared;
@@ -369,11 +373,38 @@ void Transaction::end_attempt() {
   prepared_work_.clear();
 }
 
+Task<bool> Transaction::validate_facts() {
+  std::vector<Router::Pending<Facts>> calls;
+  for (const auto& [shard, work] : plan_.get_remote_work()) {
+    if (work.queries.empty()) continue;
+    ValidateRequest request{.queries = work.queries};
+    std::ranges::transform(plan_.get_locks(shard), std::back_inserter(request.keys), &LockRequest::key);
+    calls.push_back(environment_.router.call(shard, std::move(request)));
+  }
+  bool is_valid = true;
+  auto call = calls.begin();
+  for (const auto& [shard, work] : plan_.get_remote_work()) {
+    if (work.queries.empty()) continue;
+    Facts facts = co_await *call++;
+    is_valid = is_valid && facts == work.expected;
+    inputs_.learn(shard, work.queries, std::move(facts));
+  }
+  co_return is_valid;
+}
+
+Task<> Transaction::make_validated_plan() {
+  for (std::size_t validation_count = 0;; ++validation_count) {
+    while (!run_plan(PlanPurpose::recall)) co_await fetch_missing();
+    plan_.get_workspace().discard_changes();
+    if (validation_count == max_validation_count || co_await validate_facts()) co_return;
+    environment_.context.counters.record("txn.recall_plan_corrected");
+    co_await environment_.barrier.get_admission().wait_for_turn(client_);
+  }
+}
+
 Task<> Transaction::clear_barriers() {
   check(!id_ && !local_locks_.holds_any(), "a transaction holds no lock while it waits for a client");
-  // A participant may have corrected a fact, and the keys of the corrected plan are the ones to recall.
-  while (!run_plan()) co_await fetch_missing();
-  plan_.get_workspace().discard_changes();
+  co_await make_validated_plan();
   const bool is_starving = std::exchange(has_cleared_barriers_, true) &&
                            environment_.context.scheduler.get_time() - start_time_ > reservation_duration &&
                            std::ranges::any_of(plan_.get_locks(), OrderedReservations::is_reservable);

@@ -82,10 +82,14 @@ class Transaction {
   /// Returns whether another try follows the refused attempt number `attempt_count`.
   [[nodiscard]] bool may_try_again(Vote vote, std::size_t attempt_count, Contention contention) const;
   /// Runs the operation once. Returns whether it had all inputs.
-  bool run_plan();
+  bool run_plan(PlanPurpose purpose = PlanPurpose::commit);
   Task<> fetch_missing();
   /// Returns false, having stopped, if a layout must be fetched while locks are held.
   Task<bool> complete_plan();
+  /// Makes the plan whose keys are to be recalled, from facts that the other shards have confirmed.
+  Task<> make_validated_plan();
+  /// Reads the remote facts of the plan, and returns whether all were right.
+  Task<bool> validate_facts();
 
   [[nodiscard]] bool is_cancelled() const;
   /// A cancelled attempt yields Vote::conflict.

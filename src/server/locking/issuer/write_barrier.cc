@@ -4,6 +4,14 @@
 #include <map>
 
 namespace fieldlock {
+namespace {
+
+Task<> run_and_notify(Task<> task, Future<> end) {
+  co_await task;
+  end.set();
+}
+
+}  // namespace
 
 bool WriteBarrier::is_blocked(Workspace& workspace, ClientId client,
                               std::span<const LockRequest> locks) const {
@@ -50,9 +58,16 @@ Task<> WriteBarrier::clear(ClientId client, std::vector<LockRequest> locks, Barr
     }
   }
   // The leases of grants, explicit locks and the write lock run out together.
-  for (auto& [inode, inode_locks] : locks_by_inode) {
-    co_await explicit_locks_.wait_for_holds(client, inode, std::move(inode_locks), mode);
+  TaskScope other_waits;
+  std::vector<Future<>> wait_ends;
+  while (locks_by_inode.size() > 1) {
+    auto element = locks_by_inode.extract(locks_by_inode.begin());
+    other_waits.spawn(run_and_notify(explicit_locks_.wait_for_holds(client, element.key(), std::move(element.mapped()), mode),
+                                     wait_ends.emplace_back(context_.scheduler)));
   }
+  for (auto& [inode, inode_locks] : locks_by_inode)
+    co_await explicit_locks_.wait_for_holds(client, inode, std::move(inode_locks), mode);
+  for (const Future<>& wait_end : wait_ends) co_await wait_end;
   for (const GrantKey& key : keys) co_await grants_.wait_for_recall(key);
   if (writer_recall) co_await *writer_recall;
   for (const LockRequest& request : locks) {
