@@ -7,7 +7,7 @@
 namespace fieldlock {
 namespace {
 
-/// Returns how many of the oldest `holds` must end before `client` can add one. Holds of dead clients end in
+/// Returns how many of the oldest shared `holds` must end before `client` can add one. Holds of dead clients end in
 /// no other way while nobody writes. Many end together, so that few lockers wait for a lease.
 std::size_t get_excess_hold_count(std::span<const ExplicitHold> holds, ClientId client) {
   const bool is_full = holds.size() >= max_inode_lock_holder_count &&
@@ -29,14 +29,15 @@ bool conflicts(const ExplicitHold& hold, ClientId client, const LockRequest& req
 bool drop_conflicting_holds(std::vector<ExplicitHold>& holds, ClientId client,
                             std::span<const LockRequest> locks) {
   bool has_conflict = false;
-  const std::size_t excess_count = get_excess_hold_count(holds, client);
-  for (std::size_t index = 0; index < holds.size(); ++index) {
-    if (std::ranges::none_of(locks, [&](const LockRequest& request) {
-          return conflicts(holds[index], client, request) ||
-                 (index < excess_count && request.intent == LockIntent::hold_shared);
-        }))
+  const bool adds_shared_hold = std::ranges::contains(locks, LockIntent::hold_shared, &LockRequest::intent);
+  std::size_t excess_count = adds_shared_hold ? get_excess_hold_count(holds, client) : 0;
+  for (ExplicitHold& hold : holds) {
+    if (excess_count != 0 && !hold.is_exclusive) {
+      --excess_count;
+    } else if (std::ranges::none_of(locks, [&](const LockRequest& request) { return conflicts(hold, client, request); })) {
       continue;
-    holds[index].groups = Groups::none;
+    }
+    hold.groups = Groups::none;
     has_conflict = true;
   }
   return has_conflict;

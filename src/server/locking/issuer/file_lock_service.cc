@@ -83,6 +83,11 @@ Task<FileLockResult> FileLockService::handle_request(ClientId client, FileLockBa
   Lease* lease = find_or_start_lease(client, batch);
   if (lease == nullptr) co_return FileLockResult{Status::lock_lost};
   lease->age = {};
+  lease->is_renewed = true;
+  if (lease->row.duration < lease_duration_) {
+    lease->row.duration = lease_duration_;
+    write_row(make_lease_key(client), encode(lease->row));
+  }
   for (const std::uint64_t wait_id : batch.cancelled_wait_ids) remove_wait(*lease, wait_id);
   LeaseRow& row = lease->row;
   if (!batch.changes.empty() && batch.sequence > row.sequence) {
@@ -238,6 +243,18 @@ bool FileLockService::is_expired(const Lease& lease) const {
          lease.age - options_.sweep_interval >= add_drift(lease.row.duration);
 }
 
+void FileLockService::store_age(ClientId client, Lease& lease) {
+  const Duration age = lease.age - options_.sweep_interval;
+  // A client renews after a fifth of the duration.
+  if (age < (lease.is_renewed ? lease.row.duration / 4 : 2 * options_.sweep_interval)) return;
+  lease.row.duration -= std::min(lease.row.duration, subtract_drift(age));
+  lease.age -= age;
+  lease.is_renewed = false;
+  space_.state.begin_change();
+  // No reply depends on this write.
+  space_.state.write(make_lease_key(client), encode(lease.row));
+}
+
 void FileLockService::end_expired_leases() {
   for (std::size_t remaining_count = options_.slice_lock_count;
        remaining_count != 0 && !expired_clients_.empty();) {
@@ -287,7 +304,11 @@ void FileLockService::run_sweep() {
     expired_clients_.clear();
     for (auto& [client, lease] : leases_) {
       lease.age += options_.sweep_interval;
-      if (is_expired(lease)) expired_clients_.push_back(client);
+      if (is_expired(lease)) {
+        expired_clients_.push_back(client);
+      } else if (!lease.holds.empty()) {
+        store_age(client, lease);
+      }
     }
     end_expired_leases();
   }

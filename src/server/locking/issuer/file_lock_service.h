@@ -19,8 +19,9 @@ namespace fieldlock {
 /// The file locks of one shard. Leases and held ranges are journaled. Waiters are not: their clients queue
 /// them again at a new authority.
 ///
-/// A lease ages only in sweeps at which this authority can serve, and a new authority starts its age again.
-/// So neither an election nor a paused server takes a lock from a healthy client.
+/// A lease ages only in sweeps at which this authority can serve. So neither an election nor a paused server
+/// takes a lock from a healthy client. The age of a lease that may be abandoned is journaled, so that elections
+/// do not keep it alive.
 class FileLockService {
  public:
   FileLockService(ServerContext context, ShardNamespace& space, const FileLockOptions& options);
@@ -37,7 +38,7 @@ class FileLockService {
   /// The value of RowKind::file_lock_lease.
   struct LeaseRow {
     LockLeaseId id{};     ///< Zero if the lease has ended, and its remaining locks are being erased.
-    Duration duration{};  ///< The next authority may have other options.
+    Duration duration{};  ///< What remained of it when its age was last journaled.
     ClientProcess process;
     // The latest batch with changes.
     std::uint64_t sequence = 0;
@@ -49,7 +50,8 @@ class FileLockService {
   };
   struct Lease {
     LeaseRow row;
-    Duration age{};
+    Duration age{};  ///< Counts against `row.duration`.
+    bool is_renewed = false;  ///< In this term, and since its age was last journaled.
     std::set<std::pair<LockedFile, std::uint64_t>> holds;  ///< With the owner's number.
     std::map<std::uint64_t, Wait> waits;
     std::size_t range_count = 0;
@@ -78,6 +80,8 @@ class FileLockService {
   /// Erases up to `remaining_count` holds and waits, and subtracts them. Returns whether the lease is erased.
   bool end_lease(ClientId client, std::size_t& remaining_count);
   [[nodiscard]] bool is_expired(const Lease& lease) const;
+  /// Moves the age into the stored duration, unless the next renewal is not overdue yet.
+  void store_age(ClientId client, Lease& lease);
   /// Runs one slice, and schedules the next.
   void end_expired_leases();
   void count_ranges(Lease& lease, std::size_t old_count, std::size_t new_count);

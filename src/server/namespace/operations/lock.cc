@@ -58,7 +58,6 @@ Status plan_operation(MutationPlanner& planner, const LockOperation& operation) 
   }
   std::vector<ExplicitHold> holds = release_groups(planner, *inode, groups, operation.replaced_holds);
   drop_unknown_holds(holds, planner.get_mutation());
-  if (!operation.is_exclusive && holds.size() >= max_inode_lock_holder_count) return Status::no_locks;
   // Allocated in the deciding run, so that tokens ascend in the order of acquisition.
   planner.get_result().token = FencingToken{plan.get_workspace().get_namespace().numbers.allocate()};
   holds.push_back(
