@@ -134,6 +134,29 @@ TEST_F(FileLockScenario, APausedHolderLosesItsLockAfterTheLease) {
   EXPECT_EQ(try_lock(0, {}), Status::ok);
 }
 
+// See the script dead_file_lock_survives_elections.
+TEST_F(FileLockScenario, RepeatedElectionsEndOnlyTheLockOfADeadHolder) {
+  ASSERT_EQ(try_lock(0, {.length = 1}), Status::ok);
+  ASSERT_EQ(try_lock(2, {.start = 1, .length = 1}), Status::ok);
+  cluster_.clients[0].crash();
+  const PendingStatus waiter = start_lock(1, {.length = 1});
+  for (int index = 0; index < 6; ++index) {
+    cluster_.world.run_for(3s);
+    restart_servers(100ms);
+  }
+  EXPECT_EQ(wait_for_status(waiter), Status::ok);
+  EXPECT_EQ(confirm_locks(2), Status::ok);
+}
+
+TEST_F(FileLockScenario, ARenewalRestoresTheWholeLeaseAtTheNextAuthority) {
+  ASSERT_EQ(try_lock(0, {}), Status::ok);
+  cluster_.clients[0].pause(8s);
+  cluster_.world.run_for(8500ms);
+  cluster_.clients[0].pause(30s);
+  restart_servers(100ms);
+  EXPECT_EQ(wait_for_status(start_lock(1, {}), 8s), std::nullopt);
+}
+
 TEST_F(FileLockScenario, ALeaseEndsInSlicesAndStaysEndedAtTheNextAuthority) {
   ASSERT_EQ(try_lock(0, {.length = 1}), Status::ok);
   for (std::uint64_t owner = 1; owner < 8; ++owner)

@@ -112,6 +112,23 @@ TEST_F(ManyWaitersTest, WritersBehindTheRecoveryOfGrants) {
   run_truncates();
 }
 
+// See the script waiting_mutations_starve_shard.
+TEST_F(ManyWaitersTest, OneUsersWaitersLeaveCapacityForAnotherUser) {
+  ASSERT_TRUE(execute(clients.front(), Chmod{"/", 0777}).result);
+  add_dead_holder(Groups::size, true);
+  start_calls(options.authority.max_mutation_count + 1000, [this](std::size_t index) { return SetSize{file, index}; });
+  std::size_t create_count = 0;
+  ClientProcess& client = clients.front();
+  client.run_after(0s, [&] {
+    for (int index = 0; index < 10; ++index) {
+      client.execute(Create{fmt::format("/other{}", index)}, {{.uid = 2000}, 1s},
+                     [&](const HistoryRecord& record) { create_count += record.result ? 1 : 0; });
+    }
+  });
+  world.run_for(1500ms);
+  EXPECT_EQ(create_count, 10);
+}
+
 TEST_F(ManyWaitersTest, LargePlansBehindAnExplicitLock) { run_xattr_writes(true); }
 
 TEST_F(ManyWaitersTest, LargePlansBehindAGrant) { run_xattr_writes(false); }

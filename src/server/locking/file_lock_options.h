@@ -20,9 +20,13 @@ struct FileLockOptions {
   Duration max_poll_duration = 4s;
   /// Ending leases yield to other work after this many holds and waits.
   std::size_t slice_lock_count = 1024;
+  /// A search for waiters that can proceed yields after this many comparisons of ranges.
+  std::size_t slice_comparison_count = 32'768;
   // These two count held and awaited ranges on one shard. The second also counts leases.
   std::size_t max_client_range_count = 65'536;
   std::size_t max_range_count = 1'048'576;
+  /// Up to this many ranges of a client may exceed max_range_count, by as many again.
+  std::size_t light_client_range_count = 16;
 };
 
 }  // namespace fieldlock

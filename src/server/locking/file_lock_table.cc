@@ -44,23 +44,27 @@ const LockRanges& FileLockTable::get_held_ranges(FileLockOwner owner) const {
 
 auto FileLockTable::find_conflict(const OwnedRanges& request) const -> std::optional<Conflict> {
   for (const auto& [owner, hold] : hold_index_.get_candidates(request)) {
+    comparison_count_ += request.ranges.size();
     if (const LockRange* range = find_conflicting_range(*hold, request)) return Conflict{hold, *range};
   }
   return std::nullopt;
 }
 
 bool FileLockTable::is_grantable(const OwnedRanges& request, std::optional<TimePoint> wait_start_time,
-                                 TimePoint now) const {
+                                 TimePoint now) {
   if (find_conflict(request)) return false;
   for (const auto& [key, waiter] : offer_index_.get_candidates(request)) {
+    comparison_count_ += request.ranges.size();
     if (find_conflicting_range(*waiter, request) != nullptr) return false;
   }
   // An earlier waiter may be waiting for this owner.
   if (!wait_start_time || holds_.contains(request.owner)) return true;
   for (const auto& [key, waiter] : blocked_index_.get_candidates(request)) {
     if (key.start_time >= *wait_start_time) break;
+    comparison_count_ += request.ranges.size();
     if (find_conflicting_range(*waiter, request) != nullptr &&
         now < get_overtaking_time(key.start_time, *wait_start_time)) {
+      has_yielding_waiter_ = true;
       return false;
     }
   }
@@ -127,15 +131,21 @@ void FileLockTable::set_poll(const WaitKey& key, const Future<>& poll) {
 
 auto FileLockTable::list_expired_offers(TimePoint now) const -> std::vector<WaitKey> {
   std::vector<WaitKey> keys;
-  for (const auto& [key, waiter] : waiters_) {
-    if (waiter.offer_time && now - *waiter.offer_time >= options_.offer_duration) keys.push_back(key);
+  for (const auto& [key, waiter] : offer_index_.get_all()) {
+    if (waiter->offer_time && now - *waiter->offer_time >= options_.offer_duration) keys.push_back(key);
   }
   return keys;
 }
 
 void FileLockTable::make_offers(TimePoint now) {
-  needs_offers_ = false;
-  for (auto& [key, waiter] : waiters_) {
+  auto position = next_waiter_ ? waiters_.lower_bound(*next_waiter_) : waiters_.begin();
+  if (!std::exchange(next_waiter_, std::nullopt)) needs_offers_ = has_yielding_waiter_ = false;
+  for (comparison_count_ = 0; position != waiters_.end(); ++position, ++comparison_count_) {
+    auto& [key, waiter] = *position;
+    if (comparison_count_ >= options_.slice_comparison_count) {
+      next_waiter_ = key;
+      return;
+    }
     if (waiter.offer_time || !is_grantable(waiter, key.start_time, now)) continue;
     waiter.offer_time = now;
     blocked_index_.remove_entry(key);

@@ -64,7 +64,7 @@ class FileLockTable {
   /// Returns whether no lock and no offer conflicts with `request`. One that has waited since
   /// `wait_start_time` also yields to earlier waiters.
   [[nodiscard]] bool is_grantable(const OwnedRanges& request, std::optional<TimePoint> wait_start_time,
-                                  TimePoint now) const;
+                                  TimePoint now);
   /// Returns whether a holder that blocks `request` waits for its owner, directly or through other holders.
   [[nodiscard]] bool would_deadlock(const OwnedRanges& request) const;
 
@@ -79,9 +79,12 @@ class FileLockTable {
   void set_poll(const WaitKey& key, const Future<>& poll);
   [[nodiscard]] std::vector<WaitKey> list_expired_offers(TimePoint now) const;
 
-  /// Returns whether a change since the last make_offers may let a waiter proceed.
-  [[nodiscard]] bool needs_offers() const { return needs_offers_; }
+  /// Returns whether a waiter that make_offers has not visited since a change may be able to proceed.
+  [[nodiscard]] bool needs_offers() const { return needs_offers_ || next_waiter_; }
+  /// Visits the next slice of the waiters. A pass over all of them can take waiters times holders.
   void make_offers(TimePoint now);
+  /// Requests a pass if a waiter has only yielded to an earlier one, which ends without a change.
+  void review_yielding_waiters() { needs_offers_ = needs_offers_ || has_yielding_waiter_; }
 
  private:
   /// Lets a shared request skip the entries that are only shared, of which a file may have thousands.
@@ -96,6 +99,7 @@ class FileLockTable {
       all_entries_.erase(key);
       exclusive_entries_.erase(key);
     }
+    [[nodiscard]] const std::map<Key, const Entry*>& get_all() const { return all_entries_; }
     [[nodiscard]] const std::map<Key, const Entry*>& get_candidates(const OwnedRanges& request) const {
       return is_exclusive(request) ? all_entries_ : exclusive_entries_;
     }
@@ -117,7 +121,10 @@ class FileLockTable {
   ConflictIndex<FileLockOwner, Hold> hold_index_;
   ConflictIndex<WaitKey, Waiter> offer_index_;
   ConflictIndex<WaitKey, Waiter> blocked_index_;
-  bool needs_offers_ = false;
+  bool needs_offers_ = false;  ///< Since the start of the latest pass.
+  bool has_yielding_waiter_ = false;  ///< Likewise.
+  std::optional<WaitKey> next_waiter_;  ///< Of the pass in progress.
+  mutable std::size_t comparison_count_ = 0;
 };
 
 }  // namespace fieldlock

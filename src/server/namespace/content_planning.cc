@@ -30,8 +30,8 @@ void truncate_contents(Workspace& workspace, LocalInode& inode, std::uint64_t si
 
 void switch_generation(Workspace& workspace, LocalInode& inode, std::uint64_t generation) {
   ContentState& content = inode.row.content;
-  for (; content.generation < generation; ++content.generation)
-    workspace.add_removal({inode.id, content.generation}, {RemovalCause::superseded});
+  remove_generations(workspace, inode.id, content, generation, RemovalCause::superseded);
+  content.generation = generation;
   content.copy_checksum = 0;
   content.is_abandoned = false;
 }

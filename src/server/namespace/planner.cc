@@ -44,6 +44,19 @@ void Planner::discard_changes() {
   for (LockRequest& request : locks_) request.intent = LockIntent::none;
 }
 
+std::size_t Planner::estimate_cost() const {
+  constexpr std::size_t participant_cost = 16;
+  std::size_t cost = locks_.size() + (participant_cost * remote_work_.size());
+  const auto add_fragments = [&](std::span<const Step> steps) {
+    for (const Step& step : steps) {
+      if (const auto* extension = std::get_if<ExtendPartStep>(&step)) cost += extension->ranges.size();
+    }
+  };
+  add_fragments(local_steps_);
+  for (const auto& [shard, work] : remote_work_) add_fragments(work.steps);
+  return cost;
+}
+
 void Planner::apply_local_steps() {
   for (const Step& step : local_steps_) std::visit(StepApplier{workspace_, time_ns_}, step);
 }

@@ -101,6 +101,8 @@ class Planner {
   /// Drops everything that was planned.
   void reset_plan() { *this = Planner{workspace_.get_namespace(), *inputs_, *owner_, time_ns_, purpose_}; }
 
+  /// Returns the work units of the locks, participants and new fragments.
+  [[nodiscard]] std::size_t estimate_cost() const;
   [[nodiscard]] std::span<const Step> get_local_steps() const { return local_steps_; }
   /// Returns the locks in the global order.
   [[nodiscard]] const Locks& get_locks() const { return locks_; }

@@ -8,6 +8,8 @@ namespace fieldlock {
 namespace {
 
 constexpr Duration slow_recall_timeout = 100ms;
+/// This many users can each have their share of the capacity beyond max_mutation_count.
+constexpr std::size_t min_light_user_count = 64;
 
 RecallPolicy get_recall_policy(const Mutation& mutation) {
   const auto* rename = std::get_if<RenameOperation>(&mutation.operation);
@@ -104,6 +106,7 @@ Task<MutationService::Execution> MutationService::execute(const Mutation& mutati
   bool is_committed = false;
   while (true) {
     Transaction transaction{environment_, operation, mutation.client, cancellation};
+    transaction.set_mutation(mutation);
     if (delegator_.can_delegate(mutation)) {
       if (!delegator_.is_contended(mutation))
         required_index = co_await transaction.run(Transaction::Contention::stop);
@@ -148,6 +151,15 @@ Task<MutationService::Execution> MutationService::execute(const Mutation& mutati
   co_return {result, is_committed ? 0 : state.get_latest_index(), true};
 }
 
+bool MutationService::has_capacity(const Mutation& mutation) const {
+  if (running_.size() < max_mutation_count_) return true;
+  // Mutations that wait for one user's lock would otherwise keep all other users from the shard.
+  const auto count = running_counts_.find(mutation.credentials.uid);
+  const std::size_t user_count = count != running_counts_.end() ? count->second : 0;
+  const bool is_light_user = user_count < max_mutation_count_ / min_light_user_count;
+  return running_.size() < max_mutation_count_ * (1 + (is_light_user ? 1 : 0) + (is_release(mutation) ? 2 : 0));
+}
+
 Task<> MutationService::wait_for_earlier_copies(MutationId id) {
   while (running_.contains(id)) co_await running_.at(id).wait(environment_.context.scheduler);
 }
@@ -158,11 +170,13 @@ Task<MutationService::Execution> MutationService::handle(const ShardMutation& re
   const MutationId id{mutation.client, mutation.sequence};
   if (running_.contains(id) && !co_await cancellation.run_interruptibly(wait_for_earlier_copies(id)))
     co_return {MutationResult{.outcome = MutationOutcome::refused}};
-  if (running_.size() >= max_mutation_count_ * (is_release(mutation) ? 2 : 1))
-    co_return {MutationResult{.outcome = MutationOutcome::refused}};
+  if (!has_capacity(mutation)) co_return {MutationResult{.outcome = MutationOutcome::refused}};
 
   running_.try_emplace(id);
+  ++running_counts_[mutation.credentials.uid];
   const Execution execution = co_await execute(mutation, cancellation);
+  if (const auto count = running_counts_.find(mutation.credentials.uid); --count->second == 0)
+    running_counts_.erase(count);
   running_.extract(id).mapped().notify_all();
   if (execution.result && !execution.is_journaled)
     co_await environment_.space.state.wait_until_readable(execution.required_index);

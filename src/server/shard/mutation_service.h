@@ -45,6 +45,7 @@ class MutationService {
 
   /// A coroutine of its own, so that the next mutation reuses its large frame while that is in the CPU cache.
   Task<Execution> execute(const Mutation& mutation, Cancellation& cancellation);
+  [[nodiscard]] bool has_capacity(const Mutation& mutation) const;
   /// Returns false if `mutation` needs wait_for_start.
   [[nodiscard]] bool may_start(const Mutation& mutation);
   Task<> wait_for_start(const Mutation& mutation);
@@ -61,6 +62,7 @@ class MutationService {
   /// With the later copies that wait for each. A hash table would keep the size of the largest backlog, and
   /// each access would miss the CPU cache.
   absl::btree_map<MutationId, WaitQueue> running_;
+  absl::btree_map<std::uint32_t, std::size_t> running_counts_;  ///< By uid.
 };
 
 }  // namespace fieldlock

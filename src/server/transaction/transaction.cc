@@ -19,7 +19,8 @@ constexpr std::size_t max_queued_try_count = 6;
 /// A corrected fact can lead to a further guess, as the destination of a rename does to its link count. Beyond
 /// that, a contended name would never stop changing.
 constexpr std::size_t max_validation_count = 4;
-constexpr std::size_t usual_lock_count = 16;
+/// The admission of a mutation covers a plan up to this cost.
+constexpr std::size_t usual_plan_cost = 64;
 
 template <class Range>
 std::vector<LockRequest> to_vector(const Range& locks) {
@@ -80,6 +81,7 @@ Task<std::optional<LogIndex>> Transaction::run(Contention contention) {
       environment_.context.counters.record("txn.ownership_unverified");
       may_stage_ = false;
     } else if (vote == Vote::needs_recall) {
+      release_permits();
       Timer timeout;
       if (recall_timeout_)
         timeout = {environment_.context.scheduler, *recall_timeout_, [this] { cancellation_->cancel(); }};
@@ -90,7 +92,10 @@ Task<std::optional<LogIndex>> Transaction::run(Contention contention) {
     } else if (!may_try_again(vote, attempt_count, contention)) {
       environment_.context.counters.record("txn.ordered");
       acquisition_ = Acquisition::ordered;
-      if (contention == Contention::stop) co_return std::nullopt;
+      if (contention == Contention::stop) {
+        release_permits();
+        co_return std::nullopt;
+      }
     }
   }
 }
@@ -107,10 +112,9 @@ bool Transaction::run_plan(PlanPurpose purpose) {
   inputs_.begin_run();
   plan_ = Planner{environment_.space, inputs_, local_locks_, time_ns_, purpose};
   operation_.plan(plan_);
-  // The admission of a mutation covers a plan with the usual number of locks.
   PlanAdmission& admission = environment_.barrier.get_admission();
   admission.charge_rows(plan_.get_workspace());
-  admission.charge_cost(plan_.get_locks().size() - std::min(plan_.get_locks().size(), usual_lock_count));
+  admission.charge_cost(std::max(plan_.estimate_cost(), usual_plan_cost) - usual_plan_cost);
   return plan_.get_workspace().is_complete() && inputs_.is_complete();
 }
 
@@ -130,12 +134,52 @@ Task<bool> Transaction::complete_plan() {
   co_return true;
 }
 
+bool Transaction::needs_large_plan_permit() const {
+  return mutation_ != nullptr && !large_plan_permit_ && plan_.estimate_cost() >= environment_.options.min_large_plan_cost;
+}
+
+bool Transaction::needs_ordered_permit() const {
+  return mutation_ != nullptr && !ordered_permit_ && acquisition_ == Acquisition::ordered;
+}
+
+Task<> Transaction::acquire_permit() {
+  const TimePoint request_time = environment_.context.scheduler.get_time();
+  const std::uint32_t uid = mutation_->credentials.uid;
+  const bool is_large = needs_large_plan_permit();
+  const std::size_t cost = plan_.estimate_cost();
+  plan_.reset_plan();
+  if (is_large) {
+    ordered_permit_.reset();
+    co_await large_plan_permit_.emplace(environment_.large_plans, uid, cost);
+  } else {
+    co_await ordered_permit_.emplace(environment_.ordered_mutations,
+                                     std::tuple{uid, mutation_->target.inode, mutation_->target.name}, 1);
+  }
+  // This wait gives it no precedence in the queues of locks.
+  start_time_ += environment_.context.scheduler.get_time() - request_time;
+  co_await environment_.barrier.get_admission().wait_for_turn(client_);
+}
+
+void Transaction::release_permits() {
+  ordered_permit_.reset();
+  large_plan_permit_.reset();
+}
+
 Task<Vote> Transaction::run_attempt() {
   if (acquisition_ == Acquisition::try_first) {
     for (const LockRequest& request : queued_locks_)
       co_await local_locks_.acquire_in_order(request, start_time_);
   }
-  while (!is_cancelled() && !run_plan()) co_await cancellation_->run_interruptibly(fetch_missing());
+  while (!is_cancelled()) {
+    const bool is_complete = run_plan();
+    if (needs_large_plan_permit() || needs_ordered_permit()) {
+      co_await cancellation_->run_interruptibly(acquire_permit());
+    } else if (is_complete) {
+      break;
+    } else {
+      co_await cancellation_->run_interruptibly(fetch_missing());
+    }
+  }
   if (is_cancelled()) co_return Vote::conflict;
   if (!std::exchange(has_queued_, true) && environment_.barrier.has_earlier_waiters(plan_.get_locks())) {
     co_return Vote::needs_recall;

@@ -67,6 +67,8 @@ class Transaction {
   [[nodiscard]] bool is_committed() const { return is_committed_; }
   /// Lets each try wait in the queues of `locks`, which are ascending, local and outlive the transaction.
   void set_queued_locks(std::span<const LockRequest> locks) { queued_locks_ = locks; }
+  /// Applies the limits on the transactions of one user. `mutation` must outlive the transaction.
+  void set_mutation(const Mutation& mutation) { mutation_ = &mutation; }
   /// Cancels the transaction when it has waited `timeout` for clients.
   void set_recall_timeout(Duration timeout) { recall_timeout_ = timeout; }
   /// Takes away the grants and explicit locks that conflict with the plan, without applying it.
@@ -92,6 +94,12 @@ class Transaction {
   Task<bool> validate_facts();
 
   [[nodiscard]] bool is_cancelled() const;
+  /// Returns whether the next attempt of the plan exceeds the limits on one user without a further permit.
+  [[nodiscard]] bool needs_large_plan_permit() const;
+  [[nodiscard]] bool needs_ordered_permit() const;
+  /// Drops the plan, and waits for one of those permits.
+  Task<> acquire_permit();
+  void release_permits();
   /// A cancelled attempt yields Vote::conflict.
   Task<Vote> run_attempt();
   Task<Vote> acquire_in_order();
@@ -135,6 +143,10 @@ class Transaction {
   bool is_committed_ = false;
   std::span<const LockRequest> queued_locks_;
   std::optional<Duration> recall_timeout_;
+  const Mutation* mutation_ = nullptr;
+  // They are acquired in this order, without locks, and not held while waiting for a client.
+  std::optional<LargePlanSemaphore::Permit> large_plan_permit_;
+  std::optional<OrderedSemaphore::Permit> ordered_permit_;
 
   // Of the current attempt:
   std::optional<TransactionId> id_;

@@ -9,6 +9,12 @@ namespace fieldlock {
 struct TransactionOptions {
   /// A transaction with more participants prepares and decides in two rounds.
   std::size_t max_staged_participant_count = 64;
+  /// Plans that cost this many work units are large. One user's run together up to max_large_plan_cost, because
+  /// no queue bounds the work and the memory of their participants.
+  std::size_t min_large_plan_cost = 256;
+  std::size_t max_large_plan_cost = 8192;
+  /// One user's mutations of one target that wait in the queues of locks, where all later ones wait for them.
+  std::size_t max_ordered_mutation_count = 8;
   /// How long a participant waits for the ownership of a directory that its server has not cached.
   Duration ownership_fetch_timeout = 50ms;
   /// With this many running transactions, a coordinator delivers the commits of renames to absent names in

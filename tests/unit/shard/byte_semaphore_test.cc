@@ -1,4 +1,4 @@
-#include "server/shard/byte_semaphore.h"
+#include "server/transaction/byte_semaphore.h"
 
 #include <gtest/gtest.h>
 

@@ -3,7 +3,7 @@
 #include "fieldlock/limits.h"
 #include "server/locking/issuer/write_barrier.h"
 #include "unit/locking/test_server.h"
-#include "unit/shard/test_shard.h"
+#include "unit/shard/planning_cluster.h"
 
 namespace fieldlock {
 namespace {
@@ -40,6 +40,23 @@ TEST(LockHolderLimitTest, ASharedLockerBreaksTheOldestHoldsAfterOneLease) {
   holds = Workspace{shard.space}.read_holds(file, {.has_explicit_locks = true});
   ASSERT_EQ(holds.size(), max_inode_lock_holder_count * 7 / 8);
   EXPECT_EQ(holds.back().client, ClientId{max_inode_lock_holder_count});
+}
+
+// See the script shared_lock_limit_never_breaks.
+TEST(LockHolderLimitTest, APlanAtTheLimitReachesTheBarrierAndBreaksOnlySharedHolds) {
+  PlanningCluster cluster;
+  const InodeId file = cluster.execute({root_inode, "file"}, CreateOperation{0644}).result.inode;
+  std::vector<ExplicitHold> holds{{ClientId{2}, Groups::xattr, true}};
+  while (holds.size() < max_inode_lock_holder_count)
+    holds.push_back({ClientId{holds.size() + 2}, Groups::size, false});
+  Workspace workspace{cluster.get_namespace(get_home_shard(file))};
+  workspace.put_holds(file, workspace.read_inode(file).value_or(InodeRow{}), holds);
+  workspace.commit();
+  const PlanningCluster::Plan plan = cluster.execute({file}, LockOperation{Groups::size, false});
+  EXPECT_EQ(plan.result.status, Status::ok);
+  EXPECT_TRUE(drop_conflicting_holds(holds, ClientId{1}, {&plan.locks.back(), 1}));
+  EXPECT_EQ(holds.front().groups, Groups::xattr);
+  EXPECT_EQ(std::ranges::count(holds, Groups::none, &ExplicitHold::groups), max_inode_lock_holder_count / 8);
 }
 
 }  // namespace

@@ -80,13 +80,13 @@ class PlanningCluster : public PlanInputs {
   [[nodiscard]] std::size_t get_restart_count() const override { return restart_count; }
   [[nodiscard]] bool is_complete() const override { return true; }
 
+  ShardNamespace& get_namespace(ShardId shard) { return shards_.at(std::to_underlying(shard)).space; }
+
   Credentials credentials{.uid = 0, .gid = 0};
   bool has_cached_values = true;
   std::size_t restart_count = 0;
 
  private:
-  ShardNamespace& get_namespace(ShardId shard) { return shards_.at(std::to_underlying(shard)).space; }
-
   template <class TypedQuery>
   TypedQuery::Fact read_fact(InodeId inode, const TypedQuery& query) {
     return std::get<typename TypedQuery::Fact>(*find_fact(get_home_shard(inode), query, false));

@@ -130,12 +130,14 @@ FileLockOutcome FileLockService::apply_change(ClientId client, Lease& lease, con
   const std::size_t factor = acquired.empty() ? 2 : 1;
   const std::size_t added_count =
       std::max(acquired.size(), change.ranges.size() - std::min(change.ranges.size(), held.size()));
+  // So may a client with few ranges, whatever others hold.
+  const std::size_t total_factor = factor + (lease.range_count + added_count <= options_.light_client_range_count ? 1 : 0);
   FileLockOutcome outcome;
   if (get_strongest_mode(acquired) > permission.value_or(FileLockMode::unlocked)) {
     outcome.status = permission ? Status::access_denied : permission.error();
   } else if (added_count != 0 &&
              (lease.range_count + added_count > factor * options_.max_client_range_count ||
-              range_count_ + leases_.size() + added_count > factor * options_.max_range_count)) {
+              range_count_ + leases_.size() + added_count > total_factor * options_.max_range_count)) {
     outcome.status = Status::no_locks;
   } else if (!acquired.empty()) {
     outcome = request_ranges(lease, change, {owner, change.pid, std::move(acquired)});
@@ -149,7 +151,7 @@ FileLockOutcome FileLockService::request_ranges(Lease& lease, const FileLockChan
                                                 OwnedRanges request) {
   const TimePoint now = context_.scheduler.get_time();
   FileLockTable& table = modify_table(change.file);
-  if (table.needs_offers()) table.make_offers(now);
+  if (table.needs_offers() && !searched_files_.contains(change.file)) table.make_offers(now);
   std::optional<TimePoint> start_time;
   if (const auto wait = lease.waits.find(change.wait_id); wait != lease.waits.end()) {
     const FileLockTable::Waiter& waiter = tables_.at(wait->second.file).get_waiters().at(wait->second.key);
@@ -283,13 +285,28 @@ FileLockTable& FileLockService::modify_table(LockedFile file) {
 void FileLockService::finish_changes() {
   for (const LockedFile file : std::exchange(modified_files_, {})) {
     FileLockTable& table = tables_.at(file);
-    if (table.needs_offers()) table.make_offers(context_.scheduler.get_time());
+    if (table.needs_offers() && !searched_files_.contains(file)) table.make_offers(context_.scheduler.get_time());
     if (!table.get_waiters().empty()) {
       awaited_files_.insert(file);
+      if (table.needs_offers()) searched_files_.insert(file);
       continue;
     }
     awaited_files_.erase(file);
+    searched_files_.erase(file);
     if (table.get_holds().empty()) tables_.erase(file);
+  }
+  if (!searched_files_.empty() && searches_.get_task_count() == 0) searches_.spawn(make_remaining_offers());
+}
+
+Task<> FileLockService::make_remaining_offers() {
+  for (LockedFile file{};;) {
+    co_await yield_background_work(context_.scheduler);
+    if (searched_files_.empty()) co_return;
+    const auto next = searched_files_.upper_bound(file);
+    file = next != searched_files_.end() ? *next : *searched_files_.begin();
+    FileLockTable& table = tables_.at(file);
+    table.make_offers(context_.scheduler.get_time());
+    if (!table.needs_offers()) searched_files_.erase(file);
   }
 }
 
@@ -318,7 +335,8 @@ void FileLockService::run_sweep() {
       context_.counters.record("file_lock.offer_expired");
       remove_wait(leases_.at(key.client), key.wait_id);
     }
-    table.make_offers(now);
+    table.review_yielding_waiters();
+    if (table.needs_offers()) searched_files_.insert(file);
   }
   finish_changes();
   if (!leases_.empty()) schedule_sweep();

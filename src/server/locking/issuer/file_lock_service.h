@@ -91,6 +91,8 @@ class FileLockService {
   FileLockTable& modify_table(LockedFile file);
   /// Wakes the waiters of the modified tables, and drops the empty ones.
   void finish_changes();
+  /// Continues the searches that one slice has not finished.
+  Task<> make_remaining_offers();
   void schedule_sweep();
   void run_sweep();
 
@@ -108,11 +110,13 @@ class FileLockService {
   std::map<LockedFile, FileLockTable> tables_;
   std::set<LockedFile> modified_files_;
   std::set<LockedFile> awaited_files_;
+  std::set<LockedFile> searched_files_;  ///< Their tables may need further offers.
   std::size_t range_count_ = 0;
   LogIndex last_write_index_ = 0;
   std::vector<ClientId> expired_clients_;  ///< Found by the latest sweep, and not yet erased.
   Timer sweep_timer_;
   Timer expiry_timer_;
+  TaskScope searches_;
 };
 
 }  // namespace fieldlock
