@@ -119,10 +119,10 @@ Task<> ExplicitLockQueues::wait_for_holds(ClientId client, InodeId inode, std::v
       co_await workspace.load_missing_rows();
       continue;
     }
-    // A holder's writes do not queue behind those who wait for its lock.
-    const bool is_holder_write = is_own_lock && is_write;
+    // A write takes nothing from the earlier waiters, unless it reserves groups that its client does not hold.
+    const bool may_overtake = is_write && (is_own_lock || mode != BarrierMode::reserve);
     const bool is_first = position.is_first() && (is_write || !is_reserved(inode, groups));
-    if (!has_conflict && (is_first || is_holder_write)) {
+    if (!has_conflict && (is_first || may_overtake)) {
       if (deadline) deadline->finish_wait();
       if (is_write && needs_reservation) reserve_groups(reservation, groups);
       co_return;

@@ -70,6 +70,14 @@ void GrantTable::start_recall(const GrantKey& key, bool retains_values, KeptPerm
   advance_recall(key, lock);
 }
 
+void GrantTable::record_waiting_writer(const GrantKey& key, std::size_t key_count) {
+  SimpleLock& lock = *locks_.find(key);
+  const TimePoint time = context_.scheduler.get_time();
+  if (time < lock.writer_end && key_count < lock.writer_key_count) return;
+  lock.writer_key_count = key_count;
+  lock.writer_end = time + writer_timeout_;
+}
+
 void GrantTable::advance_recall(const GrantKey& key, SimpleLock& lock) {
   locks_.refresh(lock);
   while (lock.is_recall_in_progress()) {
@@ -148,7 +156,7 @@ Task<> GrantTable::recall_keys(std::function<bool(const GrantKey&)> is_selected)
   for (const GrantKey& key : keys) co_await wait_for_recall(key);
 }
 
-void GrantTable::record_write(const GrantKey& key, KeptPermissions kept_permissions, bool predates_recovery) {
+void GrantTable::record_write(const GrantKey& key, KeptPermissions kept_permissions, bool predates_recovery, std::size_t key_count) {
   SimpleLock* found = locks_.find(key);
   if (found == nullptr) return;
   SimpleLock& lock = *found;
@@ -167,9 +175,10 @@ void GrantTable::record_write(const GrantKey& key, KeptPermissions kept_permissi
   const TimePoint time = context_.scheduler.get_time();
   const bool is_frequent = std::exchange(lock.last_write_time, time) > time - frequent_write_interval;
   lock.has_writer = false;
-  lock.state_end = time + cooling_duration;
+  if (key_count >= lock.writer_key_count) lock.writer_end = TimePoint::min();
+  lock.state_end = std::max(time + cooling_duration, lock.writer_end);
   // Renames that are queued on a name need the link group of whatever inode the name is bound to next.
-  const bool needs_cooling = is_frequent || key.group == Groups::link;
+  const bool needs_cooling = is_frequent || key.group == Groups::link || time < lock.writer_end;
   lock.apply_event(needs_cooling ? SimpleLockEvent::written_again : SimpleLockEvent::written);
 }
 

@@ -45,7 +45,10 @@ class GrantTable : private HolderLeases::Listener {
   /// prepared before all holders had reasserted, so that `key` may have been reasserted although no valid
   /// grant exists.
   void record_write(const GrantKey& key, KeptPermissions kept_permissions = {},
-                    bool predates_recovery = false);
+                    bool predates_recovery = false, std::size_t key_count = 1);
+  /// Follows start_recall by a writer of `key_count` keys of this shard. A write of fewer keys is another writer's,
+  /// and must not resume grants to clients, or their leases could alternate between the keys without end.
+  void record_waiting_writer(const GrantKey& key, std::size_t key_count);
 
   [[nodiscard]] bool is_write_imminent(const GrantKey& key);
   /// Waits briefly for an imminent write, so that the reader can get a cached value.

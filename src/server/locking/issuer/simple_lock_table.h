@@ -41,6 +41,9 @@ struct SimpleLock {
       0;  ///< HolderLeases::get_expired_count when `holdings` was last checked.
   absl::InlinedVector<Holding, 2> holdings;
   TimePoint state_end;  ///< In the states that time out.
+  /// Until `writer_end`, a writer of this many keys of the shard may be waiting for one of its others.
+  std::size_t writer_key_count = 0;
+  TimePoint writer_end = TimePoint::min();
   TimePoint last_write_time = TimePoint::min();
   std::uint64_t prefetch_sequence = 0;  ///< 0 unless only prefetches have used the key.
   WaitQueue state_waiters;

@@ -57,6 +57,7 @@ Task<> WriteBarrier::clear(ClientId client, std::vector<LockRequest> locks, Barr
                            request.kept_permissions);
     }
   }
+  for (const GrantKey& key : keys) grants_.record_waiting_writer(key, keys.size());
   // The leases of grants, explicit locks and the write lock run out together.
   TaskScope other_waits;
   std::vector<Future<>> wait_ends;
@@ -90,10 +91,13 @@ Task<std::optional<Future<>>> WriteBarrier::start_writer_recall(InodeId inode) {
 
 void WriteBarrier::record_writes(ClientId client, std::span<const LockRequest> locks,
                                  bool predates_recovery) {
+  const auto key_count = static_cast<std::size_t>(std::ranges::count_if(locks, [this](const LockRequest& request) {
+    return request.key.shard == space_.shard && request.get_written_key();
+  }));
   for (const LockRequest& request : locks) {
     if (request.key.shard != space_.shard) continue;
     if (const auto key = request.get_written_key())
-      grants_.record_write(*key, request.kept_permissions, predates_recovery);
+      grants_.record_write(*key, request.kept_permissions, predates_recovery, key_count);
     if (request.key.kind == LockKey::Kind::inode)
       explicit_locks_.record_write(client, request.key.inode, request.key.get_group());
   }
