@@ -1,14 +1,14 @@
-# Bug: directory times starve creates
+# A backlog of a directory's set_times starves its creates
 
-Queued set_times calls on a split directory block another user's creates in it for many seconds.
+**Found by** an independent test of overload, by a model that wrote none of the code. Script: `directory_times_starve_creates`.
 
-State: open. Found by an independent test, by a model. Script: `tests/reproductions/directory_times_starve_creates.py`.
-A cause that was only read in the code is a suspicion.
+**How it showed.** One user sent 30,000 `set_times` calls on a split directory. Another user's create there waited for its whole timeout.
 
-- Observed: uid 1000 sends 30,000 `set_times` calls (`touch /out`) on a directory of 64 fragments. Another user's single create there waits up to its whole timeout:
-  `the longest create in /out took 30.0 s` (29.2 s and 16.3 s in other runs), and `27297 of 30000 set_times calls failed`.
-- Repeated: 3 of 3 (2 with this script), at a machine load over 100. Control (the same calls on a file in `/out`): PASS, none failed, and the longest create took 0.16 s.
-- Cause (read, not traced): `plan_directory_times` (src/server/namespace/operations/set_times.cc) calls `stop_fragments`, which locks every part exclusively. The calls run one at a time,
-  each with an ordered acquisition and two commits, at 50 to 90 a second. The lock queue is ordered only by age (`LockTable::WaiterQueue`), so a create waits behind
-  all older calls. Admission does not limit them, because a call that waits for a lock leaves the window after 50 ms (src/server/session/admission.cc).
-- Similar rates (one run each, 30,000 calls): failing `rmdir` 70 a second, `no_replace` renames onto one name 90, exchanges 70. Those delayed creates by at most 2 s.
+**Cause.** Each call locks every part exclusively, and the queue of a lock is ordered by age, so the create waited for the whole backlog.
+
+**Fix.** At most 8 mutations of one user and one target acquire their locks in order at a time. One that has waited for that counts its age from then. A first attempt subtracted only that wait from the age. The calls had
+also spent seconds in their first tries, so they kept overtaking the create, which took 3.3 s.
+
+**Test.** `ManyWaitersTest.ACreatePassesTheBacklogOfItsDirectorysTimes` in the simulator.
+
+**Cost.** The calls of the backlog are no faster than before, and most still time out.

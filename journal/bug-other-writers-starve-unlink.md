@@ -1,14 +1,14 @@
-# Bug: other writers starve unlink
+# Other writers starve an unlink
 
-A write of one key lifts another writer's suspension of new grants, so an unlink starves.
+**Found by** an independent test of locks, by a model that wrote none of the code. Script: `other_writers_starve_unlink`.
 
-State: open. Found by an independent test, by a model. Script: `tests/reproductions/other_writers_starve_unlink.py`.
-A cause that was only read in the code is a suspicion.
+**How it showed.** An unlink timed out after 20 s, while short-lived readers and two writers of single groups used the file.
 
-- Trigger: short-lived processes stat a file. One client sets its size and another an xattr, each 0.3 s after its previous write. A third client unlinks the file.
-- Observed: `the unlink gave ETIMEDOUT after 20.00 s`, while `the longest of 34 other writes took 1.51 s`. Another run: `ok after 15.48 s`.
-- Repeated: 4 of 4 (3 reached the timeout). Control (the other writers have stopped): PASS, 1.53 s. With `--closing` (the readers close their sessions): PASS, 0.02 s.
-- Cause (predicted from the code): a `SimpleLock` has one `has_writer` flag, and no count of waiting writers. `GrantTable::record_write` (src/server/locking/issuer/grant_table.cc)
-  returns the key to `shared` at the first write, although the unlink still waits for another key. A new reader gets a grant and dies. When the other key's recall ends, the unlink
-  finds the first key blocked and recalls again, and meanwhile the second key is written and granted. Writes more than 250 ms apart cause no `cooling`.
-- Same mistake (not run): every mutation that writes several keys, such as a replacing rename, `rmdir`, and a truncate that clears setuid. One other writer should give two leases.
+**Cause.** The first write of a key resumed its grants, although the unlink still waited for another key. A new reader got a grant and died, and the unlink's waits alternated between the keys.
+
+**Fix.** A recall notes how many keys of the shard its writer has. A write of fewer keys leaves the key cooling until that writer's timeout. A count of waiters would not do: a writer's wait on one shard can end
+long before its wait on another.
+
+**Test.** `ValidatedRecallTest.WritersOfSingleGroupsResumeNoGrantsWhileAnUnlinkWaits` in the simulator.
+
+**Cost.** After an abandoned unlink, a file's groups can stay uncached for up to 1.01 leases and 250 ms, even if they are written. Two writers of equally many keys do not protect each other.

@@ -42,8 +42,7 @@ class ManyWaitersTest : public testing::Test, public DirectedCluster {
     holder.crash();
   }
 
-  /// Returns when all calls wait, halfway through a lease.
-  void start_calls(std::size_t call_count, const std::function<AnyRequest(std::size_t)>& make_request) {
+  void send_calls(std::size_t call_count, const std::function<AnyRequest(std::size_t)>& make_request) {
     for (std::size_t session = 0; session < session_count; ++session) {
       ClientProcess& client = add_client(ServerId{1});
       client.run_after(0s, [=, this, &client] {
@@ -54,6 +53,11 @@ class ManyWaitersTest : public testing::Test, public DirectedCluster {
         }
       });
     }
+  }
+
+  /// Returns when all calls wait, halfway through a lease.
+  void start_calls(std::size_t call_count, const std::function<AnyRequest(std::size_t)>& make_request) {
+    send_calls(call_count, make_request);
     world.run_for(options.cluster_map.lease_duration / 2);
     ASSERT_EQ(success_count + failure_count, 0);
     for (ServerProcess& server : servers) server.take_work_peaks();
@@ -116,7 +120,8 @@ TEST_F(ManyWaitersTest, WritersBehindTheRecoveryOfGrants) {
 TEST_F(ManyWaitersTest, OneUsersWaitersLeaveCapacityForAnotherUser) {
   ASSERT_TRUE(execute(clients.front(), Chmod{"/", 0777}).result);
   add_dead_holder(Groups::size, true);
-  start_calls(options.authority.max_mutation_count + 1000, [this](std::size_t index) { return SetSize{file, index}; });
+  start_calls(options.authority.max_mutation_count + 1000,
+              [this](std::size_t index) { return SetSize{file, index}; });
   std::size_t create_count = 0;
   ClientProcess& client = clients.front();
   client.run_after(0s, [&] {
@@ -127,6 +132,32 @@ TEST_F(ManyWaitersTest, OneUsersWaitersLeaveCapacityForAnotherUser) {
   });
   world.run_for(1500ms);
   EXPECT_EQ(create_count, 10);
+}
+
+// See the script directory_times_starve_creates.
+TEST_F(ManyWaitersTest, ACreatePassesTheBacklogOfItsDirectorysTimes) {
+  constexpr std::size_t call_count = 1000;
+  const InodeId directory =
+      std::get<InodeReply>(execute(clients.front(), Mkdir{"/d", 0777, 4, 3}).result.value()).inode;
+  send_calls(call_count,
+             [=](std::size_t /*index*/) { return SetTimes{directory, {}, {TimeUpdate::Kind::now}}; });
+  world.run_for(200ms);
+  const std::size_t previous_count = success_count;
+  EXPECT_TRUE(execute(clients.front(), Create{{directory, "name"}}).result);
+  EXPECT_LT(success_count - previous_count, 50);
+  EXPECT_LT(success_count, call_count / 2);
+  expect_paced_successes(call_count, max_iteration_mutation_count);
+}
+
+// See the scripts mkdir_layouts_stall_servers and deep_moves_stall_servers.
+TEST_F(ManyWaitersTest, FewLargePlansOfOneUserAreInProgressTogether) {
+  constexpr std::size_t call_count = 200;
+  for (ServerProcess& server : servers) server.stall_disk(200ms);
+  send_calls(call_count, [](std::size_t index) { return Mkdir{fmt::format("/d{}", index), 0777, 1024}; });
+  world.run_for(150ms);
+  EXPECT_GT(world.get_counters().get("txn.stage_proposed"), 0);
+  EXPECT_LE(world.get_counters().get("txn.stage_proposed"), 8);
+  expect_paced_successes(call_count, max_iteration_mutation_count);
 }
 
 TEST_F(ManyWaitersTest, LargePlansBehindAnExplicitLock) { run_xattr_writes(true); }

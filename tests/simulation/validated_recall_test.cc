@@ -1,6 +1,6 @@
-// A mutation recalls only what it will write, and all of that at once. See the scripts guessed_plan_breaks_lock,
-// failing_rename_breaks_lock, link_unlink_breaks_unrelated_lock, cached_link_unlink_breaks_lock and
-// rename_waits_for_leases_in_series.
+// A mutation recalls only what it will write, and all of that at once. See the scripts
+// guessed_plan_breaks_lock, failing_rename_breaks_lock, link_unlink_breaks_unrelated_lock,
+// cached_link_unlink_breaks_lock and rename_waits_for_leases_in_series.
 
 #include "simulation/directed_cluster.h"
 #include "simulation/scenario.h"
@@ -24,7 +24,8 @@ class ValidatedRecallTest : public testing::Test, public DirectedCluster {
   ClientProcess& get_reader() { return clients[2]; }
 
   ShardId make_directory(const std::string& path) {
-    return get_home_shard(std::get<InodeReply>(execute(get_writer(), Mkdir{path, 0777, 1}).result.value()).inode);
+    return get_home_shard(
+        std::get<InodeReply>(execute(get_writer(), Mkdir{path, 0777, 1}).result.value()).inode);
   }
   InodeId create_file(const std::string& path) {
     return std::get<InodeReply>(execute(get_writer(), Create{path}).result.value()).inode;
@@ -112,6 +113,41 @@ TEST_F(ValidatedRecallTest, AReplacingRenameWaitsForAllExplicitLocksAtOnce) {
     expect_status(Rename{"/left/source", destination}, Status::ok, lease_duration + (2 * write_margin));
   }
   EXPECT_EQ(get_break_count(), 4);
+}
+
+// See the script other_writers_starve_unlink.
+TEST_F(ValidatedRecallTest, WritersOfSingleGroupsResumeNoGrantsWhileAnUnlinkWaits) {
+  const InodeId file = create_file("/left/file");
+  const auto add_dead_reader = [&](Groups groups) {
+    ClientProcess& reader = add_client(ServerId{2});
+    for (int index = 0; index < 3; ++index) expect_success(reader, Stat{file, groups});
+    reader.crash();
+  };
+  world.run_for(1s);
+  add_dead_reader(Groups::xattr);
+  std::optional<HistoryRecord> unlink;
+  get_holder().run_after(0s, [&] {
+    get_holder().execute(Unlink{"/left/file"}, {}, [&](const HistoryRecord& record) { unlink = record; });
+  });
+  world.run_for(lease_duration / 2);
+  expect_status(SetSize{file, 1}, Status::ok);
+  add_dead_reader(Groups::size);
+  EXPECT_TRUE(world.run_until([&] { return unlink.has_value(); }, (lease_duration / 2) + write_margin));
+}
+
+// See the script waiting_unlink_delays_other_groups.
+TEST_F(ValidatedRecallTest, AWriteWithoutAConflictingHoldPassesAWaitingUnlink) {
+  const InodeId file = create_file("/left/file");
+  expect_success(get_holder(), Lock{file, Groups::xattr});
+  ClientProcess& reader = add_client(ServerId{2});
+  world.run_for(1s);
+  for (int index = 0; index < 3; ++index) expect_success(reader, Stat{file, Groups::size});
+  // The size stays granted until the paused reader resumes, so the truncation meets the barrier.
+  reader.pause(write_margin / 2);
+  get_reader().run_after(
+      0s, [&] { get_reader().execute(Unlink{"/left/file"}, {}, [](const HistoryRecord& /*record*/) {}); });
+  world.run_for(write_margin / 4);
+  expect_status(SetSize{file, 1}, Status::ok);
 }
 
 }  // namespace

@@ -45,8 +45,8 @@ struct RecallRequest {
   BarrierMode mode = BarrierMode::clear;
 };
 
-/// Answers `queries` without locks, so that a plan recalls only what it will write. Like a read, it first waits
-/// for the prepared writers of `keys`, which may be acknowledged.
+/// Answers `queries` without locks, so that a plan recalls only what it will write. Like a read, it first
+/// waits for the prepared writers of `keys`, which may be acknowledged.
 struct ValidateRequest {
   using Result = Facts;
   std::vector<LockKey> keys;

@@ -1,13 +1,17 @@
 #include "server/locking/file_lock_table.h"
 
 #include <algorithm>
+#include <iterator>
 #include <set>
+#include <tuple>
 #include <utility>
 
 #include "server/locking/file_lock.h"
 
 namespace fieldlock {
 namespace {
+
+constexpr std::size_t range_search_comparison_count = 8;
 
 /// Returns a range of `other` that conflicts with `request`, or null.
 const LockRange* find_conflicting_range(const OwnedRanges& other, const OwnedRanges& request) {
@@ -28,6 +32,14 @@ bool wakes_waiters(const LockRanges& held, const LockRanges& requested) {
   return !combine_ranges(held, requested, select_released).empty();
 }
 
+/// Returns the elements of `left` that are not in `right`.
+std::vector<LockRange> subtract_elements(const LockRanges& left, const LockRanges& right) {
+  const auto get_key = [](const LockRange& range) { return std::tuple{range.start, range.end, range.mode}; };
+  std::vector<LockRange> difference;
+  std::ranges::set_difference(left, right, std::back_inserter(difference), {}, get_key, get_key);
+  return difference;
+}
+
 }  // namespace
 
 LockRanges get_acquired_ranges(const LockRanges& held, const LockRanges& requested) {
@@ -43,9 +55,14 @@ const LockRanges& FileLockTable::get_held_ranges(FileLockOwner owner) const {
 }
 
 auto FileLockTable::find_conflict(const OwnedRanges& request) const -> std::optional<Conflict> {
-  for (const auto& [owner, hold] : hold_index_.get_candidates(request)) {
-    comparison_count_ += request.ranges.size();
-    if (const LockRange* range = find_conflicting_range(*hold, request)) return Conflict{hold, *range};
+  for (const LockRange& requested : request.ranges) {
+    comparison_count_ += range_search_comparison_count;
+    const FileLockOwner* owner = exclusive_ranges_.find_overlap(requested, request.owner);
+    if (owner == nullptr && requested.mode == FileLockMode::exclusive)
+      owner = shared_ranges_.find_overlap(requested, request.owner);
+    if (owner == nullptr) continue;
+    const Hold& hold = holds_.at(*owner);
+    return Conflict{&hold, *find_conflicting_range(hold, request)};
   }
   return std::nullopt;
 }
@@ -102,10 +119,14 @@ bool FileLockTable::would_deadlock(const OwnedRanges& request) const {
 void FileLockTable::set_hold(OwnedRanges hold) {
   const FileLockOwner owner = hold.owner;
   if (wakes_waiters(get_held_ranges(owner), hold.ranges)) needs_offers_ = true;
-  hold_index_.remove_entry(owner);
+  // An owner may have thousands of ranges, of which a call changes one or two.
+  const LockRanges& old_ranges = get_held_ranges(owner);
+  for (const LockRange& range : subtract_elements(old_ranges, hold.ranges))
+    get_range_index(range).remove_range(range, owner);
+  for (const LockRange& range : subtract_elements(hold.ranges, old_ranges))
+    get_range_index(range).add_range(range, owner);
   holds_.erase(owner);
-  if (!hold.ranges.empty())
-    hold_index_.add_entry(owner, holds_.emplace(owner, Hold{std::move(hold)}).first->second);
+  if (!hold.ranges.empty()) holds_.emplace(owner, Hold{std::move(hold)});
 }
 
 void FileLockTable::record_release_notice(FileLockOwner owner, TimePoint end_time) {

@@ -10,6 +10,7 @@
 #include "common/base/ids.h"
 #include "common/protocol/lock_ranges.h"
 #include "server/locking/file_lock_options.h"
+#include "server/locking/range_index.h"
 
 namespace fieldlock {
 
@@ -81,7 +82,7 @@ class FileLockTable {
 
   /// Returns whether a waiter that make_offers has not visited since a change may be able to proceed.
   [[nodiscard]] bool needs_offers() const { return needs_offers_ || next_waiter_; }
-  /// Visits the next slice of the waiters. A pass over all of them can take waiters times holders.
+  /// Visits the next slice of the waiters. A pass over all of them can compare each with all others.
   void make_offers(TimePoint now);
   /// Requests a pass if a waiter has only yielded to an earlier one, which ends without a change.
   void review_yielding_waiters() { needs_offers_ = needs_offers_ || has_yielding_waiter_; }
@@ -113,16 +114,20 @@ class FileLockTable {
     std::map<Key, const Entry*> exclusive_entries_;
   };
 
+  [[nodiscard]] RangeIndex<FileLockOwner>& get_range_index(const LockRange& range) {
+    return range.mode == FileLockMode::exclusive ? exclusive_ranges_ : shared_ranges_;
+  }
   [[nodiscard]] TimePoint get_overtaking_time(TimePoint earlier_start_time, TimePoint later_start_time) const;
 
   const FileLockOptions& options_;
   std::map<FileLockOwner, Hold> holds_;
   std::map<WaitKey, Waiter> waiters_;
-  ConflictIndex<FileLockOwner, Hold> hold_index_;
+  RangeIndex<FileLockOwner> shared_ranges_;
+  RangeIndex<FileLockOwner> exclusive_ranges_;
   ConflictIndex<WaitKey, Waiter> offer_index_;
   ConflictIndex<WaitKey, Waiter> blocked_index_;
-  bool needs_offers_ = false;  ///< Since the start of the latest pass.
-  bool has_yielding_waiter_ = false;  ///< Likewise.
+  bool needs_offers_ = false;           ///< Since the start of the latest pass.
+  bool has_yielding_waiter_ = false;    ///< Likewise.
   std::optional<WaitKey> next_waiter_;  ///< Of the pass in progress.
   mutable std::size_t comparison_count_ = 0;
 };

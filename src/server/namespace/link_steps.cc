@@ -45,11 +45,12 @@ InodeRow make_inode(FileType type, InodeId parent, OwnershipGroup ownership, std
   return row;
 }
 
-void remove_generations(Workspace& workspace, InodeId inode, const ContentState& content, std::uint64_t end_generation,
-                        RemovalCause cause) {
+void remove_generations(Workspace& workspace, InodeId inode, const ContentState& content,
+                        std::uint64_t end_generation, RemovalCause cause) {
   workspace.add_removal({inode, content.generation}, {cause});
   // A truncation to 0 takes one more generation than the reservations did.
-  const std::uint64_t count = std::min(content.last_generation - content.generation, max_reserved_generation_count + 1);
+  const std::uint64_t count =
+      std::min(content.last_generation - content.generation, max_reserved_generation_count + 1);
   for (auto generation = content.last_generation + 1 - count; generation < end_generation; ++generation)
     workspace.add_removal({inode, generation}, {cause});
 }
@@ -59,7 +60,8 @@ void erase_inode(Workspace& workspace, InodeId inode, const InodeRow& row) {
   if (row.xattr.xattr_count != 0) workspace.erase(make_key(RowKind::xattrs, inode));
   if (row.has_explicit_locks) workspace.erase(make_key(RowKind::explicit_locks, inode));
   if (row.may_have_contents())
-    remove_generations(workspace, inode, row.content, row.content.last_generation + 1, RemovalCause::unlinked);
+    remove_generations(workspace, inode, row.content, row.content.last_generation + 1,
+                       RemovalCause::unlinked);
 }
 
 void add_bytes(Workspace& workspace, InodeId directory, std::int64_t byte_count) {

@@ -63,7 +63,8 @@ class Planner {
  public:
   using Locks = absl::InlinedVector<LockRequest, 8>;
 
-  Planner(ShardNamespace& space, PlanInputs& inputs, const LockOwner& owner, std::int64_t time_ns, PlanPurpose purpose = PlanPurpose::commit)
+  Planner(ShardNamespace& space, PlanInputs& inputs, const LockOwner& owner, std::int64_t time_ns,
+          PlanPurpose purpose = PlanPurpose::commit)
       : workspace_(space), inputs_(&inputs), owner_(&owner), time_ns_(time_ns), purpose_(purpose) {}
 
   [[nodiscard]] ShardId get_shard() const { return workspace_.get_namespace().shard; }

@@ -15,7 +15,8 @@ enum class PlanPurpose : std::uint8_t { commit, recall };
 class QueryEvaluator {
  public:
   /// `owner` holds the locks of the asking transaction, if it has any.
-  QueryEvaluator(Workspace& workspace, const LockOwner* owner, PlanPurpose purpose = PlanPurpose::commit) : workspace_(workspace), owner_(owner), purpose_(purpose) {}
+  QueryEvaluator(Workspace& workspace, const LockOwner* owner, PlanPurpose purpose = PlanPurpose::commit)
+      : workspace_(workspace), owner_(owner), purpose_(purpose) {}
 
   NameQuery::Fact operator()(const NameQuery& query) const;
   OwnershipQuery::Fact operator()(const OwnershipQuery& query) const;

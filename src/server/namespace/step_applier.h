@@ -63,13 +63,13 @@ inline RecordResultStep make_result_step(const Mutation& mutation, const Mutatio
 /// Returns an inode with one link in `parent`.
 InodeRow make_inode(FileType type, InodeId parent, OwnershipGroup ownership, std::int64_t time_ns);
 
-/// A reserved generation can become the current one until this many later ones are reserved. Its removal is then
-/// journaled, so that no step has to journal an unbounded number.
+/// A reserved generation can become the current one until this many later ones are reserved. Its removal is
+/// then journaled, so that no step has to journal an unbounded number.
 inline constexpr std::uint64_t max_reserved_generation_count = 256;
 
 /// Journals the removal of the current generation, and of the reserved ones below `end_generation`.
-void remove_generations(Workspace& workspace, InodeId inode, const ContentState& content, std::uint64_t end_generation,
-                        RemovalCause cause);
+void remove_generations(Workspace& workspace, InodeId inode, const ContentState& content,
+                        std::uint64_t end_generation, RemovalCause cause);
 
 /// Erases an inode with its xattrs and explicit locks.
 void erase_inode(Workspace& workspace, InodeId inode, const InodeRow& row);

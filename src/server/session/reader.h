@@ -41,6 +41,7 @@ class Reader final : public OwnershipCache {
   /// Returns whether a cached value shows that read_directory would succeed.
   [[nodiscard]] bool has_cached_access(InodeId directory, const Credentials& credentials,
                                        std::uint32_t access_mask);
+  [[nodiscard]] WorkQueue& get_work_queue() const { return context_.scheduler.get_work_queue(); }
   Task<TotalsResult> read_totals(InodeId directory) { return totals_reads_.read(directory); }
 
   [[nodiscard]] std::optional<OwnershipGroup> find_ownership(InodeId directory) override;

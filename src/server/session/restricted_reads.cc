@@ -42,7 +42,16 @@ std::vector<InodeId> list_addressed_inodes(const CallBody& body) {
 }
 
 Task<Status> check_inode_ancestors(Reader& reader, const Credentials& user, InodeId start) {
+  constexpr std::size_t slice_level_count = 128;
+  constexpr std::size_t level_cost = 2;
+  // Above the flows of the shards' background work.
+  const std::uint64_t flow_id = (std::uint64_t{1} << 32U) + user.uid;
+  std::size_t level_count = 0;
   for (InodeId inode = start; inode != root_inode;) {
+    // Cached ancestors need no wait, and their number has no limit.
+    if (++level_count % slice_level_count == 0)
+      co_await reader.get_work_queue().wait_in_queue(WorkClass::background, flow_id,
+                                                     slice_level_count * level_cost);
     const Selection selection{Groups::link};
     InodeRead read;
     co_await reader.read_inode(inode, selection, read);

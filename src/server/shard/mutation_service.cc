@@ -157,7 +157,8 @@ bool MutationService::has_capacity(const Mutation& mutation) const {
   const auto count = running_counts_.find(mutation.credentials.uid);
   const std::size_t user_count = count != running_counts_.end() ? count->second : 0;
   const bool is_light_user = user_count < max_mutation_count_ / min_light_user_count;
-  return running_.size() < max_mutation_count_ * (1 + (is_light_user ? 1 : 0) + (is_release(mutation) ? 2 : 0));
+  return running_.size() <
+         max_mutation_count_ * (1 + (is_light_user ? 1 : 0) + (is_release(mutation) ? 2 : 0));
 }
 
 Task<> MutationService::wait_for_earlier_copies(MutationId id) {

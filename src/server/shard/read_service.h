@@ -7,8 +7,8 @@
 #include "server/locking/issuer/name_reservations.h"
 #include "server/namespace/workspace.h"
 #include "server/shard/authority_options.h"
-#include "server/transaction/byte_semaphore.h"
 #include "server/totals/gatherer.h"
+#include "server/transaction/byte_semaphore.h"
 
 namespace fieldlock {
 

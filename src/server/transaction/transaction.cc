@@ -16,8 +16,8 @@ constexpr std::size_t uncontended_try_count = 2;
 /// takes two round trips for each shard.
 constexpr std::size_t max_queued_try_count = 6;
 
-/// A corrected fact can lead to a further guess, as the destination of a rename does to its link count. Beyond
-/// that, a contended name would never stop changing.
+/// A corrected fact can lead to a further guess, as the destination of a rename does to its link count.
+/// Beyond that, a contended name would never stop changing.
 constexpr std::size_t max_validation_count = 4;
 /// The admission of a mutation covers a plan up to this cost.
 constexpr std::size_t usual_plan_cost = 64;
@@ -135,7 +135,8 @@ Task<bool> Transaction::complete_plan() {
 }
 
 bool Transaction::needs_large_plan_permit() const {
-  return mutation_ != nullptr && !large_plan_permit_ && plan_.estimate_cost() >= environment_.options.min_large_plan_cost;
+  return mutation_ != nullptr && !large_plan_permit_ &&
+         plan_.estimate_cost() >= environment_.options.min_large_plan_cost;
 }
 
 bool Transaction::needs_ordered_permit() const {
@@ -155,8 +156,9 @@ Task<> Transaction::acquire_permit() {
     co_await ordered_permit_.emplace(environment_.ordered_mutations,
                                      std::tuple{uid, mutation_->target.inode, mutation_->target.name}, 1);
   }
-  // This wait gives it no precedence in the queues of locks.
-  start_time_ += environment_.context.scheduler.get_time() - request_time;
+  // The members of a backlog would otherwise keep overtaking later operations in the queues of locks.
+  if (const TimePoint time = environment_.context.scheduler.get_time(); time != request_time)
+    start_time_ = time;
   co_await environment_.barrier.get_admission().wait_for_turn(client_);
 }
 

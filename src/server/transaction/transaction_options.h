@@ -9,8 +9,8 @@ namespace fieldlock {
 struct TransactionOptions {
   /// A transaction with more participants prepares and decides in two rounds.
   std::size_t max_staged_participant_count = 64;
-  /// Plans that cost this many work units are large. One user's run together up to max_large_plan_cost, because
-  /// no queue bounds the work and the memory of their participants.
+  /// Plans that cost this many work units are large. One user's run together up to max_large_plan_cost,
+  /// because no queue bounds the work and the memory of their participants.
   std::size_t min_large_plan_cost = 256;
   std::size_t max_large_plan_cost = 8192;
   /// One user's mutations of one target that wait in the queues of locks, where all later ones wait for them.

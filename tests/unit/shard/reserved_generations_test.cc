@@ -59,8 +59,9 @@ TEST_F(ReservedGenerationsTest, OnlyAGenerationWithoutARemovalBecomesCurrent) {
   std::uint64_t target = 1;
   while (count_removals(target, target + 1) != 0) ++target;
   EXPECT_EQ(run_step(write_lock::SwitchGeneration{.source = 0, .target = target - 1}), Status::lock_lost);
-  expect_removals([&] { EXPECT_EQ(run_step(write_lock::SwitchGeneration{.source = 0, .target = target}), Status::ok); },
-                  target);
+  expect_removals(
+      [&] { EXPECT_EQ(run_step(write_lock::SwitchGeneration{.source = 0, .target = target}), Status::ok); },
+      target);
 }
 
 }  // namespace

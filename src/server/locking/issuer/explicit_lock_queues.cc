@@ -119,7 +119,8 @@ Task<> ExplicitLockQueues::wait_for_holds(ClientId client, InodeId inode, std::v
       co_await workspace.load_missing_rows();
       continue;
     }
-    // A write takes nothing from the earlier waiters, unless it reserves groups that its client does not hold.
+    // A write takes nothing from the earlier waiters, unless it reserves groups that its client does not
+    // hold.
     const bool may_overtake = is_write && (is_own_lock || mode != BarrierMode::reserve);
     const bool is_first = position.is_first() && (is_write || !is_reserved(inode, groups));
     if (!has_conflict && (is_first || may_overtake)) {

@@ -131,7 +131,8 @@ FileLockOutcome FileLockService::apply_change(ClientId client, Lease& lease, con
   const std::size_t added_count =
       std::max(acquired.size(), change.ranges.size() - std::min(change.ranges.size(), held.size()));
   // So may a client with few ranges, whatever others hold.
-  const std::size_t total_factor = factor + (lease.range_count + added_count <= options_.light_client_range_count ? 1 : 0);
+  const std::size_t total_factor =
+      factor + (lease.range_count + added_count <= options_.light_client_range_count ? 1 : 0);
   FileLockOutcome outcome;
   if (get_strongest_mode(acquired) > permission.value_or(FileLockMode::unlocked)) {
     outcome.status = permission ? Status::access_denied : permission.error();
@@ -285,7 +286,8 @@ FileLockTable& FileLockService::modify_table(LockedFile file) {
 void FileLockService::finish_changes() {
   for (const LockedFile file : std::exchange(modified_files_, {})) {
     FileLockTable& table = tables_.at(file);
-    if (table.needs_offers() && !searched_files_.contains(file)) table.make_offers(context_.scheduler.get_time());
+    if (table.needs_offers() && !searched_files_.contains(file))
+      table.make_offers(context_.scheduler.get_time());
     if (!table.get_waiters().empty()) {
       awaited_files_.insert(file);
       if (table.needs_offers()) searched_files_.insert(file);

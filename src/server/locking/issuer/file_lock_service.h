@@ -20,8 +20,8 @@ namespace fieldlock {
 /// them again at a new authority.
 ///
 /// A lease ages only in sweeps at which this authority can serve. So neither an election nor a paused server
-/// takes a lock from a healthy client. The age of a lease that may be abandoned is journaled, so that elections
-/// do not keep it alive.
+/// takes a lock from a healthy client. The age of a lease that may be abandoned is journaled, so that
+/// elections do not keep it alive.
 class FileLockService {
  public:
   FileLockService(ServerContext context, ShardNamespace& space, const FileLockOptions& options);
@@ -50,7 +50,7 @@ class FileLockService {
   };
   struct Lease {
     LeaseRow row;
-    Duration age{};  ///< Counts against `row.duration`.
+    Duration age{};           ///< Counts against `row.duration`.
     bool is_renewed = false;  ///< In this term, and since its age was last journaled.
     std::set<std::pair<LockedFile, std::uint64_t>> holds;  ///< With the owner's number.
     std::map<std::uint64_t, Wait> waits;

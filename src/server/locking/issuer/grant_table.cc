@@ -156,7 +156,8 @@ Task<> GrantTable::recall_keys(std::function<bool(const GrantKey&)> is_selected)
   for (const GrantKey& key : keys) co_await wait_for_recall(key);
 }
 
-void GrantTable::record_write(const GrantKey& key, KeptPermissions kept_permissions, bool predates_recovery, std::size_t key_count) {
+void GrantTable::record_write(const GrantKey& key, KeptPermissions kept_permissions, bool predates_recovery,
+                              std::size_t key_count) {
   SimpleLock* found = locks_.find(key);
   if (found == nullptr) return;
   SimpleLock& lock = *found;

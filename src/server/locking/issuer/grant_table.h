@@ -46,8 +46,9 @@ class GrantTable : private HolderLeases::Listener {
   /// grant exists.
   void record_write(const GrantKey& key, KeptPermissions kept_permissions = {},
                     bool predates_recovery = false, std::size_t key_count = 1);
-  /// Follows start_recall by a writer of `key_count` keys of this shard. A write of fewer keys is another writer's,
-  /// and must not resume grants to clients, or their leases could alternate between the keys without end.
+  /// Follows start_recall by a writer of `key_count` keys of this shard. A write of fewer keys is another
+  /// writer's, and must not resume grants to clients, or their leases could alternate between the keys
+  /// without end.
   void record_waiting_writer(const GrantKey& key, std::size_t key_count);
 
   [[nodiscard]] bool is_write_imminent(const GrantKey& key);

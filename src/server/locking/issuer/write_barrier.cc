@@ -63,8 +63,9 @@ Task<> WriteBarrier::clear(ClientId client, std::vector<LockRequest> locks, Barr
   std::vector<Future<>> wait_ends;
   while (locks_by_inode.size() > 1) {
     auto element = locks_by_inode.extract(locks_by_inode.begin());
-    other_waits.spawn(run_and_notify(explicit_locks_.wait_for_holds(client, element.key(), std::move(element.mapped()), mode),
-                                     wait_ends.emplace_back(context_.scheduler)));
+    other_waits.spawn(run_and_notify(
+        explicit_locks_.wait_for_holds(client, element.key(), std::move(element.mapped()), mode),
+        wait_ends.emplace_back(context_.scheduler)));
   }
   for (auto& [inode, inode_locks] : locks_by_inode)
     co_await explicit_locks_.wait_for_holds(client, inode, std::move(inode_locks), mode);
@@ -91,9 +92,10 @@ Task<std::optional<Future<>>> WriteBarrier::start_writer_recall(InodeId inode) {
 
 void WriteBarrier::record_writes(ClientId client, std::span<const LockRequest> locks,
                                  bool predates_recovery) {
-  const auto key_count = static_cast<std::size_t>(std::ranges::count_if(locks, [this](const LockRequest& request) {
-    return request.key.shard == space_.shard && request.get_written_key();
-  }));
+  const auto key_count =
+      static_cast<std::size_t>(std::ranges::count_if(locks, [this](const LockRequest& request) {
+        return request.key.shard == space_.shard && request.get_written_key();
+      }));
   for (const LockRequest& request : locks) {
     if (request.key.shard != space_.shard) continue;
     if (const auto key = request.get_written_key())

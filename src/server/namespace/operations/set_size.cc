@@ -71,8 +71,8 @@ class SizeStepPlanner {
     lock_size();
     if (!content_.is_abandoned || step.generation != ++content_.last_generation) return false;
     if (step.generation - content_.generation > max_reserved_generation_count) {
-      planner_.get_planner().get_workspace().add_removal({inode_.id, step.generation - max_reserved_generation_count},
-                                                         {RemovalCause::superseded});
+      planner_.get_planner().get_workspace().add_removal(
+          {inode_.id, step.generation - max_reserved_generation_count}, {RemovalCause::superseded});
     }
     return true;
   }
@@ -81,7 +81,9 @@ class SizeStepPlanner {
     lock_size();
     const std::uint64_t written_size = inode_.row.size.written_size;
     if (!content_.is_abandoned || content_.generation != step.source || step.target <= step.source ||
-        step.target > content_.last_generation || content_.last_generation - step.target >= max_reserved_generation_count || operation_.size < written_size) {
+        step.target > content_.last_generation ||
+        content_.last_generation - step.target >= max_reserved_generation_count ||
+        operation_.size < written_size) {
       return false;
     }
     if (content_.is_tail_valid && operation_.size > written_size) extend_file(step.mtime_ns);
