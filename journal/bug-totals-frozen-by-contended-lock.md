@@ -9,7 +9,7 @@ Scripts: `totals_frozen_by_contended_lock`, `renamed_directory_totals_starve`.
 report names the entry, which a loop of renames had always moved by the time it arrived.
 
 **Fix.** A report queues for the part and the name as a reader, which waits for one writer at most. It leaves after 250 ms, so that a stuck transaction does not hold up a rollup.
-After two deferred reports, the directory's home keeps its renames at the write barrier until one is accounted, for at most 1 s.
+After two deferred reports with a committed rename between them, the directory's home keeps its renames at the write barrier until one is accounted, for at most 1 s.
 
 Holding the directory's `link` lock instead would deadlock, because the report then waits for a name. Writing the entry despite its lock would lose totals, because a prepared rename
 has copied it.

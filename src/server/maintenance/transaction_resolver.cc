@@ -3,6 +3,7 @@
 #include "server/maintenance/transaction_resolver.h"
 
 #include <algorithm>
+#include <limits>
 
 #include "server/maintenance/shard_image.h"
 #include "server/namespace/step_applier.h"
@@ -72,6 +73,8 @@ void apply_work(ShardNamespace& space, const PreparedWork& work) {
 
 std::vector<SharedBytes> resolve_transactions(const PairSource& rows, const ImageContext& context) {
   Scheduler scheduler;
+  // No stored mtime then counts as one from a wrong clock.
+  scheduler.set_time({}, std::numeric_limits<std::int64_t>::max());
   BlockingStore store{rows};
   RecordingLog log;
   ShardState state{scheduler, store, context.shard, log, {}};

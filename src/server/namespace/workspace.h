@@ -88,6 +88,9 @@ Task<std::invoke_result_t<Computation, Workspace&>> compute_with_rows(Workspace&
   }
 }
 
+/// A directory's mtime that is further ahead came from a wrong clock, and the next change replaces it.
+inline constexpr std::int64_t max_mtime_lead_ns = 60'000'000'000;
+
 /// Returns a change time that is later than `previous_ns`, so that equal groups are the same version.
 constexpr std::int64_t advance_ctime(std::int64_t previous_ns, std::int64_t time_ns) {
   return std::max(previous_ns + 1, time_ns);

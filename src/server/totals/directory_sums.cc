@@ -39,9 +39,6 @@ TotalsReport make_totals_report(Workspace& workspace, InodeId directory, const D
 DirstatGroup sum_statistics(const DirectoryRow& row) {
   Counts counts;
   std::optional<std::int64_t> mtime_ns;
-  // The time of a mkdir or a touch is a lower bound. A later change can have an earlier plan or a slower
-  // clock.
-  if (row.mtime_ns == row.ctime_ns) mtime_ns = row.mtime_ns;
   std::int64_t ctime_ns = row.ctime_ns;
   for (const auto& [shard, contribution, mtime_floor] : row.contributors) {
     counts.add(contribution.direct);
@@ -49,6 +46,9 @@ DirstatGroup sum_statistics(const DirectoryRow& row) {
     if (contribution.mtime_version > mtime_floor)
       mtime_ns = std::max(mtime_ns, std::optional{contribution.mtime_ns});
   }
+  // The time of a mkdir or a touch is a lower bound. A later change can have an earlier plan or a slower clock.
+  if (mtime_ns && row.mtime_ns == row.ctime_ns && row.mtime_ns - max_mtime_lead_ns <= *mtime_ns)
+    mtime_ns = std::max(*mtime_ns, row.mtime_ns);
   const RecursiveTotals sums = counts.clamp_for_reply();
   return {sums.file_count, sums.subdirectory_count,
           sums.byte_count, mtime_ns.value_or(row.mtime_ns),

@@ -93,12 +93,15 @@ Task<> Reporter::run_reports(InodeId directory, NextReport& next) {
   reporting_.erase(directory);
 }
 
-void Reporter::update_move_suspension(InodeId directory, ReportOutcome outcome) {
-  std::uint32_t& deferral_count = reporting_.at(directory).deferral_count;
+void Reporter::update_move_suspension(InodeId directory, ReportOutcome outcome, std::int64_t link_ctime_ns) {
+  NextReport& next = reporting_.at(directory);
+  std::uint32_t& deferral_count = next.deferral_count;
+  // One slow rename also defers reports, but a suspension would restart it, again and again.
+  const bool has_moved = std::exchange(next.link_ctime_ns, link_ctime_ns) != link_ctime_ns;
   if (outcome != ReportOutcome::deferred) {
     deferral_count = 0;
     space_.move_suspensions.resume_moves(directory);
-  } else if (!space_.move_suspensions.is_suspended(directory) &&
+  } else if (has_moved && !space_.move_suspensions.is_suspended(directory) &&
              ++deferral_count >= options_.max_deferral_count) {
     deferral_count = 0;
     context_.counters.record("report.moves_suspended");
@@ -119,9 +122,11 @@ Task<> Reporter::wait_for_more_changes(NextReport& next) {
 Task<ReportOutcome> Reporter::report_totals(Workspace& workspace, InodeId directory, const PartRow& part,
                                             std::uint64_t& part_version, bool& is_sent) {
   TotalsReport report;
+  std::int64_t link_ctime_ns = 0;
   const std::optional<DirectoryRow> row = co_await compute_with_rows(workspace, [&](Workspace& rows) {
     std::optional<DirectoryRow> contributions = read_contributions(rows, directory);
     if (contributions) report = make_totals_report(rows, directory, *contributions);
+    link_ctime_ns = rows.read_inode(directory).value_or(InodeRow{}).link.ctime_ns;
     return contributions;
   });
   if (!row) co_return ReportOutcome::directory_removed;
@@ -139,14 +144,14 @@ Task<ReportOutcome> Reporter::report_totals(Workspace& workspace, InodeId direct
     Workspace parent_workspace{space_};
     if (const std::optional<ReportOutcome> outcome = co_await apply_report(parent_workspace, report)) {
       if (outcome == ReportOutcome::accounted) context_.counters.record("report.accounted_locally");
-      update_move_suspension(directory, *outcome);
+      update_move_suspension(directory, *outcome, link_ctime_ns);
       co_return *outcome;
     }
   }
   is_sent = true;
   co_await space_.state.wait_for_commit(workspace.get_required_index());
   const ReportOutcome outcome = co_await send_report(std::move(report));
-  update_move_suspension(directory, outcome);
+  update_move_suspension(directory, outcome, link_ctime_ns);
   co_return outcome;
 }
 

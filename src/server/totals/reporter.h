@@ -57,7 +57,8 @@ class Reporter {
   /// What the next report of a directory inherits from the changes that it adds.
   struct NextReport {
     std::uint32_t hop_count = 0;
-    std::uint32_t deferral_count = 0;  ///< In a row, outside a suspension of moves.
+    std::uint32_t deferral_count = 0;  ///< Those that followed a move, since the last accounted report.
+    std::int64_t link_ctime_ns = 0;  ///< Of the directory, at its previous report.
     TimePoint oldest_change_time;
     std::optional<Future<>> pause_end;  ///< Present during wait_for_more_changes.
   };
@@ -73,8 +74,9 @@ class Reporter {
   /// Accounts `report` without waiting for a commit. Yields nothing if this shard does not own the name.
   Task<std::optional<ReportOutcome>> apply_report(Workspace& workspace, const TotalsReport& report);
   Task<> record_outcome(InodeId directory, std::uint64_t part_version, ReportOutcome outcome);
-  /// Keeps renames from overtaking every report of `directory`, whose latest one had `outcome`.
-  void update_move_suspension(InodeId directory, ReportOutcome outcome);
+  /// Keeps renames from overtaking every report of `directory`, whose latest one had `outcome` and
+  /// was made when its link group had the change time `link_ctime_ns`.
+  void update_move_suspension(InodeId directory, ReportOutcome outcome, std::int64_t link_ctime_ns);
   /// Returns the shared locks that keep renames and splits from copying the entry of `report`.
   [[nodiscard]] std::array<LockRequest, 2> list_entry_locks(const TotalsReport& report) const;
   [[nodiscard]] bool is_entry_locked(const TotalsReport& report) const;

@@ -139,6 +139,22 @@ TEST_F(DecidedStepTest, ALateStepAdvancesTheMtimeOfItsDirectory) {
   EXPECT_EQ(get_mtime_ns(), 301);
 }
 
+// See the script directory_mtime_returns_to_future.
+TEST_F(DecidedStepTest, OnlyAnMtimeFarAheadOfTheClockIsReplaced) {
+  constexpr std::int64_t hour_ns = 3'600'000'000'000;
+  scheduler.set_time(scheduler.get_time(), 2 * hour_ns);
+  apply_step(PutEntryStep{directory, "current", {file}}, 2 * hour_ns);
+  apply_step(PutEntryStep{directory, "late", {file}}, hour_ns);
+  EXPECT_EQ(get_mtime_ns(), (2 * hour_ns) + 1);
+  scheduler.set_time(scheduler.get_time(), hour_ns);
+  apply_step(PutEntryStep{directory, "corrected", {file}}, hour_ns);
+  EXPECT_EQ(get_mtime_ns(), hour_ns);
+  DirectoryRow row{.contributors = {{.accounted = {.version = 1}}}, .mtime_ns = 2 * hour_ns, .ctime_ns = 2 * hour_ns};
+  row.contributors.front().accounted.mtime_ns = hour_ns;
+  row.contributors.front().accounted.mtime_version = 1;
+  EXPECT_EQ(sum_statistics(row).mtime_ns, hour_ns);
+}
+
 TEST_F(DecidedStepTest, AStepFromASlowerClockKeepsTheTimeOfTheMkdir) {
   apply_step(PutEntryStep{directory, "name", {file}}, mkdir_time_ns - 1);
   EXPECT_EQ(get_mtime_ns(), mkdir_time_ns);

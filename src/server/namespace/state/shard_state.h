@@ -72,6 +72,7 @@ class ShardState {
   [[nodiscard]] LogIndex get_latest_index() const {
     return log_.get_last_index() + (pending_.is_empty() ? 0 : 1);
   }
+  [[nodiscard]] std::int64_t get_wall_time_ns() const { return scheduler_.get_wall_time_ns(); }
   [[nodiscard]] Term get_term() const { return log_.get_term(); }
   [[nodiscard]] bool is_out_of_space() const { return log_.is_out_of_space(); }
   [[nodiscard]] bool is_space_critical() const { return log_.is_space_critical(); }
