@@ -20,4 +20,7 @@ A call that conflicted when it began to wait still breaks the lock if its facts 
 
 **Tests.** `ValidatedRecallTest` in the simulator.
 
+`CommitCrashTest` at `txn.unstage_proposed` then never reached its four crashes, although the renames went on. Only a new authority unstages there, and the test relied on a second change of leader
+over 1 s after each crash. It now crashes a server after 5 s without one.
+
 **Cost.** A mutation on several shards that needs a recall takes one more round trip between servers, or two after a wrong guess. The protocol has one more request.

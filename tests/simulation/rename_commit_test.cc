@@ -111,8 +111,14 @@ TEST_P(CommitCrashTest, EachRenameAppliesOnce) {
   Duration next_trigger_time{};
   RenameCluster cluster;
   ASSERT_NO_FATAL_FAILURE(cluster.start_cluster());
+  next_crash_time = cluster.world.get_time();
   const auto handle_probe = [&](ServerProcess& server, std::string_view probe) {
-    if (crash_count == expected_crash_count || (probe != crash_probe && probe != trigger_probe)) return;
+    // Only a new authority guesses wrongly, so some probes need a crash to run again.
+    const bool is_overdue = probe == "txn.decided" &&
+                            cluster.world.get_time() > std::max(next_crash_time, next_trigger_time) + 5s;
+    if (crash_count == expected_crash_count ||
+        (probe != crash_probe && probe != trigger_probe && !is_overdue))
+      return;
     Duration& next_time = probe == crash_probe ? next_crash_time : next_trigger_time;
     if (cluster.world.get_time() < next_time) return;
     next_time = cluster.world.get_time() + 1s;

@@ -38,7 +38,8 @@ void StepApplier::change_entry(InodeId directory, std::string_view name, const E
   // A step has the time of its plan, and can be applied after later changes. It then still changes the mtime,
   // except for the new name of a rename within the directory, which no gather waits for.
   const std::int64_t latest_time_ns = std::max(time_ns_, workspace_.get_namespace().state.get_wall_time_ns());
-  if (std::int64_t& mtime_ns = part.contribution.mtime_ns; time_ns_ >= mtime_ns || mtime_ns - max_mtime_lead_ns > latest_time_ns) {
+  if (std::int64_t& mtime_ns = part.contribution.mtime_ns;
+      time_ns_ >= mtime_ns || mtime_ns - max_mtime_lead_ns > latest_time_ns) {
     mtime_ns = time_ns_;
   } else if (is_counted || old_entry) {
     ++mtime_ns;

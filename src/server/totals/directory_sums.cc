@@ -46,7 +46,8 @@ DirstatGroup sum_statistics(const DirectoryRow& row) {
     if (contribution.mtime_version > mtime_floor)
       mtime_ns = std::max(mtime_ns, std::optional{contribution.mtime_ns});
   }
-  // The time of a mkdir or a touch is a lower bound. A later change can have an earlier plan or a slower clock.
+  // The time of a mkdir or a touch is a lower bound. A later change can have an earlier plan or a slower
+  // clock.
   if (mtime_ns && row.mtime_ns == row.ctime_ns && row.mtime_ns - max_mtime_lead_ns <= *mtime_ns)
     mtime_ns = std::max(*mtime_ns, row.mtime_ns);
   const RecursiveTotals sums = counts.clamp_for_reply();

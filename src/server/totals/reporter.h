@@ -58,7 +58,7 @@ class Reporter {
   struct NextReport {
     std::uint32_t hop_count = 0;
     std::uint32_t deferral_count = 0;  ///< Those that followed a move, since the last accounted report.
-    std::int64_t link_ctime_ns = 0;  ///< Of the directory, at its previous report.
+    std::int64_t link_ctime_ns = 0;    ///< Of the directory, at its previous report.
     TimePoint oldest_change_time;
     std::optional<Future<>> pause_end;  ///< Present during wait_for_more_changes.
   };

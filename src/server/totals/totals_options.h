@@ -16,8 +16,8 @@ struct TotalsOptions {
   Duration max_coalescing_delay = 200ms;
   /// A report waits at most this long for the locks of its entry, so that a rollup can continue without it.
   Duration entry_lock_timeout = 250ms;
-  /// After this many deferred reports with moves between them, a directory is not renamed until one is accounted, or for
-  /// move_suspension_timeout.
+  /// After this many deferred reports with moves between them, a directory is not renamed until one is
+  /// accounted, or for move_suspension_timeout.
   std::uint32_t max_deferral_count = 2;
   Duration move_suspension_timeout = 1s;
   /// A change that has passed through this many reports in a row requests a rollup.

@@ -149,7 +149,8 @@ TEST_F(DecidedStepTest, OnlyAnMtimeFarAheadOfTheClockIsReplaced) {
   scheduler.set_time(scheduler.get_time(), hour_ns);
   apply_step(PutEntryStep{directory, "corrected", {file}}, hour_ns);
   EXPECT_EQ(get_mtime_ns(), hour_ns);
-  DirectoryRow row{.contributors = {{.accounted = {.version = 1}}}, .mtime_ns = 2 * hour_ns, .ctime_ns = 2 * hour_ns};
+  DirectoryRow row{
+      .contributors = {{.accounted = {.version = 1}}}, .mtime_ns = 2 * hour_ns, .ctime_ns = 2 * hour_ns};
   row.contributors.front().accounted.mtime_ns = hour_ns;
   row.contributors.front().accounted.mtime_version = 1;
   EXPECT_EQ(sum_statistics(row).mtime_ns, hour_ns);
