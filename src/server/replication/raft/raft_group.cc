@@ -41,6 +41,14 @@ void RaftGroup::reconfigure(RaftConfiguration configuration) {
   if (election_) set_election_deadline(std::min(election_deadline_, get_time() + draw_retry_delay()));
   election_.reset();
   if (!configuration.can_vote(state_.self) && leader_) end_role();
+  // If the group later starts again without data, its terms do too, and these stamps would outdate its new
+  // ones.
+  if (!configuration.is_member(state_.self) && !state_.configuration.is_member(state_.self)) {
+    end_role();
+    state_.is_confirmed = false;
+    state_.stamp = {};
+    state_.known_stamps = {};
+  }
   if (leader_) {
     leader_->reconfigure(std::move(configuration));
   } else {
