@@ -1,9 +1,14 @@
-# A process that hung during its start ends its successor
+# A process that hung during its start ended its successor
 
-State: open. Found by an independent test of the confirmation stamps, by a model; that fix caused it. `unconfirmed_process_evicts_successor` is an expected failure.
+Found by an independent test of the confirmation stamps, by a model; that fix caused it. A process hung before its first confirmation, and a second one with its id
+became `up`. When the first resumed, it was confirmed, and the second exited with code 3. No change was lost.
 
-A process hung before its first confirmation, and a second one with its id became `up`. When the first resumed, it was confirmed, and the second exited with code 3.
-Only one of them counts at any time, so no change is lost, which makes this the lesser bug.
+Stamps order confirmations, not starts, so to a leader the resumed process looked like a restart of the other.
 
-Stamps order confirmations, not starts. To a leader, the resumed process looks like a restart of the other. No fix was tried. A leader could withhold the stamp while it still
-hears the confirmed process, but the two take each other's connections, so it may not hear both.
+A follower now reports its uptime while it is unconfirmed or receives stamps. The send time of the request gives the leader a lower bound of a confirmed process's start, and the arrival of the response
+an upper bound of an unconfirmed one's. If the unconfirmed one is certainly earlier, it gets no stamp and is told to exit. No delay of a dead process's message can end a live one this way.
+It costs two bytes in each append and its response.
+
+`unconfirmed_process_evicts_successor` and `DurabilityTest.ProcessThatHungBeforeItsConfirmationExitsInsteadOfItsSuccessor` show it.
+
+The earlier process can still be the one that stays if no leader has heard the later one, or if their starts differ by less than the clock drift since then.

@@ -104,6 +104,23 @@ TEST(DurabilityTest, SupersededProcessFormsNoQuorumAndExits) {
   cluster.expect_convergence();
 }
 
+// As tests/reproductions/unconfirmed_process_evicts_successor.py.
+TEST(DurabilityTest, ProcessThatHungBeforeItsConfirmationExitsInsteadOfItsSuccessor) {
+  ReplicatorCluster cluster{{}};
+  commit_entries(cluster, 10);
+  cluster.crash_server(2);
+  cluster.start_server(2);
+  cluster.run_for(500ms);
+  cluster.swap_processes(2);
+  cluster.start_server(2);
+  ASSERT_TRUE(cluster.run_until_balanced(10s));
+  cluster.swap_processes(2);
+  cluster.run_for(5s);
+  EXPECT_FALSE(cluster.is_running(2));
+  cluster.swap_processes(2);
+  cluster.expect_convergence();
+}
+
 TEST(DurabilityTest, RecoveryNeedsAQuorumOfUndamagedDisks) {
   for (std::size_t damaged_count = 1; damaged_count <= 3; ++damaged_count) {
     ReplicatorCluster cluster{small_checkpoints};

@@ -6,6 +6,8 @@ void Follower::handle_append(AppendRequest request, bool is_paused) {
   check(request.term == state_.term, "a follower accepts entries only from the leader of its term");
   response_.send_time = request.send_time;
   response_.generation = request.generation;
+  if (request.superseded_incarnation == state_.incarnation) context_.host.on_superseded();
+  has_request_with_stamps_ = request.known_stamps.has_value();
   if (request.known_stamps) {
     state_.merge_stamps(*request.known_stamps, context_.host);
     stamp_version_ = request.stamp_version;
@@ -121,6 +123,9 @@ void Follower::respond(bool is_urgent) {
   }
   response_.is_confirmed = state_.is_confirmed;
   response_.stamp = state_.stamp;
+  response_.uptime.reset();
+  if (!state_.is_confirmed || has_request_with_stamps_)
+    response_.uptime = context_.scheduler.get_time() - state_.start_time;
   response_.configuration_version = state_.configuration.version;
   context_.host.send(leader_, response_, is_urgent);
 }

@@ -40,7 +40,8 @@ class Follower {
   LogIndex verified_index_ = 0;  ///< The log is known to equal the leader's up to here.
   LogIndex eager_index_ = 0;     ///< The leader awaits the acknowledgement of the entries up to here.
   std::optional<Confirmation> confirmation_;
-  std::uint64_t stamp_version_ = 0;  ///< Of the latest stamps that the leader has sent.
+  std::uint64_t stamp_version_ = 0;       ///< Of the latest stamps that the leader has sent.
+  bool has_request_with_stamps_ = false;  ///< Refers to the latest request.
   bool is_diverged_ = false;
 };
 

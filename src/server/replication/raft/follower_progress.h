@@ -37,6 +37,10 @@ struct FollowerProgress {
   /// Whether holding `confirmation_index` confirms the follower.
   bool is_confirmable = false;
 
+  /// Some confirmed incarnation of the server started at this time or later.
+  TimePoint confirmed_start_bound = TimePoint::min();
+  std::optional<Incarnation> superseded_incarnation;  ///< An unconfirmed one that started before that time.
+
   TimePoint last_response_time;
   TimePoint caught_up_time = TimePoint::min();  ///< Of the latest response after which it was caught up.
   /// The send time of the latest request that the follower acknowledged while confirmed.

@@ -273,7 +273,8 @@ void Leader::send_append(FollowerProgress& follower, AppendMode mode, std::vecto
                         .last_index = log.get_last_index(),
                         .replicated_index = state_.replicated_index,
                         .configuration_version = state_.configuration.version,
-                        .stamp_version = stamp_version_};
+                        .stamp_version = stamp_version_,
+                        .superseded_incarnation = follower.superseded_incarnation};
   if (follower.stamp_version != stamp_version_) request.known_stamps = state_.known_stamps.get_entries();
   if (!follower.is_confirmed && follower.is_confirmable && follower.issued_stamp)
     request.confirmation = {follower.incarnation, follower.confirmation_index, *follower.issued_stamp};
@@ -347,6 +348,14 @@ void Leader::update_stamps(FollowerProgress& follower, const AppendResponse& res
   discount_if_superseded(follower);
   if (response.is_confirmed) {
     if (stamps.merge_entry({follower.server, response.stamp, true})) ++stamp_version_;
+    if (response.uptime) {
+      follower.confirmed_start_bound =
+          std::max(follower.confirmed_start_bound, response.send_time - add_drift(*response.uptime));
+    }
+  } else if (response.uptime &&
+             get_time() - subtract_drift(*response.uptime) < follower.confirmed_start_bound) {
+    // A stamp would end the later process. Both bounds hold whatever the delays of the messages.
+    follower.superseded_incarnation = follower.incarnation;
   } else if (follower.issued_stamp != stamps.get_stamp(follower.server)) {
     // Each later request carries the stamp, so the quorum that makes the follower confirmable knows it.
     follower.issued_stamp = ConfirmationStamp{state_.term, ++stamp_version_};

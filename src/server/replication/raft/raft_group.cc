@@ -17,6 +17,7 @@ RaftGroup::RaftGroup(const RaftContext& context, RaftState state)
       // outdated.
       start_wait_end_(get_time() + context.timing.get_start_wait()),
       leader_contact_time_(get_time()) {
+  state_.start_time = get_time();
   state_.log.begin_sync();
   state_.log.finish_sync();
   state_.commit_index = state_.log.get_base().index;

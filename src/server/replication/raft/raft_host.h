@@ -104,6 +104,7 @@ struct RaftConfiguration {
 struct RaftState {
   ServerId self{};
   Incarnation incarnation{};
+  TimePoint start_time;
   RaftConfiguration configuration;
   Term term{};
   std::optional<ServerId> voted_for;

@@ -84,6 +84,8 @@ struct AppendRequest {
   std::uint64_t configuration_version = 0;
   std::uint64_t stamp_version = 0;  ///< Of the leader's stamps; it begins at 1 in each term.
   std::optional<std::vector<ServerStamp>> known_stamps;  ///< Absent if the follower has `stamp_version`.
+  /// A process that started before a confirmed one with its id, and must exit.
+  std::optional<Incarnation> superseded_incarnation;
 };
 
 enum class AppendOutcome : std::uint8_t {
@@ -107,6 +109,7 @@ struct AppendResponse {
   ConfirmationStamp stamp;                  ///< The follower's own.
   std::uint64_t stamp_version = 0;          ///< That of the request, or 0 if the follower lacks those stamps.
   std::vector<ServerStamp> newer_stamps;    ///< Those that the follower knows and the leader lacked.
+  std::optional<Duration> uptime;  ///< Absent if the follower is confirmed and the request had no stamps.
 };
 
 /// The leader of `term` has stepped down, and asks the receiver to start an election at once.
