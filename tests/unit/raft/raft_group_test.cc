@@ -60,16 +60,33 @@ class RaftGroupTest : public testing::Test, public RaftHost {
   void grant_vote(ServerId server, bool is_confirmed, Duration leader_contact_age = 1s) {
     const auto request = get_last_sent<VoteRequest>(server);
     group.receive(server, first_incarnation,
-                  VoteResponse{group.get_state().term, request.term, request.kind, true, is_confirmed,
-                               leader_contact_age});
+                  VoteResponse{group.get_state().term,
+                               request.term,
+                               request.kind,
+                               true,
+                               is_confirmed,
+                               leader_contact_age,
+                               {},
+                               false,
+                               own_incarnation});
   }
 
   void acknowledge(ServerId server, LogIndex match_index, bool is_confirmed,
                    Incarnation incarnation = first_incarnation) {
     const auto request = get_last_sent<AppendRequest>(server);
-    group.receive(server, incarnation,
-                  AppendResponse{request.term, request.send_time, request.generation, AppendOutcome::accepted,
-                                 0, match_index, is_confirmed});
+    group.receive(server, incarnation, make_response(server, request, match_index, is_confirmed));
+  }
+
+  /// A confirmed `server` has its newest stamp.
+  [[nodiscard]] AppendResponse make_response(ServerId server, const AppendRequest& request,
+                                             LogIndex match_index, bool is_confirmed) const {
+    return {.term = request.term,
+            .send_time = request.send_time,
+            .generation = request.generation,
+            .match_index = match_index,
+            .is_confirmed = is_confirmed,
+            .stamp = is_confirmed ? group.get_state().known_stamps.get_stamp(server) : ConfirmationStamp{},
+            .stamp_version = request.stamp_version};
   }
 
   void win_pre_vote() {
@@ -95,7 +112,9 @@ class RaftGroupTest : public testing::Test, public RaftHost {
                                 .mode = AppendMode::eager,
                                 .entries = {{Term{1}, share_bytes("")}},
                                 .last_index = 1,
-                                .confirmation = Confirmation{confirmed_incarnation, 1}});
+                                .confirmation = Confirmation{confirmed_incarnation, 1},
+                                .stamp_version = 1,
+                                .known_stamps = std::vector<ServerStamp>{}});
   }
 
   bool request_vote(ServerId server, VoteRequest request) {
@@ -158,8 +177,11 @@ TEST_F(RaftGroupTest, RefusesCandidateWithOlderConfiguration) {
 
 TEST_F(RaftGroupTest, StaysUnconfirmedWithoutTheLeadersConfiguration) {
   advance_time(timing.get_start_wait());
-  const AppendRequest request{
-      .term = Term{1}, .confirmation = Confirmation{own_incarnation, 0}, .configuration_version = 1};
+  const AppendRequest request{.term = Term{1},
+                              .confirmation = Confirmation{own_incarnation, 0},
+                              .configuration_version = 1,
+                              .stamp_version = 1,
+                              .known_stamps = std::vector<ServerStamp>{}};
   group.receive(second, first_incarnation, request);
   EXPECT_FALSE(group.get_state().is_confirmed);
   group.reconfigure({.version = 1, .voters = {ServerId{0}, second, third}});
@@ -187,10 +209,9 @@ TEST_F(RaftGroupTest, ConfigurationSettlesOnceAQuorumHasItAndTheEarlierEntries) 
   sync_journal();
   group.reconfigure({.version = 2, .voters = {ServerId{0}, third}, .outgoing_voters = {ServerId{0}, second}});
   const auto is_settled_after = [&](ServerId server, LogIndex match_index, std::uint64_t version) {
-    const auto request = get_last_sent<AppendRequest>(server);
-    group.receive(server, first_incarnation,
-                  AppendResponse{request.term, request.send_time, request.generation, AppendOutcome::accepted,
-                                 0, match_index, true, version});
+    AppendResponse response = make_response(server, get_last_sent<AppendRequest>(server), match_index, true);
+    response.configuration_version = version;
+    group.receive(server, first_incarnation, response);
     return group.find_leader_role()->is_configuration_settled();
   };
   EXPECT_FALSE(is_settled_after(second, 2, 2));
@@ -208,9 +229,7 @@ TEST_F(RaftGroupTest, AcknowledgementOfLearnerDoesNotCountAfterItsPromotion) {
   const auto old_request = get_last_sent<AppendRequest>(third);
   advance_time(1ms);
   group.reconfigure({.version = 3, .voters = {ServerId{0}, third}});
-  group.receive(
-      third, first_incarnation,
-      AppendResponse{old_request.term, old_request.send_time, 0, AppendOutcome::accepted, 0, 2, true});
+  group.receive(third, first_incarnation, make_response(third, old_request, 2, true));
   EXPECT_EQ(group.get_state().commit_index, 1);
   acknowledge(third, 2, true);
   EXPECT_EQ(group.get_state().commit_index, 2);
@@ -254,7 +273,9 @@ TEST_F(RaftGroupTest, ConfirmationNeedsOwnIncarnationAndDurableLog) {
                               .previous = {Term{1}, 1},
                               .entries = {{Term{1}, share_bytes("")}},
                               .last_index = 2,
-                              .confirmation = Confirmation{own_incarnation, 2}});
+                              .confirmation = Confirmation{own_incarnation, 2},
+                              .stamp_version = 1,
+                              .known_stamps = std::vector<ServerStamp>{}});
   EXPECT_FALSE(group.get_state().is_confirmed);
   sync_journal();
   EXPECT_TRUE(get_last_sent<AppendResponse>(second).is_confirmed);
