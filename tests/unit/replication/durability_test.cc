@@ -114,6 +114,8 @@ TEST(DurabilityTest, ProcessThatHungBeforeItsConfirmationExitsInsteadOfItsSucces
   cluster.swap_processes(2);
   cluster.start_server(2);
   ASSERT_TRUE(cluster.run_until_balanced(10s));
+  // The leaders learn of its uptime with their next heartbeat.
+  cluster.run_for(1s);
   cluster.swap_processes(2);
   cluster.run_for(5s);
   EXPECT_FALSE(cluster.is_running(2));
