@@ -15,6 +15,7 @@
 #include "common/json/terminal_escape.h"
 #include "common/net/descriptor.h"
 #include "mount/errors.h"
+#include "mount/request_loop.h"
 #include "mount/request_wait.h"
 
 namespace fieldlock::mount {
@@ -138,6 +139,7 @@ auto InodeRefresher::start_thread(Refresh refresh, Action action) -> std::future
 }
 
 std::optional<pid_t> InodeRefresher::wait_for_thread(std::future<Outcome> outcome) {
+  const RequestLoop::NestedWait wait;
   if (!poll_until_deadline(
           [&](Duration timeout) { return outcome.wait_for(timeout) == std::future_status::ready; }))
     throw_errno(EAGAIN);

@@ -279,7 +279,7 @@ void RequestLoop::activate_thread(std::unique_lock<std::mutex> lock) {
   if (idle_thread_count_ != 0) {
     --idle_thread_count_;
   } else {
-    if (threads_.size() == max_thread_count) return;
+    if (threads_.size() >= max_thread_count + nested_wait_count_) return;
     try {
       threads_.emplace_back([this] { run_thread(); });
     } catch (const std::system_error& error) {

@@ -58,6 +58,16 @@ class RequestLoop {
   /// thread that is not a reader.
   static void prepare_to_block();
 
+  /// While it exists, this thread does not count towards the limit of threads. That is for a wait for further
+  /// requests of the kernel, which need a thread too.
+  class NestedWait {
+   public:
+    NestedWait() { ++nested_wait_count_; }
+    NestedWait(const NestedWait&) = delete;
+    NestedWait& operator=(const NestedWait&) = delete;
+    ~NestedWait() { --nested_wait_count_; }
+  };
+
   /// Keeps serve_session from returning until a matching complete_request.
   void suspend_request() { ++suspended_request_count_; }
   /// Runs `completion` on a reader: at once if this thread is one. Never blocks otherwise.
@@ -88,6 +98,8 @@ class RequestLoop {
   /// Wakes a pool thread or starts a new one. `lock` holds `mutex_`.
   void activate_thread(std::unique_lock<std::mutex> lock);
 
+  // NOLINTNEXTLINE(readability-identifier-naming,cppcoreguidelines-avoid-non-const-global-variables)
+  static inline std::atomic<std::size_t> nested_wait_count_ = 0;
   const std::size_t max_reader_count_;
   /// How long a reader polls the empty queues before it sleeps.
   const Duration spin_duration_;
