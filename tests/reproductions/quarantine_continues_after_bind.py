@@ -49,6 +49,7 @@ def bind_during_quarantine(deployment):
         # The command starts its worker threads after it has checked the directory's identity.
         while not (has_open_path(process.pid, data_directory) and len(os.listdir(f"/proc/{process.pid}/task")) > 4):
             if process.poll() is not None:
+                check_condition(process.returncode == 0, f"the command exited with {process.returncode}")
                 raise MissedRaceError("the command ended before it could be paused")
         process.send_signal(signal.SIGSTOP)
     new_cluster = start_named_cluster(root, "new", BASE_PORT + 3)

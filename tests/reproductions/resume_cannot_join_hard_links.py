@@ -39,6 +39,8 @@ def resume_after_outage(deployment):
                     deployment.server_processes[server_id].send_signal(signal_number)
                 time.sleep(delay_s)
         if process.wait() == 0:
+            name_count = sum(len(client.listdir(f"/imported/{name}")) for name in client.listdir("/imported"))
+            check_condition(name_count == 2 * FILE_COUNT, f"the import exited with 0 after {name_count} names")
             raise MissedRaceError("the import was not interrupted")
         for _ in range(2):
             result = deployment.run_cli(*arguments, "--resume", "--data-directory", deployment.data_directory,
