@@ -1,15 +1,18 @@
-# Bug: upgrade beside cut off server
+# Bug: An upgrade beside a cut-off server stops all shards
 
-A server without any link to its peers is `up`, so `cluster upgrade` begins and stops the writes.
+State: fixed. Found by an independent test of the operator's tools, by a model. Script: `upgrade_beside_cut_off_server`.
 
-State: open. Found by an independent test of the operator's tools, by a model. Script: `tests/reproductions/upgrade_beside_cut_off_server.py`.
-A cause that was only read in the code is a suspicion.
-
-- Trigger: one server of 3 has lost its links to both peers, but its client port works. The cluster serves. Then `cluster upgrade`.
-- Observed: `server 2 is up, and failed_links is []`. Status says "Recovery is waiting for these servers: 0 1", which are the healthy ones.
-  The upgrade prints `Restarting server 0`, and then `writable files of 64, every 2 s: 64 0 0 0 0 0 0 0 0 0 0 0 0 0 0` and `0 of 32 shards serve`.
-  The outage outlasts the restart: server 0 stays `catching_up`, because it cannot be confirmed without server 2. It was watched for 30 s.
-- Repeated: 2 of 2. Control (the client port is cut too, so the command refuses): PASS.
-- Cause (read): src/server/runtime/node/node.cc:126, `is_up` is "confirmed once, and no stalled loop", and needs no contact with any leader.
-  src/cli/cluster/rolling_upgrade.cc:21-30, `find_health_problem`, trusts it, and ignores `awaited_servers` and `failed_links`.
-- Same mistake (not run): a server that is far behind after a pause or a partition is `up` while it still receives snapshots.
+- **Symptom.** One server of 3 had lost its links to both peers, but its client port worked. Status showed it as `up`. `cluster upgrade` restarted
+  server 0, and `0 of 32 shards serve` for the 30 s that were watched: server 0 could not be confirmed without server 2.
+- **Cause.** `is_up` meant "confirmed once, and no stalled loop". It needed no contact with a leader, and the command trusted one sample of it.
+- **Fix.** `ParticipationMonitor` keeps, for each group, the last time at which the replica led with a quorum, or durably held the commit index
+  of a leader that heard it. A server is up only if all those times are under 3 s old. That covers lost links, one-way links and snapshots. The command
+  needs 5 s of good answers before each restart, which exceeds the time of detection. A fault that begins later is a fault during the upgrade.
+- **The same mistake.** With a failed link, all three servers really are up, but the third relays for the other two. The command now refuses to stop it.
+  Status also repeated the cut-off server's claim that a recovery waits for the healthy ones; a server that is up is no longer listed as awaited.
+- **Tests.** `ParticipationTest.*` in `replication_test`, and `UpgradeCheckTest.*` in `membership_test`.
+- **Cost.** An upgrade takes 5 s longer for each server. The healthy survivors of a shard without a quorum show as `catching_up`, as does a server that
+  overload keeps seconds behind. No format or message changes.
+- **Rejected.** Asking for a current leader, without the 3 s, would take the healthy servers down during each election. Refusing on `awaited_servers` alone misses a
+  server that hears its leader but is not heard. The cleanup after a rebuild read `is_up` too; it now asks for confirmation alone, because a full disk would
+  otherwise prevent the deletion that frees it.

@@ -1,6 +1,6 @@
 # Bug: An upgrade fails creates, or leaks contents
 
-State: open. Seen on commit 05c7f69. The scripts are in `tests/reproductions/`. A cause that was only read in the code is
+State: the failed creates are fixed, and the leak is open. Seen on commit 05c7f69. The scripts are in `tests/reproductions/`. A cause that was only read in the code is
 a suspicion, and its line numbers are those of that commit.
 
 ## `upgrade_fails_creates_beside_low_disk`
@@ -10,8 +10,10 @@ a suspicion, and its line numbers are those of that commit.
 - Trigger: one of three servers is low on disk space, which is invisible to clients and starts before a disk is half full. Then `cluster upgrade`, with restarts that take 4 s.
 - Observed: `the upgrade exited with 0; creates returned {'ok': 1001, 'ENOSPC': 1887}`. ENOSPC is not retryable. The command gives no warning.
 - Repeats: 5 of 5. With the built-in restart of an empty store, which is much faster: 0 of 1. Control (no low disk): 2 of 2 pass.
-- Cause (from the code; the control confirms it): src/cli/cluster/rolling_upgrade.cc:21-30, `find_health_problem`, ignores `is_disk_low`. While another server is silent,
-  src/server/replication/replicator.cc:307-314 finds no quorum with space. The servers act as the manual says; the command should not begin.
+- Cause: the command ignored `is_disk_low`. While another server was silent, no quorum with space remained, so the servers refused growth as the manual says.
+- Fix: `find_stop_problem` refuses to stop a server if F others are low. The command checks that for all its servers before it begins, and again before each one.
+- Tests: the script, and `UpgradeCheckTest.AMajorityWithDiskSpaceMustRemain`.
+- Cost: such a cluster needs more space first, or restarts by hand.
 - Found by an independent test of the operator's tools, by a model that wrote none of the code.
 
 ## `upgrade_leaks_emptied_contents`

@@ -60,6 +60,19 @@ std::string format_storage_warnings(const ClusterStatus& status) {
   return text;
 }
 
+/// While a shard has no leader, its healthy servers are not up either.
+std::string format_lagging_servers(const ClusterStatus& status) {
+  if (status.get_serving_shard_count() < status.shard_count) return "";
+  std::vector<std::uint32_t> ids;
+  for (const ServerReport& server : status.servers) {
+    if (server.state == ServerState::catching_up) ids.push_back(server.id);
+  }
+  if (ids.empty()) return "";
+  return fmt::format(
+      "These servers do not take part in all commits (if that lasts, check their disks and links): {}\n",
+      fmt::join(ids, " "));
+}
+
 /// Recommends `declare-lost` only if it can succeed, and no awaited server is known to run.
 std::string format_recovery_advice(const ClusterStatus& status) {
   const std::string ids = fmt::to_string(fmt::join(status.awaited_servers, " "));
@@ -121,7 +134,7 @@ std::string format_status_table(const ClusterStatus& status, bool includes_count
     for (const auto& [name, value] : server.counters) text += fmt::format("{:8}{} {}\n", "", name, value);
   }
   const std::string warnings =
-      format_storage_warnings(status) +
+      format_lagging_servers(status) + format_storage_warnings(status) +
       format_flagged_servers(status, &ServerReport::is_stalled,
                              "These servers are stalled (they accept connections, but do not answer)") +
       format_flagged_servers(status, &ServerReport::is_at_connection_limit,

@@ -10,8 +10,8 @@ import subprocess
 import sys
 import time
 
-from harness import (BASE_PORT, CLI, PREFIX, check_availability, count_successes, create_probe_files,
-                     run_reproduction)
+from harness import (BASE_PORT, CLI, PREFIX, check_availability, check_condition, count_successes,
+                     create_probe_files, run_reproduction)
 
 # Only server 2 has this gid, by which the firewall finds its outgoing connections.
 SERVER_GID = 54321
@@ -50,6 +50,7 @@ def upgrade_cluster(deployment):
     print(deployment.run_cli("cluster", "status", check=False).stdout)
     status = json.loads(deployment.run_cli("cluster", "status", "--json", check=False).stdout)
     print(f"server 2 is {status['servers'][2]['state']}, and failed_links is {status['failed_links']}")
+    check_condition(not status["awaited_servers"], f"awaited_servers is {status['awaited_servers']}")
     upgrade = subprocess.Popen([CLI, "cluster", "upgrade", "--directory", deployment.cluster_directory],
                                stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
     check_availability(deployment, inodes)

@@ -66,7 +66,7 @@ class ServerProcess final : public Process, public ServerEndpoint, private Trans
     return node_ ? node_->get_cluster_map() : options_.cluster_map;
   }
   /// Returns whether it runs and is confirmed in all its shards.
-  [[nodiscard]] bool is_up() { return is_running() && node_->get_status().is_up; }
+  [[nodiscard]] bool is_up() { return is_running() && node_->is_confirmed() && !node_->has_stalled_loop(); }
   [[nodiscard]] bool is_quiescent() const { return is_running() && node_->is_quiescent(); }
   [[nodiscard]] std::uint32_t get_led_shard_count() {
     return is_running() ? node_->get_status().led_shard_count : 0;

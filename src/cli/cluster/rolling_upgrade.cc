@@ -3,11 +3,12 @@
 #include <algorithm>
 #include <cstdlib>
 #include <thread>
+#include <utility>
 
 #include "cli/cluster/cluster_files.h"
 #include "cli/cluster/membership_change.h"
 #include "cli/cluster/server_process.h"
-#include "fieldlock/client.h"
+#include "common/protocol/server_health.h"
 
 namespace fieldlock {
 namespace {
@@ -16,8 +17,11 @@ constexpr Duration poll_interval = 100ms;
 /// A server that has just been resumed may still be catching up when the next turn begins.
 constexpr std::chrono::seconds health_timeout = 10s;
 constexpr std::chrono::seconds restart_timeout = 600s;
+/// A server that stays up for this long had no fault at the start of it. The last term is the time in which
+/// its peers detect its silence.
+constexpr Duration min_healthy_duration = max_participation_lag + journal_probe_interval + 1500ms;
 
-/// Returns why no server may be stopped now, or an empty string.
+/// Returns why the cluster is not healthy, or an empty string.
 std::string find_health_problem(const ClusterStatus& status) {
   std::uint32_t serving_shard_count = 0;
   for (const ServerReport& report : status.servers) {
@@ -39,12 +43,25 @@ class RollingUpgrade {
     if (!status) return make_failure("{}; no server was restarted", status.error());
     const auto servers = select_servers(*status);
     if (!servers) return std::unexpected(servers.error());
+    const auto find_problem = [&](const ClusterStatus& current) {
+      for (const std::uint32_t server : *servers) {
+        if (std::string problem = find_stop_problem(server, current); !problem.empty()) return problem;
+      }
+      return std::string{};
+    };
+    if (const auto checked = wait_for_status(find_problem, health_timeout, min_healthy_duration); !checked)
+      return make_failure("{}; no server was restarted", checked.error());
     const auto member_count =
         static_cast<std::uint32_t>(std::ranges::count_if(status->servers, &ServerReport::is_member));
     is_draining_ = options_.should_drain && member_count > (2 * status->failure_tolerance) + 1;
     if (!is_draining_ && status->failure_tolerance == 0)
       options_.report_progress("The failure tolerance is 0, so requests wait while their server restarts.");
-    for (const std::uint32_t server : *servers) {
+    for (bool is_first = true; const std::uint32_t server : *servers) {
+      if (!std::exchange(is_first, false)) {
+        const auto checked = wait_for_status(std::bind_front(find_stop_problem, server), restart_timeout,
+                                             min_healthy_duration);
+        if (!checked) return make_failure("stopped before server {}: {}", server, checked.error());
+      }
       if (auto upgraded = upgrade_server(status->servers[server]); !upgraded)
         return make_failure("stopped at server {}: {}", server, upgraded.error());
     }
@@ -128,15 +145,24 @@ class RollingUpgrade {
     return {};
   }
 
+  /// Returns once `find_problem` has found nothing for `min_duration`.
   [[nodiscard]] OrError<ClusterStatus> wait_for_status(const FindProblem& find_problem,
-                                                       std::chrono::seconds timeout) const {
+                                                       std::chrono::seconds timeout,
+                                                       Duration min_duration = {}) const {
+    std::optional<TimePoint> healthy_since;
     for (const TimePoint deadline = BootClock::now() + timeout;; std::this_thread::sleep_for(poll_interval)) {
       if (launched_process_ && launched_process_->wait_for_exit(0s))
         return make_failure("it exited with: {}", launched_process_->read_last_log_line());
+      const TimePoint request_time = BootClock::now();
       auto status = cluster_.get_status();
       if (!status) return std::unexpected(status.error().message);
       const std::string problem = find_problem(*status);
-      if (problem.empty()) return std::move(*status);
+      if (problem.empty()) {
+        if (!healthy_since) healthy_since = BootClock::now();
+        if (min_duration == 0s || request_time - *healthy_since >= min_duration) return std::move(*status);
+        continue;
+      }
+      healthy_since.reset();
       if (BootClock::now() >= deadline) return make_failure("{} after {} s", problem, timeout.count());
     }
   }
@@ -152,6 +178,24 @@ class RollingUpgrade {
 };
 
 }  // namespace
+
+std::string find_stop_problem(std::uint32_t server, const ClusterStatus& status) {
+  if (std::string problem = find_health_problem(status); !problem.empty()) return problem;
+  for (const auto& [first, second] : status.failed_links) {
+    if (first == server || second == server || second >= status.servers.size()) continue;
+    // `server` may be the only relay between them.
+    if (status.servers[first].is_member() && status.servers[second].is_member())
+      return fmt::format("the link between servers {} and {} is down", first, second);
+  }
+  std::vector<std::uint32_t> low_servers;
+  for (const ServerReport& report : status.servers) {
+    if (report.id != server && report.is_member() && report.is_disk_low) low_servers.push_back(report.id);
+  }
+  // A shard refuses growth unless a majority of its voters runs and has space.
+  if (low_servers.empty() || low_servers.size() < status.failure_tolerance) return "";
+  return fmt::format("without server {}, requests would fail with ENOSPC: disk space is low on server {}",
+                     server, fmt::join(low_servers, " and "));
+}
 
 OrError<> upgrade_cluster(const UpgradeOptions& options) {
   UpgradeOptions resolved = options;

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "common/net/or_error.h"
+#include "fieldlock/client.h"
 
 namespace fieldlock {
 
@@ -24,7 +25,11 @@ struct UpgradeOptions {
   std::function<void(const std::string& line)> report_progress;
 };
 
-/// Restarts the servers one at a time, each only while all the others are up. It stops at the first failure.
+/// Returns why requests would fail or wait indefinitely while `server` is stopped, or an empty string.
+[[nodiscard]] std::string find_stop_problem(std::uint32_t server, const ClusterStatus& status);
+
+/// Restarts the servers one at a time, each only after find_stop_problem has found nothing for some seconds.
+/// It stops at the first failure.
 [[nodiscard]] OrError<> upgrade_cluster(const UpgradeOptions& options);
 
 }  // namespace fieldlock

@@ -180,6 +180,10 @@ Result<ClusterStatus> Cluster::get_status(std::chrono::milliseconds timeout) con
   add_membership(map, status);
   status.shard_count_without_quorum = count_shards_without_quorum(map, *answers);
   status.failed_links.assign(failed_links.begin(), failed_links.end());
+  // A server that is up has a leader for each of its shards. The server that awaits it is cut off.
+  std::erase_if(awaited_servers, [&](std::uint32_t id) {
+    return id < status.servers.size() && status.servers[id].state == ServerState::up;
+  });
   status.awaited_servers.assign(awaited_servers.begin(), awaited_servers.end());
   return status;
 }

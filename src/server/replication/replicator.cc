@@ -7,6 +7,7 @@
 #include "server/replication/leader_balancer.h"
 #include "server/replication/log_recovery.h"
 #include "server/replication/membership_coordinator.h"
+#include "server/replication/participation_monitor.h"
 #include "server/replication/shard_replica.h"
 #include "server/replication/snapshot_receiver.h"
 #include "server/replication/snapshot_sender.h"
@@ -37,6 +38,7 @@ class Replicator::Components {
         replicas_by_shard_(context.cluster_map.shard_count + (storage.membership_store != nullptr ? 1 : 0)),
         peers_(context, environment_.timing, replicas_by_shard_.size()),
         status_peers_(context, peers_, environment_.timing),
+        participation_(environment_, replicas_, peers_, replicas_by_shard_.size()),
         checkpointer_(environment_, replicas_, storage.store),
         stall_policy_(context, checkpointer_, peers_, status_peers_),
         balancer_(environment_, replicas_, peers_, checkpointer_, storage.store),
@@ -155,6 +157,12 @@ class Replicator::Components {
       return replica->is_member() && replica->get_state().is_rebuilding;
     });
   }
+
+  [[nodiscard]] bool is_participating() const {
+    return is_confirmed() && participation_.is_participating() && !checkpointer_.is_stalled();
+  }
+
+  void probe_journal() { participation_.probe_journal(); }
 
   [[nodiscard]] std::vector<ServerId> get_awaited_servers() const {
     std::set<ServerId> servers;
@@ -286,6 +294,7 @@ class Replicator::Components {
     tick_timer_ = {context_.scheduler, environment_.timing.heartbeat_interval, [this] { tick(); }};
     ++tick_count_;
     environment_.ranking.tick(self_);
+    participation_.tick();
     stall_policy_.tick();
     balancer_.tick();
     update_disk_space();
@@ -403,6 +412,7 @@ class Replicator::Components {
   std::vector<ShardReplica*> replicas_by_shard_;
   PeerDirectory peers_;
   StatusPeers status_peers_;
+  ParticipationMonitor participation_;
   Checkpointer checkpointer_;
   StoreStallPolicy stall_policy_;
   LeaderBalancer balancer_;
@@ -447,6 +457,10 @@ bool Replicator::is_rebuilding() const { return components_->is_rebuilding(); }
 bool Replicator::is_superseded() const { return components_->is_superseded(); }
 
 bool Replicator::is_confirmed() const { return components_->is_confirmed(); }
+
+bool Replicator::is_participating() const { return components_->is_participating(); }
+
+void Replicator::probe_journal() { components_->probe_journal(); }
 
 std::vector<ServerId> Replicator::get_awaited_servers() const { return components_->get_awaited_servers(); }
 

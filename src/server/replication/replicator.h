@@ -57,6 +57,10 @@ class Replicator {
   [[nodiscard]] ShardReplica* find_replica(ShardId shard) const;
   /// Returns whether this server is confirmed in all its shards.
   [[nodiscard]] bool is_confirmed() const;
+  /// Returns whether this server is confirmed, and can take part in the commits of all its groups.
+  [[nodiscard]] bool is_participating() const;
+  /// See ParticipationMonitor::probe_journal.
+  void probe_journal();
   /// Returns the silent servers that a recovery election of one of this server's shards is waiting for.
   [[nodiscard]] std::vector<ServerId> get_awaited_servers() const;
   /// Returns whether a group of this server has a voter whose disk is low, and no quorum of other running

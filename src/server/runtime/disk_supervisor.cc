@@ -16,10 +16,11 @@ std::string_view get_space_warning(const StorageStatus& status) {
 }  // namespace
 
 DiskSupervisor::DiskSupervisor(Scheduler& scheduler, const DataDirectory& data_directory, bool is_rebuilding,
-                               std::function<StatusResult()> get_status)
+                               std::function<StatusResult()> get_status, std::function<bool()> is_confirmed)
     : scheduler_(scheduler),
       data_directory_(data_directory),
       get_status_(std::move(get_status)),
+      is_confirmed_(std::move(is_confirmed)),
       is_rebuilding_(is_rebuilding) {
   poll_status();
 }
@@ -36,7 +37,7 @@ void DiskSupervisor::poll_status() {
       log_warning(warning);
     }
   }
-  if (!status.is_up) return;
+  if (!is_confirmed_()) return;
   if (std::exchange(is_rebuilding_, false)) {
     thread_.submit([this] {
       if (const auto finished = data_directory_.finish_rebuild(); !finished) log_warning(finished.error());

@@ -13,7 +13,7 @@ namespace fieldlock {
 class DiskSupervisor {
  public:
   DiskSupervisor(Scheduler& scheduler, const DataDirectory& data_directory, bool is_rebuilding,
-                 std::function<StatusResult()> get_status);
+                 std::function<StatusResult()> get_status, std::function<bool()> is_confirmed);
 
  private:
   void poll_status();
@@ -21,6 +21,7 @@ class DiskSupervisor {
   Scheduler& scheduler_;
   const DataDirectory& data_directory_;
   std::function<StatusResult()> get_status_;
+  std::function<bool()> is_confirmed_;
   bool is_rebuilding_;
   bool has_deleted_replaced_files_ = false;
   std::string_view logged_warning_;

@@ -29,6 +29,7 @@ class NodeHost {  // NOLINT(cppcoreguidelines-special-member-functions)
   ~NodeHost();
 
   [[nodiscard]] StatusResult get_status() { return node_.get_status(); }
+  [[nodiscard]] bool is_confirmed() const { return node_.is_confirmed(); }
   void collect_metrics(std::move_only_function<void(NodeMetrics)> on_metrics) {
     node_.collect_metrics(std::move(on_metrics));
   }

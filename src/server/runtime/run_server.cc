@@ -100,7 +100,7 @@ OrError<> run_node(const ServerConfig& config, const StoredMap& stored_map, cons
   set_allowed_cpus(config.loop_cpus);
   NodeHost host{loop, config, loop_options, stored_map, tls, std::move(sockets), std::move(*storage)};
   DiskSupervisor supervisor{loop.get_scheduler(), data_directory, is_rebuilding,
-                            [&host] { return host.get_status(); }};
+                            [&host] { return host.get_status(); }, [&host] { return host.is_confirmed(); }};
   const auto metrics_timer =
       metrics ? metrics->start_publishing(loop.get_scheduler(),
                                           std::bind_front(&NodeHost::collect_metrics, &host),

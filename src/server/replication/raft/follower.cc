@@ -4,6 +4,7 @@ namespace fieldlock {
 
 void Follower::handle_append(AppendRequest request, bool is_paused) {
   check(request.term == state_.term, "a follower accepts entries only from the leader of its term");
+  if (!awaited_commit_) awaited_commit_ = {request.commit_index, context_.scheduler.get_time()};
   response_.send_time = request.send_time;
   response_.generation = request.generation;
   if (request.superseded_incarnation == state_.incarnation) context_.host.on_superseded();
@@ -128,6 +129,11 @@ void Follower::respond(bool is_urgent) {
     response_.uptime = context_.scheduler.get_time() - state_.start_time;
   response_.configuration_version = state_.configuration.version;
   context_.host.send(leader_, response_, is_urgent);
+  if (awaited_commit_ && response_.outcome == AppendOutcome::accepted &&
+      response_.match_index >= awaited_commit_->index) {
+    caught_up_time_ = awaited_commit_->time;
+    awaited_commit_.reset();
+  }
 }
 
 }  // namespace fieldlock

@@ -13,6 +13,8 @@ class Follower {
       : context_(context), state_(state), leader_(leader) {}
 
   [[nodiscard]] ServerId get_leader() const { return leader_; }
+  /// Returns a time at which the leader had committed no entry that this follower now lacks durably.
+  [[nodiscard]] TimePoint get_caught_up_time() const { return caught_up_time_; }
 
   /// While `is_paused`, the log and the commit index stay as they are.
   void handle_append(AppendRequest request, bool is_paused);
@@ -25,6 +27,12 @@ class Follower {
   void resume_after_snapshot(LogIndex index);
 
  private:
+  /// The leader's commit index in a request, and the time of its arrival.
+  struct CommitSample {
+    LogIndex index = 0;
+    TimePoint time;
+  };
+
   /// Sets the outcome, and the index to probe, by comparing the log with `request`.
   void compare_log(const AppendRequest& request);
   void append_entries(AppendRequest& request);
@@ -43,6 +51,8 @@ class Follower {
   std::uint64_t stamp_version_ = 0;       ///< Of the latest stamps that the leader has sent.
   bool has_request_with_stamps_ = false;  ///< Refers to the latest request.
   bool is_diverged_ = false;
+  std::optional<CommitSample> awaited_commit_;
+  TimePoint caught_up_time_ = TimePoint::min();
 };
 
 }  // namespace fieldlock

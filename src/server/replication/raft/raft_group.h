@@ -24,6 +24,8 @@ class RaftGroup {  // NOLINT(cppcoreguidelines-special-member-functions)
   /// Returns null unless this voter is the leader.
   [[nodiscard]] Leader* find_leader_role() { return leader_.get(); }
   [[nodiscard]] const Leader* find_leader_role() const { return leader_.get(); }
+  /// Returns null unless this voter follows a leader.
+  [[nodiscard]] const Follower* find_follower_role() const { return follower_ ? &*follower_ : nullptr; }
   /// Returns whether this voter follows `server` in `term`.
   [[nodiscard]] bool is_following(ServerId server, Term term) const;
   /// Returns whether a normal election would have found a leader by now, if one were possible.

@@ -1,5 +1,7 @@
 #include "server/runtime/metrics/node_exposition.h"
 
+#include "common/protocol/server_health.h"
+
 namespace fieldlock {
 namespace {
 
@@ -126,6 +128,8 @@ void write_node_metrics(ExpositionWriter& writer, const NodeMetrics& metrics) {
 
 std::string explain_unreadiness(const NodeMetrics& metrics) {
   if (!metrics.sessions.is_connected) return "the server is drained, removed, or hears from too few servers";
+  if (metrics.replication.sync_age > max_participation_lag)
+    return fmt::format("a sync of the journal has not finished for {} s", metrics.replication.sync_age / 1s);
   if (!metrics.status.is_up) return "the server is catching up";
   const std::uint32_t count = metrics.replication.leaderless_shard_count;
   return count == 0 ? "" : fmt::format("{} shards of this server have no leader", count);

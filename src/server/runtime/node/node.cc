@@ -123,7 +123,7 @@ class Node::Components : public LeadershipListener, public Administration, priva
 
   StatusResult get_status() {
     const ClusterMap& cluster_map = options.cluster_map;
-    StatusResult status{.is_up = replicator.is_confirmed() && !watchdog.has_stalled_loop(),
+    StatusResult status{.is_up = replicator.is_participating() && !watchdog.has_stalled_loop(),
                         .lease_ms = static_cast<std::uint32_t>(cluster_map.lease_duration / 1ms),
                         .failure_tolerance = cluster_map.failure_tolerance,
                         .shard_count = cluster_map.shard_count,
@@ -170,6 +170,7 @@ class Node::Components : public LeadershipListener, public Administration, priva
   }
 
   void collect_status(std::move_only_function<void(StatusResult)> on_reply) override {
+    replicator.probe_journal();
     if (!watchdog.has_stalled_loop()) reports.spawn(report_status(std::move(on_reply)));
   }
 
@@ -293,6 +294,8 @@ std::uint32_t Node::get_request_epoch() const { return components_->mesh.get_req
 bool Node::has_stalled_loop() const { return components_->watchdog.has_stalled_loop(); }
 
 bool Node::is_superseded() const { return components_->replicator.is_superseded(); }
+
+bool Node::is_confirmed() const { return components_->replicator.is_confirmed(); }
 
 StatusResult Node::get_status() { return components_->get_status(); }
 

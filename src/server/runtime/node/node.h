@@ -77,6 +77,8 @@ class Node {
   [[nodiscard]] bool has_stalled_loop() const;
   /// See Replicator::is_superseded.
   [[nodiscard]] bool is_superseded() const;
+  /// See Replicator::is_confirmed.
+  [[nodiscard]] bool is_confirmed() const;
   /// Returns the status without counters.
   [[nodiscard]] StatusResult get_status();
   /// `on_metrics` runs when every loop has answered.
