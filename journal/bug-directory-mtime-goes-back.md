@@ -15,4 +15,5 @@ a failover would undo. They now take the transaction's own time.
 
 **Tests.** `DecidedStepTest`, and `ContendedTotalsTest.ARenameIntoADirectoryDoesNotUndoTheMtimeOfALaterCreate` in the simulator.
 
-**Cost.** After a server's clock has stepped back by under 60 s, a directory's mtime stays ahead of it until it catches up. In a split directory, a late step can leave the mtime unchanged, if another part has a later one.
+**Cost.** After a server's clock has stepped back by under 60 s, a directory's mtime stays ahead of it until it catches up. A `set_times` of only the atime ends the lower bound of a `mkdir` or a touch. If that bound was in effect, the
+mtime then goes back by the skew of the clocks or the age of the plan. In a split directory, a late step can leave the mtime unchanged, if another part has a later one.

@@ -32,8 +32,9 @@ TEST(LockHolderLimitTest, ASharedLockerBreaksTheOldestHoldsAfterOneLease) {
 
   const StartedTask cleared{barrier.clear(locker, locks)};
   server.scheduler.advance(server.cluster_map.lease_duration);
-  EXPECT_FALSE(cleared.is_finished());
+  EXPECT_TRUE(is_blocked(locker));
   server.scheduler.advance(server.cluster_map.lease_duration / 10);
+  EXPECT_FALSE(cleared.is_finished());
   shard.commit();
   EXPECT_TRUE(cleared.is_finished());
   EXPECT_FALSE(is_blocked(locker));
