@@ -1,7 +1,10 @@
 #include "server/storage/store_salvage.h"
 
+#include <fmt/core.h>
+
 #include <tuple>
 
+#include "server/storage/posix_file.h"
 #include "server/storage/received_segments.h"
 #include "server/storage/rocks_store.h"
 #include "server/storage/rocks_tuning.h"
@@ -14,6 +17,18 @@ namespace {
 
 constexpr std::size_t cache_byte_count = std::size_t{64} << 20U;
 constexpr std::size_t chunk_byte_count = std::size_t{1} << 20U;
+
+/// A write would wait for space that nothing frees during a start. The margin is for the rebuild that
+/// follows.
+void require_space_for_copy(const RocksDatabase& source) {
+  constexpr std::uint64_t min_margin_bytes = std::uint64_t{32} << 20U;
+  const std::uint64_t live_bytes = source.get_live_bytes();
+  const std::uint64_t required_bytes = live_bytes + (live_bytes / 8) + min_margin_bytes;
+  const std::uint64_t available_bytes = read_disk_space(source.get_directory()).available;
+  if (available_bytes >= required_bytes) return;
+  throw StorageException{{.message = fmt::format("a copy of the store needs {} bytes, but {} are available",
+                                                 required_bytes, available_bytes)}};
+}
 
 /// Copies `shard` as a snapshot does, with the same checks. Returns the staged tables of `destination`.
 std::vector<std::string> copy_shard(RocksDatabase& source, RocksDatabase& destination, ShardId shard) {
@@ -38,6 +53,7 @@ std::expected<std::set<ShardId>, OpenError> salvage_store(const std::filesystem:
                                                           const std::filesystem::path& destination) {
   return catch_open_error([&] {
     RocksDatabase damaged{source, make_rocks_options(cache_byte_count, 0), RocksDatabase::Mode::salvage};
+    require_space_for_copy(damaged);
     const RecoveredStore positions = read_positions(damaged);
     rocksdb::Options options = make_rocks_options(cache_byte_count, 0);
     options.disable_auto_compactions = true;
