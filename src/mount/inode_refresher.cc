@@ -82,6 +82,7 @@ bool InodeRefresher::is_refresh_thread(pid_t thread_id) {
 
 void InodeRefresher::wait_for_ownership(InodeId inode) {
   if (!state_->has_refreshes) return;
+  const RequestLoop::NestedWait wait;
   std::unique_lock lock{state_->mutex};
   const std::uint64_t end_sequence = state_->next_sequence;
   wait_until_deadline(state_->condition, lock, [&] {
