@@ -102,6 +102,9 @@ int run_bind(const DirectoryArguments& arguments, const Invocation& invocation) 
       !get_value_or_throw(mount::has_former_epoch(arguments.path, description.identity.epoch));
   if (inspection.identity && inspection.identity->epoch != NamespaceEpoch{})
     get_value_or_throw(mount::record_former_epoch(arguments.path, inspection.identity->epoch));
+  // A repetition finds the identity that this run writes, and must not take it for a first binding either.
+  if (!is_first_binding && inspection.has_buckets)
+    get_value_or_throw(mount::record_former_epoch(arguments.path, description.identity.epoch));
   // Without an epoch, the directory is refused by new users, and running ones cannot renew their lease.
   DirectoryIdentity identity{description.identity.data_directory, description.identity.namespace_id};
   get_value_or_throw(mount::replace_identity(arguments.path, identity));

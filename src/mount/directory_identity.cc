@@ -108,7 +108,7 @@ void copy_ownership(const fs::path& model, const fs::path& path, bool with_mode)
 OrError<> record_former_epoch(const fs::path& directory, NamespaceEpoch epoch) {
   const fs::path path = get_former_epoch_path(directory, epoch);
   OrError<> result = install_file(path, "", ::rename);
-  copy_ownership(get_identity_path(directory), path.parent_path(), false);
+  copy_ownership(directory, path.parent_path(), false);
   return result;
 }
 
