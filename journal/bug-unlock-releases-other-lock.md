@@ -23,7 +23,7 @@ fences. The result of an unlock erased whichever token the session had by then.
 - One hold for each group with a count in the client: a second thread's `Lock` races with the first one's `Unlock`, and an upgrade
   from shared needs a new token, which hides a loss from the outer block.
 - A hold for each scope and nothing more: a nested `Lock` queues behind a waiter, who then breaks the outer lock, so two sessions with nested
-  blocks never finish. A covered scope therefore shares the token without a message. Also, a write carries all of the session's fences, so one
+  blocks never finish. Sharing the token without a message was [wrong too](bug-new-lock-block-shares-broken-lock.md). Also, a write carries all of the session's fences, so one
   thread's unlock failed the other's write. The release of such a token now waits until the next scope on the inode ends.
 - Not recording the token of a `Lock` that is resent after an unlock: the program has a successful lock then, and would write unfenced.
   Its writes fail with `lock_lost` until it unlocks.
@@ -32,5 +32,5 @@ fences. The result of an unlock erased whichever token the session had by then.
 now share sessions, nest plain and scoped locks, and resend locks and unlocks. The checker follows each lock to its own release, and
 checks a write however late it ends.
 
-**Cost.** Two messages changed; no stored format did. Each scope counts toward the 256 locks of a session. A scoped lock beside an
-open scope resolves its path before it is sent. At exactly 256 locks, only one replacing `Lock` may be in flight, because two could exceed the limit.
+**Cost.** Two messages changed; no stored format did. Each scope counts toward the 256 locks of a session.
+At exactly 256 locks, only one replacing `Lock` may be in flight, because two could exceed the limit.

@@ -2,8 +2,8 @@
 
 #include <algorithm>
 #include <ranges>
+#include <utility>
 
-#include "client/path_walk.h"
 #include "fieldlock/limits.h"
 
 namespace fieldlock::client {
@@ -23,6 +23,10 @@ bool is_among(const Entry& entry, std::span<const Fence> fences) {
   return std::ranges::any_of(fences, [&](const Fence& fence) { return is_same_lock(fence, entry.fence); });
 }
 
+bool is_same_thread(LockScope left, LockScope right) {
+  return (std::to_underlying(left) ^ std::to_underlying(right)) >> scope_counter_bit_count == 0;
+}
+
 bool has_no_groups(const Entry& entry) { return entry.fence.groups == Groups::none; }
 
 }  // namespace
@@ -32,6 +36,18 @@ std::vector<Fence> ExplicitLocks::get_fences() const {
   fences.reserve(entries_.size());
   for (const Entry& entry : entries_) {
     if (!entry.is_ended) fences.push_back(entry.fence);
+  }
+  return fences;
+}
+
+std::vector<Fence> ExplicitLocks::get_enclosing_fences(LockScope scope, bool is_exclusive) const {
+  std::vector<Fence> fences;
+  fences.reserve(entries_.size());
+  for (const Entry& entry : entries_) {
+    const bool is_enclosing = scope != LockScope{} && is_open_scope(entry) &&
+                              is_same_thread(entry.scope, scope) && (entry.is_exclusive || !is_exclusive);
+    fences.push_back(
+        {entry.fence.inode, is_enclosing ? entry.outermost_groups : Groups::none, entry.fence.token});
   }
   return fences;
 }
@@ -128,32 +144,11 @@ void ExplicitLocks::finish_acquisition(LockScope scope) {
   if (acquisition && acquisition.mapped()) end_scope(scope);
 }
 
-bool ExplicitLocks::has_open_scope() const { return std::ranges::any_of(entries_, is_open_scope); }
-
-std::optional<FencingToken> ExplicitLocks::share_lock(const Lock& request, Binding binding,
-                                                      const Credentials& credentials) {
-  const Groups groups = request.groups & get_applicable_groups(binding.type) & Groups::simple;
-  const auto covering = std::ranges::find_if(entries_, [&](const Entry& entry) {
-    return is_open_scope(entry) && !entry.is_lost && entry.fence.inode == binding.inode &&
-           groups - entry.fence.groups == Groups::none && (entry.is_exclusive || !request.is_exclusive) &&
-           is_same_user(entry.credentials, credentials);
-  });
-  if (groups == Groups::none || covering == entries_.end() || is_full()) return std::nullopt;
-  Entry entry = *covering;
-  entry.scope = request.scope;
-  return entries_.emplace_back(std::move(entry)).fence.token;
-}
-
 void ExplicitLocks::end_scope(LockScope scope) {
   if (const auto acquisition = acquisitions_.find(scope); acquisition != acquisitions_.end())
     acquisition->second = true;
   const auto ended = std::ranges::find(entries_, scope, &Entry::scope);
-  if (ended == entries_.end()) return;
-  ended->is_ended = true;
-  const auto shares_lock = [&](const Entry& entry) {
-    return !entry.is_ended && is_same_lock(entry.fence, ended->fence);
-  };
-  if (std::ranges::any_of(entries_, shares_lock)) entries_.erase(ended);
+  if (ended != entries_.end()) ended->is_ended = true;
 }
 
 std::optional<InodeId> ExplicitLocks::find_unreleased_inode(LockScope scope) const {
@@ -173,6 +168,10 @@ UnlockOperation ExplicitLocks::make_scope_release(InodeId inode) const {
     unlock.groups = unlock.groups | entry.fence.groups;
     unlock.released_holds.tokens.push_back(entry.fence.token);
   }
+  // The hold of a Lock in flight is unknown too, and must stay. That of a later Lock has a greater token.
+  if (unknown_lock_count_ != 0 && reservation_count_ == 0 &&
+      unlock.released_holds.tokens.size() < max_session_lock_count)
+    unlock.released_holds.tokens.emplace_back();
   return unlock;
 }
 

@@ -12,6 +12,9 @@
 
 namespace fieldlock::client {
 
+/// The bits of a LockScope above these identify the thread that made it.
+inline constexpr int scope_counter_bit_count = 32;
+
 /// The explicit locks that a session believes it holds. A lost lock stays here, so that writes to its groups
 /// keep failing until the session unlocks it or replaces it.
 ///
@@ -25,6 +28,9 @@ class ExplicitLocks {
     Credentials credentials;
     LockScope scope{};
     bool is_exclusive = false;
+    /// The groups that no enclosing scope held. Only they enclose further scopes, so that a chain of
+    /// overlapping scopes cannot starve a waiter.
+    Groups outermost_groups = Groups::none;
     bool is_ended = false;  ///< The scope has ended, and the servers may still have its hold.
     bool is_lost = false;   ///< A write has failed with Status::lock_lost because of this lock.
     /// Shared with the writes in flight that carry the fence.
@@ -35,6 +41,9 @@ class ExplicitLocks {
   [[nodiscard]] const std::vector<Entry>& get_entries() const { return entries_; }
   /// Returns what a mutation that begins now carries through all its sends.
   [[nodiscard]] std::vector<Fence> get_fences() const;
+  /// Returns the fences of a Lock or of a scoped Unlock: one for each known hold. A fence has groups only if
+  /// it encloses `scope`, which is a scope of the same thread in a mode that `is_exclusive` does not exceed.
+  [[nodiscard]] std::vector<Fence> get_enclosing_fences(LockScope scope, bool is_exclusive) const;
   /// A write keeps the result while it is in flight.
   [[nodiscard]] Usages get_usages() const;
   void record_lost_lock(InodeId inode, FencingToken token);
@@ -66,16 +75,13 @@ class ExplicitLocks {
   /// These enclose a Lock call, whose scope may end before it does.
   void begin_acquisition(LockScope scope) { acquisitions_.emplace(scope, false); }
   void finish_acquisition(LockScope scope);
-  [[nodiscard]] bool has_open_scope() const;
-  /// Gives the scope of `request` the token of an open scope that covers it on `binding`, if there is one.
-  [[nodiscard]] std::optional<FencingToken> share_lock(const Lock& request, Binding binding,
-                                                       const Credentials& credentials);
   /// Later writes no longer carry the fence of `scope`.
   void end_scope(LockScope scope);
   /// Returns the inode on which the servers may still have a hold for the ended `scope`.
   [[nodiscard]] std::optional<InodeId> find_unreleased_inode(LockScope scope) const;
   /// Selects the holds of the ended scopes on `inode`. While an open scope overlaps one, it omits a hold
   /// whose token a write in flight carries, because that write may belong to the open scope.
+  /// After a Lock with an unknown outcome it adds FencingToken{}, which selects the older unknown holds.
   [[nodiscard]] UnlockOperation make_scope_release(InodeId inode) const;
   void erase_ended_scopes(InodeId inode, std::span<const FencingToken> tokens);
 

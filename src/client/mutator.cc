@@ -59,26 +59,13 @@ Task<Result<AnyReply>> Mutator::run_lock(const AnyRequest& request, MutationPlan
   if (auto result = find_early_result(plan)) co_return std::move(*result);
   // The owner of the scope has received an error, so a plain Unlock must release what a resend acquires.
   if (pending) plan.scope = {};
-  std::optional<LockReply> shared;
-  if (plan.scope != LockScope{}) {
-    locks_.begin_acquisition(plan.scope);
-    if (locks_.has_open_scope()) shared = co_await share_lock(std::get<Lock>(request), call);
-  }
-  Result<AnyReply> result = shared.value_or(LockReply{});
-  if (!shared) result = co_await run_mutation(request, plan, call, pending);
+  if (plan.scope != LockScope{}) locks_.begin_acquisition(plan.scope);
+  Result<AnyReply> result = co_await run_mutation(request, plan, call, pending);
   locks_.finish_acquisition(plan.scope);
   const bool is_unknown = !result && result.error().status == Status::unknown;
   if (is_unknown && !pending) locks_.record_unknown_lock();
   if (!is_unknown && pending) locks_.record_resolved_lock();
   co_return result;
-}
-
-Task<std::optional<LockReply>> Mutator::share_lock(const Lock& lock, CallContext& call) {
-  const OrStatus<Binding> binding = co_await reader_.find_binding(lock.location, true, call);
-  const auto token = binding ? locks_.share_lock(lock, *binding, call.credentials) : std::nullopt;
-  if (!token) co_return std::nullopt;
-  context_.record("client.shared_lock");
-  co_return LockReply{*token, binding->inode};
 }
 
 Task<Result<AnyReply>> Mutator::run_scoped_unlock(const AnyRequest& request, CallContext& call) {
@@ -106,7 +93,7 @@ Task<Result<AnyReply>> Mutator::run_mutation(const AnyRequest& request, Mutation
       exchange.call.body.emplace<Mutation>(pending ? pending->mutation
                                                    : Mutation{.client = context_.get_client_id(),
                                                               .credentials = call.credentials,
-                                                              .fences = locks_.get_fences(),
+                                                              .fences = select_fences(plan),
                                                               .operation = std::move(plan.operation)});
   std::optional<InodePair> stale_inodes;
   for (bool needs_inode = false;;) {
@@ -233,6 +220,12 @@ void Mutator::assign_sequence(Mutation& mutation) {
   }
 }
 
+std::vector<Fence> Mutator::select_fences(const MutationPlan& plan) const {
+  if (const auto* lock = std::get_if<LockOperation>(&plan.operation))
+    return locks_.get_enclosing_fences(plan.scope, lock->is_exclusive);
+  return plan.scope == LockScope{} ? locks_.get_fences() : locks_.get_enclosing_fences({}, false);
+}
+
 void Mutator::select_holds(Mutation& mutation) const {
   auto* lock = std::get_if<LockOperation>(&mutation.operation);
   if (lock != nullptr && lock->replaced_holds.is_complement)
@@ -276,8 +269,13 @@ Result<AnyReply> Mutator::make_reply(const MutationPlan& plan, const Mutation& m
   if (result.status != Status::ok) return make_error(result.status);
   if (const auto* lock = std::get_if<LockOperation>(&operation)) {
     const Fence fence{result.inode, lock->groups & get_applicable_groups(result.type), result.token};
-    locks_.insert({fence, *plan.location, mutation.credentials, plan.scope, lock->is_exclusive},
-                  lock->replaced_holds.is_complement);
+    Groups outermost_groups = fence.groups;
+    for (const Fence& enclosing : mutation.fences) {
+      if (enclosing.inode == fence.inode) outermost_groups = outermost_groups - enclosing.groups;
+    }
+    locks_.insert(
+        {fence, *plan.location, mutation.credentials, plan.scope, lock->is_exclusive, outermost_groups},
+        lock->replaced_holds.is_complement);
     return LockReply{result.token, result.inode};
   }
   if (std::holds_alternative<CreateOperation>(operation) ||

@@ -30,11 +30,9 @@ class Mutator {
                                       std::shared_ptr<PendingMutation> pending);
   Task<Result<AnyReply>> run_lock(const AnyRequest& request, MutationPlan& plan, CallContext& call,
                                   std::shared_ptr<PendingMutation> pending);
-  /// Returns the reply to a scoped `lock` that an open scope covers. A request to the servers would queue
-  /// behind those who wait for the open scope's lock, until they break it.
-  Task<std::optional<LockReply>> share_lock(const Lock& lock, CallContext& call);
   /// It releases by token, so a repetition is harmless, and a resend starts again.
   Task<Result<AnyReply>> run_scoped_unlock(const AnyRequest& request, CallContext& call);
+  [[nodiscard]] std::vector<Fence> select_fences(const MutationPlan& plan) const;
   /// Selects the holds that the next copy of a plain lock or unlock affects.
   void select_holds(Mutation& mutation) const;
   /// Like MutationResolver::resolve, but it may leave the mutation of `exchange` in flight, or as a void

@@ -1,5 +1,8 @@
 // The identity of explicit locks, with the library and the servers together.
 
+#include <utility>
+
+#include "client/explicit_locks.h"
 #include "simulation/scenario.h"
 
 namespace fieldlock::simulation {
@@ -7,6 +10,8 @@ namespace {
 
 constexpr LockScope outer_scope{1};
 constexpr LockScope inner_scope{2};
+constexpr LockScope third_scope{3};
+constexpr LockScope other_thread_scope{(std::uint64_t{1} << client::scope_counter_bit_count) + 1};
 
 /// A holder and another session, on three servers.
 class LockScenario {
@@ -46,13 +51,30 @@ class LockScenario {
   std::vector<HistoryRecord> execute_concurrently(const std::vector<AnyRequest>& requests) {
     return scenario_.execute_concurrently(holder_, requests, 30s);
   }
-  ClientProcess& get_other() { return other_; }
+
+  /// Starts `request` in the holder or in the other session, and lets it reach the servers. The result is
+  /// set when the call ends.
+  using AsyncResult = std::shared_ptr<std::optional<HistoryRecord>>;
+  AsyncResult start_holder_call(const AnyRequest& request) { return start_call(holder_, request, 30s); }
+  AsyncResult start_other_call(const AnyRequest& request, std::chrono::milliseconds timeout = 30s) {
+    return start_call(other_, request, timeout);
+  }
 
   static Status get_status(const HistoryRecord& record) {
     return record.result ? Status::ok : record.result.error().status;
   }
 
  private:
+  AsyncResult start_call(ClientProcess& client, const AnyRequest& request,
+                         std::chrono::milliseconds timeout) {
+    auto result = std::make_shared<std::optional<HistoryRecord>>();
+    client.run_after(0s, [&client, request, timeout, result] {
+      client.execute(request, {{}, timeout}, [result](const HistoryRecord& record) { *result = record; });
+    });
+    scenario_.run_for(write_margin);
+    return result;
+  }
+
   std::string make_value() { return std::to_string(++write_count_); }
 
   Scenario& scenario_;
@@ -71,6 +93,8 @@ void run_lock_scenario(const std::function<void(LockScenario&, Scenario&)>& run_
 Lock make_lock(LockScope scope = {}, Groups groups = Groups::xattr, bool is_exclusive = true) {
   return {"/f", groups, is_exclusive, scope};
 }
+
+FencingToken get_token(const HistoryRecord& lock) { return std::get<LockReply>(lock.result.value()).token; }
 
 TEST(ExplicitLockScenario, UnlockReleasesTheLockThatWasTakenThroughItsPath) {
   run_lock_scenario([](LockScenario& locks, Scenario& /*scenario*/) {
@@ -117,13 +141,85 @@ TEST(ExplicitLockScenario, NewScopeHidesNoLossFromAnOpenOne) {
 }
 
 TEST(ExplicitLockScenario, NestedScopeDoesNotQueueBehindAWaiter) {
+  run_lock_scenario([](LockScenario& locks, Scenario& /*scenario*/) {
+    const FencingToken outer_token = get_token(locks.execute(make_lock(outer_scope)));
+    locks.start_other_call(make_lock());
+    EXPECT_GT(get_token(locks.execute(make_lock(inner_scope))), outer_token);
+    EXPECT_EQ(locks.write(), Status::ok);
+  });
+}
+
+// new_lock_block_shares_broken_lock
+TEST(ExplicitLockScenario, ScopeInsideABrokenOneWaitsForTheNewHolder) {
   run_lock_scenario([](LockScenario& locks, Scenario& scenario) {
     ASSERT_EQ(locks.run(make_lock(outer_scope)), Status::ok);
-    ClientProcess& waiter = locks.get_other();
-    waiter.run_after(0s, [&] { waiter.execute(make_lock(), {}, [](const HistoryRecord& /*record*/) {}); });
-    scenario.run_for(write_margin);
+    const auto waiter = locks.start_other_call(make_lock());
+    scenario.run_for(2 * lease_duration);
+    const auto inner = locks.start_holder_call(make_lock(inner_scope));
+    EXPECT_FALSE(inner->has_value());
+    locks.start_other_call(Unlock{"/f"});
+    EXPECT_GT(get_token(inner->value()), get_token(waiter->value()));
+    EXPECT_EQ(locks.write(), Status::lock_lost);
+  });
+}
+
+TEST(ExplicitLockScenario, ScopeOfAnotherThreadQueuesBehindAWaiter) {
+  run_lock_scenario([](LockScenario& locks, Scenario& /*scenario*/) {
+    ASSERT_EQ(locks.run(make_lock(outer_scope)), Status::ok);
+    const auto waiter = locks.start_other_call(make_lock());
+    const auto later = locks.start_holder_call(make_lock(other_thread_scope));
+    locks.start_holder_call(Unlock{.scope = outer_scope});
+    EXPECT_TRUE(waiter->has_value());
+    EXPECT_FALSE(later->has_value());
+  });
+}
+
+TEST(ExplicitLockScenario, ChainOfOverlappingScopesQueuesBehindAWaiter) {
+  run_lock_scenario([](LockScenario& locks, Scenario& /*scenario*/) {
+    ASSERT_EQ(locks.run(make_lock(outer_scope)), Status::ok);
+    const auto waiter = locks.start_other_call(make_lock());
     ASSERT_EQ(locks.run(make_lock(inner_scope)), Status::ok);
-    EXPECT_EQ(locks.write(), Status::ok);
+    ASSERT_EQ(locks.run(Unlock{.scope = outer_scope}), Status::ok);
+    const auto later = locks.start_holder_call(make_lock(third_scope));
+    locks.start_holder_call(Unlock{.scope = inner_scope});
+    EXPECT_TRUE(waiter->has_value());
+    EXPECT_FALSE(later->has_value());
+  });
+}
+
+TEST(ExplicitLockScenario, NestedScopesRestartNoInterruptedWait) {
+  run_lock_scenario([](LockScenario& locks, Scenario& /*scenario*/) {
+    ASSERT_EQ(locks.run(make_lock(outer_scope)), Status::ok);
+    auto last_scope = std::to_underlying(outer_scope);
+    for (Duration elapsed{}; elapsed < 4 * lease_duration; elapsed += write_margin) {
+      ASSERT_EQ(locks.run(make_lock(LockScope{++last_scope})), Status::ok);
+      locks.start_other_call(SetXattr{"/f", "user.y", std::to_string(last_scope)}, 150ms);
+      ASSERT_EQ(locks.run(Unlock{.scope = LockScope{last_scope}}), Status::ok);
+    }
+    EXPECT_EQ(locks.write(), Status::lock_lost);
+  });
+}
+
+// timed_out_lock_block_leaves_hold
+TEST(ExplicitLockScenario, EndOfAScopeReleasesAnEarlierLockWithAnUnknownOutcome) {
+  run_lock_scenario([](LockScenario& locks, Scenario& scenario) {
+    ASSERT_EQ(locks.run(make_lock(outer_scope, Groups::size)), Status::ok);
+    // The greatest timeout that is too short ends after the servers have added the hold.
+    int unknown_count = 0;
+    auto last_scope = std::to_underlying(outer_scope);
+    for (auto timeout = 1ms;; ++timeout) {
+      const Status status =
+          LockScenario::get_status(locks.execute(make_lock(LockScope{++last_scope}), timeout));
+      if (status == Status::ok) break;
+      if (status == Status::unknown) ++unknown_count;
+      scenario.run_for(lease_duration);
+    }
+    ASSERT_GT(unknown_count, 0);
+    ASSERT_EQ(locks.run(Unlock{.scope = LockScope{last_scope}}), Status::ok);
+    ASSERT_EQ(locks.run(make_lock(LockScope{++last_scope}, Groups::simple)), Status::ok);
+    ASSERT_EQ(locks.run(Unlock{.scope = LockScope{last_scope}}), Status::ok);
+    EXPECT_FALSE(locks.break_lock());
+    EXPECT_EQ(locks.run(SetSize{"/f", 1}), Status::ok);
   });
 }
 

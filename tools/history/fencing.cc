@@ -2,8 +2,6 @@
 
 #include <algorithm>
 #include <map>
-#include <set>
-#include <tuple>
 
 #include "common/base/overloaded.h"
 
@@ -42,24 +40,6 @@ LockScope get_scope(const Call& lock) {
   return lock.is_resent ? LockScope{} : std::get<Lock>(*lock.request).scope;
 }
 
-/// Returns the scoped locks that got the token of another scope of their session, and so acquired nothing.
-std::set<const Call*> find_sharing_locks(const std::vector<Call>& calls) {
-  CallList locks;
-  for (const Call& call : calls) {
-    if (std::holds_alternative<Lock>(*call.request) && call.status == Status::ok &&
-        get_scope(call) != LockScope{})
-      locks.push_back(&call);
-  }
-  std::ranges::sort(locks, {}, [](const Call* lock) { return std::pair{lock->end, lock->record_index}; });
-  std::set<std::tuple<std::uint64_t, InodeId, FencingToken>> holds;
-  std::set<const Call*> sharing_locks;
-  for (const Call* lock : locks) {
-    const auto& reply = std::get<LockReply>(*lock->reply);
-    if (!holds.emplace(lock->session, reply.inode, reply.token).second) sharing_locks.insert(lock);
-  }
-  return sharing_locks;
-}
-
 /// Returns whether `call`, a lock or unlock with `subject`, may end the fence of its session's `lock` on
 /// `inode`.
 bool may_release(const Call& call, InodeId subject, const Call& lock, InodeId inode) {
@@ -81,7 +61,7 @@ bool may_release(const Call& call, InodeId subject, const Call& lock, InodeId in
 class FencingCheck {
  public:
   FencingCheck(const std::vector<Call>& calls, const std::vector<InodeId>& subjects, Report& report)
-      : report_(report), sharing_locks_(find_sharing_locks(calls)) {
+      : report_(report) {
     for (std::size_t index = 0; index < calls.size(); ++index) {
       const Call& call = calls[index];
       const bool is_lock = std::holds_alternative<Lock>(*call.request);
@@ -92,7 +72,7 @@ class FencingCheck {
     }
     for (std::size_t index = 0; index < calls.size(); ++index) {
       const Call& call = calls[index];
-      if (call.status == Status::ok && locks_.contains(subjects[index]) && !sharing_locks_.contains(&call))
+      if (call.status == Status::ok && locks_.contains(subjects[index]))
         successes_[subjects[index]].push_back(&call);
     }
   }
@@ -114,7 +94,7 @@ class FencingCheck {
       for (; earlier != by_end.end() && (*earlier)->end < lock->start; ++earlier) {
         greatest = std::max(greatest, std::optional{get_token(**earlier)});
       }
-      if (!greatest || sharing_locks_.contains(lock)) continue;
+      if (!greatest) continue;
       ++report_.get_counts(Check::fencing).case_count;
       if (get_token(*lock) > *greatest) continue;
       report_.add_violation(Check::fencing, lock->record_index,
@@ -154,7 +134,6 @@ class FencingCheck {
   }
 
   Report& report_;
-  std::set<const Call*> sharing_locks_;
   /// Lock and unlock calls by session, with any result, and their subjects.
   std::map<std::uint64_t, std::vector<std::pair<const Call*, InodeId>>> lock_calls_;
   std::map<InodeId, CallList> locks_;

@@ -6,6 +6,7 @@
 #include <shared_mutex>
 
 #include "client/argument_errors.h"
+#include "client/explicit_locks.h"
 #include "client/inode_reads.h"
 #include "client/runtime/blocking_call.h"
 #include "client/runtime/session.h"
@@ -126,8 +127,12 @@ Client::~Client() {
 }
 
 LockScope Client::make_lock_scope() {
-  static std::atomic<std::uint64_t> last_scope = 0;
-  return LockScope{++last_scope};
+  // Each thread draws from a range of its own, by which the session recognizes nested scopes.
+  constexpr std::uint64_t range_size = std::uint64_t{1} << client::scope_counter_bit_count;
+  static std::atomic<std::uint64_t> next_range_start = 0;
+  thread_local std::uint64_t next_scope = 0;
+  if (next_scope % range_size == 0) next_scope = next_range_start.fetch_add(range_size) + 1;
+  return LockScope{next_scope++};
 }
 
 Credentials Client::get_effective_credentials(Credentials credentials) const {

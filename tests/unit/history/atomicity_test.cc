@@ -162,6 +162,14 @@ TEST(FencingCheck, TokensIncrease) {
   EXPECT_TRUE(history.with(30, 40, Lock{"/d/f"}, LockReply{FencingToken{5}}).violates(Check::fencing));
 }
 
+TEST(FencingCheck, ScopesShareNoToken) {
+  HistoryBuilder history;
+  const LockReply reply{FencingToken{5}, file_inode};
+  history.add(10, 20, Lock{"/d/f", Groups::xattr, true, LockScope{1}}, reply).session = 1;
+  history.add(30, 40, Lock{"/d/f", Groups::xattr, true, LockScope{2}}, reply).session = 1;
+  EXPECT_TRUE(history.violates(Check::fencing));
+}
+
 TEST(Verdict, UndecidedIsNoPass) {
   EXPECT_EQ(HistoryBuilder{}.with(10, 20, Chmod{InodeId{99}, 0}).check().get_verdict(), Verdict::undecided);
   EXPECT_EQ(check_history({}).get_verdict(), Verdict::undecided);

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <limits>
 #include <optional>
+#include <set>
 
 namespace fieldlock {
 namespace {
@@ -108,8 +109,11 @@ Task<> ExplicitLockQueues::wait_for_holds(ClientId client, InodeId inode, std::v
       });
       has_conflict = drop_conflicting_holds(holds, client, locks);
       if (has_conflict && position.is_first()) {
+        // Only the oldest hold of a client counts, so that its nested locks restart no interrupted wait.
+        std::set<ClientId> holders;
         for (const ExplicitHold& hold : holds) {
-          if (hold.groups == Groups::none) conflicting_tokens.push_back(hold.token);
+          if (hold.groups == Groups::none && holders.insert(hold.client).second)
+            conflicting_tokens.push_back(hold.token);
         }
         workspace.put_holds(inode, *row, std::move(holds));
       }

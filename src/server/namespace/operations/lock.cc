@@ -10,13 +10,24 @@
 namespace fieldlock {
 namespace {
 
+bool is_known(const ExplicitHold& hold, const Mutation& mutation) {
+  return std::ranges::find(mutation.fences, hold.token, &Fence::token) != mutation.fences.end();
+}
+
 /// Returns the holds on `inode`, after those of the client that `selection` names have lost `groups`.
+/// FencingToken{} names the holds that have no fence in the mutation and are older than a listed one.
 std::vector<ExplicitHold> release_groups(MutationPlanner& planner, const LocalInode& inode, Groups groups,
                                          const HoldSelection& selection) {
   std::vector<ExplicitHold> holds = planner.get_planner().get_workspace().read_holds(inode.id, inode.row);
+  const auto lists_token = [&](FencingToken token) {
+    return std::ranges::find(selection.tokens, token) != selection.tokens.end();
+  };
+  const FencingToken unknown_token_limit =
+      lists_token({}) ? std::ranges::max(selection.tokens) : FencingToken{};
   for (ExplicitHold& hold : holds) {
     if (hold.client != planner.get_mutation().client) continue;
-    const bool is_listed = std::ranges::find(selection.tokens, hold.token) != selection.tokens.end();
+    const bool is_listed = lists_token(hold.token) ||
+                           (hold.token < unknown_token_limit && !is_known(hold, planner.get_mutation()));
     if (is_listed != selection.is_complement) hold.groups = hold.groups - groups;
   }
   planner.get_result() = {.inode = inode.id, .type = inode.row.type};
@@ -29,9 +40,20 @@ void drop_unknown_holds(std::vector<ExplicitHold>& holds, const Mutation& mutati
                     max_session_lock_count))
     return;
   std::erase_if(holds, [&](const ExplicitHold& hold) {
-    return hold.client == mutation.client &&
-           std::ranges::find(mutation.fences, hold.token, &Fence::token) == mutation.fences.end();
+    return hold.client == mutation.client && !is_known(hold, mutation);
   });
+}
+
+/// Returns the groups that the client still holds under a fence of `mutation`, in a sufficient mode.
+Groups get_enclosed_groups(const std::vector<ExplicitHold>& holds, const Mutation& mutation,
+                           bool is_exclusive) {
+  Groups groups = Groups::none;
+  for (const ExplicitHold& hold : holds) {
+    if (hold.client != mutation.client || (is_exclusive && !hold.is_exclusive)) continue;
+    const auto fence = std::ranges::find(mutation.fences, hold.token, &Fence::token);
+    if (fence != mutation.fences.end()) groups = groups | (fence->groups & hold.groups);
+  }
+  return groups;
 }
 
 }  // namespace
@@ -51,12 +73,15 @@ Status plan_operation(MutationPlanner& planner, const LockOperation& operation) 
   if (groups == Groups::none) return Status::invalid_argument;
 
   Planner& plan = planner.get_planner();
+  std::vector<ExplicitHold> holds = release_groups(planner, *inode, groups, operation.replaced_holds);
+  // A nested lock does not queue, because the waiters before it would break the enclosing lock.
+  const Groups enclosed_groups = get_enclosed_groups(holds, planner.get_mutation(), operation.is_exclusive);
+  const LockIntent intent = operation.is_exclusive ? LockIntent::hold_exclusive : LockIntent::hold_shared;
   for (const Groups group : simple_groups) {
     if (!has_any(groups, group)) continue;
     plan.lock(LockKey::for_group(inode->id, group), LockMode::exclusive,
-              operation.is_exclusive ? LockIntent::hold_exclusive : LockIntent::hold_shared);
+              has_any(enclosed_groups, group) ? LockIntent::none : intent);
   }
-  std::vector<ExplicitHold> holds = release_groups(planner, *inode, groups, operation.replaced_holds);
   drop_unknown_holds(holds, planner.get_mutation());
   // Allocated in the deciding run, so that tokens ascend in the order of acquisition.
   planner.get_result().token = FencingToken{plan.get_workspace().get_namespace().numbers.allocate()};
