@@ -122,7 +122,12 @@ Result<void> Session::set_file_lock(const FileLock& lock, bool should_wait,
       lock, should_wait, options,
       [promise = std::move(promise)](Result<void> result) mutable { promise.set_value(std::move(result)); });
   if (wait_until_ready(future)) return future.get();
-  if (client_) FileLocks{*client_}.cancel_wait(call_id);
+  if (client_ && !is_inherited()) {
+    FileLocks{*client_}.cancel_wait(call_id);
+    // The cancelled call can still acquire the lock, so the caller's unlock must follow its end.
+    const GilRelease without_gil;
+    future.wait();
+  }
   throw py::error_already_set{};
 }
 
