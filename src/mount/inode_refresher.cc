@@ -74,6 +74,27 @@ void InodeRefresher::start_empty_setattr(InodeId inode) {
   if (!state_->lacks_capability) start_thread({inode}, send_setattr);
 }
 
+std::optional<std::uint64_t> InodeRefresher::check_size(InodeId inode, std::uint64_t size) {
+  if (state_->lacks_capability) return std::nullopt;
+  auto promise = std::make_shared<std::promise<std::uint64_t>>();
+  std::future<std::uint64_t> kernel_size = promise->get_future();
+  const std::future<Outcome> outcome = start_thread({inode}, [promise, size](int descriptor) {
+    struct statx status{};
+    if (::statx(descriptor, "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_SIZE, &status) != 0) return errno;
+    promise->set_value(status.stx_size);
+    if (status.stx_size > size)
+      ::statx(descriptor, "", AT_EMPTY_PATH | AT_STATX_FORCE_SYNC, STATX_SIZE, &status);
+    return 0;
+  });
+  const auto is_ready = [](const auto& future, Duration timeout) {
+    return future.wait_for(timeout) == std::future_status::ready;
+  };
+  const RequestLoop::NestedWait wait;
+  std::ignore = poll_until_deadline(
+      [&](Duration timeout) { return is_ready(kernel_size, timeout) || is_ready(outcome, 0s); });
+  return is_ready(kernel_size, 0s) ? std::optional{kernel_size.get()} : std::nullopt;
+}
+
 bool InodeRefresher::is_refresh_thread(pid_t thread_id) {
   if (!state_->has_refreshes) return false;
   const std::scoped_lock lock{state_->mutex};

@@ -34,6 +34,10 @@ class InodeRefresher {
   /// The same without a wait.
   void start_empty_setattr(InodeId inode);
 
+  /// Returns the kernel's size of `inode`, or nothing if it cannot be read. If that exceeds `size`, it starts
+  /// a getattr, whose reply may lower it. It waits for no lock and no page.
+  [[nodiscard]] std::optional<std::uint64_t> check_size(InodeId inode, std::uint64_t size);
+
   /// Returns whether a request of `thread_id` comes from one of those methods.
   [[nodiscard]] bool is_refresh_thread(pid_t thread_id);
   /// Waits for the running calls of refresh_ownership, which a stream of writes would otherwise starve.
