@@ -57,3 +57,14 @@ A single-user client makes the servers drop other clients' stored results within
 - Cause (predicted from the code): src/server/session/call_runner.cc:96 accepts a lead of 480 from any role, also on a first copy. `ResultTable::record_result` stores it,
   and the next leader raises the whole cluster to it (shard/authority.cc:63). Each change of leader allows 480 more.
 - Found by an independent test of the servers' recorded and suspected faults, by a model that wrote none of the code.
+
+## A fix that is not applied
+
+Commit ec1529d stores the request epoch, and moves sessions off a server that cannot send. With it, the scripts of both bugs pass. It is in the history, but not in the tree, because its change of
+timing fails two simulator tests, which were left unchanged:
+
+- `DeepTree.EveryAncestorBecomesExactAlsoAfterAPowerLoss` takes 2,466 ms against 2 s in one seed of six. A transfer of the root shard's leadership interrupts a rollup, whose suspensions then last their full
+  1.5 s. Untried: let a new authority of that shard resume all suspensions.
+- In `Simulation.PromisesHoldUnderFaults`, the probe `txn.last_agent_repeated` never ran on two of three bases. No promise was violated.
+
+The commit also changes one case of `mesh_test` and two of `result_table_test`, which nobody else has checked.

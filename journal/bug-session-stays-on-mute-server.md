@@ -12,3 +12,5 @@ A session stays on a server that can receive from its peers but not send, long a
 - Repeated: 3 of 3 at the default lease. Control (the server is killed): PASS, 0.37 s for all. With LEASE_MS=4000 the excess was 1.4 s, under the script's limit.
 - Cause (read): src/server/session/session_channel.cc:12 counts peers that it hears, not peers that hear it (`hears_self` in peer_directory.cc has that).
 - Found by an independent test of the servers' recorded and suspected faults, by a model that wrote none of the code.
+
+Commit ec1529d has [a fix that is not applied](bug-resend-refused-after-idle-restart.md#a-fix-that-is-not-applied).

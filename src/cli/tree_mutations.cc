@@ -90,36 +90,42 @@ Task<Result<TreeEntry>> find_removable_operand(TreeWalker& walker, std::string p
 bool changes_directory_first(const Chmod& request) { return (request.mode & 0500U) == 0500U; }
 bool changes_directory_first(const Chown& /*request*/) { return false; }
 
-/// Like TreeWalker::refresh_entry, but a renamed entry must not silently keep its old mode or owner.
-Task<bool> refresh_changed_entry(TreeWalker& walker, TreeEntry& entry) {
-  Result<StatReply> stat = co_await walker.call(Stat{entry.location, Groups::none, /*follow=*/false});
-  if (!stat && stat.error().status == Status::not_found) {
-    stat = co_await walker.call(Stat{entry.attributes.inode, Groups::link, /*follow=*/false});
-    if (stat && stat->attributes.link->parent != entry.location.base) {
-      walker.report_error(
-          entry.build_path(),
-          {.status = Status::not_found, .message = "it left its directory meanwhile, and is unchanged"});
-      co_return false;
+template <class Request>
+Task<> change_entry(TreeWalker& walker, Request request, TreeEntry entry);
+
+/// Looks the name up again, like TreeWalker::refresh_entry. But a listed inode that was renamed must not
+/// silently keep its old mode or owner.
+template <class Request>
+Task<> change_child(TreeWalker& walker, Request request, TreeEntry entry) {
+  const Result<StatReply> named = co_await walker.call(Stat{entry.location, Groups::none, /*follow=*/false});
+  if (!named && named.error().status != Status::not_found)
+    co_return walker.report_entry_error(entry, named.error());
+  if (!named || named->attributes.inode != entry.attributes.inode) {
+    const Result<StatReply> listed =
+        co_await walker.call(Stat{entry.attributes.inode, Groups::link, /*follow=*/false});
+    if (!listed) {
+      walker.report_entry_error(entry, listed.error());
+    } else if (listed->attributes.link->parent == entry.location.base) {
+      co_await change_entry(walker, request, entry);
+    } else {
+      walker.report_error(entry.build_path(), {.status = Status::not_found,
+                                               .message = "it lost this name meanwhile, and is unchanged"});
     }
   }
-  if (stat) {
-    entry.attributes = stat->attributes;
-  } else {
-    walker.report_entry_error(entry, stat.error());
-  }
-  co_return stat.has_value();
+  if (!named) co_return;
+  entry.attributes = named->attributes;
+  co_await change_entry(walker, request, std::move(entry));
 }
 
 /// Addresses `entry` by handle, so that a name replaced by a symlink after the listing is not followed.
 template <class Request>
 Task<> change_entry(TreeWalker& walker, Request request, TreeEntry entry) {
-  if (entry.depth > 0 && !co_await refresh_changed_entry(walker, entry)) co_return;
   if (std::same_as<Request, Chmod> && entry.attributes.type == FileType::symlink) co_return;
   request.location = entry.attributes.inode;
   if (changes_directory_first(request)) walker.record_result(entry, co_await walker.call(request));
   if (entry.is_directory()) {
     const Result<void> listed = co_await walker.visit_children(entry, Groups::none, [&](TreeEntry child) {
-      return change_entry(walker, request, std::move(child));
+      return change_child(walker, request, std::move(child));
     });
     if (!listed) walker.report_entry_error(entry, listed.error());
   }
