@@ -2,7 +2,7 @@
 
 Found by an independent test of replication, disks and membership, by a model.
 
-- `moved_shards_never_freed`, fixed: after `add-server`, a server kept the 700 MiB that it had given away, and refused growth.
+- `moved_shards_never_freed`, partly fixed: after `add-server`, a server kept the 700 MiB that it had given away, and refused growth.
 - `reserve_useless_on_ext4`, open: after a root process filled an ext4 disk, the reserve of a server that is not root helped neither deletes nor a restart.
 
 ## Cause
@@ -18,7 +18,8 @@ remove the rows from that snapshot too.
 
 ## Tests
 
-`moved_shards_never_freed`. `reserve_useless_on_ext4` is an expected failure.
+Both scripts are expected failures. `moved_shards_never_freed` passed in its first runs after the fix, and then failed in a full CI run with all 1,402 MiB still there. That was not traced. The deletion is
+attempted only once, so an open snapshot at that moment, or tables in level 0, would explain it.
 
 ## Cost
 
