@@ -37,3 +37,8 @@ These passed 8 of 8 runs on one core at the lowest priority, beside a load avera
 - `Mount.FindsADirectoryThatWasMovedElsewhereBesideStreamsOfChanges`
 - `MountRaces.ConcurrentExchangesBetweenDirectoriesSucceed`, which still omits directories on a mount of one user
 - `MountWrites.AFileThatAnotherMountTruncatedAndRemovedStaysUsable`, which had failed only on Linux 6.1. That kernel was not run.
+
+## `MergedWalks.DecideChainsOfReplacedSymlinks` under sanitizers
+
+Since the checker requires a path's components in order, this test has two rounds and takes 24 s, and under AddressSanitizer it had not ended after 560 s. Sanitizer builds now use 5 names instead of 12,
+which takes 4 s; the release build keeps 12. The checker's search on such chains was not made faster.

@@ -130,7 +130,8 @@ TEST(MergedWalks, SymlinkCycleNeedsFewSteps) {
 }
 
 TEST(MergedWalks, DecideChainsOfReplacedSymlinks) {
-  constexpr int name_count = 12;
+  // A sanitizer slows this search over twentyfold, and the smaller history takes the same code.
+  constexpr int name_count = __has_feature(address_sanitizer) || __has_feature(thread_sanitizer) ? 5 : 12;
   HistoryBuilder history;
   history.add(1, 2, Chmod{"/0", 0600}, make_error(Status::unknown));
   std::int64_t time = 10;
