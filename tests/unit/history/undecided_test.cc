@@ -130,8 +130,12 @@ TEST(MergedWalks, SymlinkCycleNeedsFewSteps) {
 }
 
 TEST(MergedWalks, DecideChainsOfReplacedSymlinks) {
+#if __has_feature(address_sanitizer) || __has_feature(thread_sanitizer)
   // A sanitizer slows this search over twentyfold, and the smaller history takes the same code.
-  constexpr int name_count = __has_feature(address_sanitizer) || __has_feature(thread_sanitizer) ? 5 : 12;
+  constexpr int name_count = 5;
+#else
+  constexpr int name_count = 12;
+#endif
   HistoryBuilder history;
   history.add(1, 2, Chmod{"/0", 0600}, make_error(Status::unknown));
   std::int64_t time = 10;
