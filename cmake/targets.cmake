@@ -64,8 +64,13 @@ function(add_test_suite name)
   if(CMAKE_CURRENT_SOURCE_DIR MATCHES "/tests/cluster/")
     set(processor_count 2)
   endif()
+  # The limit only ends a hung test. ThreadSanitizer slows long chains of calls over tenfold on a busy host.
+  set(timeout_s 600)
+  if(FIELDLOCK_SANITIZERS STREQUAL "thread")
+    set(timeout_s 1800)
+  endif()
   gtest_discover_tests(${name} DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60
-                       PROPERTIES LABELS ${name} TIMEOUT 600 PROCESSORS ${processor_count})
+                       PROPERTIES LABELS ${name} TIMEOUT ${timeout_s} PROCESSORS ${processor_count})
 endfunction()
 
 # Like add_test_suite, for tests whose threads share no data. A build with ThreadSanitizer omits them.

@@ -42,3 +42,8 @@ These passed 8 of 8 runs on one core at the lowest priority, beside a load avera
 
 Since the checker requires a path's components in order, this test has two rounds and takes 24 s, and under AddressSanitizer it had not ended after 560 s. Sanitizer builds now use 5 names instead of 12,
 which takes 4 s; the release build keeps 12. The checker's search on such chains was not made faster.
+
+## `Differential.AgreesWithTheKernel` under ThreadSanitizer
+
+Its seeds take 45 s in the release build and 135 s under AddressSanitizer. Under ThreadSanitizer, beside clang-tidy and with 36% of the CPU time lost to the host, they reached ctest's limit of 600 s.
+They check no duration, so that build's limit is now 1,800 s. The workload is unchanged.
