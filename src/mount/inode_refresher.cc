@@ -4,6 +4,7 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -13,7 +14,6 @@
 #include <utility>
 
 #include "common/json/terminal_escape.h"
-#include "common/net/descriptor.h"
 #include "mount/errors.h"
 #include "mount/request_loop.h"
 #include "mount/request_wait.h"
@@ -29,12 +29,11 @@ struct NodeHandle {
 };
 
 /// The working directory must be on the mount.
-Descriptor open_node(InodeId inode) {
+int open_node(InodeId inode) {
   const std::uint64_t node_id = std::to_underlying(inode);
   NodeHandle handle{
       .words = {static_cast<std::uint32_t>(node_id >> 32U), static_cast<std::uint32_t>(node_id)}};
-  return Descriptor{
-      ::open_by_handle_at(AT_FDCWD, reinterpret_cast<file_handle*>(&handle), O_PATH | O_CLOEXEC)};
+  return ::open_by_handle_at(AT_FDCWD, reinterpret_cast<file_handle*>(&handle), O_PATH | O_CLOEXEC);
 }
 
 int send_setattr(int descriptor) {
@@ -128,15 +127,20 @@ int InodeRefresher::run_action(State& state, const MountLocator& locator, InodeI
     report_failure("no path leads to the mount's root");
     return ENOENT;
   }
-  const Descriptor node = open_node(inode);
-  const int error_number = node.is_open() ? 0 : errno;
+  const int node = open_node(inode);
+  const int error_number = node >= 0 ? 0 : errno;
   std::ignore = ::chdir("/");
   // After ESTALE, the kernel has no inode to correct.
   if (error_number == EPERM || error_number == ENOSYS) {
     state.lacks_capability = true;
     report_failure("open_by_handle_at needs CAP_DAC_READ_SEARCH");
   }
-  return node.is_open() ? action(node.get()) : error_number;
+  if (node < 0) return error_number;
+  const int result = action(node);
+  // This thread has its own descriptor table. ThreadSanitizer would take a call of close for a race with
+  // the other threads' descriptor of the same number.
+  ::syscall(SYS_close, node);
+  return result;
 }
 
 auto InodeRefresher::start_thread(Refresh refresh, Action action) -> std::future<Outcome> {
