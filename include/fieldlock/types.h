@@ -114,6 +114,22 @@ struct ContentState {
   bool operator==(const ContentState&) const = default;
 };
 
+/// What another mount needs to publish the writes of a dead one. It has its default value unless the file has
+/// a writer or an abandoned generation.
+struct RecoveryState {
+  /// The content file's own mtime at the latest acquisition or publication. Any other shows a later write.
+  std::int64_t content_mtime_ns = 0;
+  /// Unless 0, a truncation of the abandoned generation has ended its valid tail at this offset.
+  std::uint64_t tail_end_offset = 0;
+  bool is_mtime_set = false;  ///< Since the generation was abandoned, so its writes do not change the mtime.
+
+  /// Returns how many of the first `length` bytes of the content file precede `tail_end_offset`.
+  [[nodiscard]] std::uint64_t limit_length(std::uint64_t length) const {
+    return tail_end_offset != 0 && tail_end_offset < length ? tail_end_offset : length;
+  }
+  bool operator==(const RecoveryState&) const = default;
+};
+
 struct SizeGroup {
   std::uint64_t size = 0;
   std::int64_t mtime_ns = 0;
@@ -123,6 +139,7 @@ struct SizeGroup {
   /// lowest size since a mount last published, or since the last SetSize with `is_written`.
   std::uint64_t written_size = 0;
   ContentState content;
+  RecoveryState recovery;
   bool operator==(const SizeGroup&) const = default;
 };
 

@@ -20,7 +20,8 @@ struct Truncate {
 /// Recalls any holder, and then gives the lock to `writer` unless the generation is abandoned.
 struct Acquire {
   WriterId writer{};
-  bool should_truncate = false;  ///< Also sets the size.
+  bool should_truncate = false;       ///< Also sets the size.
+  std::int64_t content_mtime_ns = 0;  ///< See RecoveryState.
 };
 /// Raises the size and the written size to `size`, if `writer` holds the lock.
 struct Publish {
@@ -28,6 +29,7 @@ struct Publish {
   std::optional<std::int64_t> mtime_ns;  ///< Of the last write. If absent, no size or time changes.
   bool is_tail_valid = false;
   bool should_release = false;
+  std::int64_t content_mtime_ns = 0;  ///< See RecoveryState.
 };
 /// Clears setuid and setgid as a write by the caller does.
 struct ClearPrivileges {};

@@ -45,6 +45,17 @@ concept HasEncodedForm = requires(const Value& value) { value.make_encoded_form(
 template <class Value>
 concept HasOptionalLastField = Value::has_optional_last_field;
 
+/// The same holds for the last `optional_field_count` fields, each while all later ones are omitted.
+template <class Value>
+constexpr std::size_t count_required_fields() {
+  constexpr std::size_t field_count = boost::pfr::tuple_size_v<Value>;
+  if constexpr (requires { Value::optional_field_count; }) {
+    return field_count - Value::optional_field_count;
+  } else {
+    return HasOptionalLastField<Value> ? field_count - 1 : field_count;
+  }
+}
+
 /// The output of a dry run, which is an upper bound of the encoded size.
 struct SizeBound {
   std::size_t byte_count = 0;
@@ -88,16 +99,14 @@ Output write_fields(Output output, const Value& value, std::index_sequence<Index
   return output;
 }
 
-template <class Output, class Value>
+template <class Output, class Value, std::size_t FieldCount = boost::pfr::tuple_size_v<Value>>
 Output write_aggregate(Output output, const Value& value) {
-  constexpr std::size_t field_count = boost::pfr::tuple_size_v<Value>;
-  if constexpr (HasOptionalLastField<Value>) {
-    output = write_fields(output, value, std::make_index_sequence<field_count - 1>{});
-    const auto& field = boost::pfr::get<field_count - 1>(value);
-    return field == std::remove_cvref_t<decltype(field)>{} ? output : write(output, field);
-  } else {
-    return write_fields(output, value, std::make_index_sequence<field_count>{});
+  if constexpr (FieldCount > count_required_fields<Value>()) {
+    const auto& field = boost::pfr::get<FieldCount - 1>(value);
+    if (field == std::remove_cvref_t<decltype(field)>{})
+      return write_aggregate<Output, Value, FieldCount - 1>(output, value);
   }
+  return write_fields(output, value, std::make_index_sequence<FieldCount>{});
 }
 
 template <class Output, class Value>
@@ -235,15 +244,14 @@ class Decoder {
     return (read(boost::pfr::get<Indexes>(value)) && ...);
   }
 
-  template <class Value>
+  template <class Value, std::size_t FieldCount = boost::pfr::tuple_size_v<Value>>
   bool read_aggregate(Value& value) {
-    constexpr std::size_t field_count = boost::pfr::tuple_size_v<Value>;
-    if constexpr (codec_detail::HasOptionalLastField<Value>) {
-      auto& field = boost::pfr::get<field_count - 1>(value);
+    if constexpr (FieldCount > codec_detail::count_required_fields<Value>()) {
+      auto& field = boost::pfr::get<FieldCount - 1>(value);
       field = {};
-      return read_fields(value, std::make_index_sequence<field_count - 1>{}) && (is_at_end() || read(field));
+      return read_aggregate<Value, FieldCount - 1>(value) && (is_at_end() || read(field));
     } else {
-      return read_fields(value, std::make_index_sequence<field_count>{});
+      return read_fields(value, std::make_index_sequence<FieldCount>{});
     }
   }
 

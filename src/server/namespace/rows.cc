@@ -49,8 +49,8 @@ void InodeRow::restore_from_encoded_form() { reflect_times(*this); }
 
 Attributes InodeRow::select(InodeId inode, Groups groups) const {
   Attributes attributes{.inode = inode, .type = type};
-  const SizeGroup size_group{size.size,     size.mtime_ns,     size.atime_ns,
-                             size.ctime_ns, size.written_size, content};
+  const SizeGroup size_group{size.size,         size.mtime_ns, size.atime_ns, size.ctime_ns,
+                             size.written_size, content,       recovery};
   attributes.copy_groups({.ownership = ownership, .link = link, .xattr = xattr, .size = size_group},
                          groups & get_applicable_groups(type));
   return attributes;

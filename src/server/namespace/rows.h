@@ -45,7 +45,7 @@ enum class RowKind : std::uint8_t {
 inline constexpr std::string_view recovered_row_kinds = "abdefghlmnprtu";
 
 struct InodeRow {
-  /// A SizeGroup without its ContentState.
+  /// A SizeGroup without its ContentState and RecoveryState.
   struct Size {
     std::uint64_t size = 0;
     std::int64_t mtime_ns = 0;
@@ -54,8 +54,8 @@ struct InodeRow {
     std::uint64_t written_size = 0;
     bool operator==(const Size&) const = default;
   };
-  /// Rows of format version 1 end before `content`.
-  static constexpr bool has_optional_last_field = true;
+  /// Rows of format version 1 end before `content`, and those of version 2 before `recovery`.
+  static constexpr std::size_t optional_field_count = 2;
 
   FileType type = FileType::file;
   OwnershipGroup ownership;
@@ -69,6 +69,7 @@ struct InodeRow {
   std::uint64_t last_extra_link_id = 0;
   bool has_explicit_locks = false;
   ContentState content;
+  RecoveryState recovery;
 
   /// Returns whether the data directory may hold the generations from `generation` to `last_generation`.
   [[nodiscard]] bool may_have_contents() const { return size.written_size != 0 || content != ContentState{}; }

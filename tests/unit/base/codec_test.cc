@@ -31,6 +31,25 @@ TEST(Codec, RoundTripsMessagesAndRejectsEveryTruncation) {
   expect_round_trip_and_truncation_errors(HolderMessage{.body = Recall{}});
 }
 
+struct ExtendedRow {
+  static constexpr std::size_t optional_field_count = 2;
+
+  std::uint8_t first = 0;
+  std::uint8_t second = 0;
+  std::uint8_t third = 0;
+  bool operator==(const ExtendedRow&) const = default;
+};
+
+TEST(Codec, OmitsOnlyTrailingOptionalFields) {
+  const std::vector<std::pair<ExtendedRow, std::string>> cases{
+      {{1, 0, 0}, {1}}, {{1, 2, 0}, {1, 2}}, {{1, 0, 3}, {1, 0, 3}}};
+  for (const auto& [row, bytes] : cases) {
+    EXPECT_EQ(encode(row), bytes);
+    EXPECT_EQ(decode<ExtendedRow>(bytes), row);
+  }
+  EXPECT_FALSE(decode<ExtendedRow>(""));
+}
+
 TEST(Codec, PreservesExtremeIntegers) {
   for (const std::int64_t value : {INT64_MIN, std::int64_t{-1}, std::int64_t{0}, INT64_MAX}) {
     EXPECT_EQ(decode<std::int64_t>(encode(value)), value);
