@@ -29,22 +29,26 @@ struct NamespaceDescription {
   std::uint32_t shard_count = 0;
   Duration content_retention{};
   Duration lease_duration{};
+  DirectoryFingerprint fingerprint{};  ///< Of the one copy of the data directory that may be used.
 };
 
 struct IdentityRead {
   using Reply = NamespaceDescription;
 };
 
-/// Records `data_directory` if the namespace has `epoch` and no data directory.
+/// Records `data_directory` if the namespace has `epoch` and no data directory. If it then has that one,
+/// records `fingerprint` unless it has one.
 struct DirectoryBinding {
   using Reply = NamespaceDescription;
   NamespaceEpoch epoch{};
   DataDirectoryId data_directory{};
+  DirectoryFingerprint fingerprint{};
+  bool should_replace_fingerprint = false;  ///< It needs an admin certificate.
 };
 
 /// Restarts the retention of those inodes among `items` that are removed.
 struct OpenFileReport {
-  using Reply = std::monostate;
+  using Reply = std::vector<InodeId>;  ///< Those whose retention has restarted, in any order.
   std::vector<InodeId> items;
 };
 
@@ -91,15 +95,26 @@ struct RemovalErasure {
   std::vector<RemovalRecord> items;
 };
 
+/// Reads the final size of a removed file.
+struct RemovalRead {
+  /// Absent if the file had no contents, if they are deleted, or if release 0.2 or earlier removed it.
+  using Reply = std::optional<FinalSize>;
+  InodeId inode{};
+  std::uint64_t expected_generation = 0;  ///< If it is the final one, the authority needs no scan.
+};
+
 struct ContentResult {
   Status status = Status::ok;
-  std::variant<std::monostate, NamespaceDescription, std::vector<ContentUsage>, RemovalPage> reply;
+  std::variant<std::monostate, NamespaceDescription, std::vector<ContentUsage>, RemovalPage,
+               std::vector<InodeId>, std::optional<FinalSize>>
+      reply;
 };
 
 /// The session server divides the `items` of a request among the home shards of their inodes.
 struct ContentCall {
   using Result = ContentResult;
-  std::variant<IdentityRead, DirectoryBinding, OpenFileReport, ContentUsageRead, RemovalScan, RemovalErasure>
+  std::variant<IdentityRead, DirectoryBinding, OpenFileReport, ContentUsageRead, RemovalScan, RemovalErasure,
+               RemovalRead>
       request;
 };
 

@@ -18,6 +18,9 @@ enum class NamespaceEpoch : std::uint64_t {};
 /// Chosen when the mounts' data directory is initialized.
 enum class DataDirectoryId : std::uint64_t {};
 
+/// Distinguishes a data directory from its copies, which have the same DataDirectoryId. Zero means none.
+enum class DirectoryFingerprint : std::uint64_t {};
+
 /// The value of RowKind::identity.
 struct NamespaceIdentity {
   NamespaceId namespace_id{};
@@ -43,11 +46,21 @@ enum class RemovalCause : std::uint8_t {
   last = truncated,
 };
 
-/// The value of RowKind::removal.
 struct RemovalRow {
   RemovalCause cause = RemovalCause::unlinked;
   std::int64_t ctime_ns = 0;  ///< Of the inode's size group. It distinguishes successive truncations.
   bool operator==(const RemovalRow&) const = default;
+};
+
+/// The size group of a file at its removal. Mounts that still use the file continue with it.
+struct FinalSize {
+  std::uint64_t size = 0;
+  std::uint64_t written_size = 0;
+  std::int64_t mtime_ns = 0;
+  std::uint64_t generation = 0;
+  bool is_tail_valid = false;
+  RecoveryState recovery;
+  bool operator==(const FinalSize&) const = default;
 };
 
 }  // namespace fieldlock

@@ -22,8 +22,8 @@ enum class RowKind : std::uint8_t {
   part = 'F',            ///< directory: PartRow
   inode = 'I',           ///< inode: InodeRow
   link = 'L',            ///< inode, link id: LinkRow
-  identity = 'N',        ///< root: NamespaceIdentity
-  removal = 'R',         ///< inode, generation: RemovalRow
+  identity = 'N',        ///< root: NamespaceIdentity; root, 'f': DirectoryFingerprint
+  removal = 'R',         ///< inode, generation: StoredRemoval
   explicit_locks = 'X',  ///< inode: std::vector<ExplicitHold>
   layout = 'Y',          ///< directory: Layout
   // A new authority reads all rows of the following kinds. Nothing reads them later.
@@ -87,6 +87,14 @@ struct LinkRow {
   InodeId parent{};
   std::uint64_t previous_link_id = 0;
   std::uint64_t next_link_id = 0;
+};
+
+struct StoredRemoval {
+  /// Rows of format version 2 end before `final_size`.
+  static constexpr bool has_optional_last_field = true;
+
+  RemovalRow row;
+  std::optional<FinalSize> final_size;  ///< Only in the record of a removed inode's current generation.
 };
 
 struct ExplicitHold {
@@ -161,6 +169,7 @@ std::string make_key(RowKind kind, const TransactionId& transaction);
 std::string make_holder_key(ServerId server);
 std::string make_link_key(InodeId inode, std::uint64_t link_id);
 inline std::string make_identity_key() { return make_key(RowKind::identity, root_inode); }
+inline std::string make_fingerprint_key() { return make_identity_key() + 'f'; }
 std::string make_removal_key(ContentId content);
 std::string make_result_key(ClientId client, std::optional<std::uint64_t> slot);
 /// `name_hash` may be name_hash_end, for the end of a range.

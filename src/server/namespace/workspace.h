@@ -52,8 +52,9 @@ class Workspace : public RowBatch {
   void put_holds(InodeId inode, InodeRow row, std::vector<ExplicitHold> holds);
 
   /// Journals that a mount must free `content`. It replaces an earlier record of `content`.
-  void add_removal(ContentId content, const RemovalRow& row) {
-    put(make_removal_key(content), row);
+  void add_removal(ContentId content, const RemovalRow& row,
+                   const std::optional<FinalSize>& final_size = {}) {
+    put(make_removal_key(content), StoredRemoval{row, final_size});
     has_removal_ = true;
   }
 

@@ -31,8 +31,12 @@ OpenFileScope get_open_file_scope(const Principal& principal) {
 }
 
 bool is_call_permitted(const Principal& principal, const CallBody& body) {
-  return principal.role == Role::admin ||
-         is_any_of<ReadCall, Mutation, ListCall, TotalsCall, LocateCall, FileLockCall, ContentCall>(body);
+  if (principal.role == Role::admin) return true;
+  if (const auto* call = std::get_if<ContentCall>(&body)) {
+    const auto* binding = std::get_if<DirectoryBinding>(&call->request);
+    if (binding != nullptr && binding->should_replace_fingerprint) return false;
+  }
+  return is_any_of<ReadCall, Mutation, ListCall, TotalsCall, LocateCall, FileLockCall, ContentCall>(body);
 }
 
 ClientId bind_client_id(CertificateSerial serial, ClientId claimed_client) {

@@ -20,6 +20,8 @@ std::map<ShardId, ContentCall> divide_request(const Request& request) {
     }
   } else if constexpr (requires { request.shard; }) {
     calls[request.shard] = {request};
+  } else if constexpr (requires { request.inode; }) {
+    calls[get_item_shard(request.inode)] = {request};
   } else {
     calls[get_home_shard(root_inode)] = {request};
   }
@@ -38,12 +40,16 @@ Task<ContentResult> ContentRouter::forward_call(ContentCall call) {
   for (auto& [shard, part] : divide_call(call)) parts.push_back(router_.call(shard, std::move(part)));
   ContentResult result;
   std::vector<ContentUsage> usages;
+  std::vector<InodeId> removed_inodes;
   for (const auto& part : parts) {
     result = co_await part;
     if (const auto* part_usages = std::get_if<std::vector<ContentUsage>>(&result.reply))
       std::ranges::copy(*part_usages, std::back_inserter(usages));
+    if (const auto* inodes = std::get_if<std::vector<InodeId>>(&result.reply))
+      std::ranges::copy(*inodes, std::back_inserter(removed_inodes));
   }
   if (std::holds_alternative<ContentUsageRead>(call.request)) result.reply = std::move(usages);
+  if (std::holds_alternative<OpenFileReport>(call.request)) result.reply = std::move(removed_inodes);
   co_return result;
 }
 
@@ -62,6 +68,8 @@ bool is_valid_content_call(const ContentCall& call, const ClusterMap& cluster_ma
                                      [](const auto& item) { return get_item_shard(item); });
         } else if constexpr (requires { request.shard; }) {
           return is_shard(request.shard);
+        } else if constexpr (requires { request.inode; }) {
+          return is_shard(get_item_shard(request.inode));
         } else {
           return true;
         }

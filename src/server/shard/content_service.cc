@@ -18,11 +18,19 @@ Task<ContentResult> ContentService::handle_request(IdentityRead /*request*/) {
 
 Task<ContentResult> ContentService::handle_request(DirectoryBinding request) {
   Workspace workspace{space_};
+  DirectoryFingerprint fingerprint{};
   const NamespaceIdentity identity = co_await compute_with_rows(workspace, [&](Workspace& rows) {
     auto stored = rows.read_existing<NamespaceIdentity>(make_identity_key());
     if (stored.epoch == request.epoch && stored.data_directory == DataDirectoryId{}) {
       stored.data_directory = request.data_directory;
       rows.put(make_identity_key(), stored);
+    }
+    fingerprint = rows.read<DirectoryFingerprint>(make_fingerprint_key()).value_or(DirectoryFingerprint{});
+    if (stored.epoch == request.epoch && stored.data_directory == request.data_directory &&
+        request.fingerprint != DirectoryFingerprint{} &&
+        (fingerprint == DirectoryFingerprint{} || request.should_replace_fingerprint)) {
+      fingerprint = request.fingerprint;
+      rows.put(make_fingerprint_key(), fingerprint);
     }
     return stored;
   });
@@ -30,18 +38,20 @@ Task<ContentResult> ContentService::handle_request(DirectoryBinding request) {
   co_await space_.state.wait_until_readable(space_.state.get_latest_index());
   co_return ContentResult{.reply = NamespaceDescription{identity, space_.cluster_map.shard_count,
                                                         options_.content_retention,
-                                                        space_.cluster_map.lease_duration}};
+                                                        space_.cluster_map.lease_duration, fingerprint}};
 }
 
 Task<ContentResult> ContentService::handle_request(OpenFileReport request) {
+  std::vector<InodeId> removed_inodes;
   // The retention of any other contents starts later.
   for (const InodeId inode : request.items) {
     for (auto start = retention_starts_.lower_bound({inode});
          start != retention_starts_.end() && start->first.inode == inode; ++start) {
       start->second = pass_number_;
+      if (removed_inodes.empty() || removed_inodes.back() != inode) removed_inodes.push_back(inode);
     }
   }
-  co_return ContentResult{};
+  co_return ContentResult{.reply = std::move(removed_inodes)};
 }
 
 Task<ContentResult> ContentService::handle_request(ContentUsageRead request) {
@@ -86,7 +96,7 @@ Task<ContentResult> ContentService::handle_request(RemovalScan request) {
 
   RemovalPage page{.last_content = scanned.resume_after.transform(parse_removal_key)};
   for (const auto& [key, value] : scanned.rows) {
-    const RemovalRecord record{parse_removal_key(key), decode_row<RemovalRow>(value)};
+    const RemovalRecord record{parse_removal_key(key), decode_row<StoredRemoval>(value).row};
     if (is_due(record)) {
       page.due_records.push_back(record);
     } else if (retention_starts_.size() < options_.max_timed_removal_count) {
@@ -105,11 +115,31 @@ Task<ContentResult> ContentService::handle_request(RemovalErasure request) {
   space_.state.begin_change();
   for (std::size_t index = 0; index < keys.size(); ++index) {
     const RemovalRecord& record = request.items[index];
-    if (read.values[index] != encode(record.row) || !is_due(record)) continue;
+    const std::optional<StoredRemoval> stored = read.values[index].transform(decode_row<StoredRemoval>);
+    if (!stored || stored->row != record.row || !is_due(record)) continue;
     retention_starts_.erase(record.content);
     space_.state.write(keys[index], std::nullopt);
   }
   co_return ContentResult{};
+}
+
+Task<ContentResult> ContentService::handle_request(RemovalRead request) {
+  const std::vector keys{make_removal_key({request.inode, request.expected_generation})};
+  const BulkRead read = co_await space_.state.read_in_bulk(keys);
+  std::optional<FinalSize> final_size;
+  if (read.values[0]) final_size = decode_row<StoredRemoval>(*read.values[0]).final_size;
+  const std::string end_key = make_removal_key({request.inode, std::numeric_limits<std::uint64_t>::max()});
+  // Generations only increase.
+  for (std::optional<std::string> last_key = keys[0]; !final_size && last_key;) {
+    const ScanPage page =
+        co_await space_.state.scan(*last_key + '\0', end_key, options_.max_removal_page_size);
+    for (const auto& [key, value] : page.rows) {
+      if (!final_size) final_size = decode_row<StoredRemoval>(value).final_size;
+    }
+    last_key = page.resume_after;
+  }
+  co_await space_.state.wait_until_readable(space_.state.get_latest_index());
+  co_return ContentResult{.reply = final_size};
 }
 
 bool ContentService::is_due(const RemovalRecord& record) const {

@@ -28,6 +28,7 @@ class ContentService {
   Task<ContentResult> handle_request(ContentUsageRead request);
   Task<ContentResult> handle_request(RemovalScan request);
   Task<ContentResult> handle_request(RemovalErasure request);
+  Task<ContentResult> handle_request(RemovalRead request);
 
   [[nodiscard]] bool is_due(const RemovalRecord& record) const;
 

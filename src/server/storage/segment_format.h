@@ -13,7 +13,7 @@
 
 namespace fieldlock {
 
-inline constexpr std::uint64_t journal_format_version = 2;
+inline constexpr std::uint64_t journal_format_version = 3;
 
 /// The header and each batch start at a multiple of this, so no write touches a sector of an earlier one.
 inline constexpr std::size_t journal_block_size = 4096;

@@ -86,7 +86,7 @@ TEST_F(ContentServiceTest, AnOpenFileReportRestartsTheRetention) {
   remove_file(first_file);
   remove_file(second_file);
   EXPECT_THAT(list_due_contents(retention_pass_count + 1), IsEmpty());
-  call(OpenFileReport{{first_file}});
+  EXPECT_THAT(call(OpenFileReport{{first_file, InodeId{12}}}), ElementsAre(first_file));
   const std::vector<RemovalRecord> records = run_passes(1);
   ASSERT_EQ(records.size(), 1);
   call(RemovalErasure{{records.front(), {{first_file}, records.front().row}}});
@@ -136,6 +136,47 @@ TEST_F(ContentServiceTest, KeepsTheFirstBindingOfItsEpoch) {
   EXPECT_EQ(bind_directory(NamespaceEpoch{8}, 1), 0);
   EXPECT_EQ(bind_directory(epoch, 2), 2);
   EXPECT_EQ(bind_directory(epoch, 3), 2);
+}
+
+TEST_F(ContentServiceTest, KeepsTheFirstFingerprintOfItsDirectoryUnlessItIsReplaced) {
+  constexpr NamespaceEpoch epoch{7};
+  change_rows([&](Workspace& rows) {
+    rows.put(make_identity_key(), NamespaceIdentity{.epoch = epoch, .data_directory = DataDirectoryId{2}});
+  });
+  const auto bind_directory = [&](std::uint64_t id, std::uint64_t fingerprint, bool should_replace) {
+    return std::to_underlying(
+        call(DirectoryBinding{epoch, DataDirectoryId{id}, DirectoryFingerprint{fingerprint}, should_replace})
+            .fingerprint);
+  };
+  EXPECT_EQ(bind_directory(3, 10, true), 0);
+  EXPECT_EQ(bind_directory(2, 11, false), 11);
+  EXPECT_EQ(bind_directory(2, 12, false), 11);
+  EXPECT_EQ(bind_directory(2, 13, true), 13);
+  EXPECT_EQ(call(IdentityRead{}).fingerprint, DirectoryFingerprint{13});
+}
+
+TEST_F(ContentServiceTest, ReportsTheFinalSizeOfARemovedFileUntilItsErasure) {
+  change_rows([&](Workspace& rows) {
+    for (std::uint64_t generation = 0; generation < 5; ++generation)
+      rows.add_removal({first_file, generation}, {RemovalCause::superseded});
+  });
+  remove_file(first_file, {.size = {.size = 8, .mtime_ns = 9, .written_size = 4},
+                           .content = {.generation = 5, .last_generation = 6, .is_tail_valid = true}});
+  for (const std::uint64_t expected_generation : {0, 4, 5})
+    EXPECT_EQ(call(RemovalRead{first_file, expected_generation}), (FinalSize{8, 4, 9, 5, true}));
+  EXPECT_EQ(call(RemovalRead{InodeId{9}}), std::nullopt);
+  call(RemovalErasure{run_passes(retention_pass_count + 2)});
+  EXPECT_EQ(call(RemovalRead{first_file}), std::nullopt);
+}
+
+TEST_F(ContentServiceTest, ErasesARecordOfFormatVersion2) {
+  remove_file(second_file);
+  change_rows([&](Workspace& rows) { rows.put(make_removal_key({first_file}), RemovalRow{}); });
+  EXPECT_EQ(call(RemovalRead{first_file}), std::nullopt);
+  const std::vector<RemovalRecord> records = run_passes(retention_pass_count + 2);
+  EXPECT_EQ(records.size(), 2);
+  call(RemovalErasure{records});
+  EXPECT_THAT(list_due_contents(retention_pass_count + 2), IsEmpty());
 }
 
 }  // namespace
