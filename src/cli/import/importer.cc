@@ -14,6 +14,7 @@
 #include "cli/import/resume_checks.h"
 #include "cli/import/source_tree.h"
 #include "common/protocol/type_bits.h"
+#include "fieldlock/limits.h"
 
 namespace fieldlock::cli {
 namespace {
@@ -43,6 +44,12 @@ std::size_t get_max_directory_task_count() { return static_cast<std::size_t>(::s
 
 bool has_several_names(const SourceEntry& entry) {
   return !S_ISDIR(entry.status.st_mode) && entry.status.st_nlink != 1;
+}
+
+bool are_within_limits(const std::vector<Xattr>& xattrs) {
+  std::size_t byte_count = 0;
+  for (const Xattr& xattr : xattrs) byte_count += xattr.name.size() + xattr.value.size();
+  return xattrs.size() <= max_xattr_count && byte_count <= max_xattr_total_bytes;
 }
 
 struct DestinationInode {
@@ -426,27 +433,32 @@ class Importer {
   /// Copies the xattrs, the owner and the mode. An entry whose ACL is unreadable stays the caller's.
   Task<> copy_attributes(SourceEntry& entry, const DestinationInode& destination) {
     if (entry.work == RemainingWork::none || !entry.xattrs) co_return;
-    const bool has_xattrs = co_await copy_xattrs(entry, destination);
-    if (entry.is_interrupted ||
+    const Status xattr_status = co_await copy_xattrs(entry, destination);
+    // The final mode may forbid a resumed import to add the xattrs for which the disks had no space.
+    const bool is_disk_full = xattr_status == Status::no_space && are_within_limits(*entry.xattrs);
+    if (entry.is_interrupted || is_disk_full ||
         (entry.work < RemainingWork::xattrs && !co_await copy_ownership(entry, destination)))
       co_return;
-    entry.work = has_xattrs ? RemainingWork::none : RemainingWork::xattrs;
+    entry.work = xattr_status == Status::ok ? RemainingWork::none : RemainingWork::xattrs;
   }
 
-  Task<bool> copy_xattrs(SourceEntry& entry, const DestinationInode& destination) {
+  /// Status::no_space precedes other errors in the result.
+  Task<Status> copy_xattrs(SourceEntry& entry, const DestinationInode& destination) {
     // The final mode may forbid even the attempt to set an existing xattr.
     Result<ListXattrReply> existing;
     if (destination.existing && !entry.xattrs->empty())
       existing = co_await walker_.call(ListXattr{destination.inode});
-    if (!check_result(entry, existing)) co_return false;
-    bool has_xattrs = true;
+    if (!check_result(entry, existing)) co_return existing.error().status;
+    Status status = Status::ok;
     for (const Xattr& xattr : *entry.xattrs) {
       if (std::ranges::count(existing->names, xattr.name) != 0) continue;
       const Result<EmptyReply> reply =
           co_await walker_.call(SetXattr{destination.inode, xattr.name, xattr.value, XattrCondition::create});
-      if (!reply && reply.error().status != Status::exists) has_xattrs = check_result(entry, reply);
+      if (reply || reply.error().status == Status::exists) continue;
+      check_result(entry, reply);
+      if (status != Status::no_space) status = reply.error().status;
     }
-    co_return has_xattrs;
+    co_return status;
   }
 
   Task<bool> copy_ownership(SourceEntry& entry, const DestinationInode& destination) {
