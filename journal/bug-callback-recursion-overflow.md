@@ -12,9 +12,13 @@ Posting the call instead of its callback was rejected: a later unlock could over
 
 **Cost.** One iteration of the I/O thread for every 16 chained cache hits, and one for each `~Client`.
 
-## Open: `exit_from_thread_crashes`
+## `exit_from_thread_crashes`
 
-A thread other than the main one calls `exit` while four threads use a static `Client`: 100 of 100 runs end with SIGSEGV. The library detects an exit through
-a thread-local object of the main thread, so `~Client` frees the session under its callers. An `atexit` handler runs too late, because the static
-object's destructor is registered after the session is opened. Never freeing a `Client` in static storage would leak a thread for each one that a program replaces.
-Neither was tried.
+A thread other than the main one called `exit` while four threads used a static `Client`: 100 of 100 runs ended with SIGSEGV. The library detected an exit only through
+a thread-local object of the main thread, so `~Client` freed the session under its callers.
+
+**Fix.** `~Client` walks its stack and looks for the frame of `exit`. The thread-local object stays, because a walk ends at a frame without unwind tables.
+The cost is one stack walk for each `~Client`.
+
+**Rejected.** An `atexit` handler runs too late, because the static object's destructor is registered after the session is opened. Never freeing a `Client` in
+static storage would leak a thread for each one that a program resets.

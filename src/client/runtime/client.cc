@@ -114,8 +114,12 @@ Client::~Client() {
   if (!session_) return;
   // The child of a fork must leave the parent's connection and locks alone. At exit, other threads may still
   // call a static Client.
-  if (session_->is_inherited() || is_process_exiting()) retain_until_process_ends(session_);
-  if (session_->is_inherited()) return;
+  if (session_->is_inherited()) {
+    retain_until_process_ends(session_);
+    return;
+  }
+  detect_process_exit();
+  if (is_process_exiting()) retain_until_process_ends(session_);
   if (client::IoThread::get_current() != nullptr) {
     // A callback must not block, so the session outlives the Client until it is closed.
     session_->shut_down([session = session_] {});

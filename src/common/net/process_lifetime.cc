@@ -3,9 +3,12 @@
 #include <openssl/crypto.h>
 #include <pthread.h>
 #include <unistd.h>
+#include <unwind.h>
 
 #include <atomic>
+#include <bit>
 #include <chrono>
+#include <cstdlib>
 #include <thread>
 
 namespace fieldlock {
@@ -26,6 +29,12 @@ std::atomic<bool> is_exiting = false;
 struct ExitDetector {  // NOLINT(cppcoreguidelines-special-member-functions)
   ~ExitDetector() { is_exiting = true; }
 };
+
+_Unwind_Reason_Code check_stack_frame(_Unwind_Context* frame, void* /*argument*/) {
+  if (_Unwind_GetRegionStart(frame) != std::bit_cast<_Unwind_Ptr>(&::exit)) return _URC_NO_REASON;
+  is_exiting = true;
+  return _URC_END_OF_STACK;
+}
 
 void prepare_fork() {
   ++pending_fork_count;
@@ -53,6 +62,11 @@ void resume_child() {
 }  // namespace
 
 std::uint32_t get_fork_generation() { return fork_generation.load(std::memory_order_relaxed); }
+
+// An atexit handler cannot tell: it would run after the destructors of static objects that were built later.
+void detect_process_exit() {
+  if (!is_exiting) _Unwind_Backtrace(check_stack_frame, nullptr);
+}
 
 bool is_process_exiting() { return is_exiting; }
 

@@ -9,7 +9,10 @@ namespace fieldlock {
 /// Returns a number that changes in the child of each fork.
 [[nodiscard]] std::uint32_t get_fork_generation();
 
-/// Returns whether the main thread is in exit(), which destroys static objects while other threads run.
+/// Notes the exit of the process if the calling thread is in exit(). That of the main thread is always noted.
+void detect_process_exit();
+
+/// Returns whether a thread is known to be in exit(), which destroys static objects while other threads run.
 [[nodiscard]] bool is_process_exiting();
 
 /// Delays fork() while it exists. It covers the OpenSSL calls that take process-wide locks, which would stay
