@@ -1,20 +1,11 @@
 # Bug: A live holder loses its file lock on a slow link
 
-State: open. Seen on commit 05c7f69. The scripts are in `tests/reproductions/`. A cause that was only read in the code is
-a suspicion, and its line numbers are those of that commit.
+State: fixed. Script: `own_writes_starve_lock_renewal`. Found by an independent test of the client libraries, by a model that wrote none of the code.
 
-## `own_writes_starve_lock_renewal`
-
-A live, connected session loses its file lock, because its own writes delay the renewals on a slow link.
-
-- Trigger: over 2 s of the session's own data are queued on its link: here 150 threads with xattrs of 64 KiB, at 2 MB/s. No fault.
-- Observed: all of the holder's writes succeed, and yet:
-  ```
-  the holder's writes: {'ok': 335}
-  not ok: the waiter got the lock after 10.3 s
-  ```
-- Repeated: 3 of 3. Control (20 threads): PASS.
-- Cause (a guess from reading): a renewal queues behind the calls in the same connection, and each attempt has a fixed timeout of 2 s
-  (src/client/lock_lease.cc:9). The server drops an attempt whose timeout passed in transit (`subtract_transit_delay`), so none renews the lease.
-  The library does not bound its unsent bytes (src/client/runtime/cluster_runtime.cc, `max_output_bytes`). The mount has a session of its own for locks.
-- Found by an independent test of the client libraries, by a model that wrote none of the code.
+- **Symptom.** 150 threads wrote xattrs of 64 KiB over a link of 2 MB/s. All writes succeeded, and another session got the holder's lock after 10.3 s.
+- **Cause.** A renewal queued behind the session's other calls, and its timeout of 2 s passed in transit, at each attempt.
+- **Fix.** While a session has file locks, it sends other calls only if less than 256 KiB is unconfirmed. The answer to a `RenewLease` confirms all earlier bytes,
+  because the server reads a connection in order.
+- **Rejected.** Counting the bytes of unanswered calls: a few writes that wait for a lock would then block all others. A second connection needs a second server selection.
+- **Tests.** `SendWindowTest`. The script asserts a real time, and is run by hand.
+- **Cost.** A session with file locks sends at most 256 KiB in each round trip. Below about 128 KiB/s, a renewal can still time out.

@@ -13,6 +13,10 @@ constexpr Duration lease_retention = 31s;
 constexpr Duration max_request_epoch_age = 2min;
 /// Well below max_client_frame_bytes, even with the largest call on top.
 constexpr std::size_t frame_flush_bytes = std::size_t{256} * 1024;
+/// A link of 128 KiB/s carries this within the timeout of a file lock's renewal.
+constexpr std::size_t send_window_bytes = std::size_t{256} * 1024;
+/// File locks are renewed at shorter intervals than this or the lease, whichever is longer.
+constexpr Duration min_window_duration = 10s;
 /// With fewer calls in flight, a delayed frame would seldom gain another message.
 constexpr std::size_t min_batched_call_count = 4;
 constexpr Duration max_frame_interval = 4ms;
@@ -29,7 +33,9 @@ constexpr int max_renewal_timeout_factor = 4;
 template <class Message>
 void Channel::queue_message(const Message& message) {
   if (frame_.empty()) context_.get_transport().request_flush();
+  const std::size_t earlier_bytes = frame_.size();
   append_message(frame_, message);
+  unconfirmed_bytes_ += frame_.size() - earlier_bytes;
   if (frame_.size() >= frame_flush_bytes) send_frame();
 }
 
@@ -50,8 +56,17 @@ bool Channel::ensure_recent_epoch() {
   return false;
 }
 
+bool Channel::ensure_send_window() {
+  if (unconfirmed_bytes_ < send_window_bytes || context_.get_time() >= window_end_time_) return true;
+  is_awaiting_window_ = true;
+  if (!unanswered_renewal_time_) renew_lease();
+  return false;
+}
+
 void Channel::send(const Call& call) {
   const TimePoint now = context_.get_time();
+  if (std::holds_alternative<FileLockCall>(call.body))
+    window_end_time_ = now + std::max(min_window_duration, lease_duration_);
   // The renewal goes first, because a grant that arrives before the lease is ignored.
   const bool needs_lease = std::holds_alternative<ReadCall>(call.body) && !cache_.is_lease_valid(now);
   const bool is_nearly_due = now - last_renewal_time_ >= get_renewal_interval() * 3 / 4;
@@ -152,6 +167,7 @@ void Channel::dispatch(ServerMessage& message) {
           },
           [&](LeaseUpdate& update) {
             update_lease(update);
+            if (std::exchange(is_awaiting_window_, false)) observer_.handle_open();
             if (std::exchange(is_awaiting_epoch_, false)) observer_.handle_open();
           },
           [&](Revoke& revoke) {
@@ -194,6 +210,7 @@ void Channel::update_lease(const LeaseUpdate& update) {
     frame_interval_ = std::min({round_trip / 2, last_round_trip_ / 2, max_frame_interval});
     last_round_trip_ = round_trip;
     unanswered_renewal_time_.reset();
+    unconfirmed_bytes_ -= bytes_before_renewal_;
     silent_server_count_ = 0;
   }
   // A lease that is shorter than usual is renewed sooner.
@@ -222,6 +239,7 @@ void Channel::forget_server() {
   cache_.reset();
   server_.reset();
   unanswered_call_count_ = 0;
+  unconfirmed_bytes_ = 0;
   unanswered_renewal_time_.reset();
   isolation_time_.reset();
   timer_.cancel();
@@ -232,6 +250,7 @@ void Channel::renew_lease() {
   last_renewal_time_ = context_.get_time();
   unanswered_renewal_time_ = last_renewal_time_;
   queue_message(RenewLease{last_renewal_time_});
+  bytes_before_renewal_ = unconfirmed_bytes_;
   set_timer(last_renewal_time_ + get_silence_timeout());
 }
 

@@ -45,6 +45,9 @@ class Channel {
   /// Returns whether the request epoch is recent. If not, it asks the server, which must be selected, and
   /// calls handle_open after the answer.
   [[nodiscard]] bool ensure_recent_epoch();
+  /// Returns whether few enough bytes are on their way that a renewal of file locks would not wait long
+  /// behind them. If not, it asks the server for a confirmation, and calls handle_open after the answer.
+  [[nodiscard]] bool ensure_send_window();
   /// Needs a server.
   void send(const Call& call);
   /// Records that the server has started a chained mutation.
@@ -99,7 +102,12 @@ class Channel {
   std::uint32_t request_epoch_ = 0;
   TimePoint request_epoch_time_;
   bool is_awaiting_epoch_ = false;
-  unsigned silent_server_count_ = 0;  ///< Failovers for silence since a renewal was last answered.
+  bool is_awaiting_window_ = false;
+  TimePoint window_end_time_ = TimePoint::min();  ///< Until when the session may have file locks.
+  /// Queued or sent since the latest renewal that was answered. The server reads messages in order.
+  std::size_t unconfirmed_bytes_ = 0;
+  std::size_t bytes_before_renewal_ = 0;  ///< The part of those that precedes the unanswered renewal.
+  unsigned silent_server_count_ = 0;      ///< Failovers for silence since a renewal was last answered.
   Duration lease_duration_{};
   TimePoint last_call_time_;
   TimePoint last_receive_time_;
