@@ -1,6 +1,6 @@
 # Bug: A name that always exists is omitted, or gives `ESTALE`
 
-State: fixed for `ls_omits_replaced_symlink`, open for the other script. Seen on commit 05c7f69. The scripts are in `tests/reproductions/`. A cause that was only read in the code is
+State: fixed. Seen on commit 05c7f69. The scripts are in `tests/reproductions/`. A cause that was only read in the code is
 a suspicion, and its line numbers are those of that commit.
 
 ## `ls_omits_replaced_symlink`
@@ -32,8 +32,8 @@ Python's flock and lockf raise ESTALE for a path that always exists, if another 
 - Repeated: 5 of 5. Control (rename to another name): PASS.
 - Cause (read): bindings/python/fieldlock/_client.py:291 resolves the path once, locks by inode number, and passes ESTALE on.
   A waiter whose file the holder unlinks (the usual lock file) also gets ESTALE (seen once, in a probe); Linux grants that lock.
-- Same mistake (read, not run): `fieldlock_list` (src/client/c_api/operations.cc), `fieldlock list` (src/cli/operation_commands.cc:43), and the
-  operands of `ls`, `du`, `chmod -R` and `chown -R`: a stat by path, then calls by handle, and no second resolution.
+- Fix: after `ESTALE`, the block resolves the path again, within its timeout. `chmod -R` and `chown -R` address an operand that is no directory by its path. The script is the test.
+- Not changed: `fieldlock_list`, `fieldlock list`, `ls` and `du` give `ESTALE` if their directory, which must then be empty, is replaced between two calls.
 - Found by an independent test of the client libraries, by a model that wrote none of the code.
 
 ## Found in the first fix

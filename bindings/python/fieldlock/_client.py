@@ -5,6 +5,7 @@ import copy
 import errno
 import math
 import os
+import time
 from collections.abc import Callable, Iterable, Iterator
 from stat import S_IFIFO
 from typing import TypeVar
@@ -53,6 +54,7 @@ class Client:
         self._gid = os.getegid() if gid is None else gid
         self._supplementary_gids = list(supplementary_gids)
         self._options = self._make_options(timeout)
+        self._timeout = timeout
         self._session = _native.Session(config_path, max_cached_grant_count)
 
     def __enter__(self) -> "Client":
@@ -69,6 +71,7 @@ class Client:
         """Return a view of the same session whose calls have `timeout` seconds."""
         view = copy.copy(self)
         view._options = self._make_options(timeout)
+        view._timeout = timeout
         return view
 
     def create(self, path: Location, mode: int = 0o644) -> int:
@@ -288,10 +291,12 @@ class Client:
     def _hold_file_lock(
         self, path: Location, start: int, length: int, *, is_flock: bool, shared: bool, blocking: bool
     ) -> Iterator[Callable[[], float]]:
-        lock = _native.FileLock(self.stat(path, groups=Groups.NONE).st_ino, start, length, is_flock)
+        deadline = time.monotonic() + self._timeout
+        inode = self.stat(path, groups=Groups.NONE).st_ino
+        lock = _native.FileLock(inode, start, length, is_flock)
 
-        def set_mode(mode: _native.FileLockMode) -> None:
-            failure = self._session.set_file_lock(lock, mode, blocking, self._options)
+        def set_mode(mode: _native.FileLockMode, options: _native.CallOptions) -> None:
+            failure = self._session.set_file_lock(lock, mode, blocking, options)
             if failure is not None and failure.status == "EBUSY":
                 raise BlockingIOError(errno.EAGAIN, f"{failure.message}: {path!r}")
             if failure is not None:
@@ -303,8 +308,25 @@ class Client:
                 raise make_error(reply, path)
             return reply
 
-        with self._release_at_exit(lambda: set_mode(_native.FileLockMode.unlocked)):
-            set_mode(_native.FileLockMode.shared if shared else _native.FileLockMode.exclusive)
+        with self._release_at_exit(lambda: set_mode(_native.FileLockMode.unlocked, self._options)):
+            view = self
+            while True:
+                try:
+                    set_mode(_native.FileLockMode.shared if shared else _native.FileLockMode.exclusive, view._options)
+                    break
+                except OSError as error:
+                    if error.errno != errno.ESTALE:
+                        raise
+                    stale_error = error
+                # The inode was removed, so nothing is locked. The path may name another one by now.
+                remaining_seconds = deadline - time.monotonic()
+                if remaining_seconds <= 0:
+                    raise BlockingIOError(errno.EAGAIN, f"the file was replaced until the timeout: {path!r}")
+                view = self.with_timeout(remaining_seconds)
+                stale_inode, inode = inode, view.stat(path, groups=Groups.NONE).st_ino
+                if inode == stale_inode:
+                    raise stale_error
+                lock = _native.FileLock(inode, start, length, is_flock)
             yield confirm_lock
 
     @contextlib.contextmanager
