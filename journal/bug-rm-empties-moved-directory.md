@@ -17,5 +17,5 @@ By an independent test of that fix, by a model that wrote none of the code. Each
 `recursive_chmod_skips_renamed_entry`: `chmod -R` silently skipped a directory that was renamed within its parent. It now asks for the listed inode's parent, goes on if that is unchanged, and otherwise reports the entry.
 
 A second test found two more cases. `recursive_chmod_skips_rotated_directory` is fixed: the same check now runs when the name has another inode, and both inodes are changed.
-`recursive_chmod_misjudges_hard_links` is **open**: an inode reports only the directory of its oldest link, so the command cannot tell a removed later link from a renamed one. It
-reports the entry and exits with 1, rather than change a file that may have left the operand. Listing the directory again would decide it.
+`recursive_chmod_misjudges_hard_links` is fixed too: an inode reports only the directory of its oldest link, so the command could not tell a removed later link from a renamed one.
+A lower link count now means a removal, and the second listing (bug-recursive-chmod-skips-unlisted-rename.md) shows a rename.

@@ -1,6 +1,7 @@
 #include "cli/tree_mutations.h"
 
 #include <map>
+#include <set>
 
 namespace fieldlock::cli {
 namespace {
@@ -90,46 +91,118 @@ Task<Result<TreeEntry>> find_removable_operand(TreeWalker& walker, std::string p
 bool changes_directory_first(const Chmod& request) { return (request.mode & 0500U) == 0500U; }
 bool changes_directory_first(const Chown& /*request*/) { return false; }
 
-template <class Request>
-Task<> change_entry(TreeWalker& walker, Request request, TreeEntry entry);
-
-/// Looks the name up again, like TreeWalker::refresh_entry. But a listed inode that was renamed must not
-/// silently keep its old mode or owner.
-template <class Request>
-Task<> change_child(TreeWalker& walker, Request request, TreeEntry entry) {
-  const Result<StatReply> named = co_await walker.call(Stat{entry.location, Groups::none, /*follow=*/false});
-  if (!named && named.error().status != Status::not_found)
-    co_return walker.report_entry_error(entry, named.error());
-  if (!named || named->attributes.inode != entry.attributes.inode) {
-    const Result<StatReply> listed =
-        co_await walker.call(Stat{entry.attributes.inode, Groups::link, /*follow=*/false});
-    if (!listed) {
-      walker.report_entry_error(entry, listed.error());
-    } else if (listed->attributes.link->parent == entry.location.base) {
-      co_await change_entry(walker, request, entry);
-    } else {
-      walker.report_error(entry.build_path(), {.status = Status::not_found,
-                                               .message = "it lost this name meanwhile, and is unchanged"});
-    }
-  }
-  if (!named) co_return;
-  entry.attributes = named->attributes;
-  co_await change_entry(walker, request, std::move(entry));
+bool needs_change(const Chmod& request, const Attributes& attributes) {
+  return attributes.type != FileType::symlink && attributes.ownership->mode != request.mode;
 }
 
-/// Addresses `entry` by handle, so that a name replaced by a symlink after the listing is not followed.
+bool needs_change(const Chown& request, const Attributes& attributes) {
+  const OwnershipGroup& ownership = *attributes.ownership;
+  return request.uid.value_or(ownership.uid) != ownership.uid ||
+         request.gid.value_or(ownership.gid) != ownership.gid;
+}
+
 template <class Request>
-Task<> change_entry(TreeWalker& walker, Request request, TreeEntry entry) {
-  if (std::same_as<Request, Chmod> && entry.attributes.type == FileType::symlink) co_return;
-  request.location = entry.attributes.inode;
-  if (changes_directory_first(request)) walker.record_result(entry, co_await walker.call(request));
-  if (entry.is_directory()) {
-    const Result<void> listed = co_await walker.visit_children(entry, Groups::none, [&](TreeEntry child) {
-      return change_child(walker, request, std::move(child));
-    });
-    if (!listed) walker.report_entry_error(entry, listed.error());
+Task<bool> change_entry(TreeWalker& walker, Request request, TreeEntry entry);
+
+/// Changes the entries of one directory. A listing misses a name that moves behind its cursor, so a second
+/// listing looks for entries that are still unchanged.
+template <class Request>
+class DirectoryChange {
+ public:
+  DirectoryChange(TreeWalker& walker, const Request& request) : walker_(walker), request_(request) {}
+
+  Task<> change_children(const TreeEntry& directory) {
+    const auto visit_child = [this](TreeEntry child) { return change_child(std::move(child)); };
+    Result<void> listed = co_await walker_.visit_children(directory, Groups::link, visit_child);
+    if (!listed && listed.error().status == Status::access_denied) {
+      // Names alone need no search permission, and each then gets its own error.
+      listed = co_await walker_.visit_children(directory, Groups::none, visit_child);
+    } else if (listed) {
+      listed = co_await walker_.visit_children(
+          directory, Groups::link | Groups::ownership,
+          [this](TreeEntry child) { return change_missed_child(std::move(child)); });
+    }
+    if (!listed) walker_.report_entry_error(directory, listed.error());
+    for (const auto& [inode, entry] : lost_entries_) {
+      walker_.report_error(entry.build_path(), {.status = Status::not_found,
+                                                .message = "it lost this name meanwhile, and is unchanged"});
+    }
   }
-  if (!changes_directory_first(request)) walker.record_result(entry, co_await walker.call(request));
+
+ private:
+  Task<> change_missed_child(TreeEntry entry) {
+    const Attributes& attributes = entry.attributes;
+    lost_entries_.erase(attributes.inode);
+    if (!finished_inodes_.contains(attributes.inode) &&
+        (entry.is_directory() || needs_change(request_, attributes)))
+      co_await change_child(std::move(entry));
+  }
+
+  /// Looks the name up again, like TreeWalker::refresh_entry. But a listed inode that was renamed must not
+  /// silently keep its old mode or owner.
+  Task<> change_child(TreeEntry entry) {
+    const Result<StatReply> named =
+        co_await walker_.call(Stat{entry.location, Groups::none, /*follow=*/false});
+    if (!named && named.error().status != Status::not_found) co_return report_failure(entry, named.error());
+    if (!named || named->attributes.inode != entry.attributes.inode) co_await change_renamed_child(entry);
+    if (!named) co_return;
+    entry.attributes = named->attributes;
+    co_await change_inode(std::move(entry));
+  }
+
+  Task<> change_renamed_child(const TreeEntry& entry) {
+    const Result<StatReply> listed =
+        co_await walker_.call(Stat{entry.attributes.inode, Groups::link, /*follow=*/false});
+    if (!listed) co_return report_failure(entry, listed.error());
+    const LinkGroup& link = *listed->attributes.link;
+    if (link.parent == entry.location.base) {
+      co_await change_inode(entry);
+    } else if (!entry.attributes.link || link.link_count >= entry.attributes.link->link_count) {
+      // `parent` is that of the oldest link, so the second listing may still show this one.
+      lost_entries_.emplace(entry.attributes.inode, entry);
+    }
+  }
+
+  Task<> change_inode(TreeEntry entry) {
+    const InodeId inode = entry.attributes.inode;
+    if (entry.is_directory() && !finished_inodes_.insert(inode).second) co_return;
+    if (!co_await change_entry(walker_, request_, std::move(entry))) finished_inodes_.insert(inode);
+  }
+
+  void report_failure(const TreeEntry& entry, const Error& error) {
+    finished_inodes_.insert(entry.attributes.inode);
+    walker_.report_entry_error(entry, error);
+  }
+
+  TreeWalker& walker_;
+  const Request& request_;
+  /// Subdirectories, and files whose change failed. The attributes of any other file show that it is done.
+  std::set<InodeId> finished_inodes_;
+  std::map<InodeId, TreeEntry> lost_entries_;
+};
+
+template <class Request>
+Task<bool> change_attributes(TreeWalker& walker, const Request& request, const TreeEntry& entry) {
+  const Result<typename Request::Reply> result = co_await walker.call(request);
+  walker.record_result(entry, result);
+  co_return result.has_value();
+}
+
+/// Returns whether `entry` itself needs no further attempt. It is addressed by handle, so that a name
+/// replaced by a symlink after the listing is not followed.
+template <class Request>
+Task<bool> change_entry(TreeWalker& walker, Request request, TreeEntry entry) {
+  if (std::same_as<Request, Chmod> && entry.attributes.type == FileType::symlink) co_return true;
+  // An operand's path is resolved again if its file is replaced meanwhile.
+  if (entry.depth > 0 || entry.is_directory()) request.location = entry.attributes.inode;
+  bool is_changed = false;
+  if (changes_directory_first(request)) is_changed = co_await change_attributes(walker, request, entry);
+  if (entry.is_directory()) {
+    DirectoryChange<Request> change{walker, request};
+    co_await change.change_children(entry);
+  }
+  if (!changes_directory_first(request)) is_changed = co_await change_attributes(walker, request, entry);
+  co_return is_changed;
 }
 
 template <class Request>
