@@ -10,9 +10,10 @@
 
 The fixes cost nothing.
 
-## Open: `command_output_deviations`
+## `command_output_deviations`
 
-Four independent deviations of `batch` and the commands from their manual, as seen on commit 05c7f69. The fourth is fixed.
+Four independent deviations of `batch` and the commands from their manual, as seen on commit 05c7f69. All are fixed, and the script is the test, with `BatchRequest.KeepsEveryDigitOfTheId` and
+`TreeCommands.ReportsPrintAnErrorAsAJsonLine`. An `id` with a fraction or a container is copied from the parser's tokens. A listing with groups reads each device's inode once more.
 
 1. The manual ("`--json` prints one object per result, errors included"): `ls --json /absent` and `du --json /absent` print nothing on standard
    output. `TreeWalker::report_error` (src/cli/tree_walker.cc) writes only text, and these two commands print no summary.

@@ -179,7 +179,8 @@ struct Xattr {
 
 struct DirectoryEntry {
   std::string name;
-  Attributes attributes;  ///< Always has the inode and the type.
+  Attributes attributes;                                      ///< Always has the inode and the type.
+  std::optional<std::uint64_t> device_number = std::nullopt;  ///< Of a device, if the listing has any group.
 };
 
 /// Totals of a subtree, its top directory excluded.

@@ -26,7 +26,8 @@ std::string explain_status(Status status) {
   }
 }
 
-std::vector<std::pair<std::string_view, std::string>> list_fields(const Attributes& attributes) {
+std::vector<std::pair<std::string_view, std::string>> list_fields(
+    const Attributes& attributes, std::optional<std::uint64_t> device_number) {
   std::vector<std::pair<std::string_view, std::string>> fields;
   const auto add = [&](std::string_view name, const auto& value) {
     fields.emplace_back(name, fmt::to_string(value));
@@ -36,6 +37,7 @@ std::vector<std::pair<std::string_view, std::string>> list_fields(const Attribut
   };
   add("inode", std::to_underlying(attributes.inode));
   add("type", get_enum_name(attributes.type));
+  if (device_number && is_device(attributes.type)) add("device_number", *device_number);
   if (const auto& group = attributes.ownership) {
     add("uid", group->uid);
     add("gid", group->gid);
@@ -61,9 +63,10 @@ std::vector<std::pair<std::string_view, std::string>> list_fields(const Attribut
   return fields;
 }
 
-std::string format_attributes(const Attributes& attributes) {
+std::string format_attributes(const StatReply& reply) {
   std::string text;
-  for (const auto& [name, value] : list_fields(attributes)) text += fmt::format("{}: {}\n", name, value);
+  for (const auto& [name, value] : list_fields(reply.attributes, reply.device_number))
+    text += fmt::format("{}: {}\n", name, value);
   return text;
 }
 
@@ -71,7 +74,7 @@ std::string format_listing(const ListReply& reply) {
   std::string text;
   for (const DirectoryEntry& entry : reply.entries) {
     text += escape_for_terminal(entry.name);
-    for (const auto& [name, value] : list_fields(entry.attributes))
+    for (const auto& [name, value] : list_fields(entry.attributes, entry.device_number))
       text += fmt::format("\t{}={}", name, value);
     text += '\n';
   }
@@ -146,7 +149,7 @@ std::string format_reply(const AnyReply& reply) {
           [](const EmptyReply&) { return std::string{}; },
           [](const AccessReply&) { return std::string{}; },
           [](const InodeReply& value) { return fmt::format("inode: {}\n", std::to_underlying(value.inode)); },
-          [](const StatReply& value) { return format_attributes(value.attributes); },
+          [](const StatReply& value) { return format_attributes(value); },
           [](const TotalsReply& value) { return format_totals(value.totals); },
           [](const GetXattrReply& value) { return escape_for_terminal(value.value) + '\n'; },
           [](const ListXattrReply& value) { return format_names(value.names); },

@@ -5,23 +5,9 @@
 #include "cli/terminal_text.h"
 #include "cli/tree_row_printer.h"
 #include "cli/tree_walker.h"
-#include "common/json/json_writer.h"
-#include "common/json/members.h"
 
 namespace fieldlock::cli {
 namespace {
-
-std::string format_json_row(const std::string& path, const AnyReply& reply,
-                            const std::optional<std::string>& target = std::nullopt) {
-  std::string line;
-  JsonWriter writer{line};
-  writer.begin_object();
-  writer.write("path", path);
-  write_result_members(writer, reply, /*is_read=*/false, LineFormat::batch);
-  writer.write("target", target);
-  writer.end_line();
-  return line;
-}
 
 struct LsReport {
   const LsArguments& arguments;
@@ -106,6 +92,7 @@ struct DuReport {
 
 template <class Report>
 Task<> report_operands(Report& report, Groups groups) {
+  report.walker.enable_error_rows();
   for (const std::string& path : report.arguments.paths) {
     Result<TreeEntry> entry = co_await report.walker.find_operand(path, groups, /*follow=*/false);
     if (entry) {

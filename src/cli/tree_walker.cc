@@ -7,6 +7,7 @@
 
 #include "cli/terminal_text.h"
 #include "common/json/json_writer.h"
+#include "common/json/members.h"
 
 namespace fieldlock::cli {
 namespace {
@@ -15,6 +16,18 @@ namespace {
 constexpr std::size_t max_active_task_count = 256;
 
 }  // namespace
+
+std::string format_json_row(std::string_view path, const Result<AnyReply>& result,
+                            const std::optional<std::string>& target) {
+  std::string line;
+  JsonWriter writer{line};
+  writer.begin_object();
+  writer.write("path", path);
+  write_result_members(writer, result, /*is_read=*/false, LineFormat::batch);
+  writer.write("target", target);
+  writer.end_line();
+  return line;
+}
 
 std::string TreeEntry::build_path() const {
   std::vector<std::string_view> components;
@@ -125,6 +138,7 @@ void TreeWalker::report_error(std::string_view path, const Error& error) {
   if (failure_count_++ == 0) first_failure_ = error.status;
   progress_.clear_line();
   print_call_error(command_name_, path, error, options_.credentials);
+  if (prints_error_rows_) print_output(format_json_row(path, std::unexpected(error)));
 }
 
 void TreeWalker::print_output(std::string_view text) {

@@ -14,6 +14,9 @@
 
 namespace fieldlock::cli {
 
+[[nodiscard]] std::string format_json_row(std::string_view path, const Result<AnyReply>& result,
+                                          const std::optional<std::string>& target = std::nullopt);
+
 struct TreeEntry {
   Location
       location;  ///< Below an operand, the parent's handle and a name, so that no symlink is ever followed.
@@ -103,6 +106,8 @@ class TreeWalker {
   void report_entry_error(const TreeEntry& entry, const Error& error);
   void report_error(std::string_view path, const Error& error);
   void print_output(std::string_view text);
+  /// With --json, each later error is also a line of standard output. For commands without a summary.
+  void enable_error_rows() { prints_error_rows_ = is_json_; }
 
   /// Prints the counts on standard error, and with --json on standard output.
   void print_summary();
@@ -117,6 +122,7 @@ class TreeWalker {
 
   std::string command_name_;
   bool is_json_;
+  bool prints_error_rows_ = false;
   CallOptions options_;
   CompletionQueue completions_;
   Client client_;

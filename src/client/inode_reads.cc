@@ -1,12 +1,12 @@
 #include "client/inode_reads.h"
 
 #include <algorithm>
-#include <charconv>
 
 #include "client/errors.h"
 #include "common/base/check.h"
 #include "common/base/overloaded.h"
 #include "common/protocol/permissions.h"
+#include "common/protocol/type_bits.h"
 #include "common/protocol/validation.h"
 #include "common/protocol/xattr_selection.h"
 
@@ -111,10 +111,7 @@ Result<StatReply> make_stat_reply(const PathWalk& walk, Groups groups, bool is_c
   reply->is_cached = is_cached;
   reply->attributes.inode = walk.get_inode();
   reply->attributes.type = walk.get_type();
-  if (is_device(walk.get_type())) {
-    const std::string_view digits = walk.get_link_target();
-    std::from_chars(digits.data(), digits.data() + digits.size(), reply->device_number);
-  }
+  if (is_device(walk.get_type())) reply->device_number = decode_device_number(walk.get_link_target());
   if (walk.get_value() != nullptr) reply->attributes.copy_groups(walk.get_value()->attributes, groups);
   return reply;
 }

@@ -24,6 +24,7 @@ class StatResult:
     st_uid: int
     st_gid: int
     st_nlink: int
+    st_rdev: int
     st_size: int
     st_atime_ns: int
     st_mtime_ns: int

@@ -156,9 +156,19 @@ std::int64_t get_ctime_ns(const Attributes& stat) {
   return stat.get_ctime_ns();
 }
 
+struct StatResult : Attributes {
+  std::optional<std::uint64_t> device_number;
+};
+
+std::uint64_t get_device_number(const StatResult& stat) {
+  if (!is_device(stat.type)) return 0;
+  if (!stat.device_number) throw py::attribute_error{"st_rdev needs a listing with at least one group"};
+  return *stat.device_number;
+}
+
 void define_stat_result(py::module_& module) {
-  using Self = const Attributes&;
-  py::class_<Attributes>{module, "StatResult", "The field groups of an inode that a call requested."}
+  using Self = const StatResult&;
+  py::class_<StatResult>{module, "StatResult", "The field groups of an inode that a call requested."}
       .def("is_file", [](Self stat) { return stat.type == FileType::file; })
       .def("is_dir", [](Self stat) { return stat.type == FileType::directory; })
       .def("is_symlink", [](Self stat) { return stat.type == FileType::symlink; })
@@ -168,10 +178,11 @@ void define_stat_result(py::module_& module) {
       .def_property_readonly("st_uid", [](Self stat) { return get_ownership(stat).uid; })
       .def_property_readonly("st_gid", [](Self stat) { return get_ownership(stat).gid; })
       .def_property_readonly("st_nlink", [](Self stat) { return get_group(stat.link, "LINK").link_count; })
+      .def_property_readonly("st_rdev", get_device_number)
       .def_property_readonly("st_size", [](Self stat) { return get_size(stat).size; })
       .def_property_readonly("st_atime_ns", [](Self stat) { return get_size(stat).atime_ns; })
       .def_property_readonly("st_mtime_ns", [](Self stat) { return get_size(stat).mtime_ns; })
-      .def_property_readonly("st_ctime_ns", get_ctime_ns)
+      .def_property_readonly("st_ctime_ns", [](Self stat) { return get_ctime_ns(stat); })
       .def_property_readonly("st_atime", [](Self stat) { return get_size(stat).atime_ns / 1e9; })
       .def_property_readonly("st_mtime", [](Self stat) { return get_size(stat).mtime_ns / 1e9; })
       .def_property_readonly("st_ctime", [](Self stat) { return get_ctime_ns(stat) / 1e9; })
@@ -192,7 +203,7 @@ py::list make_list(std::vector<Element>& elements, Convert convert) {
 
 py::object convert_page(ListReply& page) {
   const auto convert_entry = [](const DirectoryEntry& entry) {
-    return py::make_tuple(decode_name(entry.name), entry.attributes);
+    return py::make_tuple(decode_name(entry.name), StatResult{entry.attributes, entry.device_number});
   };
   return py::make_tuple(make_list(page.entries, convert_entry), page.cursor);
 }
@@ -203,7 +214,7 @@ py::object convert_result(Result<AnyReply>& result) {
       Overloaded{
           [](InodeReply& reply) { return py::int_{std::to_underlying(reply.inode)}; },
           [](LockReply& reply) { return py::int_{std::to_underlying(reply.token)}; },
-          [](StatReply& reply) { return py::cast(std::move(reply.attributes)); },
+          [](StatReply& reply) { return py::cast(StatResult{reply.attributes, reply.device_number}); },
           [](GetXattrReply& reply) { return py::bytes{reply.value}; },
           [](ListXattrReply& reply) { return make_list(reply.names, decode_name); },
           [](ReadlinkReply& reply) { return decode_name(reply.target); },

@@ -44,6 +44,7 @@ def test_special_files_are_created_and_cannot_be_locked(client, directory):
     for type_bits in (stat.S_IFIFO, stat.S_IFSOCK, stat.S_IFCHR, stat.S_IFBLK):
         inode = client.mknod(f"{directory}/{type_bits}", type_bits | 0o640, os.makedev(1, 3))
         assert client.stat(inode).st_mode == type_bits | 0o640
+        assert client.stat(inode).st_rdev == (os.makedev(1, 3) if type_bits in (stat.S_IFCHR, stat.S_IFBLK) else 0)
         with pytest.raises(OSError) as raised:
             is_lockable(client.flock(inode))
         assert raised.value.errno == errno.EINVAL

@@ -3,6 +3,7 @@
 #include "common/json/json_reader.h"
 #include "common/json/json_writer.h"
 #include "common/json/members.h"
+#include "common/json/request_id.h"
 
 namespace fieldlock {
 namespace {
@@ -54,10 +55,12 @@ std::string read_operation_name(JsonReader& reader) {
 }
 
 /// Sets `batch.id` first, so that it is available when a later key is rejected.
-void read_batch_request(const nlohmann::json& object, BatchRequest& batch) {
+void read_batch_request(std::string_view line, BatchRequest& batch) {
+  const nlohmann::json object = parse_request_object(line);
   JsonReader reader{object};
   if (const nlohmann::json* id = reader.find("id")) {
-    batch.id = id->dump(-1, ' ', /*ensure_ascii=*/true);
+    const bool may_be_rounded = id->is_number_float() || id->is_structured();
+    batch.id = may_be_rounded ? copy_request_id(line) : id->dump(-1, ' ', /*ensure_ascii=*/true);
   } else if (object.contains("id")) {
     batch.id = "null";
   }
@@ -100,7 +103,7 @@ HistoryRecord read_history_record(const nlohmann::json& object) {
 std::expected<BatchRequest, BadRequest> parse_batch_request(std::string_view line) {
   BatchRequest batch;
   try {
-    read_batch_request(parse_request_object(line), batch);
+    read_batch_request(line, batch);
     return batch;
   } catch (const JsonError& error) {
     return std::unexpected(BadRequest{.id = std::move(batch.id), .message = error.what()});

@@ -71,6 +71,7 @@ void describe_reply(Members& members, ReplyType& reply) {
     members.map_objects("entries", reply.entries, [](Members& entry_members, auto& entry) {
       entry_members.map("name", entry.name);
       describe_attributes(entry_members, entry.attributes);
+      entry_members.map_optional("device_number", entry.device_number);
     });
     members.map_optional("cursor", reply.cursor);
   } else if constexpr (std::same_as<Reply, LockReply>) {

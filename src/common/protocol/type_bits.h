@@ -4,6 +4,9 @@
 
 #include <algorithm>
 #include <array>
+#include <charconv>
+#include <memory>
+#include <string_view>
 #include <utility>
 
 #include "fieldlock/types.h"
@@ -26,6 +29,13 @@ inline constexpr std::array<mode_t, std::to_underlying(FileType::last) + 1> file
 /// A device keeps its number, in decimal, where a symlink keeps its target.
 [[nodiscard]] constexpr bool has_link_target(FileType type) {
   return type == FileType::symlink || is_device(type);
+}
+
+/// A device keeps its number as its link target.
+inline std::uint64_t decode_device_number(std::string_view link_target) {
+  std::uint64_t device_number = 0;
+  std::from_chars(std::to_address(link_target.begin()), std::to_address(link_target.end()), device_number);
+  return device_number;
 }
 
 }  // namespace fieldlock

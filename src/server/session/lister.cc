@@ -4,6 +4,7 @@
 #include <iterator>
 
 #include "common/protocol/permissions.h"
+#include "common/protocol/type_bits.h"
 
 namespace fieldlock {
 namespace {
@@ -22,6 +23,10 @@ void split_cursor(ListCursor& cursor) {
     cursor.back().end_hash = hash;
     cursor.push_back({hash, {}, end_hash});
   }
+}
+
+bool needs_device_number(const ListCall& call, const DirectoryEntry& entry) {
+  return call.groups != Groups::none && is_device(entry.attributes.type);
 }
 
 bool has_room(const ListCall& call, const ListPage& page) {
@@ -117,7 +122,7 @@ Task<> Lister::complete_attributes(const ListCall& call, std::span<DirectoryEntr
     const Attributes& attributes = entry.attributes;
     const Groups missing_groups =
         (call.groups & get_applicable_groups(attributes.type)) - attributes.get_groups();
-    if (missing_groups == Groups::none) continue;
+    if (missing_groups == Groups::none && !needs_device_number(call, entry)) continue;
     reads.emplace_back(&entry, router_.call(get_home_shard(attributes.inode),
                                             ShardRead{attributes.inode, {}, {missing_groups}}));
   }
@@ -125,6 +130,8 @@ Task<> Lister::complete_attributes(const ListCall& call, std::span<DirectoryEntr
     const ShardReadResult result = co_await pending;
     if (result.value) {
       entry->attributes.copy_groups(result.value->attributes, call.groups);
+      if (needs_device_number(call, *entry))
+        entry->device_number = decode_device_number(result.value->link_target);
       continue;
     }
     // A rename may have bound the name to another inode.
@@ -133,6 +140,8 @@ Task<> Lister::complete_attributes(const ListCall& call, std::span<DirectoryEntr
     NameRead read;
     co_await reader_.read_name(target, selection, read);
     entry->attributes = read.inode.value.attributes;
+    if (needs_device_number(call, *entry))
+      entry->device_number = decode_device_number(read.inode.value.link_target);
     if (read.inode.status != Status::ok) entry->name.clear();
   }
 }

@@ -118,6 +118,15 @@ TEST_F(TreeCommands, LsSortsByTheBytesOfWholePaths) {
   EXPECT_EQ(expect_success({"ls", "/a.x/", "/a"}), "/a.x/y\n/a/b\n/a/b-\n");
 }
 
+TEST_F(TreeCommands, ReportsPrintAnErrorAsAJsonLine) {
+  for (const char* command : {"ls", "du"}) {
+    const auto result = run_as(0, {command, "--json", "/absent"});
+    EXPECT_EQ(result.exit_code, 1) << command;
+    EXPECT_EQ(nlohmann::json::parse(result.standard_output),
+              (nlohmann::json{{"path", "/absent"}, {"status", "ENOENT"}}));
+  }
+}
+
 TEST_F(TreeCommands, FollowNoSymlink) {
   create_small_tree();
   expect_success({"chmod", "-R", "700", "/tree"});

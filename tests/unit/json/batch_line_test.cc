@@ -96,6 +96,14 @@ TEST(BatchRequest, NamesTheOffendingKeyAndKeepsTheId) {
   }
 }
 
+TEST(BatchRequest, KeepsEveryDigitOfTheId) {
+  for (const std::string id : {"170141183460469231731687303715884105729", "-0.10000000000000000001e5",
+                               R"({"z":[18446744073709551616,{},[],null],"id":{"\u00e9":true},"a":"\""})"}) {
+    const std::string line = R"({"groups": ["size"], "id": )" + id + R"(, "op": "stat", "path": "/"})";
+    EXPECT_EQ(parse_batch_request(line).value().id, id);
+  }
+}
+
 TEST(BatchRequest, RejectsARepeatedKey) {
   const auto batch = parse_batch_request(R"({"op": "unlink", "path": "/a", "path": "/b"})");
   ASSERT_FALSE(batch);
