@@ -52,5 +52,6 @@ The first pass of a read has up to 2 KiB of xattrs or 4 KiB of link target, and 
 
 ## A burst that did not reach the budget
 
-`ListingsBeyondTheBudgetOfASessionWaitAndSucceed` once read a count of 0 queued replies, under ThreadSanitizer at a load average of about 100. In 32 further runs the count was 165 or more, so the cause is unknown.
+`ListingsBeyondTheBudgetOfASessionWaitAndSucceed` sometimes read a count of 0 queued replies under ThreadSanitizer, because admission control had
+queued the listings first; see [bug-tests-fail-on-slow-hosts.md](bug-tests-fail-on-slow-hosts.md).
 aa205a5 repeated the burst until one was queued. That was reverted, because reservations that leak across bursts could then satisfy the test.

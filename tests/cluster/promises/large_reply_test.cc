@@ -42,7 +42,9 @@ TEST_F(LargeReplyTest, ALargeXattrIsCachedUntilItChanges) {
   }
 }
 
-TEST_F(LargeReplyTest, ListingsBeyondTheBudgetOfASessionWaitAndSucceed) {
+// A slow server queues these calls in admission control, and a fast one for the reply budget. The simulator's
+// test of that budget has no such choice.
+TEST_F(LargeReplyTest, ABurstOfLargeListingsSucceeds) {
   take_value(admin.call(Mkdir{"/d"}));
   call_concurrently(admin, 600, [](std::size_t index) { return Create{fmt::format("/d/{:0255}", index)}; });
   // The I/O thread starts all listings before it reads a reply, so they overlap on a host of any speed.
@@ -51,12 +53,12 @@ TEST_F(LargeReplyTest, ListingsBeyondTheBudgetOfASessionWaitAndSucceed) {
   for (auto& result : *results) futures.push_back(result.get_future());
   admin.execute_async(Create{"/trigger"}, {}, [this, results](const Result<AnyReply>& /*created*/) {
     for (auto& result : *results) {
-      admin.execute_async(List{.location = "/d", .limit = max_list_entry_count}, {},
+      // The last listing's timeout must cover the whole burst.
+      admin.execute_async(List{.location = "/d", .limit = max_list_entry_count}, {.timeout = 300s},
                           [results, &result](Result<AnyReply> page) { result.set_value(std::move(page)); });
     }
   });
   for (auto& future : futures) EXPECT_EQ(std::get<ListReply>(take_value(future.get())).entries.size(), 600U);
-  EXPECT_GT(read_counter("session.queued_replies"), 0U);
 }
 
 }  // namespace
