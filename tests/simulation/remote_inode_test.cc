@@ -152,19 +152,31 @@ TEST_F(RemoteInodeTest, BusyShardsUnlinkWithoutPreparedRowsAndDecisions) {
   EXPECT_LT(get_probe_count("txn.decided") - decision_count, file_count / 4);
 }
 
+/// Every unlink of a remote inode has a last agent.
+class LastAgentTest : public RemoteInodeTest {
+ protected:
+  LastAgentTest() {
+    options.authority.transactions.min_last_agent_transaction_count = 0;
+    options.authority.transactions.min_last_agent_loop_delay = 0us;
+  }
+};
+
+// The requests of server 2 reach server 1, but the replies are lost until the link has a detour. All unlinks
+// start at once, so dozens of them use that link.
+TEST_F(LastAgentTest, ARequestThatIsResentAfterALostReplyRemovesOneLink) {
+  network.block(1, 2);
+  start_unlinks(file_count);
+  expect_empty_directory();
+  EXPECT_GT(get_probe_count("txn.last_agent_repeated"), 0);
+}
+
 struct UnlinkCrash {
   std::string_view probe;
   bool is_power_loss = false;
   std::string_view expected_probe;  ///< Of the recovery.
 };
 
-class UnlinkCrashTest : public RemoteInodeTest, public testing::WithParamInterface<UnlinkCrash> {
- protected:
-  UnlinkCrashTest() {
-    options.authority.transactions.min_last_agent_transaction_count = 0;
-    options.authority.transactions.min_last_agent_loop_delay = 0us;
-  }
-};
+class UnlinkCrashTest : public LastAgentTest, public testing::WithParamInterface<UnlinkCrash> {};
 
 // A second execution of an unlink would not find its name.
 TEST_P(UnlinkCrashTest, EachUnlinkAppliesOnce) {

@@ -66,8 +66,8 @@ TEST(Simulation, PromisesHoldUnderFaults) {
       result, {"txn.committed_in_one_round", "txn.unstaged", "txn.ownership_unverified",
                "txn.resolved_as_committed", "txn.resolved_as_aborted", "gather.pending_transaction_skipped",
                "rename.batch_committed", "rename.batch_timed_out", "rename.declined"});
-  expect_counters(result,
-                  {"txn.committed_by_last_agent", "txn.last_agent_refused", "txn.last_agent_repeated"});
+  // Few seeds reach txn.last_agent_repeated, so LastAgentTest causes it directly.
+  expect_counters(result, {"txn.committed_by_last_agent", "txn.last_agent_refused"});
   expect_counters(result, {"session.redirected", "client.moved", "session.recalls_deferred"});
   expect_counters(result, {"rollup.predicted", "rollup.suspension_expired", "crash_at.rollup."});
   expect_counters(result, {"mesh.relaying_started", "mesh.relaying_stopped", "mesh.silent_link"});
