@@ -125,7 +125,10 @@ void configure_retention(const ClusterSandbox& sandbox, Duration retention,
   ClusterConfigs configs = take_value(
       create_cluster_configs(std::vector<std::string>(options.server_count, "127.0.0.1"),
                              {.base_port = sandbox.get_base_port(), .lease_ms = options.lease_ms}));
-  for (ServerConfig& server : configs.servers) server.content_retention_ms = retention / 1ms;
+  for (ServerConfig& server : configs.servers) {
+    server.content_retention_ms = retention / 1ms;
+    server.uses_realtime_threads = false;  // As in ControlledCluster.
+  }
   take_value(write_cluster_configs(sandbox.get_cluster_directory(), configs));
 }
 

@@ -47,6 +47,9 @@ void ControlledCluster::write_configs(bool is_relayed) {
     // Servers have several loops on a host of any size.
     configs.servers[server].session_loop_count = configs.servers[server].shard_loop_count =
         get_server_count() <= 5 ? 2 : 1;
+    // All concurrent clusters would confine their loops to the same half of the cores, where a woken loop
+    // cannot preempt a busy one.
+    configs.servers[server].uses_realtime_threads = false;
     std::vector<Address>& addresses = configs.servers[server].peer_addresses;
     for (std::uint32_t peer = 0; peer < get_server_count(); ++peer) {
       if (is_relayed && peer != server) addresses[peer] = relay_.add_route({server, peer}, addresses[peer]);

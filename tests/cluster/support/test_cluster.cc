@@ -1,6 +1,7 @@
 #include "cluster/support/test_cluster.h"
 
 #include <gtest/gtest.h>
+#include <unistd.h>
 
 #include <iostream>
 #include <stdexcept>
@@ -35,6 +36,9 @@ std::optional<Descriptor> reserve_ports(std::uint16_t base_port) {
 }  // namespace
 
 ClusterSandbox::ClusterSandbox(const Initializer& initialize) {
+  // The scheduler divides CPU time among sessions (autogroups), and each server has its own. Without this
+  // call, the clients and mounts of all concurrent tests would together get the share of one server.
+  setsid();
   const auto try_random_range = [this] {
     base_port_ = first_test_port + (read_random_seed() % port_range_count * (port_count + 1));
     port_reservation_ = reserve_ports(base_port_).value_or(Descriptor{});
