@@ -1,26 +1,68 @@
 # Bug: tests fail on a slow host
 
-Runs of `.ci/run` showed these, by models, at high load or while the host took over 40% of the CPU time. None of the original
-failures was traced, so the causes below were read in the code.
+Runs of `.ci/run` showed these, by models, at high load or while the host took over 40% of the CPU time. A cause without a trace was read in the code.
 
 ## `LargeReplyTest.ListingsBeyondTheBudgetOfASessionWaitAndSucceed`
 
-It once read 0 queued replies, where other runs read 165 or more. Two mistakes of the test can do that, and both are fixed.
+It failed now and then under ThreadSanitizer, with 0 queued replies where other runs read 165 or more.
 
-- `read_counter` took a server without an answer for one whose counters are 0, and a server with a stalled loop drops status
-  requests. This fits a count that is either large or 0. It now waits for a report from each running server, for all its callers.
-- Nothing made the listings overlap: a descheduled test thread could send each after the previous reply. A callback on the I/O thread
-  now starts them all before that thread reads a reply. It is still one burst, and each page must now have all 600 entries.
+**Wrong guesses.** `read_counter` took a server without an answer for one whose counters are 0, and nothing made the listings overlap. Both were
+real mistakes and are fixed, but the test, which had not been run under ThreadSanitizer, failed again. Pausing release servers for 15 to 30 ms at a time did not
+reproduce it either: 162 or more in 20 bursts.
 
-It passed 12 of 12 runs: 5 at a load average near 80, 3 on one core, and 4 in a cgroup with 0.15 cores. It was not run under ThreadSanitizer.
+**Cause.** The test was wrong, and the product right. Under ThreadSanitizer the 600 creates overload the servers, which opens admission windows. A listing with
+the largest limit weighs 626 calls, more than a whole window, so admission control starts the listings one at a time. If each ends soon, never
+five run at once, and none waits for the reply budget. So the failure needs a server that is slow enough for a window, and fast enough for that.
+
+**Trace.** The test printed its counters in 60 runs under ThreadSanitizer, at a load average of about 90. All 100 listings succeeded in each.
+
+| Run | `session.queued_replies` | `session.refused_calls`, after 1 s in admission control | Burst |
+|---|---|---|---|
+| The one failure | 0 | 49 | 1.9 s |
+| The next lowest | 1, 5, 24 | 75, 76, 78 | 2.7 to 2.8 s |
+| The highest of the first 40 | 390 | 0 | 4.6 s |
+
+With two such tests on one core, the burst took 24 to 29 s, so the calls' timeout of 30 s was a second assertion of the host's speed.
+
+**Fix.** `SimulatedLargeReplies.ListingsBeyondTheBudgetOfASessionWaitAndSucceed` sends the same burst through the real library and session server in the
+simulator, where servers take no CPU time. It requires that 96 listings wait, not one, and fails without the session's limit. `LargeReplyTest.ABurstOfLargeListingsSucceeds` keeps the burst on real
+processes, with a timeout of 300 s and without the counter.
+
+## Concurrent test clusters shared half of the cores
+
+A test cluster has 15 event loops, which is few enough for [real-time placement](thread-placement.md) on 32 cores. So the 17 clusters of a ctest run put 255
+real-time loops on the same 16 cores, where a woken loop waits for up to 100 ms behind a busy one, and their journals on 4. Test clusters now use normal
+priority. Those that a test starts by `cluster start` keep the default, which covers that code.
+
+The kernel divides CPU time among sessions, and each server has its own. A cluster test now starts one too, or the clients and mounts of all tests
+would share the weight of one server. Neither change was timed by itself.
+
+## Reproductions
+
+All 211 scripts of `scripts/test` ran twice: at a load average of about 100, and while they were also frozen for 0.2 to 0.9 s every few seconds.
+
+| Script | Failure | Change |
+|---|---|---|
+| `close_at_descriptor_limit_discards_writes` | The size was 0 after 2 s. At the limit the mount calls `syncfs` first, which waits for all writers of the disk | It waits for the size while the file is open. The bug never published it |
+| `resend_drops_fencing_token` | `ERROR`: the session had left its silent server before the write | That is a missed race. Sending the write earlier was tried, and hid the bug on 05c7f69 |
+| `upgrade_fails_creates_beside_low_disk` | `ERROR`: 3 creates got ENOSPC before the upgrade, as a silent server and a low one leave no quorum with space | Creates may fail only if the upgrade was refused and stopped no server |
+| `uring_write_refused_beside_stat` | `ERROR` without a message, presumably EINTR from the freeze | It repeats the wait, and prints any other error |
+| `lost_lock_drops_other_mapped_stores` | No result in 600 s. Presumably an election let the lock outlast the pause of 12 s, so the next lock waited for ever | The pause lasts until another mount gets the lock |
+| `resume_before_source_is_mounted`, `resume_fills_users_file_at_marked_name`, `rm_empties_moved_directory` | None seen. A fast command could pass the point of the fault between two polls | `pause_when` |
+| `holder_write_queues_behind_own_waiter`, `interrupted_lock_block_stays_held` | None seen. A stall of 1.2 s broke the lock | A lease of 10 s |
+
+The changed scripts still fail on 05c7f69, except those whose bugs came later: the two of `resume`, and that of io_uring.
+
+## The probe `txn.last_agent_repeated`
+
+`Simulation.PromisesHoldUnderFaults` required it, but a change of timing could make all 400 seeds miss it. `LastAgentTest` now loses the replies on one link during 1,500
+unlinks, which reaches it 58 times. Duplicating frames did not, because the mesh drops duplicates.
 
 ## `TreeCommands.WalkADeepTreeWithoutHoldingItsPaths`
 
 `ls -R` gave no first line within 120 s. The walk is a chain of 2,401 calls, which took 1.6 s at a load average of 114. No cause of a
 75 times longer walk was found; no wake-up is lost in `CompletionQueue`. The test checks memory, so it now waits for as long as the
 servers receive calls, and prints the command's errors if they stop. With `ls` alone limited to 1 ms of CPU time in 500 ms, it passed after 586 s.
-
-A suspicion that was not tested: all concurrent test clusters put real-time threads on the same cores.
 
 ## `Mount.AgreesWithTheKernel`
 
@@ -46,4 +88,4 @@ which takes 4 s; the release build keeps 12. The checker's search on such chains
 ## `Differential.AgreesWithTheKernel` under ThreadSanitizer
 
 Its seeds take 45 s in the release build and 135 s under AddressSanitizer. Under ThreadSanitizer, beside clang-tidy and with 36% of the CPU time lost to the host, they reached ctest's limit of 600 s.
-They check no duration, so that build's limit is now 1,800 s. The workload is unchanged.
+They check no duration, so their limit in that build is 1,800 s, as is that of the other tests that took over 200 s in that run. The workload is unchanged.

@@ -1,16 +1,16 @@
 """When the mount process is at its descriptor limit, close discards the writes that have returned.
 
 Steps: lower the mount's RLIMIT_NOFILE to 256. Write a new file and keep it open. Open other files until that fails with
-EMFILE. Write a second record, wait 2 s, and stat the file with the library. Close it, close the other files, and read
-it.
-Expected: writes that returned are published within 1 s, and are in the file after the close. --control opens 100 files.
+EMFILE. Write a second record, and poll the size with the library. Close the file, close the other files, and read it.
+Expected: writes that returned are published while the file is open, and are in it after the close.
+--control opens 100 files.
 """
 import os
 import resource
 import sys
 import time
 
-from harness import capture_result, check_condition, run_reproduction
+from harness import capture_result, check_condition, run_reproduction, wait_until
 
 IS_CONTROL = "--control" in sys.argv
 
@@ -28,10 +28,10 @@ def run_steps(deployment):
     print("the last open returned", readers[-1])
     result = capture_result(os.write, writer, b"second record\n")
     written_count += result if isinstance(result, int) else 0
-    time.sleep(2)
-    published_size = deployment.open_client().stat("/output").st_size
-    check_condition(published_size == written_count,
-                    f"2 s after {written_count} bytes, the cluster has {published_size}")
+    # At the limit, the mount syncs the whole file system before it publishes, which takes long beside other writers.
+    client = deployment.open_client()
+    is_published = wait_until(lambda: client.stat("/output").st_size == written_count, 120)
+    check_condition(is_published, f"after {written_count} bytes, the cluster has {client.stat('/output').st_size}")
     close_error = capture_result(os.close, writer)
     for reader in readers:
         if isinstance(reader, int):

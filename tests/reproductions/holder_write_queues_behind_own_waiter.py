@@ -20,7 +20,8 @@ def acquire_lock(deployment, inode):
 
 
 def write_under_lock(deployment):
-    deployment.start_cluster()
+    # The fault lasts for a lease of any length. With a long one, a stall of the host does not break the lock.
+    deployment.start_cluster(lease_ms=10_000)
     time.sleep(2)
     with deployment.open_client() as holder, deployment.open_client() as reader:
         inode = holder.create("/f")

@@ -15,7 +15,8 @@ from harness import capture_result, check_condition, measure_duration_s, run_rep
 
 
 def interrupt_lock(deployment):
-    deployment.start_cluster()
+    # The signal must arrive before A breaks B's lock, which takes one lease.
+    deployment.start_cluster(lease_ms=10_000)
     signal.signal(signal.SIGINT, signal.default_int_handler)
     client_a, client_b = deployment.open_client(), deployment.open_client()
     client_a.create("/file")

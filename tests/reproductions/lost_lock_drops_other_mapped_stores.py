@@ -35,6 +35,9 @@ def run_steps(deployment):
     idle_process.stdout.readline()
     deployment.mount_processes["a"].send_signal(signal.SIGSTOP)
     time.sleep(12)
+    # An election prolongs the lock, so only a conflicting one proves that it has ended.
+    with open(mount_b / "file", "rb") as file:
+        fcntl.flock(file, fcntl.LOCK_EX)
     deployment.mount_processes["a"].send_signal(signal.SIGCONT)
     if IS_CONTROL:
         idle_process.kill()

@@ -10,7 +10,7 @@ import socket
 import sys
 import threading
 
-from harness import BASE_PORT, capture_result, check_condition, fieldlock, run_reproduction
+from harness import BASE_PORT, MissedRaceError, capture_result, check_condition, fieldlock, run_reproduction
 
 IS_CONTROL = "--control" in sys.argv
 XATTR = fieldlock.Groups.XATTR
@@ -81,6 +81,8 @@ def increment_concurrently(deployment):
             try:
                 client_a.with_timeout(1).setxattr(PATH, "user.count", b"%d" % (count + 1))
                 raise RuntimeError("the write passed the proxy")
+            except fieldlock.RetryError as error:
+                raise MissedRaceError("A had left its silent server, so it did not send the write") from error
             except fieldlock.UnknownOutcomeError as error:
                 Proxy.is_forwarding = True
                 if not IS_CONTROL:

@@ -9,7 +9,7 @@ import os
 import subprocess
 import sys
 
-from harness import CLI, capture_result, check_condition, run_reproduction, wait_until
+from harness import CLI, MissedRaceError, capture_result, check_condition, pause_when, run_reproduction
 
 DIRECTORY_COUNT, FILE_COUNT = 300, 20
 
@@ -31,9 +31,12 @@ def resume_import(deployment):
     mount_command = ["mount", "--bind", volume, source / "volume"]
     subprocess.run(mount_command, check=True)
     process = subprocess.Popen([CLI, "import", "-q", source, "/copy"])
-    assert wait_until(lambda: len(capture_result(client.listdir, "/copy/volume")) > 50, 30)
+    pause_when(process, lambda: len(capture_result(client.listdir, "/copy/volume")) > 50)
     process.kill()
-    assert process.wait() < 0
+    process.wait()
+    if not any(isinstance(status, OSError)
+               for status in client.stat_many([f"/copy/volume/{relative_path}" for relative_path in relative_paths])):
+        raise MissedRaceError("the import had created every entry before it was killed")
     if "--control" not in sys.argv:
         subprocess.run(["umount", source / "volume"], check=True)
     first = deployment.run_cli("import", "-q", "--resume", source, "/copy", check=False)

@@ -11,7 +11,7 @@ import signal
 import subprocess
 import sys
 
-from harness import CLI, capture_result, check_condition, run_as_user, run_reproduction, wait_until
+from harness import CLI, MissedRaceError, capture_result, check_condition, pause_when, run_as_user, run_reproduction
 
 IS_CONTROL = "--control" in sys.argv
 
@@ -35,9 +35,9 @@ def resume_import(deployment):
     os.chmod(source / name, 0o600)
     arguments = ["-q", "--data-directory", deployment.data_directory, source, "/copy"]
     process = subprocess.Popen([CLI, "import", *arguments])
-    assert wait_until(lambda: isinstance(names := capture_result(client.listdir, "/copy"), list) and names, 30)
-    process.send_signal(signal.SIGSTOP)
-    assert capture_result(client.stat, f"/copy/{name}") == "ENOENT"
+    pause_when(process, lambda: isinstance(names := capture_result(client.listdir, "/copy"), list) and names)
+    if len(client.listdir("/copy")) > 3000:
+        raise MissedRaceError("the import was paused too late")
     if not IS_CONTROL:
         (source / name).rename(deployment.root / "moved")
     process.send_signal(signal.SIGCONT)

@@ -7,11 +7,12 @@ system, for reference.
 Expected: /keep still has its 60 files. It is outside the operand, and the command ignores an entry removed meanwhile.
 """
 import os
+import signal
 import subprocess
 import sys
 import time
 
-from harness import CLI, MissedRaceError, capture_result, check_condition, count_successes, run_reproduction
+from harness import CLI, MissedRaceError, capture_result, check_condition, count_successes, pause_when, run_reproduction
 
 IS_CONTROL = "--control" in sys.argv
 DIRECTORY_COUNT, FILE_COUNT = 900, 60
@@ -24,16 +25,17 @@ def count_kept_files(api, root, command):
     if IS_CONTROL:
         api.rename(source, f"{root}/keep")
     process = subprocess.Popen([*command, f"{root}/scratch"])
-    while process.poll() is None and all(
-            isinstance(entries := capture_result(api.listdir, f"{root}/scratch/{name}"), list)
-            and len(entries) == FILE_COUNT
-            for name in names[:3]):
-        pass
+    pause_when(process, lambda: not all(
+        isinstance(entries := capture_result(api.listdir, f"{root}/scratch/{name}"), list)
+        and len(entries) == FILE_COUNT for name in names[:3]))
+    # The command works on at most 256 directories at once.
+    if len(api.listdir(f"{root}/scratch")) < DIRECTORY_COUNT // 2:
+        raise MissedRaceError("the command may have entered the directory before the rename")
     if not IS_CONTROL:
         api.rename(source, f"{root}/keep")
     start_time = time.monotonic()
-    if len(api.listdir(f"{root}/keep")) != FILE_COUNT:
-        raise MissedRaceError("the command had entered the directory before the rename")
+    assert len(api.listdir(f"{root}/keep")) == FILE_COUNT
+    process.send_signal(signal.SIGCONT)
     process.wait()
     print(f"{command[0]} exited with {process.returncode}, {time.monotonic() - start_time:.2f} s after the rename")
     return len(api.listdir(f"{root}/keep"))

@@ -22,8 +22,14 @@ int main(int /*argument_count*/, char** arguments) {
       io_uring_prep_write(io_uring_get_sqe(&ring), descriptor, block.data(), block.size(),
                           index * block.size());
       io_uring_cqe* completion = nullptr;
-      if (io_uring_submit(&ring) != 1 || io_uring_wait_cqe(&ring, &completion) != 0) return 1;
-      if (completion->res < 0 && completion->res != -ESTALE) return 1;
+      if (io_uring_submit(&ring) != 1) return 1;
+      int result = -EINTR;
+      while (result == -EINTR) result = io_uring_wait_cqe(&ring, &completion);
+      if (result == 0) result = completion->res;
+      if (result < 0 && result != -ESTALE) {
+        std::fprintf(stderr, "write %ld failed with errno %d\n", write_count, -result);
+        return 1;
+      }
       refused_count += completion->res == -ESTALE ? 1 : 0;
       io_uring_cqe_seen(&ring, completion);
       ++write_count;
