@@ -1,4 +1,5 @@
 include(GoogleTest)
+configure_file(cmake/test_schedule.cmake.in test_schedule.cmake @ONLY)
 
 # Sets OUTPUT to the files under the current directory that match PATTERN and belong to no nested component.
 function(list_component_files output pattern)
@@ -64,13 +65,10 @@ function(add_test_suite name)
   if(CMAKE_CURRENT_SOURCE_DIR MATCHES "/tests/cluster/")
     set(processor_count 2)
   endif()
-  # The limit only ends a hung test. ThreadSanitizer slows long chains of calls over tenfold on a busy host.
-  set(timeout_s 600)
-  if(FIELDLOCK_SANITIZERS STREQUAL "thread")
-    set(timeout_s 1800)
-  endif()
-  gtest_discover_tests(${name} DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60
-                       PROPERTIES LABELS ${name} TIMEOUT ${timeout_s} PROCESSORS ${processor_count})
+  # The limit only ends a hung test.
+  gtest_discover_tests(${name} DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60 TEST_LIST suite_tests
+                       PROPERTIES LABELS ${name} TIMEOUT 600 PROCESSORS ${processor_count} COST ${processor_count})
+  set_property(DIRECTORY APPEND PROPERTY TEST_INCLUDE_FILES ${PROJECT_BINARY_DIR}/test_schedule.cmake)
 endfunction()
 
 # Like add_test_suite, for tests whose threads share no data. A build with ThreadSanitizer omits them.

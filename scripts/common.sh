@@ -47,8 +47,9 @@ install_packages() {
     apt-get install -y -qq --no-install-recommends -o DPkg::Lock::Timeout=300 "${missing_packages[@]}"
 }
 
+# Usage: configure_preset PRESET [CMAKE_OPTION...]
 configure_preset() {
-  cmake --preset "$1" "${configure_options[@]}" --log-level=WARNING >/dev/null
+  cmake --preset "$@" "${configure_options[@]}" --log-level=WARNING >/dev/null
 }
 
 # Usage: build_preset PRESET [TARGET...]. It allows 1 GiB of memory for each compiler process.

@@ -8,7 +8,8 @@ foreach(page IN LISTS pages)
     cmake_path(GET page STEM name)
     add_test(NAME Manual.${name} COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/run-examples ${page}
                                          --build-directory ${PROJECT_BINARY_DIR})
-    set_tests_properties(Manual.${name} PROPERTIES LABELS manual_test SKIP_RETURN_CODE 77 TIMEOUT 600 PROCESSORS 2)
+    set_tests_properties(Manual.${name} PROPERTIES LABELS manual_test SKIP_RETURN_CODE 77 TIMEOUT 600 PROCESSORS 2
+                                                   COST 2)
   endif()
 endforeach()
 

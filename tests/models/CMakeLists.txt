@@ -4,6 +4,10 @@ function(add_model_test model expected)
   add_test(NAME ${name} COMMAND ${PROJECT_SOURCE_DIR}/models/check_model.sh
                                 ${PROJECT_SOURCE_DIR}/models/${model}.pml ${expected} ${ARGN})
   set_tests_properties(${name} PROPERTIES LABELS models TIMEOUT 600)
+  # A complete search takes longest, so it starts first.
+  if(expected STREQUAL "verified")
+    set_tests_properties(${name} PROPERTIES COST 100)
+  endif()
 endfunction()
 
 # Each macro in ARGN selects a broken variant that must violate `property`.

@@ -25,3 +25,15 @@ foreach(name IN LISTS names)
     set_tests_properties(Reproduction.${name} PROPERTIES LABELS reproduction PROCESSORS 3 TIMEOUT 900)
   endif()
 endforeach()
+
+# These take about a minute or more, so they start first.
+foreach(name append_read_write_mode fast_large_append_is_torn fsync_size_regression full_disk_aborts_in_rocksdb_log
+             idle_client_stranded_by_membership killed_aio_writer_truncates_file lock_deadlock_across_files
+             moved_shards_never_freed resume_cannot_join_hard_links reused_sequence_crash
+             revoke_refused_during_stuck_change shared_read_without_faults sqlite_wal_loses_commits
+             stale_mode_after_chmod suspended_snapshot_pins_space sync_write_applies_after_eagain
+             try_lock_append_loses_records)
+  if(name IN_LIST names)
+    set_tests_properties(Reproduction.${name} PROPERTIES COST 1000)
+  endif()
+endforeach()
