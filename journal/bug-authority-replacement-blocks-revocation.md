@@ -1,13 +1,9 @@
 # Bug: authority replacement blocks revocation
 
-After the manual's replacement of the authority, the admin's certificate in use cannot be listed or revoked.
+State: fixed. Script: `authority_replacement_blocks_revocation`. Found by an independent test of the operator's tools, by a model.
 
-State: open. Found by an independent test of the operator's tools, by a model. Script: `tests/reproductions/authority_replacement_blocks_revocation.py`.
-A cause that was only read in the code is a suspicion.
-
-- Trigger: no fault. The authority is replaced exactly as security.md says. Later the admin's certificate is replaced as the same table says.
-- Observed: `the list lacks the admin's certificate; revoke printed 'fieldlock: certificate ... was not issued from ...'; is_accepted=True`.
-  By the code, the servers' certificates are missing too, and those of the old authority are still listed as `valid`.
-- Repeated: 2 of 2. Control (`certificates/` is copied too): PASS.
-- Cause (read; the control confirms it): the procedure omits `certificates/`, which `list_certificates` and `check_revocable` (src/cli/cluster/certificates.cc) read.
-- Same mistake (read, not run): "`init` for the same number of servers" gives certificates for the ids 0 to N-1, which are not the ids of a cluster that has replaced a server.
+- **Symptom.** After the manual's replacement of the authority, `list` lacked the admin's certificate in use, `revoke` refused it as not issued there, and the old authority's were listed as valid.
+- **Cause.** The commands knew only `certificates/`, and the procedure copied `tls` tables that were issued elsewhere. It also gave a cluster that had replaced a server certificates for the wrong ids.
+- **Fix.** `list` also reads the directory's own files, and omits what the current authority has not signed. `issue` and `renew` record the certificate that the new one may replace.
+  The manual now replaces only `authority.toml`, and uses `renew` and `issue`, which works for any ids.
+- **Tests.** The script follows the old steps, and `IdentityTest.AuthorityIsReplacedAsTheManualSays` the new ones. **Cost.** `list` verifies one signature for each certificate.

@@ -3,12 +3,14 @@
 #include <algorithm>
 #include <csignal>
 #include <functional>
+#include <map>
 #include <thread>
 
 #include "cli/cluster/cluster_files.h"
 #include "cli/cluster/membership_query.h"
 #include "cli/cluster/server_process.h"
 #include "common/config/files.h"
+#include "common/net/certificate_authority.h"
 #include "fieldlock/limits.h"
 
 namespace fieldlock {
@@ -36,6 +38,41 @@ OrError<> validate_principal(const Principal& principal) {
   return {};
 }
 
+/// Returns the certificates in the directory's own files. After a replacement of the authority they have no
+/// records, because they were issued elsewhere.
+std::vector<std::string> list_own_certificates(const ClusterConfigs& configs) {
+  std::vector<std::string> certificates{configs.client.credentials.certificate};
+  for (const ServerConfig& config : configs.servers) certificates.push_back(config.credentials.certificate);
+  return certificates;
+}
+
+/// Returns the holders of the certificates that the cluster's current authority has signed.
+OrError<std::map<CertificateSerial, Principal>> read_principals(const std::filesystem::path& directory,
+                                                                const ClusterConfigs& configs) {
+  std::map<CertificateSerial, Principal> principals;
+  const auto add_principal = [&](const std::string& certificate) -> OrError<> {
+    const auto principal = parse_principal(certificate);
+    if (!principal) return std::unexpected(principal.error());
+    if (is_issued_by(certificate, configs.client.credentials.authority_certificate))
+      principals.emplace(principal->serial, *principal);
+    return {};
+  };
+  for (const std::string& certificate : list_own_certificates(configs)) {
+    if (auto added = add_principal(certificate); !added) return std::unexpected(added.error());
+  }
+  std::error_code error;
+  for (const auto& entry : std::filesystem::directory_iterator{get_records_directory(directory), error}) {
+    if (entry.path().extension() != ".pem") continue;
+    const auto text = read_file(entry.path());
+    if (!text) return std::unexpected(text.error());
+    if (auto added = add_principal(*text); !added)
+      return make_failure("{}: {}", entry.path().string(), added.error());
+  }
+  if (error)
+    return make_failure("cannot read {}: {}", get_records_directory(directory).string(), error.message());
+  return principals;
+}
+
 /// A certificate must be recorded before anybody has its key, so that it can always be revoked.
 template <class Config>
 OrError<CertificateSerial> issue_into_config(
@@ -43,6 +80,9 @@ OrError<CertificateSerial> issue_into_config(
     const std::filesystem::path& path, OrError<> (*write)(const std::filesystem::path&, const Config&)) {
   const auto authority = load_cluster_authority(directory);
   if (!authority) return std::unexpected(authority.error());
+  // The new certificate may replace this one, which must then stay revocable.
+  if (auto recorded = record_certificate(directory, config.credentials.certificate); !recorded)
+    return recorded;
   config.credentials = (*authority)->issue_credentials(principal);
   auto serial = record_certificate(directory, config.credentials.certificate);
   if (!serial) return serial;
@@ -54,8 +94,6 @@ OrError<CertificateSerial> issue_into_config(
 OrError<> check_revocable(const std::filesystem::path& directory, const ClusterConfigs& configs,
                           CertificateSerial serial) {
   const std::string text = format_serial(serial);
-  if (!is_present(get_records_directory(directory) / (text + ".pem")))
-    return make_failure("certificate {} was not issued from {}", text, directory.string());
   const auto has_serial = [&](const TlsCredentials& credentials) {
     return parse_principal(credentials.certificate).value_or(Principal{}).serial == serial;
   };
@@ -68,6 +106,8 @@ OrError<> check_revocable(const std::filesystem::path& directory, const ClusterC
     return make_failure("certificate {} is that of server {}; renew it, or remove the server, first", text,
                         std::to_underlying(config.server));
   }
+  if (!is_present(get_records_directory(directory) / (text + ".pem")))
+    return make_failure("certificate {} was not issued from {}", text, directory.string());
   return {};
 }
 
@@ -128,18 +168,11 @@ OrError<CertificateSerial> renew_server_certificate(const std::filesystem::path&
 OrError<std::vector<CertificateRecord>> list_certificates(const std::filesystem::path& directory) {
   const auto configs = read_cluster_configs(directory);
   if (!configs) return std::unexpected(configs.error());
+  const auto principals = read_principals(directory, *configs);
+  if (!principals) return std::unexpected(principals.error());
   std::vector<CertificateRecord> records;
-  std::error_code error;
-  for (const auto& entry : std::filesystem::directory_iterator{get_records_directory(directory), error}) {
-    if (entry.path().extension() != ".pem") continue;
-    const auto text = read_file(entry.path());
-    if (!text) return std::unexpected(text.error());
-    const auto principal = parse_principal(*text);
-    if (!principal) return make_failure("{}: {}", entry.path().string(), principal.error());
-    records.push_back({*principal, configs->current_map.membership.is_revoked(principal->serial)});
-  }
-  if (error)
-    return make_failure("cannot read {}: {}", get_records_directory(directory).string(), error.message());
+  for (const auto& [serial, principal] : *principals)
+    records.push_back({principal, configs->current_map.membership.is_revoked(serial)});
   std::ranges::sort(records, {}, [](const CertificateRecord& record) {
     return std::tie(record.principal.role, record.principal.name, record.principal.serial);
   });
@@ -164,8 +197,8 @@ OrError<std::vector<std::uint32_t>> revoke_certificates(const std::filesystem::p
     if (auto silent_servers = find_silent_servers(*replies, serials)) return std::move(*silent_servers);
     const MembershipChange change{.base_version = replies->newest.version, .revoked_certificates = serials};
     const auto next = begin_change(replies->newest, change);
-    if (!next && replies->newest.phase == MembershipPhase::stable) return std::unexpected(next.error());
-    const bool is_needed = next && next->revoked_certificates != replies->newest.revoked_certificates;
+    if (!next) return std::unexpected(next.error());
+    const bool is_needed = next->revoked_certificates != replies->newest.revoked_certificates;
     call = is_needed ? CallBody{ChangeMembershipCall{change}} : StatusCall{};
   }
   return make_failure(

@@ -27,7 +27,7 @@ struct CertificateRecord {
 [[nodiscard]] OrError<CertificateSerial> renew_server_certificate(const std::filesystem::path& directory,
                                                                   std::uint32_t server);
 
-/// Returns the certificates that were issued from `directory`, by role and name. It contacts no server.
+/// Returns the current authority's certificates in `directory`, by role and name. It contacts no server.
 [[nodiscard]] OrError<std::vector<CertificateRecord>> list_certificates(
     const std::filesystem::path& directory);
 

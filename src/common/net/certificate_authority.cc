@@ -97,4 +97,12 @@ TlsCredentials CertificateAuthority::issue_credentials(const Principal& principa
           .private_key = format_pem(PEM_write_bio_PrivateKey, subject.key.get())};
 }
 
+bool is_issued_by(const std::string& certificate, const std::string& authority_certificate) {
+  const auto subject = parse_pem(certificate, PEM_read_bio_X509);
+  const auto issuer = parse_pem(authority_certificate, PEM_read_bio_X509);
+  const bool is_signed = subject && issuer && X509_verify(subject.get(), X509_get0_pubkey(issuer.get())) == 1;
+  ERR_clear_error();
+  return is_signed;
+}
+
 }  // namespace fieldlock

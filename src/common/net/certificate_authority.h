@@ -33,4 +33,7 @@ class CertificateAuthority {
   std::unique_ptr<Identity> identity_;
 };
 
+/// Returns whether the key of `authority_certificate` has signed `certificate`. Both are PEM text.
+[[nodiscard]] bool is_issued_by(const std::string& certificate, const std::string& authority_certificate);
+
 }  // namespace fieldlock

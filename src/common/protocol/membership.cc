@@ -131,10 +131,12 @@ Membership make_initial_membership(const std::vector<std::string>& racks, std::u
 }
 
 std::expected<Membership, std::string> begin_change(Membership membership, const MembershipChange& change) {
-  if (change.base_version != membership.version || membership.phase > MembershipPhase::learning)
+  // A revocation repeats the configuration of every group, so it is safe in each phase.
+  const bool is_revocation = !change.revoked_certificates.empty();
+  if (change.base_version != membership.version ||
+      (!is_revocation && membership.phase > MembershipPhase::learning))
     return std::unexpected("another change of membership is in progress");
-  if (!change.revoked_certificates.empty())
-    return add_revocations(std::move(membership), change.revoked_certificates);
+  if (is_revocation) return add_revocations(std::move(membership), change.revoked_certificates);
   if (auto valid = validate_servers(membership, change); !valid) return std::unexpected(valid.error());
   update_target_servers(membership, change);
   const auto server_count = static_cast<std::uint32_t>(membership.target.servers.size());

@@ -211,6 +211,7 @@ class Replicator::Components {
 
   void adopt_membership(const Membership& membership) {
     const bool is_change_complete = context_.cluster_map.membership.phase == MembershipPhase::retiring &&
+                                    membership.phase == MembershipPhase::stable &&
                                     membership.version == context_.cluster_map.membership.version + 1;
     environment_.listener.on_membership_learned(membership);
     configure_replicas({});

@@ -173,6 +173,21 @@ TEST_F(IdentityTest, ServerChangesItsCertificateWithoutARestart) {
   wait_for_log(0, old_serial + " is revoked");
 }
 
+TEST_F(IdentityTest, AuthorityIsReplacedAsTheManualSays) {
+  const std::filesystem::path directory = cluster.get_cluster_directory();
+  const std::filesystem::path other = cluster.get_temporary_directory() / "other";
+  const std::string old_serial = find_serial("admin");
+  cluster.kill_servers({0, 1, 2});
+  ASSERT_EQ(cluster.run_cli({"cluster", "init", "--directory", other, "--hosts", "127.0.0.1"}).exit_code, 0);
+  std::filesystem::rename(get_authority_config_path(other), get_authority_config_path(directory));
+  ASSERT_EQ(run_command({"renew", "0", "1", "2"}).exit_code, 0);
+  cluster.replace_client_certificate({Role::admin, "second"});
+  cluster.start_all_servers();
+  EXPECT_EQ(take_value(list_certificates(directory)).size(), 4);
+  EXPECT_FALSE(run_command({"list"}).standard_output.contains(old_serial));
+  EXPECT_EQ(cluster.run_cli({"stat", "/shared"}).exit_code, 0);
+}
+
 TEST_F(IdentityTest, ServerAnswersWhileItsReloadIsBlocked) {
   const std::filesystem::path config_path = get_server_config_path(cluster.get_server_directory(1));
   std::filesystem::remove(config_path);

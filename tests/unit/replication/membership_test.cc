@@ -143,6 +143,22 @@ TEST_F(MembershipTest, DrainedServerResumes) {
   get_cluster().expect_convergence();
 }
 
+// As tests/reproductions/revoke_refused_during_stuck_change.py.
+TEST_F(MembershipTest, RevocationTakesAVersionInEveryPhase) {
+  start_cluster(3, 3);
+  begin_change({.added_servers = std::vector<ServerRecord>(3), .failure_tolerance = 1});
+  for (const MembershipPhase phase : {MembershipPhase::joint, MembershipPhase::retiring}) {
+    ASSERT_TRUE(get_cluster().run_until([&] { return get_map().membership.phase == phase; }, 30s));
+    const CertificateSerial serial{std::to_underlying(phase)};
+    begin_change({.revoked_certificates = {serial}});
+    EXPECT_EQ(get_map().membership.phase, phase);
+    EXPECT_TRUE(get_map().membership.is_revoked(serial));
+  }
+  ASSERT_TRUE(get_cluster().run_until_balanced(30s));
+  expect_commit();
+  get_cluster().expect_convergence();
+}
+
 // As tests/reproductions/drain_with_server_down.py.
 TEST_F(MembershipTest, ChangeWithoutATargetQuorumStaysAmendable) {
   start_cluster(3, 1);
