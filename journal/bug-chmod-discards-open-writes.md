@@ -1,14 +1,12 @@
 # Bug: chmod discards open writes
 
-Under a restricted certificate, a chmod by the owner makes a mount discard the writes of an open descriptor.
+State: fixed. Script: `chmod_discards_open_writes`. Found by an independent test, by a model.
 
-State: open. Found by an independent test, by a model. Script: `tests/reproductions/chmod_discards_open_writes.py`.
-A cause that was only read in the code is a suspicion.
-
-- Observed, for a compute node's and a single user's certificate: write to root's file of mode 666, `chmod 644` elsewhere, and 1.5 s later
-  `pread, write, fsync and close gave [b'', 'EACCES', 'EACCES', 'EACCES']`. The write that had returned before the `chmod` is gone on that mount, and the read gives no error.
-  In a probe, an admin's mount later recovered those bytes, so two mounts read different contents until then.
-- Repeats: 2 of 2 runs. Control (the new mode still permits writes): PASS.
-- Cause (read): `is_open_for_writing` counts only for an owner that the certificate can act as (src/server/namespace/operations/set_size.cc:142), also for the `Publish` of the
-  current holder of the write lock. `WriteLock::send_publication` then discards the writes, and forgets a lock that the cluster still records.
-- Same mistake elsewhere (guess): for a single user, any colleague's file, a `chown`, or a closed ancestor. Steps use the credentials of the latest opener, who may be another user.
+- **Symptom.** On a mount with a compute node's or a single user's certificate, a descriptor wrote to root's file of mode 666. After `chmod 644` elsewhere, its write was discarded, and `write`, `fsync` and `close` gave `EACCES`.
+- **Cause.** `is_open_for_writing` counted only for an owner that the certificate can act as, also for the publication by the holder of the write lock.
+- **Fix.** It also counts on a file that may have contents, if the session has [proved access to the data directory](bug-content-usage-reveals-size.md). Such a client can already rewrite or cut those contents.
+  Its publications also need no searchable ancestors. Clients without that proof are checked as before.
+- **Not chosen.** Trusting the holder of the write lock: every `stat` shows its id, and the descriptor must also acquire the lock again after a recall or 10 idle seconds. A token issued at `open`: the servers
+  share no secret that mounts lack, and storing the openers changes the format and costs a commit for each `open`.
+- **Remains.** The first write to a file that has never had contents fails with `EACCES` after such a chmod, and loses nothing. Without this limit, a mount's certificate could set the size of files whose data is kept elsewhere.
+- **Tests.** The script, and `AuthorizationTest.ContentAccessCannotBeAsserted`. **Cost.** A certificate with access to the data directory can set the size and mtime of any file with contents that it can reach.

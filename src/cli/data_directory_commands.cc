@@ -79,8 +79,17 @@ bool is_own_directory(const mount::DirectoryInspection& inspection, const Namesp
          (!is_recorded || inspection.identity->data_directory == expected.data_directory);
 }
 
+/// The servers hide the id of the data directory from other roles.
+Cluster open_cluster_as_admin(const Invocation& invocation) {
+  Cluster cluster = invocation.open_cluster();
+  if (const Role role = Cluster::Runtime::get_shared(cluster)->get_principal().role; role != Role::admin)
+    throw CommandError{
+        fmt::format("this command needs an admin certificate, but the role is {}", get_role_name(role))};
+  return cluster;
+}
+
 int run_bind(const DirectoryArguments& arguments, const Invocation& invocation) {
-  const Cluster cluster = invocation.open_cluster();
+  const Cluster cluster = open_cluster_as_admin(invocation);
   mount::ContentCaller caller{cluster, get_timeout(invocation)};
   NamespaceDescription description = get_value_or_throw(caller.call(IdentityRead{}));
   if (OrError<DataDirectory> bound = DataDirectory::open(arguments.path, description)) {
@@ -150,7 +159,7 @@ DataDirectory attach_data_directory(const Cluster& cluster, const std::string& p
 
 ContentReport check_data_directory(const std::string& path, QuarantinePolicy policy,
                                    const JobArguments& arguments, const Invocation& invocation) {
-  const Cluster cluster = invocation.open_cluster();
+  const Cluster cluster = open_cluster_as_admin(invocation);
   const NamespaceDescription description =
       get_value_or_throw(mount::ContentCaller{cluster, get_timeout(invocation)}.call(IdentityRead{}));
   return check_contents(cluster, get_value_or_throw(DataDirectory::open(path, description)), policy,

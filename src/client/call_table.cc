@@ -89,6 +89,7 @@ void abandon_copy(Exchange& exchange) {
 bool CallTable::start(Exchange& exchange, CallContext& call, std::coroutine_handle<> waiter) {
   call.is_cached = false;
   exchange.result = nullptr;
+  exchange.unreachable_inode = {};
   if (is_aborting_ || call.deadline <= context_.get_time()) {
     abandon_copy(exchange);
     return false;
@@ -222,6 +223,7 @@ bool CallTable::handle_result(CallResult& result) {
     cache_.insert(*read, std::get<ReadResult>(result.body), context_.get_time());
   }
   exchange->result = &result.body;
+  exchange->unreachable_inode = result.unreachable_inode;
   complete(*exchange);
   send_paced_calls();
   return true;
@@ -248,6 +250,7 @@ void CallTable::complete(Exchange& exchange) {
     }
     ResultBody copy = *exchange.result;
     follower->result = &copy;
+    follower->unreachable_inode = exchange.unreachable_inode;
     complete(*follower);
   }
   exchange.waiter.resume();

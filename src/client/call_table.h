@@ -38,6 +38,7 @@ struct Exchange {
   /// Valid until the waiting task suspends again. It is null after a timeout; a Mutation then has is_resent
   /// set if a copy may have reached an authority.
   ResultBody* result = nullptr;
+  InodeId unreachable_inode{};     ///< Of the CallResult.
   const PathWalk* walk = nullptr;  ///< That continues with the result, if there is one.
 
   // The rest belongs to CallTable.

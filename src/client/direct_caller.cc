@@ -15,7 +15,7 @@ Task<Result<ResultBody>> DirectCaller::call(ServerId server, CallBody body, Dura
   if (connected_servers_.insert(server).second) {
     transport_.connect(server);
     append_message(frame, Hello{protocol_version, ClientId{draw_id()}, transport_.get_process(),
-                                transport_.get_required_epoch()});
+                                transport_.get_required_epoch(), transport_.get_data_directory()});
   }
   append_message(frame, Call{.call_id = call_id, .timeout_ms = timeout_ms, .body = std::move(body)});
   transport_.send(server, frame);

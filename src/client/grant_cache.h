@@ -28,10 +28,15 @@ struct CachedName {
 class GrantCache {
  public:
   /// An entry counts once toward `capacity`, and once more for each 256 bytes of xattrs or link target.
-  explicit GrantCache(std::size_t capacity) : capacity_(capacity) { renew_directory_version(); }
+  explicit GrantCache(std::size_t capacity, bool requires_ancestors = false)
+      : requires_ancestors_(requires_ancestors), capacity_(capacity) {
+    renew_directory_version();
+  }
 
   [[nodiscard]] const ReaderWriterLock& get_lock() const { return lock_; }
   [[nodiscard]] bool is_lease_valid(TimePoint now) const { return now < lease_expiry_; }
+  /// Returns whether a value may answer a call by handle only if the user can search the handle's ancestors.
+  [[nodiscard]] bool requires_ancestors() const { return requires_ancestors_; }
 
   /// The results are valid only with a valid lease, and until the next change.
   [[nodiscard]] const CachedName* find_name(InodeId directory, std::string_view name) const;
@@ -81,6 +86,7 @@ class GrantCache {
 
   ReaderWriterLock lock_;
   mutable std::atomic<bool> was_read_ = false;
+  bool requires_ancestors_;
   TimePoint lease_expiry_ = TimePoint::min();
   std::uint64_t directory_version_ = 0;
   std::uint64_t lease_epoch_ = 0;

@@ -28,6 +28,12 @@ bool addresses_handle(const MutationPlan& plan, InodePair inodes) {
          (plan.other_location != nullptr && plan.other_location->base == inodes.second);
 }
 
+/// Returns false for zero, and for a handle of the request.
+bool is_resolved_from_path(const MutationPlan& plan, InodeId inode) {
+  return inode != InodeId{} && inode != plan.location->base &&
+         (plan.other_location == nullptr || inode != plan.other_location->base);
+}
+
 /// Returns the result of a request that ends before its path is resolved.
 std::optional<Result<AnyReply>> find_early_result(const MutationPlan& plan) {
   if (const Status status = validate_operation(plan.operation); status != Status::ok)
@@ -119,6 +125,8 @@ Task<Result<AnyReply>> Mutator::run_mutation(const AnyRequest& request, Mutation
       context_.record("client.stale_mutation");
       calls_.record_stale_inode(call);
       stale_inodes = get_addressed_inodes(mutation);
+    } else if (is_resolved_from_path(plan, exchange.unreachable_inode)) {
+      calls_.record_stale_inode(call);
     } else if (result->status == Status::retry) {
       context_.record("client.voided_mutation");
     } else {
@@ -172,7 +180,7 @@ Task<bool> Mutator::chain_mutation(const MutationPlan& plan, PathWalk& walk, Exc
     co_return true;
   }
   sequences_.release(mutation.sequence);
-  if (answer != nullptr) reader_.accept_answer(walk, *answer, call);
+  if (answer != nullptr) reader_.accept_answer(walk, lookup, call);
   co_return false;
 }
 

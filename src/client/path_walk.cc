@@ -9,6 +9,9 @@
 namespace fieldlock::client {
 namespace {
 
+/// A server checks the ancestors of a deeper handle.
+constexpr std::size_t max_cached_ancestor_count = 256;
+
 Status validate_location(const Location& location) {
   const std::string_view path = location.path;
   if (path.size() >= max_path_bytes) return Status::name_too_long;
@@ -51,6 +54,7 @@ void PathWalk::start() {
   state_ = State::walking;
   symlink_count_ = 0;
   answer_.reset();
+  is_handle_unchecked_ = false;
   rest_ = location_.path;
   if (const Status status = validate_location(location_); status != Status::ok) return finish(status);
   if (rest_.empty() && is_parent_goal(options_.goal)) return finish(Status::not_found);
@@ -58,16 +62,60 @@ void PathWalk::start() {
   inode_ = location_.base;
   type_.reset();
   is_searchable_ = false;
+  is_handle_unchecked_ = true;
 }
 
 std::optional<Status> PathWalk::advance(const GrantCache& cache, ResolvedPrefix* prefix, TimePoint now) {
   cache_ = uses_cache_ && cache.is_lease_valid(now) ? &cache : nullptr;
+  if (std::exchange(is_handle_unchecked_, false) && cache_ != nullptr && cache.requires_ancestors())
+    check_handle_ancestors();
   // Without an answer, the walk is at its start.
   prefix_ = cache_ != nullptr && state_ == State::walking && !answer_ && !rest_.empty() ? prefix : nullptr;
   if (prefix_ != nullptr) skip_prefix();
   while (state_ == State::walking) take_step();
   if (state_ != State::finished) return std::nullopt;
   return status_;
+}
+
+bool PathWalk::is_first_step_cached() {
+  parse_next_name();
+  // A mutation of the handle, or of a name in it, reads nothing.
+  if (options_.goal != WalkGoal::inode && name_.empty()) return false;
+  if (options_.goal == WalkGoal::parent && is_plain_last_name()) return false;
+  return cache_->find_inode(inode_) != nullptr || cache_->find_name(inode_, name_) != nullptr;
+}
+
+bool PathWalk::may_pass(const Attributes& attributes) const {
+  return attributes.inode == location_.base ||
+         (attributes.ownership &&
+          has_access(credentials_, attributes.type, *attributes.ownership, execute_access));
+}
+
+void PathWalk::check_handle_ancestors() {
+  if (inode_ == root_inode || !is_first_step_cached()) return;
+  InodeId inode = inode_;
+  for (std::size_t level = 0; level < max_cached_ancestor_count; ++level) {
+    const InodeValue* value = cache_->find_inode(inode);
+    if (value == nullptr || !value->attributes.link || (inode != inode_ && !value->attributes.ownership)) {
+      // The server checks the ancestors above this one, and the next walk finds one more in the cache.
+      state_ = State::reading_handle_ancestor;
+      handle_ancestor_ = inode;
+      read_selection_ = {Groups::ownership | Groups::link};
+      is_reading_ancestor_ = true;
+      return;
+    }
+    if (!may_pass(value->attributes)) break;
+    if (inode == root_inode || value->attributes.link->link_count > 1) return;
+    inode = value->attributes.link->parent;
+  }
+  bypass_cache();
+  cache_ = nullptr;
+}
+
+void PathWalk::accept_handle_ancestor(const ReadResult& answer) {
+  state_ = State::walking;
+  // The server then decides.
+  if (!answer.value || !may_pass(answer.value->attributes)) bypass_cache();
 }
 
 void PathWalk::skip_prefix() {
@@ -202,6 +250,8 @@ void PathWalk::read_name() {
 }
 
 ReadCall PathWalk::make_read(bool reserves_name) const {
+  if (state_ == State::reading_handle_ancestor)
+    return {credentials_, Target{handle_ancestor_}, read_selection_};
   if (state_ != State::reading_name) return {credentials_, Target{inode_}, read_selection_};
   ReadCall read{credentials_, Target{inode_, std::string{name_}}, read_selection_, needs_directory_ownership_,
                 reserves_name};
@@ -232,7 +282,10 @@ std::optional<std::string_view> PathWalk::find_name_after(const ReadCall& read) 
   return name;
 }
 
-void PathWalk::accept_answer(ReadResult& answer) {
+void PathWalk::accept_answer(ReadResult& answer, bool is_unreachable) {
+  if (state_ == State::reading_handle_ancestor) return accept_handle_ancestor(answer);
+  // The inode has moved since the path led to it, or the path has been closed, which the next walk finds.
+  if (is_unreachable && inode_ != location_.base) return start();
   accept_value(answer.status, std::move(answer.value));
   // The server has checked search permission before each of these lookups.
   for (PathStepResult& result : answer.further_results) {

@@ -66,7 +66,8 @@ class PathWalk {
   [[nodiscard]] bool is_reading_ancestor() const { return is_reading_ancestor_; }
   /// Returns the last component, if it is a plain name and `read`, from make_read, looks up all before it.
   [[nodiscard]] std::optional<std::string_view> find_name_after(const ReadCall& read) const;
-  void accept_answer(ReadResult& answer);
+  /// `is_unreachable`: see CallResult::unreachable_inode.
+  void accept_answer(ReadResult& answer, bool is_unreachable = false);
 
   // The results of a walk that ended with Status::ok. They are valid until the cache changes.
 
@@ -82,9 +83,14 @@ class PathWalk {
   [[nodiscard]] const InodeValue* get_value() const { return value_; }
 
  private:
-  enum class State : std::uint8_t { walking, reading_inode, reading_name, finished };
+  enum class State : std::uint8_t { walking, reading_handle_ancestor, reading_inode, reading_name, finished };
 
   void start();
+  /// Precedes the first step from a handle. That step must not use the cache unless a server would permit it.
+  void check_handle_ancestors();
+  void accept_handle_ancestor(const ReadResult& answer);
+  [[nodiscard]] bool is_first_step_cached();
+  [[nodiscard]] bool may_pass(const Attributes& attributes) const;
   void skip_prefix();
   void record_prefix();
   void take_step();
@@ -120,6 +126,8 @@ class PathWalk {
   Status status_ = Status::ok;
   InodeId inode_{};
   std::optional<FileType> type_;  ///< Of inode_. A handle's is unknown at first.
+  bool is_handle_unchecked_ = false;
+  InodeId handle_ancestor_{};  ///< In State::reading_handle_ancestor. It may be the handle itself.
   bool is_searchable_ = false;
   bool is_last_ = false;  ///< Whether name_ is the last component.
   std::size_t symlink_count_ = 0;

@@ -71,9 +71,11 @@ std::optional<Status> Reader::advance_walk(PathWalk& walk, const CallContext& ca
   return walk.advance(cache_, &prefix_, context_.get_time());
 }
 
-void Reader::accept_answer(PathWalk& walk, ReadResult& answer, CallContext& call) {
-  if (answer.get_last_status() == Status::stale) calls_.record_stale_inode(call);
-  walk.accept_answer(answer);
+void Reader::accept_answer(PathWalk& walk, Exchange& exchange, CallContext& call) {
+  auto& answer = std::get<ReadResult>(*exchange.result);
+  const bool is_unreachable = exchange.unreachable_inode != InodeId{};
+  if (is_unreachable || answer.get_last_status() == Status::stale) calls_.record_stale_inode(call);
+  walk.accept_answer(answer, is_unreachable);
 }
 
 Task<Status> Reader::read_remaining_steps(PathWalk& walk, CallContext& call) {
@@ -84,7 +86,7 @@ Task<Status> Reader::read_remaining_steps(PathWalk& walk, CallContext& call) {
     co_await calls_.perform(exchange, call);
     if (read.reserves_name) call.reserving_call_ids.push_back(exchange.call.call_id);
     if (exchange.result == nullptr) co_return Status::retry;
-    accept_answer(walk, std::get<ReadResult>(*exchange.result), call);
+    accept_answer(walk, exchange, call);
     if (const std::optional<Status> status = advance_walk(walk, call)) co_return *status;
   }
 }
@@ -121,8 +123,8 @@ Task<Result<AnyReply>> Reader::run_query(const Request& request, CallContext& ca
     if (exchange.result == nullptr) co_return make_error(Status::retry);
     OrStatus<AnyReply> reply = make_reply(request, *exchange.result);
     if (reply) co_return std::move(*reply);
-    if (reply.error() != Status::stale || binding->inode == location.base)
-      co_return make_error(reply.error());
+    const bool is_path_outdated = reply.error() == Status::stale || exchange.unreachable_inode != InodeId{};
+    if (!is_path_outdated || binding->inode == location.base) co_return make_error(reply.error());
     calls_.record_stale_inode(call);
   }
 }

@@ -35,7 +35,8 @@ class Reader {
   WalkAwaiter finish_walk(PathWalk& walk, CallContext& call) { return {*this, walk, call}; }
   /// Runs `walk` on the cache. Returns nothing if it needs a read.
   [[nodiscard]] std::optional<Status> advance_walk(PathWalk& walk, const CallContext& call);
-  void accept_answer(PathWalk& walk, ReadResult& answer, CallContext& call);
+  /// `exchange` has the result of the read that `walk` needed.
+  void accept_answer(PathWalk& walk, Exchange& exchange, CallContext& call);
   Task<OrStatus<Binding>> find_binding(const Location& location, bool follow, CallContext& call);
 
   /// `request` is not a mutation.

@@ -35,7 +35,7 @@ bool is_end_of_scope(const AnyRequest& request) {
 struct SessionCore::State {
   State(Scheduler& scheduler, ClientTransport& transport, const SessionCoreOptions& options)
       : context(scheduler, transport, options.seed, options.counters),
-        cache(options.max_cached_grant_count),
+        cache(options.max_cached_grant_count, options.is_single_user),
         selector(context, options.server_count, options.first_server, options.is_pinned,
                  options.selection_limiter),
         calls(context, selector, cache),

@@ -30,6 +30,7 @@ struct SessionCoreOptions {
   std::size_t max_cached_grant_count = SessionOptions{}.max_cached_grant_count;
   Counters* counters = nullptr;                           ///< If set, receives the "client.*" events.
   client::SelectionLimiter* selection_limiter = nullptr;  ///< Optional; shared by the sessions of a thread.
+  bool is_single_user = false;  ///< The certificate's role, for which servers check the ancestors of handles.
 };
 
 /// All protocol logic of one session. It is single-threaded and deterministic, with no I/O and no clock.

@@ -60,12 +60,28 @@ OrError<DirectoryIdentity> initialize_directory(const AttachOptions& options,
 // The directory gets its identity first, and each side keeps the first that it receives. So of two first
 // mounts, both succeed if they share a directory, and one if they do not.
 OrError<DataDirectory> DataDirectory::attach(const Cluster& cluster, const AttachOptions& options) {
-  ContentCaller caller{cluster, options.timeout};
-  Result<NamespaceDescription> description = caller.call(IdentityRead{});
+  const std::shared_ptr<Cluster::Runtime> runtime = Cluster::Runtime::get_shared(cluster);
+  // Each call has a new connection, whose Hello has what the runtime knows by then.
+  const auto call = [&](auto request) { return ContentCaller{cluster, options.timeout}.call(request); };
+  Result<NamespaceDescription> description = call(IdentityRead{});
   if (description && description->identity.data_directory == DataDirectoryId{}) {
+    if (runtime->get_principal().role == Role::single_user) {
+      return make_failure(
+          "the cluster has no data directory yet, and a single-user certificate cannot choose one. Mount {} "
+          "once with an admin's or a compute node's certificate",
+          options.directory.string());
+    }
     const OrError<DirectoryIdentity> identity = initialize_directory(options, description->identity);
     if (!identity) return std::unexpected(identity.error());
-    description = caller.call(DirectoryBinding{identity->epoch, identity->data_directory});
+    auto bound = call(DirectoryBinding{identity->epoch, identity->data_directory});
+    // The cluster was restored, which `open` explains.
+    if (!has_status(bound, Status::not_permitted)) description = std::move(bound);
+  }
+  if (description && description->identity.data_directory == hidden_data_directory) {
+    const OrError<DirectoryInspection> inspection = inspect_directory(options.directory);
+    if (!inspection) return std::unexpected(inspection.error());
+    runtime->set_data_directory(inspection->identity.value_or(DirectoryIdentity{}).data_directory);
+    description = call(IdentityRead{});
   }
   if (!description)
     return make_failure("cannot read the identity of the namespace: {}", description.error().message);
@@ -73,7 +89,7 @@ OrError<DataDirectory> DataDirectory::attach(const Cluster& cluster, const Attac
   if (!directory) return directory;
   if (const OrError<> result = exclude_version_1_mounts(options.directory); !result)
     return std::unexpected(result.error());
-  Cluster::Runtime::get_shared(cluster)->require_epoch(description->identity.epoch);
+  runtime->require_epoch(description->identity.epoch);
   return directory;
 }
 
@@ -92,6 +108,8 @@ OrError<DataDirectory> DataDirectory::open(const fs::path& path, const Namespace
         "replace the one that uses it, run: fieldlock data-directory bind {0}",
         path.string());
   }
+  if (expected.data_directory == hidden_data_directory)
+    return make_failure("the data directory {} belongs to another cluster or namespace", path.string());
   if (actual != expected) {
     return make_failure(
         "the data directory {} belongs to another cluster or namespace: it is {:016x} of namespace {:016x}, "

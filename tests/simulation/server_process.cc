@@ -79,6 +79,10 @@ void ServerProcess::stall_store(Duration duration) {
   deliver([this, duration] { store_->get_device().stall(duration); });
 }
 
+void ServerProcess::stall_membership_writes(Duration duration) {
+  deliver([this, duration] { membership_store_->get_device().stall(duration); });
+}
+
 void ServerProcess::request_membership_change(MembershipChange change) {
   deliver([this, change = std::move(change)] { node_->request_membership_change(change); });
 }
@@ -101,7 +105,7 @@ void ServerProcess::receive_from_client(ConnectionId connection, std::optional<s
   Action input = [this, loop, connection, frame = std::move(frame)] {
     if (closed_connections_.contains(connection)) return;
     if (accepted_connections_.insert(connection).second)
-      node_->handle_client_connect(loop, connection, {Role::admin});
+      node_->handle_client_connect(loop, connection, client_principal_);
     received_byte_count_ += frame ? std::ssize(*frame) : 0;
     if (frame) return node_->receive_from_client(loop, connection, *frame);
     closed_connections_.insert(connection);

@@ -46,6 +46,9 @@ class ServerProcess final : public Process, public ServerEndpoint, private Trans
   void stall_disk(Duration duration);
   /// Leaves the journal working.
   void stall_store(Duration duration);
+  void stall_membership_writes(Duration duration);
+  /// Applies to the connections that it accepts later.
+  void set_client_principal(Principal principal) { client_principal_ = std::move(principal); }
   void set_cpu_cost(CpuCost cost) { cpu_cost_ = cost; }
   /// Takes effect at the next start.
   void set_loop_options(const LoopOptions& loops) { options_.loops = loops; }
@@ -97,6 +100,7 @@ class ServerProcess final : public Process, public ServerEndpoint, private Trans
   Network& network_;
   NodeOptions options_;
   SimulatedDiskOptions disk_options_;
+  Principal client_principal_{Role::admin};
   ProbeObserver probe_observer_;
   bool is_crash_requested_ = false;
   bool is_output_dropped_ = false;

@@ -14,6 +14,7 @@ class SimulatedMembershipStore final : public MembershipStore {
       : disk_(disk), device_(scheduler, seed, options) {}
 
   void write_membership(const Membership& membership, Action on_durable) override;
+  [[nodiscard]] SimulatedDevice& get_device() { return device_; }
 
  private:
   SimulatedDisk& disk_;

@@ -154,12 +154,18 @@ class Client:
         """Yield the entries of a directory with the fields of `groups`, in no particular order."""
         # A rename could bind the path to another directory between two pages.
         directory = self.stat(path, groups=Groups.NONE).st_ino
+        deadline = time.monotonic() + self._timeout
         cursor: str | None = ""
         while cursor is not None:
             request = _native.make_list(directory, cursor, _PAGE_ENTRY_COUNT, groups)
             try:
                 entries, cursor = self._call(request, path)
             except OSError as error:
+                if error.errno == errno.EACCES and cursor == "" and time.monotonic() < deadline:
+                    # The directory may have moved out of a single user's reach, so the path decides.
+                    self._call(_native.make_access(path, os.R_OK | (os.X_OK if groups else 0)), path)
+                    directory = self.stat(path, groups=Groups.NONE).st_ino
+                    continue
                 if error.errno != errno.ESTALE:
                     raise
                 # The directory was removed or replaced, so it was empty. os.scandir also ends there.

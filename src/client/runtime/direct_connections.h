@@ -40,6 +40,7 @@ class DirectConnections final : private ClientTransport {
   void close(ServerId server) override { connections_.erase(server); }
   [[nodiscard]] ClientProcess get_process() const override { return process_; }
   [[nodiscard]] NamespaceEpoch get_required_epoch() const override { return runtime_->get_required_epoch(); }
+  [[nodiscard]] DataDirectoryId get_data_directory() const override { return runtime_->get_data_directory(); }
   std::uint32_t learn_addresses(const std::vector<std::string>& addresses) override {
     return runtime_->learn_addresses(addresses);
   }

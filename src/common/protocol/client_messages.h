@@ -24,12 +24,19 @@ namespace fieldlock {
 /// Servers keep this much of each string of a ClientProcess.
 inline constexpr std::size_t max_process_text_bytes = 64;
 
+/// Replaces the id of the data directory in a reply, except for an admin or a client whose Hello had that id.
+/// Real ids are odd.
+inline constexpr DataDirectoryId hidden_data_directory{2};
+
 /// The first message of a connection.
 struct Hello {
   std::uint32_t version = 0;
   ClientId client{};
   ClientProcess process;
   NamespaceEpoch required_epoch{};  ///< Unless it is zero, no call runs in another epoch.
+  /// The id in the data directory's identity.toml, or zero. It proves that the client can access all
+  /// contents.
+  DataDirectoryId data_directory{};
 };
 
 /// A lookup in the directory that the previous lookup of a ReadCall has found.
@@ -229,6 +236,9 @@ struct Rejection {
 struct CallResult {
   std::uint64_t call_id = 0;
   ResultBody body;
+  /// Unless it is zero, `body` has Status::access_denied because the user cannot search an ancestor of this
+  /// addressed inode. If a path led to it, the inode has moved or the path has changed since.
+  InodeId unreachable_inode{};
 };
 
 /// Replaces the client's lease, even with a shorter one: grants are valid until sent_time +

@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "common/base/clock.h"
+#include "common/base/principal.h"
 #include "common/protocol/lock_ranges.h"
 #include "common/protocol/mutation.h"
 
@@ -35,7 +36,8 @@ struct FileAccess {
   bool is_open = false;
   // The session server sets these.
   OpenFileScope open_file_scope = OpenFileScope::all_files;
-  bool is_reachable = true;  ///< The certificate may search the file's ancestors.
+  bool is_reachable = true;         ///< The certificate may search the file's ancestors.
+  bool has_content_access = false;  ///< The sender can access the data directory.
 };
 
 /// Replaces all ranges of one owner, or changes nothing.
@@ -96,7 +98,9 @@ struct FileLockCall {
   using Result = FileLockResult;
   ShardId shard{};  ///< The home of every inode in `request`.
   std::variant<FileLockBatch, FileLockPoll, FileLockReleaseNotice, FileLockQuery> request;
-  ClientId client{};  ///< Set by the session server.
+  // The session server sets these.
+  ClientId client{};
+  CertificateSerial certificate{};
 };
 
 /// How long a FileLockReleaseNotice lasts.

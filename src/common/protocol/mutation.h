@@ -43,6 +43,7 @@ struct SymlinkOperation {
 /// The target is the new name.
 struct LinkOperation {
   InodeId inode{};
+  bool is_protected = false;  ///< Set by the session server. The rule of fs.protected_hardlinks applies.
 };
 struct UnlinkOperation {};
 struct RmdirOperation {
@@ -85,6 +86,9 @@ struct SetSizeOperation {
   bool is_written = false;
   write_lock::Step step;
   std::optional<FileLockFence> file_lock_fence;
+  /// Set by the session server. The sender can access the data directory, so every file with contents is in
+  /// scope.
+  bool has_content_access = false;
 };
 struct SetTimesOperation {
   TimeUpdate atime;

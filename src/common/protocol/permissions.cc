@@ -45,6 +45,15 @@ Status check_xattr_access(const Credentials& credentials, FileType type, const O
   return has_suffix ? Status::ok : Status::invalid_argument;
 }
 
+bool may_link_protected(const Credentials& credentials, FileType type, const OwnershipGroup& ownership) {
+  constexpr std::uint16_t executable_setgid_bits = setgid_bit | group_execute_bit;
+  const bool is_privileged = (ownership.mode & setuid_bit) != 0 ||
+                             (ownership.mode & executable_setgid_bits) == executable_setgid_bits;
+  return is_owner_or_root(credentials, ownership) ||
+         (type == FileType::file && !is_privileged &&
+          has_access(credentials, type, ownership, read_access | write_access));
+}
+
 bool is_xattr_listed(const Credentials& credentials, std::string_view name) {
   return is_root(credentials) || !name.starts_with("trusted.");
 }

@@ -37,6 +37,10 @@ inline bool is_owner_or_root(const Credentials& credentials, const OwnershipGrou
                                         const OwnershipGroup& ownership, std::string_view name,
                                         std::uint32_t access_mask);
 
+/// Returns whether a new link to an inode is permitted under fs.protected_hardlinks.
+[[nodiscard]] bool may_link_protected(const Credentials& credentials, FileType type,
+                                      const OwnershipGroup& ownership);
+
 /// Returns whether list_xattr shows `name`.
 [[nodiscard]] bool is_xattr_listed(const Credentials& credentials, std::string_view name);
 

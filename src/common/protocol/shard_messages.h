@@ -6,6 +6,7 @@
 #include <variant>
 
 #include "common/base/one_of.h"
+#include "common/base/principal.h"
 #include "common/protocol/content_calls.h"
 #include "common/protocol/file_lock_calls.h"
 #include "common/protocol/mutation.h"
@@ -22,6 +23,11 @@ struct ShardMutation {
   Mutation mutation;
   /// What remained of the caller's timeout when this copy was sent, rounded up. 0: there is no timeout.
   std::uint32_t timeout_ms = 0;
+  /// Of the caller. The session server may not know yet that it is revoked.
+  CertificateSerial certificate{};
+  /// The mutation is resent, and no longer permitted. It gets the result of an earlier copy, or
+  /// Status::retry.
+  bool is_voided = false;
 };
 
 /// The sender awaits no reply to the copy `request_id`, or to earlier copies of that request. The authority

@@ -48,6 +48,15 @@ std::optional<MutationResult> MutationPlanner::plan() {
   return result_.outcome == MutationOutcome::redirected ? result_ : MutationResult{.status = status};
 }
 
+std::optional<MutationResult> MutationPlanner::plan_void() {
+  // The result must be stored where any other copy will search for it.
+  if (mutation_.target.inode != InodeId{} && !mutation_.target.name.empty())
+    std::ignore = look_up(mutation_.target, LockMode::shared);
+  planner_.discard_changes();
+  if (is_on_wrong_shard_) return std::nullopt;
+  return MutationResult{.status = Status::retry};
+}
+
 std::expected<NameSlot, Status> MutationPlanner::look_up(const Target& target, LockMode mode) {
   const std::uint64_t name_hash =
       planner_.get_workspace().get_namespace().hash_name(target.inode, target.name);

@@ -30,6 +30,8 @@ class MutationPlanner {
 
   /// Plans the mutation. Returns nothing if this shard does not own its target.
   [[nodiscard]] std::optional<MutationResult> plan();
+  /// Like `plan`, but it ignores the operation, and the result is Status::retry.
+  [[nodiscard]] std::optional<MutationResult> plan_void();
 
   [[nodiscard]] Planner& get_planner() { return planner_; }
   [[nodiscard]] const Mutation& get_mutation() const { return mutation_; }

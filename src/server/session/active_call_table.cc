@@ -70,16 +70,18 @@ Session* ActiveCallTable::end_call(CallPosition call) {
   return session;
 }
 
-void ActiveCallTable::deliver_result(Session& session, const ActiveCall& call, ResultBody&& result) {
-  const ServerMessage message{CallResult{call.call_id, std::move(result)}};
+void ActiveCallTable::deliver_result(Session& session, const ActiveCall& call, ResultBody&& result,
+                                     InodeId unreachable_inode) {
+  const ServerMessage message{CallResult{call.call_id, std::move(result), unreachable_inode}};
   const bool has_many_calls = session.call_count > options_.admission.max_unpaced_call_count;
   sessions_.send(session, message,
                  has_many_calls ? get_frame_interval(session, call, context_.scheduler.get_time()) : 0s);
 }
 
-void ActiveCallTable::send_result(CallPosition call, ResultBody result) {
+void ActiveCallTable::send_result(CallPosition call, ResultBody result, InodeId unreachable_inode) {
   monitor_.end_call(call->trace, result);
-  if (Session* session = end_call(call)) deliver_result(*session, *call, std::move(result));
+  if (Session* session = end_call(call))
+    deliver_result(*session, *call, std::move(result), unreachable_inode);
 }
 
 bool ActiveCallTable::is_abandoned(const ActiveCall& call) const {

@@ -46,11 +46,12 @@ class ActiveCallTable {  // NOLINT(cppcoreguidelines-special-member-functions)
   [[nodiscard]] ActiveCall& add_call(Session& session, const Call& call, UserLoad& user);
 
   /// Ends `call` with `result`.
-  void send_result(CallPosition call, ResultBody result);
+  void send_result(CallPosition call, ResultBody result, InodeId unreachable_inode = {});
   /// Returns the session of `call`, unless it is closed. `call` stays valid until free_finished_calls.
   Session* end_call(CallPosition call);
   /// Follows end_call.
-  void deliver_result(Session& session, const ActiveCall& call, ResultBody&& result);
+  void deliver_result(Session& session, const ActiveCall& call, ResultBody&& result,
+                      InodeId unreachable_inode = {});
 
   /// Returns whether `call` has timed out or lost its session.
   [[nodiscard]] bool is_abandoned(const ActiveCall& call) const;

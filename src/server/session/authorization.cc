@@ -21,6 +21,9 @@ void restrict_mutation(const Principal& principal, ClientId client, Mutation& mu
   principal.restrict_credentials(mutation.credentials);
   if (auto* set_size = std::get_if<SetSizeOperation>(&mutation.operation))
     set_size->open_file_scope = get_open_file_scope(principal);
+  // A second link would exempt another user's file from the check of its ancestors.
+  if (auto* link = std::get_if<LinkOperation>(&mutation.operation))
+    link->is_protected = principal.role == Role::single_user;
 }
 
 }  // namespace
@@ -37,6 +40,21 @@ bool is_call_permitted(const Principal& principal, const CallBody& body) {
     if (binding != nullptr && binding->should_replace_fingerprint) return false;
   }
   return is_any_of<ReadCall, Mutation, ListCall, TotalsCall, LocateCall, FileLockCall, ContentCall>(body);
+}
+
+bool is_content_call_permitted(Role role, bool has_content_access, const ContentCall& call) {
+  return role == Role::admin || has_content_access || std::holds_alternative<IdentityRead>(call.request) ||
+         (role == Role::compute_node && std::holds_alternative<DirectoryBinding>(call.request));
+}
+
+void set_content_access(bool has_content_access, CallBody& body) {
+  auto* mutation = std::get_if<Mutation>(&body);
+  if (auto* set_size = mutation != nullptr ? std::get_if<SetSizeOperation>(&mutation->operation) : nullptr)
+    set_size->has_content_access = has_content_access;
+  if (auto* lock_call = std::get_if<FileLockCall>(&body)) {
+    for (const auto& [inode, access] : list_file_accesses(*lock_call))
+      access->has_content_access = has_content_access;
+  }
 }
 
 ClientId bind_client_id(CertificateSerial serial, ClientId claimed_client) {

@@ -6,12 +6,25 @@
 #include "common/base/check.h"
 #include "common/base/overloaded.h"
 #include "common/protocol/validation.h"
+#include "server/session/authorization.h"
 #include "server/session/call_validation.h"
 #include "server/session/file_lock_checks.h"
 #include "server/session/mutation_voiding.h"
 #include "server/session/restricted_reads.h"
 
 namespace fieldlock {
+namespace {
+
+bool requires_other_epoch(const Session& session, NamespaceEpoch epoch) {
+  return session.required_epoch != NamespaceEpoch{} && session.required_epoch != epoch;
+}
+
+Mutation* find_resent_mutation(CallBody& body) {
+  auto* mutation = std::get_if<Mutation>(&body);
+  return mutation != nullptr && mutation->is_resent ? mutation : nullptr;
+}
+
+}  // namespace
 
 Router::Address CallExecutor::get_address(const Target& target) const {
   if (target.name.empty()) return get_home_shard(target.inode);
@@ -35,19 +48,32 @@ ServerId CallExecutor::find_destination(const CallBody& body) {
 }
 
 void CallExecutor::run_call(const Session& session, CallPosition position, CallBody&& body) {
-  if (session.required_epoch != NamespaceEpoch{} && !contents_.is_known_epoch(session.required_epoch))
-    return position->scope.spawn(run_after_epoch_check(position, std::move(body)));
-  if (session.principal.role != Role::single_user) return dispatch_call(position, body);
-  position->scope.spawn(run_after_ancestor_check(position, session.principal.user, std::move(body)));
+  const NamespaceIdentity& identity = contents_.get_known_identity();
+  if (requires_other_epoch(session, identity.epoch) ||
+      (session.claimed_data_directory != DataDirectoryId{} && identity.data_directory == DataDirectoryId{}))
+    return position->scope.spawn(run_after_identity_read(position, std::move(body)));
+  authorize_call(session, position, body);
 }
 
-Task<> CallExecutor::run_after_epoch_check(CallPosition call, CallBody body) {
-  const NamespaceEpoch epoch = co_await contents_.read_epoch();
+Task<> CallExecutor::run_after_identity_read(CallPosition call, CallBody body) {
+  const NamespaceIdentity identity = co_await contents_.read_identity();
   if (calls_.is_abandoned(*call)) co_return calls_.send_result(call, make_failure(body, Status::retry));
   const Session& session = *sessions_.find(call->connection);
-  if (epoch != session.required_epoch)
-    co_return calls_.send_result(call, make_denial(body, wrong_epoch_status));
-  run_call(session, call, std::move(body));
+  if (!requires_other_epoch(session, identity.epoch)) co_return authorize_call(session, call, body);
+  // An earlier copy of a resent mutation may have been applied.
+  calls_.send_result(call, find_resent_mutation(body) != nullptr ? MutationResult{MutationOutcome::expired}
+                                                                 : make_failure(body, wrong_epoch_status));
+}
+
+bool CallExecutor::has_content_access(const Session& session) const {
+  return session.claimed_data_directory != DataDirectoryId{} &&
+         session.claimed_data_directory == contents_.get_known_identity().data_directory;
+}
+
+void CallExecutor::authorize_call(const Session& session, CallPosition position, CallBody& body) {
+  set_content_access(has_content_access(session), body);
+  if (session.principal.role != Role::single_user) return dispatch_call(session, position, body);
+  position->scope.spawn(run_after_ancestor_check(position, session.principal.user, std::move(body)));
 }
 
 Task<> CallExecutor::run_after_ancestor_check(CallPosition call, Credentials user, CallBody body) {
@@ -55,36 +81,45 @@ Task<> CallExecutor::run_after_ancestor_check(CallPosition call, Credentials use
     // A denial of the whole batch would also refuse its renewal and its releases.
     for (const auto& [inode, access] : list_file_accesses(*lock_call)) {
       const CallBody inode_call = LocateCall{inode};
-      access->is_reachable = co_await check_ancestors(reader_, user, inode_call) == Status::ok;
+      access->is_reachable = co_await find_unreachable_inode(reader_, user, inode_call) == InodeId{};
     }
   }
-  const Status status = co_await check_ancestors(reader_, std::move(user), body);
-  if (status != Status::ok) co_return calls_.send_result(call, make_denial(body, status));
+  const InodeId unreachable_inode = co_await find_unreachable_inode(reader_, std::move(user), body);
   if (calls_.is_abandoned(*call)) co_return calls_.send_result(call, make_failure(body, Status::retry));
-  dispatch_call(call, body);
+  const Session& session = *sessions_.find(call->connection);
+  if (unreachable_inode == InodeId{}) co_return dispatch_call(session, call, body);
+  Mutation* resent = find_resent_mutation(body);
+  if (resent == nullptr)
+    co_return calls_.send_result(call, make_failure(body, Status::access_denied), unreachable_inode);
+  // Only the shard knows whether an earlier copy has applied. This copy must not recall or delegate anything.
+  resent->operation = ChmodOperation{};
+  forward_mutation(call, {std::move(*resent), 0, session.principal.serial, /*is_voided=*/true});
 }
 
-void CallExecutor::dispatch_call(CallPosition position, CallBody& body) {
+void CallExecutor::dispatch_call(const Session& session, CallPosition position, CallBody& body) {
   TaskScope& scope = position->scope;
   std::visit(
       Overloaded{
-          [&](Mutation& mutation) { forward_mutation(position, std::move(mutation)); },
+          [&](Mutation& mutation) {
+            forward_mutation(position, {std::move(mutation), 0, session.principal.serial});
+          },
           [&](ReadCall& read) { scope.spawn(run_read(position, std::move(read))); },
           [&](ListCall& list) { scope.spawn(run_list(position, std::move(list))); },
           [&](TotalsCall& totals) { scope.spawn(run_totals(position, totals.directory)); },
           [&](LocateCall& locate) { scope.spawn(run_locate(position, locate.inode)); },
-          [&](ContentCall& request) { scope.spawn(run_content_call(position, std::move(request))); },
+          [&](ContentCall& request) { scope.spawn(run_content_call(session, position, std::move(request))); },
           [&](FileLockCall& request) { scope.spawn(run_file_lock_call(position, std::move(request))); },
           [](auto& /*call*/) { abort_with_message("administrative calls do not reach the call executor"); },
       },
       body);
 }
 
-void CallExecutor::forward_mutation(CallPosition call, Mutation&& mutation) {
+void CallExecutor::forward_mutation(CallPosition call, ShardMutation&& request) {
+  Mutation& mutation = request.mutation;
   if (is_void_request(mutation)) return call->scope.spawn(run_void_request(call, std::move(mutation)));
   const Router::Address address = get_address(mutation.target);
   call->request_id = router_.send(
-      address, ShardMutation{std::move(mutation)},
+      address, std::move(request),
       [this, call](ShardId shard, const ShardReplyBody& body) {
         if (Session* session = sessions_.find(call->connection)) session->add_result_shard(shard);
         calls_.send_result(call, std::get<MutationResult>(body));
@@ -197,8 +232,25 @@ Task<> CallExecutor::run_file_lock_call(CallPosition call, FileLockCall request)
   calls_.send_result(call, co_await router_.call(shard, std::move(request)));
 }
 
-Task<> CallExecutor::run_content_call(CallPosition call, ContentCall request) {
-  calls_.send_result(call, co_await contents_.forward_call(std::move(request)));
+Task<> CallExecutor::run_content_call(const Session& session, CallPosition call, ContentCall request) {
+  // `session` can be erased during a suspension.
+  const bool is_admin = session.principal.role == Role::admin;
+  const DataDirectoryId claimed_directory = session.claimed_data_directory;
+  const bool has_access = has_content_access(session);
+  bool is_permitted = is_content_call_permitted(session.principal.role, has_access, request);
+  if (is_permitted && !is_admin && !has_access && std::holds_alternative<DirectoryBinding>(request.request)) {
+    // The contents of a restored tree are in a directory that only `data-directory bind` may take.
+    const NamespaceIdentity identity = co_await contents_.read_identity();
+    is_permitted = !identity.is_restored || !identity.is_upgraded;
+  }
+  if (!is_permitted) co_return calls_.send_result(call, ContentResult{Status::not_permitted});
+  ContentResult result = co_await contents_.forward_call(std::move(request));
+  if (auto* description = std::get_if<NamespaceDescription>(&result.reply);
+      description != nullptr && !is_admin) {
+    DataDirectoryId& directory = description->identity.data_directory;
+    if (directory != DataDirectoryId{} && directory != claimed_directory) directory = hidden_data_directory;
+  }
+  calls_.send_result(call, std::move(result));
 }
 
 InodeValue& CallExecutor::grant_value(Session& session, InodeRead& read) {

@@ -32,10 +32,12 @@ class CallExecutor {
 
  private:
   [[nodiscard]] Router::Address get_address(const Target& target) const;
-  Task<> run_after_epoch_check(CallPosition call, CallBody body);
+  [[nodiscard]] bool has_content_access(const Session& session) const;
+  Task<> run_after_identity_read(CallPosition call, CallBody body);
+  void authorize_call(const Session& session, CallPosition position, CallBody& body);
   Task<> run_after_ancestor_check(CallPosition call, Credentials user, CallBody body);
-  void dispatch_call(CallPosition position, CallBody& body);
-  void forward_mutation(CallPosition call, Mutation&& mutation);
+  void dispatch_call(const Session& session, CallPosition position, CallBody& body);
+  void forward_mutation(CallPosition call, ShardMutation&& request);
   Task<> run_void_request(CallPosition call, Mutation mutation);
   Task<> run_read(CallPosition call, ReadCall read);
   /// Grants the values and sends them, with no suspension in between.
@@ -49,7 +51,7 @@ class CallExecutor {
   Task<> run_list(CallPosition call, ListCall list);
   Task<> run_totals(CallPosition call, InodeId directory);
   Task<> run_locate(CallPosition call, InodeId inode);
-  Task<> run_content_call(CallPosition call, ContentCall request);
+  Task<> run_content_call(const Session& session, CallPosition call, ContentCall request);
   Task<> run_file_lock_call(CallPosition call, FileLockCall request);
 
   /// Returns the value of `read`, with a grant on each group whose cached value is still grantable.

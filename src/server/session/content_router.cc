@@ -53,9 +53,9 @@ Task<ContentResult> ContentRouter::forward_call(ContentCall call) {
   co_return result;
 }
 
-Task<NamespaceEpoch> ContentRouter::read_epoch() {
+Task<NamespaceIdentity> ContentRouter::read_identity() {
   const ContentResult result = co_await forward_call({IdentityRead{}});
-  co_return known_epoch_ = std::get<NamespaceDescription>(result.reply).identity.epoch;
+  co_return known_identity_ = std::get<NamespaceDescription>(result.reply).identity;
 }
 
 bool is_valid_content_call(const ContentCall& call, const ClusterMap& cluster_map) {

@@ -5,7 +5,7 @@
 
 namespace fieldlock {
 
-/// Forwards ContentCalls to their shards, and checks the namespace epoch that a session requires.
+/// Forwards ContentCalls to their shards, and reads the identity that a session's Hello must match.
 ///
 /// A session requires only an epoch that has a data directory, and a restore refuses such a cluster. So that
 /// epoch ends only when the servers lose their data, which no process of theirs outlives.
@@ -16,13 +16,13 @@ class ContentRouter {
   /// `call` must be valid.
   Task<ContentResult> forward_call(ContentCall call);
 
-  /// Returns whether the namespace had `epoch` at the latest read_epoch.
-  [[nodiscard]] bool is_known_epoch(NamespaceEpoch epoch) const { return epoch == known_epoch_; }
-  Task<NamespaceEpoch> read_epoch();
+  /// Returns the result of the latest read_identity.
+  [[nodiscard]] const NamespaceIdentity& get_known_identity() const { return known_identity_; }
+  Task<NamespaceIdentity> read_identity();
 
  private:
   Router& router_;
-  NamespaceEpoch known_epoch_{};
+  NamespaceIdentity known_identity_;
 };
 
 [[nodiscard]] bool is_valid_content_call(const ContentCall& call, const ClusterMap& cluster_map);

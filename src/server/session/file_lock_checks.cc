@@ -55,6 +55,7 @@ Status validate_file_lock_call(const FileLockCall& call, const ClusterMap& clust
 
 void restrict_file_lock_call(const Principal& principal, ClientId client, FileLockCall& call) {
   call.client = client;
+  call.certificate = principal.serial;
   for (const auto& [inode, access] : list_file_accesses(call)) {
     principal.restrict_credentials(access->credentials);
     access->open_file_scope = get_open_file_scope(principal);

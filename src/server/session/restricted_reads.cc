@@ -2,7 +2,6 @@
 
 #include "common/base/overloaded.h"
 #include "common/protocol/permissions.h"
-#include "server/session/call_validation.h"
 
 namespace fieldlock {
 namespace {
@@ -23,6 +22,11 @@ bool can_read_xattr(const Principal& principal, FileType type, const OwnershipGr
 std::vector<InodeId> list_mutated_inodes(const Mutation& mutation) {
   // A client must be able to release its lock on an inode that it can no longer reach.
   if (std::holds_alternative<UnlockOperation>(mutation.operation) && mutation.target.name.empty()) return {};
+  // The same holds for a mount's write lock, whose bytes are already in the data directory.
+  const auto* set_size = std::get_if<SetSizeOperation>(&mutation.operation);
+  if (set_size != nullptr && set_size->has_content_access && mutation.target.name.empty() &&
+      std::holds_alternative<write_lock::Publish>(set_size->step))
+    return {};
   if (const auto* link = std::get_if<LinkOperation>(&mutation.operation))
     return {mutation.target.inode, link->inode};
   if (const auto* rename = std::get_if<RenameOperation>(&mutation.operation))
@@ -93,20 +97,13 @@ void hide_xattrs(const Principal& principal, InodeRead& read) {
   }
 }
 
-Task<Status> check_ancestors(Reader& reader, Credentials user, const CallBody& body) {
+Task<InodeId> find_unreachable_inode(Reader& reader, Credentials user, const CallBody& body) {
   for (const InodeId inode : list_addressed_inodes(body)) {
     // The call itself reports a stale inode, or finds the result of its earlier copy.
     const Status status = co_await check_inode_ancestors(reader, user, inode);
-    if (status != Status::ok && status != Status::stale) co_return status;
+    if (status != Status::ok && status != Status::stale) co_return inode;
   }
-  co_return Status::ok;
-}
-
-ResultBody make_denial(const CallBody& body, Status status) {
-  // An earlier copy of a resent mutation may have been applied.
-  const auto* mutation = std::get_if<Mutation>(&body);
-  if (mutation != nullptr && mutation->is_resent) return MutationResult{MutationOutcome::expired};
-  return make_failure(body, status);
+  co_return InodeId{};
 }
 
 }  // namespace fieldlock

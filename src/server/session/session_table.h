@@ -23,6 +23,7 @@ struct Session : LeasedClient {
   std::optional<ClientId> client;  ///< From bind_client_id; absent before Hello.
   ClientProcess process;
   NamespaceEpoch required_epoch{};
+  DataDirectoryId claimed_data_directory{};  ///< From Hello, and not verified.
   TimePoint start_time;
   std::size_t call_count = 0;
   std::uint32_t last_uid = 0;  ///< Also charged for the calls that have no credentials.

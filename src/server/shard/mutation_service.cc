@@ -29,15 +29,17 @@ bool is_release(const Mutation& mutation) {
 
 class PlannableMutation : public Plannable {
  public:
-  explicit PlannableMutation(const Mutation& mutation) : mutation_(mutation) {}
+  explicit PlannableMutation(const ShardMutation& request)
+      : mutation_(request.mutation), is_voided_(request.is_voided) {}
 
   void plan(Planner& planner) override {
     // Checked in every run: while this copy waited, another one may have been executed on another shard.
     result = result_search.find_result(planner.get_workspace().get_namespace(), mutation_);
     is_repeated = result.has_value();
     if (is_repeated || !result_search.is_complete()) return;
-    result = is_void_request(mutation_) ? MutationResult{.status = Status::retry}
-                                        : MutationPlanner{planner, mutation_}.plan();
+    MutationPlanner mutation_planner{planner, mutation_};
+    result =
+        is_voided_ || is_void_request(mutation_) ? mutation_planner.plan_void() : mutation_planner.plan();
   }
 
   [[nodiscard]] std::optional<Outcome> get_outcome() const override {
@@ -51,6 +53,7 @@ class PlannableMutation : public Plannable {
 
  private:
   const Mutation& mutation_;
+  bool is_voided_;
 };
 
 }  // namespace
@@ -80,11 +83,12 @@ Task<> MutationService::wait_for_turn(ClientId client) {
   co_await environment_.barrier.get_admission().wait_for_turn(client);
 }
 
-Task<MutationService::Execution> MutationService::execute(const Mutation& mutation,
+Task<MutationService::Execution> MutationService::execute(const ShardMutation& request,
                                                           Cancellation& cancellation) {
+  const Mutation& mutation = request.mutation;
   ShardState& state = environment_.space.state;
   if (!may_start(mutation)) co_await cancellation.run_interruptibly(wait_for_start(mutation));
-  PlannableMutation operation{mutation};
+  PlannableMutation operation{request};
   const RecallPolicy recall_policy = get_recall_policy(mutation);
   if (recall_policy == RecallPolicy::recall_only) {
     Transaction transaction{environment_, operation, mutation.client, cancellation};
@@ -171,11 +175,12 @@ Task<MutationService::Execution> MutationService::handle(const ShardMutation& re
   const MutationId id{mutation.client, mutation.sequence};
   if (running_.contains(id) && !co_await cancellation.run_interruptibly(wait_for_earlier_copies(id)))
     co_return {MutationResult{.outcome = MutationOutcome::refused}};
-  if (!has_capacity(mutation)) co_return {MutationResult{.outcome = MutationOutcome::refused}};
+  if (!has_capacity(mutation) || environment_.context.cluster_map.membership.is_revoked(request.certificate))
+    co_return {MutationResult{.outcome = MutationOutcome::refused}};
 
   running_.try_emplace(id);
   ++running_counts_[mutation.credentials.uid];
-  const Execution execution = co_await execute(mutation, cancellation);
+  const Execution execution = co_await execute(request, cancellation);
   if (const auto count = running_counts_.find(mutation.credentials.uid); --count->second == 0)
     running_counts_.erase(count);
   running_.extract(id).mapped().notify_all();

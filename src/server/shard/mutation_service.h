@@ -44,7 +44,7 @@ class MutationService {
   using MutationId = std::pair<ClientId, std::uint64_t>;
 
   /// A coroutine of its own, so that the next mutation reuses its large frame while that is in the CPU cache.
-  Task<Execution> execute(const Mutation& mutation, Cancellation& cancellation);
+  Task<Execution> execute(const ShardMutation& request, Cancellation& cancellation);
   [[nodiscard]] bool has_capacity(const Mutation& mutation) const;
   /// Returns false if `mutation` needs wait_for_start.
   [[nodiscard]] bool may_start(const Mutation& mutation);

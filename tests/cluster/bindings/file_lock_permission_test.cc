@@ -32,7 +32,7 @@ TEST(FileLockPermissions, AnOpenFileIsAssertedOnlyWithinTheCertificatesScope) {
     EXPECT_EQ(try_lock(other_file), expected);
     EXPECT_EQ(try_lock(unreachable_file), expected);
     EXPECT_EQ(try_lock(public_file), Status::ok);
-    EXPECT_EQ(try_lock(removed_file), Status::ok);
+    EXPECT_EQ(try_lock(removed_file), Status::stale);
     EXPECT_EQ(try_lock(InodeId{std::to_underlying(removed_file) + 1000}), Status::stale);
   }
 }

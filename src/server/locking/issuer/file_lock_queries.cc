@@ -21,10 +21,10 @@ auto FileLockService::read_permission(LockedFile file, const FileAccess& access)
   const std::optional<InodeRow> row =
       co_await compute_with_rows(workspace, [&](Workspace& rows) { return rows.read_inode(file.inode); });
   co_await space_.state.wait_until_readable(workspace.get_required_index());
-  // A removed file may still be open.
+  // A removed file may still be open on a mount. It has no owner any more, whose permission could be checked.
   if (!row)
-    co_return access.is_open && !is_future ? Permission{FileLockMode::exclusive}
-                                           : std::unexpected(Status::stale);
+    co_return access.is_open&& access.has_content_access && !is_future ? Permission{FileLockMode::exclusive}
+                                                                       : std::unexpected(Status::stale);
   if (row->type != FileType::file)
     co_return std::unexpected(row->type == FileType::directory ? Status::is_directory
                                                                : Status::invalid_argument);

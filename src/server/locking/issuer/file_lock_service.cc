@@ -58,6 +58,7 @@ void FileLockService::restore_row(const KeyValue& row) {
 
 Task<FileLockResult> FileLockService::handle(FileLockCall call) {
   ++context_.counters.get("file_lock.calls");
+  if (context_.cluster_map.membership.is_revoked(call.certificate)) co_return FileLockResult{Status::retry};
   Task<FileLockResult> task = std::visit(
       [&](auto& request) { return handle_request(call.client, std::move(request)); }, call.request);
   FileLockResult result = co_await task;

@@ -1,9 +1,16 @@
+#include "common/protocol/permissions.h"
 #include "server/namespace/mutation_planner.h"
 
 namespace fieldlock {
 
 Status plan_operation(MutationPlanner& planner, const LinkOperation& operation) {
   const auto slot = planner.look_up_new_name();
+  // As in Linux, this check follows that of the name, and precedes that of its directory.
+  if (operation.is_protected && (slot || slot.error() == Status::access_denied)) {
+    const auto [type, ownership] = planner.read_ownership(operation.inode);
+    if (type && !may_link_protected(planner.get_credentials(), *type, ownership))
+      return Status::not_permitted;
+  }
   if (!slot) return slot.error();
   Planner& plan = planner.get_planner();
   const ShardId shard = get_home_shard(operation.inode);

@@ -146,8 +146,9 @@ Status plan_operation(MutationPlanner& planner, const SetSizeOperation& operatio
   if (row.type != FileType::file)
     return row.type == FileType::directory ? Status::is_directory : Status::invalid_argument;
   const Credentials& credentials = planner.get_credentials();
-  if (!(operation.is_open_for_writing &&
-        is_in_scope(operation.open_file_scope, credentials, row.ownership)) &&
+  const bool is_assertion_trusted = is_in_scope(operation.open_file_scope, credentials, row.ownership) ||
+                                    (operation.has_content_access && row.may_have_contents());
+  if (!(operation.is_open_for_writing && is_assertion_trusted) &&
       !has_access(credentials, row.type, row.ownership, write_access)) {
     return Status::access_denied;
   }

@@ -1,0 +1,184 @@
+// A single-user client beside an admin. The reproductions are named at each test.
+
+#include <gtest/gtest.h>
+
+#include "simulation/directed_cluster.h"
+
+namespace fieldlock::simulation {
+namespace {
+
+constexpr ServerId user_server{2};
+constexpr CertificateSerial user_serial{5};
+
+Status get_status(const HistoryRecord& record) {
+  return record.result ? Status::ok : record.result.error().status;
+}
+
+class SingleUserTest : public testing::Test, public DirectedCluster {
+ protected:
+  void SetUp() override {
+    options.cluster_map = {3, 6, 1};
+    ASSERT_TRUE(start_servers());
+    servers.back().set_client_principal({Role::single_user, "user", user_serial, credentials});
+    admin = &add_client();
+    user = &clients.emplace_back(
+        world, network, history, random.draw_seed(),
+        SessionCoreOptions{
+            .server_count = 3, .first_server = user_server, .is_pinned = true, .is_single_user = true});
+    user->start();
+    create_inode(Mkdir{"/private", 0700});
+    create_inode(Mkdir{"/top", 0777});
+    directory = create_inode(Mkdir{"/top/inner", 0777, 4});
+    file = create_inode(Create{"/top/inner/file", 0666});
+  }
+
+  InodeId create_inode(const AnyRequest& request) {
+    return std::get<InodeReply>(execute(*admin, request).result.value()).inode;
+  }
+
+  void start_user_call(const AnyRequest& request, std::vector<HistoryRecord>& records,
+                       std::chrono::milliseconds timeout = 30s) {
+    user->run_after(0s, [=, this, &records] {
+      user->execute(request, {credentials, timeout},
+                    [&](const HistoryRecord& record) { records.push_back(record); });
+    });
+  }
+
+  HistoryRecord execute_as_user(const AnyRequest& request, std::chrono::milliseconds timeout = 30s) {
+    std::vector<HistoryRecord> records;
+    start_user_call(request, records, timeout);
+    while (records.empty()) world.run_for(1ms);
+    return records.front();
+  }
+
+  /// Runs `request` while its reply, or with `is_delivered` unset the request, is lost.
+  HistoryRecord execute_until_unknown(const AnyRequest& request, bool is_delivered) {
+    // The first call replaces a reset connection, and the second fills the cache.
+    for (int count = 0; count < 2; ++count) EXPECT_TRUE(execute_as_user(List{"/top/inner"}).result);
+    const Network::Host server = std::to_underlying(user->get_server().value_or(ServerId{}));
+    is_delivered ? network.block(server, user->get_host()) : network.block(user->get_host(), server);
+    const HistoryRecord record = execute_as_user(request, 100ms);
+    network.reset_client_connections(user->get_host());
+    network.heal();
+    EXPECT_EQ(get_status(record), Status::unknown);
+    return record;
+  }
+
+  HistoryRecord resend(const HistoryRecord& unknown) {
+    std::vector<HistoryRecord> records;
+    user->run_after(0s, [&] {
+      user->resend(unknown, 30s, [&](const HistoryRecord& record) { records.push_back(record); });
+    });
+    while (records.empty()) world.run_for(1ms);
+    return records.front();
+  }
+
+  const Credentials credentials{1000, 1000};
+  ClientProcess* admin = nullptr;
+  ClientProcess* user = nullptr;
+  InodeId directory{};
+  InodeId file{};
+};
+
+// cached_handle_after_closed_ancestor
+TEST_F(SingleUserTest, ACachedHandleWorksOnlyWhileItsAncestorsAreSearchable) {
+  const std::vector<std::pair<AnyRequest, AnyRequest>> changes{
+      {Chmod{"/top", 0700}, Chmod{"/top", 0777}},
+      {Chmod{"/", 0700}, Chmod{"/", 0755}},
+      {Rename{"/top", "/private/top"}, Rename{"/private/top", "/top"}}};
+  const std::vector<AnyRequest> reads{Stat{file, Groups::size}, Stat{{directory, "file"}, Groups::size},
+                                      Stat{{directory, "absent"}}, ListXattr{file}};
+  for (const auto& [closure, reversal] : changes) {
+    for (int count = 0; count < 50; ++count, world.run_for(100ms)) {
+      for (const AnyRequest& read : reads)
+        EXPECT_NE(get_status(execute_as_user(read)), Status::access_denied);
+    }
+    EXPECT_TRUE(std::get<StatReply>(execute_as_user(reads.front()).result.value()).is_cached);
+    ASSERT_TRUE(execute(*admin, closure).result);
+    for (int count = 0; count < 3; ++count) {
+      for (const AnyRequest& read : reads)
+        EXPECT_EQ(get_status(execute_as_user(read)), Status::access_denied);
+    }
+    ASSERT_TRUE(execute(*admin, reversal).result);
+  }
+}
+
+// single_user_spurious_eacces
+TEST_F(SingleUserTest, APathIsResolvedAgainAfterItsInodeMovedOutOfReach) {
+  std::vector<HistoryRecord> records;
+  std::size_t call_count = 0;
+  for (int round = 0; round < 40; ++round) {
+    const std::vector<AnyRequest> requests{Stat{"/top/inner/file", Groups::size},
+                                           Stat{"/top/inner"},
+                                           SetSize{"/top/inner/file", 1},
+                                           List{"/top/inner"},
+                                           Create{fmt::format("/top/inner/{}", round)},
+                                           Link{"/top/inner/file", "/top/absent/link"}};
+    admin->run_after(
+        3ms, [this] { admin->execute(Rename{"/top/inner", "/private/inner"}, {}, [](const auto&) {}); });
+    for (int step = 0; step < 20; ++step, world.run_for(1ms)) {
+      for (const AnyRequest& request : requests) start_user_call(request, records);
+      call_count += requests.size();
+    }
+    ASSERT_TRUE(world.run_until([&] { return records.size() == call_count; }, 30s));
+    world.run_for(2s);
+    ASSERT_TRUE(execute(*admin, Rename{"/private/inner", "/top/inner"}).result);
+  }
+  for (const HistoryRecord& record : records) {
+    const Status status = get_status(record);
+    ASSERT_TRUE(status == Status::ok || status == Status::not_found || status == Status::exists)
+        << get_status_name(status) << " of request " << record.request.index();
+  }
+}
+
+// single_user_resend_denied
+TEST_F(SingleUserTest, AResendBeneathAClosedAncestorReportsWhatHappened) {
+  const HistoryRecord applied = execute_until_unknown(Create{"/top/inner/applied"}, true);
+  const HistoryRecord lost = execute_until_unknown(Create{"/top/inner/lost"}, false);
+  const HistoryRecord lost_by_handle = execute_until_unknown(SetSize{file, 1}, false);
+  ASSERT_TRUE(execute(*admin, Chmod{"/top", 0700}).result);
+  EXPECT_EQ(std::get<InodeReply>(resend(applied).result.value()).inode,
+            std::get<StatReply>(execute(*admin, Stat{"/top/inner/applied"}).result.value()).attributes.inode);
+  EXPECT_EQ(get_status(resend(lost)), Status::access_denied);
+  EXPECT_EQ(get_status(resend(lost_by_handle)), Status::access_denied);
+  EXPECT_EQ(get_status(execute(*admin, Stat{"/top/inner/lost"})), Status::not_found);
+}
+
+// link_disables_ancestor_check
+TEST_F(SingleUserTest, HardLinksAreProtected) {
+  create_inode(Create{"/top/readable", 0644});
+  create_inode(Create{"/top/setuid", 04666});
+  ASSERT_TRUE(execute_as_user(Create{"/top/own", 0}).result);
+  EXPECT_EQ(get_status(execute_as_user(Link{"/top/readable", "/top/link"})), Status::not_permitted);
+  EXPECT_EQ(get_status(execute_as_user(Link{"/top/setuid", "/top/link"})), Status::not_permitted);
+  EXPECT_EQ(get_status(execute_as_user(Link{"/top/readable", "/top/own"})), Status::exists);
+  EXPECT_EQ(get_status(execute_as_user(Link{"/top/own", "/link"})), Status::access_denied);
+  EXPECT_EQ(get_status(execute_as_user(Link{"/top/own", "/top/first"})), Status::ok);
+  EXPECT_EQ(get_status(execute_as_user(Link{file, "/top/second"})), Status::ok);
+}
+
+// revoked_writes_through_resumed_server
+TEST_F(SingleUserTest, AServerThatMissedARevocationGetsNoMutationApplied) {
+  servers.back().stall_membership_writes(1h);
+  for (Network::Host host = 0; host < 2; ++host) network.block(std::to_underlying(user_server), host);
+  const auto is_revoked = [&](const ServerProcess& server) {
+    return server.get_cluster_map().membership.is_revoked(user_serial);
+  };
+  while (!is_revoked(servers.front())) {
+    for (ServerProcess& server : servers)
+      server.request_membership_change({.revoked_certificates = {user_serial}});
+    world.run_for(1s);
+  }
+  world.run_for(10s);
+  network.heal();
+  world.run_for(5s);
+  ASSERT_FALSE(is_revoked(servers.back()));
+  ASSERT_EQ(servers.back().get_led_shard_count(), 0);
+  ASSERT_TRUE(execute_as_user(List{"/top/inner"}).result);
+  ASSERT_EQ(user->get_server(), user_server);
+  EXPECT_FALSE(execute_as_user(Create{"/top/inner/revoked"}, 200ms).result);
+  EXPECT_EQ(get_status(execute(*admin, Stat{"/top/inner/revoked"})), Status::not_found);
+}
+
+}  // namespace
+}  // namespace fieldlock::simulation
