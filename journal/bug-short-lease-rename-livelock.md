@@ -1,6 +1,6 @@
 # Bug: Renames livelock at a round trip of about 0.3 leases
 
-State: open. Seen on commit 05c7f69. The scripts are in `tests/reproductions/`. A cause that was only read in the code is
+State: fixed. Seen on commit 05c7f69. The scripts are in `tests/reproductions/`. A cause that was only read in the code is
 a suspicion, and its line numbers are those of that commit.
 
 ## `short_lease_rename_livelock`
@@ -14,5 +14,7 @@ With a lease of 100 ms and a round trip of about 30 ms between servers, renames 
 - Cause (a guess from the code; it predicted the range): src/server/transaction/remote_inputs.cc:138-143 fetches one missing ownership at a time, and falls back only if that grant
   is invalid on arrival. A grant lasts about L - 2 RTT, so the first directory's lapses while the second's is fetched. `begin_run` forgets it, and
   transaction.cc, `complete_plan` and `run_attempt`, loop without a limit. `complete_plan` does so with locks held, and cannot be cancelled.
+- Fix: an operation fetches a directory's ownership at most once. If that grant is gone later, the plan locks the directory at its home, as for any that it cannot cache.
+  The script is the test, run by hand: three simulator scenarios with round trips of 22 to 46 ms did not livelock without the fix, and were dropped. Such an operation has one more participant.
 - Same mistake (not run): any lease, at a round trip of about 0.3 L.
 - Found by an independent test of the servers' recorded and suspected faults, by a model that wrote none of the code.

@@ -137,8 +137,13 @@ Task<> RemoteInputs::fetch_missing(TransactionId transaction) {
         environment_.router.call(shard, AcquireRequest{.transaction = transaction, .queries = queries}));
   }
   if (const std::optional<InodeId> directory = missing_ownership_) {
-    co_await environment_.cache.fetch_ownership(*directory);
-    if (!environment_.cache.find_ownership(*directory)) {
+    // Otherwise, the grant of one directory could keep lapsing during the fetch of another.
+    const bool is_first_fetch = std::ranges::count(fetched_directories_, *directory) == 0;
+    if (is_first_fetch) {
+      fetched_directories_.push_back(*directory);
+      co_await environment_.cache.fetch_ownership(*directory);
+    }
+    if (!is_first_fetch || !environment_.cache.find_ownership(*directory)) {
       environment_.context.counters.record("txn.replica_unavailable");
       uncacheable_directories_.push_back(*directory);
     }

@@ -55,6 +55,7 @@ class RemoteInputs : public PlanInputs {
   absl::btree_map<std::pair<ShardId, Query>, AnyFact> facts_;
   std::optional<ShardId> name_shard_;  ///< An operation has at most one name besides its target.
   std::size_t layout_fetch_count_ = 0;
+  std::vector<InodeId> fetched_directories_;  ///< Their ownership was fetched for this operation.
   std::vector<InodeId> uncacheable_directories_;
   std::optional<NumberAllocator::PendingValue> allocated_number_;
   std::size_t restart_count_ = 0;
