@@ -1,6 +1,6 @@
 # Bug: File lock waiters lose their order, or deadlock across files
 
-State: open. Seen on commit 05c7f69. The scripts are in `tests/reproductions/`. A cause that was only read in the code is
+State: fixed for the order, open for the deadlock. Seen on commit 05c7f69. The scripts are in `tests/reproductions/`. A cause that was only read in the code is
 a suspicion, and its line numbers are those of that commit.
 
 ## `file_lock_order_after_failover`
@@ -14,7 +14,11 @@ Waiters for a file lock lose their order if the holder unlocks while the file's 
 - Cause (read; the control fits): waiters are not journaled, and a new authority has no grace period in which they register again. It applies the pending unlock at
   once. A waiter first resends its poll, and only then its change; the first change that arrives finds an empty queue and is granted
   (`FileLockService::request_ranges`, src/server/locking/issuer/file_lock_service.cc:148). The carried wait time orders only those that queue behind it.
-- Same mistake (not run): any change of leader, also a planned transfer; a new reader can pass a waiting writer in that window.
+- Fix: for its first second of service, an authority that inherits lock leases makes no offer on a file that was held, or that has a waiter from before its term.
+  Calls that do not block are served. The test is `FileLockScenario.WaitersKeepTheirOrderIfTheHolderUnlocksDuringAnOutage`.
+- Rejected: delaying the unlock. A mount sends one batch at a time, so its own waiters could not have queued meanwhile.
+- Cost: after a change of leader, a blocking lock on such a file waits up to 1 s.
+- Same mistake (fixed with it): any change of leader, also a planned transfer; a new reader can pass a waiting writer in that window.
 - Found by an independent test of the recorded histories under faults, by a model that wrote none of the code.
 
 ## `lock_deadlock_across_files`

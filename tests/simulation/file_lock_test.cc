@@ -121,6 +121,23 @@ TEST_P(FileLockOutageScenario, AHolderKeepsItsLockThroughOutagesAndWaitersKeepTh
   }
 }
 
+// See the script file_lock_order_after_failover.
+TEST_F(FileLockScenario, WaitersKeepTheirOrderIfTheHolderUnlocksDuringAnOutage) {
+  for (ClientProcess& client : cluster_.clients) client.remove_clock_drift();
+  for (int round = 0; round < 8; ++round) {
+    ASSERT_EQ(try_lock(0, {}), Status::ok);
+    std::vector<PendingStatus> waiters;
+    for (std::size_t index = 1; index < 5; ++index) waiters.push_back(start_lock(index, {}));
+    for (ServerProcess& server : cluster_.servers) server.crash(true);
+    start_lock(0, {.mode = unlocked});
+    restart_servers(100ms);
+    for (std::size_t index = 0; index < waiters.size(); ++index) {
+      ASSERT_EQ(wait_for_status(waiters[index]), Status::ok) << "round " << round << ", waiter " << index;
+      ASSERT_EQ(try_lock(index + 1, {.mode = unlocked}), Status::ok);
+    }
+  }
+}
+
 TEST_F(FileLockScenario, APausedHolderLosesItsLockAfterTheLease) {
   ASSERT_EQ(try_lock(0, {}), Status::ok);
   cluster_.clients[0].pause(12s);

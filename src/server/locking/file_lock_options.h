@@ -17,6 +17,8 @@ struct FileLockOptions {
   Duration offer_duration = 1s;
   /// Later waiters may overtake a blocked one when it has waited this long, and at each doubling of that.
   Duration first_overtaking_age = 10s;
+  /// After a change of authority, waiters have this long to queue again before any of them is served.
+  Duration requeue_duration = 1s;
   Duration max_poll_duration = 4s;
   /// Ending leases yield to other work after this many holds and waits.
   std::size_t slice_lock_count = 1024;

@@ -85,6 +85,7 @@ class FileLockTable {
   /// Visits the next slice of the waiters. A pass over all of them can compare each with all others.
   void make_offers(TimePoint now);
   /// Requests a pass if a waiter has only yielded to an earlier one, which ends without a change.
+  void request_offers() { needs_offers_ = true; }
   void review_yielding_waiters() { needs_offers_ = needs_offers_ || has_yielding_waiter_; }
 
  private:

@@ -56,6 +56,13 @@ void FileLockService::restore_row(const KeyValue& row) {
   finish_changes();
 }
 
+void FileLockService::start_expiry() {
+  if (leases_.empty()) return;
+  remaining_requeue_duration_ = options_.requeue_duration;
+  for (const LockedFile file : std::views::keys(tables_)) requeued_files_.insert(file);
+  schedule_sweep();
+}
+
 Task<FileLockResult> FileLockService::handle(FileLockCall call) {
   ++context_.counters.get("file_lock.calls");
   if (context_.cluster_map.membership.is_revoked(call.certificate)) co_return FileLockResult{Status::retry};
@@ -153,7 +160,7 @@ FileLockOutcome FileLockService::request_ranges(Lease& lease, const FileLockChan
                                                 OwnedRanges request) {
   const TimePoint now = context_.scheduler.get_time();
   FileLockTable& table = modify_table(change.file);
-  if (table.needs_offers() && !searched_files_.contains(change.file)) table.make_offers(now);
+  if (needs_offers(change.file) && !searched_files_.contains(change.file)) table.make_offers(now);
   std::optional<TimePoint> start_time;
   if (const auto wait = lease.waits.find(change.wait_id); wait != lease.waits.end()) {
     const FileLockTable::Waiter& waiter = tables_.at(wait->second.file).get_waiters().at(wait->second.key);
@@ -168,7 +175,12 @@ FileLockOutcome FileLockService::request_ranges(Lease& lease, const FileLockChan
   } else if (change.wait_id != 0) {
     start_time = now - std::clamp<Duration>(change.wait_duration, 0s, std::chrono::years{1});
   }
-  if (table.is_grantable(request, start_time, now)) return {};
+  if (start_time && *start_time < start_time_ && remaining_requeue_duration_ > 0s &&
+      !searched_files_.contains(change.file))
+    requeued_files_.insert(change.file);
+  const bool is_deferred = start_time && !change.is_last_attempt && requeued_files_.contains(change.file) &&
+                           table.get_held_ranges(request.owner).empty();
+  if (!is_deferred && table.is_grantable(request, start_time, now)) return {};
   if (!start_time) {
     const auto conflict = table.find_conflict(request);
     return {Status::busy, conflict && now < conflict->hold->release_notice_end_time};
@@ -284,14 +296,18 @@ FileLockTable& FileLockService::modify_table(LockedFile file) {
   return tables_.try_emplace(file, options_).first->second;
 }
 
+bool FileLockService::needs_offers(LockedFile file) const {
+  return tables_.at(file).needs_offers() && !requeued_files_.contains(file);
+}
+
 void FileLockService::finish_changes() {
   for (const LockedFile file : std::exchange(modified_files_, {})) {
     FileLockTable& table = tables_.at(file);
-    if (table.needs_offers() && !searched_files_.contains(file))
+    if (needs_offers(file) && !searched_files_.contains(file))
       table.make_offers(context_.scheduler.get_time());
     if (!table.get_waiters().empty()) {
       awaited_files_.insert(file);
-      if (table.needs_offers()) searched_files_.insert(file);
+      if (needs_offers(file)) searched_files_.insert(file);
       continue;
     }
     awaited_files_.erase(file);
@@ -321,6 +337,12 @@ void FileLockService::schedule_sweep() {
 void FileLockService::run_sweep() {
   const TimePoint now = context_.scheduler.get_time();
   if (space_.state.is_readable(0)) {
+    remaining_requeue_duration_ -= std::min(remaining_requeue_duration_, options_.sweep_interval);
+    if (remaining_requeue_duration_ == 0s) {
+      for (const LockedFile file : std::exchange(requeued_files_, {})) {
+        if (awaited_files_.contains(file)) modify_table(file).request_offers();
+      }
+    }
     expired_clients_.clear();
     for (auto& [client, lease] : leases_) {
       lease.age += options_.sweep_interval;
@@ -339,10 +361,10 @@ void FileLockService::run_sweep() {
       remove_wait(leases_.at(key.client), key.wait_id);
     }
     table.review_yielding_waiters();
-    if (table.needs_offers()) searched_files_.insert(file);
+    if (needs_offers(file)) searched_files_.insert(file);
   }
   finish_changes();
-  if (!leases_.empty()) schedule_sweep();
+  if (!leases_.empty() || remaining_requeue_duration_ > 0s) schedule_sweep();
 }
 
 }  // namespace fieldlock

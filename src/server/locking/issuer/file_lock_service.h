@@ -29,9 +29,7 @@ class FileLockService {
   /// Takes the rows of RowKind::file_lock_lease, and then those of RowKind::file_lock.
   void restore_row(const KeyValue& row);
   /// Follows the last restore_row.
-  void start_expiry() {
-    if (!leases_.empty()) schedule_sweep();
-  }
+  void start_expiry();
   Task<FileLockResult> handle(FileLockCall call);
 
  private:
@@ -89,6 +87,7 @@ class FileLockService {
 
   /// Returns the table of `file`, which finish_changes then visits.
   FileLockTable& modify_table(LockedFile file);
+  [[nodiscard]] bool needs_offers(LockedFile file) const;
   /// Wakes the waiters of the modified tables, and drops the empty ones.
   void finish_changes();
   /// Continues the searches that one slice has not finished.
@@ -111,6 +110,10 @@ class FileLockService {
   std::set<LockedFile> modified_files_;
   std::set<LockedFile> awaited_files_;
   std::set<LockedFile> searched_files_;  ///< Their tables may need further offers.
+  TimePoint start_time_ = context_.scheduler.get_time();
+  Duration remaining_requeue_duration_{};
+  /// These may have had waiters at the previous authority. None is served until that duration has passed.
+  std::set<LockedFile> requeued_files_;
   std::size_t range_count_ = 0;
   LogIndex last_write_index_ = 0;
   std::vector<ClientId> expired_clients_;  ///< Found by the latest sweep, and not yet erased.
