@@ -53,6 +53,14 @@ Task<Result<void>> ContentCopier::copy_contents(fs::path source, struct stat sta
   });
 }
 
+Result<bool> ContentCopier::has_contents(InodeId inode) const {
+  try {
+    return store_.find_length({inode}).has_value();
+  } catch (const std::system_error& error) {
+    return make_system_error("find the contents", error.code().value());
+  }
+}
+
 Result<void> ContentCopier::copy_file(const fs::path& source, const struct stat& status,
                                       InodeId inode) const {
   const std::string stem = std::to_string(std::to_underlying(inode));

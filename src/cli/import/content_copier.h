@@ -21,6 +21,7 @@ class ContentCopier {
 
   /// Gives `inode` the contents of `source`, which must still match `status`, unless it has contents.
   Task<Result<void>> copy_contents(std::filesystem::path source, struct stat status, InodeId inode);
+  [[nodiscard]] Result<bool> has_contents(InodeId inode) const;
 
  private:
   [[nodiscard]] Result<void> copy_file(const std::filesystem::path& source, const struct stat& status,

@@ -33,6 +33,7 @@ struct SourceEntry {
   /// A call for this entry, or for one below it, timed out. So would a new marker, and the ancestors stay
   /// incomplete instead.
   bool is_interrupted = false;
+  bool is_renamed = false;  ///< The existing copy, or one of its ancestors below the root.
 
   [[nodiscard]] bool is_in_incomplete_directory() const {
     return parent != nullptr && parent->work == RemainingWork::all;
@@ -124,6 +125,8 @@ class Importer {
     if (!existing && existing.error().status != Status::not_found)
       co_return std::unexpected(existing.error());
     const Result<void> loaded = co_await state_.load_markers();
+    if (existing && existing->attributes.type == FileType::directory)
+      may_lack_markers_ = state_.get_marker_count() == 0 && is_renamed_directory(existing->attributes);
     if (!loaded || existing) co_return loaded;
     // Any markers belong to a copy that was removed.
     if (const Result<void> removed = co_await state_.remove_state(); !removed) co_return removed;
@@ -191,8 +194,14 @@ class Importer {
     if (entry.is_in_incomplete_directory()) entry.parent->is_interrupted = true;
   }
 
+  LinkedInode& get_linked_inode(const SourceEntry& entry) {
+    SourceIdentity identity = entry.source.read_identity();
+    return linked_inodes_[handles_by_ctime_.try_emplace(std::move(identity.with_ctime), identity.with_handle)
+                              .first->second];
+  }
+
   Task<> import_hard_link(SourceEntry& entry) {
-    LinkedInode& linked = linked_inodes_[entry.source.read_identity()];
+    LinkedInode& linked = get_linked_inode(entry);
     while (linked.is_being_imported) co_await CreationAwaiter{.linked = &linked};
     if (!linked.inode && linked.is_interrupted) {
       check_result(entry, Result<void>{std::unexpect,
@@ -232,7 +241,7 @@ class Importer {
     const Attributes& attributes = existing->attributes;
     if (!is_directory) {
       if (!is_size_resumable(entry, attributes)) co_return;
-      LinkedInode& linked = linked_inodes_[entry.source.read_identity()];
+      LinkedInode& linked = get_linked_inode(entry);
       linked.inode = attributes.inode;
       linked.work = std::max(linked.work, entry.work);
       co_return;
@@ -296,6 +305,8 @@ class Importer {
     if (destination->existing &&
         !check_result(entry, co_await check_existing_inode(entry, *destination->existing)))
       co_return std::nullopt;
+    entry.is_renamed = entry.parent != nullptr && destination->existing &&
+                       (entry.parent->is_renamed || is_renamed(entry.status, *destination->existing));
     const bool is_directory = S_ISDIR(entry.status.st_mode);
     if (is_directory ? co_await fill_directory(entry, *destination)
                      : co_await copy_size(entry, *destination)) {
@@ -303,13 +314,46 @@ class Importer {
       co_await copy_attributes(entry, *destination);
       // The contents follow the mtime, which tells a resumed import which version of the source they have.
       if (has_contents(entry) && options_.copier != nullptr) {
-        const Result<void> copied = co_await options_.copier->copy_contents(
-            entry.source.get_descriptor_path(), entry.status, destination->inode);
+        const Result<void> copied = co_await copy_contents(entry, destination->inode);
         if (!copied) walker_.report_error(entry.path.native(), copied.error());
       }
     }
     walker_.count_entry();
     co_return destination->inode;
+  }
+
+  Task<Result<void>> copy_contents(const SourceEntry& entry, InodeId inode) {
+    if (!entry.is_renamed)
+      co_return co_await options_.copier->copy_contents(entry.source.get_descriptor_path(), entry.status,
+                                                        inode);
+    co_return require_contents(inode,
+                               "the copy lacks contents, and may have another source: it or a directory "
+                               "above it was renamed or linked");
+  }
+
+  [[nodiscard]] Result<void> require_contents(InodeId inode, std::string message) const {
+    const Result<bool> is_present = options_.copier->has_contents(inode);
+    if (!is_present) return std::unexpected(is_present.error());
+    if (!*is_present) return make_conflict(std::move(message));
+    return {};
+  }
+
+  /// Reports the files at or below `entry`, which has no source, that still lack their contents.
+  Task<> check_unmatched_entry(TreeEntry entry) {
+    Result<void> result;
+    if (entry.is_directory()) {
+      result = co_await walker_.visit_children(
+          entry, Groups::size, [this](TreeEntry child) { return check_unmatched_entry(std::move(child)); });
+    } else if (needs_imported_contents(entry.attributes)) {
+      result =
+          require_contents(entry.attributes.inode, "the copy lacks contents, and the source lacks this name");
+    }
+    if (!result) walker_.report_entry_error(entry, result.error());
+  }
+
+  static bool has_source_attributes(const SourceEntry& entry, const Attributes& existing) {
+    return has_source_ownership(entry.status, *existing.ownership) &&
+           (!entry.xattrs || entry.xattrs->empty() || existing.xattr->xattr_count >= entry.xattrs->size());
   }
 
   static bool has_contents(const SourceEntry& entry) {
@@ -395,19 +439,24 @@ class Importer {
   }
 
   /// An entry that the source now lacks, as below an unmounted file system, may be incomplete. So its
-  /// directory stays so.
+  /// directory stays so. In a complete directory, it may still lack contents.
   Task<> check_extra_names(SourceEntry& entry, const Attributes& existing,
                            const std::vector<std::string>& names) {
     const std::set<std::string_view> source_names{names.begin(), names.end()};
     const auto check_name = [&](TreeEntry child) -> Task<> {
       if (source_names.contains(child.location.path)) co_return;
+      if (entry.work != RemainingWork::all) {
+        if (co_await walker_.refresh_entry(child, Groups::size))
+          co_await check_unmatched_entry(std::move(child));
+        co_return;
+      }
       entry.is_interrupted = true;
       walker_.report_error(
           (entry.path / child.location.path).native(),
           {.status = Status::not_found,
            .message = "its copy may be incomplete; restore it, or remove the copy, and resume"});
     };
-    const TreeEntry directory{.location = entry.destination, .attributes = existing};
+    const TreeEntry directory{.location = entry.path.native(), .attributes = existing};
     if (!check_result(entry, co_await walker_.visit_children(directory, Groups::none, check_name)))
       entry.is_interrupted = true;
   }
@@ -420,7 +469,7 @@ class Importer {
     const bool needs_times =
         entry.work == RemainingWork::all ||
         (state_.has_markers_in(destination.inode) && has_source_mtime(entry.status, *destination.existing));
-    if (entry.work == RemainingWork::all && destination.existing)
+    if (destination.existing && (entry.work == RemainingWork::all || options_.copier != nullptr))
       co_await check_extra_names(entry, *destination.existing, *names);
     co_await visit_children(entry, destination.inode, *names, &Importer::import_entry);
     if (entry.is_interrupted || (needs_times && !co_await copy_times(entry, destination.inode)))
@@ -432,6 +481,12 @@ class Importer {
 
   /// Copies the xattrs, the owner and the mode. An entry whose ACL is unreadable stays the caller's.
   Task<> copy_attributes(SourceEntry& entry, const DestinationInode& destination) {
+    if (entry.work == RemainingWork::none && may_lack_markers_ &&
+        !has_source_attributes(entry, *destination.existing)) {
+      check_result(entry,
+                   Result<void>{make_conflict("the owner, mode or xattrs differ, and the copy was renamed; "
+                                              "if its import had errors, resume under its old name")});
+    }
     if (entry.work == RemainingWork::none || !entry.xattrs) co_return;
     const Status xattr_status = co_await copy_xattrs(entry, destination);
     // The final mode may forbid a resumed import to add the xattrs for which the disks had no space.
@@ -490,7 +545,10 @@ class Importer {
   ImportState state_;
   std::size_t max_directory_task_count_ = get_max_directory_task_count();
   std::size_t directory_task_count_ = 0;
-  std::map<std::string, LinkedInode> linked_inodes_;  ///< By SourceInode::read_identity.
+  std::map<std::string, LinkedInode> linked_inodes_;  ///< By SourceIdentity::with_handle.
+  std::map<std::string, std::string> handles_by_ctime_;
+  /// The root was renamed, and has no markers under its present name.
+  bool may_lack_markers_ = false;
   /// Going on could create a second inode for a file with several names.
   bool is_link_search_incomplete_ = false;
 };

@@ -18,6 +18,21 @@ std::uint32_t get_initial_mode(const struct stat& source) {
   return S_ISDIR(source.st_mode) ? 0700U : (source.st_mode & 0777U) | 0600U;
 }
 
+bool is_renamed_directory(const Attributes& existing) {
+  return existing.link->ctime_ns > existing.ownership->ctime_ns;
+}
+
+bool is_renamed(const struct stat& source, const Attributes& existing) {
+  // The import sets a file's times and a directory's owner after it has named them. It adds hard links later.
+  if (existing.type == FileType::directory) return is_renamed_directory(existing);
+  return source.st_nlink == 1 && existing.link->ctime_ns > existing.size->ctime_ns;
+}
+
+bool needs_imported_contents(const Attributes& existing) {
+  return existing.type == FileType::file && existing.size->content == ContentState{} &&
+         existing.size->written_size != 0;
+}
+
 bool has_source_size(const struct stat& source, const Attributes& existing) {
   const SizeGroup& size = *existing.size;
   return size.content == ContentState{} && std::cmp_equal(size.size, source.st_size) &&

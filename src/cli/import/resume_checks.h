@@ -27,4 +27,10 @@ namespace fieldlock::cli {
 [[nodiscard]] bool is_intermediate_ownership(const struct stat& source, const OwnershipGroup& existing,
                                              std::span<const std::uint32_t> importer_uids);
 
+/// Returns whether a name of `existing` has changed since its import, so that it may have another source.
+[[nodiscard]] bool is_renamed(const struct stat& source, const Attributes& existing);
+[[nodiscard]] bool is_renamed_directory(const Attributes& existing);
+/// Returns whether reads of `existing` fail unless the data directory has its first generation.
+[[nodiscard]] bool needs_imported_contents(const Attributes& existing);
+
 }  // namespace fieldlock::cli

@@ -56,19 +56,21 @@ std::string SourceInode::get_descriptor_path() const {
   return fmt::format("/proc/self/fd/{}", descriptor_.get());
 }
 
-std::string SourceInode::read_identity() const {
+SourceIdentity SourceInode::read_identity() const {
   // Some file systems have only birth times, and others only handles, which hold a generation number.
   struct statx status{};
   ::statx(descriptor_.get(), "", AT_EMPTY_PATH, STATX_BTIME, &status);
   std::string identity = fmt::format("{} {} {}.{} ", status_.st_dev, status_.st_ino, status.stx_btime.tv_sec,
                                      status.stx_btime.tv_nsec);
+  const std::string with_ctime =
+      fmt::format("{}{}.{}", identity, status_.st_ctim.tv_sec, status_.st_ctim.tv_nsec);
   alignas(file_handle) std::array<char, sizeof(file_handle) + MAX_HANDLE_SZ> buffer{};
   auto* handle = reinterpret_cast<file_handle*>(buffer.data());
   handle->handle_bytes = MAX_HANDLE_SZ;
   int mount_id = 0;
   if (::name_to_handle_at(descriptor_.get(), "", handle, &mount_id, AT_EMPTY_PATH) == 0)
     identity.append(buffer.data(), sizeof(file_handle) + handle->handle_bytes);
-  return identity;
+  return {identity, with_ctime};
 }
 
 Result<std::vector<Xattr>> SourceInode::read_xattrs() const {

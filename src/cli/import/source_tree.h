@@ -16,6 +16,13 @@ namespace fieldlock::cli {
 [[nodiscard]] std::unexpected<Error> make_system_error(std::string_view action, int error_number);
 [[nodiscard]] std::unexpected<Error> make_source_error(int error_number);
 
+/// Two names have one inode if either text is equal. A ctime can change, and on FUSE each name can have its
+/// own handle.
+struct SourceIdentity {
+  std::string with_handle;
+  std::string with_ctime;
+};
+
 /// An inode of the source. Every access goes through its descriptor, so no later rename or symlink redirects
 /// it.
 class SourceInode {
@@ -30,7 +37,7 @@ class SourceInode {
 
   /// Returns bytes that differ between two inodes, even if the later one reuses the number of the earlier
   /// one.
-  [[nodiscard]] std::string read_identity() const;
+  [[nodiscard]] SourceIdentity read_identity() const;
   [[nodiscard]] Result<std::vector<Xattr>> read_xattrs() const;
   [[nodiscard]] Result<std::vector<std::string>> read_names() const;
   [[nodiscard]] Result<std::string> read_link_target() const;
