@@ -3,6 +3,7 @@
 import contextlib
 import copy
 import errno
+import functools
 import math
 import os
 import time
@@ -11,7 +12,7 @@ from stat import S_IFIFO
 from typing import TypeVar
 
 from . import _native
-from ._errors import UnknownOutcomeError, make_error
+from ._errors import RetryError, UnknownOutcomeError, make_error
 from ._native import StatResult
 from ._types import DirEntry, Groups, Location, Name, Totals
 
@@ -19,6 +20,7 @@ _Reply = TypeVar("_Reply")
 
 _PAGE_ENTRY_COUNT = 1000
 _MAX_TIMEOUT_SECONDS = 30 * 86400
+_REPEATED_RELEASE_SECONDS = 0.1
 _XATTR_CONDITIONS = {
     0: _native.XattrCondition.any,
     os.XATTR_CREATE: _native.XattrCondition.create,
@@ -236,7 +238,7 @@ class Client:
         """
         scope = _native.make_lock_scope()
         request = _native.make_lock(path, groups, not shared, scope)
-        with self._release_at_exit(lambda: self._call(_native.make_scoped_unlock(scope), path)):
+        with self._release_at_exit(lambda view: view._call(_native.make_scoped_unlock(scope), path)):
             yield self._call(request, path)
 
     def unlock(self, path: Location, groups: Groups = Groups.SIMPLE) -> None:
@@ -266,6 +268,9 @@ class Client:
         """Apply the mutation of `error` once, and return or raise its first result."""
         if error._failure is None:
             raise ValueError("error was not raised in this process")
+        if error._repeat_unlock is not None:
+            error._repeat_unlock(self._options)
+            return None
         reply = self._session.resend(error._failure, self._options)
         if isinstance(reply, _native.Failure):
             raise make_error(reply, error.filename, error.filename2)
@@ -305,8 +310,14 @@ class Client:
             failure = self._session.set_file_lock(lock, mode, blocking, options)
             if failure is not None and failure.status == "EBUSY":
                 raise BlockingIOError(errno.EAGAIN, f"{failure.message}: {path!r}")
-            if failure is not None:
-                raise make_error(failure, path)
+            if failure is None:
+                return
+            error = make_error(failure, path)
+            if isinstance(error, UnknownOutcomeError):
+                if mode != _native.FileLockMode.unlocked:
+                    raise RetryError(errno.EAGAIN, "The call had no effect; the session undoes a late grant", path)
+                error._repeat_unlock = functools.partial(set_mode, mode)
+            raise error
 
         def confirm_lock() -> float:
             reply = self._session.confirm_file_locks(lock, self._options)
@@ -314,7 +325,7 @@ class Client:
                 raise make_error(reply, path)
             return reply
 
-        with self._release_at_exit(lambda: set_mode(_native.FileLockMode.unlocked, self._options)):
+        with self._release_at_exit(lambda view: set_mode(_native.FileLockMode.unlocked, view._options)):
             view = self
             while True:
                 try:
@@ -336,19 +347,22 @@ class Client:
             yield confirm_lock
 
     @contextlib.contextmanager
-    def _release_at_exit(self, release_lock: Callable[[], None]) -> Iterator[None]:
+    def _release_at_exit(self, release_lock: Callable[["Client"], None]) -> Iterator[None]:
         """Enclose a lock's acquisition too, because an interrupted call may still acquire the lock.
 
         The error of `release_lock` never replaces that of the block. The session completes an unanswered release.
         """
+        is_releasing = False
         try:
             yield
+            is_releasing = True
+            if not self._session.is_inherited():
+                release_lock(self)
         except BaseException:
+            # A signal handler may have raised before the release reached the session.
             with contextlib.suppress(OSError, ValueError):
-                release_lock()
+                release_lock(self.with_timeout(_REPEATED_RELEASE_SECONDS) if is_releasing else self)
             raise
-        if not self._session.is_inherited():
-            release_lock()
 
     def _make_options(self, timeout: float) -> _native.CallOptions:
         if not timeout > 0:

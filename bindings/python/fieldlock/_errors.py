@@ -1,6 +1,7 @@
 """The exceptions for the statuses that no system call has."""
 
 import os
+from collections.abc import Callable
 from typing import Any
 
 from . import _native
@@ -15,6 +16,7 @@ class UnknownOutcomeError(TimeoutError):
     """The timeout passed. The mutation applies wholly or not at all; Client.resend tells which."""
 
     _failure: _native.Failure | None = None
+    _repeat_unlock: Callable[[_native.CallOptions], None] | None = None
 
     def __reduce__(self) -> tuple[Any, ...]:
         # The pending mutation belongs to this process, so a pickled copy omits it.
