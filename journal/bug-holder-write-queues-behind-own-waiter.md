@@ -1,6 +1,6 @@
 # Bug: Waits exceed their promised bounds
 
-State: open. Seen on commit 05c7f69. The scripts are in `tests/reproductions/`. A cause that was only read in the code is
+State: open for `create_waits_after_absent_lookup`, and otherwise fixed. Seen on commit 05c7f69. The scripts are in `tests/reproductions/`. A cause that was only read in the code is
 a suspicion, and its line numbers are those of that commit.
 
 ## `holder_write_queues_behind_own_waiter`
@@ -28,6 +28,9 @@ Paused waiters for an explicit lock delay the next writer by two leases instead 
   `close_silent_lock_waiters` (src/server/session/call_runner.cc) closes a waiter only L after its last renewal, at the next sweep of 100 ms, and the cancellation takes 12 ms
   more. So a waiter that renewed or arrived within about 100 ms before the hand-over is still queued at the break, and takes the lock. With many waiters on a
   busy lock, one of them usually has.
+- Fix: silent waiters are closed 300 ms earlier. That alone gave 2.75 s, because the writer began a lease of its own once they had left. So the time that a dropped
+  waiter has waited for a hold now counts for a waiter on any of its groups. The test is `ExplicitLockScenario.PausedWaitersDelayAWriterByOneLease`.
+  Waiters that are paused at different times can still take a lease each.
 - Found by an independent test of the namespace, locks and totals, by a model that wrote none of the code.
 
 ## `dead_lock_holder_waits_in_series`
@@ -37,6 +40,7 @@ After a leader fails, a write behind a dead client's lock waits for two leases i
 - Observed: a dead client holds an explicit lock and a grant, and the leader is killed: `the chmod took 8.02 s, 2.01 leases` (L = 4 s); 2.97 s at the default lease.
 - Repeated: 4 of 4. Control (no server is killed): PASS, 1.01 leases. Killed leader without the lock: PASS, 0.98 leases.
 - Cause (read; the controls fit): src/server/locking/issuer/write_barrier.cc:35 awaits `wait_for_recovery()` before it joins the lock's queue, so the lock's lease starts only then.
+- Fix: the write waits for the holds during the recovery too. The test is `ExplicitLockScenario.RecoveryCountsTowardTheLeaseOfADeadHolder`.
 - Found by an independent test of the servers' recorded and suspected faults, by a model that wrote none of the code.
 
 ## `create_waits_after_absent_lookup`

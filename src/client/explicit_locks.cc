@@ -73,8 +73,9 @@ bool ExplicitLocks::reserve(const Target& target, const LockOperation& lock) {
     return is_plain(entry) && entry.fence.inode == target.inode &&
            entry.fence.groups - lock.groups == Groups::none;
   };
+  const bool is_plain_lock = lock.replaced_holds.is_complement || !lock.replaced_holds.tokens.empty();
   // Of two concurrent requests that replace one entry, each could leave an entry.
-  const bool replaces_entry = lock.replaced_holds.is_complement && target.name.empty() &&
+  const bool replaces_entry = is_plain_lock && target.name.empty() &&
                               entries_.size() + reservation_count_ == max_session_lock_count &&
                               std::ranges::any_of(entries_, is_replaced);
   if (is_full() && !replaces_entry) return false;
@@ -82,14 +83,15 @@ bool ExplicitLocks::reserve(const Target& target, const LockOperation& lock) {
   return true;
 }
 
-void ExplicitLocks::insert(Entry entry, bool replaces_plain_locks) {
+void ExplicitLocks::insert(Entry entry, const HoldSelection& replaced_holds) {
   const Groups groups = entry.fence.groups;
   for (Entry& other : entries_) {
     if (!is_plain(other) || other.fence.inode != entry.fence.inode) continue;
+    const bool is_listed = std::ranges::count(replaced_holds.tokens, other.fence.token) != 0;
     // Replies may arrive in another order than the acquisitions, which the tokens record.
     if (other.fence.token > entry.fence.token) {
-      if (replaces_plain_locks) entry.fence.groups = entry.fence.groups - other.fence.groups;
-    } else if (replaces_plain_locks || other.is_lost) {
+      if (replaced_holds.is_complement) entry.fence.groups = entry.fence.groups - other.fence.groups;
+    } else if (is_listed != replaced_holds.is_complement || other.is_lost) {
       other.fence.groups = other.fence.groups - groups;
     }
   }
@@ -114,15 +116,15 @@ std::optional<InodeId> ExplicitLocks::find_inode(const Location& location, Group
 }
 
 HoldSelection ExplicitLocks::select_replaced_holds() const {
-  HoldSelection selection;
+  HoldSelection selection{.is_complement = !uses_scopes_};
   for (const Entry& entry : entries_) {
-    if (!is_plain(entry)) selection.tokens.push_back(entry.fence.token);
+    if (is_plain(entry) != selection.is_complement) selection.tokens.push_back(entry.fence.token);
   }
   return selection;
 }
 
 HoldSelection ExplicitLocks::select_released_holds(InodeId inode, std::span<const Fence> fences) const {
-  HoldSelection selection{.is_complement = unknown_lock_count_ != 0};
+  HoldSelection selection{.is_complement = unknown_lock_count_ != 0 && acquisitions_.empty()};
   for (const Entry& entry : entries_) {
     const bool is_released = is_plain(entry) && is_among(entry, fences);
     if (entry.fence.inode == inode && is_released != selection.is_complement)

@@ -53,9 +53,9 @@ class ExplicitLocks {
   /// Counts a lock request in flight toward the limit. Returns false if there is no room.
   [[nodiscard]] bool reserve(const Target& target, const LockOperation& lock);
   void release_reservation() { --reservation_count_; }
-  /// With `replaces_plain_locks`, it replaces the earlier plain locks on the same groups. Otherwise it
-  /// replaces only those whose loss a write has reported.
-  void insert(Entry entry, bool replaces_plain_locks);
+  /// Replaces the earlier plain locks on the same groups that `replaced_holds` selects, or whose loss a write
+  /// has reported.
+  void insert(Entry entry, const HoldSelection& replaced_holds);
 
   /// A Lock with an unknown outcome may have left a hold whose token the session does not know.
   void record_unknown_lock() { ++unknown_lock_count_; }
@@ -73,7 +73,10 @@ class ExplicitLocks {
   // Scoped locks.
 
   /// These enclose a Lock call, whose scope may end before it does.
-  void begin_acquisition(LockScope scope) { acquisitions_.emplace(scope, false); }
+  void begin_acquisition(LockScope scope) {
+    acquisitions_.emplace(scope, false);
+    uses_scopes_ = true;
+  }
   void finish_acquisition(LockScope scope);
   /// Later writes no longer carry the fence of `scope`.
   void end_scope(LockScope scope);
@@ -90,6 +93,8 @@ class ExplicitLocks {
   absl::flat_hash_map<LockScope, bool> acquisitions_;  ///< Whether the scope has ended.
   std::size_t reservation_count_ = 0;
   std::size_t unknown_lock_count_ = 0;
+  /// A hold with an unknown token may then be that of a scope whose reply is still on its way.
+  bool uses_scopes_ = false;
 };
 
 }  // namespace fieldlock::client

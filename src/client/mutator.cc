@@ -283,7 +283,7 @@ Result<AnyReply> Mutator::make_reply(const MutationPlan& plan, const Mutation& m
     }
     locks_.insert(
         {fence, *plan.location, mutation.credentials, plan.scope, lock->is_exclusive, outermost_groups},
-        lock->replaced_holds.is_complement);
+        lock->replaced_holds);
     return LockReply{result.token, result.inode};
   }
   if (std::holds_alternative<CreateOperation>(operation) ||

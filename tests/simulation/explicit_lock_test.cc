@@ -127,6 +127,51 @@ TEST(ExplicitLockScenario, ScopeOutlastsEveryOtherLockOfItsSession) {
   }
 }
 
+// See the script plain_lock_releases_waiting_scope.
+TEST(ExplicitLockScenario, PlainLockKeepsAScopeThatWaitedWithIt) {
+  run_lock_scenario([](LockScenario& locks, Scenario& scenario) {
+    locks.start_other_call(make_lock());
+    const auto scoped = locks.start_holder_call(make_lock(outer_scope));
+    const auto plain = locks.start_holder_call(make_lock());
+    locks.start_other_call(Unlock{"/f"});
+    scenario.run_for(write_margin);
+    ASSERT_TRUE(*scoped && *plain);
+    EXPECT_EQ(locks.run(Unlock{"/f"}), Status::ok);
+    EXPECT_EQ(locks.write(), Status::ok);
+    EXPECT_TRUE(locks.break_lock());
+  });
+}
+
+// See the script dead_lock_holder_waits_in_series.
+TEST(ExplicitLockScenario, RecoveryCountsTowardTheLeaseOfADeadHolder) {
+  run_scenario(3, [](Scenario& scenario) {
+    ClientProcess& holder = scenario.add_holder(0);
+    ASSERT_TRUE(scenario.execute(holder, Lock{"/f", Groups::ownership}).result);
+    holder.crash();
+    scenario.get_server(0).crash(true);
+    EXPECT_LT(scenario.measure_write(scenario.add_client(1), Chmod{"/f", new_mode}),
+              max_election_duration + lease_duration + write_margin);
+  });
+}
+
+// See the script paused_waiters_delay_two_leases.
+TEST(ExplicitLockScenario, PausedWaitersDelayAWriterByOneLease) {
+  run_lock_scenario([](LockScenario& locks, Scenario& scenario) {
+    ASSERT_EQ(locks.run(Lock{"/f"}), Status::ok);
+    std::vector<ClientProcess*> waiters;
+    for (std::size_t index = 0; index < 5; ++index) {
+      ClientProcess& waiter = *waiters.emplace_back(&scenario.add_client(index % 3));
+      waiter.run_after(0s,
+                       [&waiter] { waiter.execute(Lock{"/f"}, {}, [](const HistoryRecord& /*record*/) {}); });
+    }
+    scenario.run_for(30ms);
+    for (ClientProcess* waiter : waiters) waiter->pause(1min);
+    ASSERT_EQ(locks.run(Unlock{"/f"}), Status::ok);
+    EXPECT_LT(scenario.measure_write(scenario.add_client(1), Chmod{"/f", new_mode}),
+              lease_duration + write_margin);
+  });
+}
+
 TEST(ExplicitLockScenario, NewScopeHidesNoLossFromAnOpenOne) {
   run_lock_scenario([](LockScenario& locks, Scenario& /*scenario*/) {
     ASSERT_EQ(locks.run(make_lock(outer_scope)), Status::ok);

@@ -147,9 +147,11 @@ void CallRunner::close_stalled_sessions() {
 }
 
 void CallRunner::close_silent_lock_waiters() {
+  // A silent waiter must have left the queue when the lock of an equally silent predecessor is broken, which
+  // takes one lease. The margin covers the next sweep and the cancellation.
   const TimePoint min_renewal_time =
       context_.scheduler.get_time() -
-      std::max(context_.cluster_map.lease_duration, min_waiter_silence_timeout);
+      std::max(context_.cluster_map.lease_duration - (3 * sweep_interval), min_waiter_silence_timeout);
   for (const ActiveCall& call : calls_.get_calls()) {
     if (call.start_time > min_renewal_time) break;
     Session* session = call.is_lock_request ? sessions_.find(call.connection) : nullptr;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <limits>
 #include <optional>
+#include <ranges>
 #include <set>
 
 namespace fieldlock {
@@ -61,9 +62,16 @@ class ExplicitLockQueues::BreakDeadline {  // NOLINT(cppcoreguidelines-special-m
         tokens_(std::move(tokens)),
         start_time_(owner.context_.scheduler.get_time()) {
     std::ranges::sort(tokens_);
-    const auto earlier = owner.interrupted_waits_.extract(key_);
-    if (earlier && std::ranges::includes(earlier.mapped().tokens, tokens_))
-      start_time_ -= earlier.mapped().duration;
+    // A wait for the same holds counts whatever its groups were.
+    auto& waits = owner.interrupted_waits_;
+    Duration earlier_duration{};
+    for (const auto& [key, wait] : std::ranges::subrange{waits.lower_bound({inode, Groups::none}),
+                                                         waits.upper_bound({inode, Groups::all})}) {
+      if (std::ranges::includes(wait.tokens, tokens_))
+        earlier_duration = std::max(earlier_duration, wait.duration);
+    }
+    waits.erase(key_);
+    start_time_ -= earlier_duration;
   }
   ~BreakDeadline() {
     if (tokens_.empty()) return;

@@ -41,17 +41,25 @@ Task<> WriteBarrier::clear(ClientId client, std::vector<LockRequest> locks, Barr
   Wait wait{client, locks, context_.scheduler.get_time()};
   waits_.push_back(wait);
   const auto is_written = [](const LockRequest& request) { return request.get_written_key().has_value(); };
-  if (std::ranges::any_of(locks, is_written)) co_await grants_.get_leases().wait_for_recovery();
+  std::map<InodeId, std::vector<LockRequest>> locks_by_inode;
+  for (const LockRequest& request : locks) {
+    if (mode != BarrierMode::recall && concerns_explicit_locks(request))
+      locks_by_inode[request.key.inode].push_back(request);
+  }
+  if (std::ranges::any_of(locks, is_written) && grants_.get_leases().is_recovering()) {
+    // The recovery counts toward the lease of an explicit lock. The waits below continue these.
+    TaskScope early_waits;
+    for (const auto& [inode, inode_locks] : locks_by_inode)
+      early_waits.spawn(explicit_locks_.wait_for_holds(client, inode, inode_locks, mode));
+    co_await grants_.get_leases().wait_for_recovery();
+  }
   std::optional<Future<>> writer_recall;
   if (const auto request = std::ranges::find(locks, LockIntent::recall_writer, &LockRequest::intent);
       request != locks.end() && mode != BarrierMode::reserve) {
     writer_recall = co_await start_writer_recall(request->key.inode);
   }
   std::vector<GrantKey> keys;
-  std::map<InodeId, std::vector<LockRequest>> locks_by_inode;
   for (const LockRequest& request : locks) {
-    if (mode != BarrierMode::recall && concerns_explicit_locks(request))
-      locks_by_inode[request.key.inode].push_back(request);
     if (const auto key = request.get_written_key(); key && mode != BarrierMode::reserve) {
       grants_.start_recall(keys.emplace_back(*key), request.intent == LockIntent::write_retained,
                            request.kept_permissions);

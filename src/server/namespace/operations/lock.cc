@@ -35,13 +35,15 @@ std::vector<ExplicitHold> release_groups(MutationPlanner& planner, const LocalIn
 }
 
 /// Bounds the holds of one client. Beyond the limit of a session, it has holds whose tokens it never learned.
-void drop_unknown_holds(std::vector<ExplicitHold>& holds, const Mutation& mutation) {
+/// Only the oldest goes, because a recent one may have been granted after `mutation` was sent.
+void drop_unknown_hold(std::vector<ExplicitHold>& holds, const Mutation& mutation) {
   if (std::cmp_less(std::ranges::count(holds, mutation.client, &ExplicitHold::client),
                     max_session_lock_count))
     return;
-  std::erase_if(holds, [&](const ExplicitHold& hold) {
-    return hold.client == mutation.client && !is_known(hold, mutation);
+  const auto oldest = std::ranges::min_element(holds, {}, [&](const ExplicitHold& hold) {
+    return std::pair{hold.client != mutation.client || is_known(hold, mutation), hold.token};
   });
+  if (oldest->client == mutation.client && !is_known(*oldest, mutation)) holds.erase(oldest);
 }
 
 /// Returns the groups that the client still holds under a fence of `mutation`, in a sufficient mode.
@@ -82,7 +84,7 @@ Status plan_operation(MutationPlanner& planner, const LockOperation& operation) 
     plan.lock(LockKey::for_group(inode->id, group), LockMode::exclusive,
               has_any(enclosed_groups, group) ? LockIntent::none : intent);
   }
-  drop_unknown_holds(holds, planner.get_mutation());
+  drop_unknown_hold(holds, planner.get_mutation());
   // Allocated in the deciding run, so that tokens ascend in the order of acquisition.
   planner.get_result().token = FencingToken{plan.get_workspace().get_namespace().numbers.allocate()};
   holds.push_back(
