@@ -1,6 +1,6 @@
 # Bug: Waits exceed their promised bounds
 
-State: open for `create_waits_after_absent_lookup`, and otherwise fixed. Seen on commit 05c7f69. The scripts are in `tests/reproductions/`. A cause that was only read in the code is
+State: fixed, except in a directory with over 64 polled names. Seen on commit 05c7f69. The scripts are in `tests/reproductions/`. A cause that was only read in the code is
 a suspicion, and its line numbers are those of that commit.
 
 ## `holder_write_queues_behind_own_waiter`
@@ -53,5 +53,7 @@ After a server crash, a create waits a whole lease if anybody ever polled anothe
 - Cause (read; the control fits): a repeated lookup of any absent name journals a row for the whole directory, and a recovering authority then treats every absent
   name in it as possibly granted (`GrantTable::needs_recall`, src/server/locking/issuer/grant_table.cc:47). The row goes only when over 32 names change in a
   second, or when the shard has over 2,048 such rows (absent_name_registry.cc), so by the code one poll counts for an unlimited time.
-- Same mistake (not run): mkdir, symlink, link, and a rename to an absent name in such a directory.
+- Fix: the row lists the hashes of up to 64 polled names, and recovery delays only those. An empty value, as earlier releases wrote it, covers all names, and so does
+  the row beyond that count. The test is `LeaseScenario.NewAuthorityCreatesANameBesideAPolledOneWithoutWaiting`. The first grant of each such name waits for a commit.
+- Same mistake (fixed with it): mkdir, symlink, link, and a rename to an absent name in such a directory.
 - Found by an independent test of the recorded histories under faults, by a model that wrote none of the code.

@@ -118,6 +118,14 @@ TEST(LeaseScenario, NewAuthorityWaitsForASilentHolderOfAnAbsentName) {
   });
 }
 
+// See the script create_waits_after_absent_lookup.
+TEST(LeaseScenario, NewAuthorityCreatesANameBesideAPolledOneWithoutWaiting) {
+  run_scenario(5, [](Scenario& scenario) {
+    scenario.fail_over_with_silent_holder("/absent");
+    EXPECT_LT(scenario.measure_write(scenario.add_client(1), Create{"/other"}), max_election_duration);
+  });
+}
+
 TEST(LeaseScenario, AHotDirectoryEndsItsGrantsOfAbsentNames) {
   run_scenario(5, [](Scenario& scenario) {
     scenario.add_holder(4, "/absent");

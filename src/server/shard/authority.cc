@@ -111,7 +111,7 @@ void Authority::restore_row(const KeyValue& row) {
     case RowKind::holder:
       return holders_.restore(row.key);
     case RowKind::absent_names:
-      return absent_names_.restore(parse_inode_key(row.key));
+      return absent_names_.restore(parse_inode_key(row.key), row.value);
     case RowKind::ended_term:
       return participant_.end_term(parse_transaction_key(row.key).coordinator, decode_row<Term>(row.value));
     case RowKind::prepared: {

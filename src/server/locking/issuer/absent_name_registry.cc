@@ -1,6 +1,7 @@
 #include "server/locking/issuer/absent_name_registry.h"
 
 #include "server/namespace/rows.h"
+#include "server/namespace/state/row_batch.h"
 
 namespace fieldlock {
 namespace {
@@ -8,6 +9,8 @@ namespace {
 constexpr Duration check_period = 1s;
 /// Beyond this, the absent names of further directories are not granted.
 constexpr std::size_t max_directory_count = 4096;
+/// Beyond this, the row of a directory covers all its names.
+constexpr std::size_t max_listed_name_count = 64;
 /// Applies above half of max_directory_count.
 constexpr Duration max_unused_duration = 30s;
 /// Each recall scans the grant table.
@@ -15,30 +18,41 @@ constexpr std::size_t max_concurrent_recall_count = 32;
 
 }  // namespace
 
-void AbsentNameRegistry::restore(InodeId directory) {
-  registrations_[directory] = {.last_use_time = context_.scheduler.get_time()};
-  grants_.inherit_absent_names(directory);
+void AbsentNameRegistry::restore(InodeId directory, std::string_view value) {
+  Registration& registration = registrations_[directory];
+  registration.last_use_time = context_.scheduler.get_time();
+  if (value.empty()) {
+    grants_.inherit_absent_names(directory);
+  } else {
+    registration.name_hashes = decode_row<std::vector<std::uint64_t>>(value);
+  }
+  for (const std::uint64_t name_hash : registration.name_hashes)
+    grants_.inherit_absent_name(GrantKey::for_name(directory, name_hash));
   schedule_check();
 }
 
-LogIndex AbsentNameRegistry::register_directory(InodeId directory) {
-  if (registrations_.size() >= max_directory_count && !registrations_.contains(directory)) return 0;
-  const auto [position, is_new] = registrations_.try_emplace(directory);
+LogIndex AbsentNameRegistry::register_name(const GrantKey& name) {
+  if (registrations_.size() >= max_directory_count && !registrations_.contains(name.inode)) return 0;
+  const auto [position, is_new] = registrations_.try_emplace(name.inode);
   Registration& registration = position->second;
   registration.last_use_time = context_.scheduler.get_time();
-  if (is_new) {
+  if (is_new || (registration.phase == Phase::registered && !registration.covers(name))) {
     context_.counters.record("recall.absent_names_registered");
-    state_.write(make_key(RowKind::absent_names, directory), std::string{});
+    std::vector<std::uint64_t>& name_hashes = registration.name_hashes;
+    name_hashes.push_back(name.name_hash);
+    if (name_hashes.size() > max_listed_name_count) name_hashes = {};
+    state_.write(make_key(RowKind::absent_names, name.inode),
+                 name_hashes.empty() ? std::string{} : encode(name_hashes));
     registration.index = state_.get_latest_index();
     schedule_check();
   }
   return registration.index;
 }
 
-bool AbsentNameRegistry::may_grant_in(InodeId directory) const {
-  const auto position = registrations_.find(directory);
+bool AbsentNameRegistry::may_grant(const GrantKey& name) const {
+  const auto position = registrations_.find(name.inode);
   return position != registrations_.end() && position->second.phase == Phase::registered &&
-         state_.is_committed(position->second.index);
+         position->second.covers(name) && state_.is_committed(position->second.index);
 }
 
 void AbsentNameRegistry::record_name_change(InodeId directory) {

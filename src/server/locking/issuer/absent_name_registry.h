@@ -2,13 +2,17 @@
 
 #include <absl/container/btree_map.h>
 
+#include <algorithm>
+#include <string_view>
+#include <vector>
+
 #include "server/locking/issuer/grant_table.h"
 #include "server/namespace/state/shard_state.h"
 
 namespace fieldlock {
 
-/// Journals the directories whose absent names may be granted by one shard. In any other directory a new
-/// authority can create names before it has recovered the grants of its predecessor. A directory whose names
+/// Journals the absent names that may be granted by one shard, in one row for each directory. A new authority
+/// can create any other name before it has recovered the grants of its predecessor. A directory whose names
 /// change often loses its row, after its grants of absent names have been recalled.
 class AbsentNameRegistry {
  public:
@@ -20,11 +24,11 @@ class AbsentNameRegistry {
         max_name_change_count_(max_name_changes_per_second) {}
 
   /// Adopts the row of an earlier authority.
-  void restore(InodeId directory);
+  void restore(InodeId directory, std::string_view value);
 
-  /// Registers `directory` if it can be. Returns the index whose commit permits grants of its absent names.
-  [[nodiscard]] LogIndex register_directory(InodeId directory);
-  [[nodiscard]] bool may_grant_in(InodeId directory) const;
+  /// Registers the absent `name` if it can be. Returns the index whose commit permits its grants.
+  [[nodiscard]] LogIndex register_name(const GrantKey& name);
+  [[nodiscard]] bool may_grant(const GrantKey& name) const;
   /// `directory` gained or lost a name. Does not write to the state.
   void record_name_change(InodeId directory);
 
@@ -38,7 +42,12 @@ class AbsentNameRegistry {
     Phase phase = Phase::registered;
     LogIndex index = 0;
     TimePoint last_use_time;
-    std::uint32_t name_change_count = 0;  ///< Since the last check.
+    std::uint32_t name_change_count = 0;     ///< Since the last check.
+    std::vector<std::uint64_t> name_hashes;  ///< Empty if the row covers every name.
+
+    [[nodiscard]] bool covers(const GrantKey& name) const {
+      return name_hashes.empty() || std::ranges::count(name_hashes, name.name_hash) != 0;
+    }
   };
 
   void check_directories();

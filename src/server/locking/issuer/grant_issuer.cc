@@ -11,7 +11,7 @@ LogIndex GrantIssuer::register_grants(ServerId server, const std::optional<LockK
   // The single lookup that precedes a create is not granted, so it need not wait for a commit.
   const std::optional<GrantKey> name = name_key->get_grant_key();
   if (!name || !admission_.is_popular(*name)) return index;
-  return std::max(index, absent_names_.register_directory(name->inode));
+  return std::max(index, absent_names_.register_name(*name));
 }
 
 void GrantIssuer::add_grants(Peer sender, TimePoint sent_time, bool is_prefetch,
@@ -27,7 +27,7 @@ void GrantIssuer::add_grants(Peer sender, TimePoint sent_time, bool is_prefetch,
     const GrantKey key = name ? *name : GrantKey::for_group(result.value->attributes.inode, groups);
     if (!admission_.admit(key, is_absent_name)) return;
   }
-  if (is_absent_name && !absent_names_.may_grant_in(name_key->inode)) return;
+  if (is_absent_name && (!name || !absent_names_.may_grant(*name))) return;
   result.lease = grants_.get_leases().renew(sender, sent_time);
   if (!result.lease) return;
   const auto holder = static_cast<HolderId>(result.lease->epoch);

@@ -44,7 +44,8 @@ bool GrantTable::needs_recall(const GrantKey& key, PriorValue prior_value,
   // A valid grant has the key's current value, so a name that is absent can be granted only as absent.
   if (leases_.is_recovering() &&
       (prior_value == PriorValue::unknown ||
-       (prior_value == PriorValue::absent_name && inherited_absent_name_directories_.contains(key.inode))))
+       (prior_value == PriorValue::absent_name &&
+        (inherited_absent_name_directories_.contains(key.inode) || inherited_absent_names_.contains(key)))))
     return true;
   const SimpleLock* lock = locks_.find(key);
   return lock != nullptr && std::ranges::any_of(lock->holdings, [&](const Holding& holding) {

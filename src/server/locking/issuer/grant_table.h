@@ -32,6 +32,8 @@ class GrantTable : private HolderLeases::Listener {
                                   KeptPermissions kept_permissions = {}) const;
   /// An earlier authority may have granted absent names of `directory`. Precedes the recovery.
   void inherit_absent_names(InodeId directory) { inherited_absent_name_directories_.insert(directory); }
+  /// Likewise for one name.
+  void inherit_absent_name(const GrantKey& name) { inherited_absent_names_.insert(name); }
   /// Starts to recall `key`. Requires a finished recovery. Grants stay suspended until record_write or a
   /// timeout.
   void start_recall(const GrantKey& key, bool retains_values, KeptPermissions kept_permissions = {});
@@ -81,6 +83,7 @@ class GrantTable : private HolderLeases::Listener {
   SimpleLockTable locks_;
   std::multiset<InodeId> blocked_directories_;
   std::set<InodeId> inherited_absent_name_directories_;
+  std::set<GrantKey> inherited_absent_names_;
 };
 
 class GrantTable::NameGrantBlock {  // NOLINT(cppcoreguidelines-special-member-functions)
