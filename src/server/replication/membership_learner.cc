@@ -1,9 +1,16 @@
 #include "server/replication/membership_learner.h"
 
 namespace fieldlock {
+namespace {
+
+/// A write syncs two files and their directories.
+constexpr Duration stall_duration = 1s;
+
+}  // namespace
 
 bool MembershipLearner::is_needed(std::uint64_t version) const {
-  return store_ != nullptr && !is_writing_ && version > environment_.context.cluster_map.membership.version;
+  return store_ != nullptr && !write_start_time_ &&
+         version > environment_.context.cluster_map.membership.version;
 }
 
 void MembershipLearner::handle_version(ServerId server, std::uint64_t version) {
@@ -16,12 +23,18 @@ void MembershipLearner::handle_version(ServerId server, std::uint64_t version) {
 
 void MembershipLearner::learn_membership(const Membership& membership) {
   if (!is_needed(membership.version)) return;
-  is_writing_ = true;
+  write_start_time_ = environment_.context.scheduler.get_time();
   store_->write_membership(membership, [this, membership] {
-    is_writing_ = false;
+    write_start_time_.reset();
     environment_.context.counters.record("membership.learned");
     on_learned_(membership);
   });
 }
+
+Duration MembershipLearner::get_write_age() const {
+  return write_start_time_ ? environment_.context.scheduler.get_time() - *write_start_time_ : Duration{};
+}
+
+bool MembershipLearner::is_stalled() const { return get_write_age() > stall_duration; }
 
 }  // namespace fieldlock

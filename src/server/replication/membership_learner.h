@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 
 #include "server/replication/membership_store.h"
 #include "server/replication/shard_replica.h"
@@ -20,6 +21,10 @@ class MembershipLearner {
   void handle_version(ServerId server, std::uint64_t version);
   /// `membership` is committed. It is dropped if it is not newer, or while another is being written.
   void learn_membership(const Membership& membership);
+  /// Returns how long the write in flight has taken; 0 without one.
+  [[nodiscard]] Duration get_write_age() const;
+  /// Returns whether the write in flight has taken too long for this server to lead.
+  [[nodiscard]] bool is_stalled() const;
 
  private:
   [[nodiscard]] bool is_needed(std::uint64_t version) const;
@@ -27,7 +32,7 @@ class MembershipLearner {
   ReplicaEnvironment& environment_;
   MembershipStore* store_;
   Callback on_learned_;
-  bool is_writing_ = false;
+  std::optional<TimePoint> write_start_time_;
   TimePoint next_request_time_ = TimePoint::min();
 };
 

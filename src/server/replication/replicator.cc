@@ -3,6 +3,7 @@
 #include <set>
 
 #include "common/base/overloaded.h"
+#include "common/protocol/server_health.h"
 #include "server/replication/checkpointer.h"
 #include "server/replication/leader_balancer.h"
 #include "server/replication/log_recovery.h"
@@ -159,7 +160,8 @@ class Replicator::Components {
   }
 
   [[nodiscard]] bool is_participating() const {
-    return is_confirmed() && participation_.is_participating() && !checkpointer_.is_stalled();
+    return is_confirmed() && participation_.is_participating() && !checkpointer_.is_stalled() &&
+           learner_.get_write_age() <= max_participation_lag;
   }
 
   void probe_journal() { participation_.probe_journal(); }
@@ -299,7 +301,8 @@ class Replicator::Components {
     stall_policy_.tick();
     balancer_.tick();
     update_disk_space();
-    const bool must_give_up_leadership = is_journal_behind_followers() || is_disk_full();
+    const bool must_give_up_leadership =
+        is_journal_behind_followers() || is_disk_full() || learner_.is_stalled();
     for (const auto& replica : replicas_) {
       replica->get_group().tick();
       if (replica->is_authority())
@@ -360,6 +363,11 @@ class Replicator::Components {
       }
       if (!must_give_up && !stall_policy_.is_outlier()) return;
     }
+    // This leader would never confirm the learners of the newer membership, which therefore cannot report
+    // can_lead.
+    if (!learner_.is_stalled()) return;
+    if (const std::optional<ServerId> voter = leader.find_voter_with_newer_configuration())
+      leader.prepare_transfer(*voter);
   }
 
   [[nodiscard]] bool can_lead() const {
@@ -369,7 +377,8 @@ class Replicator::Components {
       return configuration.voters.front() != self_ || configuration.has_quorum(is_connected);
     };
     return is_confirmed() && !environment_.journal.is_slow() && !checkpointer_.is_stalled() &&
-           !is_disk_full() && !stall_policy_.is_outlier() && std::ranges::all_of(replicas_, reaches_quorum);
+           !learner_.is_stalled() && !is_disk_full() && !stall_policy_.is_outlier() &&
+           std::ranges::all_of(replicas_, reaches_quorum);
   }
 
   [[nodiscard]] ServerStatus make_status() const {

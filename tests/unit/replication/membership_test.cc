@@ -97,6 +97,32 @@ TEST_F(MembershipTest, ChangeProceedsWhileLearnersAreCaughtUpOnlyInTurn) {
   EXPECT_NE(get_map().membership.phase, MembershipPhase::learning);
 }
 
+// As tests/reproductions/hung_leader_blocks_removal.py. One of the servers leads the membership group.
+TEST_F(MembershipTest, LeaderThatCannotWriteItsMembershipIsRemoved) {
+  for (const std::uint32_t server_count : {3U, 4U, 6U}) {
+    for (std::size_t server = 0; server < server_count; ++server) {
+      SCOPED_TRACE(testing::Message{} << "server " << server << " of " << server_count);
+      start_cluster(server_count, 1);
+      get_cluster().get_process(server).get_membership_store().get_device().stall(1h);
+      begin_change({.added_servers = {{}}, .removed_servers = {static_cast<ServerId>(server)}});
+      ASSERT_TRUE(get_cluster().run_until(
+          [&] { return get_map().membership.phase == MembershipPhase::stable; }, 30s));
+      expect_commit();
+      EXPECT_FALSE(get_cluster().get_process(server).get_replicator().is_participating());
+    }
+  }
+}
+
+TEST_F(MembershipTest, LeaderRegainsItsShardsAfterAStalledWriteOfItsMembership) {
+  start_cluster(3, 1);
+  get_cluster().get_process(1).get_membership_store().get_device().stall(10s);
+  begin_change({.added_servers = {{}}});
+  get_cluster().run_for(5s);
+  for (std::size_t shard = 0; shard < 16; ++shard) EXPECT_NE(get_cluster().find_lease_holder(shard), 1);
+  EXPECT_TRUE(get_cluster().run_until_balanced(30s));
+  get_cluster().expect_convergence();
+}
+
 TEST_F(MembershipTest, AbsentLearnerKeepsOldVotersUntilItIsRemoved) {
   start_cluster(3, 2);
   get_cluster().crash_server(4);

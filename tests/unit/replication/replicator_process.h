@@ -58,6 +58,7 @@ class ReplicatorProcess final : private Transport, private LeadershipListener {
   [[nodiscard]] Replicator& get_replicator() { return *replicator_; }
   [[nodiscard]] SimulatedJournal& get_journal() { return journal_; }
   [[nodiscard]] SimulatedStore& get_store() { return store_; }
+  [[nodiscard]] SimulatedMembershipStore& get_membership_store() { return membership_store_; }
 
  private:
   struct Proposal {

@@ -189,6 +189,16 @@ bool Leader::is_caught_up(ServerId server) const {
          follower->configuration_version == state_.configuration.version;
 }
 
+std::optional<ServerId> Leader::find_voter_with_newer_configuration() const {
+  for (const ServerId voter : state_.configuration.voters) {
+    const FollowerProgress* follower = find_follower(voter);
+    if (follower != nullptr && is_caught_up(*follower) &&
+        follower->configuration_version > state_.configuration.version)
+      return voter;
+  }
+  return std::nullopt;
+}
+
 void Leader::propose(SharedBytes payload) {
   check(state_.voted_for == state_.self && state_.is_confirmed, "a leader is confirmed and has its own vote");
   context_.ranking.record_proposal(payload->size());

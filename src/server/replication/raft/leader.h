@@ -36,6 +36,8 @@ class Leader {  // NOLINT(cppcoreguidelines-special-member-functions)
   [[nodiscard]] bool is_responsive(const FollowerProgress& follower) const;
   /// Returns whether `server` is a confirmed follower that is at most a heartbeat interval behind.
   [[nodiscard]] bool is_caught_up(ServerId server) const;
+  /// Returns the most preferred voter that is caught up, and has a newer configuration than this leader.
+  [[nodiscard]] std::optional<ServerId> find_voter_with_newer_configuration() const;
 
   /// Returns whether the next configuration may follow: a quorum has this one and every entry that an earlier
   /// one may have committed, all learners are confirmed, and a majority of the target voters keeps up.
