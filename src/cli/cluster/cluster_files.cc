@@ -255,11 +255,12 @@ OrError<ClusterConfigs> read_local_cluster(const std::filesystem::path& director
 
 // client.toml follows the files of the servers that it lists, so a repetition completes an interrupted call.
 OrError<> update_cluster_files(const std::filesystem::path& cluster_directory, const ClusterConfigs& configs,
-                               const Membership& membership) {
+                               const Membership& membership, Duration lease_duration) {
   if (membership.version <= configs.current_map.membership.version) return {};
   ClientConfig client = configs.client;
   ServerConfig config = configs.servers.back();
   config.data_directory = ServerConfig{}.data_directory;
+  config.cluster_map.lease_duration = lease_duration;
   while (config.peer_addresses.size() < membership.servers.size()) {
     const auto address = parse_address(membership.servers[config.peer_addresses.size()].peer_address);
     if (!address) return std::unexpected(address.error());

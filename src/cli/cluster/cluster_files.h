@@ -62,8 +62,9 @@ struct ClusterConfigs {
 [[nodiscard]] OrError<ClusterConfigs> read_local_cluster(const std::filesystem::path& directory);
 
 /// If `membership` is newer than that of `configs`, records it and writes the files of the servers that it
-/// adds.
+/// adds. Those get the running cluster's `lease_duration`, which may have been changed only on the hosts.
 [[nodiscard]] OrError<> update_cluster_files(const std::filesystem::path& cluster_directory,
-                                             const ClusterConfigs& configs, const Membership& membership);
+                                             const ClusterConfigs& configs, const Membership& membership,
+                                             Duration lease_duration);
 
 }  // namespace fieldlock

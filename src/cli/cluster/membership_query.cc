@@ -29,19 +29,23 @@ OrError<MembershipReplies> query_membership(const ClusterConfigs& configs, const
     const auto answers = client::broadcast_call(runtime, servers, call, timeout);
     if (!answers) return std::unexpected(answers.error().message);
     MembershipReplies replies{configs.current_map.get_membership()};
-    bool has_answer = false;
+    const StatusResult* busiest_status = nullptr;
     std::string rejection;
     for (std::size_t index = 0; index < servers.size(); ++index) {
       const client::ServerAnswer& answer = (*answers)[index];
       std::optional<Membership>& membership = replies.answers[servers[index]];
       if (!answer.rejection.empty()) rejection = answer.rejection;
       if (!answer.status) continue;
-      has_answer = true;
+      if (busiest_status == nullptr || answer.status->led_shard_count > busiest_status->led_shard_count)
+        busiest_status = &*answer.status;
       membership = answer.status->membership;
       if (membership->version > replies.newest.version && membership->is_valid())
         replies.newest = *membership;
     }
-    if (has_answer) return replies;
+    if (busiest_status != nullptr) {
+      replies.lease_duration = busiest_status->lease_ms * 1ms;
+      return replies;
+    }
     if (!rejection.empty()) return std::unexpected(rejection);
     if (timeout != slow_query_timeout && std::ranges::any_of(*answers, &client::ServerAnswer::is_stalled)) {
       timeout = slow_query_timeout;
@@ -63,7 +67,9 @@ OrError<MembershipReplies> refresh_membership(const std::filesystem::path& direc
   if (!lock) return std::unexpected(lock.error());
   const auto locked_configs = read_cluster_configs(directory);
   if (!locked_configs) return std::unexpected(locked_configs.error());
-  if (auto updated = update_cluster_files(directory, *locked_configs, replies->newest); !updated)
+  if (auto updated =
+          update_cluster_files(directory, *locked_configs, replies->newest, replies->lease_duration);
+      !updated)
     return std::unexpected(updated.error());
   return replies;
 }

@@ -13,6 +13,8 @@ namespace fieldlock {
 struct MembershipReplies {
   Membership newest;
   std::map<ServerId, std::optional<Membership>> answers;  ///< Of each server that has not left.
+  /// That of the answering server which leads the most shards. One with another value cannot join the others.
+  Duration lease_duration{};
 };
 
 /// How long a command waits for its first answer. A cluster that is silent for longer is probably stopped.
