@@ -74,6 +74,13 @@ std::vector<std::filesystem::path> list_damaged_directories(const std::filesyste
   return directories;
 }
 
+void delete_damaged_directory(const std::filesystem::path& directory) {
+  std::error_code error;
+  std::filesystem::remove_all(directory, error);
+  log_warning(error ? fmt::format("cannot delete {}: {}", directory.string(), error.message())
+                    : fmt::format("deleted {}, because disk space is low", directory.string()));
+}
+
 /// Returns the directories that have an identity file, in the order in which these are written.
 std::array<std::filesystem::path, 3> list_identified_directories(
     const std::filesystem::path& data_directory) {
@@ -163,6 +170,7 @@ std::optional<std::set<ShardId>> DataDirectory::read_lost_shards() const {
 
 OrError<OpenedStorage> DataDirectory::open_storage(const CompletionPoster& poster,
                                                    bool is_first_start) const {
+  remove_salvage_directory();
   auto storage = open_existing_files(poster, is_first_start);
   const auto is_damaged = [&] { return !storage && storage.error().kind == OpenError::Kind::damaged; };
   const auto describe_damage = [&] {
@@ -239,15 +247,22 @@ OrError<std::filesystem::path> DataDirectory::create_damaged_directory() const {
   return directory;
 }
 
+void DataDirectory::remove_salvage_directory() const {
+  const std::filesystem::path salvage_path = path_ / salvage_name;
+  // After the exchange it holds the damaged store, and before it a copy that may be incomplete.
+  if (is_damage_recorded(salvage_path)) {
+    const auto destination = create_damaged_directory();
+    if (destination && rename(salvage_path.c_str(), (*destination / store_name).c_str()) == 0)
+      log_warning(fmt::format("moved the damaged store to {}", destination->string()));
+  }
+  std::error_code ignored;  // Opening the next copy reports what remains.
+  std::filesystem::remove_all(salvage_path, ignored);
+}
+
 OrError<std::string> DataDirectory::replace_damaged_store() const {
   const std::filesystem::path store_path = path_ / store_name;
   const std::filesystem::path copy_path = path_ / salvage_name;
-  const auto delete_copy = [&] {
-    std::error_code ignored;  // Opening the copy reports what remains.
-    std::filesystem::remove_all(copy_path, ignored);
-  };
-  delete_copy();
-  const absl::Cleanup cleanup{delete_copy};
+  const absl::Cleanup cleanup{[this] { remove_salvage_directory(); }};
   const auto lost_shards = salvage_store(store_path, copy_path);
   if (!lost_shards) return std::unexpected(lost_shards.error().message);
   // An earlier rebuild may be unfinished.
@@ -295,12 +310,13 @@ OrError<> DataDirectory::finish_rebuild() const {
 
 void DataDirectory::delete_replaced_files() const {
   for (const std::filesystem::path& directory : list_damaged_directories(path_)) {
-    if (!is_present(directory / replaced_marker_name)) continue;
-    std::error_code error;
-    std::filesystem::remove_all(directory, error);
-    log_warning(error ? fmt::format("cannot delete {}: {}", directory.string(), error.message())
-                      : fmt::format("deleted {}, because disk space is low", directory.string()));
+    if (is_present(directory / replaced_marker_name)) delete_damaged_directory(directory);
   }
+}
+
+void DataDirectory::delete_damaged_files_for_rebuild() const {
+  if (is_present(path_ / rebuilding_marker_name))
+    std::ranges::for_each(list_damaged_directories(path_), delete_damaged_directory);
 }
 
 }  // namespace fieldlock

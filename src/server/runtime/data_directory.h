@@ -44,6 +44,8 @@ class DataDirectory {
   [[nodiscard]] OrError<> finish_rebuild() const;
   /// Deletes the `damaged-*` subdirectories that finish_rebuild has marked.
   void delete_replaced_files() const;
+  /// Deletes all `damaged-*` subdirectories if a rebuild is unfinished. Other servers must hold all shards.
+  void delete_damaged_files_for_rebuild() const;
 
  private:
   DataDirectory(std::filesystem::path path, const ServerConfig& config);
@@ -57,6 +59,8 @@ class DataDirectory {
       const std::optional<std::set<ShardId>>& lost_shards = {}) const;
   [[nodiscard]] std::optional<std::set<ShardId>> read_lost_shards() const;
   [[nodiscard]] OrError<std::filesystem::path> create_damaged_directory() const;
+  /// Cleans up what a crash during replace_damaged_store has left in `salvage/`.
+  void remove_salvage_directory() const;
   /// Replaces the store with a copy of its intact shards. Returns what it did.
   [[nodiscard]] OrError<std::string> replace_damaged_store() const;
   [[nodiscard]] OrError<std::filesystem::path> move_damaged_files() const;

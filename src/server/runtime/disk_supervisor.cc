@@ -16,11 +16,10 @@ std::string_view get_space_warning(const StorageStatus& status) {
 }  // namespace
 
 DiskSupervisor::DiskSupervisor(Scheduler& scheduler, const DataDirectory& data_directory, bool is_rebuilding,
-                               std::function<StatusResult()> get_status, std::function<bool()> is_confirmed)
+                               std::function<Status()> get_status)
     : scheduler_(scheduler),
       data_directory_(data_directory),
       get_status_(std::move(get_status)),
-      is_confirmed_(std::move(is_confirmed)),
       is_rebuilding_(is_rebuilding) {
   poll_status();
 }
@@ -28,7 +27,7 @@ DiskSupervisor::DiskSupervisor(Scheduler& scheduler, const DataDirectory& data_d
 void DiskSupervisor::poll_status() {
   // Until a finished rebuild is recorded, a restart makes the server count as rebuilding again.
   timer_ = Timer{scheduler_, is_rebuilding_ ? 20ms : 1000ms, [this] { poll_status(); }};
-  const StatusResult status = get_status_();
+  const Status status = get_status_();
   const std::string_view warning = get_space_warning(status.storage);
   if (std::exchange(logged_warning_, warning) != warning) {
     if (warning.empty()) {
@@ -37,14 +36,22 @@ void DiskSupervisor::poll_status() {
       log_warning(warning);
     }
   }
-  if (!is_confirmed_()) return;
-  if (std::exchange(is_rebuilding_, false)) {
-    thread_.submit([this] {
-      if (const auto finished = data_directory_.finish_rebuild(); !finished) log_warning(finished.error());
-    });
-  }
+  // The rebuild may need the space of the damaged files. The leaders have every committed entry.
+  if (status.storage.is_disk_low && !status.has_leaderless_shard && (is_rebuilding_ || must_retry_finish_) &&
+      !std::exchange(has_deleted_files_for_rebuild_, true))
+    thread_.submit([this] { data_directory_.delete_damaged_files_for_rebuild(); });
+  if (!status.is_confirmed) return;
+  if (std::exchange(is_rebuilding_, false) || must_retry_finish_.exchange(false))
+    thread_.submit([this] { finish_rebuild(); });
   if (status.storage.is_disk_low && !std::exchange(has_deleted_replaced_files_, true))
     thread_.submit([this] { data_directory_.delete_replaced_files(); });
+}
+
+void DiskSupervisor::finish_rebuild() {
+  const OrError<> finished = data_directory_.finish_rebuild();
+  if (finished) return;
+  if (!std::exchange(has_logged_finish_error_, true)) log_warning(finished.error() + "; retrying");
+  must_retry_finish_ = true;
 }
 
 }  // namespace fieldlock

@@ -99,8 +99,12 @@ OrError<> run_node(const ServerConfig& config, const StoredMap& stored_map, cons
   const bool is_rebuilding = storage->is_rebuilding;
   set_allowed_cpus(config.loop_cpus);
   NodeHost host{loop, config, loop_options, stored_map, tls, std::move(sockets), std::move(*storage)};
-  DiskSupervisor supervisor{loop.get_scheduler(), data_directory, is_rebuilding,
-                            [&host] { return host.get_status(); }, [&host] { return host.is_confirmed(); }};
+  DiskSupervisor supervisor{loop.get_scheduler(), data_directory, is_rebuilding, [&host] {
+                              return DiskSupervisor::Status{
+                                  .storage = host.get_status().storage,
+                                  .is_confirmed = host.is_confirmed(),
+                                  .has_leaderless_shard = host.has_leaderless_shard()};
+                            }};
   const auto metrics_timer =
       metrics ? metrics->start_publishing(loop.get_scheduler(),
                                           std::bind_front(&NodeHost::collect_metrics, &host),

@@ -4,10 +4,12 @@
 #include <gmock/gmock.h>
 
 #include <random>
+#include <thread>
 
 #include "common/config/files.h"
 #include "common/config/membership_file.h"
 #include "common/net/event_loop.h"
+#include "server/runtime/disk_supervisor.h"
 #include "server/runtime/membership_writer.h"
 #include "server/storage/change_batch.h"
 #include "server/storage/posix_file.h"
@@ -121,6 +123,68 @@ TEST_F(DataDirectoryTest, KeepsDamagedFilesAndStaysRebuildingUntilTheRebuildIsFi
   EXPECT_EQ(count_damaged_directories(), 1);
   DataDirectory::lock_directory(path, config).value().delete_replaced_files();
   EXPECT_EQ(count_damaged_directories(), 0);
+}
+
+/// Supervises a data directory that is rebuilding, on a simulated clock.
+class DiskSupervisorTest : public DataDirectoryTest {
+ protected:
+  void SetUp() override {
+    write_record();
+    std::filesystem::remove_all(path / "store");
+    ASSERT_TRUE(open_storage().value().is_rebuilding);
+    data_directory.emplace(DataDirectory::lock_directory(path, config).value());
+    supervisor.emplace(scheduler, *data_directory, true, [this] { return status; });
+  }
+
+  /// Returns whether `condition` held within `poll_count` polls of the supervisor.
+  bool poll_until(const std::function<bool()>& condition, int poll_count = 10'000) {
+    for (int index = 0; index < poll_count && !condition(); ++index) {
+      scheduler.set_time(scheduler.get_time() + 1s, 0);
+      scheduler.run_ready();
+      std::this_thread::sleep_for(2ms);
+    }
+    return condition();
+  }
+
+  Scheduler scheduler;
+  DiskSupervisor::Status status;
+  std::optional<DataDirectory> data_directory;
+  std::optional<DiskSupervisor> supervisor;
+};
+
+// As tests/reproductions/damaged_files_block_rebuild.py.
+TEST_F(DiskSupervisorTest, DeletesDamagedFilesOnALowDiskOnceAllShardsHaveLeaders) {
+  const auto are_files_deleted = [&] { return count_damaged_directories() == 0; };
+  EXPECT_FALSE(poll_until(are_files_deleted, 50));
+  status = {.storage = {.is_disk_low = true}, .has_leaderless_shard = true};
+  EXPECT_FALSE(poll_until(are_files_deleted, 50));
+  status.has_leaderless_shard = false;
+  EXPECT_TRUE(poll_until(are_files_deleted));
+  EXPECT_TRUE(is_present(path / "rebuilding"));
+}
+
+TEST_F(DiskSupervisorTest, RetriesUntilTheEndOfTheRebuildIsRecorded) {
+  // No file can replace this directory.
+  const std::filesystem::path blocking_path = path / "damaged-0/replaced";
+  ASSERT_TRUE(create_directory_tree(blocking_path));
+  status.is_confirmed = true;
+  const auto is_finished = [&] { return !is_present(path / "rebuilding"); };
+  EXPECT_FALSE(poll_until(is_finished, 50));
+  std::filesystem::remove(blocking_path);
+  EXPECT_TRUE(poll_until(is_finished));
+  EXPECT_EQ(count_damaged_directories(), 2);
+}
+
+TEST_F(DataDirectoryTest, CleansUpAfterACrashDuringASalvage) {
+  write_record();
+  for (const bool is_exchanged : {false, true}) {
+    ASSERT_TRUE(create_directory_tree(path / "salvage"));
+    ASSERT_TRUE(
+        replace_file(path / "salvage" / (is_exchanged ? "DAMAGED" : "CURRENT"), "", public_file_mode));
+    EXPECT_EQ(count_recovered_records(), 1U);
+    EXPECT_FALSE(is_present(path / "salvage"));
+    EXPECT_EQ(count_damaged_directories(), is_exchanged ? 1 : 0);
+  }
 }
 
 TEST_F(DataDirectoryTest, NeverDiscardsTheOnlyCopy) {

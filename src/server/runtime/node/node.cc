@@ -297,6 +297,10 @@ bool Node::is_superseded() const { return components_->replicator.is_superseded(
 
 bool Node::is_confirmed() const { return components_->replicator.is_confirmed(); }
 
+bool Node::has_leaderless_shard() const {
+  return components_->replicator.get_metrics().leaderless_shard_count > 0;
+}
+
 StatusResult Node::get_status() { return components_->get_status(); }
 
 void Node::collect_metrics(std::move_only_function<void(NodeMetrics)> on_metrics) {

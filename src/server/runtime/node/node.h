@@ -79,6 +79,8 @@ class Node {
   [[nodiscard]] bool is_superseded() const;
   /// See Replicator::is_confirmed.
   [[nodiscard]] bool is_confirmed() const;
+  /// Returns whether some shard of which this server is a member has no known leader.
+  [[nodiscard]] bool has_leaderless_shard() const;
   /// Returns the status without counters.
   [[nodiscard]] StatusResult get_status();
   /// `on_metrics` runs when every loop has answered.
