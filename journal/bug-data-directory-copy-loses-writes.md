@@ -1,13 +1,36 @@
 # Bug: Two copies of the data directory are used at once
 
-State: open. Seen on commit 05c7f69. The scripts are in `tests/reproductions/`. A cause that was only read in the code is
-a suspicion, and its line numbers are those of that commit.
+Fixed, except for block-level clones. Found on commit 05c7f69 by an independent test of the mount's recorded and suspected faults, by a model.
+The script is `tests/reproductions/data_directory_copy_loses_writes.py`.
 
-## `data_directory_copy_loses_writes`
+## Symptom
 
-Mounts on two copies of the data directory lose fsynced writes with no error.
+With one mount on the directory and one on its copy, B read `version 1` after A's fsync of `version 2`. Neither mount logged anything.
 
-- Observed: `B read b'version 1' after A's fsync of b'version 2' gave no error`. Neither mount logs anything.
-- Repeats: 4 of 4. Control (both mounts on the copy): PASS.
-- Cause (by reading): `DataDirectory::open` (src/mount/data_directory.cc) compares only `identity.toml`, which a copy shares.
-- Found by an independent test of the mount's recorded and suspected faults, by a model that wrote none of the code.
+## Cause
+
+A mount compared only the text of `identity.toml`, which a copy shares.
+
+## Fix
+
+The servers record a fingerprint of that file: a hash of its inode number, and its birth time where the host can read one. The first mount
+sets it, and only `data-directory bind` replaces it. Running mounts compare it at each pass, and detach.
+
+| Option, judged without building it | Verdict |
+|---|---|
+| The inode number alone | Two fresh file systems easily give the file the same one |
+| The change time | A `chown -R`, or a backup by hard links, would stop all new mounts |
+| A token that each new mount writes to the directory and the servers | Needs no step and covers clones. But a mount that starts on a snapshot by mistake wins against all running ones, and a stale copy is accepted if no mount has started since |
+
+## Tests
+
+The script, which would now have passed by the refusal of its first mount, so it also checks the bind, the running mount and a rename.
+`ContentServiceTest.KeepsTheFirstFingerprintOfItsDirectoryUnlessItIsReplaced`.
+
+## Cost
+
+A copy or a restore of the directory needs `bind`. Its file system needs stable inode numbers. Each mount makes one more call to the root's shard in each tenth of a retention.
+
+## What remains
+
+A snapshot or a clone of the block device keeps inode numbers and birth times. Of two copies that exist at the upgrade, the first to be mounted wins.

@@ -88,11 +88,31 @@ Cluster open_cluster_as_admin(const Invocation& invocation) {
   return cluster;
 }
 
+/// Mounts notice a bind at their passes. The rest of the wait is for system calls in progress.
+void wait_for_mounts(const NamespaceDescription& description) {
+  std::this_thread::sleep_for(2 * std::max<Duration>(mount::identity_lease_duration,
+                                                     description.content_retention / retention_pass_count));
+}
+
+/// Makes `path` the only copy of the data directory that mounts accept.
+void record_fingerprint(mount::ContentCaller& caller, const NamespaceIdentity& identity,
+                        const std::string& path) {
+  const DirectoryFingerprint fingerprint = get_value_or_throw(mount::read_fingerprint(path));
+  const NamespaceDescription description = get_value_or_throw(caller.call(DirectoryBinding{
+      identity.epoch, identity.data_directory, fingerprint, /*should_replace_fingerprint=*/true}));
+  if (description.fingerprint != fingerprint) throw CommandError{"the servers were emptied or restored"};
+}
+
 int run_bind(const DirectoryArguments& arguments, const Invocation& invocation) {
   const Cluster cluster = open_cluster_as_admin(invocation);
   mount::ContentCaller caller{cluster, get_timeout(invocation)};
   NamespaceDescription description = get_value_or_throw(caller.call(IdentityRead{}));
+  const DirectoryFingerprint previous_fingerprint = std::exchange(description.fingerprint, {});
   if (OrError<DataDirectory> bound = DataDirectory::open(arguments.path, description)) {
+    record_fingerprint(caller, description.identity, arguments.path);
+    if (!mount::matches_fingerprint(previous_fingerprint,
+                                    get_value_or_throw(mount::read_fingerprint(arguments.path))))
+      wait_for_mounts(description);
     return print_report(
         check_contents(cluster, std::move(*bound), QuarantinePolicy::none, arguments, invocation),
         invocation);
@@ -117,11 +137,7 @@ int run_bind(const DirectoryArguments& arguments, const Invocation& invocation) 
   // Without an epoch, the directory is refused by new users, and running ones cannot renew their lease.
   DirectoryIdentity identity{description.identity.data_directory, description.identity.namespace_id};
   get_value_or_throw(mount::replace_identity(arguments.path, identity));
-  // The rest of the wait is for system calls in progress. Mounts of version 0.2 check only at their passes.
-  if (inspection.identity) {
-    std::this_thread::sleep_for(2 * std::max<Duration>(mount::identity_lease_duration,
-                                                       description.content_retention / retention_pass_count));
-  }
+  if (inspection.identity) wait_for_mounts(description);
   const auto open_directory = [&] {
     return get_value_or_throw(DataDirectory::open_with_identity(arguments.path, description, identity));
   };
@@ -134,6 +150,7 @@ int run_bind(const DirectoryArguments& arguments, const Invocation& invocation) 
   open_directory();
   identity.epoch = description.identity.epoch;
   get_value_or_throw(mount::replace_identity(arguments.path, identity));
+  record_fingerprint(caller, description.identity, arguments.path);
   return print_report(report, invocation);
 }
 
@@ -182,7 +199,7 @@ void add_data_directory_commands(CommandLine& command_line) {
   };
   command_line.add_command<DirectoryArguments>(
       *parent,
-      {"bind", "Commands", "Give DIR to a restored cluster, and take it from any other",
+      {"bind", "Commands", "Give DIR to a restored cluster, or use a copy of the data directory",
        "data-directory bind demo/contents"},
       run_bind, [&](const Command& command, DirectoryArguments& arguments) {
         define_arguments(command, arguments);

@@ -86,6 +86,15 @@ OrError<DataDirectory> DataDirectory::attach(const Cluster& cluster, const Attac
   if (!description)
     return make_failure("cannot read the identity of the namespace: {}", description.error().message);
   OrError<DataDirectory> directory = open(options.directory, *description);
+  if (directory && description->fingerprint == DirectoryFingerprint{}) {
+    const OrError<DirectoryFingerprint> fingerprint = read_fingerprint(options.directory);
+    if (!fingerprint) return std::unexpected(fingerprint.error());
+    description = caller.call(
+        DirectoryBinding{description->identity.epoch, description->identity.data_directory, *fingerprint});
+    if (!description)
+      return make_failure("cannot record the data directory's fingerprint: {}", description.error().message);
+    directory = open(options.directory, *description);
+  }
   if (!directory) return directory;
   if (const OrError<> result = exclude_version_1_mounts(options.directory); !result)
     return std::unexpected(result.error());
@@ -116,6 +125,14 @@ OrError<DataDirectory> DataDirectory::open(const fs::path& path, const Namespace
         "and the servers expect {:016x} of {:016x}",
         path.string(), std::to_underlying(actual.data_directory), std::to_underlying(actual.namespace_id),
         std::to_underlying(expected.data_directory), std::to_underlying(expected.namespace_id));
+  }
+  const OrError<DirectoryFingerprint> fingerprint = read_fingerprint(path);
+  if (!fingerprint) return std::unexpected(fingerprint.error());
+  if (!matches_fingerprint(description.fingerprint, *fingerprint)) {
+    return make_failure(
+        "the cluster uses another copy of the data directory than {0}. To use this one instead, unmount all "
+        "mounts and run: fieldlock data-directory bind {0}",
+        path.string());
   }
   return open_with_identity(path, description, expected);
 }
@@ -157,6 +174,13 @@ void DataDirectory::detach(std::string_view reason) const {
   print_diagnostic(
       "fieldlock",
       fmt::format("{}, so this process no longer uses its contents; unmount it if it is a mount", reason));
+}
+
+void DataDirectory::verify_fingerprint(DirectoryFingerprint recorded) const {
+  if (recorded == namespace_.fingerprint) return;
+  const OrError<DirectoryFingerprint> actual = read_fingerprint(get_path());
+  if (actual && !matches_fingerprint(recorded, *actual))
+    detach("the cluster was bound to another copy of the data directory");
 }
 
 bool DataDirectory::verify_identity() const {

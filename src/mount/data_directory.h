@@ -35,7 +35,8 @@ class DataDirectory {
   /// servers then refuse each new connection of `cluster` if they hold another epoch, so this must precede
   /// the first call of its sessions.
   [[nodiscard]] static OrError<DataDirectory> attach(const Cluster& cluster, const AttachOptions& options);
-  /// Changes nothing. Fails unless `path` is bound to the namespace and epoch of `description`.
+  /// Changes nothing. Fails unless `path` is bound to the namespace and epoch of `description`, and has its
+  /// fingerprint.
   [[nodiscard]] static OrError<DataDirectory> open(const std::filesystem::path& path,
                                                    const NamespaceDescription& description);
   /// Opens a directory that must keep `identity`, which has no epoch during a bind.
@@ -59,6 +60,8 @@ class DataDirectory {
   void detach(std::string_view reason) const;
   /// Reads the identity again, and detaches the directory if it has changed. Returns whether it is confirmed.
   bool verify_identity() const;
+  /// Detaches the directory if `recorded`, the cluster's current fingerprint, is that of another copy.
+  void verify_fingerprint(DirectoryFingerprint recorded) const;
 
  private:
   struct State {

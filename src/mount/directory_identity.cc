@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 #include <unistd.h>
+#include <xxhash.h>
 
 #include <cstdio>
 #include <utility>
@@ -96,6 +97,28 @@ std::optional<IdentityVersion> find_identity_version(int directory_descriptor) {
       return std::nullopt;
   }
   return IdentityVersion{status.stx_ino, status.stx_ctime.tv_sec, status.stx_ctime.tv_nsec};
+}
+
+// The high half is a hash of the inode number. The low half is the birth time in seconds, or 0 if this host
+// cannot read it, as with most NFS clients.
+OrError<DirectoryFingerprint> read_fingerprint(const fs::path& directory) {
+  const fs::path path = directory / identity_name;
+  struct statx status{};
+  if (::statx(AT_FDCWD, path.c_str(), AT_STATX_FORCE_SYNC, STATX_INO | STATX_BTIME, &status) != 0)
+    return make_file_failure("examine", path);
+  const std::uint64_t inode_hash = XXH3_64bits(&status.stx_ino, sizeof status.stx_ino) | 1U;
+  const auto birth_time_s =
+      static_cast<std::uint32_t>((status.stx_mask & STATX_BTIME) != 0 ? status.stx_btime.tv_sec : 0);
+  return DirectoryFingerprint{(inode_hash << 32U) | birth_time_s};
+}
+
+bool matches_fingerprint(DirectoryFingerprint recorded, DirectoryFingerprint actual) {
+  const auto has_birth_time = [](DirectoryFingerprint fingerprint) {
+    return (std::to_underlying(fingerprint) & UINT32_MAX) != 0;
+  };
+  if (recorded == DirectoryFingerprint{}) return true;
+  if (has_birth_time(recorded) && has_birth_time(actual)) return recorded == actual;
+  return std::to_underlying(recorded) >> 32U == std::to_underlying(actual) >> 32U;
 }
 
 void copy_ownership(const fs::path& model, const fs::path& path, bool with_mode) {

@@ -38,6 +38,12 @@ struct DirectoryInspection {
 /// Bypasses the caches of a network file system. Returns nothing if the file cannot be examined.
 [[nodiscard]] std::optional<IdentityVersion> find_identity_version(int directory_descriptor);
 
+/// Derives it from the inode number and the birth time of the file that holds the identity. A copy has
+/// others, and all hosts of a network file system see the same.
+[[nodiscard]] OrError<DirectoryFingerprint> read_fingerprint(const std::filesystem::path& directory);
+/// Returns whether `actual` is of the directory that has `recorded`, or that is zero.
+[[nodiscard]] bool matches_fingerprint(DirectoryFingerprint recorded, DirectoryFingerprint actual);
+
 /// Gives the new `path` the owner and group of `model`, as far as the caller may, so that a command of root
 /// takes nothing from the mounts' user. With `with_mode`, it also gives it the mode.
 void copy_ownership(const std::filesystem::path& model, const std::filesystem::path& path, bool with_mode);

@@ -1,14 +1,13 @@
 """Mounts on two copies of the data directory lose fsynced writes with no error.
 
-Steps: write a file, and unmount. Copy the data directory whole, as documented. Start mount A on the copy. Mount B,
-whose command line was not updated, starts on the original. A overwrites the file and calls fsync. B opens and reads it.
-Expected: one of the mounts is refused, a call fails, or B reads A's bytes. With --control, both mounts use the copy.
+Steps: write a file, and unmount. Copy the data directory whole. Start mount A on the copy, and mount B on the original.
+Then bind the cluster to the copy while B still runs, and overwrite the file through the copy. Rename the copy.
+Expected: A is refused until the bind. After it, B's writes fail and the original is refused. The renamed copy works.
 """
 import os
 import subprocess
-import sys
 
-from harness import MountRefusedError, capture_result, check_condition, run_reproduction
+from harness import MountRefusedError, capture_result, check_condition, run_reproduction, wait_until
 
 
 def overwrite_file(path, content):
@@ -17,21 +16,33 @@ def overwrite_file(path, content):
         os.fsync(file.fileno())
 
 
+def is_refused(deployment, name, data_directory):
+    try:
+        deployment.start_mount(name, data_directory)
+    except MountRefusedError:
+        return True
+    return False
+
+
 def use_both_copies(deployment):
-    deployment.start_cluster()
-    (deployment.start_mount("a") / "file").write_bytes(b"version 1")
-    deployment.stop_mount("a")
+    deployment.start_cluster(content_retention_ms=2000)
+    (deployment.start_mount("first") / "file").write_bytes(b"version 1")
+    deployment.stop_mount("first")
     copy_directory = deployment.root / "contents-copy"
     subprocess.run(["cp", "-a", deployment.data_directory, copy_directory], check=True)
-    try:
-        mount_a = deployment.start_mount("a", copy_directory)
-        mount_b = deployment.start_mount("b", copy_directory if "--control" in sys.argv else None)
-    except MountRefusedError as error:
-        return print(error)
-    write_error = capture_result(overwrite_file, mount_a / "file", b"version 2")
-    result = capture_result((mount_b / "file").read_bytes)
-    check_condition(write_error or isinstance(result, str) or result == b"version 2",
-                    f"B read {result!r} after A's fsync of b'version 2' gave {write_error or 'no error'}")
+    check_condition(is_refused(deployment, "a", copy_directory), "a mount started on the copy without a bind")
+    mount_b = deployment.start_mount("b")
+
+    deployment.run_cli("data-directory", "bind", copy_directory)
+    check_condition(wait_until(lambda: capture_result(overwrite_file, mount_b / "file", b"version 1") == "EIO", 20),
+                    "the mount on the original still writes after the bind")
+    check_condition(is_refused(deployment, "original", deployment.data_directory),
+                    "a mount started on the original after the bind")
+    overwrite_file(deployment.start_mount("copy", copy_directory) / "file", b"version 2")
+    deployment.stop_mount("copy")
+    moved_directory = copy_directory.rename(deployment.root / "contents-moved")
+    content = capture_result((deployment.start_mount("moved", moved_directory) / "file").read_bytes)
+    check_condition(content == b"version 2", f"the renamed copy gives {content!r}")
 
 
 run_reproduction(use_both_copies)
