@@ -1,6 +1,6 @@
 # Bug: An upgrade fails creates, or leaks contents
 
-State: the failed creates are fixed, and the leak is open. Seen on commit 05c7f69. The scripts are in `tests/reproductions/`. A cause that was only read in the code is
+State: fixed. Seen on commit 05c7f69. The scripts are in `tests/reproductions/`. A cause that was only read in the code is
 a suspicion, and its line numbers are those of that commit.
 
 ## `upgrade_fails_creates_beside_low_disk`
@@ -25,5 +25,8 @@ The contents of a file that release 0.1.0 truncated to 0 are never freed, and sc
 - Repeats: 5 of 5. Control (the files are not emptied): 2 of 2 pass.
 - Cause (from the code; the control confirms it): src/server/namespace/rows.h `may_have_contents` is false for a row of format 1 with `written_size` 0, though 0.1.0 left a content file.
   So link_steps.cc:52 writes no removal record. The `quarantine` after the upgrade skips the file, because content_service.cc:63-64 calls it `future`.
-- Workaround: run `quarantine` again after each such removal.
+- Fix: in an upgraded namespace, `quarantine` takes the write lock of an inode that has a content file but no content state, checks that again, and moves the file.
+  A removal record for every such inode would instead pile up in clusters without mounts.
+- Tests: the script, by hand, and `UnboundReleasedData.QuarantineTakesTheContentsOfAnEmptiedFile`.
+- Cost: two commits for each such file.
 - Found by an independent test of the operator's tools, by a model that wrote none of the code.

@@ -9,6 +9,7 @@
 #include "cli/maintenance/first_counter.h"
 #include "mount/content_caller.h"
 #include "mount/errors.h"
+#include "mount/write_lock.h"
 
 namespace fieldlock::cli {
 namespace {
@@ -124,7 +125,36 @@ void check_usage(ContentCheck& check, const ContentUsage& usage) {
   }
 }
 
-OrError<> check_bucket(ContentCheck& check, mount::ContentCaller& caller, std::uint32_t bucket) {
+/// Release 0.1 kept the content file of a file that it truncated to 0, and the removal of such an inode
+/// writes no record. The write lock keeps a mount from starting to use that file during its move.
+OrError<> move_emptied_file(ContentCheck& check, Client& client, InodeId inode) {
+  const CallOptions options{.timeout = std::chrono::ceil<std::chrono::milliseconds>(check.timeout)};
+  const WriterId writer = mount::make_writer_id();
+  const auto send_step = [&](const write_lock::Step& step) {
+    return client.call(SetSize{.location = inode, .is_open_for_writing = true, .step = step}, options);
+  };
+  const auto check_error = [&](const Error& error) -> OrError<> {
+    if (error.status == Status::stale || error.status == Status::lock_lost) return {};
+    return make_failure("cannot lock inode {}: {}", std::to_underlying(inode), get_status_name(error.status));
+  };
+  if (const auto result = send_step(write_lock::Acquire{writer}); !result) return check_error(result.error());
+  const Result<StatReply> reply = client.stat(inode, Groups::size, options);
+  if (!reply) return check_error(reply.error());
+  const SizeGroup& group = *reply->attributes.size;
+  if (group.written_size == 0 && group.content.writer == writer && !group.content.is_tail_valid)
+    check.quarantine.move_file({inode});
+  const auto result = send_step(
+      write_lock::Publish{writer, std::nullopt, group.content.is_tail_valid, /*should_release=*/true});
+  return result ? OrError<>{} : check_error(result.error());
+}
+
+bool is_emptied_file(const ContentCheck& check, const ContentUsage& usage) {
+  return check.policy == QuarantinePolicy::unknown_contents && usage.kind == ContentUsage::Kind::future &&
+         usage.content.generation == 0 && check.store.get_directory().get_namespace().identity.is_upgraded;
+}
+
+OrError<> check_bucket(ContentCheck& check, Client& client, mount::ContentCaller& caller,
+                       std::uint32_t bucket) {
   std::vector<ContentId> contents = check.store.list_bucket(bucket);
   std::ranges::sort(contents);
   const std::uint32_t shard_count = check.store.get_directory().get_namespace().shard_count;
@@ -136,7 +166,11 @@ OrError<> check_bucket(ContentCheck& check, mount::ContentCaller& caller, std::u
     const auto last = std::ranges::next(first, max_content_item_count, contents.end());
     const auto usages = caller.call(ContentUsageRead{{std::exchange(first, last), last}});
     if (!usages) return std::unexpected(usages.error().message);
-    for (const ContentUsage& usage : *usages) check_usage(check, usage);
+    for (const ContentUsage& usage : *usages) {
+      check_usage(check, usage);
+      if (!is_emptied_file(check, usage)) continue;
+      if (OrError<> result = move_emptied_file(check, client, usage.content.inode); !result) return result;
+    }
   }
   return {};
 }
@@ -183,11 +217,12 @@ Task<OrError<>> check_inodes(MaintenanceSession& session, ContentCheck& check) {
 
 OrError<> check_buckets(ContentCheck& check) {
   std::atomic<std::uint32_t> next_bucket = 0;
+  Client client = check.cluster.open_session().value();
   return run_on_threads([&] {
     mount::ContentCaller caller{check.cluster, check.timeout};
     OrError<> result;
     for (std::uint32_t bucket = 0; result && (bucket = next_bucket++) < mount::ContentStore::bucket_count;)
-      result = check_bucket(check, caller, bucket);
+      result = check_bucket(check, client, caller, bucket);
     return result;
   });
 }

@@ -162,6 +162,22 @@ TEST_P(UnboundReleasedData, FirstMountAcceptsANewDirectoryOnlyWithoutContents) {
   EXPECT_EQ(get_mount_refusal(cluster, new_directory), "");
 }
 
+// upgrade_leaks_emptied_contents.py shows the same with the programs of that release.
+TEST_P(UnboundReleasedData, QuarantineTakesTheContentsOfAnEmptiedFile) {
+  if (!can_mount_fuse()) GTEST_SKIP() << "needs /dev/fuse and the right to mount";
+  const TestCluster cluster = start_released_cluster();
+  const TestMount mount{cluster, "mount"};
+  const auto inode = std::to_underlying(take_value(cluster.open_session().call(Create{"/scratch/emptied"})).inode);
+  const std::filesystem::path path = get_data_directory(cluster) / fmt::format("{}/{}", inode % 4093, inode);
+  std::filesystem::create_directory(path.parent_path());
+  write_path(path, "truncated bytes");
+  run_report(cluster, {"data-directory", "quarantine", get_data_directory(cluster)});
+  EXPECT_FALSE(std::filesystem::exists(path));
+  write_text(open_path(mount.get_path("scratch/emptied"), O_WRONLY), "new");
+  run_report(cluster, {"data-directory", "quarantine", get_data_directory(cluster)});
+  EXPECT_EQ(read_path(mount.get_path("scratch/emptied")), "new");
+}
+
 TEST_P(BoundReleasedData, MountRefusesANewDirectory) {
   if (!can_mount_fuse()) GTEST_SKIP() << "needs /dev/fuse and the right to mount";
   const TestCluster cluster = start_released_cluster();
