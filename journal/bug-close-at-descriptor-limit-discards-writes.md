@@ -1,6 +1,6 @@
 # Bug: At the descriptor limit, writes are discarded and calls hang
 
-State: partly fixed; see the last section. Seen on commit 05c7f69. The scripts are in `tests/reproductions/`. A cause that was only read in the code is
+State: fixed; see the last section. Seen on commit 05c7f69. The scripts are in `tests/reproductions/`. A cause that was only read in the code is
 a suspicion, and its line numbers are those of that commit.
 
 ## `close_at_descriptor_limit_discards_writes`
@@ -42,7 +42,7 @@ With the mount process at its descriptor limit, its first blocking flock of an u
 - Same mistake elsewhere (guess): any reconnection of the mount at that limit.
 - Found by an independent test of the mount's recorded and suspected faults, by a model that wrote none of the code.
 
-## Fixed so far
+## Fix
 
 `close_at_descriptor_limit_discards_writes`: at the limit, a flush syncs in place of closing a duplicate, a name is made durable by
 `syncfs`, and the contents keep their descriptor.
@@ -50,5 +50,7 @@ With the mount process at its descriptor limit, its first blocking flock of an u
 `idle_threads_keep_descriptors`: a file of `/proc` is closed after each use, which costs an `open` for each permission check of a directory.
 The scripts are the tests.
 
-`flock_hangs_at_descriptor_limit` remains. A timeout would fail blocking locks in every long outage, and connecting the lock session at the
-start would double the connections of mounts without locks.
+`flock_hangs_at_descriptor_limit`: content files get `EMFILE` instead of one of the highest 64 descriptor numbers, or the highest eighth. So every
+connection and reconnection finds a descriptor, unless the limit is lowered below the current use. It costs that many open files, and a
+`getrlimit` for each open. The script is the test. A timeout would have failed blocking locks in every long outage, and connecting the lock
+session at the start would not have covered a reconnection.

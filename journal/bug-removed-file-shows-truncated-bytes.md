@@ -1,6 +1,6 @@
 # Bug: A removed open file has the wrong bytes
 
-State: partly fixed; see the last section. Seen on commit 05c7f69. The scripts are in `tests/reproductions/`. A cause that was only read in the code is
+State: fixed, except after a pause beyond the retention; see the last sections. Seen on commit 05c7f69. The scripts are in `tests/reproductions/`. A cause that was only read in the code is
 a suspicion, and its line numbers are those of that commit.
 
 ## `removed_file_shows_truncated_bytes`
@@ -44,10 +44,25 @@ On a local data directory, a mount that was paused beyond the retention loses a 
   file: a superseded generation goes within a tenth of the retention.
 - Found by an independent test of the mount's contents, by a model that wrote none of the code.
 
-## Fixed so far
+## Fix
 
-`removed_empty_file_lacks_appends`: a generation without written bytes has no truncated ones, so its content file's length counts. The
-script is the test.
+The removal record of an inode's current generation holds its final size, written size, mtime and the validity of its tail. A mount that gets
+`stale` reads it with `RemovalRead`, and takes the content file's length only for a valid tail. If the cluster does not answer, the call
+fails with a timeout; it does not guess.
 
-A mount now keeps a descriptor of each file that it has written, which covers two of the three cases of
-`removed_file_unreadable_after_pause`. The rest needs the final size in the removal record.
+A mount keeps a descriptor of each file that it has written. An open for reading gives an empty file its content file and a descriptor, so
+that appends outlast the deletion. It does so only if the inode has a content state, because otherwise no record would ever free that file.
+
+## Tests
+
+The three scripts, and `ContentServiceTest.ReportsTheFinalSizeOfARemovedFileUntilItsErasure`.
+
+## Cost
+
+The journal and the store have format 3. Each removed file that a mount still uses costs one call, on a connection of its own, and these calls
+do not overlap on one mount. The first read of an empty file creates a file in the data directory.
+
+## What remains
+
+After a pause beyond the retention the record is gone, and the mount infers the size from its descriptor as before. A generation that began
+and was deleted during the pause cannot be read at all. Keeping it would let one dead mount stop all deletion.

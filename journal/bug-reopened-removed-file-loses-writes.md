@@ -21,4 +21,4 @@ The script.
 
 ## Cost
 
-Such a file keeps its space and a descriptor while the kernel caches its inode.
+Such a file keeps its space and a descriptor while the kernel holds its inode. [A later fix](bug-removed-written-file-never-freed.md) ends that at its last use.

@@ -1,6 +1,6 @@
 # Bug: Space is not freed, or not reserved
 
-State: open. Seen on commit 05c7f69. The scripts are in `tests/reproductions/`. A cause that was only read in the code is
+State: the first two are fixed. Seen on commit 05c7f69. The scripts are in `tests/reproductions/`. A cause that was only read in the code is
 a suspicion, and its line numbers are those of that commit.
 
 ## `truncation_frees_no_space_while_open`
@@ -28,6 +28,17 @@ If the data directory is full at a truncation of a dead writer's file, the trunc
   (reclaimer.cc:113). The trim fails because it copies the abandoned generation.
 - Same mistake elsewhere: EMFILE, EROFS, and a certificate that may not write the file (from the code).
 - Found by an independent test of the mount's contents, by a model that wrote none of the code.
+
+## Fix of those two
+
+In each tenth of a retention, a mount checks whether the content file of each idle open file still has its name. If not, it refreshes the file
+and closes the descriptors of the old generation. That costs one cached `statx` for each open file. Truncating a superseded file before its
+unlink would need no check, but a writer that has lost its lock still computes its checksum, and hard links of it would be emptied too.
+
+A failed trim keeps its record, so a later pass or another mount repeats it. It starts no copy that exceeds the free space, which would
+fill the data directory at each pass. A record that no mount may trim costs a refused call in each pass.
+
+The scripts are the tests. An `ftruncate` of a removed open file still frees its space only after the last close, because other mounts may read it.
 
 ## `takeover_drops_allocated_space`
 

@@ -3,10 +3,13 @@
 #include <dirent.h>
 #include <fcntl.h>
 #include <sys/file.h>
+#include <sys/resource.h>
 #include <sys/stat.h>
 
+#include <algorithm>
 #include <charconv>
 #include <memory>
+#include <utility>
 
 #include "common/config/files.h"
 #include "common/net/random_seed.h"
@@ -28,6 +31,19 @@ std::optional<ContentId> parse_content_name(std::uint32_t bucket, std::string_vi
   const ContentId content{InodeId{inode}, generation};
   if (get_content_path(content) != fmt::format("{}/{}", bucket, name)) return std::nullopt;
   return content;
+}
+
+/// Throws EMFILE if `file` has one of the highest descriptor numbers. Open files keep their descriptors for
+/// any time, and would otherwise leave none for a connection to a server.
+ContentFile check_descriptor_reserve(ContentFile file) {
+  constexpr rlim_t max_reserved_count = 64;
+  rlimit limit{};
+  check_call(::getrlimit(RLIMIT_NOFILE, &limit));
+  if (file.is_open() &&
+      std::cmp_greater_equal(file.get_descriptor(),
+                             limit.rlim_cur - std::min(max_reserved_count, limit.rlim_cur / 8)))
+    throw_errno(EMFILE);
+  return file;
 }
 
 }  // namespace
@@ -62,6 +78,10 @@ void ContentStore::revalidate_bucket(InodeId inode) const {
 }
 
 ContentFile ContentStore::open_file(ContentId content, ContentAccess access) const {
+  return check_descriptor_reserve(open_named_file(content, access));
+}
+
+ContentFile ContentStore::open_named_file(ContentId content, ContentAccess access) const {
   const std::string path = get_content_path(content);
   if (access == ContentAccess::create) return create_path(content.inode, path);
   const int flags = access == ContentAccess::read ? O_RDONLY : O_RDWR;
@@ -75,12 +95,12 @@ ContentFile ContentStore::create_anonymous_file(InodeId inode) const {
   const std::string path = fmt::format("{}.tmp-{}", get_content_path({inode}), read_random_seed());
   ContentFile file = create_path(inode, path);
   check_call(::unlinkat(directory_.get_descriptor(), path.c_str(), 0));
-  return file;
+  return check_descriptor_reserve(std::move(file));
 }
 
 std::optional<std::uint64_t> ContentStore::find_length(ContentId content) const {
   // Unlike a stat, an open revalidates the cached attributes of a network file system.
-  const ContentFile file = open_file(content, ContentAccess::read);
+  const ContentFile file = open_named_file(content, ContentAccess::read);
   if (!file.is_open()) return std::nullopt;
   return check_call(::lseek(file.get_descriptor(), 0, SEEK_END));
 }
@@ -102,12 +122,34 @@ void ContentStore::remove_file(ContentId content) const {
   if (::unlinkat(directory_.get_descriptor(), path.c_str(), 0) != 0 && errno != ENOENT) throw_errno(errno);
 }
 
+bool ContentStore::is_deleted(ContentId content) const {
+  struct statx status{};
+  return ::statx(directory_.get_descriptor(), get_content_path(content).c_str(),
+                 AT_SYMLINK_NOFOLLOW | AT_STATX_DONT_SYNC, 0, &status) != 0 &&
+         errno == ENOENT;
+}
+
+bool ContentStore::has_space_for_copy(const ContentFile& file, std::uint64_t length) const {
+  struct stat status{};
+  check_call(::fstat(file.get_descriptor(), &status));
+  const struct statvfs usage = get_usage();
+  // A file system without a size reports no blocks.
+  return usage.f_blocks == 0 ||
+         std::min<std::uint64_t>(length, status.st_blocks * S_BLKSIZE) <= usage.f_bavail * usage.f_frsize;
+}
+
 void ContentStore::sync_name(InodeId inode) const {
+  if (!sync_bucket(inode)) throw_errno(ENOENT);
+  check_call(::fsync(directory_.get_descriptor()));
+}
+
+bool ContentStore::sync_bucket(InodeId inode) const {
   const Descriptor bucket{::openat(directory_.get_descriptor(), get_bucket_path(inode).c_str(),
                                    O_RDONLY | O_DIRECTORY | O_CLOEXEC | O_NOFOLLOW)};
+  if (!bucket.is_open() && errno == ENOENT) return false;
   if (!bucket.is_open() && !is_descriptor_limit(errno)) throw_errno(errno);
   check_call(bucket.is_open() ? ::fsync(bucket.get()) : ::syncfs(directory_.get_descriptor()));
-  check_call(::fsync(directory_.get_descriptor()));
+  return true;
 }
 
 std::vector<ContentId> ContentStore::list_bucket(std::uint32_t bucket) const {

@@ -31,7 +31,7 @@ class ContentStore {
 
   [[nodiscard]] const DataDirectory& get_directory() const { return directory_; }
 
-  /// The result is not open if the file is absent.
+  /// The result is not open if the file is absent. It fails with EMFILE a little below the descriptor limit.
   [[nodiscard]] ContentFile open_file(ContentId content, ContentAccess access) const;
   /// Returns a new file without a name.
   [[nodiscard]] ContentFile create_anonymous_file(InodeId inode) const;
@@ -44,12 +44,19 @@ class ContentStore {
   void link_file(const std::filesystem::path& source, ContentId content) const;
   /// The file may be absent.
   void remove_file(ContentId content) const;
+  /// Makes the creations and removals in the inode's bucket durable. Returns false if it is absent.
+  bool sync_bucket(InodeId inode) const;
+  /// Returns whether this host knows that the file is absent.
+  [[nodiscard]] bool is_deleted(ContentId content) const;
+  /// Returns whether a sparse copy of the first `length` bytes of `file` is certain to fit at present.
+  [[nodiscard]] bool has_space_for_copy(const ContentFile& file, std::uint64_t length) const;
   [[nodiscard]] std::vector<ContentId> list_bucket(std::uint32_t bucket) const;
   [[nodiscard]] struct statvfs get_usage() const;
 
  private:
   /// The result is not open if `path` does not exist.
   [[nodiscard]] Descriptor open_path(const std::string& path, int flags) const;
+  [[nodiscard]] ContentFile open_named_file(ContentId content, ContentAccess access) const;
   /// Opens or creates `path` in the bucket of `inode`.
   [[nodiscard]] ContentFile create_path(InodeId inode, const std::string& path) const;
   /// Makes the client of a network file system forget the absent names that another host has since created.

@@ -18,9 +18,10 @@ class OpenFileTable {
   using Reference = std::shared_ptr<OpenFile>;
 
   /// `call_timeout` is that of a request.
-  OpenFileTable(Client& client, const ContentStore& store, Duration call_timeout)
+  OpenFileTable(Client& client, const ContentStore& store, RemovalReader& removals, Duration call_timeout)
       : environment_{client,
                      store,
+                     removals,
                      [this](InodeId inode, Duration delay) { monitor_.add_file(acquire_file(inode), delay); },
                      {.lease_duration = store.get_directory().get_namespace().lease_duration,
                       .call_timeout = call_timeout}} {}

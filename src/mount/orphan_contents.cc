@@ -11,7 +11,7 @@ namespace fieldlock::mount {
 
 bool OrphanContents::detect_truncation() {
   SizeGroup& group = file_.get_size_group();
-  if (is_private_ || group.written_size == 0) return false;
+  if (is_private_ || file_.has_final_size() || group.written_size == 0) return false;
   const auto contents = contents_ ? contents_ : file_.open_contents();
   if (!contents) return false;
   const std::uint64_t length = contents->read_metadata().length;

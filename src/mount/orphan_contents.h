@@ -18,8 +18,8 @@ class OrphanContents {
   /// Returns null before the first change.
   [[nodiscard]] const std::shared_ptr<const ContentFile>& get_contents() const { return contents_; }
 
-  /// Lowers the size to the content file's length, which alone still shows a truncation by another mount that
-  /// preceded the inode's removal. Returns whether there was one.
+  /// Lowers the size to the content file's length. Without a removal record, that alone shows a truncation by
+  /// another mount that preceded the inode's removal. Returns whether there was one.
   bool detect_truncation();
   /// Returns the count of bytes written.
   [[nodiscard]] std::size_t write_bytes(std::span<const char> bytes, std::uint64_t offset);

@@ -1,5 +1,6 @@
 #include "mount/published_file.h"
 
+#include <algorithm>
 #include <tuple>
 #include <utility>
 
@@ -13,7 +14,7 @@ void PublishedFile::seed_attributes(const Attributes& attributes, Groups groups)
   const auto get_version = [](const SizeGroup& group) {
     return std::pair{group.content.generation, group.ctime_ns};
   };
-  if (get_version(*attributes.size) > get_version(get_size_group()))
+  if (!has_final_size_ && get_version(*attributes.size) > get_version(get_size_group()))
     attributes_->copy_groups(attributes, groups & Groups::size);
   if (attributes.ownership->ctime_ns > attributes_->ownership->ctime_ns)
     attributes_->copy_groups(attributes, groups & Groups::ownership);
@@ -28,6 +29,8 @@ bool PublishedFile::refresh_attributes(const CallOptions& options) {
       is_cached = reply->is_cached;
     }
   }
+  // A descriptor of a superseded generation would keep its space in use.
+  if (opened_generation_ != get_size_group().content.generation) contents_.reset();
   // The descriptor keeps the contents readable after the inode's removal.
   if (get_size_group().written_size != 0) std::ignore = open_contents();
   return is_cached;
@@ -59,6 +62,22 @@ std::shared_ptr<const ContentFile> PublishedFile::open_contents() {
   return contents_;
 }
 
+std::optional<ContentId> PublishedFile::find_open_content() const {
+  return contents_ ? std::optional{ContentId{inode_, opened_generation_}} : std::nullopt;
+}
+
+void PublishedFile::open_empty_contents() {
+  const SizeGroup& group = get_size_group();
+  // Without a content state, the inode's removal writes no record, and the content file would stay.
+  if (is_orphan_ || group.written_size != 0 || group.content == ContentState{}) return;
+  try {
+    if (open_contents()) return;
+    std::ignore = store_.open_file({inode_, group.content.generation}, ContentAccess::create);
+    std::ignore = open_contents();
+  } catch (const std::system_error&) {  // NOLINT(bugprone-empty-catch): an empty file is readable without it.
+  }
+}
+
 Status PublishedFile::send_step(const write_lock::Step& step, std::uint64_t size,
                                 const CallOptions& options) {
   const SetSize request{.location = inode_, .size = size, .is_open_for_writing = true, .step = step};
@@ -68,9 +87,29 @@ Status PublishedFile::send_step(const write_lock::Step& step, std::uint64_t size
 bool PublishedFile::accept_status(Status status) {
   if (status == Status::ok || status == Status::lock_lost) return status == Status::ok;
   if (status != Status::stale || !attributes_) throw_errno(get_errno(status));
+  if (!is_orphan_) become_orphan();
   attributes_->link->link_count = 0;
-  if (!std::exchange(is_orphan_, true)) include_content_tail();
   return false;
+}
+
+void PublishedFile::become_orphan() {
+  SizeGroup& group = get_size_group();
+  const std::optional<FinalSize> final_size = removals_.read_final_size({inode_, group.content.generation});
+  if (final_size) {
+    // The node of an earlier orphan has the times that were set since the removal.
+    if (attributes_->link->link_count != 0 && group.mtime_ns != final_size->mtime_ns) {
+      group.mtime_ns = final_size->mtime_ns;
+      group.ctime_ns = std::max(group.ctime_ns + 1, group.mtime_ns);
+    }
+    group.size = final_size->size;
+    group.written_size = final_size->written_size;
+    group.content.generation = final_size->generation;
+    group.content.is_tail_valid = final_size->is_tail_valid;
+    group.recovery = final_size->recovery;
+  }
+  has_final_size_ = final_size.has_value();
+  if (!final_size || final_size->is_tail_valid) include_content_tail();
+  is_orphan_ = true;
 }
 
 void PublishedFile::include_content_tail() {

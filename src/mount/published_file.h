@@ -6,6 +6,7 @@
 
 #include "fieldlock/client.h"
 #include "mount/content_store.h"
+#include "mount/removal_reader.h"
 
 namespace fieldlock::mount {
 
@@ -14,13 +15,15 @@ namespace fieldlock::mount {
 /// throw std::system_error.
 class PublishedFile {
  public:
-  PublishedFile(InodeId inode, Client& client, const ContentStore& store)
-      : inode_(inode), client_(client), store_(store) {}
+  PublishedFile(InodeId inode, Client& client, const ContentStore& store, RemovalReader& removals)
+      : inode_(inode), client_(client), store_(store), removals_(removals) {}
 
   [[nodiscard]] InodeId get_inode() const { return inode_; }
   [[nodiscard]] Client& get_client() const { return client_; }
   [[nodiscard]] const ContentStore& get_store() const { return store_; }
   [[nodiscard]] bool is_orphan() const { return is_orphan_; }
+  /// Returns whether the orphan's size comes from its removal record.
+  [[nodiscard]] bool has_final_size() const { return has_final_size_; }
 
   /// If attributes are known already, takes only those of `groups` that are newer.
   void seed_attributes(const Attributes& attributes, Groups groups);
@@ -37,6 +40,11 @@ class PublishedFile {
   /// each change, which revalidates the cache of a network file system.
   [[nodiscard]] std::shared_ptr<const ContentFile> open_contents();
   [[nodiscard]] bool has_open_contents() const { return contents_ != nullptr; }
+  /// Returns the content file of which this object has a descriptor.
+  [[nodiscard]] std::optional<ContentId> find_open_content() const;
+  /// Gives an empty file a descriptor too, so that what another mount appends outlasts the file's deletion.
+  /// Throws nothing.
+  void open_empty_contents();
 
   /// Sends `step` as a caller that has the file open for writing.
   [[nodiscard]] Status send_step(const write_lock::Step& step, std::uint64_t size,
@@ -46,14 +54,17 @@ class PublishedFile {
   bool accept_status(Status status);
 
  private:
-  /// Only the content file's length still shows what another mount appended before the inode's removal.
+  void become_orphan();
+  /// Only the content file's length shows the appends that no mount has published.
   void include_content_tail();
 
   const InodeId inode_;
   Client& client_;
   const ContentStore& store_;
+  RemovalReader& removals_;
   std::optional<Attributes> attributes_;
   bool is_orphan_ = false;
+  bool has_final_size_ = false;
 
   /// Linux's NFS client keeps its cached pages of a file that is open for writing, so this one is not.
   std::shared_ptr<const ContentFile> contents_;

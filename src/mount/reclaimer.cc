@@ -10,12 +10,13 @@
 #include "common/net/random_seed.h"
 #include "mount/content_caller.h"
 #include "mount/errors.h"
+#include "mount/file_system.h"
 
 namespace fieldlock::mount {
 namespace {
 
 /// Short, because an unmount waits for the call.
-constexpr Duration call_timeout = 2s;
+constexpr std::chrono::milliseconds call_timeout = 2s;
 constexpr int reports_per_retention = 5;
 /// Each unlink waits for the disk or the NFS server, so batches of this size run in parallel.
 constexpr std::size_t batch_record_count = 64;
@@ -30,18 +31,30 @@ bool sleep_unless_stopped(const std::stop_token& stop_token, Duration duration) 
 
 }  // namespace
 
-Reclaimer::Reclaimer(Cluster cluster, const ContentStore& store, OpenFileTable& open_files)
+Reclaimer::Reclaimer(Cluster cluster, FileSystem& file_system)
     : cluster_(std::move(cluster)),
-      store_(store),
-      open_files_(open_files),
-      report_thread_(std::bind_front(&Reclaimer::run_reports, this)),
+      file_system_(file_system),
+      open_file_report_thread_(std::bind_front(&Reclaimer::run_reports, this, ReportScope::open_files)),
+      node_report_thread_(std::bind_front(&Reclaimer::run_reports, this, ReportScope::nodes)),
       pass_thread_(std::bind_front(&Reclaimer::run_passes, this)) {}
 
-void Reclaimer::run_reports(const std::stop_token& stop_token) const {
+// The threads then wait for their calls at the same time.
+Reclaimer::~Reclaimer() {
+  for (std::jthread* thread : {&open_file_report_thread_, &node_report_thread_, &pass_thread_})
+    thread->request_stop();
+}
+
+void Reclaimer::run_reports(ReportScope scope, const std::stop_token& stop_token) const {
   ContentCaller caller{cluster_, call_timeout};
-  const Duration interval = store_.get_directory().get_namespace().content_retention / reports_per_retention;
+  const Duration interval =
+      file_system_.store.get_directory().get_namespace().content_retention / reports_per_retention;
+  const bool has_nodes = scope == ReportScope::nodes;
   for (Duration delay = interval; sleep_unless_stopped(stop_token, std::exchange(delay, interval));) {
-    std::vector<InodeId> inodes = open_files_.list_inodes();
+    // These may have no removal record.
+    if (has_nodes)
+      file_system_.start_dentry_removal(file_system_.nodes.list_files(/*only_changed_orphans=*/true));
+    std::vector<InodeId> inodes = has_nodes ? file_system_.nodes.list_files(/*only_changed_orphans=*/false)
+                                            : file_system_.open_files.list_inodes();
     // Each report then reaches few shards, so one without a leader delays few reports.
     std::ranges::sort(inodes);
     for (auto first = inodes.begin(); first != inodes.end() && !stop_token.stop_requested();) {
@@ -49,6 +62,21 @@ void Reclaimer::run_reports(const std::stop_token& stop_token) const {
       const auto result = caller.call(OpenFileReport{{std::exchange(first, last), last}});
       // The next server is tried at once, because several in a row may be down.
       if (has_status(result, Status::unknown) || has_status(result, Status::retry)) delay = {};
+      // A cached dentry would keep the node, and so the contents, for any time.
+      if (result && has_nodes) file_system_.start_dentry_removal(*result);
+    }
+  }
+}
+
+void Reclaimer::close_deleted_contents(const std::stop_token& stop_token) const {
+  for (const InodeId inode : file_system_.open_files.list_inodes()) {
+    if (stop_token.stop_requested()) return;
+    try {
+      if (const auto file = file_system_.open_files.find_file(inode))
+        file->close_deleted_contents(call_timeout);
+    } catch (const std::system_error& error) {
+      // The next interval repeats the check.
+      if (is_timeout(error.code().value())) return;
     }
   }
 }
@@ -57,21 +85,24 @@ void Reclaimer::run_reports(const std::stop_token& stop_token) const {
 // mount meets one refusal at most, however many mounts there are.
 void Reclaimer::run_passes(const std::stop_token& stop_token) const {
   ContentCaller caller{cluster_, call_timeout};
-  const DataDirectory& directory = store_.get_directory();
+  const DataDirectory& directory = file_system_.store.get_directory();
   const std::uint32_t shard_count = directory.get_namespace().shard_count;
   const Duration interval = directory.get_namespace().content_retention / retention_pass_count;
   std::uint32_t shard = read_random_seed() % shard_count;
   while (sleep_unless_stopped(stop_token, interval)) {
     if (!directory.verify_identity()) continue;
+    if (const auto description = caller.call(IdentityRead{}))
+      directory.verify_fingerprint(description->fingerprint);
     for (std::uint32_t pass_count = 0; pass_count < shard_count; ++pass_count) {
       if (!run_pass(caller, static_cast<ShardId>(shard), stop_token)) break;
       shard = (shard + 1) % shard_count;
     }
+    close_deleted_contents(stop_token);
   }
 }
 
 bool Reclaimer::run_pass(ContentCaller& caller, ShardId shard, const std::stop_token& stop_token) const {
-  const DataDirectory& directory = store_.get_directory();
+  const DataDirectory& directory = file_system_.store.get_directory();
   for (RemovalScan scan{shard}; !stop_token.stop_requested() && !directory.is_detached();) {
     const Result<RemovalPage> page = caller.call(scan);
     if (has_status(page, Status::stale)) directory.detach(page.error().message);
@@ -100,26 +131,43 @@ std::vector<RemovalRecord> Reclaimer::free_contents(const std::vector<RemovalRec
 
 std::vector<RemovalRecord> Reclaimer::free_batch(std::span<const RemovalRecord> records,
                                                  const std::stop_token& stop_token) const {
-  std::vector<RemovalRecord> completed_records;
+  const ContentStore& store = file_system_.store;
+  std::vector<RemovalRecord> remaining_records{records.begin(), records.end()};
   bool has_failure = false;
-  for (const RemovalRecord& record : records) {
-    if (stop_token.stop_requested()) break;
-    try {
-      if (record.row.cause != RemovalCause::truncated) {
-        store_.remove_file(record.content);
-      } else if (store_.find_length(record.content)) {
-        open_files_.acquire_file(record.content.inode)->trim_contents();
+  // A record for which `action` fails stays for the next pass.
+  const auto run_step = [&](const auto& action) {
+    std::erase_if(remaining_records, [&](const RemovalRecord& record) {
+      if (stop_token.stop_requested()) return true;
+      try {
+        action(record);
+        return false;
+      } catch (const std::system_error& error) {
+        // An unreachable cluster is reported by the mount's own calls. A trim is left to another mount if
+        // this one may not write the file, and is not needed after the file's removal.
+        const int error_number = error.code().value();
+        const bool is_expected =
+            is_timeout(error_number) || (record.row.cause == RemovalCause::truncated &&
+                                         (error_number == EACCES || error_number == ESTALE));
+        if (!is_expected && !std::exchange(has_failure, true)) {
+          print_diagnostic("fieldlock", fmt::format("cannot free the contents of inode {}: {}",
+                                                    std::to_underlying(record.content.inode), error.what()));
+        }
+        return true;
       }
-      completed_records.push_back(record);
-    } catch (const std::system_error& error) {
-      // The record stays for the next pass. An unreachable cluster is reported by the mount's own calls.
-      const int error_number = error.code().value();
-      if (error_number == EAGAIN || error_number == ETIMEDOUT || std::exchange(has_failure, true)) continue;
-      print_diagnostic("fieldlock", fmt::format("cannot free the contents of inode {}: {}",
-                                                std::to_underlying(record.content.inode), error.what()));
+    });
+  };
+  run_step([&](const RemovalRecord& record) {
+    if (record.row.cause != RemovalCause::truncated) {
+      store.remove_file(record.content);
+    } else if (store.find_length(record.content)) {
+      file_system_.open_files.acquire_file(record.content.inode)->trim_contents();
     }
-  }
-  return completed_records;
+  });
+  // A power loss must not restore a file whose record is erased. The first sync usually commits all unlinks.
+  run_step([&](const RemovalRecord& record) {
+    if (record.row.cause != RemovalCause::truncated) store.sync_bucket(record.content.inode);
+  });
+  return remaining_records;
 }
 
 }  // namespace fieldlock::mount

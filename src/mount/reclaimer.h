@@ -7,21 +7,28 @@
 
 #include "common/protocol/content_calls.h"
 #include "fieldlock/client.h"
-#include "mount/content_store.h"
-#include "mount/open_file_table.h"
 
 namespace fieldlock::mount {
 
 class ContentCaller;
+struct FileSystem;
 
-/// Frees the contents that the servers' removal records name, and reports this mount's open files so that no
-/// mount frees theirs. Each job has a thread and a connection, so a slow deletion delays no report.
+/// Frees the contents that the servers' removal records name, and reports the files that this mount uses so
+/// that no mount frees theirs. Each job has a thread and a connection, so a slow deletion delays no report.
 class Reclaimer {
  public:
-  Reclaimer(Cluster cluster, const ContentStore& store, OpenFileTable& open_files);
+  Reclaimer(Cluster cluster, FileSystem& file_system);
+  Reclaimer(const Reclaimer&) = delete;
+  Reclaimer& operator=(const Reclaimer&) = delete;
+  ~Reclaimer();
 
  private:
-  void run_reports(const std::stop_token& stop_token) const;
+  /// A bind mount or an O_PATH descriptor sends no open request, so only its node shows it. Nodes can be far
+  /// more numerous than open files, whose reports they must not delay.
+  enum class ReportScope : std::uint8_t { open_files, nodes };
+
+  void run_reports(ReportScope scope, const std::stop_token& stop_token) const;
+  void close_deleted_contents(const std::stop_token& stop_token) const;
   void run_passes(const std::stop_token& stop_token) const;
   /// Returns false if the shard refused the pass, because another mount serves it.
   bool run_pass(ContentCaller& caller, ShardId shard, const std::stop_token& stop_token) const;
@@ -32,9 +39,9 @@ class Reclaimer {
                                                       const std::stop_token& stop_token) const;
 
   Cluster cluster_;
-  const ContentStore& store_;
-  OpenFileTable& open_files_;
-  std::jthread report_thread_;
+  FileSystem& file_system_;
+  std::jthread open_file_report_thread_;
+  std::jthread node_report_thread_;
   std::jthread pass_thread_;
 };
 

@@ -53,6 +53,8 @@ class RequestLoop {
   [[nodiscard]] OrError<> serve_session(fuse_session* session, const std::function<void()>& cancel_waits);
 
   [[nodiscard]] fuse_session* get_session() const { return session_; }
+  /// Needs a running serve_session.
+  [[nodiscard]] bool should_stop() const;
 
   /// Must precede any wait for the cluster, the data directory or a file's mutex. It has no effect on a
   /// thread that is not a reader.
@@ -77,7 +79,6 @@ class RequestLoop {
 
  private:
   void complete_calls_of_killed_callers();
-  [[nodiscard]] bool should_stop() const;
   /// Answers each request with ENOTCONN. A notification of a stopping thread may wait for one.
   void refuse_requests(const std::stop_token& stop_token) const;
   void run_thread();

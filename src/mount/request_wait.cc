@@ -28,6 +28,8 @@ void extend_deadline(Duration duration) {
   if (current_deadline != nullptr) current_deadline->time += duration;
 }
 
+bool has_request_deadline() { return current_deadline != nullptr; }
+
 bool is_request_ending() {
   return current_deadline != nullptr &&
          (BootClock::now() >= current_deadline->time || has_fatal_signal(current_deadline->caller_thread_id));

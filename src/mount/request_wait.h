@@ -40,6 +40,8 @@ class DeadlineScope {
 
 /// Postpones the deadline of the current scope, to exclude work whose duration depends on a file's size.
 void extend_deadline(Duration duration);
+/// Returns whether this thread is within a DeadlineScope.
+[[nodiscard]] bool has_request_deadline();
 /// Returns whether the deadline has passed or the caller was killed.
 [[nodiscard]] bool is_request_ending();
 

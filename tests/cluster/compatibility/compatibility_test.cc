@@ -167,7 +167,8 @@ TEST_P(UnboundReleasedData, QuarantineTakesTheContentsOfAnEmptiedFile) {
   if (!can_mount_fuse()) GTEST_SKIP() << "needs /dev/fuse and the right to mount";
   const TestCluster cluster = start_released_cluster();
   const TestMount mount{cluster, "mount"};
-  const auto inode = std::to_underlying(take_value(cluster.open_session().call(Create{"/scratch/emptied"})).inode);
+  const auto inode =
+      std::to_underlying(take_value(cluster.open_session().call(Create{"/scratch/emptied"})).inode);
   const std::filesystem::path path = get_data_directory(cluster) / fmt::format("{}/{}", inode % 4093, inode);
   std::filesystem::create_directory(path.parent_path());
   write_path(path, "truncated bytes");

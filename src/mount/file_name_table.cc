@@ -1,0 +1,56 @@
+#include "mount/file_name_table.h"
+
+namespace fieldlock::mount {
+
+void FileNameTable::add_reference(InodeId file, const EntryName& name) {
+  const std::scoped_lock lock{mutex_};
+  Entry& entry = entries_[file];
+  ++entry.reference_count;
+  if (!entry.names.contains(name)) set_file(name, file);
+}
+
+void FileNameTable::remove_references(InodeId file, std::uint64_t reference_count) {
+  const std::scoped_lock lock{mutex_};
+  const auto position = entries_.find(file);
+  if (position == entries_.end()) return;
+  position->second.reference_count -= reference_count;
+  if (position->second.reference_count != 0) return;
+  for (const EntryName& name : position->second.names) files_by_name_.erase(name);
+  entries_.erase(position);
+}
+
+void FileNameTable::erase_name(const EntryName& name) {
+  const std::scoped_lock lock{mutex_};
+  set_file(name, {});
+}
+
+void FileNameTable::record_rename(const RenamedEntry& source, const RenamedEntry& target, bool is_exchange) {
+  const std::scoped_lock lock{mutex_};
+  const InodeId source_file = find_file(source);
+  set_file(source.name, is_exchange ? find_file(target) : InodeId{});
+  set_file(target.name, source_file);
+}
+
+std::optional<EntryName> FileNameTable::take_name(InodeId file) {
+  const std::scoped_lock lock{mutex_};
+  const auto position = entries_.find(file);
+  if (position == entries_.end() || position->second.names.empty()) return std::nullopt;
+  EntryName name = *position->second.names.begin();
+  set_file(name, {});
+  return name;
+}
+
+void FileNameTable::set_file(const EntryName& name, InodeId file) {
+  if (const auto previous = files_by_name_.extract(name)) entries_.at(previous.mapped()).names.erase(name);
+  const auto position = entries_.find(file);
+  if (position == entries_.end()) return;
+  position->second.names.insert(name);
+  files_by_name_.emplace(name, file);
+}
+
+InodeId FileNameTable::find_file(const RenamedEntry& entry) const {
+  const auto position = files_by_name_.find(entry.name);
+  return entry.inode.value_or(position == files_by_name_.end() ? InodeId{} : position->second);
+}
+
+}  // namespace fieldlock::mount

@@ -1,0 +1,34 @@
+#include "mount/removal_reader.h"
+
+#include "mount/content_caller.h"
+#include "mount/errors.h"
+#include "mount/request_loop.h"
+#include "mount/request_wait.h"
+
+namespace fieldlock::mount {
+namespace {
+
+/// Other files wait during an attempt.
+constexpr Duration attempt_timeout = 2s;
+
+}  // namespace
+
+RemovalReader::RemovalReader(const Cluster& cluster)
+    : caller_(std::make_unique<ContentCaller>(cluster, attempt_timeout)) {}
+
+RemovalReader::~RemovalReader() = default;
+
+std::optional<FinalSize> RemovalReader::read_final_size(ContentId content) {
+  RequestLoop::prepare_to_block();
+  while (true) {
+    auto lock = lock_until_deadline(mutex_);
+    const auto result = caller_->call(RemovalRead{content.inode, content.generation});
+    lock.unlock();
+    if (result) return *result;
+    if (!is_timeout(get_errno(result.error().status))) throw_errno(EIO);
+    // A background thread repeats its whole step later.
+    if (!has_request_deadline() || is_request_ending()) throw_errno(EAGAIN);
+  }
+}
+
+}  // namespace fieldlock::mount

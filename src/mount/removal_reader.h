@@ -1,0 +1,31 @@
+#pragma once
+
+#include <memory>
+#include <mutex>
+#include <optional>
+
+#include "common/protocol/content_rows.h"
+#include "fieldlock/client.h"
+
+namespace fieldlock::mount {
+
+class ContentCaller;
+
+/// Reads the removal records of the files that this mount still uses. Thread-safe.
+class RemovalReader {
+ public:
+  explicit RemovalReader(const Cluster& cluster);
+  RemovalReader(const RemovalReader&) = delete;
+  RemovalReader& operator=(const RemovalReader&) = delete;
+  ~RemovalReader();
+
+  /// Returns nothing if the cluster has no final size of `content.inode`. `content.generation` is the latest
+  /// known one. Throws std::system_error: EAGAIN after a timeout.
+  [[nodiscard]] std::optional<FinalSize> read_final_size(ContentId content);
+
+ private:
+  std::timed_mutex mutex_;
+  std::unique_ptr<ContentCaller> caller_;
+};
+
+}  // namespace fieldlock::mount

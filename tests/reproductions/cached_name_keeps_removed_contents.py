@@ -1,0 +1,55 @@
+"""A name that the kernel has only cached must not keep a removed file's contents, as a bind mount does.
+
+Steps: set the retention to 1 s. Mount A gets a dentry of a file in each way: create, mknod, lookup, link, rename and
+exchange. It also holds one file by O_PATH, and writes one file without contents after its removal. Mount B rewrites and
+removes all files. No process uses the names again.
+Expected: only the held file keeps its contents, and has B's bytes. After its close, no descriptor or content remains.
+"""
+import os
+from pathlib import Path
+
+from harness import LIBC, capture_result, check_condition, run_reproduction, wait_until
+
+AT_FDCWD, RENAME_EXCHANGE = -100, 2
+CONTENT = b"contents of a removed file"
+
+
+def count_content_descriptors(deployment):
+    links = Path(f"/proc/{deployment.mount_processes['a'].pid}/fd").iterdir()
+    return sum(capture_result(os.readlink, link).startswith(f"{deployment.data_directory}/") for link in links)
+
+
+def run_steps(deployment):
+    deployment.start_cluster(content_retention_ms=1000)
+    mount_a, mount_b = deployment.start_mount("a"), deployment.start_mount("b")
+    (mount_a / "directory").mkdir()
+    for name in ("created", "linked", "renamed", "exchanged", "held"):
+        (mount_a / name).write_bytes(b"old")
+    os.mknod(mount_a / "node")
+    (mount_b / "found").touch()
+    (mount_a / "found").stat()
+    os.link(mount_a / "linked", mount_a / "directory/link")
+    os.rename(mount_a / "renamed", mount_a / "directory/renamed")
+    assert LIBC.renameat2(AT_FDCWD, bytes(mount_a / "exchanged"), AT_FDCWD, bytes(mount_a / "node"),
+                          RENAME_EXCHANGE) == 0
+    held_descriptor = os.open(mount_a / "held", os.O_PATH)
+    for path in [path for path in mount_b.rglob("*") if path.is_file()]:
+        path.write_bytes(CONTENT)
+        path.unlink()
+    os.mknod(mount_b / "empty")
+    with open(mount_a / "empty", "r+b", buffering=0) as file:
+        (mount_b / "empty").unlink()
+        file.write(b"private")
+
+    wait_until(lambda: deployment.count_content_files(CONTENT) <= 1, 20)
+    file_count = deployment.count_content_files(CONTENT)
+    check_condition(file_count == 1, f"{file_count} content files remain while one file is in use")
+    content = capture_result(Path(f"/proc/self/fd/{held_descriptor}").read_bytes)
+    check_condition(content == CONTENT, f"the held file gives {content!r}")
+    os.close(held_descriptor)
+    check_condition(
+        wait_until(lambda: deployment.count_content_files(CONTENT) + count_content_descriptors(deployment) == 0, 20),
+        "contents or their descriptors remain after the last close")
+
+
+run_reproduction(run_steps)
