@@ -148,6 +148,8 @@ int run_bind(const DirectoryArguments& arguments, const Invocation& invocation) 
                      arguments, invocation);
   // Another bind may have ended meanwhile.
   open_directory();
+  // An older identity.toml may return with a backup of the directory.
+  get_value_or_throw(mount::record_former_epoch(arguments.path, description.identity.epoch));
   identity.epoch = description.identity.epoch;
   get_value_or_throw(mount::replace_identity(arguments.path, identity));
   record_fingerprint(caller, description.identity, arguments.path);

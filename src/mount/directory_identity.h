@@ -48,7 +48,7 @@ struct DirectoryInspection {
 /// takes nothing from the mounts' user. With `with_mode`, it also gives it the mode.
 void copy_ownership(const std::filesystem::path& model, const std::filesystem::path& path, bool with_mode);
 
-/// Durably records that `directory` has been bound to `epoch`, before another epoch takes it.
+/// Durably records that `directory` is or has been bound to `epoch`.
 [[nodiscard]] OrError<> record_former_epoch(const std::filesystem::path& directory, NamespaceEpoch epoch);
 [[nodiscard]] OrError<bool> has_former_epoch(const std::filesystem::path& directory, NamespaceEpoch epoch);
 
