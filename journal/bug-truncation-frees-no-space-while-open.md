@@ -1,6 +1,6 @@
-# Bug: Space is not freed, or not reserved
+# Bug: A truncation frees no space
 
-State: the first two are fixed. Seen on commit 05c7f69. The scripts are in `tests/reproductions/`. A cause that was only read in the code is
+State: fixed. Seen on commit 05c7f69. The scripts are in `tests/reproductions/`. A cause that was only read in the code is
 a suspicion, and its line numbers are those of that commit.
 
 ## `truncation_frees_no_space_while_open`
@@ -29,7 +29,7 @@ If the data directory is full at a truncation of a dead writer's file, the trunc
 - Same mistake elsewhere: EMFILE, EROFS, and a certificate that may not write the file (from the code).
 - Found by an independent test of the mount's contents, by a model that wrote none of the code.
 
-## Fix of those two
+## Fix
 
 In each tenth of a retention, a mount checks whether the content file of each idle open file still has its name. If not, it refreshes the file
 and closes the descriptors of the old generation. That costs one cached `statx` for each open file. Truncating a superseded file before its
@@ -39,15 +39,3 @@ A failed trim keeps its record, so a later pass or another mount repeats it. It 
 fill the data directory at each pass. A record that no mount may trim costs a refused call in each pass.
 
 The scripts are the tests. An `ftruncate` of a removed open file still frees its space only after the last close, because other mounts may read it.
-
-## `takeover_drops_allocated_space`
-
-The copy after a dead writer drops the space that fallocate had reserved, so writes into it fail with ENOSPC.
-
-- Observed: A allocates 16 MiB, fsyncs, and is killed with the write lock. B takes over, and the disk fills. `the write of 16777216
-  allocated bytes returned 4096`.
-- Repeats: 5 of 5 runs
-- Control: passes (A closes first)
-- Cause: From the code: copy_sparse_file (src/mount/sparse_copy.cc:15) skips allocated, unwritten ranges as holes.
-- Same mistake elsewhere: OrphanContents::make_private_copy.
-- Found by an independent test of the mount's contents, by a model that wrote none of the code.

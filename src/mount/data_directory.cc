@@ -89,7 +89,7 @@ OrError<DataDirectory> DataDirectory::attach(const Cluster& cluster, const Attac
   if (directory && description->fingerprint == DirectoryFingerprint{}) {
     const OrError<DirectoryFingerprint> fingerprint = read_fingerprint(options.directory);
     if (!fingerprint) return std::unexpected(fingerprint.error());
-    description = caller.call(
+    description = call(
         DirectoryBinding{description->identity.epoch, description->identity.data_directory, *fingerprint});
     if (!description)
       return make_failure("cannot record the data directory's fingerprint: {}", description.error().message);

@@ -135,12 +135,19 @@ void WriteLock::open_contents() {
   if (length > group.written_size) contents.set_length(group.written_size);
   // A power loss must not restore truncated bytes once the tail is valid. An earlier cut may be unsynced too.
   if (length > group.written_size || (length != 0 && !group.content.is_tail_valid)) contents.sync_writes();
+  read_only_contents_ = file_.open_contents();
   contents_ = std::move(contents);
 }
 
 std::size_t WriteLock::write_bytes(std::span<const char> bytes, std::uint64_t offset) {
   if (offset + bytes.size() > max_file_size_bytes) throw_errno(EFBIG);
-  const std::size_t byte_count = contents_->write_bytes(bytes, offset);
+  std::size_t byte_count = 0;
+  try {
+    byte_count = contents_->write_bytes(bytes, offset);
+  } catch (const std::system_error&) {
+    verify_unpublished_writes();
+    throw;
+  }
   record_write(offset + byte_count, byte_count);
   return byte_count;
 }
@@ -150,17 +157,30 @@ void WriteLock::allocate_range(const Allocation& allocation) {
   try {
     contents_->allocate_range(allocation);
   } catch (const std::system_error&) {
+    verify_unpublished_writes();
     if (const std::uint64_t length = contents_->read_metadata().length;
-        length > get_size_group().written_size)
+        !has_discarded_writes_ && length > get_size_group().written_size)
       record_write(length, 0);
     throw;
   }
   record_write(allocation.get_min_size(), 0);
 }
 
+// NFS reports a failed writeback once for each descriptor, and also as the error of a later write. Only
+// another descriptor then shows whether the error concerns earlier bytes.
+void WriteLock::verify_unpublished_writes() {
+  if (!unpublished_) return;
+  try {
+    if (read_only_contents_) read_only_contents_->sync_writes();
+    if (contents_->read_metadata().length < unpublished_->end_offset) throw_errno(EIO);
+  } catch (const std::system_error& error) {
+    discard_writes(error.code().value());
+  }
+}
+
 void WriteLock::record_write(std::uint64_t end_offset, std::size_t byte_count) {
   last_use_time_ = BootClock::now();
-  if (!unpublished_) unpublished_ = UnpublishedWrites{last_use_time_};
+  if (!unpublished_) unpublished_ = UnpublishedWrites{last_use_time_, error_count_};
   unpublished_->end_offset = std::max(unpublished_->end_offset, end_offset);
   unpublished_->mtime_ns = read_wall_time_ns();
   ++write_count_;
@@ -178,6 +198,7 @@ bool WriteLock::truncate_file(SetSize request, bool should_acquire, const CallOp
     request.step = write_lock::Truncate{writer_};
     const Status status = get_status(call_until_deadline(file_.get_client(), request, options));
     contents_.reset();
+    read_only_contents_.reset();
     confirmation_time_.reset();
     if (status == Status::unknown) state_ = State::releasing;
     if (file_.accept_status(status)) return true;
@@ -258,7 +279,10 @@ void WriteLock::send_publication(bool should_release, bool is_close) {
   flush_writes();
   // A power loss must not leave the content file shorter than the written size: all of its bytes would then
   // be unreadable, the synced ones too.
-  if (!is_close || file_.get_size_group().written_size != 0) sync_growth();
+  // A flush does not show a writeback error that another descriptor has reported.
+  if (!is_close || file_.get_size_group().written_size != 0 ||
+      (unpublished_ && unpublished_->initial_error_count != error_count_))
+    sync_growth();
   SizeGroup group = get_size_group();
   // A truncation whose outcome is unknown may have invalidated the tail since the last refresh.
   const bool is_state_known = state_ == State::locked && confirmation_time_;
@@ -319,6 +343,7 @@ void WriteLock::forget_lock() {
   state_ = State::unlocked;
   confirmation_time_.reset();
   contents_.reset();
+  read_only_contents_.reset();
   unpublished_.reset();
   unflushed_bytes_ = 0;
   has_discarded_writes_ = is_append_incomplete_ = false;

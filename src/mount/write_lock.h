@@ -3,6 +3,7 @@
 #include <atomic>
 #include <cstdint>
 #include <functional>
+#include <memory>
 #include <optional>
 #include <span>
 #include <utility>
@@ -89,6 +90,7 @@ class WriteLock {
   };
   struct UnpublishedWrites {
     TimePoint start_time;
+    std::uint64_t initial_error_count = 0;
     std::uint64_t end_offset = 0;
     std::int64_t mtime_ns = 0;
   };
@@ -103,6 +105,8 @@ class WriteLock {
   bool send_acquisition(SetSize request, bool should_truncate, const CallOptions& options);
   void record_acquisition(WriterId writer, Duration min_poll_interval);
   void open_contents();
+  /// Follows a failed change of `contents_`, and discards the unpublished writes if they may be lost.
+  void verify_unpublished_writes();
   void record_write(std::uint64_t end_offset, std::size_t byte_count);
   /// Makes the unpublished bytes durable if they extend the written size.
   void sync_growth();
@@ -133,6 +137,7 @@ class WriteLock {
 
   std::optional<ContentFile> contents_;  ///< It has no truncated bytes beyond the written size.
   std::uint64_t generation_ = 0;         ///< Of `contents_`.
+  std::shared_ptr<const ContentFile> read_only_contents_;  ///< Opened before the first write to `contents_`.
   std::optional<UnpublishedWrites> unpublished_;
   std::size_t unflushed_bytes_ = 0;
   std::uint64_t write_count_ = 0;
