@@ -13,3 +13,11 @@ After the upgrade, a file that release 0.1.0 imported reads as zeros with no err
 - The script also demands that a file extended by `truncate` still reads as zeros. If 0.1.0 stored both alike, a fix needs a step by the operator,
   which the script would then have to run.
 - Found by an independent test of the mount's recorded and suspected faults, by a model that wrote none of the code.
+
+## Why it is still open
+
+The source of 0.1.0 confirms the cause. Its import sends a create, `set_size`, a chown and `set_times`, and copies no contents. Its mount creates a content
+file only for a write. So `cp -p`, `tar` or `rsync -aS` of a file that is one hole leaves the same row, and no content file either. This was read, not run.
+
+A rule by the times (set after the size) would pass the script, but would make those correct files fail with `EIO`, and later ones that a library
+client sizes. Only the operator knows which trees were imported. The changelog's step is to import them again. No fix was built.
