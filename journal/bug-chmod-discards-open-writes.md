@@ -1,6 +1,6 @@
 # Bug: chmod discards open writes
 
-State: fixed. Script: `chmod_discards_open_writes`. Found by an independent test, by a model.
+State: fixed. Scripts: `chmod_discards_open_writes`, found by an independent test, by a model; `closed_ancestor_discards_writes`, the same loss after a single user's ancestor is closed.
 
 - **Symptom.** On a mount with a compute node's or a single user's certificate, a descriptor wrote to root's file of mode 666. After `chmod 644` elsewhere, its write was discarded, and `write`, `fsync` and `close` gave `EACCES`.
 - **Cause.** `is_open_for_writing` counted only for an owner that the certificate can act as, also for the publication by the holder of the write lock.
@@ -9,4 +9,4 @@ State: fixed. Script: `chmod_discards_open_writes`. Found by an independent test
 - **Not chosen.** Trusting the holder of the write lock: every `stat` shows its id, and the descriptor must also acquire the lock again after a recall or 10 idle seconds. A token issued at `open`: the servers
   share no secret that mounts lack, and storing the openers changes the format and costs a commit for each `open`.
 - **Remains.** The first write to a file that has never had contents fails with `EACCES` after such a chmod, and loses nothing. Without this limit, a mount's certificate could set the size of files whose data is kept elsewhere.
-- **Tests.** The script, and `AuthorizationTest.ContentAccessCannotBeAsserted`. **Cost.** A certificate with access to the data directory can set the size and mtime of any file with contents that it can reach.
+- **Tests.** The scripts, and `AuthorizationTest.ContentAccessCannotBeAsserted`. **Cost.** A certificate with access to the data directory can set the size and mtime of any file with contents that it can reach.
