@@ -20,11 +20,10 @@ from harness import PREFIX, capture_result, check_condition, run_reproduction, s
 def create_files(deployment, stop_path):
     results = collections.Counter()
     with deployment.open_client() as client:
-        directories = [client.mkdir(f"/{stop_path.name}-{index}") for index in range(16)]
         for index in itertools.count():
             if stop_path.exists():
                 return dict(results)
-            result = capture_result(client.create, (directories[index % 16], str(index)))
+            result = capture_result(client.create, f"/d{index % 16}/{stop_path.name}-{index}")
             results["ok" if isinstance(result, int) else result] += 1
             time.sleep(0.002)
 
@@ -44,6 +43,7 @@ def upgrade_beside_low_disk(deployment):
     subprocess.run(["mount", "-t", "tmpfs", "-o", "size=768m,mode=0700", "tmpfs", disk], check=True)
     deployment.start_servers()
     deployment.wait_for_cluster()
+    deployment.run_cli("mkdir", "-pq", *(f"/d{index}" for index in range(16)))
     if "--control" not in sys.argv:
         with open(disk / "other-program", "wb") as file:
             os.posix_fallocate(file.fileno(), 0, shutil.disk_usage(disk).free - (120 << 20))
