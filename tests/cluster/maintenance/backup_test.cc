@@ -46,7 +46,7 @@ class TreeCopy {
     for (std::optional<std::string> cursor = ""; cursor;) {
       const ListReply page = take_value(client_.call(List{directory.inode, *cursor, 1000, Groups::all}));
       cursor = page.cursor;
-      for (const auto& [name, attributes] : page.entries) {
+      for (const auto& [name, attributes, device_number] : page.entries) {
         if (attributes.type == FileType::directory) {
           ++direct.subdirectory_count;
           EXPECT_EQ(attributes.link->parent, directory.inode);
