@@ -32,14 +32,18 @@ def count_readable_values(deployment, values):
         return sum(capture_result(client.getxattr, inode, "user.value") == value for inode, value in values.items())
 
 
-def damage_different_shards(deployment):
+def select_distant_inodes(inodes):
+    """An inode number begins with its shard. damage_in_adjacent_shards_stops_shard.py has the other case."""
+    return sorted(inodes)[10::21]
+
+
+def damage_different_shards(deployment, select_inodes=select_distant_inodes):
     deployment.start_cluster()
     with deployment.open_client() as client:
         values = {inode: os.urandom(60000) for inode in create_probe_files(client)}
         for inode, value in values.items():
             client.setxattr(inode, "user.value", value)
-    # An inode number begins with its shard. Adjacent shards can share a block, which would damage two copies of one.
-    inodes = sorted(values)[10::21]
+    inodes = select_inodes(values)
     time.sleep(13)
     deployment.stop_servers()
     for server_id in range(1 if "--control" in sys.argv else 3 if "--three" in sys.argv else 2):
@@ -60,4 +64,5 @@ def damage_different_shards(deployment):
     check_condition(readable_count == 64, f"{readable_count} of 64 xattrs are readable")
 
 
-run_reproduction(damage_different_shards)
+if __name__ == "__main__":
+    run_reproduction(damage_different_shards)
