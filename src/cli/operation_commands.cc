@@ -1,12 +1,15 @@
 // The subcommands that make one call on one path. Those that also work on trees are in tree_commands.cc.
 
+#include <absl/cleanup/cleanup.h>
 #include <sys/sysmacros.h>
 
 #include <algorithm>
+#include <chrono>
+#include <csignal>
 #include <cstdio>
 #include <iterator>
 #include <limits>
-#include <thread>
+#include <tuple>
 
 #include "cli/command_line.h"
 #include "common/json/call_json.h"
@@ -54,12 +57,47 @@ int run_list(const ListArguments& arguments, const Invocation& invocation) {
   }
 }
 
+/// Blocks those of SIGHUP, SIGINT and SIGTERM that would end the process, and returns them.
+sigset_t block_termination_signals() {
+  sigset_t blocked_signals;
+  ::pthread_sigmask(SIG_BLOCK, nullptr, &blocked_signals);
+  sigset_t signals;
+  ::sigemptyset(&signals);
+  for (const int signal_number : {SIGHUP, SIGINT, SIGTERM}) {
+    struct sigaction action{};
+    ::sigaction(signal_number, nullptr, &action);
+    if (action.sa_handler == SIG_DFL && ::sigismember(&blocked_signals, signal_number) == 0)
+      ::sigaddset(&signals, signal_number);
+  }
+  ::pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+  return signals;
+}
+
+/// Returns after `duration`, or once one of the blocked `signals` is pending. That signal stays pending.
+void wait_for_signal(const sigset_t& signals, std::chrono::nanoseconds duration) {
+  const auto deadline = std::chrono::steady_clock::now() + duration;
+  // A stop and a continuation of the process interrupt the wait.
+  for (; duration.count() > 0; duration = deadline - std::chrono::steady_clock::now()) {
+    const timespec timeout{.tv_sec = duration / std::chrono::seconds{1},
+                           .tv_nsec = (duration % std::chrono::seconds{1}).count()};
+    if (const int signal_number = ::sigtimedwait(&signals, nullptr, &timeout); signal_number > 0) {
+      std::ignore = std::raise(signal_number);
+      return;
+    }
+  }
+}
+
 int run_lock(const LockArguments& arguments, const Invocation& invocation) {
+  sigset_t signals;
+  ::sigemptyset(&signals);
+  // A pending signal ends the process only after ~Client has released the lock.
+  const absl::Cleanup unblock_signals = [&] { ::pthread_sigmask(SIG_UNBLOCK, &signals, nullptr); };
   Client client = invocation.open_session();
   const Result<AnyReply> result = client.execute(arguments.request, invocation.get_call_options());
+  if (result) signals = block_termination_signals();
   const int exit_code = invocation.print_result(arguments.request, result);
   if (result && std::fflush(stdout) == 0)
-    std::this_thread::sleep_for(std::chrono::milliseconds{arguments.hold_ms});
+    wait_for_signal(signals, std::chrono::milliseconds{arguments.hold_ms});
   return exit_code;
 }
 
