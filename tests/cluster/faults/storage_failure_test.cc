@@ -76,6 +76,23 @@ TEST_F(StorageFailureTest, AServerThatFindsDamageRebuildsItselfFromItsPeers) {
   EXPECT_EQ(cluster.run_cli({"scrub", "--quiet"}).exit_code, 0);
 }
 
+TEST_F(StorageFailureTest, AServerThatCannotOpenItsStoreRebuildsAllShardsFromItsPeers) {
+  constexpr std::size_t file_count = 150;
+  for (std::size_t index = 0; index < file_count; ++index) ASSERT_EQ(create_large_file(index), Status::ok);
+  const fs::path data_directory = cluster.get_server_directory(0) / "data";
+  cluster.kill_server(0);
+  std::ofstream{data_directory / "store/CURRENT"} << "corrupt";
+  cluster.restart_server(0);
+
+  require_condition("server 0 has rebuilt", [&] {
+    return cluster.read_server_log(0).contains("starting empty") &&
+           !fs::exists(data_directory / "rebuilding") && cluster.is_healthy();
+  });
+  for (std::size_t index = 0; index < file_count; ++index) expect_large_file(index);
+  // This exit code needs a comparison of all replicas.
+  EXPECT_EQ(cluster.run_cli({"scrub", "--quiet"}).exit_code, 0);
+}
+
 /// Each server's data is on a tmpfs of its own.
 class FullDiskTest : public StorageFailureTest {
  protected:

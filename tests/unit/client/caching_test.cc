@@ -1,5 +1,3 @@
-#include <span>
-
 #include "unit/client/core_fixture.h"
 
 namespace fieldlock::client {
@@ -129,10 +127,14 @@ TEST_F(CachingTest, SecondPathSharesNoReadThatWasSentBeforeTheFirstWasResolved) 
   ASSERT_EQ(get_status(wait_for_result(rename)), Status::ok);
   const std::vector<Mutation> mutations = server.get_mutations();
   ASSERT_EQ(mutations.size(), 3U);
-  for (const Mutation& mutation : std::span{mutations}.subspan(1)) {
+  // The link and the rename are concurrent, so they can be sent in either order.
+  const auto get_new_name = [](const Mutation& mutation) {
     const auto* operation = std::get_if<RenameOperation>(&mutation.operation);
-    EXPECT_EQ((operation != nullptr ? operation->destination : mutation.target).inode, new_directory);
-  }
+    return operation != nullptr ? operation->destination : mutation.target;
+  };
+  const bool is_rename_first = std::holds_alternative<RenameOperation>(mutations[1].operation);
+  EXPECT_EQ(get_new_name(mutations[is_rename_first ? 2 : 1]), (Target{new_directory, "new"}));
+  EXPECT_EQ(get_new_name(mutations[is_rename_first ? 1 : 2]), (Target{new_directory, "other"}));
 }
 
 TEST_F(CachingTest, SearchCheckReusesNoAnswerFromBeforeACachedStep) {
