@@ -20,4 +20,5 @@ or of a file that the servers call removed. The kernel then forgets the inode as
 
 ## Tests
 
-The script, `cached_name_keeps_removed_contents` and `FileNameTable.*`.
+The script, `cached_name_keeps_removed_contents` and `FileNameTable.*`. The script failed once in ten runs, right after its wait had
+seen no descriptor. It also counted that of a bucket, which the reclaimer now opens to sync it, so it counts only content files.

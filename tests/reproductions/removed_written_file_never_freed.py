@@ -6,6 +6,7 @@ Expected: within 15 retentions, the contents are deleted, and mount A has closed
 --control: mount A does not append after the removal.
 """
 import os
+import re
 import sys
 import time
 from pathlib import Path
@@ -19,7 +20,9 @@ MARKER = b"log record\n"
 
 def count_content_descriptors(deployment):
     links = Path(f"/proc/{deployment.mount_processes['a'].pid}/fd").iterdir()
-    return sum(capture_result(os.readlink, link).startswith(f"{deployment.data_directory}/") for link in links)
+    # The mount also opens a bucket itself for a moment, to sync it after a deletion.
+    pattern = re.compile(rf"{re.escape(str(deployment.data_directory))}/\d+/.+")
+    return sum(pattern.match(capture_result(os.readlink, link)) is not None for link in links)
 
 
 def remove_written_files(deployment):
