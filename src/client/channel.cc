@@ -50,7 +50,7 @@ void Channel::start_selection() {
 }
 
 bool Channel::ensure_recent_epoch() {
-  if (context_.get_time() - request_epoch_time_ <= max_request_epoch_age) return true;
+  if (request_epoch_ != 0 && context_.get_time() - request_epoch_time_ <= max_request_epoch_age) return true;
   is_awaiting_epoch_ = true;
   if (!unanswered_renewal_time_) renew_lease();
   return false;
@@ -168,7 +168,8 @@ void Channel::dispatch(ServerMessage& message) {
           [&](LeaseUpdate& update) {
             update_lease(update);
             if (std::exchange(is_awaiting_window_, false)) observer_.handle_open();
-            if (std::exchange(is_awaiting_epoch_, false)) observer_.handle_open();
+            if (update.request_epoch != 0 && std::exchange(is_awaiting_epoch_, false))
+              observer_.handle_open();
           },
           [&](Revoke& revoke) {
             cache_.revoke(revoke.keys);
@@ -191,8 +192,11 @@ void Channel::dispatch(ServerMessage& message) {
 
 void Channel::update_lease(const LeaseUpdate& update) {
   const TimePoint now = context_.get_time();
-  request_epoch_ = update.request_epoch;
-  request_epoch_time_ = now;
+  // A server that knows no recent epoch sends 0.
+  if (update.request_epoch != 0) {
+    request_epoch_ = update.request_epoch;
+    request_epoch_time_ = now;
+  }
   if (is_suspended_) return;
   cache_.update_lease(update, now);
   if (update.is_connected) {

@@ -8,6 +8,9 @@ namespace fieldlock {
 namespace {
 
 constexpr Duration request_epoch_duration = 1s;
+/// The epoch stops this long after confirm_request_epoch, which bounds its regression at a restart of all
+/// servers.
+constexpr Duration epoch_confirmation_timeout = 10s;
 /// An outbox of this size is sent without waiting for the flush, which keeps frames below their limit.
 constexpr std::size_t max_outbox_bytes = std::size_t{1} << 20U;
 constexpr std::size_t max_remembered_incarnation_count = 16;
@@ -137,6 +140,7 @@ bool Mesh::receive_frame(ServerId server, std::string_view frame, Path path, con
   if (detours_ != nullptr) detours_->record_received_frame(server, path == Path::direct);
   if (header.request_epoch > get_request_epoch()) {
     raise_request_epoch(header.request_epoch);
+    shared_->epoch_adoption_time.store(scheduler_.get_time());
     schedule_epoch_advance();
   }
   return dispatch({server, header.incarnation}, decoder, path, handler);
@@ -160,10 +164,12 @@ bool Mesh::dispatch(Peer sender, Decoder& decoder, Path path, const Handler& han
 }
 
 void Mesh::schedule_epoch_advance() {
-  epoch_timer_ = {scheduler_, request_epoch_duration, [this, epoch = get_request_epoch() + 1] {
-                    raise_request_epoch(epoch);
-                    schedule_epoch_advance();
-                  }};
+  epoch_timer_ = {
+      scheduler_, request_epoch_duration, [this, epoch = get_request_epoch() + 1] {
+        if (shared_->epoch_confirmation_time.load() >= scheduler_.get_time() - epoch_confirmation_timeout)
+          raise_request_epoch(epoch);
+        schedule_epoch_advance();
+      }};
 }
 
 }  // namespace fieldlock

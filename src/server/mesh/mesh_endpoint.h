@@ -134,9 +134,19 @@ class MeshEndpoint {
     get_link(self_.server).read_delay.store(read_delay);
   }
 
-  /// A coarse logical clock: the highest value that any server has reached. It advances about once a second.
+  /// Returns whether this server hears its peers, but too few of them hear it.
+  [[nodiscard]] bool is_mute() const { return shared_->is_mute.load(); }
+  void set_mute(bool is_mute) { shared_->is_mute.store(is_mute); }
+
+  /// A coarse logical clock: the highest value that any server has reached, or 0 before this server knows
+  /// one. It advances about once a second while some shard can store it.
   [[nodiscard]] std::uint32_t get_request_epoch() const { return shared_->request_epoch; }
+  /// Returns the epoch for new mutations, or 0 if it may be far behind the cluster's.
+  [[nodiscard]] std::uint32_t get_recent_request_epoch() const;
   void raise_request_epoch(std::uint32_t epoch);
+  /// Reports that a shard led by this server has a quorum and has stored a recent epoch, so that it may
+  /// advance.
+  void confirm_request_epoch() { shared_->epoch_confirmation_time.store(scheduler_.get_time()); }
 
  private:
   friend class Mesh;
@@ -175,7 +185,10 @@ class MeshEndpoint {
     std::vector<LinkSummary> links;        ///< By ServerId.
     Published<Duration> reply_allowance{};
     Published<Duration> round_interval{};
-    std::atomic<std::uint32_t> request_epoch = 1;
+    Published<bool> is_mute{};
+    std::atomic<std::uint32_t> request_epoch = 0;
+    Published<TimePoint> epoch_confirmation_time{TimePoint::min()};  ///< Any loop may write it.
+    Published<TimePoint> epoch_adoption_time{TimePoint::min()};  ///< Of the latest frame with a higher epoch.
   };
 
   /// What one loop passes to another in one flush.

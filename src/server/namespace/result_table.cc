@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "common/base/memory_prefetch.h"
+#include "common/protocol/request_epoch.h"
 #include "server/namespace/state/row_batch.h"
 
 namespace fieldlock {
@@ -79,7 +80,17 @@ void ResultTable::restore_row(std::string_view key, std::string_view value) {
 }
 
 std::uint32_t ResultTable::get_min_request_epoch() const {
-  return std::max(expired_epoch_ + 1, latest_epoch_);
+  // Clients choose the epochs of results, up to max_epoch_lead ahead. Earlier releases stored no other.
+  return std::max(
+      {expired_epoch_ + 1, stored_latest_epoch_, latest_epoch_ - std::min(latest_epoch_, max_epoch_lead)});
+}
+
+bool ResultTable::store_epoch(std::uint32_t current_epoch) {
+  if (current_epoch < stored_latest_epoch_ + epoch_storage_interval) return false;
+  stored_latest_epoch_ = current_epoch;
+  state_.begin_change();
+  state_.write(make_key(RowKind::latest_epoch), encode(current_epoch));
+  return true;
 }
 
 std::optional<MutationResult> ResultTable::find_result(const ResultLookupRequest& request, bool is_resent) {
@@ -209,11 +220,6 @@ std::size_t ResultTable::evict_rows(ClientId client, ClientResults& results, std
 }
 
 std::size_t ResultTable::erase_client(ClientId client, ClientResults& results, std::size_t max_count) {
-  // After a restart of all servers, the request epoch resumes at the latest stored one.
-  if (results.epoch > std::max(stored_latest_epoch_, expired_epoch_)) {
-    stored_latest_epoch_ = latest_epoch_;
-    state_.write(make_key(RowKind::latest_epoch), encode(latest_epoch_));
-  }
   const std::size_t count = std::min(results.rows.size(), max_count);
   for (std::size_t index = 0; index < count; ++index)
     erase_row(client, results, std::prev(results.rows.end()));

@@ -55,6 +55,8 @@ class ResultTable {
   /// Adds to the current change of the state. Mutations up to `epoch` are no longer executed.
   void raise_expired_epoch(std::uint32_t epoch);
 
+  /// Writes `current_epoch` if the stored one is epoch_storage_interval behind it. Returns whether it did.
+  bool store_epoch(std::uint32_t current_epoch);
   /// Erases up to `max_count` released results of `client`, and returns their number. It is idempotent.
   std::size_t release_results(ClientId client, const ResultRelease& release, std::size_t max_count);
   /// Visits the next clients in a cycle, and erases their released, expired and evicted results. It stops
@@ -65,7 +67,7 @@ class ResultTable {
   [[nodiscard]] ResultSource make_source(ShardId shard) const {
     return {shard, latest_epoch_, latest_resent_epoch_};
   }
-  /// Returns the lowest request epoch at which the cluster may resume.
+  /// Returns the lowest request epoch at which the cluster may resume. No client can raise it.
   [[nodiscard]] std::uint32_t get_min_request_epoch() const;
   [[nodiscard]] std::size_t get_row_count() const { return row_count_; }
   /// Returns the number of visits in one cycle of sweep_clients.

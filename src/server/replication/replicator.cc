@@ -292,12 +292,23 @@ class Replicator::Components {
 
   [[nodiscard]] bool is_silent(ServerId server) const { return server != self_ && !peers_.is_heard(server); }
 
+  [[nodiscard]] bool is_mute() const {
+    std::uint32_t heard_count = 0;
+    std::uint32_t connected_count = 0;
+    for (const ServerId server : status_peers_.get_servers()) {
+      if (peers_.is_heard(server)) ++heard_count;
+      if (peers_.is_connected(server)) ++connected_count;
+    }
+    return connected_count < std::min(heard_count, context_.cluster_map.failure_tolerance);
+  }
+
   /// One timer serves all groups, so that their heartbeats share frames.
   void tick() {
     tick_timer_ = {context_.scheduler, environment_.timing.heartbeat_interval, [this] { tick(); }};
     ++tick_count_;
     environment_.ranking.tick(self_);
     participation_.tick();
+    context_.mesh.set_mute(is_mute());
     stall_policy_.tick();
     balancer_.tick();
     update_disk_space();

@@ -5,6 +5,7 @@
 #include <memory>
 #include <utility>
 
+#include "common/protocol/request_epoch.h"
 #include "server/session/call_validation.h"
 #include "server/session/call_weight.h"
 
@@ -14,9 +15,6 @@ namespace {
 constexpr Duration sweep_interval = 100ms;
 /// Sessions that disconnect together share a sweep.
 constexpr Duration disconnect_sweep_delay = 10ms;
-/// A shard keeps a result until its epoch is old. A resent mutation can be ahead of a cluster that has
-/// restarted, which resumes at the epoch of its newest result.
-constexpr std::uint32_t max_epoch_lead = 480;
 /// While a leader is unreachable, a call of this age is assumed to wait for it.
 constexpr Duration min_stuck_call_age = 200ms;
 constexpr Duration overload_notice_interval = 50ms;

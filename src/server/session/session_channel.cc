@@ -10,7 +10,7 @@ Session& get_session(LeasedClient& client) {
 }  // namespace
 
 bool is_connected_to_quorum(const ServerContext& context) {
-  if (!context.cluster_map.is_active(context.mesh.get_self().server)) return false;
+  if (!context.cluster_map.is_active(context.mesh.get_self().server) || context.mesh.is_mute()) return false;
   // Only the voters of a shard exchange heartbeats, so the quorum of a shard is what can be expected.
   const TimePoint oldest_time = context.scheduler.get_time() - context.cluster_map.lease_duration;
   std::uint32_t heard_count = 0;
@@ -32,10 +32,10 @@ void SessionChannel::send_lease_update(LeasedClient& client, Duration duration) 
   Session& session = get_session(client);
   announce_addresses(session);
   const ClientLease& lease = session.lease;
-  sessions_.send(session,
-                 LeaseUpdate{lease.client_sent_time, duration, lease.epoch, context_.mesh.get_request_epoch(),
-                             is_connected_to_quorum(context_) &&
-                                 context_.scheduler.get_time() >= session.failover_advice_end});
+  sessions_.send(session, LeaseUpdate{lease.client_sent_time, duration, lease.epoch,
+                                      context_.mesh.get_recent_request_epoch(),
+                                      is_connected_to_quorum(context_) &&
+                                          context_.scheduler.get_time() >= session.failover_advice_end});
 }
 
 std::uint64_t SessionChannel::add_revoked_key(LeasedClient& client, const GrantKey& key) {

@@ -5,7 +5,7 @@
 
 namespace fieldlock {
 
-/// Returns whether this server is active, and has heard from a quorum within one lease.
+/// Returns whether this server is active, has heard from a quorum within one lease, and is not mute.
 [[nodiscard]] bool is_connected_to_quorum(const ServerContext& context);
 
 /// Delivers a holder's lease updates and revokes to sessions. Each `client` must be a Session.

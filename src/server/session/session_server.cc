@@ -116,7 +116,7 @@ class SessionServer::Components {
     if (auto refusal = inspector_.register_client(session, hello.process))
       return reject(session, std::move(*refusal), RejectionCause::evicted);
     sessions_.send(session, Welcome{context_.cluster_map.name_hash_seed, context_.cluster_map.lease_duration,
-                                    context_.mesh.get_request_epoch()});
+                                    context_.mesh.get_recent_request_epoch()});
     return true;
   }
 

@@ -65,11 +65,11 @@ Task<> Authority::recover(std::size_t slice_row_count) {
   co_await state_.replay_log(make_key(RowKind::allocator),
                              [&](KeyValue row) { return visit_recovered_row(slicer, rows, std::move(row)); });
   if (is_restoring_) co_return;
-  context_.mesh.raise_request_epoch(space_.results.get_min_request_epoch());
   // No transaction may finish, and no report start, until all prepared transactions hold their locks.
   participant_.set_inquiries_enabled(false);
   co_await restore_rows(slicer, rows, make_key(RowKind::unreported));
   participant_.set_inquiries_enabled(true);
+  context_.mesh.raise_request_epoch(space_.results.get_min_request_epoch());
   if (space_.shard == get_home_shard(root_inode)) co_await create_root();
   is_serving_ = true;
   context_.counters.record("shard.authority_started");

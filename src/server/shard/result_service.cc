@@ -88,6 +88,9 @@ Task<> ResultService::expire_sources(WorkSlicer& slicer) {
 
 Task<> ResultService::run_expiry() {
   for (bool is_first_cycle = true;; is_first_cycle = false) {
+    const bool has_stored_epoch = space_.results.store_epoch(context_.mesh.get_request_epoch());
+    co_await space_.state.wait_until_readable(has_stored_epoch ? space_.state.get_latest_index() : 0);
+    context_.mesh.confirm_request_epoch();
     WorkSlicer slicer{context_, space_.state, options_.slice_row_count};
     co_await expire_sources(slicer);
     space_.results.raise_eviction_age();

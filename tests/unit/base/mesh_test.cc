@@ -133,8 +133,20 @@ TEST_F(MeshTest, SpreadsTheHighestRequestEpochAndAdvancesIt) {
   sender.mesh.raise_request_epoch(9);
   receiver.receive(sender.make_frame("a"));
   EXPECT_EQ(receiver.mesh.get_request_epoch(), 9U);
-  advance_time(61s);
+  receiver.mesh.confirm_request_epoch();
+  advance_time(2s);
   EXPECT_EQ(receiver.mesh.get_request_epoch(), 10U);
+  EXPECT_EQ(receiver.mesh.get_recent_request_epoch(), 10U);
+}
+
+TEST_F(MeshTest, AnUnconfirmedRequestEpochStopsAndIsWithheld) {
+  EXPECT_EQ(receiver.mesh.get_recent_request_epoch(), 0U);
+  sender.mesh.raise_request_epoch(9);
+  receiver.receive(sender.make_frame("a"));
+  EXPECT_EQ(receiver.mesh.get_recent_request_epoch(), 9U);
+  advance_time(61s);
+  EXPECT_EQ(receiver.mesh.get_request_epoch(), 9U);
+  EXPECT_EQ(receiver.mesh.get_recent_request_epoch(), 0U);
 }
 
 }  // namespace

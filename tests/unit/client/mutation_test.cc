@@ -112,6 +112,17 @@ TEST_F(MutationTest, FirstMutationAfterLongIdlenessCarriesTheCurrentEpoch) {
   EXPECT_EQ(server.get_mutations().front().epoch, 1200U);
 }
 
+TEST_F(MutationTest, AMutationWaitsUntilTheServerKnowsAnEpoch) {
+  server.request_epoch = 0;
+  const Outcome outcome = start_call(Chmod{file});
+  advance_time(2s);
+  EXPECT_TRUE(server.get_mutations().empty());
+  server.request_epoch = 1200;
+  EXPECT_EQ(get_status(wait_for_result(outcome)), Status::ok);
+  ASSERT_EQ(server.get_mutations().size(), 1U);
+  EXPECT_EQ(server.get_mutations().front().epoch, 1200U);
+}
+
 TEST_F(MutationTest, ExpiryOfACopyThatTheServerResentIsUnknown) {
   server.mutation_results = {{MutationOutcome::unknown}};
   EXPECT_EQ(run_for_status(Create{"/new"}), Status::unknown);

@@ -6,6 +6,7 @@
 #include <random>
 #include <set>
 
+#include "common/protocol/request_epoch.h"
 #include "server/namespace/result_sources.h"
 #include "server/namespace/state/row_batch.h"
 #include "unit/state/test_state.h"
@@ -117,7 +118,7 @@ TEST_F(ResultTableTest, AFloorThatNeverRisesKeepsABoundedNumberOfResults) {
   for (ResultTable& table : get_tables()) {
     EXPECT_EQ(look_up(table, make_mutation(2)), Lookup::expired);
     EXPECT_EQ(look_up(table, make_mutation(3)), Lookup::recorded);
-    EXPECT_EQ(table.get_min_request_epoch(), 7U);
+    EXPECT_EQ(table.make_source(ShardId{}).latest_epoch, 7U);
     EXPECT_EQ(table.get_row_count(), options.max_client_row_count);
   }
 }
@@ -178,12 +179,29 @@ TEST_F(ResultTableTest, NoSliceOfAnExpiryMakesAMutationExecutable) {
 }
 
 TEST_F(ResultTableTest, AFinalReleaseErasesEveryRowAndKeepsTheEpoch) {
-  record_burst(ClientId{1}, 100, 9);
+  record_burst(ClientId{1}, 100, 90);
+  EXPECT_TRUE(live_table.store_epoch(90));
   release_results({101, {}, true});
   for (const ResultTable& table : get_tables()) {
     EXPECT_EQ(table.get_row_count(), 0);
-    EXPECT_EQ(table.get_min_request_epoch(), 9);
+    EXPECT_EQ(table.get_min_request_epoch(), 90);
   }
+}
+
+// tests/reproductions/future_epoch_expires_results.py
+TEST_F(ResultTableTest, TheEpochOfAClientDoesNotRaiseThatOfTheCluster) {
+  EXPECT_TRUE(live_table.store_epoch(1000));
+  EXPECT_FALSE(live_table.store_epoch(1000 + epoch_storage_interval - 1));
+  record_burst(ClientId{1}, 2, 1000 + max_epoch_lead);
+  for (const ResultTable& table : get_tables()) EXPECT_EQ(table.get_min_request_epoch(), 1000);
+  release_results({3, {}, true});
+  for (const ResultTable& table : get_tables()) EXPECT_EQ(table.get_min_request_epoch(), 1000);
+}
+
+TEST_F(ResultTableTest, WithoutAStoredEpochTheClusterResumesNearTheLatestResult) {
+  record_burst(ClientId{1}, 2, 5000);
+  for (const ResultTable& table : get_tables())
+    EXPECT_EQ(table.get_min_request_epoch(), 5000 - max_epoch_lead);
 }
 
 TEST_F(ResultTableTest, AFinalReleaseAfterAResendKeepsTheFloor) {
