@@ -28,6 +28,11 @@ asserted the old rules (a result's epoch is the minimum; the epoch advances by i
 One log entry for each shard every 30 s, also when idle. No format changes. A new session's mutation waits while no shard serves, and times out with `retry`, not `unknown`.
 If the first shard to recover from a restart of all servers had had no quorum for over 15 minutes before it, mutations get its old epoch until another shard recovers; their resends can be `unknown`.
 
+## The first attempt
+
+Its change of timing failed `DeepTree.EveryAncestorBecomesExactAlsoAfterAPowerLoss` in one seed of six, with 2,466 ms against 2 s, so it was left out of the tree for a while. A transfer of the root shard's leadership
+had interrupted a rollup, whose suspensions then lasted their full 1.5 s. A suspension now ends when its server learns of a later term of that shard. The test is unchanged.
+
 ## Rejected
 
 - Storing an epoch ahead of time: each new leader would adopt it, and the jumps add up.

@@ -32,10 +32,26 @@ void Reporter::start_reporting(InodeId directory) {
 void Reporter::suspend_reports(InodeId directory, std::uint64_t rollup_id) {
   Suspension& suspension = suspensions_[directory];
   suspension.rollup_id = rollup_id;
+  suspension.coordinator_term = router_.get_term(rollup_shard);
   suspension.timeout = {context_.scheduler, options_.suspension_timeout, [this, directory, rollup_id] {
                           context_.counters.record("rollup.suspension_expired");
                           resume_reports(directory, rollup_id);
                         }};
+  schedule_coordinator_check();
+}
+
+void Reporter::schedule_coordinator_check() {
+  constexpr Duration check_interval = 50ms;
+  if (suspensions_.empty() || coordinator_check_timer_.is_pending()) return;
+  coordinator_check_timer_ = {context_.scheduler, check_interval, [this] {
+                                for (auto position = suspensions_.begin(); position != suspensions_.end();) {
+                                  const auto& [directory, suspension] = *position++;
+                                  if (suspension.coordinator_term >= router_.get_term(rollup_shard)) continue;
+                                  context_.counters.record("rollup.coordinator_replaced");
+                                  resume_reports(directory, suspension.rollup_id);
+                                }
+                                schedule_coordinator_check();
+                              }};
 }
 
 void Reporter::resume_reports(InodeId directory, std::uint64_t rollup_id) {

@@ -35,7 +35,8 @@ class Reporter {
   [[nodiscard]] bool is_idle() const { return reporting_.empty(); }
   [[nodiscard]] const TotalsOptions& get_options() const { return options_; }
 
-  /// Holds back the regular reports of `directory` until resume_reports or the suspension timeout.
+  /// Holds back the regular reports of `directory` until resume_reports, the suspension timeout, or a new
+  /// leader of the rollup_shard.
   void suspend_reports(InodeId directory, std::uint64_t rollup_id);
   /// Does nothing if another rollup has suspended the reports since.
   void resume_reports(InodeId directory, std::uint64_t rollup_id);
@@ -50,6 +51,7 @@ class Reporter {
  private:
   struct Suspension {
     std::uint64_t rollup_id = 0;
+    Term coordinator_term{};  ///< As this server knew it. An outdated one can only waste a rollup.
     WaitQueue waiters;
     Timer timeout;
   };
@@ -63,6 +65,8 @@ class Reporter {
     std::optional<Future<>> pause_end;  ///< Present during wait_for_more_changes.
   };
 
+  /// Resumes the reports whose coordinator has lost its leadership, for as long as any are suspended.
+  void schedule_coordinator_check();
   Task<> run_reports(InodeId directory, NextReport& next);
   Task<> wait_for_more_changes(NextReport& next);
   /// Moves the hop count and the age of `next` into `report`.
@@ -97,6 +101,7 @@ class Reporter {
   DirectoryHandler on_directory_changed_;
   std::map<InodeId, NextReport> reporting_;
   std::map<InodeId, Suspension> suspensions_;
+  Timer coordinator_check_timer_;
   std::set<InodeId> notices_in_flight_;
   TaskScope tasks_;
 };

@@ -91,6 +91,8 @@ class Router {
 
   /// Returns the server that is believed to lead `shard`.
   [[nodiscard]] ServerId get_leader(ShardId shard) const;
+  /// Returns the latest known term of a leader of `shard`.
+  [[nodiscard]] Term get_term(ShardId shard) const { return routes_.at(std::to_underlying(shard)).term; }
   /// Records a leader, unless a later term is known, and resends the shard's requests if it is new.
   void update_leader(ShardId shard, ServerId leader, Term term);
 
