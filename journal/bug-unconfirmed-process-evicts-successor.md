@@ -11,4 +11,4 @@ It costs two bytes in each append and its response.
 
 `unconfirmed_process_evicts_successor` and `DurabilityTest.ProcessThatHungBeforeItsConfirmationExitsInsteadOfItsSuccessor` show it.
 
-The earlier process can still be the one that stays if no leader has heard the later one, or if their starts differ by less than the clock drift since then.
+The earlier process can still be the one that stays if no leader has heard the later one. [A later fix](bug-long-hung-process-evicts-successor.md) covers starts that differ by less than the clock drift since then.

@@ -123,6 +123,39 @@ TEST(DurabilityTest, ProcessThatHungBeforeItsConfirmationExitsInsteadOfItsSucces
   cluster.expect_convergence();
 }
 
+// As tests/reproductions/long_hung_process_evicts_successor.py.
+TEST(DurabilityTest, ProcessThatHungForLongExitsInsteadOfItsSuccessor) {
+  ReplicatorCluster cluster{{}};
+  commit_entries(cluster, 10);
+  cluster.crash_server(2);
+  cluster.start_server(2);
+  cluster.run_for(100ms);
+  cluster.swap_processes(2);
+  cluster.start_server(2);
+  ASSERT_TRUE(cluster.run_until_balanced(10s));
+  cluster.run_for(90s);
+  cluster.swap_processes(2);
+  cluster.run_for(5s);
+  EXPECT_FALSE(cluster.is_running(2));
+  cluster.swap_processes(2);
+  cluster.expect_convergence();
+}
+
+TEST(DurabilityTest, RestartedProcessIsConfirmedAfterALongIsolation) {
+  ReplicatorCluster cluster{{}};
+  commit_entries(cluster, 10);
+  cluster.crash_server(2);
+  cluster.start_server(2);
+  ASSERT_TRUE(cluster.run_until_balanced(10s));
+  // The clock drift of 10 minutes exceeds the distance of the two starts.
+  cluster.crash_server(2);
+  cluster.isolate_server(2);
+  cluster.start_server(2);
+  cluster.run_for(10min);
+  cluster.heal_network();
+  EXPECT_TRUE(cluster.run_until_balanced(10s));
+}
+
 TEST(DurabilityTest, RecoveryNeedsAQuorumOfUndamagedDisks) {
   for (std::size_t damaged_count = 1; damaged_count <= 3; ++damaged_count) {
     ReplicatorCluster cluster{small_checkpoints};

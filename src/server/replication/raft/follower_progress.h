@@ -7,6 +7,20 @@
 
 namespace fieldlock {
 
+/// Bounds on the start of a process, on the leader's clock. They hold whatever the delays of the messages.
+struct StartTimeBounds {
+  TimePoint earliest = TimePoint::min();
+  TimePoint latest = TimePoint::max();
+};
+
+/// The process of a follower that last responded as confirmed, with the newest stamp.
+struct ConfirmedProcess {
+  Incarnation incarnation{};
+  ConfirmationStamp stamp;
+  StartTimeBounds start_time;
+  TimePoint alive_time = TimePoint::min();  ///< It was running at this time or later.
+};
+
 /// What a leader knows about one follower.
 struct FollowerProgress {
   enum class Phase : std::uint8_t {
@@ -39,7 +53,8 @@ struct FollowerProgress {
 
   /// Some confirmed incarnation of the server started at this time or later.
   TimePoint confirmed_start_bound = TimePoint::min();
-  std::optional<Incarnation> superseded_incarnation;  ///< An unconfirmed one that started before that time.
+  ConfirmedProcess confirmed_process;
+  std::optional<Incarnation> superseded_incarnation;  ///< An unconfirmed one that must exit.
 
   TimePoint last_response_time;
   TimePoint caught_up_time = TimePoint::min();  ///< Of the latest response after which it was caught up.

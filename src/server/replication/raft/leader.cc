@@ -15,6 +15,34 @@ constexpr Duration transfer_backoff = 1s;
 /// would starve if it needed all followers of all groups to be caught up at one instant.
 constexpr Duration max_caught_up_age = 2s;
 
+StartTimeBounds get_start_time_bounds(const AppendResponse& response, TimePoint arrival_time) {
+  if (!response.uptime) return {};
+  return {response.send_time - add_drift(*response.uptime), arrival_time - subtract_drift(*response.uptime)};
+}
+
+void record_confirmed_process(FollowerProgress& follower, const AppendResponse& response,
+                              StartTimeBounds start_time) {
+  ConfirmedProcess& process = follower.confirmed_process;
+  if (process.incarnation != follower.incarnation) process = {.incarnation = follower.incarnation};
+  process.stamp = response.stamp;
+  process.start_time = {std::max(process.start_time.earliest, start_time.earliest),
+                        std::min(process.start_time.latest, start_time.latest)};
+  process.alive_time = std::max(process.alive_time, response.send_time);
+}
+
+/// Returns whether the unconfirmed process of `follower`, with `start_time`, must exit instead of a confirmed
+/// one.
+bool is_superseded(const FollowerProgress& follower, StartTimeBounds start_time,
+                   ConfirmationStamp newest_stamp) {
+  if (start_time.latest < follower.confirmed_start_bound) return true;
+  // The clock drift during a long hang hides the order of two starts. If both processes have run at one time,
+  // this one is no restart of the other, so the confirmed one stays unless it is certainly the earlier.
+  const ConfirmedProcess& other = follower.confirmed_process;
+  return other.incarnation != follower.incarnation && other.stamp == newest_stamp &&
+         start_time.latest < other.alive_time && start_time.earliest <= other.start_time.latest &&
+         other.start_time.latest != TimePoint::max();
+}
+
 }  // namespace
 
 template <class Value>
@@ -356,15 +384,14 @@ void Leader::update_stamps(FollowerProgress& follower, const AppendResponse& res
     std::ranges::for_each(followers_, discount_if_superseded);
   }
   discount_if_superseded(follower);
+  const StartTimeBounds start_time = get_start_time_bounds(response, get_time());
   if (response.is_confirmed) {
     if (stamps.merge_entry({follower.server, response.stamp, true})) ++stamp_version_;
-    if (response.uptime) {
-      follower.confirmed_start_bound =
-          std::max(follower.confirmed_start_bound, response.send_time - add_drift(*response.uptime));
-    }
-  } else if (response.uptime &&
-             get_time() - subtract_drift(*response.uptime) < follower.confirmed_start_bound) {
-    // A stamp would end the later process. Both bounds hold whatever the delays of the messages.
+    follower.confirmed_start_bound = std::max(follower.confirmed_start_bound, start_time.earliest);
+    if (response.stamp == stamps.get_stamp(follower.server))
+      record_confirmed_process(follower, response, start_time);
+  } else if (is_superseded(follower, start_time, stamps.get_stamp(follower.server))) {
+    // A stamp would end the confirmed process.
     follower.superseded_incarnation = follower.incarnation;
   } else if (follower.issued_stamp != stamps.get_stamp(follower.server)) {
     // Each later request carries the stamp, so the quorum that makes the follower confirmable knows it.
