@@ -5,6 +5,8 @@ namespace {
 
 constexpr Duration retry_delay = 10ms;
 constexpr Duration stall_duration = 5s;
+/// The journal is trimmed without a checkpoint after this many syncs, each of which takes at least 4 KiB.
+constexpr std::uint64_t max_idle_sync_count = 64;
 /// A leader keeps the decoded rows of its uncheckpointed entries in memory, and its successor replays them.
 constexpr std::size_t led_bytes_divisor = 4;
 /// A burst has committed checkpoint_bytes / burst_divisor. It has ended once less than checkpoint_bytes /
@@ -125,6 +127,9 @@ void Checkpointer::start_checkpoint() {
   }
   if (checkpoints.empty()) {
     next_attempt_time_ = now + retry_delay;
+    // Probes of the journal and elections add records without a commit.
+    if (environment_.journal.get_next_sync_number() - start_sync_number_ >= max_idle_sync_count)
+      start_trim(1);
     return;
   }
   environment_.context.counters.record("replication.checkpoint_started");
@@ -132,14 +137,19 @@ void Checkpointer::start_checkpoint() {
                                         environment_.options.checkpoint_bytes);
   environment_.led_bytes = 0;
   start_time_ = now;
-  start_sync_number_ = environment_.journal.get_next_sync_number();
-  pending_step_count_ = 2;
-  const JournalSequence sequence = rewrite_uncovered_records();
-  environment_.journal.call_when_synced([this, sequence] { trim_when_complete(sequence); });
+  const JournalSequence sequence = start_trim(2);
   store_.write_checkpoint(std::move(checkpoints), [this, sequence] {
     finish_checkpoint();
     trim_when_complete(sequence);
   });
+}
+
+JournalSequence Checkpointer::start_trim(int step_count) {
+  start_sync_number_ = environment_.journal.get_next_sync_number();
+  pending_step_count_ = step_count;
+  const JournalSequence sequence = rewrite_uncovered_records();
+  environment_.journal.call_when_synced([this, sequence] { trim_when_complete(sequence); });
+  return sequence;
 }
 
 // Copying these few records lets the journal be trimmed even if some shard has no leader to commit them.

@@ -39,6 +39,9 @@ class Checkpointer {
   /// Returns whether the journal has grown by a large part of the available space since the last checkpoint.
   [[nodiscard]] bool is_journal_filling_disk() const;
   void start_checkpoint();
+  /// The journal is trimmed after `step_count` calls of trim_when_complete with the result. The next sync
+  /// makes one.
+  JournalSequence start_trim(int step_count);
   /// Appends again all that the checkpoint will not cover, and returns the first of those records.
   JournalSequence rewrite_uncovered_records();
   void finish_checkpoint();
@@ -53,7 +56,7 @@ class Checkpointer {
   TimePoint next_attempt_time_;
   std::size_t last_burst_bytes_ = 0;  ///< The uncheckpointed bytes at last_burst_time_.
   TimePoint last_burst_time_;
-  std::uint64_t start_sync_number_ = 0;  ///< Of the journal, when the last checkpoint started.
+  std::uint64_t start_sync_number_ = 0;  ///< Of the journal, when the last trim started.
   std::optional<TimePoint> start_time_;  ///< Of the checkpoint in flight.
   std::vector<Target> targets_;
   /// Of the store write and the sync of the rewritten records; the journal is trimmed after both.

@@ -66,6 +66,24 @@ TEST_F(ParticipationTest, AProbeFindsTheHungJournalOfAnIdleServer) {
   expect_recovery();
 }
 
+// tests/reproductions/status_grows_idle_journal.py
+TEST_F(ParticipationTest, ProbesAreTrimmedWithoutACommit) {
+  constexpr std::size_t probe_count = 1000;
+  cluster.run_for(30s);
+  const JournalSequence first_sequence = cluster.get_disk(2).first_sequence;
+  for (std::size_t count = 0; count < probe_count; ++count) {
+    cluster.get_process(2).get_replicator().probe_journal();
+    // The server's clock advances only with its events.
+    cluster.run_for(2 * journal_probe_interval);
+  }
+  const SimulatedDisk& disk = cluster.get_disk(2);
+  EXPECT_GE(disk.first_sequence + disk.records.size(), first_sequence + probe_count);
+  EXPECT_LT(disk.records.size(), probe_count / 5);
+  cluster.crash_server(2);
+  cluster.start_server(2);
+  cluster.expect_convergence();
+}
+
 TEST_F(ParticipationTest, OutlastsTheCrashOfAnotherServer) {
   cluster.set_load(10ms);
   cluster.crash_server(2);
