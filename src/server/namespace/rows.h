@@ -33,7 +33,7 @@ enum class RowKind : std::uint8_t {
   expired_epoch = 'e',    ///< The latest request epoch whose results were dropped.
   file_lock_lease = 'f',  ///< encoded client: see FileLockService
   file_lock = 'g',        ///< encoded file and owner: its pid and LockRanges
-  holder = 'h',           ///< server: nothing; present while the server may hold cached values of the shard
+  holder = 'h',           ///< server: see HolderRegistry; present while it may hold cached values
   latest_epoch = 'l',     ///< A recent request epoch, at which the cluster resumes.
   restore = 'm',          ///< RestoreMarker; present while a restore loads the shard
   absent_names = 'n',     ///< directory: nothing; present while absent names of it may be granted

@@ -360,6 +360,15 @@ class Replicator::Components {
            });
   }
 
+  /// Until the inherited leases have expired and their rows are updated, a successor would wait a whole lease
+  /// for the previous process of a restarted server.
+  [[nodiscard]] bool may_return_to_preferred_leader(const ShardReplica& replica) const {
+    const Duration lease_duration = context_.cluster_map.lease_duration;
+    return !balancer_.is_pinned(replica.get_shard()) &&
+           context_.scheduler.get_time() >=
+               replica.get_predecessor_contact_bound() + (lease_duration * 5 / 4);
+  }
+
   /// Transfers to the preferred voter if it can lead, and with `must_give_up` to the best one that can.
   /// A server with a stalled store transfers as its StoreStallPolicy allows.
   void rebalance_leadership(ShardReplica& replica, bool must_give_up) {
@@ -367,7 +376,7 @@ class Replicator::Components {
     const std::vector<ServerId>& voters = replica.get_state().configuration.voters;
     for (const ServerId voter : voters) {
       if (voter != self_ && peers_.can_lead(voter) && leader.is_caught_up(voter) &&
-          (must_give_up || (voter == voters.front() && !balancer_.is_pinned(replica.get_shard())) ||
+          (must_give_up || (voter == voters.front() && may_return_to_preferred_leader(replica)) ||
            stall_policy_.try_reserve_transfer(voter))) {
         leader.prepare_transfer(voter);
         return;

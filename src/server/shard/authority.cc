@@ -74,7 +74,7 @@ Task<> Authority::recover(std::size_t slice_row_count) {
   is_serving_ = true;
   context_.counters.record("shard.authority_started");
   file_locks_.start_expiry();
-  grants_.get_leases().start_recovery(holders_.get_servers());
+  grants_.get_leases().start_recovery(holders_.list_processes());
   co_await restore_rows(slicer, rows, "\xff");
   co_await results_.run_expiry();
 }
@@ -109,7 +109,7 @@ void Authority::restore_row(const KeyValue& row) {
     case RowKind::file_lock:
       return file_locks_.restore_row(row);
     case RowKind::holder:
-      return holders_.restore(row.key);
+      return holders_.restore(row);
     case RowKind::absent_names:
       return absent_names_.restore(parse_inode_key(row.key), row.value);
     case RowKind::ended_term:

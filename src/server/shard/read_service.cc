@@ -138,8 +138,7 @@ bool ReadService::try_finish(Peer sender, const ShardRead& read, Evaluation& eva
   if (!space_.state.is_readable(evaluation.required_index))
     return result.value && !read.selection.with_xattrs && is_cooling(*result.value);
   if (!read.sent_time) return true;
-  if (!space_.state.is_committed(issuer_.register_grants(sender.server, evaluation.name_key, result)))
-    return false;
+  if (!space_.state.is_committed(issuer_.register_grants(sender, evaluation.name_key, result))) return false;
   issuer_.add_grants(sender, *read.sent_time, read.selection.is_prefetch, evaluation.name_key, result);
   return true;
 }
@@ -153,7 +152,7 @@ Task<ShardReplyBody> ReadService::handle(Peer sender, ShardRead read) {
   Evaluation evaluation;
   co_await evaluate_decided(read, evaluation);
   if (const LogIndex index =
-          read.sent_time ? issuer_.register_grants(sender.server, evaluation.name_key, evaluation.result) : 0;
+          read.sent_time ? issuer_.register_grants(sender, evaluation.name_key, evaluation.result) : 0;
       !space_.state.is_committed(index)) {
     co_await space_.state.wait_for_commit(index);
     co_await evaluate_decided(read, evaluation);

@@ -16,7 +16,7 @@ constexpr std::size_t max_key_count = 4;
 
 class GrantRecoveryTest : public testing::Test {
  protected:
-  GrantRecoveryTest() { leases.start_recovery({local_peer.server, remote_peer.server}); }
+  GrantRecoveryTest() { leases.start_recovery({local_peer, remote_peer}); }
 
   void receive(Peer peer, decltype(IssuerMessage::body) body) {
     leases.receive(peer, {ShardId{}, log.term, std::move(body)});
@@ -131,9 +131,18 @@ TEST_F(GrantRecoveryTest, ASilentServerDelaysWritesUntilTheInheritedLeaseEnds) {
   EXPECT_FALSE(leases.renew(remote_peer, scheduler.get_time()).value().keeps_reasserted);
 }
 
+TEST_F(GrantRecoveryTest, AnotherProcessOfAServerDoesNotAnswerForTheRegisteredOne) {
+  receive(local_peer, Reassertion{});
+  receive({remote_peer.server, Incarnation{99}}, Reassertion{});
+  scheduler.advance(add_drift(lease) - 1ns);
+  EXPECT_TRUE(grants.needs_recall(key));
+  scheduler.advance(1ns);
+  EXPECT_FALSE(grants.needs_recall(key));
+}
+
 TEST_F(GrantRecoveryTest, OnlyRegisteredServersAreWaitedFor) {
   GrantTable other_grants{server.context, ShardId{}, log, max_key_count};
-  other_grants.get_leases().start_recovery({local_peer.server});
+  other_grants.get_leases().start_recovery({local_peer});
   EXPECT_TRUE(other_grants.needs_recall(key));
   other_grants.get_leases().receive(local_peer, {ShardId{}, log.term, Reassertion{}});
   EXPECT_FALSE(other_grants.needs_recall(key));

@@ -4,9 +4,9 @@
 
 namespace fieldlock {
 
-LogIndex GrantIssuer::register_grants(ServerId server, const std::optional<LockKey>& name_key,
+LogIndex GrantIssuer::register_grants(Peer sender, const std::optional<LockKey>& name_key,
                                       const ShardReadResult& result) {
-  const LogIndex index = holders_.register_server(server);
+  const LogIndex index = holders_.register_process(sender);
   if (!name_key || result.binding) return index;
   // The single lookup that precedes a create is not granted, so it need not wait for a commit.
   const std::optional<GrantKey> name = name_key->get_grant_key();
@@ -16,7 +16,7 @@ LogIndex GrantIssuer::register_grants(ServerId server, const std::optional<LockK
 
 void GrantIssuer::add_grants(Peer sender, TimePoint sent_time, bool is_prefetch,
                              const std::optional<LockKey>& name_key, ShardReadResult& result) {
-  if ((!name_key && !result.value) || !holders_.may_grant_to(sender.server)) return;
+  if ((!name_key && !result.value) || !holders_.may_grant_to(sender)) return;
   const bool is_absent_name = name_key && !result.binding;
   const auto is_directory = [](const auto& inode) { return inode.type == FileType::directory; };
   const bool is_on_path =

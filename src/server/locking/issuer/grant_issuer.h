@@ -22,8 +22,8 @@ class GrantIssuer {
         absent_names_(absent_names),
         admission_(context, grants.get_locks()) {}
 
-  /// Returns the index whose commit permits grants of `result` to `server`.
-  [[nodiscard]] LogIndex register_grants(ServerId server, const std::optional<LockKey>& name_key,
+  /// Returns the index whose commit permits grants of `result` to `sender`.
+  [[nodiscard]] LogIndex register_grants(Peer sender, const std::optional<LockKey>& name_key,
                                          const ShardReadResult& result);
   /// Adds a lease and grants to `result`, which must be committed and current. A prefetch bypasses the
   /// admission policy.

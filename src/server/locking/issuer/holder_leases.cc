@@ -1,6 +1,7 @@
 #include "server/locking/issuer/holder_leases.h"
 
 #include <algorithm>
+#include <ranges>
 #include <utility>
 
 #include "common/base/check.h"
@@ -24,8 +25,9 @@ HolderLeases::HolderLeases(ServerContext context, ShardId shard, ShardLog& log, 
       inherited_lease_end_(log.get_predecessor_contact_bound() +
                            add_drift(context.cluster_map.lease_duration)) {}
 
-void HolderLeases::start_recovery(const std::vector<ServerId>& registered_servers) {
-  silent_servers_.insert(registered_servers.begin(), registered_servers.end());
+void HolderLeases::start_recovery(const std::vector<Peer>& registered_processes) {
+  for (const Peer process : registered_processes)
+    silent_servers_.emplace(process.server, process.incarnation);
   continue_recovery();
   if (context_.cluster_map.is_large()) return;
   for (const ServerId server : context_.cluster_map.get_members()) {
@@ -36,7 +38,8 @@ void HolderLeases::start_recovery(const std::vector<ServerId>& registered_server
 void HolderLeases::continue_recovery() {
   const TimePoint time = context_.scheduler.get_time();
   if (time < inherited_lease_end_ && (!silent_servers_.empty() || time < earlier_incarnation_end_)) {
-    for (const ServerId server : silent_servers_) send({server, {}, all_loops}, Announcement{});
+    for (const ServerId server : silent_servers_ | std::views::keys)
+      send({server, {}, all_loops}, Announcement{});
     recovery_timer_ = {context_.scheduler, std::min(time + announcement_period, inherited_lease_end_),
                        [this] { continue_recovery(); }};
     return;
@@ -54,9 +57,12 @@ Task<> HolderLeases::wait_for_recovery() {
   if (is_recovering_) co_await recovery_waiters_.wait(context_.scheduler);
 }
 
-bool HolderLeases::may_have_lease(ServerId server) const {
-  const auto position = holder_ids_.lower_bound({server, {}});
-  return is_recovering_ || (position != holder_ids_.end() && position->first.server == server);
+std::set<Incarnation> HolderLeases::list_leased_incarnations(ServerId server) const {
+  std::set<Incarnation> incarnations;
+  for (auto position = holder_ids_.lower_bound({server, {}});
+       position != holder_ids_.end() && position->first.server == server; ++position)
+    incarnations.insert(position->first.incarnation);
+  return incarnations;
 }
 
 bool HolderLeases::is_reassertion_awaited(Peer peer) const {
@@ -104,7 +110,8 @@ void HolderLeases::handle(Peer sender, const Reassertion& reassertion) {
     earlier_incarnation_end_ =
         std::max(earlier_incarnation_end_,
                  context_.scheduler.get_time() + add_drift(reassertion.earlier_incarnation_lease));
-    if (!reassertion.keys.empty()) {
+    const Incarnation registered = silent_servers_.at(sender.server);
+    if (!reassertion.keys.empty() && (registered == sender.incarnation || registered == Incarnation{})) {
       context_.counters.record("recall.reasserted");
       Holder& holder = add_holder(sender);
       holder.keeps_reasserted = true;
@@ -114,7 +121,11 @@ void HolderLeases::handle(Peer sender, const Reassertion& reassertion) {
     const auto answer_count =
         std::distance(reasserted_loops_.lower_bound({sender.server, sender.incarnation, peer_loop}),
                       reasserted_loops_.lower_bound({sender.server, sender.incarnation, all_loops}));
-    if (answer_count == reassertion.loop_count) silent_servers_.erase(sender.server);
+    if (answer_count == reassertion.loop_count) {
+      silent_servers_.erase(sender.server);
+      // The registered process may still run, and may have renewed its lease after this one's start.
+      if (registered != sender.incarnation) earlier_incarnation_end_ = inherited_lease_end_;
+    }
     if (silent_servers_.empty()) continue_recovery();
   }
   if (reassertion.keys.empty()) return;

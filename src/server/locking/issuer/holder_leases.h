@@ -33,8 +33,9 @@ class HolderLeases {
 
   HolderLeases(ServerContext context, ShardId shard, ShardLog& log, Listener& listener);
 
-  /// Announces this authority, once it can serve. Only `registered_servers` may hold earlier grants.
-  void start_recovery(const std::vector<ServerId>& registered_servers);
+  /// Announces this authority, once it can serve. Only `registered_processes` may hold earlier grants. The
+  /// zero incarnation stands for all processes of its server.
+  void start_recovery(const std::vector<Peer>& registered_processes);
   /// Returns whether grants may exist that no holder has reasserted.
   [[nodiscard]] bool is_recovering() const { return is_recovering_; }
   Task<> wait_for_recovery();
@@ -44,8 +45,8 @@ class HolderLeases {
   [[nodiscard]] bool is_live(HolderId holder) const { return holders_.contains(holder); }
   /// `holder` must be live.
   [[nodiscard]] ServerId get_server(HolderId holder) const { return holders_.at(holder).peer.server; }
-  /// Returns whether any incarnation of `server` may have a lease of this or of an earlier authority.
-  [[nodiscard]] bool may_have_lease(ServerId server) const;
+  /// Returns the incarnations of `server` that have a lease. Others can have one during the recovery.
+  [[nodiscard]] std::set<Incarnation> list_leased_incarnations(ServerId server) const;
   /// Returns the number of holders whose lease has expired.
   [[nodiscard]] std::size_t get_expired_count() const { return holder_count_ - holders_.size(); }
 
@@ -92,7 +93,8 @@ class HolderLeases {
   Timer check_timer_;
 
   bool is_recovering_ = true;
-  std::set<ServerId> silent_servers_;  ///< No incarnation of these has reasserted on all its loops.
+  /// No incarnation of these has reasserted on all its loops. Each has its registered incarnation.
+  std::map<ServerId, Incarnation> silent_servers_;
   std::set<Peer> reasserted_loops_;
   TimePoint inherited_lease_end_;      ///< When every lease of an earlier authority has expired.
   TimePoint earlier_incarnation_end_;  ///< The same, for the restarted servers among those that answered.
