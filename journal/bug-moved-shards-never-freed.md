@@ -2,7 +2,7 @@
 
 Found by an independent test of replication, disks and membership, by a model.
 
-- `moved_shards_never_freed`, partly fixed: after `add-server`, a server kept the 700 MiB that it had given away, and refused growth.
+- `moved_shards_never_freed`, fixed: after `add-server`, a server kept the 700 MiB that it had given away, and refused growth.
 - `reserve_useless_on_ext4`, open: after a root process filled an ext4 disk, the reserve of a server that is not root helped neither deletes nor a restart.
 
 ## Cause
@@ -13,20 +13,28 @@ The released reserve only refills the blocks that ext4 keeps for root.
 
 ## Fix
 
-After it erases a shard that it gives away, the server deletes the tables that lie within that shard, which needs no space. It skips that while an older snapshot is open, because RocksDB would
-remove the rows from that snapshot too.
+The server deletes the tables that lie within a shard that it has given away, which needs no space.
+
+The first fix tried that once, at the erasure, and the script then failed in a full CI run with all 1,402 MiB still there. That run was not traced. RocksDB skips the tables that a compaction is
+reading, and the snapshots that a server receives in the same change start a compaction. The fix also gave up after 200 ms of an older snapshot. `RemovedShards` now repeats the deletion until no table is left, also after a restart.
+
+Reading that fix showed a second fault. A compaction could move the tombstone into a table that was then deleted, while rows in other tables stayed. Each attempt now stops new compactions and adds a tombstone to level 0,
+where nothing is deleted. It does so only while the shard's stored position is 0, under a lock that excludes other ingestions, because the server can get the shard back.
 
 ## Tests
 
-Both scripts are expected failures. `moved_shards_never_freed` passed in its first runs after the fix, and then failed in a full CI run with all 1,402 MiB still there. That was not traced. The deletion is
-attempted only once, so an open snapshot at that moment, or tables in level 0, would explain it.
+`moved_shards_never_freed`, and `RemovedShardsTest.*` in `storage_test`, which hold a snapshot or a compaction open.
 
 ## Cost
 
-None.
+Each attempt writes a small table and RocksDB's options file twice.
 
 ## Other options, and what remains
 
 Tables in level 0 and those that span shards still wait for a compaction.
 
-The reserve would have to be used without being freed, by renaming its files into journal segments and tables. That was not tried.
+No fix of the reserve was built. Three were considered:
+
+- A reserve that also covers root's blocks would work, but takes 5% of the file system for each server, also where many share one.
+- `CAP_SYS_RESOURCE` in the systemd unit lets the server use root's blocks, but also lifts its quotas and limits, and helps no other way to start it.
+- Using the reserve without freeing it, by renaming preallocated files, must cover each file that a start and a checkpoint create or extend, and must recycle the deleted ones. That includes RocksDB's manifest, options and `CURRENT`. It is the remaining fix to try.

@@ -1,14 +1,10 @@
-# Bug: no restart without free inodes
+# A server did not restart without free inodes
 
-A server cannot restart after another program has filled its disk with small files, and status does not warn.
+Found by an independent test of the operator's tools, by a model. Another program used up the inodes of a server's file system. `status` did not warn, and the next start ended with
+`cannot write .../pid: No space left on device`.
 
-State: open. Found by an independent test of the operator's tools, by a model. Script: `tests/reproductions/no_restart_without_free_inodes.py`.
-A cause that was only read in the code is a suspicion.
-
-- Trigger: another program uses up the inodes of the file system that holds a server's directory. Then the server restarts.
-- Observed: `before the restart, is_disk_low of server 2 is False`; then it exits with `cannot write .../pid: No space left on device`.
-  In a probe with 1 free inode it exited at `store/LOG`, with 2 or 3 it waited for space, and with 4 it started.
-  With only `data/` exhausted, it waited in the journal's start and was shown as stalled.
-- Repeated: 2 of 2. Control (the bytes are used up): PASS.
-- Cause (read): the reserve (src/server/storage/disk_reserve.cc) is one file, and `SpaceManager::measure_space` counts only bytes.
-- A running server survived inode exhaustion in one probe: it waited, reported a full disk, and recovered with a clean scrub.
+- **Cause.** The reserve was one file, and `SpaceManager::measure_space` counted only bytes.
+- **Fix.** `reserve-inodes/` holds 64 empty files. A running server deletes 40 of them when fewer than 24 inodes are available, and a start deletes the rest. With fewer than 64 available, the disk is low.
+- **Test.** `no_restart_without_free_inodes`.
+- **Cost.** 65 inodes, and one `statvfs` and one `access` every 100 ms.
+- **Limits.** As with bytes, a program that keeps filling the disk takes the released inodes too. The reserve is on the file system of `data/`, which may not be that of `pid`.

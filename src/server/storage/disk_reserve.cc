@@ -2,9 +2,12 @@
 
 #include <fcntl.h>
 #include <sys/stat.h>
+#include <sys/statvfs.h>
 #include <unistd.h>
 
 #include <algorithm>
+#include <limits>
+#include <string>
 #include <system_error>
 
 namespace fieldlock {
@@ -19,11 +22,31 @@ constexpr std::uint64_t min_reserve_bytes = 24 * mebibyte;
 constexpr std::uint64_t max_reserve_bytes = 128 * mebibyte;
 /// The reserve takes at most this fraction (1/N) of a small disk.
 constexpr std::uint64_t capacity_divisor = 8;
+/// The pid file, two journal segments, RocksDB's new metadata files, and the tables of the first checkpoints.
+constexpr std::uint64_t start_inode_count = 24;
+
+fs::path get_inode_directory(const fs::path& reserve_path) { return reserve_path.string() + "-inodes"; }
+
+fs::path get_inode_path(const fs::path& reserve_path, std::uint64_t index) {
+  return get_inode_directory(reserve_path) / std::to_string(index);
+}
+
+bool has_inode(const fs::path& reserve_path, std::uint64_t index) {
+  return ::access(get_inode_path(reserve_path, index).c_str(), F_OK) == 0;
+}
+
+/// The files are created in ascending order and deleted in descending order, so one file shows whether more
+/// exist.
+void release_inodes(const fs::path& reserve_path, std::uint64_t retained_count) {
+  if (!has_inode(reserve_path, retained_count)) return;
+  for (std::uint64_t count = reserved_inode_count; count > retained_count; --count)
+    ::unlink(get_inode_path(reserve_path, count - 1).c_str());
+}
 
 void allocate_file(const fs::path& path, std::uint64_t byte_count) {
   const int descriptor = ::open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, S_IRUSR | S_IWUSR);
   if (descriptor < 0) return;
-  ::fallocate(descriptor, 0, 0, static_cast<off_t>(byte_count));
+  if (byte_count > 0) ::fallocate(descriptor, 0, 0, static_cast<off_t>(byte_count));
   ::close(descriptor);
 }
 
@@ -43,7 +66,24 @@ void adjust_disk_reserve(const fs::path& path, const fs::space_info& space, std:
   }
 }
 
+std::uint64_t count_available_inodes(const fs::path& path) {
+  struct statvfs status{};
+  const bool has_limit = ::statvfs(path.c_str(), &status) == 0 && status.f_files > 0;
+  return has_limit ? status.f_favail : std::numeric_limits<std::uint64_t>::max();
+}
+
+void adjust_inode_reserve(const fs::path& path, std::uint64_t available_inode_count) {
+  if (available_inode_count < start_inode_count) {
+    release_inodes(path, start_inode_count);
+  } else if (available_inode_count > 3 * reserved_inode_count && !has_inode(path, reserved_inode_count - 1)) {
+    ::mkdir(get_inode_directory(path).c_str(), S_IRWXU);
+    for (std::uint64_t index = 0; index < reserved_inode_count; ++index)
+      allocate_file(get_inode_path(path, index), 0);
+  }
+}
+
 void release_disk_reserve_for_start(const fs::path& path) {
+  if (count_available_inodes(path.parent_path()) < start_inode_count) release_inodes(path, 0);
   std::error_code error;
   if (fs::space(path, error).available < start_bytes) fs::remove(path, error);
 }

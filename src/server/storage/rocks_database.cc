@@ -7,6 +7,7 @@
 
 #include <algorithm>
 #include <chrono>
+#include <mutex>
 #include <thread>
 #include <utility>
 
@@ -199,6 +200,19 @@ std::string RocksDatabase::make_staging_path() {
 }
 
 void RocksDatabase::ingest_files(const std::vector<std::string>& paths) {
+  const std::shared_lock lock{ingestion_mutex_};
+  ingest_files_while_locked(paths);
+}
+
+bool RocksDatabase::ingest_files_if(const std::vector<std::string>& paths,
+                                    absl::FunctionRef<bool()> condition) {
+  const std::unique_lock lock{ingestion_mutex_};
+  if (!condition()) return false;
+  ingest_files_while_locked(paths);
+  return true;
+}
+
+void RocksDatabase::ingest_files_while_locked(const std::vector<std::string>& paths) {
   rocksdb::IngestExternalFileOptions options;
   options.move_files = true;
   options.write_global_seqno = false;
@@ -231,15 +245,17 @@ std::uint64_t RocksDatabase::get_oldest_visible_sequence() const {
   return sequence == 0 ? latest_sequence : sequence;
 }
 
-void RocksDatabase::delete_erased_tables(std::string_view begin, std::string_view end) {
-  // Each scan and each ingestion has a snapshot, but only briefly.
-  constexpr int max_attempt_count = 20;
-  constexpr std::chrono::milliseconds poll_interval{10};
-  const std::uint64_t erasure_sequence = get_sequence();
-  for (int attempt_count = 1; get_oldest_visible_sequence() < erasure_sequence; ++attempt_count) {
-    if (attempt_count == max_attempt_count) return;
-    std::this_thread::sleep_for(poll_interval);
-  }
+std::vector<rocksdb::LiveFileMetaData> RocksDatabase::list_tables_within(std::string_view begin,
+                                                                         std::string_view end) const {
+  std::vector<rocksdb::LiveFileMetaData> tables;
+  database_->GetLiveFilesMetaData(&tables);
+  std::erase_if(tables, [&](const rocksdb::LiveFileMetaData& table) {
+    return table.level == 0 || table.smallestkey < begin || table.largestkey >= end;
+  });
+  return tables;
+}
+
+void RocksDatabase::delete_tables_within(std::string_view begin, std::string_view end) {
   const rocksdb::Slice begin_key{begin};
   const rocksdb::Slice end_key{end};
   check_status(rocksdb::DeleteFilesInRange(database_.get(), database_->DefaultColumnFamily(), &begin_key,

@@ -7,6 +7,7 @@
 #include <filesystem>
 #include <memory>
 #include <optional>
+#include <shared_mutex>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -50,14 +51,20 @@ class RocksDatabase {
   [[nodiscard]] std::string make_staging_path();
   /// Moves the files into the database, atomically and durably.
   void ingest_files(const std::vector<std::string>& paths);
+  /// The same, if `condition` holds while no other ingestion runs. Returns whether it did.
+  [[nodiscard]] bool ingest_files_if(const std::vector<std::string>& paths,
+                                     absl::FunctionRef<bool()> condition);
   /// Returns a number that every ingestion raises.
   [[nodiscard]] std::uint64_t get_sequence() const { return database_->GetLatestSequenceNumber(); }
   /// Returns the sequence number up to which a compaction can drop the values that were overwritten or
   /// erased.
   [[nodiscard]] std::uint64_t get_oldest_visible_sequence() const;
-  /// Deletes the tables that have only keys with begin <= key < end, which were just erased. Unlike a
-  /// compaction, that needs no space. It does nothing while a snapshot may still read them.
-  void delete_erased_tables(std::string_view begin, std::string_view end);
+  /// Returns the tables outside level 0 that have only keys with begin <= key < end.
+  [[nodiscard]] std::vector<rocksdb::LiveFileMetaData> list_tables_within(std::string_view begin,
+                                                                          std::string_view end) const;
+  /// Deletes those of these tables that no compaction is reading, with their tombstones, and also from
+  /// snapshots.
+  void delete_tables_within(std::string_view begin, std::string_view end);
   /// Returns the size of the current tables, which excludes obsolete ones and the output of running
   /// compactions.
   [[nodiscard]] std::uint64_t get_live_bytes() const;
@@ -80,6 +87,7 @@ class RocksDatabase {
   void check_status(const rocksdb::Status& status) const;
 
  private:
+  void ingest_files_while_locked(const std::vector<std::string>& paths);
   [[nodiscard]] int count_level0_checkpoints() const;
   void adjust_compaction_readahead();
   [[nodiscard]] std::unique_ptr<rocksdb::DB> open_read_only() const;
@@ -90,6 +98,7 @@ class RocksDatabase {
   rocksdb::Options options_;
   SequenceMark ingested_mark_;
   std::unique_ptr<rocksdb::DB> database_;
+  std::shared_mutex ingestion_mutex_;  ///< Only ingest_files_if holds it exclusively.
   std::atomic<std::uint64_t> staging_file_count_ = 0;
   std::atomic<std::size_t> ingesting_file_count_ = 0;
   std::atomic<bool> has_automatic_compaction_ = true;

@@ -6,7 +6,6 @@
 #include "common/base/check.h"
 #include "server/storage/received_segments.h"
 #include "server/storage/segment_cursor.h"
-#include "server/storage/store_keys.h"
 #include "server/storage/stored_shards.h"
 
 namespace fieldlock {
@@ -133,13 +132,11 @@ class RocksSnapshotWriter final : public SnapshotWriter {
   void install(AppliedPosition position, Action on_installed) override {
     auto replace_state = [database = context_.database, space_manager = context_.space_manager,
                           segments = segments_, shard = shard_, position] {
-      const bool is_removal = (*segments)->get_segment_count() == 0;
       StagedTables tables{*database, (*segments)->move_to_staging()};
       stage_position(tables, shard, position);
       const bool is_replacement = erase_shard(*database, shard);
-      if (is_removal && is_replacement)
-        database->delete_erased_tables(make_data_key(shard), make_shard_end_key(shard));
       tables.commit();
+      if (position.index == 0) space_manager->record_removed_shard(shard);
       if (is_replacement) space_manager->record_replaced_shard();
     };
     dispatcher_.dispatch(*context_.write_thread, std::move(replace_state),

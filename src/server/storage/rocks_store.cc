@@ -38,7 +38,7 @@ struct RocksStore::State {
         max_filter_bytes(options.cache_byte_count / filter_share_divisor),
         database(directory,
                  make_rocks_options(options.cache_byte_count - max_filter_bytes, options.stagger_index)),
-        space_manager(database, options.margin_bytes, options.reserve_path),
+        space_manager(database, recovered, options.margin_bytes, options.reserve_path),
         read_threads("store-read", options.read_thread_count, ThreadRole::worker) {}
 
   CompletionPoster poster;

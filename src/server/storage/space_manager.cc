@@ -56,8 +56,12 @@ std::uint64_t sum_table_bytes(const fs::path& directory) {
 
 }  // namespace
 
-SpaceManager::SpaceManager(RocksDatabase& database, std::uint64_t margin_bytes, fs::path reserve_path)
+SpaceManager::SpaceManager(RocksDatabase& database, const RecoveredStore& positions,
+                           std::uint64_t margin_bytes, fs::path reserve_path)
     : database_(database), margin_bytes_(margin_bytes), reserve_path_(std::move(reserve_path)) {
+  for (const auto& [shard, position] : positions) {
+    if (position.index == 0) record_removed_shard(shard);
+  }
   last_compaction_.live_bytes = database.get_live_bytes();
   measure_space();
   measure_thread_ = start_polling_thread("space-measure", [this] { measure_space(); });
@@ -69,7 +73,12 @@ void SpaceManager::measure_space() {
   fs::space_info space = read_disk_space(database_.get_directory());
   // A quota can refuse a write although the file system has space.
   if (is_waiting_for_disk_space()) space.available = 0;
-  if (!reserve_path_.empty()) adjust_disk_reserve(reserve_path_, space, live_bytes);
+  const std::uint64_t available_inode_count = count_available_inodes(database_.get_directory());
+  if (!reserve_path_.empty()) {
+    adjust_disk_reserve(reserve_path_, space, live_bytes);
+    adjust_inode_reserve(reserve_path_, available_inode_count);
+  }
+  const bool lacks_inodes = available_inode_count < reserved_inode_count;
 
   const std::uint64_t margin_bytes = std::min(margin_bytes_, space.capacity / 4);
   const std::uint64_t hysteresis_bytes = state_ == DiskState::normal ? 0 : margin_bytes / 8;
@@ -82,14 +91,14 @@ void SpaceManager::measure_space() {
     usable_bytes += std::max(sum_table_bytes(database_.get_directory()), live_bytes) - live_bytes;
 
   available_bytes_ = space.available;
-  is_nearly_low_ = usable_bytes < nearly_low_bytes;
+  is_nearly_low_ = usable_bytes < nearly_low_bytes || lacks_inodes;
   has_room_to_compact_ = usable_bytes >= live_bytes + compaction_min_available_bytes;
   if (space.available < full_disk_available_bytes) {
     state_ = DiskState::full;
   } else if (usable_bytes + hysteresis_bytes + (margin_bytes / 2) < required_bytes) {
     state_ = DiskState::critical;
   } else {
-    state_ = usable_bytes < required_bytes ? DiskState::low : DiskState::normal;
+    state_ = usable_bytes < required_bytes || lacks_inodes ? DiskState::low : DiskState::normal;
   }
 }
 
@@ -105,6 +114,8 @@ bool SpaceManager::is_compaction_useful() const {
 }
 
 void SpaceManager::reclaim_space() {
+  // A full compaction that has failed may fit now.
+  if (removed_shards_.delete_tables()) record_replaced_shard();
   // RocksDB would repeat a compaction that does not fit every second.
   database_.set_automatic_compaction(has_room_to_compact_);
   if (database_.is_shutting_down() || !is_compaction_useful()) return;

@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "server/storage/disk_space.h"
+#include "server/storage/removed_shards.h"
 #include "server/storage/rocks_database.h"
 
 namespace fieldlock {
@@ -17,12 +18,15 @@ class SpaceManager {
  public:
   /// See RocksStoreOptions for `margin_bytes` and `reserve_path`. Call RocksDatabase::begin_shutdown before
   /// the destructor, which otherwise waits for a running compaction.
-  SpaceManager(RocksDatabase& database, std::uint64_t margin_bytes, std::filesystem::path reserve_path);
+  SpaceManager(RocksDatabase& database, const RecoveredStore& positions, std::uint64_t margin_bytes,
+               std::filesystem::path reserve_path);
 
   [[nodiscard]] DiskSpace get_disk_space() const { return {state_, available_bytes_}; }
 
   /// Notes that a snapshot has replaced a shard, whose old tables stay until a compaction.
   void record_replaced_shard() { ++replaced_shard_count_; }
+  /// Notes that the stored position of `shard` has become 0.
+  void record_removed_shard(ShardId shard) { removed_shards_.add_shard(shard); }
   /// Blocks while the disk is low and holds replaced shards. More snapshots would leave no room to reclaim
   /// them.
   void wait_for_snapshot_space() const;
@@ -50,6 +54,7 @@ class SpaceManager {
   std::atomic<bool> has_room_to_compact_ = true;
   std::atomic<std::uint64_t> replaced_shard_count_ = 0;  ///< Of those that no full compaction has included.
 
+  RemovedShards removed_shards_{database_};
   FullCompaction last_compaction_;  ///< Only reclaim_thread_ uses it.
   std::jthread measure_thread_;
   std::jthread reclaim_thread_;

@@ -45,6 +45,13 @@ void StagedTables::commit() {
   paths_.clear();
 }
 
+bool StagedTables::commit_if(absl::FunctionRef<bool()> condition) {
+  finish_file();
+  if (!database_->ingest_files_if(paths_, condition)) return false;
+  paths_.clear();
+  return true;
+}
+
 rocksdb::SstFileWriter& StagedTables::get_writer() {
   // A writer holds its file's index and filter in memory.
   if (writer_ && writer_->FileSize() >= database_->get_options().target_file_size_base) finish_file();

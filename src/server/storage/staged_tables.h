@@ -41,6 +41,8 @@ class StagedTables {
   }
 
   void commit();
+  /// See RocksDatabase::ingest_files_if. The write must not be empty.
+  [[nodiscard]] bool commit_if(absl::FunctionRef<bool()> condition);
 
  private:
   rocksdb::SstFileWriter& get_writer();
