@@ -29,5 +29,5 @@ The first attempt kept no shard: RocksDB reads the last 512 KiB of a table when 
 readahead to the kernel. A neighboring shard can still be lost with the damaged one, because they share a block or a page, or its scan ends there.
 The script chose its shards at random, and a run with `--three` lost one shard on two servers, probably for that reason. It now chooses distant ones.
 
-A scrub that finds damage on several servers still restarts them together, so their shards pause until the copies are made. Damage to the journal, the manifest or a block of the shards'
+Servers whose damage a scrub finds [restart one at a time](bug-scrub-restarts-servers-together.md). Damage to the journal, the manifest or a block of the shards'
 positions still loses every shard of that server.

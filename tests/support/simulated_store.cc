@@ -39,7 +39,7 @@ class SimulatedView final : public StoreView, private PairSource {
 
   [[nodiscard]] LogIndex get_applied_index() const override { return state_.position.index; }
 
-  void run_job(Job job, std::move_only_function<void(std::string)> on_done) override {
+  void run_job(Job job, std::move_only_function<void(std::optional<std::string>)> on_done) override {
     submitter_.submit(
         [this, job = std::move(job), on_done = std::move(on_done)]() mutable { on_done(job(*this)); });
   }

@@ -29,9 +29,16 @@ class SimulatedStore final : public Store {
                             std::move_only_function<void(std::unique_ptr<SnapshotReader>)> on_open) override;
   std::unique_ptr<SnapshotWriter> open_snapshot_writer(ShardId shard, std::uint64_t snapshot_id) override;
   void open_view(ShardId shard, std::move_only_function<void(std::unique_ptr<StoreView>)> on_open) override;
+  [[nodiscard]] bool has_deferred_damage() const override { return has_deferred_damage_; }
+  void report_deferred_damage() override { has_reported_damage_ = true; }
   [[nodiscard]] DiskSpace get_disk_space() const override { return disk_.space; }
 
   [[nodiscard]] SimulatedDevice& get_device() { return device_; }
+  [[nodiscard]] std::size_t get_scan_count() const { return scan_count_; }
+  /// Acts as if the job of a view had found damage. No read fails.
+  void inject_deferred_damage() { has_deferred_damage_ = true; }
+  /// Returns whether a real store would have ended the process.
+  [[nodiscard]] bool has_reported_damage() const { return has_reported_damage_; }
 
  private:
   class Reader;
@@ -45,6 +52,9 @@ class SimulatedStore final : public Store {
   SimulatedDevice device_;
   /// The shards of the checkpoint in flight.
   std::optional<std::vector<ShardId>> checkpoint_shards_;
+  std::size_t scan_count_ = 0;
+  bool has_deferred_damage_ = false;
+  bool has_reported_damage_ = false;
 };
 
 }  // namespace fieldlock

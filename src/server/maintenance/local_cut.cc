@@ -149,15 +149,21 @@ Task<MaintenanceResult> LocalCut::handle(ImageRequest request) {
     co_return MaintenanceResult{Status::not_found, fmt::format("the cut has no image of shard {}",
                                                                std::to_underlying(request.shard))};
   }
-  const Future<std::string> result{environment_.context.scheduler};
+  const Future<std::optional<std::string>> result{environment_.context.scheduler};
+  const ShardId shard = request.shard;
   pinned->second.view->run_job(
       [image = pinned->second.image, cluster_map = cluster_map_, notes = notes_,
        request = std::move(request)](const PairSource& rows) {
         return image->run_query(request.query, request.is_resolved, rows,
                                 {request.shard, *cluster_map, *notes});
       },
-      [result](std::string bytes) { result.set(std::move(bytes)); });
-  co_return MaintenanceResult{Status::ok, co_await result};
+      [result](std::optional<std::string> bytes) { result.set(std::move(bytes)); });
+  std::optional<std::string> bytes = co_await result;
+  if (!bytes) {
+    co_return MaintenanceResult{Status::not_found,
+                                fmt::format("the copy of shard {} is damaged", std::to_underlying(shard))};
+  }
+  co_return MaintenanceResult{Status::ok, std::move(*bytes)};
 }
 
 }  // namespace fieldlock

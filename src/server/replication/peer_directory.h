@@ -34,6 +34,9 @@ class PeerDirectory {
   [[nodiscard]] bool has_healthy_store(ServerId server) const;
   /// Returns DiskState::normal for a server that is not heard.
   [[nodiscard]] DiskState get_disk_state(ServerId server) const;
+  [[nodiscard]] bool has_deferred_damage(ServerId server) const {
+    return get_peer(server).has_deferred_damage;
+  }
 
  private:
   struct PeerState {
@@ -41,6 +44,7 @@ class PeerDirectory {
     TimePoint can_lead_since = TimePoint::max();
     TimePoint store_lag_time = TimePoint::min();  ///< Of the latest status with a lagging store.
     bool hears_self = false;
+    bool has_deferred_damage = false;
     DiskState disk_state = DiskState::normal;
     std::vector<LedShard> led_shards;
     std::uint64_t membership_version = 0;

@@ -33,6 +33,7 @@ struct ServerStatus {
   bool is_store_lagging = false;
   std::uint64_t proposal_load = 0;  ///< From FollowerRanking::get_load.
   DiskState disk_state = DiskState::normal;
+  bool has_deferred_damage = false;  ///< See DamageRestartPolicy.
 };
 
 /// Answered with the receiver's Membership.

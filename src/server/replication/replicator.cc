@@ -5,6 +5,7 @@
 #include "common/base/overloaded.h"
 #include "common/protocol/server_health.h"
 #include "server/replication/checkpointer.h"
+#include "server/replication/damage_restart_policy.h"
 #include "server/replication/leader_balancer.h"
 #include "server/replication/log_recovery.h"
 #include "server/replication/membership_coordinator.h"
@@ -42,6 +43,7 @@ class Replicator::Components {
         participation_(environment_, replicas_, peers_, replicas_by_shard_.size()),
         checkpointer_(environment_, replicas_, storage.store),
         stall_policy_(context, checkpointer_, peers_, status_peers_),
+        damage_policy_(context, replicas_, peers_, storage.store),
         balancer_(environment_, replicas_, peers_, checkpointer_, storage.store),
         snapshot_sender_(environment_, replicas_, peers_, storage.store),
         snapshot_receiver_(environment_, checkpointer_, storage.store),
@@ -310,6 +312,7 @@ class Replicator::Components {
     participation_.tick();
     context_.mesh.set_mute(is_mute());
     stall_policy_.tick();
+    damage_policy_.tick();
     balancer_.tick();
     update_disk_space();
     const bool must_give_up_leadership =
@@ -406,6 +409,7 @@ class Replicator::Components {
                         .membership_version = context_.cluster_map.membership.version,
                         .is_store_lagging = checkpointer_.is_lagging()};
     status.disk_state = environment_.disk_space.state;
+    status.has_deferred_damage = store_.has_deferred_damage();
     status.proposal_load = environment_.ranking.get_load(self_);
     for (const auto& replica : replicas_) {
       if (replica->is_authority())
@@ -445,6 +449,7 @@ class Replicator::Components {
   ParticipationMonitor participation_;
   Checkpointer checkpointer_;
   StoreStallPolicy stall_policy_;
+  DamageRestartPolicy damage_policy_;
   LeaderBalancer balancer_;
   SnapshotSender snapshot_sender_;
   SnapshotReceiver snapshot_receiver_;

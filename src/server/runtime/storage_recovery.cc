@@ -57,6 +57,11 @@ void StorageRecovery::handle_damage(std::string_view message) {
   while (true) ::pause();
 }
 
+void StorageRecovery::handle_deferred_damage(std::string_view message) {
+  log_error(
+      fmt::format("{}; the restart waits until the other servers can serve this one's shards", message));
+}
+
 void StorageRecovery::wait_for_disk_space(std::string_view message) {
   if (const TimePoint time = BootClock::now(); time >= next_warning_time_.load()) {
     next_warning_time_ = time + warning_interval;

@@ -26,6 +26,7 @@ class StorageRecovery final : public StorageFailureHandler {
   void begin_shutdown() { is_shutting_down_ = true; }
 
   [[noreturn]] void handle_damage(std::string_view message) override;
+  void handle_deferred_damage(std::string_view message) override;
   void wait_for_disk_space(std::string_view message) override;
 
  private:

@@ -14,14 +14,25 @@ namespace {
 std::atomic<StorageFailureHandler*> failure_handler = nullptr;
 std::atomic<int> waiting_thread_count = 0;
 // NOLINTEND(*-non-const-global-variables)
+thread_local bool is_damage_deferred = false;
 
 }  // namespace
 
 void set_storage_failure_handler(StorageFailureHandler* handler) { failure_handler = handler; }
 
 void report_storage_damage(std::string_view message) {
-  if (StorageFailureHandler* handler = failure_handler) handler->handle_damage(message);
+  StorageFailureHandler* handler = failure_handler;
+  if (handler == nullptr) return;
+  if (is_damage_deferred) {
+    handler->handle_deferred_damage(message);
+  } else {
+    handler->handle_damage(message);
+  }
 }
+
+DeferredDamageScope::DeferredDamageScope() { is_damage_deferred = true; }
+
+DeferredDamageScope::~DeferredDamageScope() { is_damage_deferred = false; }
 
 void retry_while_disk_is_full(absl::FunctionRef<void()> operation) {
   bool is_waiting = false;

@@ -1,8 +1,10 @@
 #include "server/storage/rocks_store.h"
 
 #include <algorithm>
+#include <atomic>
 #include <utility>
 
+#include "server/storage/failure_handler.h"
 #include "server/storage/job_dispatcher.h"
 #include "server/storage/range_filters.h"
 #include "server/storage/received_segments.h"
@@ -49,6 +51,7 @@ struct RocksStore::State {
   /// Checks the format version, before anything else changes the database.
   RecoveredStore recovered = recover_shards(database);
   SpaceManager space_manager;
+  std::atomic<bool> has_deferred_damage = false;
   // The pools follow what their jobs use, so that they stop first.
   WorkerPool read_threads;
   WorkerPool checkpoint_thread{"checkpoint", 1, ThreadRole::background};
@@ -83,6 +86,14 @@ std::expected<RocksStore::Opened, OpenError> RocksStore::open(const std::filesys
 RocksStore::RocksStore(std::unique_ptr<State> state) : state_(std::move(state)) {}
 
 RocksStore::~RocksStore() { state_->database.begin_shutdown(); }
+
+bool RocksStore::has_deferred_damage() const { return state_->has_deferred_damage; }
+
+void RocksStore::report_deferred_damage() {
+  state_->read_threads.submit([&directory = state_->database.get_directory()] {
+    report_storage_damage("store " + directory.string() + ": a scrub or a backup has found damage");
+  });
+}
 
 DiskSpace RocksStore::get_disk_space() const { return state_->space_manager.get_disk_space(); }
 
@@ -146,7 +157,8 @@ void RocksStore::open_snapshot_reader(
 
 void RocksStore::open_view(ShardId shard, std::move_only_function<void(std::unique_ptr<StoreView>)> on_open) {
   auto open = [&state = *state_, shard] {
-    return open_rocks_view(state.database, shard, state.view_threads, state.poster);
+    return open_rocks_view(state.database, shard, state.view_threads, state.poster,
+                           state.has_deferred_damage);
   };
   state_->dispatcher.dispatch(state_->read_threads, std::move(open), std::move(on_open));
 }

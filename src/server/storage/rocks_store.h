@@ -24,7 +24,7 @@ struct RocksStoreOptions {
   /// The disk is low unless it has this much space beyond a full compaction's, for the journal and for the
   /// changes that are committed before growth stops. A small disk keeps a quarter of its capacity instead.
   std::uint64_t margin_bytes = std::uint64_t{256} << 20U;
-  /// The file of disk_reserve.h, on the store's file system. If it is empty, there is no reserve.
+  /// The path of disk_reserve.h, on the store's file system. If it is empty, there is no reserve.
   std::filesystem::path reserve_path;
 };
 
@@ -62,6 +62,8 @@ class RocksStore final : public Store {
   [[nodiscard]] std::unique_ptr<SnapshotWriter> open_snapshot_writer(ShardId shard,
                                                                      std::uint64_t snapshot_id) override;
   void open_view(ShardId shard, std::move_only_function<void(std::unique_ptr<StoreView>)> on_open) override;
+  [[nodiscard]] bool has_deferred_damage() const override;
+  void report_deferred_damage() override;
   [[nodiscard]] DiskSpace get_disk_space() const override;
 
   /// Returns the memory of the filters that answer lookups of absent keys.

@@ -117,6 +117,12 @@ class Store : public StoreReader {
   virtual void open_view(ShardId shard,
                          std::move_only_function<void(std::unique_ptr<StoreView>)> on_open) = 0;
 
+  /// Returns whether the job of a view has found damage. Nothing else needed those bytes, so the process
+  /// continues until report_deferred_damage, or until another read finds damage.
+  [[nodiscard]] virtual bool has_deferred_damage() const = 0;
+  /// Ends the process as any other damage does. has_deferred_damage must hold.
+  virtual void report_deferred_damage() = 0;
+
   /// Returns a recent measurement. A store without a disk has unlimited space.
   [[nodiscard]] virtual DiskSpace get_disk_space() const { return {}; }
 };

@@ -3,6 +3,7 @@
 #include <absl/functional/function_ref.h>
 
 #include <functional>
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -31,7 +32,8 @@ class StoreView {  // NOLINT(cppcoreguidelines-special-member-functions)
   /// Returns the last log entry that the state includes.
   [[nodiscard]] virtual LogIndex get_applied_index() const = 0;
   /// Runs `job` on a background thread, possibly beside other jobs and after the view's destruction.
-  virtual void run_job(Job job, std::move_only_function<void(std::string)> on_done) = 0;
+  /// It yields nothing if a scan finds damage; see Store::has_deferred_damage.
+  virtual void run_job(Job job, std::move_only_function<void(std::optional<std::string>)> on_done) = 0;
 };
 
 }  // namespace fieldlock
