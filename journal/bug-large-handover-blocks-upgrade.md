@@ -1,17 +1,28 @@
-# Bug: A shard does not serve after the upgrade from 0.1.0
+# A shard did not serve after the upgrade from 0.1.0
 
-State: open. Seen on commit 05c7f69. The scripts are in `tests/reproductions/`. A cause that was only read in the code is
-a suspicion, and its line numbers are those of that commit.
+Found by an independent test of the servers' recorded and suspected faults, by a model. 0.1.0 had 8.8 million stored results on one shard, and had logged them as the prepared handover of a split.
+After the upgrade, that shard did not serve within 172 s, the longest wait.
 
-## `large_handover_blocks_upgrade`
+## Cause
 
-After the upgrade, a shard does not serve if 0.1.0 left a prepared split with very many results.
+The recovery of a shard read its results in 2,150 pages of 4,096 rows. A stack sample showed the seek of each page in `LZ4_decompress_safe`. A seek decodes the next block of every table, even beyond the end of the range, and
+the block of the prepared row, 48 MB when compressed, fits no cache.
 
-- Trigger: 0.1.0 has 8.8 million stored results on one shard, and logs them as the prepared handover of a split. 0.1.0 is then stuck on that shard too.
-- Observed after the upgrade: `31 of 32 shards serve`; `60 of 64 files are writable` after 60 s. From a saved copy it was still so after 172 s, the longest wait.
-- Repeated: 2 of 2, and 2 of 2 starts of a copy from a third run. Control (the same results, no split): PASS. With 3.2 million results: PASS, 1 of 1.
-- Cause (a guess from one stack sample): the leader's `store-read` threads use a whole core, in `scan_range` (src/server/storage/range_scan.cc:39) -> `Seek` -> `LZ4_decompress_safe`.
-  So each page of the recovery scan (shard_state.cc:70) seems to decompress the block of the huge prepared row again.
-- This is NOT the frame limit: the entry appears to compress to about 48 MB (segment sizes), and was replicated. With 13.2 million results, a server exceeded the script's
-  limit of 7,000 MiB before the upgrade, so an entry over 64 MiB remains untested.
-- Found by an independent test of the servers' recorded and suspected faults, by a model that wrote none of the code.
+## Fix
+
+Each page has a quarter of the rows read so far, up to 262,144, which makes about 50 pages. The rows are merged with the log's changes as they are visited, so that a large page is not indexed in one step.
+
+## Tests
+
+`large_handover_blocks_upgrade`, by hand. From one saved copy of its state, on a loaded host, the cluster had 60 of 64 writable files after 60 s without the fix, and all 64 in two runs with it, in the timed one after 37 s.
+`ShardStateTest.ThePagesOfARecoveryGrowWithTheRowCount` counts the scans.
+
+## Cost
+
+A recovery holds up to 262,144 rows at once, but no more than 4,096 or a quarter of those that it has restored.
+
+## Other options, and what remains
+
+One iterator for the whole recovery would decode the block once, but needs a cursor in the store's interface. Keeping an iterator only to pin the block in the cache would also pin obsolete tables.
+
+The prepared transaction is still handled in one step, and the log of the timed run shows one stalled event loop. An entry of over 64 MiB remains untested.

@@ -220,6 +220,7 @@ void SimulatedStore::get(ShardId shard, std::vector<std::string> keys,
 
 void SimulatedStore::scan(ShardId shard, std::string begin, std::string end, std::size_t limit,
                           std::move_only_function<void(std::vector<KeyValue>)> on_read) {
+  ++scan_count_;
   const auto& pairs = get_state(shard).pairs;
   std::vector<KeyValue> result;
   for (auto pair = pairs.lower_bound(begin);

@@ -290,6 +290,19 @@ Task<> collect_row(Rows* rows, KeyValue row) {
   co_return;
 }
 
+// tests/reproductions/large_handover_blocks_upgrade.py
+TEST_F(ShardStateTest, ThePagesOfARecoveryGrowWithTheRowCount) {
+  constexpr int row_count = 200'000;
+  auto& pairs = shard.disk.shards[ShardId{}].pairs;
+  for (int index = 0; index < row_count; ++index) pairs.emplace("u" + std::to_string(index), "");
+  Rows rows;
+  const StartedTask replay{state.replay_log("u", std::bind_front(collect_row, &rows))};
+  while (!replay.is_finished()) scheduler.advance(1ms);
+  EXPECT_EQ(rows.size(), row_count);
+  // Pages of 4,096 rows would take 49 scans.
+  EXPECT_LE(shard.store.get_scan_count(), 17);
+}
+
 TEST_F(ShardStateTest, ANewLeaderVisitsRowsOfSeveralPagesOnce) {
   Rows expected;
   const auto make_test_key = [](int index) { return "u" + std::to_string(index); };

@@ -21,6 +21,9 @@ constexpr std::size_t slice_row_count = 2048;
 /// of a slice to catch up with the calls that arrived meanwhile.
 constexpr std::size_t ordered_slice_row_count = 64;
 constexpr std::size_t scan_all_page_size = 4096;
+/// The pages of a recovery grow up to this size. Each page makes the store decode the block that follows it
+/// in every table, and release 0.1.0 wrote rows of hundreds of megabytes, which no cache holds.
+constexpr std::size_t max_recovery_page_size = 256 * 1024UL;
 /// Chunks of one read run in parallel.
 constexpr std::ptrdiff_t bulk_read_chunk_size = 256;
 
@@ -68,12 +71,22 @@ Task<> ShardState::replay_log(std::string recovered_begin, std::function<Task<>(
     co_await yield_background_work(scheduler_);
   }
   const std::string end = "\xff";
-  while (recovered_begin != end) {
-    ScanPage page = co_await scan(recovered_begin, end, scan_all_page_size);
+  for (std::size_t stored_row_count = 0; recovered_begin != end;) {
+    const std::size_t page_size =
+        std::clamp(stored_row_count / 4, scan_all_page_size, max_recovery_page_size);
+    ScanPage page = co_await scan(recovered_begin, end, page_size);
+    stored_row_count += page.rows.size();
     recovered_begin = page.resume_after ? *page.resume_after + '\0' : end;
-    for (KeyValue& row : page.rows) recovered.try_emplace(std::move(row.key), std::move(row.value));
-    while (!recovered.empty() && recovered.begin()->first < recovered_begin) {
+    auto next_stored = page.rows.begin();
+    while (next_stored != page.rows.end() ||
+           (!recovered.empty() && recovered.begin()->first < recovered_begin)) {
+      if (next_stored != page.rows.end() &&
+          (recovered.empty() || next_stored->key < recovered.begin()->first)) {
+        co_await visit(std::move(*next_stored++));
+        continue;
+      }
       auto row = recovered.extract(recovered.begin());
+      if (next_stored != page.rows.end() && next_stored->key == row.key()) ++next_stored;
       if (std::optional<std::string>& value = row.mapped())
         co_await visit({std::move(row.key()), std::move(*value)});
     }
