@@ -20,4 +20,4 @@ The journaled row of a holder now names its process, or is empty while several m
 Up to two more log entries for each shard after a restart, and the first grant to a restarted server waits for a commit.
 
 A change of leader within about one lease of a holder's restart now delays writes by a whole lease, not by the rest of one. The return of a shard to its restarted preferred server would often be such a change, so it now waits
-until 1.25 leases after the previous leader's last contact.
+until 1.25 leases after the previous leader's last contact, but at most 10 s.

@@ -366,10 +366,11 @@ class Replicator::Components {
   /// Until the inherited leases have expired and their rows are updated, a successor would wait a whole lease
   /// for the previous process of a restarted server.
   [[nodiscard]] bool may_return_to_preferred_leader(const ShardReplica& replica) const {
-    const Duration lease_duration = context_.cluster_map.lease_duration;
+    // The first `cluster start` waits for the preferred leaders.
+    constexpr Duration max_delay = 10s;
+    const Duration delay = std::min(context_.cluster_map.lease_duration * 5 / 4, max_delay);
     return !balancer_.is_pinned(replica.get_shard()) &&
-           context_.scheduler.get_time() >=
-               replica.get_predecessor_contact_bound() + (lease_duration * 5 / 4);
+           context_.scheduler.get_time() >= replica.get_predecessor_contact_bound() + delay;
   }
 
   /// Transfers to the preferred voter if it can lead, and with `must_give_up` to the best one that can.
