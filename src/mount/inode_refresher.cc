@@ -14,6 +14,7 @@
 #include <utility>
 
 #include "common/json/terminal_escape.h"
+#include "fieldlock/limits.h"
 #include "mount/errors.h"
 #include "mount/request_loop.h"
 #include "mount/request_wait.h"
@@ -92,6 +93,24 @@ std::optional<std::uint64_t> InodeRefresher::check_size(InodeId inode, std::uint
   std::ignore = poll_until_deadline(
       [&](Duration timeout) { return is_ready(kernel_size, timeout) || is_ready(outcome, 0s); });
   return is_ready(kernel_size, 0s) ? std::optional{kernel_size.get()} : std::nullopt;
+}
+
+LockProbe InodeRefresher::start_lock_probe(InodeId directory) {
+  if (state_->lacks_capability) return [](Duration /*timeout*/) { return LockProbeResult::unavailable; };
+  const auto look_up_name = [](int descriptor) {
+    struct statx status{};
+    const std::string name(max_name_bytes + 1, '-');
+    return ::statx(descriptor, name.c_str(), AT_STATX_DONT_SYNC, 0, &status) == 0 ? EEXIST : errno;
+  };
+  return [outcome = start_thread({directory}, look_up_name).share()](Duration timeout) {
+    const RequestLoop::NestedWait wait;
+    RequestLoop::prepare_to_block();
+    if (outcome.wait_for(timeout) != std::future_status::ready) return LockProbeResult::waiting;
+    // After ESTALE, the kernel has no such inode.
+    const int error_number = outcome.get().error_number;
+    return error_number == ENAMETOOLONG || error_number == ESTALE ? LockProbeResult::acquired
+                                                                  : LockProbeResult::unavailable;
+  };
 }
 
 bool InodeRefresher::is_refresh_thread(pid_t thread_id) {

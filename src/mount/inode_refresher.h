@@ -12,10 +12,15 @@
 #include <mutex>
 #include <optional>
 
+#include "common/base/clock.h"
 #include "fieldlock/types.h"
 #include "mount/mount_locator.h"
 
 namespace fieldlock::mount {
+
+enum class LockProbeResult : std::uint8_t { waiting, acquired, unavailable };
+/// Waits for up to the given time until a thread of the mount has held the kernel's lock of a directory.
+using LockProbe = std::function<LockProbeResult(Duration)>;
 
 /// Corrects the attributes in the kernel's inodes, by system calls on this process's own mount. The kernel
 /// discards a reply to a getattr or a lookup that overlaps a write, an invalidation or another reply, and no
@@ -37,6 +42,9 @@ class InodeRefresher {
   /// Returns the kernel's size of `inode`, or nothing if it cannot be read. If that exceeds `size`, it starts
   /// a getattr, whose reply may lower it. It waits for no lock and no page.
   [[nodiscard]] std::optional<std::uint64_t> check_size(InodeId inode, std::uint64_t size);
+
+  /// Looks up a name of over max_name_bytes in `directory`, for which the kernel takes its lock as a reader.
+  [[nodiscard]] LockProbe start_lock_probe(InodeId directory);
 
   /// Returns whether a request of `thread_id` comes from one of those methods.
   [[nodiscard]] bool is_refresh_thread(pid_t thread_id);
