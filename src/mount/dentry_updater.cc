@@ -1,6 +1,8 @@
 #include "mount/dentry_updater.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
+#include <fmt/format.h>
 #include <sys/stat.h>
 
 #include <algorithm>
@@ -10,6 +12,7 @@
 #include <set>
 
 #include "common/protocol/permissions.h"
+#include "fieldlock/limits.h"
 #include "mount/errors.h"
 #include "mount/request_wait.h"
 
@@ -33,14 +36,20 @@ std::optional<struct statx> read_cached_status(const std::filesystem::path& path
   return status;
 }
 
+/// It is too long for any entry, so a path from getcwd that contains it leads to no other directory.
+std::string make_unknown_name(InodeId directory) {
+  return fmt::format("{:-<{}}", fmt::format("unknown-name-{}", std::to_underlying(directory)),
+                     max_name_bytes + 1);
+}
+
 }  // namespace
 
-bool DentryUpdater::update_dentry(InodeId directory, CallOptions options) {
+bool DentryUpdater::update_dentry(InodeId directory, CallOptions options, bool needs_real_names) {
   options = prefer_root_credentials(std::move(options));
   for (int attempt = 0; attempt < max_walk_count; ++attempt) {
     const Result<StatReply> reply = call_until_deadline(client_, Stat{directory, Groups::link}, options);
     if (!reply) return has_status(reply, Status::stale) && drop_dentry(directory, options.credentials);
-    const WalkResult result = move_dentry(directory, options);
+    const WalkResult result = move_dentry(directory, options, needs_real_names);
     if (result == WalkResult::blocked) return false;
     if (result == WalkResult::reached &&
         directories_.confirm_parent(directory, reply->attributes.link->parent))
@@ -49,12 +58,36 @@ bool DentryUpdater::update_dentry(InodeId directory, CallOptions options) {
   return false;
 }
 
-WalkResult DentryUpdater::move_dentry(InodeId directory, const CallOptions& options) {
+std::optional<InodeId> DentryUpdater::find_walked_directory(const EntryName& name) {
+  if (unverified_walk_count_ == 0) return std::nullopt;
+  const std::scoped_lock lock{mutex_};
+  for (const PathStep& step : unverified_walks_ | std::views::join) {
+    if (step.name == name) return step.directory;
+  }
+  return std::nullopt;
+}
+
+WalkResult DentryUpdater::move_dentry(InodeId directory, const CallOptions& options, bool needs_real_names) {
   try {
-    std::vector<std::string> path = find_path(directory, options);
+    const std::vector<PathStep> steps = find_path(directory, options);
+    const bool is_verified = std::ranges::all_of(steps, &PathStep::is_verified);
+    if (!is_verified && needs_real_names) return WalkResult::reached;
+    std::vector<std::string> path;
+    path.reserve(steps.size());
+    for (const PathStep& step : steps) path.push_back(step.name.name);
     const auto names = directories_.find_names(directory);
     const PendingMoves::Scope move{pending_moves_, names ? names->confirmed.parent : InodeId{}};
-    return walk_in_kernel(locator_, std::move(path), directory, options.credentials);
+    if (is_verified) return walk_in_kernel(locator_, std::move(path), directory, options.credentials);
+    std::unique_lock lock{mutex_};
+    const auto walk = unverified_walks_.insert(unverified_walks_.end(), steps);
+    ++unverified_walk_count_;
+    lock.unlock();
+    const absl::Cleanup removal{[&] {
+      const std::scoped_lock removal_lock{mutex_};
+      unverified_walks_.erase(walk);
+      --unverified_walk_count_;
+    }};
+    return walk_in_kernel(locator_, std::move(path), directory, /*credentials=*/{});
   } catch (const std::system_error& error) {
     // Another user's lookup may have moved the dentry.
     if (error.code().value() == EACCES) return WalkResult::reached;
@@ -80,7 +113,7 @@ void DentryUpdater::watch_working_directories(const std::stop_token& stop_token)
       try {
         for (const auto& [directory, name] : list_cached_ancestors(working_directory)) {
           if (directories_.is_dropped(directory) || !is_bound(name, directory, options))
-            update_dentry(directory, options);
+            update_dentry(directory, options, /*needs_real_names=*/true);
         }
       } catch (const std::system_error&) {  // NOLINT(bugprone-empty-catch): the next pass repeats the check.
       }
@@ -130,6 +163,7 @@ bool DentryUpdater::drop_dentry(InodeId directory, const Credentials& credential
 }
 
 bool DentryUpdater::is_bound(const EntryName& name, InodeId directory, const CallOptions& options) {
+  if (name.name.size() > max_name_bytes) return false;
   const Result<StatReply> reply =
       call_until_deadline(client_, Stat{{name.parent, name.name}, Groups::none, /*follow=*/false}, options);
   if (has_status(reply, Status::not_found) || has_status(reply, Status::stale)) return false;
@@ -137,31 +171,38 @@ bool DentryUpdater::is_bound(const EntryName& name, InodeId directory, const Cal
 }
 
 // The cluster reports a directory's parent but not its name.
-EntryName DentryUpdater::find_name(InodeId directory, const CallOptions& options) {
+auto DentryUpdater::find_name(InodeId directory, const CallOptions& options) -> PathStep {
   const InodeId parent = check_result(call_until_deadline(client_, Stat{directory, Groups::link}, options))
                              .attributes.link->parent;
-  if (const auto names = directories_.find_names(directory)) {
-    if (EntryName name{parent, names->latest.name}; is_bound(name, directory, options)) return name;
-  }
-  for (std::optional<std::string> cursor = ""; cursor;) {
-    ListReply page = check_result(call_until_deadline(client_, List{parent, *cursor}, options));
-    for (const DirectoryEntry& entry : page.entries) {
-      if (entry.attributes.inode == directory) return {parent, entry.name};
+  const auto names = directories_.find_names(directory);
+  bool may_have_latest_name = names && names->latest.parent == parent && !directories_.is_dropped(directory);
+  try {
+    if (names) {
+      if (EntryName name{parent, names->latest.name}; is_bound(name, directory, options))
+        return {name, directory};
     }
-    cursor = std::move(page.cursor);
+    may_have_latest_name = false;
+    for (std::optional<std::string> cursor = ""; cursor;) {
+      ListReply page = check_result(call_until_deadline(client_, List{parent, *cursor}, options));
+      for (const DirectoryEntry& entry : page.entries) {
+        if (entry.attributes.inode == directory) return {{parent, entry.name}, directory};
+      }
+      cursor = std::move(page.cursor);
+    }
+  } catch (const std::system_error& error) {
+    if (error.code().value() != EACCES) throw;
+    return {may_have_latest_name ? names->latest : EntryName{parent, make_unknown_name(directory)}, directory,
+            /*is_verified=*/false};
   }
   throw_errno(ESTALE);
 }
 
-std::vector<std::string> DentryUpdater::find_path(InodeId directory, const CallOptions& options) {
-  std::vector<std::string> names;
-  while (directory != root_inode) {
-    EntryName name = find_name(directory, options);
-    directory = name.parent;
-    names.push_back(std::move(name.name));
-  }
-  std::ranges::reverse(names);
-  return names;
+auto DentryUpdater::find_path(InodeId directory, const CallOptions& options) -> std::vector<PathStep> {
+  std::vector<PathStep> steps;
+  for (; directory != root_inode; directory = steps.back().name.parent)
+    steps.push_back(find_name(directory, options));
+  std::ranges::reverse(steps);
+  return steps;
 }
 
 }  // namespace fieldlock::mount
