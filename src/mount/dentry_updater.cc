@@ -58,6 +58,18 @@ bool DentryUpdater::update_dentry(InodeId directory, CallOptions options, bool n
   return false;
 }
 
+bool DentryUpdater::follow_rename(const EntryName& name, InodeId directory, const CallOptions& options) {
+  const CallOptions preferred = prefer_root_credentials(options);
+  try {
+    if (name.name.size() > max_name_bytes || is_bound(name, directory, preferred) ||
+        !call_until_deadline(client_, Stat{directory, Groups::link}, preferred))
+      return false;
+  } catch (const std::system_error&) {
+    return false;
+  }
+  return update_dentry(directory, options);
+}
+
 std::optional<InodeId> DentryUpdater::find_walked_directory(const EntryName& name) {
   if (unverified_walk_count_ == 0) return std::nullopt;
   const std::scoped_lock lock{mutex_};

@@ -111,9 +111,42 @@ bool DirectoryTable::is_empty() {
   return entries_.empty();
 }
 
+void DirectoryTable::set_mount_points(const std::vector<std::vector<std::string>>& paths) {
+  const std::scoped_lock lock{mutex_};
+  mount_points_.clear();
+  mount_ancestors_.reset();
+  for (const std::vector<std::string>& path : paths) {
+    InodeId directory = root_inode;
+    for (const std::string& name : path) {
+      const auto position = directories_by_latest_name_.find({directory, name});
+      if (position == directories_by_latest_name_.end()) break;
+      directory = position->second;
+    }
+    mount_points_.push_back(directory);
+  }
+}
+
+std::map<std::string, InodeId> DirectoryTable::list_mount_ancestors(InodeId parent) {
+  const std::scoped_lock lock{mutex_};
+  if (!mount_ancestors_) {
+    mount_ancestors_.emplace();
+    for (InodeId directory : mount_points_) {
+      for (auto position = entries_.find(directory); position != entries_.end() && position->second.names;
+           position = entries_.find(directory)) {
+        const EntryName& name = position->second.names->latest;
+        if (!(*mount_ancestors_)[name.parent].try_emplace(name.name, directory).second) break;
+        directory = name.parent;
+      }
+    }
+  }
+  const auto position = mount_ancestors_->find(parent);
+  return position != mount_ancestors_->end() ? position->second : std::map<std::string, InodeId>{};
+}
+
 void DirectoryTable::set_names(InodeId directory, std::optional<Names> names) {
   Entry& entry = entries_.at(directory);
   if (entry.names) {
+    if (mount_ancestors_ && mount_ancestors_->contains(entry.names->latest.parent)) mount_ancestors_.reset();
     const auto position = directories_by_latest_name_.find(entry.names->latest);
     if (position != directories_by_latest_name_.end() && position->second == directory)
       directories_by_latest_name_.erase(position);

@@ -6,6 +6,7 @@
 #include <optional>
 #include <string>
 #include <unordered_map>
+#include <vector>
 
 #include "fieldlock/types.h"
 
@@ -64,6 +65,12 @@ class DirectoryTable {
   [[nodiscard]] bool is_moving_to(const EntryName& name);
   [[nodiscard]] bool is_empty();
 
+  /// `paths` are those of all mount points beneath the root. The kernel unmounts them if it drops an
+  /// ancestor.
+  void set_mount_points(const std::vector<std::vector<std::string>>& paths);
+  /// Returns the subdirectories of `parent` that are or contain a mount point, by name.
+  [[nodiscard]] std::map<std::string, InodeId> list_mount_ancestors(InodeId parent);
+
  private:
   struct Entry {
     std::optional<Names> names;
@@ -77,6 +84,9 @@ class DirectoryTable {
   std::mutex mutex_;
   std::unordered_map<InodeId, Entry> entries_;
   std::map<EntryName, InodeId> directories_by_latest_name_;
+  std::vector<InodeId> mount_points_;  ///< For a file, its directory.
+  /// By parent. It is absent once one of these directories has moved.
+  std::optional<std::map<InodeId, std::map<std::string, InodeId>>> mount_ancestors_;
 };
 
 }  // namespace fieldlock::mount
