@@ -48,7 +48,7 @@ bool InodeRefresher::refresh_ownership(InodeId inode) {
   const auto is_cancelled = std::make_shared<std::atomic<bool>>(false);
   const absl::Cleanup cancellation{[&] { *is_cancelled = true; }};
   const auto compare_ownership = [is_cancelled](int descriptor) {
-    constexpr unsigned mask = STATX_MODE | STATX_UID | STATX_GID;
+    constexpr unsigned mask = STATX_MODE | STATX_UID | STATX_GID | STATX_NLINK;
     while (!*is_cancelled) {
       struct statx replied{};
       struct statx cached{};
@@ -57,7 +57,8 @@ bool InodeRefresher::refresh_ownership(InodeId inode) {
         return errno;
       }
       if (replied.stx_mode == cached.stx_mode && replied.stx_uid == cached.stx_uid &&
-          replied.stx_gid == cached.stx_gid)
+          replied.stx_gid == cached.stx_gid &&
+          (!S_ISREG(cached.stx_mode) || replied.stx_nlink <= cached.stx_nlink))
         return 0;
     }
     return EAGAIN;

@@ -30,8 +30,8 @@ class InodeRefresher {
   explicit InodeRefresher(const MountLocator& locator) : locator_(locator) {}
 
   // These two block, and throw EAGAIN if the request must end first.
-  /// Repeats a getattr until the kernel's mode, uid and gid equal those of a reply. Returns false if it
-  /// cannot. It takes no lock in the kernel.
+  /// Repeats a getattr until the kernel's mode, uid and gid equal those of a reply, and a file's link count
+  /// is no lower. Returns false if it cannot. It takes no lock in the kernel.
   [[nodiscard]] bool refresh_ownership(InodeId inode);
   /// Sends a setattr without fields, whose reply the kernel always applies. It takes the kernel's lock of
   /// `inode`. Returns the thread id in that request, or nothing if it cannot be sent.
