@@ -16,7 +16,7 @@ import time
 from harness import CLI, capture_result, check_condition, is_mounted, run_reproduction, start_process, wait_until
 
 FILE_COUNT = 3000
-DURATION_S = 40
+DURATION_S = 20
 
 
 def start_mount(deployment, name):

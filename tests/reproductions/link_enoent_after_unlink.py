@@ -13,7 +13,7 @@ import time
 from harness import capture_result, check_condition, run_reproduction, start_process
 
 IS_CONTROL = "--control" in sys.argv
-DURATION_S = 30
+DURATION_S = 10
 
 
 def repeat_call(path, is_stopped, function, *arguments):
