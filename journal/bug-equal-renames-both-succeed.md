@@ -1,6 +1,6 @@
 # Bug: Callers in another PID namespace get double renames, torn appends and wrong groups
 
-State: partly fixed; see the last section. Seen on commit 05c7f69. The scripts are in `tests/reproductions/`. A cause that was only read in the code is
+State: fixed, except `pid_namespace_ignores_sigkill`; see the last sections. Seen on commit 05c7f69. The scripts are in `tests/reproductions/`. A cause that was only read in the code is
 a suspicion, and its line numbers are those of that commit.
 
 ## `equal_renames_both_succeed`
@@ -78,3 +78,30 @@ refuses to start. Refusing in every case would have ended mounts that work under
 
 `many_groups_give_eacces`: for a caller with over 1,024 groups, the mount sends those that an inode which it has seen belongs to, or that a
 chown has named. If there are still too many, the call fails with `EINVAL`. The script is the test.
+
+`pid_namespace_drops_groups`: the kernel checks each call with the true groups before it sends the request. So if the caller's uid and gid
+do not permit the call by the mode that the kernel has, and the inode's group does, the mount sends that gid (`Request::get_caller_options`).
+A setgid bit that survives in a chmod, and a chown to another group, show membership likewise. Nothing is inferred for a squashed root, which
+the kernel permits everything, or from a mode that the kernel is not known to have. The creation of a setgid executable would be a guess on
+kernels that do not strip the bit, so it is refused. Tests: the script, and `pid_namespace_calls_differ`, which has non-members too.
+
+`pid_namespace_append_is_torn`: such a caller's `O_APPEND` handle now uses the page cache. That joins the buffers of a `writev`, and each call starts with
+a request for `security.capability`, so the bounds of calls are known. Cost: a second request for each append, and the page cache's limits.
+Not chosen: treating every direct request of over 255 bytes as incomplete. The next call cannot be told from a continuation, so whole calls would fail.
+
+`equal_renames_both_succeed`: `AnonymousLookups` keeps the names under which such callers found each inode. A lookup that finds the inode under a new name
+is answered once a thread of the mount has held the old directory's lock, and otherwise gets `ESTALE`. Cost: one thread for such a lookup, and 50 ms
+if its own caller holds that lock. Tests: the script, `pid_namespace_calls_differ` and `AnonymousLookupsTest`. Not chosen:
+
+- One `ESTALE` for each new name. A revalidation by another thread can use it up. It remains the fallback without `CAP_DAC_READ_SEARCH`.
+- An entry invalidation as the barrier. It takes the lock exclusively, so every plain lookup in that directory would block it.
+
+## Still open: `pid_namespace_ignores_sigkill`
+
+Read in Debian's Linux 6.1.197, `request_wait_answer` in fs/fuse/dev.c: the first signal of any kind queues one `FUSE_INTERRUPT`, which names only the request.
+After a fatal signal the kernel sends nothing more, and waits uninterruptibly for a request that was read. So only `/proc/TID/status` tells a fatal signal
+from another, and that needs the caller's id. Ending a request at any interrupt would give `EINTR` to programs whose handlers have `SA_RESTART`, and would
+leave a change's outcome unknown to a caller that lives on. The mount therefore waits for the timeout, which loses and misreports nothing.
+
+The timeouts add up because a request does not show how long its caller has queued in the kernel. Shortening the timeout of every request that follows an
+expired one would fail new calls at once. Untried: queue a thread of the mount on the inode's lock at the first timeout, and shorten only the requests that precede it.

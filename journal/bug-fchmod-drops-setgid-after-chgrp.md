@@ -28,5 +28,11 @@ After a chown on another mount has returned, the new owner gets EPERM.
 
 `fchmod_drops_setgid_after_chgrp`: the mount takes setgid from the arguments of `fchmod`, and the cluster checks the group. If they cannot
 be read and the group has changed, it refreshes the kernel's inode and answers `ESTALE`. The script is the test.
+`new_owner_gets_eperm` remains. Read in Debian's Linux 6.1.197: with `default_permissions`, `fuse_do_setattr` (fs/fuse/dir.c) calls `setattr_prepare`
+(fs/attr.c), which returns `EPERM` by the cached owner. Neither it nor `may_setattr` asks the file system first, except for a change of both times to the present.
+So the mount gets no request that it could answer better. An invalidation (`fuse_reverse_inval_inode`, fs/fuse/inode.c) only marks the attributes as stale, which
+that check ignores. The call fails and changes nothing, and succeeds after an `fstat`. The two ways out:
 
-`new_owner_gets_eperm` remains, because the mount gets no request.
+- Without `default_permissions`, the kernel skips that check. It then also checks no `inotify` watch, FIFO or socket, which is worse.
+- Untried: every mount that has the inode open holds a grant on its ownership, and refreshes the kernel's inode before it acknowledges the recall. The client
+  library has no such callback, and each chown would wait for those mounts. Polling would only shorten the interval.

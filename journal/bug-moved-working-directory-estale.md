@@ -1,6 +1,6 @@
 # Bug: A rename elsewhere gives a lasting `ESTALE` or `ENOENT`, or unmounts
 
-State: partly fixed; see the last section. Seen on commit 05c7f69. The scripts are in `tests/reproductions/`. A cause that was only read in the code is
+State: fixed, except for mounts in other mount namespaces; see the last section. Seen on commit 05c7f69. The scripts are in `tests/reproductions/`. A cause that was only read in the code is
 a suspicion, and its line numbers are those of that commit.
 
 ## `moved_working_directory_estale`
@@ -57,3 +57,17 @@ A rename on another mount silently unmounts a file system beneath the renamed di
 
 `moved_mount_point_estale`: `MountLocator` finds the mount's root by its device number, in `/proc/self/mounts`. A descriptor of the root
 would keep the mount busy. The script is the test.
+
+`moved_working_directory_estale`: only the parent matters for `..`. If a name on the new path cannot be listed, the mount walks to a name of 256 bytes
+instead, and answers its own lookups on that path by inode number. `getcwd` then has that name, which no entry can have, until the real one is looked up.
+The watcher of working directories uses real names only, because it lacks the process's groups. Not chosen: answering the permission check with the old dentry,
+after which `..` would lead to the wrong directory. Tests: the script, and `moved_beneath_closed_directory`.
+
+`submount_lost_after_remote_rename`: in Debian's Linux 6.1.197, `d_invalidate` (fs/dcache.c) detaches all mounts beneath a dentry whose revalidation
+fails, wherever it has moved by then. `fuse_dentry_revalidate` (fs/fuse/dir.c, read at mainline commit 006ff74) passes on only `EINTR` and `ENOMEM` without that.
+So the first plan, to move the dentry during the lookup and answer `ESTALE`, cannot work. The mount instead follows its `mountinfo` (`SubmountTable`), and at the
+permission check of a directory it moves each renamed subdirectory that contains a mount point. A lookup that still finds one renamed moves it, and
+answers `EINTR`. Cost: one `poll` for each lookup and each step of a path, and a cached call for each such subdirectory. Tests: the script,
+`moved_beneath_closed_directory` and `SubmountTable.*`.
+
+Remains: a mount that exists only in another mount namespace is not in that `mountinfo`. Untried: reading that of every namespace in `/proc`.
