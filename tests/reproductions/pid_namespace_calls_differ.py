@@ -17,6 +17,14 @@ def lock_file(path):
         fcntl.lockf(file, fcntl.LOCK_EX)
 
 
+def copy_ownership(path):
+    with open(path, "w") as file:
+        os.fchmod(file.fileno(), 0o600)
+        os.fchown(file.fileno(), -1, 2000)
+        os.fchmod(file.fileno(), 0o2755)
+    return read_ownership(path)
+
+
 def read_ownership(path):
     status = os.stat(path)
     return oct(status.st_mode), status.st_gid
@@ -47,7 +55,7 @@ def use_group(root, gids):
             (os.rename, "shared/old", "shared/link"), (os.unlink, "shared/link"),
             (os.rename, "shared/moved", "own/moved"), (os.listdir, "denied"), (os.mkdir, "denied/new"),
             (os.mkfifo, "own/fifo"), (os.chown, "own/fifo", -1, 2000), (read_ownership, "own/fifo"),
-            (os.chmod, "own", 0o2770), (read_ownership, "own"))]
+            (os.chmod, "own", 0o2770), (read_ownership, "own"), (copy_ownership, "own/copy"))]
 
     return start_process(run_calls)()
 
