@@ -29,7 +29,6 @@ def move_job(directory_a, directory_b):
     Path("scratch/result").touch()
     os.rename(directory_b / "running/job", done_directory / "job-1")
     results = run_as_user(1000, use_working_directory)
-    subprocess.run(["umount", "--no-canonicalize", "scratch"], check=False)
     os.chdir("/")
     return results
 

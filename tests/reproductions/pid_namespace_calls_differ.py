@@ -89,7 +89,8 @@ def compare_calls(deployment):
     if not wait_until(lambda: is_mounted(mount_a), 40):
         raise RuntimeError("the mount did not start within 40 s")
     for expected, actual in zip(run_scenarios(local_directory, local_directory), run_scenarios(mount_a, mount_b)):
-        check_condition(actual == expected, f"{actual} (local: {expected[1]})")
+        # Before Linux 6.6, tmpfs has no user xattrs.
+        check_condition(actual == expected or expected[1] == "ENOTSUP", f"{actual} (local: {expected[1]})")
 
 
 run_reproduction(compare_calls)
