@@ -43,6 +43,24 @@ int send_setattr(int descriptor) {
 
 }  // namespace
 
+LockProbe InodeRefresher::start_lock_probe(InodeId directory) {
+  if (state_->lacks_capability) return [](Duration /*timeout*/) { return LockProbeResult::unavailable; };
+  const auto look_up_name = [](int descriptor) {
+    struct statx status{};
+    const std::string name(max_name_bytes + 1, '-');
+    return ::statx(descriptor, name.c_str(), AT_STATX_DONT_SYNC, 0, &status) == 0 ? EEXIST : errno;
+  };
+  return [outcome = start_thread({directory}, look_up_name).share()](Duration timeout) {
+    const RequestLoop::NestedWait wait;
+    RequestLoop::prepare_to_block();
+    if (outcome.wait_for(timeout) != std::future_status::ready) return LockProbeResult::waiting;
+    // After ESTALE, the kernel has no such inode.
+    const int error_number = outcome.get().error_number;
+    return error_number == ENAMETOOLONG || error_number == ESTALE ? LockProbeResult::acquired
+                                                                  : LockProbeResult::unavailable;
+  };
+}
+
 bool InodeRefresher::refresh_ownership(InodeId inode) {
   if (state_->lacks_capability) return false;
   const auto is_cancelled = std::make_shared<std::atomic<bool>>(false);
@@ -94,24 +112,6 @@ std::optional<std::uint64_t> InodeRefresher::check_size(InodeId inode, std::uint
   std::ignore = poll_until_deadline(
       [&](Duration timeout) { return is_ready(kernel_size, timeout) || is_ready(outcome, 0s); });
   return is_ready(kernel_size, 0s) ? std::optional{kernel_size.get()} : std::nullopt;
-}
-
-LockProbe InodeRefresher::start_lock_probe(InodeId directory) {
-  if (state_->lacks_capability) return [](Duration /*timeout*/) { return LockProbeResult::unavailable; };
-  const auto look_up_name = [](int descriptor) {
-    struct statx status{};
-    const std::string name(max_name_bytes + 1, '-');
-    return ::statx(descriptor, name.c_str(), AT_STATX_DONT_SYNC, 0, &status) == 0 ? EEXIST : errno;
-  };
-  return [outcome = start_thread({directory}, look_up_name).share()](Duration timeout) {
-    const RequestLoop::NestedWait wait;
-    RequestLoop::prepare_to_block();
-    if (outcome.wait_for(timeout) != std::future_status::ready) return LockProbeResult::waiting;
-    // After ESTALE, the kernel has no such inode.
-    const int error_number = outcome.get().error_number;
-    return error_number == ENAMETOOLONG || error_number == ESTALE ? LockProbeResult::acquired
-                                                                  : LockProbeResult::unavailable;
-  };
 }
 
 bool InodeRefresher::is_refresh_thread(pid_t thread_id) {
