@@ -50,8 +50,10 @@ All 211 scripts of `scripts/test` ran twice: at a load average of about 100, and
 | `lost_lock_drops_other_mapped_stores` | No result in 600 s. Presumably an election let the lock outlast the pause of 12 s, so the next lock waited for ever | The pause lasts until another mount gets the lock |
 | `resume_before_source_is_mounted`, `resume_fills_users_file_at_marked_name`, `rm_empties_moved_directory` | None seen. A fast command could pass the point of the fault between two polls | `pause_when` |
 | `holder_write_queues_behind_own_waiter`, `interrupted_lock_block_stays_held` | None seen. A stall of 1.2 s broke the lock | A lease of 10 s |
+| `contents_leak_after_power_loss`, `reader_cannot_recover_dead_writer` | None seen. They slept before their check | They wait for the condition |
+| `exit_from_thread_crashes`, `resend_refuses_file_lock_error` | None seen. Timeouts of 5 s and 1 s covered steps that must succeed | 30 s and 5 s |
 
-The changed scripts still fail on 05c7f69, except those whose bugs came later: the two of `resume`, and that of io_uring.
+The last four still fail without their fixes. The other changed scripts still fail on 05c7f69, except those whose bugs came later: the two of `resume`, and that of io_uring.
 
 ## The probe `txn.last_agent_repeated`
 

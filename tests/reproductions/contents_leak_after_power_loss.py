@@ -49,7 +49,7 @@ def run_steps(deployment):
     assert wait_until(lambda: subprocess.run(["umount", disk_path]).returncode == 0, 10)
     subprocess.run(["mount", "-o", "loop", image_path, disk_path], check=True)
     deployment.start_mount("b")
-    time.sleep(10)
+    wait_until(lambda: count_content_files() == 0, 60)
     check_condition(count_content_files() == 0, f"the contents of {count_content_files()} removed files remain")
     result = deployment.run_cli("scrub", "-q", "--data-directory", deployment.data_directory, check=False)
     check_condition(result.returncode == 0, f"scrub exited with {result.returncode} and "

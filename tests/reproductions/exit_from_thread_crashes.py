@@ -16,7 +16,7 @@ from harness import check_condition, run_reproduction
 
 def run_program(command):
     try:
-        exit_code = subprocess.run(command, stderr=subprocess.DEVNULL, timeout=5).returncode
+        exit_code = subprocess.run(command, stderr=subprocess.DEVNULL, timeout=30).returncode
     except subprocess.TimeoutExpired:
         return "hang"
     return signal.Signals(-exit_code).name if exit_code < 0 else exit_code

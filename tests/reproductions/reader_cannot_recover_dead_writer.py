@@ -1,15 +1,14 @@
 """A mount whose certificate may not write a file never publishes the bytes that a dead mount left in it.
 
 Steps: on an admin's mount A, root writes a file of mode 644, and A is killed. Stat and read the file on a mount with a
-compute node's certificate, at once and 4 s later.
+compute node's certificate, for up to 30 s.
 Expected: that mount publishes the bytes, and reads them. --control gives the file to uid 1000.
 """
 import os
 import signal
 import sys
-import time
 
-from harness import check_condition, run_reproduction
+from harness import check_condition, run_reproduction, wait_until
 
 IS_CONTROL = "--control" in sys.argv
 CONTENT = b"written before the crash\n"
@@ -28,8 +27,7 @@ def run_steps(deployment):
         os.fchown(descriptor, 1000, 1000)
     os.write(descriptor, CONTENT)
     deployment.stop_mount("a", signal.SIGKILL)
-    (mount_b / "log").read_bytes()
-    time.sleep(4)
+    wait_until(lambda: (mount_b / "log").read_bytes() == CONTENT, 30)
     content = (mount_b / "log").read_bytes()
     check_condition(content == CONTENT, f"the compute node reads {content}")
     os.environ["FIELDLOCK_CONFIG"] = str(deployment.config_path)

@@ -1,6 +1,6 @@
 """LIB-13: `resend` raises EINVAL for the UnknownOutcomeError of a Python `flock` block.
 
-Steps: pause the servers inside a `flock` block with a timeout of 1 s, so that its unlock is not answered. Resume them,
+Steps: pause the servers inside a `flock` block with a timeout of 5 s, so that its unlock is not answered. Resume them,
 and pass the error to `resend`, as python.md advises for each UnknownOutcomeError.
 Expected: `resend` succeeds. With --control, the block is one of `lock`.
 """
@@ -19,7 +19,7 @@ def run_scenario(deployment):
     deployment.start_cluster()
     client = deployment.open_client()
     client.create("/file")
-    view = client.with_timeout(1)
+    view = client.with_timeout(5)
     try:
         with view.lock("/file") if "--control" in sys.argv else view.flock("/file"):
             signal_servers(deployment, signal.SIGSTOP)
