@@ -31,7 +31,7 @@ If the first shard to recover from a restart of all servers had had no quorum fo
 ## The first attempt
 
 Its change of timing failed `DeepTree.EveryAncestorBecomesExactAlsoAfterAPowerLoss` in one seed of six, with 2,466 ms against 2 s, so it was left out of the tree for a while. A transfer of the root shard's leadership
-had interrupted a rollup, whose suspensions then lasted their full 1.5 s. A suspension now ends when its server learns of a later term of that shard. The test is unchanged.
+had interrupted a rollup, whose suspensions then lasted their full 1.5 s. A suspension now ends when its server learns of a later term of that shard. The test is unchanged, and `DeepTree.SuspensionsEndWithTheTermOfTheirCoordinator` interrupts a rollup on purpose.
 
 ## Rejected
 

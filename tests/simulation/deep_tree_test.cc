@@ -105,6 +105,23 @@ TEST_F(DeepTree, TotalsBecomeExactAfterTheCoordinatorCrashesInARollup) {
   }
 }
 
+TEST_F(DeepTree, SuspensionsEndWithTheTermOfTheirCoordinator) {
+  create_file(0);
+  expect_exact_totals(1, 2s);
+  cluster.world.run_for(1s);
+  const std::uint64_t expired_count = cluster.probe_counts["rollup.suspension_expired"];
+  ServerProcess& coordinator = cluster.servers.front();
+  coordinator.set_probe_observer([&](ServerProcess& server, std::string_view probe) {
+    if (probe == "rollup.predicted") server.request_crash(/*is_output_sent=*/false);
+  });
+  create_file(1);
+  expect_exact_totals(2, 5s);
+  cluster.world.run_for(2s);
+  EXPECT_FALSE(coordinator.is_running());
+  EXPECT_GT(cluster.probe_counts["rollup.coordinator_replaced"], 0);
+  EXPECT_EQ(cluster.probe_counts["rollup.suspension_expired"], expired_count);
+}
+
 TEST_F(DeepTree, TotalsBecomeExactAfterMovesOutdateTheCachedAncestors) {
   create_file(0);
   expect_exact_totals(1, 2s);

@@ -125,20 +125,23 @@ TEST(DurabilityTest, ProcessThatHungBeforeItsConfirmationExitsInsteadOfItsSucces
 
 // As tests/reproductions/long_hung_process_evicts_successor.py.
 TEST(DurabilityTest, ProcessThatHungForLongExitsInsteadOfItsSuccessor) {
-  ReplicatorCluster cluster{{}};
-  commit_entries(cluster, 10);
-  cluster.crash_server(2);
-  cluster.start_server(2);
-  cluster.run_for(100ms);
-  cluster.swap_processes(2);
-  cluster.start_server(2);
-  ASSERT_TRUE(cluster.run_until_balanced(10s));
-  cluster.run_for(90s);
-  cluster.swap_processes(2);
-  cluster.run_for(5s);
-  EXPECT_FALSE(cluster.is_running(2));
-  cluster.swap_processes(2);
-  cluster.expect_convergence();
+  // The seed chooses the rates of the clocks, some of which preserve the order of the starts.
+  for (std::uint64_t seed = 1; seed <= 8; ++seed) {
+    ReplicatorCluster cluster{{.seed = seed}};
+    commit_entries(cluster, 10);
+    cluster.crash_server(2);
+    cluster.start_server(2);
+    cluster.run_for(100ms);
+    cluster.swap_processes(2);
+    cluster.start_server(2);
+    ASSERT_TRUE(cluster.run_until_balanced(10s));
+    cluster.run_for(90s);
+    cluster.swap_processes(2);
+    cluster.run_for(5s);
+    EXPECT_FALSE(cluster.is_running(2)) << "seed " << seed;
+    cluster.swap_processes(2);
+    cluster.expect_convergence();
+  }
 }
 
 TEST(DurabilityTest, RestartedProcessIsConfirmedAfterALongIsolation) {

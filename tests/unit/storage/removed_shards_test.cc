@@ -22,12 +22,14 @@ constexpr std::size_t pair_count = 3000;
 
 /// Blocks one compaction after it has chosen its inputs.
 struct CompactionGate final : rocksdb::EventListener {
-  void OnCompactionBegin(rocksdb::DB* /*database*/, const rocksdb::CompactionJobInfo& /*job*/) override {
+  void OnCompactionBegin(rocksdb::DB* source, const rocksdb::CompactionJobInfo& /*job*/) override {
+    database = source;
     if (!is_closed.exchange(false)) return;
     arrival.release();
     departure.acquire();
   }
 
+  std::atomic<rocksdb::DB*> database = nullptr;  ///< Known from the first compaction on.
   std::atomic<bool> is_closed = false;
   std::binary_semaphore arrival{0};
   std::binary_semaphore departure{0};
@@ -119,15 +121,21 @@ TEST_F(RemovedShardsTest, DeletesTablesAfterARunningCompactionHasEnded) {
 }
 
 TEST_F(RemovedShardsTest, RevealsNoRowIfACompactionHasMovedTheTombstone) {
-  // The snapshot keeps the rows, so the tombstone is divided among their tables.
+  write_shard(removed_shard);
+  // The snapshot keeps the newer rows, so the tombstone is divided among their tables in level 1.
   auto snapshot = database->take_snapshot();
   remove_shard();
-  ASSERT_TRUE(database->compact_all_tables());
+  rocksdb::DB& rocks = *gate->database;
+  rocksdb::ColumnFamilyMetaData metadata;
+  rocks.GetColumnFamilyMetaData(&metadata);
+  std::vector<std::string> names;
+  for (const auto& table : metadata.levels.front().files) names.push_back(table.name);
+  rocksdb::CompactionOptions options;
+  options.output_file_size_limit = 1000;
+  ASSERT_TRUE(rocks.CompactFiles(options, names, 1).ok());
   snapshot.reset();
-  const std::uint64_t live_bytes = database->get_live_bytes();
-  std::ignore = removed_shards->delete_tables();
+  EXPECT_TRUE(removed_shards->delete_tables());
   expect_only_other_shards();
-  EXPECT_LT(database->get_live_bytes(), live_bytes);
 }
 
 TEST_F(RemovedShardsTest, KeepsAShardThatHasStateAgain) {
