@@ -55,6 +55,11 @@ All 211 scripts of `scripts/test` ran twice: at a load average of about 100, and
 
 The last four still fail without their fixes. The other changed scripts still fail on 05c7f69, except those whose bugs came later: the two of `resume`, and that of io_uring.
 
+## `MembershipTest.UpgradesAndDowngradesUnderLoad`
+
+429 cluster tests ran once in the release build while frozen for 0.2 to 0.8 s every few seconds, and only this one failed. Its lease is 800 ms, so the freezes
+kept causing elections, and `cluster upgrade` restarted no server. That command requires some seconds of health within 10 s, so the refusal is right. The test is unchanged.
+
 ## The probe `txn.last_agent_repeated`
 
 `Simulation.PromisesHoldUnderFaults` required it, but a change of timing could make all 400 seeds miss it. `LastAgentTest` now loses the replies on one link during 1,500
