@@ -13,6 +13,7 @@ namespace fieldlock::simulation {
 namespace {
 
 constexpr std::size_t max_listed_seed_count = 20;
+constexpr int undecided_exit_code = 3;
 
 bool parse_seed(std::string_view text, std::uint64_t& seed) {
   const auto [end, error] = std::from_chars(text.begin(), text.end(), seed);
@@ -38,6 +39,7 @@ bool write_history(const std::string& path, const std::vector<HistoryRecord>& re
 int run_one_seed(const SimulationOptions& options, const std::string& history_path) {
   SimulationResult result = run_simulation(options);
   print_counters(result.counters);
+  const bool is_undecided = result.report.get_verdict() == history::Verdict::undecided;
   result.report.violations.clear();
   fmt::print("{}", history::format_report(result.report));
   for (const std::string& failure : result.failures) fmt::print("FAILED: {}\n", failure);
@@ -46,7 +48,8 @@ int run_one_seed(const SimulationOptions& options, const std::string& history_pa
     fmt::print(stderr, "cannot write --history file {}\n", history_path);
     return 2;
   }
-  return result.failures.empty() ? 0 : 1;
+  if (!result.failures.empty()) return 1;
+  return is_undecided ? undecided_exit_code : 0;
 }
 
 int run_seed_range(const CampaignOptions& options) {
@@ -64,7 +67,8 @@ int run_seed_range(const CampaignOptions& options) {
   fmt::print("{} seeds, {} simulated seconds: {} passed, {} undecided, {} failed\n", result.seed_count,
              result.duration_ms / 1000, result.seed_count - undecided.size() - result.failures.size(),
              undecided.size(), result.failures.size());
-  return result.failures.empty() ? 0 : 1;
+  if (!result.failures.empty()) return 1;
+  return undecided.empty() ? 0 : undecided_exit_code;
 }
 
 int print_traffic(const std::vector<std::uint32_t>& server_counts, TrafficOptions options) {

@@ -15,8 +15,8 @@ CampaignResult run_seeds(std::uint64_t first_seed, std::uint64_t last_seed,
 
 void expect_no_failure(const CampaignResult& result) {
   for (const auto& [seed, failure] : result.failures) ADD_FAILURE() << "seed " << seed << ": " << failure;
-  // An undecided seed is no pass, so the checker must decide nearly all of them.
-  EXPECT_LE(result.undecided_seeds.size() * 25, result.seed_count);
+  // The checker counts steps, so its verdict does not depend on the host.
+  for (const std::uint64_t seed : result.undecided_seeds) ADD_FAILURE() << "seed " << seed << " is undecided";
 }
 
 void expect_counters(const CampaignResult& result, std::initializer_list<std::string_view> prefixes) {
