@@ -123,6 +123,27 @@ TEST(DurabilityTest, ProcessThatHungBeforeItsConfirmationExitsInsteadOfItsSucces
   cluster.expect_convergence();
 }
 
+// Leaders that have not learned the uptime of the successor may keep either process.
+TEST(DurabilityTest, OneProcessRemainsIfTheEarlierResumesRightAfterItsSuccessorIsUp) {
+  ReplicatorCluster cluster{{}};
+  commit_entries(cluster, 10);
+  cluster.crash_server(2);
+  cluster.start_server(2);
+  cluster.run_for(500ms);
+  cluster.swap_processes(2);
+  cluster.start_server(2);
+  ASSERT_TRUE(cluster.run_until_balanced(10s));
+  std::size_t running_count = 0;
+  for (int index = 0; index < 2; ++index) {
+    cluster.swap_processes(2);
+    cluster.run_for(5s);
+    running_count += cluster.is_running(2) ? 1 : 0;
+  }
+  EXPECT_EQ(running_count, 1);
+  if (!cluster.is_running(2)) cluster.swap_processes(2);
+  cluster.expect_convergence();
+}
+
 // As tests/reproductions/long_hung_process_evicts_successor.py.
 TEST(DurabilityTest, ProcessThatHungForLongExitsInsteadOfItsSuccessor) {
   // The seed chooses the rates of the clocks, some of which preserve the order of the starts.
