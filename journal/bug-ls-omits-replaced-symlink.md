@@ -41,3 +41,9 @@ Python's flock and lockf raise ESTALE for a path that always exists, if another 
 By an independent test of that fix, by a model that wrote none of the code. Each is fixed, and its script is its test.
 
 `ls_mixes_two_symlinks`: reading the target by name paired it with the size and inode of the previous symlink. `ls` reads it by handle again, and after `ESTALE` takes the whole row from a new lookup.
+
+## Found in the fix of `flock`
+
+By an independent test of that fix, by a model that wrote none of the code.
+
+`single_user_flock_spurious_eacces` is fixed: the path is also resolved again after `EACCES`, which a file gives that has moved out of a single user's reach.

@@ -124,7 +124,10 @@ HoldSelection ExplicitLocks::select_replaced_holds() const {
 }
 
 HoldSelection ExplicitLocks::select_released_holds(InodeId inode, std::span<const Fence> fences) const {
-  HoldSelection selection{.is_complement = unknown_lock_count_ != 0 && acquisitions_.empty()};
+  const bool may_acquire_inode = std::ranges::any_of(acquisitions_, [&](const auto& element) {
+    return element.second.inode == inode || element.second.inode == InodeId{};
+  });
+  HoldSelection selection{.is_complement = unknown_lock_count_ != 0 && !may_acquire_inode};
   for (const Entry& entry : entries_) {
     const bool is_released = is_plain(entry) && is_among(entry, fences);
     if (entry.fence.inode == inode && is_released != selection.is_complement)
@@ -143,12 +146,12 @@ void ExplicitLocks::erase_plain_locks(InodeId inode, Groups groups, std::span<co
 
 void ExplicitLocks::finish_acquisition(LockScope scope) {
   const auto acquisition = acquisitions_.extract(scope);
-  if (acquisition && acquisition.mapped()) end_scope(scope);
+  if (acquisition && acquisition.mapped().is_ended) end_scope(scope);
 }
 
 void ExplicitLocks::end_scope(LockScope scope) {
   if (const auto acquisition = acquisitions_.find(scope); acquisition != acquisitions_.end())
-    acquisition->second = true;
+    acquisition->second.is_ended = true;
   const auto ended = std::ranges::find(entries_, scope, &Entry::scope);
   if (ended != entries_.end()) ended->is_ended = true;
 }

@@ -73,8 +73,8 @@ class ExplicitLocks {
   // Scoped locks.
 
   /// These enclose a Lock call, whose scope may end before it does.
-  void begin_acquisition(LockScope scope) {
-    acquisitions_.emplace(scope, false);
+  void begin_acquisition(LockScope scope, const Location& location) {
+    acquisitions_.emplace(scope, Acquisition{location.path.empty() ? location.base : InodeId{}});
     uses_scopes_ = true;
   }
   void finish_acquisition(LockScope scope);
@@ -89,8 +89,13 @@ class ExplicitLocks {
   void erase_ended_scopes(InodeId inode, std::span<const FencingToken> tokens);
 
  private:
+  struct Acquisition {
+    InodeId inode{};  ///< Zero for a path.
+    bool is_ended = false;
+  };
+
   std::vector<Entry> entries_;
-  absl::flat_hash_map<LockScope, bool> acquisitions_;  ///< Whether the scope has ended.
+  absl::flat_hash_map<LockScope, Acquisition> acquisitions_;
   std::size_t reservation_count_ = 0;
   std::size_t unknown_lock_count_ = 0;
   /// A hold with an unknown token may then be that of a scope whose reply is still on its way.

@@ -65,7 +65,7 @@ Task<Result<AnyReply>> Mutator::run_lock(const AnyRequest& request, MutationPlan
   if (auto result = find_early_result(plan)) co_return std::move(*result);
   // The owner of the scope has received an error, so a plain Unlock must release what a resend acquires.
   if (pending) plan.scope = {};
-  if (plan.scope != LockScope{}) locks_.begin_acquisition(plan.scope);
+  if (plan.scope != LockScope{}) locks_.begin_acquisition(plan.scope, *plan.location);
   Result<AnyReply> result = co_await run_mutation(request, plan, call, pending);
   locks_.finish_acquisition(plan.scope);
   const bool is_unknown = !result && result.error().status == Status::unknown;

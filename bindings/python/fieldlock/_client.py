@@ -332,10 +332,10 @@ class Client:
                     set_mode(_native.FileLockMode.shared if shared else _native.FileLockMode.exclusive, view._options)
                     break
                 except OSError as error:
-                    if error.errno != errno.ESTALE:
+                    if error.errno not in (errno.ESTALE, errno.EACCES):
                         raise
                     stale_error = error
-                # The inode was removed, so nothing is locked. The path may name another one by now.
+                # The inode may have been removed, or moved out of reach. The path may name another one by now.
                 remaining_seconds = deadline - time.monotonic()
                 if remaining_seconds <= 0:
                     raise BlockingIOError(errno.EAGAIN, f"the file was replaced until the timeout: {path!r}")
@@ -352,17 +352,23 @@ class Client:
 
         The error of `release_lock` never replaces that of the block. The session completes an unanswered release.
         """
-        is_releasing = False
+        is_released = False
         try:
-            yield
-            is_releasing = True
+            try:
+                yield
+            except BaseException:
+                with contextlib.suppress(OSError, ValueError):
+                    release_lock(self)
+                    is_released = True
+                raise
             if not self._session.is_inherited():
                 release_lock(self)
-        except BaseException:
+            is_released = True
+        finally:
             # A signal handler may have raised before the release reached the session.
-            with contextlib.suppress(OSError, ValueError):
-                release_lock(self.with_timeout(_REPEATED_RELEASE_SECONDS) if is_releasing else self)
-            raise
+            if not is_released:
+                with contextlib.suppress(OSError, ValueError):
+                    release_lock(self.with_timeout(_REPEATED_RELEASE_SECONDS))
 
     def _make_options(self, timeout: float) -> _native.CallOptions:
         if not timeout > 0:

@@ -1,5 +1,7 @@
 #include "cli/import/importer.h"
 
+#include <absl/container/flat_hash_map.h>
+#include <absl/hash/hash.h>
 #include <fcntl.h>
 #include <unistd.h>
 
@@ -78,6 +80,7 @@ class Importer {
     // An absent name may be a link to an inode that the interrupted import created under a later name.
     if (options_.is_resumed) co_await find_linked_inodes(make_root());
     if (is_link_search_incomplete_) co_return;
+    if (options_.is_resumed && options_.copier != nullptr) co_await count_versions(make_root());
     co_await import_entry(make_root());
     if (state_.get_marker_count() == 0) {
       check_result(root, co_await state_.remove_state());
@@ -250,6 +253,21 @@ class Importer {
       co_await visit_children(entry, attributes.inode, *names, &Importer::find_linked_inodes);
   }
 
+  static std::size_t hash_version(const struct stat& status) {
+    return absl::HashOf(status.st_size, status.st_mtim.tv_sec, status.st_mtim.tv_nsec);
+  }
+
+  Task<> count_versions(SourceEntry entry) {
+    if (entry.open_error) co_return;
+    if (has_contents(entry)) {
+      const auto [position, is_new] = is_version_repeated_.try_emplace(hash_version(entry.status), false);
+      position->second = !is_new;
+    } else if (S_ISDIR(entry.status.st_mode)) {
+      if (const Result<std::vector<std::string>> names = entry.source.read_names())
+        co_await visit_children(entry, InodeId{}, *names, &Importer::count_versions);
+    }
+  }
+
   /// Returns the inode at the destination of `entry`. If the entry may be absent, `create` is run first.
   Task<Result<DestinationInode>> find_or_create_name(const SourceEntry& entry,
                                                      Task<Result<InodeReply>> create) {
@@ -323,7 +341,7 @@ class Importer {
   }
 
   Task<Result<void>> copy_contents(const SourceEntry& entry, InodeId inode) {
-    if (!entry.is_renamed)
+    if (!entry.is_renamed || !is_version_repeated_[hash_version(entry.status)])
       co_return co_await options_.copier->copy_contents(entry.source.get_descriptor_path(), entry.status,
                                                         inode);
     co_return require_contents(inode,
@@ -547,6 +565,8 @@ class Importer {
   std::size_t directory_task_count_ = 0;
   std::map<std::string, LinkedInode> linked_inodes_;  ///< By SourceIdentity::with_handle.
   std::map<std::string, std::string> handles_by_ctime_;
+  /// By hash_version: whether several files of the source have that size and mtime.
+  absl::flat_hash_map<std::size_t, bool> is_version_repeated_;
   /// The root was renamed, and has no markers under its present name.
   bool may_lack_markers_ = false;
   /// Going on could create a second inode for a file with several names.

@@ -19,13 +19,14 @@ std::uint32_t get_initial_mode(const struct stat& source) {
 }
 
 bool is_renamed_directory(const Attributes& existing) {
-  return existing.link->ctime_ns > existing.ownership->ctime_ns;
+  return existing.link->ctime_ns > std::min({existing.ownership->ctime_ns, existing.dirstat->ctime_ns});
 }
 
 bool is_renamed(const struct stat& source, const Attributes& existing) {
-  // The import sets a file's times and a directory's owner after it has named them. It adds hard links later.
+  // The import changes the other groups after it has named an inode, but adds hard links last.
   if (existing.type == FileType::directory) return is_renamed_directory(existing);
-  return source.st_nlink == 1 && existing.link->ctime_ns > existing.size->ctime_ns;
+  return source.st_nlink == 1 &&
+         existing.link->ctime_ns > std::min({existing.ownership->ctime_ns, existing.size->ctime_ns});
 }
 
 bool needs_imported_contents(const Attributes& existing) {
