@@ -122,9 +122,9 @@ void PublishedFile::include_content_tail() {
   // A truncation to 0 starts a new generation, so one without written bytes had none to cut off.
   const bool was_empty = !group.content.is_abandoned && group.written_size == 0;
   if (!group.content.is_tail_valid && !is_trimmed && !was_empty) return;
-  group.written_size = metadata->length;
-  group.size = std::max(group.size, metadata->length);
-  group.mtime_ns = metadata->mtime_ns;
+  group.written_size = std::max(group.written_size, group.recovery.limit_length(metadata->length));
+  group.size = std::max(group.size, group.written_size);
+  if (!group.recovery.is_mtime_set) group.mtime_ns = metadata->mtime_ns;
 }
 
 }  // namespace fieldlock::mount

@@ -73,6 +73,16 @@ class PublishedFile {
   std::optional<ContentFile::Metadata> opened_metadata_;  ///< Read after the change of opened_ctime_ns_.
 };
 
+/// Returns how many bytes of a content file of `length` are written bytes, published or not.
+[[nodiscard]] inline std::uint64_t get_valid_length(const SizeGroup& group, std::uint64_t length) {
+  return group.content.is_tail_valid ? group.recovery.limit_length(length) : group.written_size;
+}
+
+/// Returns whether the content file may have bytes that a truncation has removed from the file.
+[[nodiscard]] inline bool may_have_truncated_bytes(const SizeGroup& group) {
+  return !group.content.is_tail_valid || group.recovery.tail_end_offset != 0;
+}
+
 template <class Value>
 [[nodiscard]] Status get_status(const Result<Value>& result) {
   return result ? Status::ok : result.error().status;

@@ -106,7 +106,7 @@ void WriteLock::acquire_contents() {
 
 bool WriteLock::send_acquisition(SetSize request, bool should_truncate, const CallOptions& options) {
   const WriterId writer = make_writer_id();
-  request.step = write_lock::Acquire{writer, should_truncate};
+  request.step = write_lock::Acquire{writer, should_truncate, should_truncate ? 0 : read_content_mtime()};
   const Status status = get_status(call_until_deadline(file_.get_client(), std::move(request), options));
   if (status == Status::unknown) {
     cancelled_acquisition_ = CancelledAcquisition{writer, BootClock::now() + tuning_.idle_timeout};
@@ -117,6 +117,16 @@ bool WriteLock::send_acquisition(SetSize request, bool should_truncate, const Ca
   // Only a refresh shows whether the lock was granted, and the size that its previous holder left.
   record_acquisition(writer, was_recalled_ ? tuning_.contended_poll_interval : tuning_.min_poll_interval);
   return true;
+}
+
+std::int64_t WriteLock::read_content_mtime() {
+  try {
+    if (contents_) return contents_->read_metadata().mtime_ns;
+    const auto contents = file_.open_contents();
+    return contents ? contents->read_metadata().mtime_ns : 0;
+  } catch (const std::system_error&) {
+    return 0;  // Readers then assume an unpublished write.
+  }
 }
 
 void WriteLock::open_contents() {
@@ -286,17 +296,20 @@ void WriteLock::send_publication(bool should_release, bool is_close) {
   SizeGroup group = get_size_group();
   // A truncation whose outcome is unknown may have invalidated the tail since the last refresh.
   const bool is_state_known = state_ == State::locked && confirmation_time_;
+  should_release = should_release || state_ == State::releasing;
   const write_lock::Publish step{
       .writer = writer_,
       .mtime_ns = unpublished_ ? std::optional{group.mtime_ns} : std::nullopt,
       .is_tail_valid =
           !has_discarded_writes_ && (contents_ || (is_state_known && group.content.is_tail_valid)),
-      .should_release = should_release || state_ == State::releasing};
+      .should_release = should_release,
+      .content_mtime_ns = should_release ? 0 : read_content_mtime()};
   state_ = State::releasing;
   const Status status = file_.send_step(step, unpublished_ ? unpublished_->end_offset : 0, options_);
   if (status == Status::ok) {
     group.content.is_tail_valid = step.is_tail_valid;
     group.content.is_publication_requested = false;
+    group.recovery.content_mtime_ns = step.content_mtime_ns;
     file_.get_size_group() = group;
     unpublished_.reset();
     append_wait_start_time_.reset();

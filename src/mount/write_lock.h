@@ -104,6 +104,8 @@ class WriteLock {
   void acquire_contents();
   bool send_acquisition(SetSize request, bool should_truncate, const CallOptions& options);
   void record_acquisition(WriterId writer, Duration min_poll_interval);
+  /// Returns the value of RecoveryState::content_mtime_ns.
+  [[nodiscard]] std::int64_t read_content_mtime();
   void open_contents();
   /// Follows a failed change of `contents_`, and discards the unpublished writes if they may be lost.
   void verify_unpublished_writes();

@@ -20,7 +20,7 @@ SetSize copy_generation(const PublishedFile& file, const SizeGroup& group, std::
   const ContentFile source = store.open_file({file.get_inode(), generation}, ContentAccess::read);
   const ContentFile::Metadata metadata = source.is_open() ? source.read_metadata() : ContentFile::Metadata{};
   if (metadata.length < group.written_size) throw_errno(EIO);
-  const std::uint64_t length = group.content.is_tail_valid ? metadata.length : group.written_size;
+  const std::uint64_t length = get_valid_length(group, metadata.length);
 
   const ContentFile copy = store.open_file({file.get_inode(), target}, ContentAccess::create);
   copy.set_length(0);  // After a restore, the name may exist.
@@ -60,6 +60,8 @@ bool may_have_unpublished_tail(const SizeGroup& group) {
 void publish_foreign_writes(PublishedFile& file, Duration recovery_delay, const CallOptions& options) {
   const TimePoint start_time = BootClock::now();
   std::uint64_t awaited_length = std::numeric_limits<std::uint64_t>::max();
+  const std::int64_t published_mtime_ns = file.get_size_group().recovery.content_mtime_ns;
+  const WriterId writer = file.get_size_group().content.writer;
   for (; !file.is_orphan() && may_have_unpublished_tail(file.get_size_group());
        file.refresh_attributes(options)) {
     const SizeGroup& group = file.get_size_group();
@@ -67,8 +69,13 @@ void publish_foreign_writes(PublishedFile& file, Duration recovery_delay, const 
     const auto contents = file.open_contents();
     const ContentFile::Metadata metadata =
         (contents ? contents->find_metadata() : std::nullopt).value_or(ContentFile::Metadata{});
-    awaited_length = std::min(awaited_length, metadata.length);
-    if (awaited_length <= group.written_size) return;
+    awaited_length = std::min(awaited_length, get_valid_length(group, metadata.length));
+    // An overwrite changes only the content file's mtime. Its wait ends at the writer's next publication.
+    const bool awaits_overwrite = metadata.length != 0 && !group.recovery.is_mtime_set &&
+                                  metadata.mtime_ns != published_mtime_ns &&
+                                  group.recovery.content_mtime_ns == published_mtime_ns &&
+                                  (content.writer == writer || content.is_abandoned);
+    if (awaited_length <= group.written_size && !awaits_overwrite) return;
 
     const Duration wait_duration = BootClock::now() - start_time;
     Status status = Status::ok;

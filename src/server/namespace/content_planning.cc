@@ -21,9 +21,15 @@ void truncate_contents(Workspace& workspace, LocalInode& inode, std::uint64_t si
   std::uint64_t& written_size = inode.row.size.written_size;
   // The length of an abandoned generation is unknown.
   if (size >= written_size && !content.is_abandoned) return;
+  if (size > written_size && content.is_tail_valid) {
+    // The unpublished writes below `size` precede this truncation. Only a mount can find their end.
+    inode.row.recovery.tail_end_offset = inode.row.recovery.limit_length(size);
+  } else {
+    // An empty file starts a new generation, which has no bytes to cut off or to copy.
+    content.is_tail_valid = size == 0;
+  }
   written_size = std::min(written_size, size);
-  // An empty file starts a new generation, which has no bytes to cut off or to copy.
-  content.is_tail_valid = size == 0;
+  inode.row.recovery.is_mtime_set = content.is_abandoned;
   if (size == 0) return switch_generation(workspace, inode, ++content.last_generation);
   workspace.add_removal({inode.id, content.generation}, {RemovalCause::truncated, inode.row.size.ctime_ns});
 }
@@ -34,6 +40,7 @@ void switch_generation(Workspace& workspace, LocalInode& inode, std::uint64_t ge
   content.generation = generation;
   content.copy_checksum = 0;
   content.is_abandoned = false;
+  inode.row.recovery = {};
 }
 
 }  // namespace fieldlock

@@ -1,6 +1,7 @@
 // set_size, and the steps of the write lock that it carries. models/write_lock.pml models them.
 
 #include <algorithm>
+#include <utility>
 #include <variant>
 
 #include "common/protocol/permissions.h"
@@ -20,7 +21,11 @@ constexpr std::int64_t max_ctime_lag_ns = 2'000'000'000;
 class SizeStepPlanner {
  public:
   SizeStepPlanner(MutationPlanner& planner, LocalInode& inode, const SetSizeOperation& operation)
-      : planner_(planner), inode_(inode), content_(inode.row.content), operation_(operation) {}
+      : planner_(planner),
+        inode_(inode),
+        content_(inode.row.content),
+        recovery_(inode.row.recovery),
+        operation_(operation) {}
 
   bool operator()(const Truncate& step) {
     if (step.writer == WriterId{}) {
@@ -35,7 +40,9 @@ class SizeStepPlanner {
   bool operator()(const Acquire& step) {
     lock_size_without_writer(planner_, inode_);
     if (step.should_truncate) truncate_file();
-    if (!content_.is_abandoned) content_.writer = step.writer;
+    if (content_.is_abandoned) return true;
+    content_.writer = step.writer;
+    recovery_.content_mtime_ns = step.content_mtime_ns;
     return true;
   }
 
@@ -45,6 +52,7 @@ class SizeStepPlanner {
     content_.is_tail_valid = step.is_tail_valid;
     content_.is_publication_requested = false;
     if (step.should_release) content_.writer = {};
+    recovery_.content_mtime_ns = step.should_release ? 0 : step.content_mtime_ns;
     return true;
   }
 
@@ -63,7 +71,7 @@ class SizeStepPlanner {
     const bool is_unchanged = content_.writer == step.writer && content_.generation == step.generation &&
                               inode_.row.size.ctime_ns == step.ctime_ns;
     if (!is_unchanged || !content_.is_tail_valid) return false;
-    extend_file(step.mtime_ns);
+    recover_writes(step.mtime_ns);
     return true;
   }
 
@@ -86,7 +94,12 @@ class SizeStepPlanner {
         operation_.size < written_size) {
       return false;
     }
-    if (content_.is_tail_valid && operation_.size > written_size) extend_file(step.mtime_ns);
+    const std::uint64_t valid_length = recovery_.limit_length(operation_.size);
+    const bool has_new_mtime = !recovery_.is_mtime_set && step.mtime_ns != recovery_.content_mtime_ns;
+    if (content_.is_tail_valid && (valid_length > written_size || has_new_mtime))
+      recover_writes(step.mtime_ns);
+    // A truncation has overtaken the copy.
+    if (valid_length < operation_.size) content_.is_tail_valid = false;
     switch_generation(planner_.get_planner().get_workspace(), inode_, step.target);
     if (content_.is_tail_valid) content_.copy_checksum = step.checksum;
     return true;
@@ -111,13 +124,20 @@ class SizeStepPlanner {
     clear_privileges();
     set_size(operation_.size, planner_.get_planner().get_time_ns());
     truncate_contents(planner_.get_planner().get_workspace(), inode_, operation_.size);
-    if (operation_.is_written) inode_.row.size.written_size = operation_.size;
+    if (!operation_.is_written) return;
+    inode_.row.size.written_size = operation_.size;
+    if (std::exchange(recovery_.tail_end_offset, 0) != 0) content_.is_tail_valid = false;
   }
 
   void extend_file(std::int64_t mtime_ns) {
     InodeRow::Size& size = inode_.row.size;
-    size.written_size = std::max(size.written_size, operation_.size);
-    set_size(std::max(size.size, operation_.size), mtime_ns);
+    size.written_size = std::max(size.written_size, recovery_.limit_length(operation_.size));
+    set_size(std::max(size.size, size.written_size), mtime_ns);
+  }
+
+  void recover_writes(std::int64_t content_mtime_ns) {
+    extend_file(recovery_.is_mtime_set ? inode_.row.size.mtime_ns : content_mtime_ns);
+    recovery_.content_mtime_ns = content_mtime_ns;
   }
 
   void set_size(std::uint64_t new_size, std::int64_t mtime_ns) {
@@ -134,6 +154,7 @@ class SizeStepPlanner {
   MutationPlanner& planner_;
   LocalInode& inode_;
   ContentState& content_;
+  RecoveryState& recovery_;
   const SetSizeOperation& operation_;
 };
 

@@ -48,6 +48,7 @@ Status plan_operation(MutationPlanner& planner, const SetTimesOperation& operati
     return Status::ok;
   }
   lock_size_without_writer(planner, *inode);
+  if (row.content.is_abandoned && operation.mtime.kind != Kind::keep) row.recovery.is_mtime_set = true;
   update_times(row.size, operation, planner.get_planner().get_time_ns());
   planner.get_planner().get_workspace().put_inode(inode->id, row);
   return Status::ok;
