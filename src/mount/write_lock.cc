@@ -195,9 +195,11 @@ void WriteLock::record_write(std::uint64_t end_offset, std::size_t byte_count) {
   unpublished_->mtime_ns = read_wall_time_ns();
   ++write_count_;
   unflushed_bytes_ += byte_count;
-  if (unflushed_bytes_ >= tuning_.max_unflushed_bytes) {
+  // A publication that waits for this append syncs anyway, and a sync would use up its wait.
+  if (unflushed_bytes_ >= (append_wait_start_time_ ? 2 : 1) * tuning_.max_unflushed_bytes) {
     flush_writes();
     sync_growth();
+    last_use_time_ = BootClock::now();
   }
   if (has_discarded_writes_) throw_errno(last_error_number_);
 }
@@ -274,6 +276,7 @@ void WriteLock::sync_growth() {
   if (!unpublished_ || unpublished_->end_offset <= file_.get_size_group().written_size ||
       synced_write_count_ == write_count_)
     return;
+  const TimePoint start_time = BootClock::now();
   try {
     contents_->sync_writes();
     if (named_generation_ != generation_) file_.get_store().sync_name(file_.get_inode());
@@ -282,6 +285,9 @@ void WriteLock::sync_growth() {
   } catch (const std::system_error& error) {
     discard_writes(error.code().value());
   }
+  sync_duration_ = BootClock::now() - start_time;
+  // The next part of an append could not arrive meanwhile.
+  last_use_time_ += *sync_duration_;
 }
 
 void WriteLock::send_publication(bool should_release, bool is_close) {
@@ -370,6 +376,15 @@ bool WriteLock::is_recall_due() const {
           time - last_use_time_ >= tuning_.max_write_gap);
 }
 
+bool WriteLock::is_publication_due() {
+  const auto has_age = [&](Duration age) {
+    return unpublished_ && BootClock::now() - unpublished_->start_time >= age;
+  };
+  if (!has_age(tuning_.min_sync_delay)) return false;
+  if (!sync_duration_ && !is_append_in_progress()) sync_growth();
+  return has_age(tuning_.publication_delay - sync_duration_.value_or(Duration{}));
+}
+
 bool WriteLock::is_append_in_progress() const {
   return is_append_incomplete_ && BootClock::now() - last_use_time_ < tuning_.max_append_wait;
 }
@@ -390,8 +405,7 @@ std::optional<Duration> WriteLock::service_lock(bool is_open_for_writing) {
   const TimePoint time = BootClock::now();
   if (is_held()) {
     const bool should_release = is_recall_due() || time - last_use_time_ >= tuning_.idle_timeout;
-    if (should_release || file_.get_size_group().content.is_publication_requested ||
-        (unpublished_ && time - unpublished_->start_time >= tuning_.publication_delay)) {
+    if (should_release || file_.get_size_group().content.is_publication_requested || is_publication_due()) {
       if (should_wait_for_append()) return tuning_.min_poll_interval;
       // The descriptor keeps these bytes readable if the next writer replaces the generation and removes the
       // file.

@@ -119,6 +119,8 @@ class WriteLock {
   [[nodiscard]] bool have_writes_survived();
   void forget_lock();
   [[nodiscard]] bool is_recall_due() const;
+  /// It syncs the first writes early, to measure `sync_duration_`.
+  [[nodiscard]] bool is_publication_due();
   [[nodiscard]] bool should_wait_for_append();
 
   PublishedFile& file_;
@@ -144,6 +146,7 @@ class WriteLock {
   std::size_t unflushed_bytes_ = 0;
   std::uint64_t write_count_ = 0;
   std::uint64_t synced_write_count_ = 0;
+  std::optional<Duration> sync_duration_;  ///< Of the latest sync_growth.
   std::optional<std::uint64_t>
       named_generation_;  ///< sync_growth has made the name of its content file durable.
   bool has_discarded_writes_ = false;

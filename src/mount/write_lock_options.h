@@ -14,8 +14,10 @@ struct WriteLockOptions {
   Duration lease_duration{};
   Duration call_timeout{};  ///< Of a request of the kernel.
 
-  /// The age at which a write is published without a close or an fsync.
+  /// The age at which a write is published without a close or an fsync. The sync before that publication
+  /// starts earlier by the duration of the previous one, but not before `min_sync_delay`.
   Duration publication_delay = 700ms;
+  Duration min_sync_delay = 200ms;
   /// A lock that is not used for this long is released.
   Duration idle_timeout = 10s;
   /// A holder keeps a recalled lock for this long after it acquired it, so that a transfer serves many
