@@ -9,4 +9,9 @@ namespace fieldlock::mount {
 /// shorter.
 void copy_sparse_file(int source, int destination, std::uint64_t byte_count, std::uint64_t start_offset = 0);
 
+/// Allocates the ranges of `destination` that fallocate has reserved in `source` below `end_offset`, and
+/// changes neither its length nor its bytes. It omits those for which there is no space. Without
+/// FS_IOC_FIEMAP, it finds only a reservation that leaves no hole in `source`. Throws std::system_error.
+void copy_reserved_ranges(int source, int destination, std::uint64_t end_offset);
+
 }  // namespace fieldlock::mount

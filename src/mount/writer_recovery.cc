@@ -5,6 +5,7 @@
 #include <system_error>
 #include <thread>
 
+#include "fieldlock/limits.h"
 #include "mount/errors.h"
 #include "mount/request_wait.h"
 #include "mount/sparse_copy.h"
@@ -25,6 +26,10 @@ SetSize copy_generation(const PublishedFile& file, const SizeGroup& group, std::
   const ContentFile copy = store.open_file({file.get_inode(), target}, ContentAccess::create);
   copy.set_length(0);  // After a restore, the name may exist.
   if (length != 0) copy_sparse_file(source.get_descriptor(), copy.get_descriptor(), length);
+  if (source.is_open()) {
+    copy_reserved_ranges(source.get_descriptor(), copy.get_descriptor(),
+                         may_have_truncated_bytes(group) ? length : max_file_size_bytes);
+  }
   copy.sync_writes();
   store.sync_name(file.get_inode());
   return {.size = length,
