@@ -12,7 +12,6 @@
 #include "mount/errors.h"
 #include "mount/request_loop.h"
 #include "mount/request_wait.h"
-#include "mount/writer_recovery.h"
 
 namespace fieldlock::mount {
 
@@ -72,19 +71,19 @@ void WriteLock::poll_attributes(const CallOptions& options) {
   if (!is_confirmation_cached_) ++poll_count_;
 }
 
-void WriteLock::prepare_to_write() {
-  acquire_contents();
+void WriteLock::prepare_to_write(bool is_interruptible) {
+  acquire_contents(is_interruptible);
   // This process may have been paused for so long, during a call, that the lock has passed to another mount.
   if (is_held() && confirmation_time_ && BootClock::now() - *confirmation_time_ > tuning_.lease_duration / 2)
-    acquire_contents();
+    acquire_contents(is_interruptible);
   // A background publication has waited for the end of the previous append.
   if (append_wait_start_time_ && !is_append_in_progress()) {
     send_publication(/*should_release=*/false);
-    acquire_contents();
+    acquire_contents(is_interruptible);
   }
 }
 
-void WriteLock::acquire_contents() {
+void WriteLock::acquire_contents(bool is_interruptible) {
   if (state_ == State::locked) confirm_attributes(options_);
   if (state_ == State::releasing || (is_recall_due() && !should_wait_for_append()))
     send_publication(/*should_release=*/true);
@@ -95,7 +94,7 @@ void WriteLock::acquire_contents() {
     } else if (is_held()) {
       open_contents();
     } else if (file_.get_size_group().content.is_abandoned) {
-      replace_abandoned_generation(file_, options_);
+      replacer_.replace_abandoned_generation(options_, is_interruptible);
     } else if (send_acquisition({file_.get_inode(), 0, /*is_open_for_writing=*/true},
                                 /*should_truncate=*/false, options_)) {
       refresh_attributes(options_);
@@ -351,7 +350,7 @@ bool WriteLock::have_writes_survived() {
   if (get_content().generation == generation_) {
     // The lock was not taken away, so a release whose outcome was unknown has applied.
     if (!get_content().is_abandoned) return true;
-    if (get_content().is_tail_valid) replace_abandoned_generation(file_, options_);
+    if (get_content().is_tail_valid) replacer_.replace_abandoned_generation(options_);
   }
   return file_.is_orphan() || (get_content().copy_checksum != 0 &&
                                get_content().copy_checksum == contents_->compute_checksum(generation_));
@@ -396,6 +395,7 @@ bool WriteLock::should_wait_for_append() {
 }
 
 std::optional<Duration> WriteLock::service_lock(bool is_open_for_writing) {
+  replacer_.service_copy(options_);
   if (cancelled_acquisition_ && BootClock::now() > cancelled_acquisition_->expiry_time)
     cancelled_acquisition_.reset();
   if (is_held() && (state_ == State::releasing || !is_open_for_writing))
@@ -413,7 +413,8 @@ std::optional<Duration> WriteLock::service_lock(bool is_open_for_writing) {
       send_publication(should_release);
     }
   }
-  if (!is_held() && !cancelled_acquisition_) return std::nullopt;
+  if (!is_held() && !cancelled_acquisition_)
+    return replacer_.has_copy() ? std::optional{tuning_.max_cached_poll_interval} : std::nullopt;
   return std::clamp((time - acquisition_time_) / 8, min_poll_interval_,
                     is_confirmation_cached_ ? tuning_.max_cached_poll_interval : tuning_.max_poll_interval);
 }

@@ -10,6 +10,7 @@
 
 #include "mount/published_file.h"
 #include "mount/write_lock_options.h"
+#include "mount/writer_recovery.h"
 
 namespace fieldlock::mount {
 
@@ -45,8 +46,9 @@ class WriteLock {
   /// The same, unless the lock was confirmed recently.
   void confirm_attributes(const CallOptions& options);
 
-  /// Takes the lock and opens the contents, unless the file is an orphan.
-  void prepare_to_write();
+  /// Takes the lock and opens the contents, unless the file is an orphan. For `is_interruptible`, see
+  /// GenerationReplacer.
+  void prepare_to_write(bool is_interruptible = true);
   /// Needs prepare_to_write. Returns the count of bytes written.
   [[nodiscard]] std::size_t write_bytes(std::span<const char> bytes, std::uint64_t offset);
   /// Needs prepare_to_write, and counts as a write.
@@ -101,7 +103,7 @@ class WriteLock {
   };
 
   void poll_attributes(const CallOptions& options);
-  void acquire_contents();
+  void acquire_contents(bool is_interruptible);
   bool send_acquisition(SetSize request, bool should_truncate, const CallOptions& options);
   void record_acquisition(WriterId writer, Duration min_poll_interval);
   /// Returns the value of RecoveryState::content_mtime_ns.
@@ -128,6 +130,7 @@ class WriteLock {
   std::atomic<std::uint64_t>& poll_count_;
   std::function<void(Duration)> request_service_;
   CallOptions options_{.timeout = tuning_.background_timeout};
+  GenerationReplacer replacer_{file_, request_service_};
 
   State state_ = State::unlocked;
   WriterId writer_{};

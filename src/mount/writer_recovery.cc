@@ -14,7 +14,7 @@ namespace fieldlock::mount {
 namespace {
 
 /// Copies the generation of `group` to the durable generation `target`. Returns the request that switches to
-/// it.
+/// it. It uses only the constant members of `file`.
 SetSize copy_generation(const PublishedFile& file, const SizeGroup& group, std::uint64_t target) {
   const ContentStore& store = file.get_store();
   const std::uint64_t generation = group.content.generation;
@@ -35,25 +35,6 @@ SetSize copy_generation(const PublishedFile& file, const SizeGroup& group, std::
   return {.size = length,
           .step = write_lock::SwitchGeneration{generation, target, copy.compute_checksum(generation),
                                                metadata.mtime_ns}};
-}
-
-/// Returns false if `target` did not become the current generation, and never will.
-bool try_switch_generation(PublishedFile& file, std::uint64_t target, const CallOptions& options) {
-  const SizeGroup group = file.get_size_group();
-  const TimePoint start_time = BootClock::now();
-  SetSize request;
-  try {
-    request = copy_generation(file, group, target);
-  } catch (const std::system_error&) {
-    extend_deadline(BootClock::now() - start_time);
-    file.get_store().remove_file({file.get_inode(), target});
-    // The source is deleted once another mount has switched, or has truncated the file.
-    file.refresh_attributes(options);
-    if (file.get_size_group().content.generation == group.content.generation) throw;
-    return false;
-  }
-  extend_deadline(BootClock::now() - start_time);
-  return file.accept_status(file.send_step(request.step, request.size, options));
 }
 
 }  // namespace
@@ -100,17 +81,52 @@ void publish_foreign_writes(PublishedFile& file, Duration recovery_delay, const 
   }
 }
 
-void replace_abandoned_generation(PublishedFile& file, const CallOptions& options) {
+void GenerationReplacer::replace_abandoned_generation(const CallOptions& options, bool is_interruptible) {
   while (true) {
-    file.refresh_attributes(options);
-    const ContentState& content = file.get_size_group().content;
-    if (file.is_orphan() || !content.is_abandoned) return;
-    const std::uint64_t target = content.last_generation + 1;
-    if (file.accept_status(file.send_step(write_lock::ReserveGeneration{target}, 0, options)) &&
-        !try_switch_generation(file, target, options)) {
-      file.get_store().remove_file({file.get_inode(), target});
+    file_.refresh_attributes(options);
+    const ContentState& content = file_.get_size_group().content;
+    if (file_.is_orphan() || !content.is_abandoned) return;
+    if (!copy_) start_copy(options);
+    if (!copy_) continue;
+    const TimePoint start_time = BootClock::now();
+    if (!is_interruptible) {
+      copy_->request.wait();
+      extend_deadline(BootClock::now() - start_time);
+    } else if (!poll_until_deadline([&](Duration timeout) { return copy_->wait_for_end(timeout); })) {
+      request_service_({});
+      throw_errno(EAGAIN);
     }
+    switch_generation(options);
   }
+}
+
+void GenerationReplacer::service_copy(const CallOptions& options) {
+  if (copy_ && copy_->wait_for_end({})) switch_generation(options);
+}
+
+void GenerationReplacer::start_copy(const CallOptions& options) {
+  const SizeGroup group = file_.get_size_group();
+  const std::uint64_t target = group.content.last_generation + 1;
+  if (!file_.accept_status(file_.send_step(write_lock::ReserveGeneration{target}, 0, options))) return;
+  copy_ = {group.content.generation, target,
+           std::async(std::launch::async, copy_generation, std::cref(file_), group, target)};
+}
+
+void GenerationReplacer::switch_generation(const CallOptions& options) {
+  Copy copy = *std::exchange(copy_, std::nullopt);
+  const ContentId target{file_.get_inode(), copy.target};
+  SetSize request;
+  try {
+    request = copy.request.get();
+  } catch (const std::system_error&) {
+    file_.get_store().remove_file(target);
+    // The source is deleted once another mount has switched, or has truncated the file.
+    file_.refresh_attributes(options);
+    if (file_.get_size_group().content.generation == copy.source) throw;
+    return;
+  }
+  if (!file_.accept_status(file_.send_step(request.step, request.size, options)))
+    file_.get_store().remove_file(target);
 }
 
 }  // namespace fieldlock::mount
