@@ -20,11 +20,16 @@ bool is_success(const MutationResult& result) {
   return result.outcome == MutationOutcome::decided && result.status == Status::ok;
 }
 
+template <class Step>
+bool is_write_lock_step(const Mutation& mutation) {
+  const auto* set_size = std::get_if<SetSizeOperation>(&mutation.operation);
+  return set_size != nullptr && std::holds_alternative<Step>(set_size->step);
+}
+
 /// Such a mutation has capacity of its own, because those that wait for its lock may have reached the limit.
 bool is_release(const Mutation& mutation) {
-  const auto* set_size = std::get_if<SetSizeOperation>(&mutation.operation);
   return std::holds_alternative<UnlockOperation>(mutation.operation) ||
-         (set_size != nullptr && std::holds_alternative<write_lock::Publish>(set_size->step));
+         is_write_lock_step<write_lock::Publish>(mutation);
 }
 
 class PlannableMutation : public Plannable {
@@ -180,7 +185,14 @@ Task<MutationService::Execution> MutationService::handle(const ShardMutation& re
 
   running_.try_emplace(id);
   ++running_counts_[mutation.credentials.uid];
+  Scheduler& scheduler = environment_.context.scheduler;
+  const TimePoint arrival_time = scheduler.get_time();
   const Execution execution = co_await execute(request, cancellation);
+  if (is_write_lock_step<write_lock::RequestPublication>(mutation) && execution.result &&
+      is_success(*execution.result)) {
+    environment_.space.writer_recalls.record_publication_request(
+        scheduler, mutation.target.inode, arrival_time, environment_.context.cluster_map.lease_duration);
+  }
   if (const auto count = running_counts_.find(mutation.credentials.uid); --count->second == 0)
     running_counts_.erase(count);
   running_.extract(id).mapped().notify_all();

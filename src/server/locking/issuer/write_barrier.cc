@@ -95,7 +95,8 @@ Task<std::optional<Future<>>> WriteBarrier::start_writer_recall(InodeId inode) {
   if (!row || row->content.writer == WriterId{}) co_return std::nullopt;
   context_.counters.record("recall.writer_awaited");
   co_return space_.writer_recalls.start_recall(context_.scheduler, inode, row->content.writer,
-                                               add_drift(context_.cluster_map.lease_duration));
+                                               add_drift(context_.cluster_map.lease_duration),
+                                               row->content.is_publication_requested);
 }
 
 void WriteBarrier::record_writes(ClientId client, std::span<const LockRequest> locks,
