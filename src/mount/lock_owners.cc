@@ -85,6 +85,13 @@ bool LockOwners::is_release_expected(const FileLock& lock, std::uint64_t handle,
          std::min(owner->second.close_time, request_time) > BootClock::now() - release_notice_duration;
 }
 
+std::optional<std::vector<InodeId>> LockOwners::exchange_wal_files(
+    const FileLock& lock, std::optional<std::vector<InodeId>> files) {
+  const std::scoped_lock guard{mutex_};
+  const auto owner = owners_.find(get_key(lock));
+  return owner != owners_.end() ? std::exchange(owner->second.wal_files, std::move(files)) : std::nullopt;
+}
+
 void LockOwners::set_confirmed_end_time(const FileLock& lock, TimePoint time) {
   const std::scoped_lock guard{mutex_};
   if (const auto owner = owners_.find(get_key(lock)); owner != owners_.end())

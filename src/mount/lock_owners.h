@@ -36,6 +36,8 @@ class LockOwners {
     std::optional<std::uint64_t> error_count;
     bool has_acquired = false;
     bool has_lost_locks = false;  ///< This mount has released them without the owner's request.
+    /// The database and its log, while the owner holds the dead man switch of their index. See wal_index.h.
+    std::optional<std::vector<InodeId>> wal_files;
   };
 
   // In these, the inode, kind and owner of `lock` select the owner.
@@ -56,6 +58,9 @@ class LockOwners {
   /// Returns whether the owner may be a closed description, whose id the kernel has reused for `handle` in a
   /// request of `request_time`.
   [[nodiscard]] bool is_release_expected(const FileLock& lock, std::uint64_t handle, TimePoint request_time);
+  /// Returns the previous value.
+  std::optional<std::vector<InodeId>> exchange_wal_files(const FileLock& lock,
+                                                         std::optional<std::vector<InodeId>> files);
   void set_confirmed_end_time(const FileLock& lock, TimePoint time);
 
   [[nodiscard]] std::vector<Owner> list_owners(InodeId inode);

@@ -1,0 +1,70 @@
+#include "mount/wal_index.h"
+
+#include <fmt/format.h>
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "common/json/terminal_escape.h"
+#include "fieldlock/file_locks.h"
+
+namespace fieldlock::mount {
+namespace {
+
+constexpr std::string_view index_suffix = "-shm";
+constexpr std::string_view log_suffix = "-wal";
+
+std::optional<Node::WalIndex> find_wal_index(const Request& request, InodeId inode) {
+  return request.file_system.nodes.access_node(
+      inode, [](Node& node) { return node.wal_index ? std::optional{*node.wal_index} : std::nullopt; });
+}
+
+}  // namespace
+
+void record_wal_index_name(const Request& request, InodeId inode, const EntryName& name) {
+  if (name.name.size() <= index_suffix.size() || !name.name.ends_with(index_suffix)) return;
+  request.file_system.nodes.access_node(inode, [&](Node& node) {
+    if (!node.wal_index) node.wal_index = std::make_shared<Node::WalIndex>();
+    node.wal_index->directory = name.parent;
+    node.wal_index->database_name = name.name.substr(0, name.name.size() - index_suffix.size());
+  });
+}
+
+bool is_wal_index_lock(const Request& request, const FileLock& lock) {
+  return lock.kind == FileLockKind::range && lock.start == dead_man_switch_offset && lock.length == 1 &&
+         find_wal_index(request, lock.inode);
+}
+
+std::vector<InodeId> find_wal_files(const Request& request, InodeId index) {
+  std::vector<InodeId> inodes;
+  const std::optional<Node::WalIndex> names = find_wal_index(request, index);
+  if (!names) return inodes;
+  for (const std::string& name : {names->database_name, names->database_name + std::string{log_suffix}}) {
+    const Result<StatReply> reply = request.try_call_cluster(
+        Stat{{names->directory, name}, Groups::ownership, /*follow=*/false}, request.get_caller_options());
+    if (!has_status(reply, Status::not_found)) inodes.push_back(check_result(reply).attributes.inode);
+  }
+  return inodes;
+}
+
+void report_wal_index_conflict(const Request& request, const FileLock& lock) {
+  const std::optional<Node::WalIndex> index = find_wal_index(request, lock.inode);
+  if (!index || index->has_reported_conflict) return;
+  RequestLoop::prepare_to_block();
+  FileLock exclusive = lock;
+  exclusive.mode = FileLockMode::exclusive;
+  FileSystem& file_system = request.file_system;
+  CallOptions options = request.get_caller_options();
+  options.timeout = 1s;
+  const auto holder = FileLocks{file_system.lock_client}.find_conflict(exclusive, options);
+  if (!holder || !*holder || file_system.lock_owners.has_owner((*holder)->lock)) return;
+  file_system.nodes.access_node(lock.inode, [](Node& node) { node.wal_index->has_reported_conflict = true; });
+  print_diagnostic("fieldlock",
+                   fmt::format("refused a lock on {}{}: another mount uses that SQLite database in "
+                               "WAL mode, which works on one mount at a time",
+                               index->database_name, index_suffix));
+}
+
+}  // namespace fieldlock::mount

@@ -1,0 +1,33 @@
+#pragma once
+
+// SQLite's WAL mode reads its index, the file DATABASE-shm, through a shared mapping without a lock, and uses
+// the locks of that file for DATABASE and DATABASE-wal too. That is correct only within one page cache. So
+// one mount at a time may use an index.
+//
+// Each connection has a shared lock on one byte of the index, the "dead man switch". The first one takes it
+// exclusively, resets the index, and downgrades. A mount grants the shared lock only beside a local holder,
+// so all holders are on the mount of the first. SQLite repeats a refused lock for 10 s.
+
+#include <cstdint>
+#include <vector>
+
+#include "fieldlock/file_lock_types.h"
+#include "mount/file_system.h"
+
+namespace fieldlock::mount {
+
+/// Notes `name` if it is that of an index. `inode` must have a node.
+void record_wal_index_name(const Request& request, InodeId inode, const EntryName& name);
+
+inline constexpr std::uint64_t dead_man_switch_offset = 128;
+
+/// Returns whether `lock` is on exactly the dead man switch of an index.
+[[nodiscard]] bool is_wal_index_lock(const Request& request, const FileLock& lock);
+
+/// Returns the database and the log of `index`, if they exist.
+[[nodiscard]] std::vector<InodeId> find_wal_files(const Request& request, InodeId index);
+
+/// Prints why `lock` is refused, once for each file, if another client has the index.
+void report_wal_index_conflict(const Request& request, const FileLock& lock);
+
+}  // namespace fieldlock::mount
