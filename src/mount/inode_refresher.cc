@@ -37,6 +37,10 @@ int open_node(InodeId inode) {
   return ::open_by_handle_at(AT_FDCWD, reinterpret_cast<file_handle*>(&handle), O_PATH | O_CLOEXEC);
 }
 
+int read_status(int descriptor, int flags, struct statx& status) {
+  return ::statx(descriptor, "", AT_EMPTY_PATH | flags, STATX_SIZE, &status) == 0 ? 0 : errno;
+}
+
 int send_setattr(int descriptor) {
   return ::fchownat(descriptor, "", -1, -1, AT_EMPTY_PATH) == 0 ? 0 : errno;
 }
@@ -93,26 +97,35 @@ void InodeRefresher::start_empty_setattr(InodeId inode) {
   if (!state_->lacks_capability) start_thread({inode}, send_setattr);
 }
 
-std::optional<std::uint64_t> InodeRefresher::check_size(InodeId inode, std::uint64_t size) {
+std::optional<std::uint64_t> InodeRefresher::read_size(InodeId inode) {
   if (state_->lacks_capability) return std::nullopt;
-  auto promise = std::make_shared<std::promise<std::uint64_t>>();
-  std::future<std::uint64_t> kernel_size = promise->get_future();
-  const std::future<Outcome> outcome = start_thread({inode}, [promise, size](int descriptor) {
-    struct statx status{};
-    if (::statx(descriptor, "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_SIZE, &status) != 0) return errno;
-    promise->set_value(status.stx_size);
-    if (status.stx_size > size)
-      ::statx(descriptor, "", AT_EMPTY_PATH | AT_STATX_FORCE_SYNC, STATX_SIZE, &status);
-    return 0;
-  });
-  const auto is_ready = [](const auto& future, Duration timeout) {
-    return future.wait_for(timeout) == std::future_status::ready;
+  const auto status = std::make_shared<struct statx>();
+  const auto read_cached_size = [status](int descriptor) {
+    return read_status(descriptor, AT_STATX_DONT_SYNC, *status);
   };
-  const RequestLoop::NestedWait wait;
-  std::ignore = poll_until_deadline(
-      [&](Duration timeout) { return is_ready(kernel_size, timeout) || is_ready(outcome, 0s); });
-  return is_ready(kernel_size, 0s) ? std::optional{kernel_size.get()} : std::nullopt;
+  return wait_for_thread(start_thread({inode}, read_cached_size)) ? std::optional{status->stx_size}
+                                                                  : std::nullopt;
 }
+
+void InodeRefresher::send_getattr(InodeId inode, std::uint64_t expected_size, bool should_wait) {
+  std::future<Outcome> outcome =
+      start_thread({.inode = inode, .expected_size = expected_size}, [](int descriptor) {
+        struct statx status{};
+        return read_status(descriptor, AT_STATX_FORCE_SYNC, status);
+      });
+  if (should_wait) std::ignore = wait_for_thread(std::move(outcome));
+}
+
+std::optional<std::uint64_t> InodeRefresher::start_reply(pid_t thread_id) {
+  if (!state_->has_refreshes) return std::nullopt;
+  const std::scoped_lock lock{state_->mutex};
+  const auto position = state_->refreshes.find(thread_id);
+  if (position == state_->refreshes.end() || position->second.is_of_ownership) return std::nullopt;
+  position->second.has_reply = true;
+  return position->second.expected_size;
+}
+
+void InodeRefresher::wait_for_replies(InodeId inode) { wait_for_refreshes(inode, &Refresh::has_reply); }
 
 bool InodeRefresher::is_refresh_thread(pid_t thread_id) {
   if (!state_->has_refreshes) return false;
@@ -121,6 +134,10 @@ bool InodeRefresher::is_refresh_thread(pid_t thread_id) {
 }
 
 void InodeRefresher::wait_for_ownership(InodeId inode) {
+  wait_for_refreshes(inode, &Refresh::is_of_ownership);
+}
+
+void InodeRefresher::wait_for_refreshes(InodeId inode, bool Refresh::* is_selected) {
   if (!state_->has_refreshes) return;
   const RequestLoop::NestedWait wait;
   std::unique_lock lock{state_->mutex};
@@ -128,7 +145,7 @@ void InodeRefresher::wait_for_ownership(InodeId inode) {
   wait_until_deadline(state_->condition, lock, [&] {
     return std::ranges::none_of(state_->refreshes, [&](const auto& item) {
       const Refresh& refresh = item.second;
-      return refresh.inode == inode && refresh.is_of_ownership && refresh.sequence < end_sequence;
+      return refresh.inode == inode && refresh.*is_selected && refresh.sequence < end_sequence;
     });
   });
 }

@@ -39,9 +39,17 @@ class InodeRefresher {
   /// The same without a wait.
   void start_empty_setattr(InodeId inode);
 
-  /// Returns the kernel's size of `inode`, or nothing if it cannot be read. If that exceeds `size`, it starts
-  /// a getattr, whose reply may lower it. It waits for no lock and no page.
-  [[nodiscard]] std::optional<std::uint64_t> check_size(InodeId inode, std::uint64_t size);
+  /// Returns the kernel's size of `inode`, or nothing if it cannot be read. It waits for no lock and no page.
+  [[nodiscard]] std::optional<std::uint64_t> read_size(InodeId inode);
+  /// Sends a getattr, whose reply may lower the kernel's size. Its end waits for the pages that it removes.
+  void send_getattr(InodeId inode, std::uint64_t expected_size, bool should_wait);
+
+  /// Precedes the choice of the size in a reply to one of these threads. Returns the `expected_size` of a
+  /// getattr.
+  std::optional<std::uint64_t> start_reply(pid_t thread_id);
+  /// Waits until the kernel has applied those replies. It lowers its size first, and zeroes or removes the
+  /// pages beyond it later, whatever its size is by then.
+  void wait_for_replies(InodeId inode);
 
   /// Looks up a name of over max_name_bytes in `directory`, for which the kernel takes its lock as a reader.
   [[nodiscard]] LockProbe start_lock_probe(InodeId directory);
@@ -55,6 +63,8 @@ class InodeRefresher {
   struct Refresh {
     InodeId inode{};
     bool is_of_ownership = false;
+    std::optional<std::uint64_t> expected_size;
+    bool has_reply = false;
     std::uint64_t sequence = 0;
   };
   /// The threads are detached, and may outlive the mount.
@@ -76,6 +86,8 @@ class InodeRefresher {
 
   [[nodiscard]] static int run_action(State& state, const MountLocator& locator, InodeId inode,
                                       const Action& action);
+  /// Waits for the selected refreshes of `inode` that have started.
+  void wait_for_refreshes(InodeId inode, bool Refresh::* is_selected);
   std::future<Outcome> start_thread(Refresh refresh, Action action);
   [[nodiscard]] static std::optional<pid_t> wait_for_thread(std::future<Outcome> outcome);
 
