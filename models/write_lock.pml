@@ -18,6 +18,7 @@ ContentFile files[GENERATION_COUNT];
 
 /* The size group. `is_ctime_changed` refers to the ctime that the reader saw. */
 byte size = 1, written_size = 1, generation, last_generation, writer;
+byte tail_end = MAX_SIZE;
 bool is_tail_valid, is_abandoned, is_ctime_changed = true;
 /* The checksum of the latest copy stands for the copy itself. */
 ContentFile checksum;
@@ -51,7 +52,7 @@ inline copy_file(target, source, new_length) {
 }
 
 inline extend_file(end_offset) {
-  written_size = MAX(written_size, end_offset); size = MAX(size, end_offset); is_ctime_changed = true
+  written_size = MAX(written_size, MIN(end_offset, tail_end)); size = MAX(size, written_size); is_ctime_changed = true
 }
 
 inline revoke_lock() {
@@ -62,7 +63,7 @@ inline revoke_lock() {
 }
 
 inline switch_generation(target) {
-  generation = target; is_abandoned = false; checksum_source = GENERATION_COUNT
+  generation = target; is_abandoned = false; tail_end = MAX_SIZE; checksum_source = GENERATION_COUNT
 }
 
 #ifdef SWITCH_TO_SHORT_COPY
@@ -73,7 +74,7 @@ inline switch_generation(target) {
 
 inline replace_abandoned_generation() {
   atomic {
-    source = generation; length = (is_tail_valid -> MAX_SIZE : written_size);
+    source = generation; length = (is_tail_valid -> tail_end : written_size);
     WHEN(is_abandoned, last_generation < GENERATION_COUNT - 1; last_generation++; target = last_generation);
 #ifdef SHARE_COPY_TARGET
     WHEN(is_abandoned, target = generation + 1)
@@ -88,6 +89,7 @@ inline replace_abandoned_generation() {
       if
       :: is_abandoned && generation == source && IS_COPY_COMPLETE ->
         WHEN(is_tail_valid && length > written_size, extend_file(length));
+        WHEN(length > tail_end, is_tail_valid = false);
         switch_generation(target);
         WHEN(is_tail_valid, checksum_source = source; copy_file(checksum, files[target], length));
         check_reads()
@@ -167,7 +169,8 @@ proctype library() {
 #endif
     select(size : 0 .. 2); is_ctime_changed = true;
     if
-    :: size < written_size || is_abandoned ->
+    :: size > written_size && is_abandoned && is_tail_valid -> tail_end = MIN(tail_end, size)
+    :: size < written_size || (is_abandoned && (size == written_size || !is_tail_valid)) ->
       written_size = MIN(written_size, size);
 #ifndef KEEP_TAIL_VALID
       is_tail_valid = size == 0;

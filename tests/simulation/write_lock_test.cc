@@ -324,5 +324,46 @@ TEST(WriteLock, ADeadWriterDelaysATruncationByOneLease) {
   }
 }
 
+// As tests/reproductions/dead_writer_delays_two_leases.py.
+TEST(WriteLock, AReadersWaitForADeadWriterCountsTowardsItsRecall) {
+  WriteLockSimulation simulation{1};
+  simulation.measure_call(1, Create{.location = "/new", .writer = WriterId{1}});
+  for (int index = 0; index < 3; ++index) simulation.measure_call(1, Stat{"/new"});
+  simulation.crash_client(1);
+  const InodeId inode =
+      std::get<StatReply>(simulation.execute_call(0, Stat{"/new"}).result.value()).attributes.inode;
+  const Duration duration =
+      simulation.measure_call(0, SetSize{.location = inode, .step = RequestPublication{WriterId{1}}}) +
+      simulation.measure_call(0, SetSize{.location = inode, .step = Acquire{WriterId{2}}});
+  EXPECT_GE(duration, simulation.get_lease_duration());
+  EXPECT_LE(duration, (simulation.get_lease_duration() * 5 / 4) + 200ms);
+}
+
+// As tests/reproductions/library_change_after_dead_writer.py.
+TEST(WriteLock, TruncationsLimitTheTailOfADeadWriterAndKeepTheirMtime) {
+  for (const bool is_copied : {false, true}) {
+    WriteLockSimulation simulation{1};
+    const auto read_group = [&] {
+      const Result<AnyReply> reply = simulation.execute_call(0, Stat{"/new", Groups::size}).result;
+      return std::get<StatReply>(reply.value()).attributes.size.value_or(SizeGroup{});
+    };
+    const auto apply_step = [&](write_lock::Step step) {
+      simulation.measure_call(0, SetSize{.location = "/new", .size = 30, .step = step});
+    };
+    simulation.measure_call(1, Create{.location = "/new", .writer = WriterId{1}});
+    for (const std::uint64_t size : {10, 5, 20}) simulation.measure_call(0, SetSize{"/new", size});
+    const SizeGroup truncated = read_group();
+    if (is_copied) apply_step(ReserveGeneration{1});
+    apply_step(is_copied ? write_lock::Step{SwitchGeneration{.target = 1, .mtime_ns = 7}}
+                         : RecoverSize{.ctime_ns = truncated.ctime_ns, .mtime_ns = 7});
+    const SizeGroup recovered = read_group();
+    EXPECT_EQ(recovered.size, 20);
+    EXPECT_EQ(recovered.written_size, 5);
+    EXPECT_EQ(recovered.mtime_ns, truncated.mtime_ns);
+    // The copy has the truncated bytes, and no limit.
+    EXPECT_EQ(recovered.content.is_tail_valid, !is_copied);
+  }
+}
+
 }  // namespace
 }  // namespace fieldlock::simulation

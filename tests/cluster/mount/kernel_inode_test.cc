@@ -136,6 +136,25 @@ TEST_F(MountInode, AStatWaitsForNoChangeOfAnotherFile) {
   second_->send_signal(SIGCONT);
 }
 
+// As tests/reproductions/blocked_releases_stall_reads.py.
+TEST_F(MountInode, AReadWaitsForNoCloseOfAnotherFile) {
+  for (const char* name : {"contended", "unrelated"}) write_path(first_->get_path(name), "text");
+  const Descriptor writer = open_path(first_->get_path("contended"), O_WRONLY);
+  std::vector<Descriptor> readers(32);
+  for (Descriptor& reader : readers) reader = open_path(first_->get_path("contended"), O_RDONLY);
+  const Descriptor holder = open_path(second_->get_path("contended"), O_WRONLY);
+  write_text(holder, "a");
+  second_->send_signal(SIGSTOP);
+  const auto count_recalls = [&] { return sum_counters(*cluster_, "recall.writer_awaited"); };
+  const std::uint64_t recall_count = count_recalls();
+  auto write = std::async(std::launch::async, [&] { write_text(writer, "b"); });
+  EXPECT_TRUE(wait_until([&] { return count_recalls() > recall_count; }));
+  readers.clear();
+  EXPECT_EQ(read_path(first_->get_path("unrelated")), "text");
+  EXPECT_EQ(write.wait_for(0s), std::future_status::timeout);
+  second_->send_signal(SIGCONT);
+}
+
 TEST_F(MountInode, AFailedWritebackFailsEveryWriterAndItsCloseStillUnlocks) {
   write_path(first_->get_path("file"), "abc");
   first_->allow_diagnostics("fieldlock: unpublished writes");

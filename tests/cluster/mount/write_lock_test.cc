@@ -43,6 +43,18 @@ class MountWrites : public Mount {
     return {};
   }
 
+  /// Appends to the empty file /log through the first mount, and returns its size.
+  [[nodiscard]] std::uint64_t pause_with_unpublished_byte(const Descriptor& log) const {
+    // Repeats if the periodic publication came before the pause.
+    for (std::uint64_t size = 1;; ++size) {
+      write_text(log, "x");
+      first_->send_signal(SIGSTOP);
+      std::this_thread::sleep_for(200ms);
+      if (read_size_group("/log").size < size) return size;
+      first_->send_signal(SIGCONT);
+    }
+  }
+
   [[nodiscard]] std::uint64_t count_commits() const { return sum_counters(*cluster_, "mutation.executed"); }
 
   /// Returns the lowest count of three runs, because a stall of the machine adds a periodic publication.
@@ -167,14 +179,8 @@ TEST_F(MountWrites, EveryCloseReportsWritesThatAPausedMountLost) {
   Client client = cluster_->open_session();
   {
     const Descriptor log = open_path(first_->get_path("log"), append_flags);
-    // Repeats if the periodic publication came before the pause.
-    for (std::uint64_t size = 1;; ++size) {
-      write_text(log, "x");
-      first_->send_signal(SIGSTOP);
-      std::this_thread::sleep_for(200ms);
-      if (read_size_group("/log").size < size) break;
-      first_->send_signal(SIGCONT);
-    }
+    const std::uint64_t size = pause_with_unpublished_byte(log);
+    EXPECT_TRUE(client.call(SetSize{"/log", size - 1}));
     EXPECT_TRUE(client.call(SetSize{"/log", 100}));
     first_->send_signal(SIGCONT);
     EXPECT_EQ(flush_file(log), EIO);
@@ -183,6 +189,22 @@ TEST_F(MountWrites, EveryCloseReportsWritesThatAPausedMountLost) {
   }
   EXPECT_EQ(read_size_group("/log").size, 100);
   EXPECT_TRUE(first_->stop_process(SIGTERM).standard_error.contains("may be lost"));
+}
+
+TEST_F(MountWrites, AnExtensionByTheLibraryKeepsAPausedMountsWrites) {
+  const Descriptor log = open_path(first_->get_path("log"), append_flags);
+  const Descriptor reader = open_path(second_->get_path("log"), O_RDWR | O_APPEND);
+  const std::uint64_t size = pause_with_unpublished_byte(log);
+  ASSERT_TRUE(cluster_->open_session().call(SetSize{"/log", size + 2}));
+  const std::int64_t mtime_ns = read_size_group("/log").mtime_ns;
+  const std::string expected = std::string(size, 'x') + "\0\0"s;
+  std::string text(size + 2, '?');
+  EXPECT_EQ(::pread(reader.get(), text.data(), text.size(), 0), std::ssize(text));
+  EXPECT_EQ(text, expected);
+  first_->send_signal(SIGCONT);
+  EXPECT_EQ(flush_file(log), 0);
+  EXPECT_EQ(read_path(second_->get_path("log")), expected);
+  EXPECT_EQ(read_size_group("/log").mtime_ns, mtime_ns);
 }
 
 TEST_F(MountWrites, TheLibrarysChangesFollowTheWritesOfAnOpenFile) {
