@@ -242,7 +242,6 @@ TEST_P(MountAppends, TheFlagThatCancelsAppendModeNeverAppends) {
   if (result == -EOPNOTSUPP) GTEST_SKIP() << "the kernel lacks RWF_NOAPPEND";
   EXPECT_EQ(result, is_io_uring() ? -ESTALE : 1);
   EXPECT_EQ(read_log(), is_io_uring() ? "aaa" : "aba");
-  if (is_io_uring()) return;
   // This offset is the kernel's size of the file.
   append_elsewhere("BBB");
   EXPECT_EQ(write_at(file, "c", 3, no_append_flag), 1);
