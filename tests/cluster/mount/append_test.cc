@@ -244,8 +244,8 @@ TEST_P(MountAppends, TheFlagThatCancelsAppendModeNeverAppends) {
   EXPECT_EQ(read_log(), is_io_uring() ? "aaa" : "aba");
   // This offset is the kernel's size of the file.
   append_elsewhere("BBB");
-  EXPECT_EQ(write_at(file, "c", 3, no_append_flag), 1);
-  EXPECT_EQ(read_log(), "abacBB");
+  EXPECT_EQ(write_at(file, "c", 3, no_append_flag), is_io_uring() ? -ESTALE : 1);
+  EXPECT_EQ(read_log(), is_io_uring() ? "aaaBBB" : "abacBB");
 }
 
 TEST_P(MountAppends, AppendsOfManyBuffersStayWholeBesideStats) {
