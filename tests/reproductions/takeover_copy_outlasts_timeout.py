@@ -16,7 +16,7 @@ MAX_BLOCK_S = 60
 
 def write_byte(path):
     with open(path, "r+b", buffering=0) as file:
-        return file.write(b"b")
+        return os.write(file.fileno(), b"b")
 
 
 def run_steps(deployment):
