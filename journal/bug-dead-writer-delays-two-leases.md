@@ -1,6 +1,6 @@
 # Bug: Waits are too long, spread to other files, or ignore signals
 
-State: partly fixed; see the last section. Seen on commit 05c7f69. The scripts are in `tests/reproductions/`. A cause that was only read in the code is
+State: fixed, but for one case; see the last section. Seen on commit 05c7f69. The scripts are in `tests/reproductions/`. A cause that was only read in the code is
 a suspicion, and its line numbers are those of that commit.
 
 ## `dead_writer_delays_two_leases`
@@ -55,3 +55,14 @@ A stat of one file waits for a paused client that holds only another file's gran
 
 `stat_waits_for_unrelated_chmod`: a thread's next setattr erases the record of its truncation. The test is
 `MountInode.AStatWaitsForNoChangeOfAnotherFile`.
+
+`dead_writer_delays_two_leases`: the authority remembers when the latest request for a publication arrived. If it is still unanswered, its age counts towards
+the recall. A quarter of a lease always remains, because another client's grant may have kept the request from the writer. The test is
+`WriteLock.AReadersWaitForADeadWriterCountsTowardsItsRecall`. A recall by the reader itself was rejected: it would take the lock from every live writer.
+
+`takeover_copy_ignores_signals`: the copy runs in its own thread (`GenerationReplacer`). The request ends at its timeout or a fatal signal, and the
+monitor of write locks completes the switch. Abandoning the copy would leave a large file unwritable for good. The cost is `EAGAIN` for writes during a long
+copy; a writeback still waits, because nothing would repeat it. The test is `takeover_copy_outlasts_timeout`.
+
+`blocked_releases_stall_reads`: a release gets its reply before it waits for the file. The test is `MountInode.AReadWaitsForNoCloseOfAnotherFile`.
+Twelve readaheads of the waiting file still fill that queue. A larger `max_background` would only move the limit, and costs a thread for each request.

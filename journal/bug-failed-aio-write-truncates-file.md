@@ -33,4 +33,6 @@ saw, after another mount has changed it.
 A trial took the request for `security.capability` as proof of an `ftruncate`. But a write with `O_DIRECT` through the page cache sends it
 too.
 
-One case remains: a caller that cannot be traced sets `O_DIRECT` by `fcntl`, and its first such write fails before it reaches the mount.
+The first fix trusted a handle that had never had direct I/O. But `fcntl` can set `O_DIRECT` without a request, and the first such write can fail before it reaches
+the mount (`fcntl_direct_write_truncates_file`: 4,096 of 8,192 bytes were left). Now no handle is trusted to remove bytes in that way, so the `ESTALE` above applies to
+every descriptor after another mount's growth. If the file has the requested size, an empty write sets the mtime.

@@ -1,6 +1,6 @@
 # Bug: An append is cut short, or a write appends
 
-State: partly fixed; see the last section. Seen on commit 05c7f69. The scripts are in `tests/reproductions/`. A cause that was only read in the code is
+State: fixed, but for one case; see the last section. Seen on commit 05c7f69. The scripts are in `tests/reproductions/`. A cause that was only read in the code is
 a suspicion, and its line numbers are those of that commit.
 
 ## `fast_large_append_is_torn`
@@ -32,5 +32,10 @@ An io_uring write with RWF_NOAPPEND reports success at the wrong offset, or fail
 `fast_large_append_is_torn`: a publication that has waited for one append is now sent before the next, so each append gets the whole wait.
 The script is the test.
 
-`uring_noappend_appends` remains: its request equals that of a plain append through `io_uring`, and refusing both would fail all of those
-after another mount's append.
+`uring_noappend_appends`: the request equals that of a plain append. `fuse_write_flags` (fs/fuse/file.c, Linux 6.12.124) sends the description's flags and
+only `O_DSYNC` and `O_SYNC` of the call's, and both offsets are `i_size`. A worker of `io_uring` shows no arguments in `/proc`. So before it moves
+such an append, the mount reads the submission queues of the caller's process, and refuses the write with `ESTALE` if an entry has `RWF_NOAPPEND` and that
+offset. The tests are the script and `MountAppends.TheFlagThatCancelsAppendModeNeverAppends`. It costs a read of `/proc/TID/maps` for each such append.
+
+The write still appends if that entry is already reused, or the process cannot be read. Refusing every unreadable append after another mount's would
+misreport nothing, but would break each shared log of a container or of `io_uring`, which the manual promises.

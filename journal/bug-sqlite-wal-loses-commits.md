@@ -1,19 +1,35 @@
 # Bug: SQLite in WAL mode on two mounts silently loses commits
 
-State: open. Seen on commit 05c7f69. The scripts are in `tests/reproductions/`. A cause that was only read in the code is
-a suspicion, and its line numbers are those of that commit.
+Found on commit 05c7f69 by an independent test of the mount's recorded and suspected faults, by a model. The script is
+`tests/reproductions/sqlite_wal_loses_commits.py`.
 
-## `sqlite_wal_loses_commits`
+## Symptom
 
-SQLite in WAL mode on two mounts loses committed transactions with no error.
+With each `pwrite` of one mount delayed by 20 ms, 55 of 143 committed rows were missing, and `integrity_check` passed. Without a delay no row was
+lost in 11 runs, but 4 of them saw `database disk image is malformed`.
 
-- Observed, with each `pwrite` of one mount delayed 20 ms (a loaded data directory): `55 of 143 committed rows are missing; errors: {'database is
-  locked': 868}; integrity_check: ok`; then 64 of 178, and 61 of 162. With 3 ms: 11 of 246, and 14 of 322.
-- Without any delay there was **no loss** (11 runs of several workloads, 4,866 commits), but `database disk image is malformed` in 4 of them,
-  up to 49 times in a run where the mount shared its core with busy processes.
-- Repeats: 3 of 3 at 20 ms, 2 of 2 at 3 ms. Control (both processes on one mount, same delay): PASS.
-- Cause (write order confirmed by strace; the rest is inferred): an unlock writes a mapping back one page at a time, in ascending order
-  (`publish_writes`, lock_operations.cc:61; `write_back_pages`, open_file_io.cc), and can give up the write lock between pages. The other mount sees
-  the new WAL header (page 0) with the old hash table (pages 4 to 7), caches an old database page under the new header, and later commits on top of it.
-- Same mistake elsewhere (guess): any lock-free reader of a shared mapping that relies on the order of stores.
-- Found by an independent test of the mount's recorded and suspected faults, by a model that wrote none of the code.
+## Cause
+
+SQLite reads its index, the `-shm` file, through a shared mapping without a lock. An unlock writes that mapping back page by page, so the other mount
+could see a new header with an old hash table. The locks of the index also guard the database and the `-wal` file, whose cached pages no such lock drops.
+
+## Fix
+
+One mount at a time uses an index (`wal_index.h`). Each connection holds a shared lock on its byte 128, which the first takes exclusively. A mount now
+grants that shared lock only beside a local holder whose lease is confirmed, checked before and after the grant. SQLite repeats a refused lock for 10 s, and
+then fails with `locking protocol`; the mount logs the reason. The first holder on a mount refreshes the database and its log, because it may have
+read them while it waited, and a holder publishes them before it unlocks.
+
+## Tests
+
+`sqlite_wal_takes_turns` checks the refusal, and that a waiting connection sees a checkpoint. The first script runs for 40 s, and so by hand.
+
+## Cost
+
+A connection that stays open on one mount excludes all others. Another program that locks exactly byte 128 of a file named `*-shm` must take it exclusively first.
+
+## Rejected options
+
+- An atomic writeback would leave the stale pages of the other two files.
+- Listing the holders after the grant misses a holder that has just died: its half-written index would be used without a reset.
+- Refusing the open of a `-wal` file would also stop `cp` and `rsync`.
