@@ -107,9 +107,9 @@ std::optional<std::uint64_t> InodeRefresher::read_size(InodeId inode) {
                                                                   : std::nullopt;
 }
 
-void InodeRefresher::send_getattr(InodeId inode, std::uint64_t expected_size, bool should_wait) {
+void InodeRefresher::send_getattr(InodeId inode, std::uint64_t max_reply_size, bool should_wait) {
   std::future<Outcome> outcome =
-      start_thread({.inode = inode, .expected_size = expected_size}, [](int descriptor) {
+      start_thread({.inode = inode, .max_reply_size = max_reply_size}, [](int descriptor) {
         struct statx status{};
         return read_status(descriptor, AT_STATX_FORCE_SYNC, status);
       });
@@ -122,7 +122,7 @@ std::optional<std::uint64_t> InodeRefresher::start_reply(pid_t thread_id) {
   const auto position = state_->refreshes.find(thread_id);
   if (position == state_->refreshes.end() || position->second.is_of_ownership) return std::nullopt;
   position->second.has_reply = true;
-  return position->second.expected_size;
+  return position->second.max_reply_size;
 }
 
 void InodeRefresher::wait_for_replies(InodeId inode) { wait_for_refreshes(inode, &Refresh::has_reply); }

@@ -42,9 +42,9 @@ class InodeRefresher {
   /// Returns the kernel's size of `inode`, or nothing if it cannot be read. It waits for no lock and no page.
   [[nodiscard]] std::optional<std::uint64_t> read_size(InodeId inode);
   /// Sends a getattr, whose reply may lower the kernel's size. Its end waits for the pages that it removes.
-  void send_getattr(InodeId inode, std::uint64_t expected_size, bool should_wait);
+  void send_getattr(InodeId inode, std::uint64_t max_reply_size, bool should_wait);
 
-  /// Precedes the choice of the size in a reply to one of these threads. Returns the `expected_size` of a
+  /// Precedes the choice of the size in a reply to one of these threads. Returns the `max_reply_size` of a
   /// getattr.
   std::optional<std::uint64_t> start_reply(pid_t thread_id);
   /// Waits until the kernel has applied those replies. It lowers its size first, and zeroes or removes the
@@ -63,7 +63,7 @@ class InodeRefresher {
   struct Refresh {
     InodeId inode{};
     bool is_of_ownership = false;
-    std::optional<std::uint64_t> expected_size;
+    std::optional<std::uint64_t> max_reply_size;
     bool has_reply = false;
     std::uint64_t sequence = 0;
   };
