@@ -7,16 +7,18 @@ Expected: every round reads exactly the 10,000 bytes.
 --control runs the mounts as root.
 """
 import fcntl
+import itertools
 import os
 import stat
 import subprocess
 import sys
+import time
 
 from harness import CLI, START_TIMEOUT_S, check_condition, is_mounted, run_as_user, run_reproduction, wait_until
 
 IS_CONTROL = "--control" in sys.argv
 UID = 1000
-MAX_ROUND_COUNT = 3000
+DURATION_S = 10
 CONTENTS = b"b" * 10_000
 
 
@@ -54,14 +56,15 @@ def read_locked_file(path):
 
 def run_rounds(path_a, path_b):
     descriptor = os.open(path_a, os.O_RDWR | os.O_CREAT)
-    for round_count in range(1, MAX_ROUND_COUNT + 1):
+    end_time = time.monotonic() + DURATION_S
+    for round_count in itertools.count(1):
         os.ftruncate(descriptor, 10)
         os.ftruncate(descriptor, 2_000_000)
         with open(path_b, "r+b") as file:
             file.write(CONTENTS)
             file.truncate()
         contents = read_locked_file(path_a)
-        if contents != CONTENTS:
+        if contents != CONTENTS or time.monotonic() > end_time:
             break
     return round_count, contents
 
@@ -72,7 +75,9 @@ def check_reads(deployment):
     if not IS_CONTROL:
         prepare_user_mounts(deployment)
     mounts = [deployment.start_mount(name) if IS_CONTROL else start_user_mount(deployment, name) for name in "ab"]
-    round_count, contents = run_as_user(UID, run_rounds, *(mount / "file" for mount in mounts))
+    result = run_as_user(UID, run_rounds, *(mount / "file" for mount in mounts))
+    assert isinstance(result, tuple), result
+    round_count, contents = result
     check_condition(contents == CONTENTS,
                     f"round {round_count} read {len(contents)} bytes, {contents.count(0)} of them zeros")
 

@@ -6,6 +6,7 @@ read-only descriptors. There is no mapping, no append and no fault.
 Expected: in every round, mount B then reads the 200 bytes.
 --control omits the readers.
 """
+import itertools
 import multiprocessing
 import os
 import random
@@ -15,7 +16,7 @@ import time
 from harness import check_condition, run_reproduction, start_process
 
 IS_CONTROL = "--control" in sys.argv
-MAX_ROUND_COUNT = 1500
+DURATION_S = 15
 TRUNCATED_SIZE = 500
 RECORD = b"b" * 200
 
@@ -35,7 +36,8 @@ def check_writes(deployment):
     is_stopped = multiprocessing.RawValue("b", False)
     waiters = [start_process(repeat_read, path_a, is_stopped) for _ in range(0 if IS_CONTROL else 2)]
     descriptor_a, descriptor_b = os.open(path_a, os.O_WRONLY), os.open(path_b, os.O_WRONLY)
-    for round_count in range(1, MAX_ROUND_COUNT + 1):
+    end_time = time.monotonic() + DURATION_S
+    for round_count in itertools.count(1):
         os.pwrite(descriptor_a, b"a" * 2000, 0)
         os.fsync(descriptor_a)
         os.ftruncate(descriptor_b, TRUNCATED_SIZE)
@@ -43,7 +45,7 @@ def check_writes(deployment):
         assert os.pwrite(descriptor_a, RECORD, TRUNCATED_SIZE) == len(RECORD)
         os.fsync(descriptor_a)
         record = path_b.read_bytes()[TRUNCATED_SIZE:]
-        if record != RECORD:
+        if record != RECORD or time.monotonic() > end_time:
             break
     is_stopped.value = True
     for wait in waiters:
