@@ -35,4 +35,4 @@ too.
 
 The first fix trusted a handle that had never had direct I/O. But `fcntl` can set `O_DIRECT` without a request, and the first such write can fail before it reaches
 the mount (`fcntl_direct_write_truncates_file`: 4,096 of 8,192 bytes were left). Now no handle is trusted to remove bytes in that way, so the `ESTALE` above applies to
-every descriptor after another mount's growth. If the file has the requested size, an empty write sets the mtime.
+every descriptor after another mount's growth. If the file has the requested size, an empty write sets the mtime. A first version also refused sizes that the kernel had long passed, and so failed a plain `ftruncate` in `user_mount_reads_zeros_after_open`.
