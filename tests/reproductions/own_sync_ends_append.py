@@ -5,7 +5,6 @@ A appends 17 MiB in one call, and syncs after 16 MiB. During that sync, a proces
 Expected: A's append is whole.
 """
 import os
-import re
 import subprocess
 from pathlib import Path
 
@@ -16,11 +15,7 @@ APPEND_BYTES = 17 << 20
 
 
 def run_steps(deployment):
-    deployment.initialize_cluster(server_count=1)
-    path = deployment.server_directories[0] / "server.toml"
-    path.write_text(re.sub(r"lease_ms = \d+", f"lease_ms = {LEASE_S * 1000}", path.read_text()))
-    deployment.start_servers()
-    deployment.wait_for_cluster()
+    deployment.start_cluster(server_count=1, lease_ms=LEASE_S * 1000)
     mount_a, mount_b = deployment.start_mount("a"), deployment.start_mount("b")
     other = os.open(mount_b / "log", os.O_WRONLY | os.O_APPEND | os.O_CREAT)
     pid = deployment.mount_processes["a"].pid
@@ -29,7 +24,8 @@ def run_steps(deployment):
     assert wait_until(lambda: all("TracerPid:\t0" not in path.read_text()
                                   for path in Path(f"/proc/{pid}/task").glob("*/status")), 60)
     wait = start_process(lambda: os.write(os.open(mount_a / "log", os.O_WRONLY | os.O_APPEND), b"a" * APPEND_BYTES))
-    assert wait_until(lambda: any(path.stat().st_size >= 16 << 20 for path in deployment.data_directory.glob("*/*")), 60)
+    assert wait_until(lambda: any(path.stat().st_size >= 16 << 20
+                                  for path in deployment.data_directory.glob("*/*")), 60)
     os.write(other, b"b")
     byte_count = wait()
     check_condition(byte_count == APPEND_BYTES, f"the append of {APPEND_BYTES} bytes returned {byte_count}")
