@@ -19,7 +19,8 @@
 
 namespace fieldlock {
 
-/// A mutation whose outcome is unknown. While it exists, the servers keep the mutation's result.
+/// A mutation whose outcome is unknown. While it exists, the servers keep the mutation's result, for about
+/// 15 minutes at most.
 class PendingMutation;
 
 struct Error {
@@ -33,7 +34,8 @@ template <class Value>
 using Result = std::expected<Value, Error>;
 
 /// Runs exactly once: on the calling thread if the call needs no message, else on an I/O thread. It may start
-/// asynchronous calls and must not block.
+/// asynchronous calls and must not block. During ~Client, only the first 262,144 calls that callbacks start
+/// run theirs.
 template <class Value>
 using Callback = std::move_only_function<void(Result<Value>)>;
 

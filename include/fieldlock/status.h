@@ -30,7 +30,7 @@ enum class Status : std::uint8_t {
   file_too_large,    ///< EFBIG
   no_locks,          ///< ENOLCK
   retry,             ///< Nothing happened and nothing will.
-  unknown,           ///< The timeout passed. The request applies wholly or not at all, possibly later.
+  unknown,           ///< No result is known. The request applies wholly or not at all, possibly later.
   lock_lost,         ///< A file lock, or an explicit lock that fences this write, is gone.
   deadlock,          ///< EDEADLK
   last = deadlock,

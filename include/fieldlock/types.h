@@ -8,7 +8,7 @@
 
 namespace fieldlock {
 
-/// An inode number. It is never reused, so it also serves as a handle.
+/// An inode number. It is never reused until a restore, so it also serves as a handle.
 enum class InodeId : std::uint64_t {};
 inline constexpr InodeId root_inode{1};
 
