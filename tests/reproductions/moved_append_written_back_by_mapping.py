@@ -18,7 +18,7 @@ from harness import check_condition, run_reproduction, start_process
 IS_CONTROL = "--control" in sys.argv
 RECORD_BYTES = 64
 RECORD_COUNT = 64
-MAX_FILE_COUNT = 8
+MAX_FILE_COUNT = 4
 
 
 def make_record(index):

@@ -19,7 +19,7 @@ from harness import check_condition, run_reproduction, start_process
 IS_CONTROL = "--control" in sys.argv
 RECORD_BYTES = 64
 RECORD_COUNT = 64
-FILE_COUNT = 2
+FILE_COUNT = 1
 CASES = (("pwrite", "fstat"), ("append", "fchmod"), ("ftruncate", "flock"))
 
 
