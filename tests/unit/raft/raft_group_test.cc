@@ -68,7 +68,10 @@ class RaftGroupTest : public testing::Test, public RaftHost {
                                leader_contact_age,
                                {},
                                false,
-                               own_incarnation});
+                               own_incarnation,
+                               {},
+                               {},
+                               request.send_time});
   }
 
   void acknowledge(ServerId server, LogIndex match_index, bool is_confirmed,
@@ -241,6 +244,43 @@ TEST_F(RaftGroupTest, IgnoresVotesAfterBallotDuration) {
   scheduler.set_time(scheduler.get_time() + timing.ballot_duration, 0);
   grant_vote(third, true);
   EXPECT_EQ(group.find_leader_role(), nullptr);
+}
+
+TEST_F(RaftGroupTest, CountsOnlyVotesThatWereRenewedWithinTheBallot) {
+  win_pre_vote();
+  grant_vote(second, false);
+  for (int count = 0; count < 8; ++count) {
+    advance_time(timing.ballot_duration / 4);
+    const auto request = get_last_sent<VoteRequest>(third);
+    group.receive(third, first_incarnation,
+                  VoteResponse{.term = request.term,
+                               .election_term = request.term,
+                               .kind = request.kind,
+                               .candidate_incarnation = own_incarnation,
+                               .request_time = request.send_time,
+                               .is_pending = true});
+  }
+  grant_vote(third, false);
+  EXPECT_EQ(group.find_leader_role(), nullptr);
+  grant_vote(second, false);
+  EXPECT_NE(group.find_leader_role(), nullptr);
+}
+
+TEST_F(RaftGroupTest, RenewsAVoteOnlyForTheSameIncarnationOfItsCandidate) {
+  advance_time(timing.get_start_wait());
+  const auto make_request = [](Duration time) {
+    return VoteRequest{.term = Term{1}, .kind = ElectionKind::vote, .send_time = TimePoint{time}};
+  };
+  group.receive(second, first_incarnation, make_request(1s));
+  group.receive(second, first_incarnation, make_request(2s));
+  EXPECT_TRUE(get_last_sent<VoteResponse>(second).is_pending);
+  EXPECT_FALSE(get_last_sent<VoteResponse>(second).is_granted);
+  sync_journal();
+  EXPECT_TRUE(get_last_sent<VoteResponse>(second).is_granted);
+  EXPECT_EQ(get_last_sent<VoteResponse>(second).request_time, TimePoint{2s});
+  EXPECT_TRUE(request_vote(second, make_request(3s)));
+  group.receive(second, Incarnation{2}, make_request(4s));
+  EXPECT_FALSE(get_last_sent<VoteResponse>(second).is_granted);
 }
 
 TEST_F(RaftGroupTest, GrantsOneVotePerTermAfterSync) {

@@ -43,6 +43,33 @@ TEST(LeadershipTest, PreferredServersWinFirstElectionsDespiteStaggeredStart) {
   }
 }
 
+/// Starts a cluster whose every journal sync takes from `latency` to 1.2 times that, and then crashes a
+/// leader.
+void expect_elections_with_slow_syncs(const ClusterMap& cluster_map, Duration latency,
+                                      std::size_t fast_server_count, std::uint64_t seed) {
+  SCOPED_TRACE(testing::Message{} << cluster_map.server_count << " servers, " << fast_server_count
+                                  << " fast, " << latency / 1ms << " ms, seed " << seed);
+  ReplicatorCluster cluster{{.cluster_map = cluster_map, .seed = seed}};
+  for (std::size_t server = fast_server_count; server < cluster_map.server_count; ++server)
+    cluster.get_process(server).get_journal().get_device().get_options() = {latency, latency * 6 / 5};
+  const auto has_all_leases = [&] { return cluster.has_all_leases(); };
+  ASSERT_TRUE(cluster.run_until(has_all_leases, 30 * latency));
+  cluster.set_load(latency / 2);
+  cluster.run_for(10 * latency);
+  cluster.crash_server(seed % cluster_map.server_count);
+  cluster.run_for(1s);
+  ASSERT_TRUE(cluster.run_until(has_all_leases, 30 * latency));
+}
+
+TEST(LeadershipTest, LeadersAreElectedAlthoughSyncsOutlastTheBallot) {
+  for (const ClusterMap& cluster_map : {ClusterOptions{}.cluster_map, five_servers}) {
+    for (const Duration latency : {1100ms, 4000ms}) {
+      for (std::uint64_t seed = 1; seed <= 10; ++seed)
+        expect_elections_with_slow_syncs(cluster_map, latency, seed % 2, seed);
+    }
+  }
+}
+
 TEST(LeadershipTest, NineOfSixteenServersServeSoonAfterSevenCrash) {
   for (std::uint64_t seed = 1; seed <= 6; ++seed) {
     ReplicatorCluster cluster{{.cluster_map = sixteen_servers, .seed = seed}};

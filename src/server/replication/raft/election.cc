@@ -4,9 +4,16 @@ namespace fieldlock {
 
 void Election::add_vote(ServerId server, Incarnation incarnation, const VoteResponse& response,
                         TimePoint receive_time) {
-  votes_[server] = {incarnation, response.is_confirmed, response.is_rebuilding, response.stamp};
+  votes_[server] = {incarnation, response.is_confirmed, response.is_rebuilding, response.stamp,
+                    response.request_time};
   lost_servers_.insert(response.lost_servers.begin(), response.lost_servers.end());
   contact_bound_ = std::max(contact_bound_, receive_time - subtract_drift(response.leader_contact_age));
+}
+
+void Election::expire_votes(TimePoint request_time) {
+  std::erase_if(votes_, [&](const auto& element) {
+    return element.first != state_.self && element.second.request_time <= request_time;
+  });
 }
 
 bool Election::has_confirmed_vote(ServerId voter) const {

@@ -17,6 +17,7 @@ class Election {
     bool is_confirmed = false;
     bool is_rebuilding = false;
     ConfirmationStamp stamp;
+    TimePoint request_time;
   };
 
   Election(const RaftState& state, Term term, ElectionKind kind, std::vector<ServerId> restamped_voters)
@@ -31,6 +32,8 @@ class Election {
   /// Counts the granted vote `response`, which arrived at `receive_time`.
   void add_vote(ServerId server, Incarnation incarnation, const VoteResponse& response,
                 TimePoint receive_time);
+  /// Discards the votes of other servers that answer a request from `request_time` or earlier.
+  void expire_votes(TimePoint request_time);
   /// Requires the vote of `server` even if a voter has declared it lost.
   void require_vote(ServerId server) { required_servers_.insert(server); }
 
@@ -39,6 +42,7 @@ class Election {
   [[nodiscard]] bool is_won() const;
   /// Returns the voters that need new stamps in the election that follows this won pre-vote.
   [[nodiscard]] std::vector<ServerId> list_voters_to_restamp() const;
+  [[nodiscard]] const std::vector<ServerId>& get_restamped_voters() const { return restamped_voters_; }
   [[nodiscard]] bool is_restamped(ServerId voter) const {
     return RaftConfiguration::contains_server(restamped_voters_, voter);
   }

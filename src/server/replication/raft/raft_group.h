@@ -60,6 +60,15 @@ class RaftGroup {  // NOLINT(cppcoreguidelines-special-member-functions)
   [[nodiscard]] bool is_installing_snapshot() const { return installation_term_.has_value(); }
 
  private:
+  /// The latest vote of this incarnation for another server.
+  struct GrantedVote {
+    ServerId candidate{};
+    Incarnation incarnation{};
+    Term term{};
+    TimePoint request_time;  ///< Of the latest request for it.
+    bool is_durable = false;
+  };
+
   [[nodiscard]] TimePoint get_time() const { return context_.scheduler.get_time(); }
   void handle_append_request(ServerId server, AppendRequest request);
   void handle_append_response(ServerId server, Incarnation incarnation, const AppendResponse& response);
@@ -73,14 +82,21 @@ class RaftGroup {  // NOLINT(cppcoreguidelines-special-member-functions)
   void handle_vote_request(ServerId server, Incarnation incarnation, const VoteRequest& request);
   void handle_vote_response(ServerId server, Incarnation incarnation, const VoteResponse& response);
   [[nodiscard]] bool is_bound_by_promise(const VoteRequest& request) const;
+  /// Returns whether `request` is from the process that has this incarnation's vote in the current term.
+  [[nodiscard]] bool is_repeated(ServerId server, Incarnation incarnation, const VoteRequest& request) const;
   [[nodiscard]] VoteResponse make_vote_response(Incarnation candidate_incarnation, Term election_term,
-                                                ElectionKind kind, bool is_granted) const;
+                                                ElectionKind kind, TimePoint request_time,
+                                                bool is_granted) const;
+  /// Syncs the vote that was just written, and then runs `on_synced`.
+  void sync_vote(Action on_synced);
   void yield_to_better_candidate(ServerId server, LogPosition last_position);
   void start_pre_vote();
   void start_election(ElectionKind kind, bool may_exclude_lost_voters,
                       std::vector<ServerId> restamped_voters = {});
   void request_votes(Term term, ElectionKind kind, bool may_exclude_lost_voters,
                      const std::vector<ServerId>& restamped_voters = {});
+  /// Sends the requests of `election_`, and repeats them unless it is a pre-vote.
+  void send_vote_requests();
   /// Gives `voters` the stamp of the recovery election of the current term.
   void restamp_voters(const std::vector<ServerId>& voters);
   void conclude_election();
@@ -98,7 +114,11 @@ class RaftGroup {  // NOLINT(cppcoreguidelines-special-member-functions)
 
   TimePoint start_wait_end_;
   TimePoint leader_contact_time_;
-  TimePoint ballot_deadline_;
+  std::optional<GrantedVote> granted_vote_;
+  std::size_t unsynced_vote_count_ = 0;
+  Duration own_vote_sync_duration_{};  ///< In this server's latest election.
+  TimePoint pending_vote_deadline_;    ///< `election_` awaits pending votes until this time at most.
+  Timer vote_request_timer_;
   TimePoint election_deadline_;
   TimePoint election_timer_deadline_ = TimePoint::max();
   Timer election_timer_;

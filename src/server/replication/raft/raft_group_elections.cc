@@ -7,6 +7,11 @@ namespace {
 constexpr Duration election_margin = 20ms;
 /// For this long after its start wait, an unconfirmed voter leaves the elections to any better candidate.
 constexpr Duration start_yield_duration = 5s;
+/// A candidate repeats its requests this often in a ballot duration, which renews the votes for it.
+constexpr int vote_requests_per_ballot = 4;
+/// After a refusal, a candidate awaits pending votes for this many times the sync of its own. A voter needs
+/// up to two syncs, and its disk may be slower.
+constexpr int pending_vote_sync_count = 4;
 
 }  // namespace
 
@@ -15,8 +20,15 @@ bool RaftGroup::is_bound_by_promise(const VoteRequest& request) const {
          (leader_ || get_time() < leader_contact_time_ + context_.timing.promise_duration);
 }
 
+bool RaftGroup::is_repeated(ServerId server, Incarnation incarnation, const VoteRequest& request) const {
+  return request.kind != ElectionKind::pre_vote && granted_vote_ && granted_vote_->candidate == server &&
+         granted_vote_->incarnation == incarnation && granted_vote_->term == request.term &&
+         request.send_time > granted_vote_->request_time && state_.term == request.term && !follower_ &&
+         request.configuration_version >= state_.configuration.version;
+}
+
 VoteResponse RaftGroup::make_vote_response(Incarnation candidate_incarnation, Term election_term,
-                                           ElectionKind kind, bool is_granted) const {
+                                           ElectionKind kind, TimePoint request_time, bool is_granted) const {
   return {state_.term,
           election_term,
           kind,
@@ -27,7 +39,17 @@ VoteResponse RaftGroup::make_vote_response(Incarnation candidate_incarnation, Te
           state_.is_rebuilding,
           candidate_incarnation,
           state_.stamp,
-          state_.known_stamps.get_entries()};
+          state_.known_stamps.get_entries(),
+          request_time};
+}
+
+void RaftGroup::sync_vote(Action on_synced) {
+  ++unsynced_vote_count_;
+  context_.host.request_sync();
+  context_.host.call_when_synced([this, on_synced = std::move(on_synced)]() mutable {
+    --unsynced_vote_count_;
+    on_synced();
+  });
 }
 
 void RaftGroup::restamp_voters(const std::vector<ServerId>& voters) {
@@ -35,16 +57,28 @@ void RaftGroup::restamp_voters(const std::vector<ServerId>& voters) {
 }
 
 void RaftGroup::handle_vote_request(ServerId server, Incarnation incarnation, const VoteRequest& request) {
+  if (is_repeated(server, incarnation, request)) {
+    granted_vote_->request_time = request.send_time;
+    VoteResponse response = make_vote_response(incarnation, request.term, request.kind, request.send_time,
+                                               granted_vote_->is_durable);
+    response.is_pending = !granted_vote_->is_durable;
+    context_.host.send(server, std::move(response), true);
+    return;
+  }
   const bool is_pre_vote = request.kind == ElectionKind::pre_vote;
-  // A vote is never repeated: a candidate with an old disk may already have led this term.
+  // No vote is repeated for another incarnation: a candidate with an old disk may already have led this term.
   const bool is_term_open =
       request.term > state_.term || (!is_pre_vote && request.term == state_.term && !state_.voted_for);
-  const bool is_granted = is_term_open && !is_bound_by_promise(request) &&
+  // With slow disks, each election would otherwise be overtaken by the next before its votes are durable.
+  const bool is_voting = is_pre_vote && unsynced_vote_count_ > 0;
+  const bool is_granted = is_term_open && !is_voting && !is_bound_by_promise(request) &&
                           request.configuration_version >= state_.configuration.version &&
                           request.last_position >= state_.log.get_last_position();
   if (is_pre_vote || !is_granted) {
     if (is_granted) yield_to_better_candidate(server, request.last_position);
-    context_.host.send(server, make_vote_response(incarnation, request.term, request.kind, is_granted), true);
+    context_.host.send(
+        server, make_vote_response(incarnation, request.term, request.kind, request.send_time, is_granted),
+        true);
     return;
   }
   check(request.term > state_.term || (!leader_ && !follower_),
@@ -52,11 +86,13 @@ void RaftGroup::handle_vote_request(ServerId server, Incarnation incarnation, co
   enter_term(request.term, server);
   restamp_voters(request.restamped_voters);
   set_election_deadline(get_time() + context_.timing.ballot_duration + get_preference_delay());
-  context_.host.request_sync();
-  context_.host.call_when_synced([this, server, incarnation, term = request.term, kind = request.kind] {
+  granted_vote_ = {server, incarnation, request.term, request.send_time};
+  sync_vote([this, server, incarnation, term = request.term, kind = request.kind] {
     if (state_.term != term) return;
+    granted_vote_->is_durable = true;
     reset_election_timeout();
-    context_.host.send(server, make_vote_response(incarnation, term, kind, true), true);
+    context_.host.send(server, make_vote_response(incarnation, term, kind, granted_vote_->request_time, true),
+                       true);
   });
 }
 
@@ -81,24 +117,34 @@ void RaftGroup::handle_vote_response(ServerId server, Incarnation incarnation, c
     return;
   }
   if (!election_ || election_->get_term() != response.election_term ||
-      election_->get_kind() != response.kind || get_time() >= ballot_deadline_ ||
+      election_->get_kind() != response.kind ||
+      get_time() >= response.request_time + context_.timing.ballot_duration ||
       response.candidate_incarnation != state_.incarnation || !state_.configuration.can_vote(server))
     return;
   state_.merge_stamps(response.known_stamps, context_.host);
   if (response.is_granted) {
     election_->add_vote(server, incarnation, response, get_time());
     conclude_election();
-  } else {
-    election_->require_vote(server);
-    if (response.kind != ElectionKind::pre_vote)
-      set_election_deadline(std::min(election_deadline_, get_time() + draw_retry_delay()));
+    return;
   }
+  election_->require_vote(server);
+  if (response.kind == ElectionKind::pre_vote) return;
+  if (response.is_pending) {
+    set_election_deadline(std::max(
+        election_deadline_, std::min(get_time() + context_.timing.ballot_duration, pending_vote_deadline_)));
+    return;
+  }
+  // The next term may win the vote that was refused, so a voter with a hung disk must not prolong this one.
+  pending_vote_deadline_ =
+      std::min(pending_vote_deadline_, get_time() + (pending_vote_sync_count * own_vote_sync_duration_));
+  set_election_deadline(
+      std::min(election_deadline_, std::max(pending_vote_deadline_, get_time() + draw_retry_delay())));
 }
 
 void RaftGroup::start_pre_vote() {
   has_yielded_ = false;
   set_election_deadline(get_time() + draw_retry_delay());
-  if (is_installing_snapshot()) return;
+  if (is_installing_snapshot() || unsynced_vote_count_ > 0) return;
   // The follower role stays, so that a late heartbeat does not interrupt a snapshot or a confirmation.
   request_votes(Term{std::to_underlying(state_.term) + 1}, ElectionKind::pre_vote, true);
 }
@@ -109,14 +155,14 @@ void RaftGroup::start_election(ElectionKind kind, bool may_exclude_lost_voters,
   context_.counters.record("raft.election_started");
   enter_term(term, state_.self);
   set_election_deadline(TimePoint::max());
-  context_.host.request_sync();
-  context_.host.call_when_synced(
-      [this, term, kind, may_exclude_lost_voters, voters = std::move(restamped_voters)] {
-        if (election_deadline_ == TimePoint::max())
-          set_election_deadline(get_time() + context_.timing.ballot_duration);
-        if (state_.term == term && state_.voted_for == state_.self)
-          request_votes(term, kind, may_exclude_lost_voters, voters);
-      });
+  sync_vote([this, term, kind, may_exclude_lost_voters, voters = std::move(restamped_voters),
+             start_time = get_time()] {
+    own_vote_sync_duration_ = get_time() - start_time;
+    if (election_deadline_ == TimePoint::max())
+      set_election_deadline(get_time() + context_.timing.ballot_duration);
+    if (state_.term == term && state_.voted_for == state_.self)
+      request_votes(term, kind, may_exclude_lost_voters, voters);
+  });
 }
 
 void RaftGroup::request_votes(Term term, ElectionKind kind, bool may_exclude_lost_voters,
@@ -124,22 +170,38 @@ void RaftGroup::request_votes(Term term, ElectionKind kind, bool may_exclude_los
   if (!state_.configuration.can_vote(state_.self)) return;
   restamp_voters(restamped_voters);
   Election& election = election_.emplace(state_, term, kind, restamped_voters);
-  ballot_deadline_ = get_time() + context_.timing.ballot_duration;
-  for (const ServerId voter : state_.configuration.get_all_voters()) {
-    if (!may_exclude_lost_voters) election.require_vote(voter);
-    if (voter != state_.self)
-      context_.host.send(voter,
-                         VoteRequest{term, kind, state_.log.get_last_position(), state_.configuration.version,
-                                     restamped_voters},
-                         true);
+  pending_vote_deadline_ = TimePoint::max();
+  if (!may_exclude_lost_voters) {
+    for (const ServerId voter : state_.configuration.get_all_voters()) election.require_vote(voter);
   }
-  election.add_vote(state_.self, state_.incarnation, make_vote_response(state_.incarnation, term, kind, true),
-                    get_time());
+  send_vote_requests();
+  election.add_vote(state_.self, state_.incarnation,
+                    make_vote_response(state_.incarnation, term, kind, get_time(), true), get_time());
   conclude_election();
 }
 
+void RaftGroup::send_vote_requests() {
+  const VoteRequest request{election_->get_term(),
+                            election_->get_kind(),
+                            state_.log.get_last_position(),
+                            state_.configuration.version,
+                            election_->get_restamped_voters(),
+                            get_time()};
+  for (const ServerId voter : state_.configuration.get_all_voters()) {
+    if (voter != state_.self) context_.host.send(voter, request, true);
+  }
+  vote_request_timer_.cancel();
+  if (request.kind == ElectionKind::pre_vote) return;
+  vote_request_timer_ = {context_.scheduler, context_.timing.ballot_duration / vote_requests_per_ballot,
+                         [this] {
+                           if (election_) send_vote_requests();
+                         }};
+}
+
 void RaftGroup::conclude_election() {
-  if (!election_ || !election_->is_won()) return;
+  if (!election_) return;
+  election_->expire_votes(get_time() - context_.timing.ballot_duration);
+  if (!election_->is_won()) return;
   const bool excludes_lost_voters = election_->excludes_lost_voters();
   if (election_->get_kind() == ElectionKind::pre_vote) {
     start_election(ElectionKind::vote, excludes_lost_voters, election_->list_voters_to_restamp());

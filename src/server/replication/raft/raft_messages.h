@@ -39,6 +39,7 @@ struct VoteRequest {
   std::uint64_t configuration_version = 0;
   /// In a recovery election, the voters that get a new stamp. The winner confirms them.
   std::vector<ServerId> restamped_voters;
+  TimePoint send_time;  ///< On the candidate's clock. It repeats the request until the election ends.
 };
 
 struct VoteResponse {
@@ -54,6 +55,8 @@ struct VoteResponse {
   Incarnation candidate_incarnation{};  ///< Two processes with one id may both be candidates.
   ConfirmationStamp stamp;              ///< The voter's own.
   std::vector<ServerStamp> known_stamps;
+  TimePoint request_time;   ///< The `send_time` of the latest request that the voter has received.
+  bool is_pending = false;  ///< The voter will grant its vote once that is durable.
 };
 
 enum class AppendMode : std::uint8_t {

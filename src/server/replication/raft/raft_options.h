@@ -17,7 +17,7 @@ struct RaftTiming {
   Duration heartbeat_interval{};
   /// After a message from its leader, a voter grants no vote for this long. Read leases rely on that.
   Duration promise_duration{};
-  /// A candidate counts no vote that arrives later than this after its request.
+  /// A candidate counts no vote later than this after the request that the vote answers.
   Duration ballot_duration{};
 
   /// Returns the timeouts that suit replica leases of `lease_duration`.
