@@ -1,18 +1,23 @@
-# Bug: Directory statistics show half of an unlink
+# Directory statistics showed half of an unlink
 
-State: open. Seen on commit 05c7f69. The scripts are in `tests/reproductions/`. A cause that was only read in the code is
-a suspicion, and its line numbers are those of that commit.
+Found by an independent test of the recorded histories under faults, by a model. A directory has one file of 100 bytes, whose inode is on another shard. Beside its unlink, about
+6% of the stats gave one file and no bytes (`half_unlink_in_statistics`). Renames into and out of a directory, and replacing renames, had the same fault.
 
-## `half_unlink_in_statistics`
+Cause: the count is on the name's shard and the bytes are on the inode's. A gather read each shard at its own instant.
 
-The direct statistics of a directory can include half of one unlink.
+| Option | Why not |
+|---|---|
+| An order of the reads | A one-round commit applies first at the name, and a last agent first at the inode |
+| Locks | They stop writers |
+| Repeat until no transaction interferes | A busy directory starves |
+| Open a gather on all shards, read, and close it | Three rounds for every gather, and state that a lost request leaks |
+| Subtract the transactions that some shard lacks | The mtime cannot be subtracted |
 
-- Observed: a directory has one file of 100 bytes, whose inode is on another shard (it was renamed in). While one unlink is the only call in flight, a stat of
-  the directory often gives one file and no bytes, which is the state neither with nor without that unlink:
-  `FAIL: during 1048 unlinks, stats gave (file_count, bytes): {(0, 0): 3286, (1, 100): 2244, (1, 0): 335}`
-- Repeated: 3 of 3 runs (335, 343 and 262 such answers, about 6% of the stats). Control (inode beside its name): PASS, 0 of 18,102.
-- Cause (read; the control fits): the count is on the name's shard and the bytes on the inode's. `Gatherer::gather` (src/server/totals/gatherer.cc) reads each
-  shard at its own moment, and each decides by itself whether a transaction counts (`Participant::wait_for_acknowledged_changes`,
-  src/server/transaction/participant.cc). The home reads before the unlink is applied there, and the contributor waits for it and includes it.
-- Same mistake (not run): a rename into or out of the directory (count without bytes, or the reverse), and `list` with `dirstat`.
-- Found by an independent test of the recorded histories under faults, by a model that wrote none of the code.
+Fix: each answer carries the time of the last cross-shard change. Only if that may be after the gather's start, a second round fetches the ids and changes, and the home adds what
+some answers lack; see `docs/design/lock-manager.md`. That needs every read to include what any shard had applied at the start. So the coordinator's read now waits for unlinks that
+a last agent may have applied, and a shard drops its snapshots of a directory when it applies a transaction that is not committed yet.
+
+Tests: the script, and the simulator's `AtomicStatisticsTest` with one round, two rounds, last agents and crashes. The history checker still bounds each counter alone.
+
+Cost: a gather beside cross-shard changes of its directory takes a second round trip, and often a commit. The first one after 2 s without a read takes both rounds twice.
+It can starve if one shard applies over 131,072 such changes to the directory during each attempt. There is one new message between servers.

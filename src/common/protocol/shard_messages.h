@@ -9,6 +9,7 @@
 #include "common/base/principal.h"
 #include "common/protocol/content_calls.h"
 #include "common/protocol/file_lock_calls.h"
+#include "common/protocol/gather_messages.h"
 #include "common/protocol/mutation.h"
 #include "common/protocol/result_messages.h"
 #include "common/protocol/rollup_messages.h"
@@ -49,12 +50,13 @@ using ShardRequestBody =
                  PrepareRequest, FinishRequest, DecisionRequest, MergeRequest, ContributionReport,
                  TotalsReport, ContributionRead, ShardAttributes, CancelRequest, RollupNotice, RollupRequest,
                  ReleaseNameRequest, ResultLookupRequest, ResultReleaseRequest, ContentCall, FileLockCall,
-                 ResolveRequest, DelegatedRename, ValidateRequest>;
+                 ResolveRequest, DelegatedRename, ValidateRequest, ContributionChangesRead>;
 
 /// The authority may drop such a request at any wait, because nothing but its reply depends on it.
 template <class Request>
-concept DroppableRead = OneOf<Request, ShardRead, ShardList, ShardAttributes, ShardTotals, ShardLayout,
-                              ContributionRead, ResultLookupRequest, ValidateRequest>;
+concept DroppableRead =
+    OneOf<Request, ShardRead, ShardList, ShardAttributes, ShardTotals, ShardLayout, ContributionRead,
+          ContributionChangesRead, ResultLookupRequest, ValidateRequest>;
 
 /// Returns whether a CancelRequest can drop `body`.
 [[nodiscard]] inline bool is_cancellable(const ShardRequestBody& body) {
@@ -80,9 +82,9 @@ struct ReadDropped {};
 
 using ShardReplyBody =
     std::variant<NotLeader, WrongShard, ShardReadResult, MutationResult, ListPage, TotalsResult,
-                 ShardLayoutResult, Completion, Facts, PrepareResult, Decision, ReportOutcome, Contribution,
-                 ShardAttributesResult, ResultLookupReply, RollupResult, ContentResult, FileLockResult,
-                 DelegationResult, ReadDropped>;
+                 ShardLayoutResult, Completion, Facts, PrepareResult, Decision, ReportOutcome,
+                 ContributionReply, ShardAttributesResult, ResultLookupReply, RollupResult, ContentResult,
+                 FileLockResult, DelegationResult, ReadDropped, ContributionChanges>;
 
 /// Only the authority of exactly `term` executes it, so a delayed copy cannot reach a later authority.
 struct ShardRequest {

@@ -99,10 +99,4 @@ struct TotalsReport {
   Duration age{};
 };
 
-/// One step of a gather.
-struct ContributionRead {
-  using Result = Contribution;
-  InodeId directory{};
-};
-
 }  // namespace fieldlock

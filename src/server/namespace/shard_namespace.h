@@ -126,6 +126,10 @@ struct ShardNamespace {
   /// acknowledged before this change is durable.
   std::function<void(Workspace& workspace, std::span<const Step> steps, std::int64_t time_ns)>
       on_committed_steps;
+  /// Precedes the commit of `workspace`, which applies this shard's steps of the cross-shard transaction
+  /// `id`. `is_committed` tells whether on_committed_steps has run for them.
+  std::function<void(Workspace& workspace, const TransactionId& id, bool is_committed)> on_cross_shard_steps =
+      [](Workspace& /*workspace*/, const TransactionId& /*id*/, bool /*is_committed*/) {};
   /// Returns whether the owner of the fence holds a file lock on the inode, as of the latest change.
   std::function<bool(InodeId, const FileLockFence&)> holds_file_lock;
   /// Every call on a name reads the part of its directory.

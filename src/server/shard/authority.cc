@@ -8,6 +8,17 @@
 #include "server/shard/read_forwarding.h"
 
 namespace fieldlock {
+namespace {
+
+/// Ends when the shard has applied each transaction that may change its counts of `directory`, and that
+/// another shard may have applied by now.
+Task<> wait_for_visible_changes(Participant& participant, Coordinator& coordinator, InodeId directory) {
+  const std::vector<Future<>> unlink_ends = coordinator.watch_last_agent_unlinks(directory);
+  co_await participant.wait_for_acknowledged_changes(directory);
+  for (const Future<>& end : unlink_ends) co_await end;
+}
+
+}  // namespace
 
 Authority::Authority(const AuthorityEnvironment& environment, ShardId shard, ShardLog& log)
     : context_(environment.context),
@@ -44,7 +55,7 @@ Authority::Authority(const AuthorityEnvironment& environment, ShardId shard, Sha
                     environment.options.transactions},
       gatherer_(context_, environment.router, space_,
                 std::bind_front(&Participant::list_prepared_contributors, &participant_),
-                std::bind_front(&Participant::wait_for_acknowledged_changes, &participant_)),
+                std::bind_front(wait_for_visible_changes, std::ref(participant_), std::ref(coordinator_))),
       balancer_(transactions_, grants_, environment.options),
       reporter_(context_, environment.router, space_, environment.options.totals,
                 std::bind_front(&FragmentBalancer::consider_merge, &balancer_)),
@@ -203,7 +214,7 @@ template <class Request>
 auto Authority::run_read(Peer sender, Request&& request) {
   if constexpr (OneOf<Request, ShardRead>) {
     return reads_.handle(sender, std::forward<Request>(request));
-  } else if constexpr (OneOf<Request, ContributionRead>) {
+  } else if constexpr (OneOf<Request, ContributionRead, ContributionChangesRead>) {
     return gatherer_.handle(request);
   } else if constexpr (OneOf<Request, ResultLookupRequest>) {
     return results_.handle(request);

@@ -62,6 +62,16 @@ Task<StatisticsShare> StatisticsSnapshots::read_latest(InodeId directory) {
   co_return share;
 }
 
+void StatisticsSnapshots::drop_snapshots(const Workspace& workspace) {
+  if (histories_.empty()) return;
+  // Otherwise the commit of `workspace` could take snapshots that lack its changes.
+  space_.state.begin_change();
+  for (const PartChange& change : workspace.get_part_changes()) {
+    if (const auto position = histories_.find(change.directory); position != histories_.end())
+      position->second.snapshots.clear();
+  }
+}
+
 void StatisticsSnapshots::drop_outdated_snapshots(History& history) const {
   auto& snapshots = history.snapshots;
   while (snapshots.size() > 1 && space_.state.is_committed(snapshots[1].index)) snapshots.pop_front();
@@ -95,7 +105,7 @@ void StatisticsSnapshots::account_committed_steps(Workspace& workspace, std::spa
     if (before.direct.bytes != after.direct.bytes &&
         std::ranges::any_of(steps, std::bind_front(may_move_uncommitted_size, std::ref(workspace))))
       history.snapshots.clear();
-    for (auto& [contribution, row, index] : history.snapshots) {
+    for (auto& [contribution, row, index, cursor] : history.snapshots) {
       contribution.direct.add(after.direct);
       contribution.direct.add(before.direct, -1);
       if (after.mtime_version != before.mtime_version) {

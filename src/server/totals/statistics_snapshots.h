@@ -5,6 +5,7 @@
 #include <optional>
 #include <span>
 
+#include "common/protocol/gather_messages.h"
 #include "server/namespace/workspace.h"
 
 namespace fieldlock {
@@ -14,6 +15,7 @@ struct StatisticsShare {
   Contribution contribution;
   std::optional<DirectoryRow> row;  ///< On the home shard of an existing directory: from read_contributions.
   LogIndex index = 0;               ///< The entry that must commit before it is revealed.
+  ChangeCursor cursor;              ///< Set by the Gatherer.
 };
 
 /// Lets a gather answer without waiting for a commit. The counters of a hot directory always have an
@@ -27,6 +29,8 @@ class StatisticsSnapshots {
   [[nodiscard]] std::optional<StatisticsShare> find_snapshot(InodeId directory);
   /// Reads the latest state. If that is uncommitted, later entries get snapshots of `directory`.
   Task<StatisticsShare> read_latest(InodeId directory);
+  /// Precedes the commit of `workspace`, and makes every later share include its changes.
+  void drop_snapshots(const Workspace& workspace);
 
  private:
   struct History {

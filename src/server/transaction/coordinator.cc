@@ -18,6 +18,11 @@ Future<> Coordinator::stage_transaction(const TransactionId& id, const PreparedR
   space_.state.begin_change();
   space_.state.write(make_key(RowKind::prepared, id), encode(row), true);
   erase_delivered_decisions();
+  if (row.commit_condition.unlinked_inode != InodeId{}) {
+    const InodeId directory = std::get<EraseEntryStep>(row.work.steps.front()).directory;
+    last_agent_directories_[id] = directory;
+    last_agent_unlinks_[{directory, id}].stage_index = space_.state.get_latest_index();
+  }
   context_.counters.record("txn.stage_proposed");
   return space_.state.wait_for_commit(space_.state.get_latest_index());
 }
@@ -28,6 +33,7 @@ Task<> Coordinator::unstage_transaction(TransactionId id) {
   context_.counters.record("txn.unstage_proposed");
   co_await space_.state.wait_for_commit(space_.state.get_latest_index());
   if (id.term == space_.state.get_term()) running_.at(id.number) = Phase::started;
+  end_last_agent_unlink(id);
   context_.counters.record("txn.unstaged");
 }
 
@@ -35,6 +41,24 @@ void Coordinator::finish_staged(const TransactionId& id) {
   const auto phase = running_.extract(id.number);
   check(phase && phase.mapped() == Phase::staged, "only a staged transaction has a last agent");
   space_.state.write(make_key(RowKind::prepared, id), std::nullopt);
+  end_last_agent_unlink(id);
+}
+
+void Coordinator::end_last_agent_unlink(const TransactionId& id) {
+  if (const auto directory = last_agent_directories_.extract(id))
+    last_agent_unlinks_.extract({directory.mapped(), id}).mapped().waiters.notify_all();
+}
+
+std::vector<Future<>> Coordinator::watch_last_agent_unlinks(InodeId directory) {
+  std::vector<Future<>> ends;
+  for (auto position = last_agent_unlinks_.lower_bound({directory, TransactionId{}});
+       position != last_agent_unlinks_.end() && position->first.first == directory; ++position) {
+    LastAgentUnlink& unlink = position->second;
+    // The agent gets its request only after the commit of the staged row.
+    if (space_.state.is_committed(unlink.stage_index))
+      ends.push_back(unlink.waiters.wait(context_.scheduler));
+  }
+  return ends;
 }
 
 void Coordinator::abort(const TransactionId& id) {

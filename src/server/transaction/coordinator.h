@@ -48,6 +48,10 @@ class Coordinator {
   /// It follows the calls of restore.
   void restore_staged(const TransactionId& id, CommitCondition condition);
 
+  /// Returns a future for each unlink in `directory` that its last agent may have applied by now. It is set
+  /// when this shard has applied or aborted the unlink.
+  [[nodiscard]] std::vector<Future<>> watch_last_agent_unlinks(InodeId directory);
+
   Task<Decision> handle(DecisionRequest request);
   [[nodiscard]] std::size_t get_running_count() const { return running_.size(); }
   [[nodiscard]] bool is_idle() const {
@@ -71,6 +75,13 @@ class Coordinator {
     Timer timer;
   };
 
+  /// A staged transaction that its last agent decides.
+  struct LastAgentUnlink {
+    LogIndex stage_index = 0;
+    WaitQueue waiters;
+  };
+
+  void end_last_agent_unlink(const TransactionId& id);
   /// Sends the decisions up to the entry `index`, once that has committed.
   Task<> publish_decisions(LogIndex index);
   void flush_outbox(ShardId shard);
@@ -86,6 +97,8 @@ class Coordinator {
   std::uint64_t transaction_count_ = 0;
   /// By number, in this term, until the decision has committed.
   absl::flat_hash_map<std::uint64_t, Phase> running_;
+  std::map<std::pair<InodeId, TransactionId>, LastAgentUnlink> last_agent_unlinks_;  ///< By directory.
+  std::map<TransactionId, InodeId> last_agent_directories_;
   std::set<TransactionId> resolving_;  ///< Staged in an earlier term, until the outcome is durable.
   std::deque<ProposedDecision> proposed_;
   std::map<ShardId, Outbox> outboxes_;

@@ -165,6 +165,7 @@ Task<PrepareResult> Participant::decide_as_last_agent(const PrepareRequest& requ
     co_return result;
   }
   if (!is_repeated) {
+    space_.on_cross_shard_steps(workspace, request.transaction, false);
     workspace.commit();
     barrier_.record_writes(request.client, request.work.locks, false);
   }
@@ -276,7 +277,10 @@ Task<> Participant::finish(TransactionId id, Decision decision) {
     for (const LockRequest& lock : work->locks)
       check(branch->locks.holds(lock), "a prepared branch holds its locks until it is applied or aborted");
     workspace.erase(make_key(RowKind::prepared, id));
-    if (decision == Decision::commit) space_.on_committed_steps(workspace, work->steps, work->time_ns);
+    if (decision == Decision::commit) {
+      space_.on_committed_steps(workspace, work->steps, work->time_ns);
+      space_.on_cross_shard_steps(workspace, id, true);
+    }
     workspace.commit();
     if (decision == Decision::commit)
       barrier_.record_writes(branch->locks.client, work->locks, branch->predates_recovery);

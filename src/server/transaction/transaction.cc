@@ -381,6 +381,8 @@ void Transaction::decide() {
   if (is_committed_)
     environment_.space.on_committed_steps(plan_.get_workspace(), plan_.get_local_steps(),
                                           plan_.get_time_ns());
+  if (!plan_.get_remote_work().empty())
+    environment_.space.on_cross_shard_steps(plan_.get_workspace(), get_id(), is_committed_);
   plan_.get_workspace().commit();
   environment_.barrier.record_writes(client_, plan_.get_locks(), is_committed_ && predates_recovery_);
   if (has_last_agent_) {

@@ -59,7 +59,7 @@ class TwoPhaseCommitTest : public testing::Test {
     for (int round = 0; round < 2; ++round) {
       for (const ShardRequest& request : server.take_messages<ShardRequest>()) {
         ShardReplyBody reply = NotLeader{self.server, Term{1}};
-        if (std::holds_alternative<ContributionRead>(request.body)) reply = contribution;
+        if (std::holds_alternative<ContributionRead>(request.body)) reply = ContributionReply{contribution};
         router.receive(self, {request.request_id, self.incarnation, reply});
       }
       server.scheduler.advance();
@@ -383,11 +383,11 @@ TEST_F(TwoPhaseCommitTest, AContributorOmitsOnlyUncommittedChangesThatAreNotAckn
   create_file("b");
   shard.commit();
   create_file("uncommitted");
-  EXPECT_EQ(StartedTask{read_contribution()}.get_result().direct.file_count, 2);
+  EXPECT_EQ(StartedTask{read_contribution()}.get_result().contribution.direct.file_count, 2);
   apply_transaction(2, PutEntryStep{.directory = directory, .name = "renamed", .is_counted = false});
-  EXPECT_EQ(StartedTask{read_contribution()}.get_result().mtime_ns, 7);
+  EXPECT_EQ(StartedTask{read_contribution()}.get_result().contribution.mtime_ns, 7);
   apply_transaction(3, PutEntryStep{directory, "linked"});
-  EXPECT_EQ(StartedTask{read_contribution()}.get_result().direct.file_count, 3);
+  EXPECT_EQ(StartedTask{read_contribution()}.get_result().contribution.direct.file_count, 3);
 
   const auto add_inode = [&](InodeId inode, std::int64_t size) {
     Workspace workspace{shard.space};
@@ -402,14 +402,14 @@ TEST_F(TwoPhaseCommitTest, AContributorOmitsOnlyUncommittedChangesThatAreNotAckn
   shard.commit();
   add_inode(InodeId{12}, 3);
   apply_transaction(4, RemoveLinkStep{InodeId{10}});
-  EXPECT_EQ(StartedTask{read_contribution()}.get_result().direct.bytes.get(), 20);
+  EXPECT_EQ(StartedTask{read_contribution()}.get_result().contribution.direct.bytes.get(), 20);
   // A move does not lock the size, so it can take away bytes that no snapshot has.
   apply_transaction(5, MoveLinkStep{.inode = InodeId{12}, .parent = root_inode});
   const StartedTask after_move{read_contribution()};
   EXPECT_FALSE(after_move.is_finished());
   shard.commit();
-  EXPECT_EQ(after_move.get_result().direct.file_count, 4);
-  EXPECT_EQ(after_move.get_result().direct.bytes.get(), 20);
+  EXPECT_EQ(after_move.get_result().contribution.direct.file_count, 4);
+  EXPECT_EQ(after_move.get_result().contribution.direct.bytes.get(), 20);
 }
 
 class LastAgentTest : public TwoPhaseCommitTest {

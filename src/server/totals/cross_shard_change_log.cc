@@ -1,0 +1,102 @@
+#include "server/totals/cross_shard_change_log.h"
+
+#include <algorithm>
+
+namespace fieldlock {
+namespace {
+
+constexpr Duration min_retention = 2s;
+/// A log lasts this many times as long as the slowest gather that has read it.
+constexpr int retention_factor = 4;
+constexpr Duration expiry_interval = 1s;
+/// Of one directory. It keeps a reply far below the limit of a frame.
+constexpr std::size_t max_entry_count = std::size_t{1} << 17U;
+
+}  // namespace
+
+CrossShardChangeLog::CrossShardChangeLog(Scheduler& scheduler, ShardNamespace& space)
+    : scheduler_(scheduler), space_(space) {
+  // An earlier authority may have applied a transaction until now.
+  bucket_change_times_.fill(scheduler.get_time() - 1ns);
+}
+
+void CrossShardChangeLog::DirectoryLog::drop_first_entry() {
+  unlogged_change_time = entries.front().time;
+  entries.pop_front();
+}
+
+TimePoint& CrossShardChangeLog::get_bucket_change_time(InodeId directory) {
+  constexpr std::uint64_t fibonacci_multiplier = 0x9e3779b97f4a7c15;
+  return bucket_change_times_[(std::to_underlying(directory) * fibonacci_multiplier) >>
+                              (64 - bucket_bit_count)];
+}
+
+void CrossShardChangeLog::record_transaction(Workspace& workspace, const TransactionId& transaction) {
+  ++change_count_;
+  for (const PartChange& part_change : workspace.get_part_changes()) {
+    const InodeId directory = part_change.directory;
+    get_bucket_change_time(directory) = scheduler_.get_time();
+    const auto position = logs_.find(directory);
+    if (position == logs_.end()) continue;
+    DirectoryLog& log = position->second;
+    if (!log.entries.empty() && log.entries.back().number == change_count_) continue;
+    const Contribution before = Workspace{space_}.read_part(directory).value_or(PartRow{}).contribution;
+    const Contribution after = workspace.read_part(directory).value_or(PartRow{}).contribution;
+    if (after.direct == before.direct) continue;
+    ContributionChange change{transaction, after.direct};
+    change.direct.add(before.direct, -1);
+    if (after.mtime_version != before.mtime_version) {
+      change.mtime_ns = after.mtime_ns;
+      change.mtime_version = after.mtime_version;
+    }
+    if (log.entries.size() == max_entry_count) log.drop_first_entry();
+    log.entries.push_back({change_count_, scheduler_.get_time(), change});
+  }
+}
+
+ChangeCursor CrossShardChangeLog::make_cursor(InodeId directory) {
+  ChangeCursor cursor{space_.state.get_term(), change_count_, scheduler_.get_time(),
+                      get_bucket_change_time(directory)};
+  if (const auto position = logs_.find(directory); position != logs_.end()) {
+    DirectoryLog& log = position->second;
+    log.last_read_time = cursor.read_time;
+    cursor.last_change_time = log.entries.empty() ? log.unlogged_change_time : log.entries.back().time;
+  }
+  return cursor;
+}
+
+ContributionChanges CrossShardChangeLog::list_changes(const ContributionChangesRead& request) {
+  if (request.cursor.term != space_.state.get_term()) return {};
+  const auto [position, is_new] = logs_.try_emplace(request.directory);
+  DirectoryLog& log = position->second;
+  if (is_new) log.unlogged_change_time = get_bucket_change_time(request.directory);
+  log.last_read_time = scheduler_.get_time();
+  log.retention =
+      std::max({log.retention, min_retention, retention_factor * (log.last_read_time - request.start_time)});
+  if (!expiry_timer_.is_pending())
+    expiry_timer_ = {scheduler_, expiry_interval, [this] { expire_entries(); }};
+  if (log.unlogged_change_time >= request.start_time) return {};
+  ContributionChanges changes{.is_complete = true};
+  for (auto entry = std::ranges::lower_bound(log.entries, request.start_time, {}, &Entry::time);
+       entry != log.entries.end(); ++entry) {
+    if (entry->number <= request.cursor.change_count) {
+      changes.included.push_back(entry->change.transaction);
+    } else {
+      changes.later_changes.push_back(entry->change);
+    }
+  }
+  return changes;
+}
+
+void CrossShardChangeLog::expire_entries() {
+  const TimePoint now = scheduler_.get_time();
+  std::erase_if(logs_, [&](const auto& element) {
+    return element.second.last_read_time + element.second.retention < now;
+  });
+  for (auto& [directory, log] : logs_) {
+    while (!log.entries.empty() && log.entries.front().time + log.retention < now) log.drop_first_entry();
+  }
+  if (!logs_.empty()) expiry_timer_ = {scheduler_, expiry_interval, [this] { expire_entries(); }};
+}
+
+}  // namespace fieldlock

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <array>
+#include <deque>
+#include <map>
+
+#include "common/protocol/gather_messages.h"
+#include "server/namespace/workspace.h"
+
+namespace fieldlock {
+
+/// The recent cross-shard transactions that one authority has applied to the counts of directories. Only a
+/// directory whose changes a gather has requested is logged; the others share the times of their last
+/// changes.
+class CrossShardChangeLog {
+ public:
+  CrossShardChangeLog(Scheduler& scheduler, ShardNamespace& space);
+
+  /// Precedes the commit of `workspace`, which applies this shard's steps of `transaction`.
+  void record_transaction(Workspace& workspace, const TransactionId& transaction);
+  /// Returns the cursor of a contribution that includes every transaction recorded so far.
+  [[nodiscard]] ChangeCursor make_cursor(InodeId directory);
+  /// Also logs the directory from now on, for long enough that the repetition of the gather finds all
+  /// changes.
+  [[nodiscard]] ContributionChanges list_changes(const ContributionChangesRead& request);
+
+ private:
+  static constexpr unsigned bucket_bit_count = 10;
+
+  struct Entry {
+    std::uint64_t number = 0;  ///< The value of `change_count_` after its transaction.
+    TimePoint time;
+    ContributionChange change;
+  };
+
+  struct DirectoryLog {
+    void drop_first_entry();
+
+    std::deque<Entry> entries;
+    TimePoint unlogged_change_time;  ///< Each change after this time has an entry.
+    TimePoint last_read_time;
+    Duration retention{};  ///< Of an entry, and of the log after its last read.
+  };
+
+  [[nodiscard]] TimePoint& get_bucket_change_time(InodeId directory);
+  void expire_entries();
+
+  Scheduler& scheduler_;
+  ShardNamespace& space_;
+  std::uint64_t change_count_ = 0;
+  /// By a hash of the directory: a time after which no transaction has changed its part.
+  std::array<TimePoint, std::size_t{1} << bucket_bit_count> bucket_change_times_;
+  std::map<InodeId, DirectoryLog> logs_;
+  Timer expiry_timer_;
+};
+
+}  // namespace fieldlock

@@ -1,0 +1,105 @@
+// Statistics of a directory beside transactions that change its counts on several shards, as in
+// tests/reproductions/half_unlink_in_statistics.py.
+
+#include <gtest/gtest.h>
+
+#include <set>
+
+#include "history/checker.h"
+#include "simulation/directed_cluster.h"
+
+namespace fieldlock::simulation {
+namespace {
+
+struct Variant {
+  bool uses_last_agent = false;
+  bool uses_two_rounds = false;
+  bool has_crashes = false;
+};
+
+/// Every file of /target has `file_size` bytes, and was created in another directory.
+class AtomicStatisticsTest : public testing::TestWithParam<Variant>, public DirectedCluster {
+ protected:
+  static constexpr std::uint32_t server_count = 5;
+  static constexpr std::size_t source_count = 8;
+  static constexpr std::size_t file_count = 400;
+  static constexpr std::uint64_t file_size = 100;
+
+  void SetUp() override {
+    options.cluster_map = {server_count, server_count, 2};
+    TransactionOptions& transactions = options.authority.transactions;
+    if (GetParam().uses_last_agent) {
+      transactions.min_last_agent_transaction_count = 0;
+      transactions.min_last_agent_loop_delay = 0us;
+    }
+    if (GetParam().uses_two_rounds) transactions.max_staged_participant_count = 0;
+    ASSERT_TRUE(start_servers());
+    ClientProcess& writer = add_client();
+    ASSERT_TRUE(execute(writer, Mkdir{"/target", 0777, 4, 2}).result);
+    for (std::size_t index = 0; index < source_count; ++index)
+      ASSERT_TRUE(execute(writer, Mkdir{fmt::format("/source{}", index)}).result);
+    for (std::size_t index = 0; index < file_count; ++index) {
+      ASSERT_TRUE(execute(writer, Create{get_source_path(index)}).result);
+      ASSERT_TRUE(execute(writer, SetSize{get_source_path(index), file_size}).result);
+    }
+  }
+
+  static std::string get_source_path(std::size_t index) {
+    return fmt::format("/source{}/{}", index % source_count, index);
+  }
+
+  void repeat_statistics_read(ClientProcess& reader) {
+    reader.execute(Stat{"/target", Groups::dirstat}, {{}, 30s}, [this, &reader](const HistoryRecord& record) {
+      ASSERT_TRUE(record.result);
+      const DirstatGroup statistics = std::get<StatReply>(*record.result).attributes.dirstat.value();
+      answers.emplace(statistics.file_count, statistics.byte_count);
+      if (!is_finished) repeat_statistics_read(reader);
+    });
+  }
+
+  std::set<std::pair<std::uint64_t, std::uint64_t>> answers;
+  bool is_finished = false;
+};
+
+TEST_P(AtomicStatisticsTest, CountAndBytesIncludeTheSameTransactions) {
+  for (std::uint32_t index = 0; index < server_count; ++index) {
+    ClientProcess& reader = add_client(static_cast<ServerId>(index));
+    reader.run_after(0s, [this, &reader] { repeat_statistics_read(reader); });
+  }
+  std::size_t request_count = 0;
+  bool are_all_running = true;
+  for (ServerProcess& server : servers) {
+    server.set_probe_observer([&](ServerProcess& source, std::string_view probe) {
+      if (GetParam().has_crashes && probe == "gather.request_received" && ++request_count % 1500 == 0 &&
+          std::exchange(are_all_running, false)) {
+        source.request_crash(false);
+        world.schedule(100ms, [&source] { source.start(); });
+        world.schedule(3s, [&] { are_all_running = true; });
+      }
+    });
+  }
+  ClientProcess& writer = clients.front();
+  for (std::size_t index = 0; index < file_count; index += 2) {
+    const std::string path = fmt::format("/target/{}", index);
+    ASSERT_TRUE(execute(writer, Rename{get_source_path(index), path}).result);
+    ASSERT_TRUE(execute(writer, Rename{get_source_path(index + 1), path}).result);
+    ASSERT_TRUE(index % 6 == 0 ? execute(writer, Rename{path, get_source_path(index)}).result
+                               : execute(writer, Unlink{path}).result);
+  }
+  is_finished = true;
+  world.run_for(5s);
+  for (ServerProcess& server : servers) server.set_probe_observer({});
+  using Answer = decltype(answers)::value_type;
+  EXPECT_EQ(answers, (std::set{Answer{0, 0}, Answer{1, file_size}}));
+  EXPECT_EQ(world.get_counters().get("txn.committed_by_last_agent") > 0, GetParam().uses_last_agent);
+  const history::Report report = history::check_history(history.records, {});
+  EXPECT_EQ(report.get_verdict(), history::Verdict::passed) << history::format_report(report);
+}
+
+INSTANTIATE_TEST_SUITE_P(Commits, AtomicStatisticsTest,
+                         testing::Values(Variant{}, Variant{.uses_last_agent = true},
+                                         Variant{.uses_two_rounds = true}, Variant{.has_crashes = true},
+                                         Variant{.uses_last_agent = true, .has_crashes = true}));
+
+}  // namespace
+}  // namespace fieldlock::simulation
