@@ -99,6 +99,7 @@ class RaftGroup {  // NOLINT(cppcoreguidelines-special-member-functions)
   void send_vote_requests();
   /// Gives `voters` the stamp of the recovery election of the current term.
   void restamp_voters(const std::vector<ServerId>& voters);
+  [[nodiscard]] bool must_yield_to_slow_election() const;
   void conclude_election();
   [[nodiscard]] std::ptrdiff_t get_candidate_index() const;
   [[nodiscard]] Duration get_preference_delay() const;
@@ -118,6 +119,9 @@ class RaftGroup {  // NOLINT(cppcoreguidelines-special-member-functions)
   std::size_t unsynced_vote_count_ = 0;
   Duration own_vote_sync_duration_{};  ///< In this server's latest election.
   TimePoint pending_vote_deadline_;    ///< `election_` awaits pending votes until this time at most.
+  /// Until this time, this server starts no further election soon after `voting_peer_time_`.
+  TimePoint yield_deadline_ = TimePoint::min();
+  TimePoint voting_peer_time_ = TimePoint::min();  ///< Of the latest response with `is_voting`.
   Timer vote_request_timer_;
   TimePoint election_deadline_;
   TimePoint election_timer_deadline_ = TimePoint::max();

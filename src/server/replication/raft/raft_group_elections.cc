@@ -9,8 +9,8 @@ constexpr Duration election_margin = 20ms;
 constexpr Duration start_yield_duration = 5s;
 /// A candidate repeats its requests this often in a ballot duration, which renews the votes for it.
 constexpr int vote_requests_per_ballot = 4;
-/// After a refusal, a candidate awaits pending votes for this many times the sync of its own. A voter needs
-/// up to two syncs, and its disk may be slower.
+/// A candidate that was refused or overtaken awaits other votes for this many times the sync of its own. A
+/// voter needs up to two syncs, and its disk may be slower.
 constexpr int pending_vote_sync_count = 4;
 
 }  // namespace
@@ -40,7 +40,9 @@ VoteResponse RaftGroup::make_vote_response(Incarnation candidate_incarnation, Te
           candidate_incarnation,
           state_.stamp,
           state_.known_stamps.get_entries(),
-          request_time};
+          request_time,
+          false,
+          unsynced_vote_count_ > 0};
 }
 
 void RaftGroup::sync_vote(Action on_synced) {
@@ -112,6 +114,7 @@ void RaftGroup::yield_to_better_candidate(ServerId server, LogPosition last_posi
 }
 
 void RaftGroup::handle_vote_response(ServerId server, Incarnation incarnation, const VoteResponse& response) {
+  if (response.is_voting) voting_peer_time_ = get_time();
   if (response.term > state_.term) {
     enter_term(response.term, std::nullopt);
     return;
@@ -158,6 +161,7 @@ void RaftGroup::start_election(ElectionKind kind, bool may_exclude_lost_voters,
   sync_vote([this, term, kind, may_exclude_lost_voters, voters = std::move(restamped_voters),
              start_time = get_time()] {
     own_vote_sync_duration_ = get_time() - start_time;
+    yield_deadline_ = get_time() + (pending_vote_sync_count * own_vote_sync_duration_);
     if (election_deadline_ == TimePoint::max())
       set_election_deadline(get_time() + context_.timing.ballot_duration);
     if (state_.term == term && state_.voted_for == state_.self)
@@ -198,12 +202,20 @@ void RaftGroup::send_vote_requests() {
                          }};
 }
 
+// A candidate sends no request while it syncs its own vote. Losers that tried again at once would take turns
+// in overtaking each other.
+bool RaftGroup::must_yield_to_slow_election() const {
+  return get_time() < yield_deadline_ &&
+         get_time() < voting_peer_time_ + context_.timing.ballot_duration + context_.timing.promise_duration;
+}
+
 void RaftGroup::conclude_election() {
   if (!election_) return;
   election_->expire_votes(get_time() - context_.timing.ballot_duration);
   if (!election_->is_won()) return;
   const bool excludes_lost_voters = election_->excludes_lost_voters();
   if (election_->get_kind() == ElectionKind::pre_vote) {
+    if (must_yield_to_slow_election()) return;
     start_election(ElectionKind::vote, excludes_lost_voters, election_->list_voters_to_restamp());
     return;
   }

@@ -57,6 +57,7 @@ struct VoteResponse {
   std::vector<ServerStamp> known_stamps;
   TimePoint request_time;   ///< The `send_time` of the latest request that the voter has received.
   bool is_pending = false;  ///< The voter will grant its vote once that is durable.
+  bool is_voting = false;   ///< The voter has a vote, for any server or itself, that is not durable yet.
 };
 
 enum class AppendMode : std::uint8_t {
