@@ -17,6 +17,8 @@ Fix: each answer carries the time of the last cross-shard change. Only if that m
 some answers lack; see `docs/design/lock-manager.md`. That needs every read to include what any shard had applied at the start. So the coordinator's read now waits for unlinks that
 a last agent may have applied, and a shard drops its snapshots of a directory when it applies a transaction that is not committed yet.
 
+The first version repeated a gather at once. With all contributors on one loop, the clock then never passed the last unlogged change; simulator seed 345 found that loop.
+
 Tests: the script, and the simulator's `AtomicStatisticsTest` with one round, two rounds, last agents and crashes. The history checker still bounds each counter alone.
 
 Cost: a gather beside cross-shard changes of its directory takes a second round trip, and often a commit. The first one after 2 s without a read takes both rounds twice.

@@ -9,6 +9,10 @@
 namespace fieldlock {
 namespace {
 
+/// A repetition must start after the last unlogged change, and the clock does not advance while the shards of
+/// one loop exchange messages.
+constexpr Duration repetition_delay = 1ms;
+
 void add_change(Contribution& contribution, const ContributionChange& change) {
   contribution.direct.add(change.direct);
   if (change.mtime_version == 0) return;
@@ -56,6 +60,7 @@ Task<std::optional<DirstatGroup>> Gatherer::gather(InodeId directory) {
     if (co_await complete_transactions(directory, *contributions))
       co_return sum_statistics(contributions->row);
     context_.counters.record("gather.repeated");
+    co_await sleep_for(context_.scheduler, repetition_delay);
   }
   co_return std::nullopt;
 }
