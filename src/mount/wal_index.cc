@@ -8,6 +8,7 @@
 #include <string_view>
 
 #include "common/json/terminal_escape.h"
+#include "common/protocol/permissions.h"
 #include "fieldlock/file_locks.h"
 
 namespace fieldlock::mount {
@@ -42,8 +43,9 @@ std::vector<InodeId> find_wal_files(const Request& request, InodeId index) {
   const std::optional<Node::WalIndex> names = find_wal_index(request, index);
   if (!names) return inodes;
   for (const std::string& name : {names->database_name, names->database_name + std::string{log_suffix}}) {
-    const Result<StatReply> reply = request.try_call_cluster(
-        Stat{{names->directory, name}, Groups::ownership, /*follow=*/false}, request.get_caller_options());
+    const Result<StatReply> reply =
+        request.try_call_cluster(Stat{{names->directory, name}, Groups::ownership, /*follow=*/false},
+                                 request.get_caller_options({{names->directory, execute_access}}));
     if (!has_status(reply, Status::not_found)) inodes.push_back(check_result(reply).attributes.inode);
   }
   return inodes;
