@@ -38,6 +38,12 @@ void Cut::drop_server(ServerId server, const Error& error) {
   last_failure_ = error.message;
 }
 
+void Cut::drop_replica(ServerId server, ShardId shard, const Error& error) {
+  if (error.status != Status::not_found) return drop_server(server, error);
+  std::erase(replicas_.at(std::to_underlying(shard)), server);
+  last_failure_ = error.message;
+}
+
 std::vector<ServerId> Cut::get_replicas(ShardId shard) const {
   std::vector<ServerId> servers = replicas_.at(std::to_underlying(shard));
   std::erase_if(servers, [&](ServerId server) { return !std::ranges::binary_search(servers_, server); });

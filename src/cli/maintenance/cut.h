@@ -34,13 +34,14 @@ class Cut {
   /// Returns the longest time for which a server paused its writes, over all attempts.
   [[nodiscard]] Duration get_longest_pause() const { return longest_pause_; }
 
-  /// Queries one replica as its log has it. A server that fails leaves the cut.
+  /// Queries one replica as its log has it. A server that fails leaves the cut, unless only that copy is
+  /// unreadable.
   template <class Query>
   Task<Result<typename Query::Result>> query_replica(ServerId server, ShardId shard, Query query,
                                                      bool is_resolved = false) {
     auto result = co_await session_.call<typename Query::Result>(
         server, ImageRequest{id_, shard, is_resolved, std::move(query)}, session_.get_options().timeout);
-    if (!result) drop_server(server, result.error());
+    if (!result) drop_replica(server, shard, result.error());
     co_return result;
   }
 
@@ -87,6 +88,7 @@ class Cut {
   Task<OrError<>> send_notes();
   Task<> renew_periodically();
   void drop_server(ServerId server, const Error& error);
+  void drop_replica(ServerId server, ShardId shard, const Error& error);
 
   MaintenanceSession& session_;
   CutId id_;
