@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <csignal>
+#include <cstdio>
 #include <functional>
 #include <map>
 #include <thread>
@@ -11,6 +12,7 @@
 #include "cli/cluster/server_process.h"
 #include "common/config/files.h"
 #include "common/net/certificate_authority.h"
+#include "common/net/random_seed.h"
 #include "fieldlock/limits.h"
 
 namespace fieldlock {
@@ -133,8 +135,14 @@ OrError<CertificateSerial> record_certificate(const std::filesystem::path& direc
   if (!principal) return std::unexpected(principal.error());
   const std::filesystem::path records = get_records_directory(directory);
   if (auto created = create_directory_tree(records); !created) return std::unexpected(created.error());
-  const auto written =
-      replace_file(records / (format_serial(principal->serial) + ".pem"), certificate, public_file_mode);
+  const std::filesystem::path path = records / (format_serial(principal->serial) + ".pem");
+  if (read_file(path) == certificate) return principal->serial;
+  // Concurrent commands may record the same certificate, so each needs its own temporary file.
+  const std::string temporary_path = fmt::format("{}.{:016x}", path.string(), read_random_seed());
+  OrError<> written = replace_file(temporary_path, certificate, public_file_mode);
+  if (written && std::rename(temporary_path.c_str(), path.c_str()) != 0)
+    written = make_file_failure("write", path);
+  if (written) written = sync_parent_directory(path);
   if (!written) return std::unexpected(written.error());
   return principal->serial;
 }
