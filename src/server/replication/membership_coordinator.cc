@@ -27,8 +27,12 @@ void MembershipCoordinator::tick(ShardReplica& replica) {
 
 void MembershipCoordinator::request_change(ShardReplica& replica, const MembershipChange& change) {
   if (!can_propose(replica)) return;
-  if (auto membership = begin_change(context_.cluster_map.get_membership(), change))
-    propose_membership(replica, std::move(*membership));
+  auto membership = begin_change(context_.cluster_map.get_membership(), change);
+  if (!membership) return;
+  const std::optional<TimePoint> settled_time = leadership_.settled_time;
+  propose_membership(replica, std::move(*membership));
+  // A revocation repeats the configuration of every group, so the wait of the current phase continues.
+  if (!change.revoked_certificates.empty()) leadership_.settled_time = settled_time;
 }
 
 void MembershipCoordinator::load_membership(const ShardReplica& replica) {

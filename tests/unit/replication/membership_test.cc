@@ -185,6 +185,21 @@ TEST_F(MembershipTest, RevocationTakesAVersionInEveryPhase) {
   get_cluster().expect_convergence();
 }
 
+// As tests/reproductions/revocations_starve_membership_change.py.
+TEST_F(MembershipTest, ChangeCompletesDuringFrequentRevocations) {
+  start_cluster(3, 1);
+  begin_change({.added_servers = {{}}, .removed_servers = {ServerId{2}}});
+  for (std::uint64_t serial = 1; serial <= 60 && get_map().membership.phase != MembershipPhase::stable;
+       ++serial) {
+    get_cluster().request_membership_change(
+        {.base_version = get_map().membership.version, .revoked_certificates = {CertificateSerial{serial}}});
+    get_cluster().run_for(get_map().lease_duration / 2);
+  }
+  EXPECT_EQ(get_map().membership.phase, MembershipPhase::stable);
+  EXPECT_GT(get_map().membership.revoked_certificates.size(), 2);
+  expect_commit();
+}
+
 // As tests/reproductions/drain_with_server_down.py.
 TEST_F(MembershipTest, ChangeWithoutATargetQuorumStaysAmendable) {
   start_cluster(3, 1);
