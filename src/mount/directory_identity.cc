@@ -5,6 +5,7 @@
 #include <unistd.h>
 #include <xxhash.h>
 
+#include <array>
 #include <cstdio>
 #include <utility>
 
@@ -99,14 +100,19 @@ std::optional<IdentityVersion> find_identity_version(int directory_descriptor) {
   return IdentityVersion{status.stx_ino, status.stx_ctime.tv_sec, status.stx_ctime.tv_nsec};
 }
 
-// The high half is a hash of the inode number. The low half is the birth time in seconds, or 0 if this host
+// The high half is a hash of the inode numbers. The low half is the birth time in seconds, or 0 if this host
 // cannot read it, as with most NFS clients.
 OrError<DirectoryFingerprint> read_fingerprint(const fs::path& directory) {
   const fs::path path = directory / identity_name;
   struct statx status{};
   if (::statx(AT_FDCWD, path.c_str(), AT_STATX_FORCE_SYNC, STATX_INO | STATX_BTIME, &status) != 0)
     return make_file_failure("examine", path);
-  const std::uint64_t inode_hash = XXH3_64bits(&status.stx_ino, sizeof status.stx_ino) | 1U;
+  // A copy by hard links shares the file's inode, but not the directory's.
+  struct statx directory_status{};
+  if (::statx(AT_FDCWD, directory.c_str(), AT_STATX_FORCE_SYNC, STATX_INO, &directory_status) != 0)
+    return make_file_failure("examine", directory);
+  const std::array inode_numbers{status.stx_ino, directory_status.stx_ino};
+  const std::uint64_t inode_hash = XXH3_64bits(inode_numbers.data(), sizeof inode_numbers) | 1U;
   const auto birth_time_s =
       static_cast<std::uint32_t>((status.stx_mask & STATX_BTIME) != 0 ? status.stx_btime.tv_sec : 0);
   return DirectoryFingerprint{(inode_hash << 32U) | birth_time_s};

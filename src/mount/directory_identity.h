@@ -38,8 +38,8 @@ struct DirectoryInspection {
 /// Bypasses the caches of a network file system. Returns nothing if the file cannot be examined.
 [[nodiscard]] std::optional<IdentityVersion> find_identity_version(int directory_descriptor);
 
-/// Derives it from the inode number and the birth time of the file that holds the identity. A copy has
-/// others, and all hosts of a network file system see the same.
+/// Derives it from the inode numbers of `directory` and of the file that holds the identity, and from that
+/// file's birth time. A copy has others, and all hosts of a network file system see the same.
 [[nodiscard]] OrError<DirectoryFingerprint> read_fingerprint(const std::filesystem::path& directory);
 /// Returns whether `actual` is of the directory that has `recorded`, or that is zero.
 [[nodiscard]] bool matches_fingerprint(DirectoryFingerprint recorded, DirectoryFingerprint actual);
