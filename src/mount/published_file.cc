@@ -33,6 +33,7 @@ bool PublishedFile::refresh_attributes(const CallOptions& options) {
   if (opened_generation_ != get_size_group().content.generation) contents_.reset();
   // The descriptor keeps the contents readable after the inode's removal.
   if (get_size_group().written_size != 0) std::ignore = open_contents();
+  if (should_open_empty_contents_ && !contents_) open_empty_contents();
   return is_cached;
 }
 
@@ -67,9 +68,13 @@ std::optional<ContentId> PublishedFile::find_open_content() const {
 }
 
 void PublishedFile::open_empty_contents() {
+  should_open_empty_contents_ = true;
   const SizeGroup& group = get_size_group();
-  // Without a content state, the inode's removal writes no record, and the content file would stay.
-  if (is_orphan_ || group.written_size != 0 || group.content == ContentState{}) return;
+  // Without a content state, the inode's removal writes no record, and the content file would stay. A writer
+  // alone does not count, because its release restores the default state.
+  const bool has_permanent_state =
+      group.content.generation != 0 || group.content.is_tail_valid || group.content.is_abandoned;
+  if (is_orphan_ || group.written_size != 0 || !has_permanent_state) return;
   try {
     if (open_contents()) return;
     std::ignore = store_.open_file({inode_, group.content.generation}, ContentAccess::create);

@@ -43,7 +43,7 @@ class PublishedFile {
   /// Returns the content file of which this object has a descriptor.
   [[nodiscard]] std::optional<ContentId> find_open_content() const;
   /// Gives an empty file a descriptor too, so that what another mount appends outlasts the file's deletion.
-  /// Throws nothing.
+  /// Each later refresh repeats that. Throws nothing.
   void open_empty_contents();
 
   /// Sends `step` as a caller that has the file open for writing.
@@ -65,6 +65,7 @@ class PublishedFile {
   std::optional<Attributes> attributes_;
   bool is_orphan_ = false;
   bool has_final_size_ = false;
+  bool should_open_empty_contents_ = false;
 
   /// Linux's NFS client keeps its cached pages of a file that is open for writing, so this one is not.
   std::shared_ptr<const ContentFile> contents_;
