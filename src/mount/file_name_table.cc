@@ -2,11 +2,10 @@
 
 namespace fieldlock::mount {
 
-void FileNameTable::add_reference(InodeId file, const EntryName& name) {
+void FileNameTable::add_reference(InodeId file, const EntryName& name, TimePoint request_time) {
   const std::scoped_lock lock{mutex_};
-  Entry& entry = entries_[file];
-  ++entry.reference_count;
-  if (!entry.names.contains(name)) set_file(name, file);
+  ++entries_[file].reference_count;
+  set_file(name, file, request_time);
 }
 
 void FileNameTable::remove_references(InodeId file, std::uint64_t reference_count) {
@@ -19,9 +18,9 @@ void FileNameTable::remove_references(InodeId file, std::uint64_t reference_coun
   entries_.erase(position);
 }
 
-void FileNameTable::erase_name(const EntryName& name) {
+void FileNameTable::erase_name(const EntryName& name, TimePoint request_time) {
   const std::scoped_lock lock{mutex_};
-  set_file(name, {});
+  set_file(name, {}, request_time);
 }
 
 void FileNameTable::record_rename(const RenamedEntry& source, const RenamedEntry& target, bool is_exchange) {
@@ -36,21 +35,28 @@ std::optional<EntryName> FileNameTable::take_name(InodeId file) {
   const auto position = entries_.find(file);
   if (position == entries_.end() || position->second.names.empty()) return std::nullopt;
   EntryName name = *position->second.names.begin();
-  set_file(name, {});
+  set_file(name, {}, TimePoint::max());
   return name;
 }
 
-void FileNameTable::set_file(const EntryName& name, InodeId file) {
-  if (const auto previous = files_by_name_.extract(name)) entries_.at(previous.mapped()).names.erase(name);
+void FileNameTable::set_file(const EntryName& name, InodeId file, TimePoint request_time) {
+  if (const auto previous = files_by_name_.find(name); previous != files_by_name_.end()) {
+    NamedFile& named_file = previous->second;
+    if (request_time < named_file.request_time) return;
+    named_file.request_time = request_time;
+    if (named_file.file == file) return;
+    entries_.at(named_file.file).names.erase(name);
+    files_by_name_.erase(previous);
+  }
   const auto position = entries_.find(file);
   if (position == entries_.end()) return;
   position->second.names.insert(name);
-  files_by_name_.emplace(name, file);
+  files_by_name_.emplace(name, NamedFile{file, request_time});
 }
 
 InodeId FileNameTable::find_file(const RenamedEntry& entry) const {
   const auto position = files_by_name_.find(entry.name);
-  return entry.inode.value_or(position == files_by_name_.end() ? InodeId{} : position->second);
+  return entry.inode.value_or(position == files_by_name_.end() ? InodeId{} : position->second.file);
 }
 
 }  // namespace fieldlock::mount

@@ -26,6 +26,17 @@ TEST(FileNameTable, ANameBelongsToItsLatestInode) {
   EXPECT_EQ(take_names(table, second_file), "b");
 }
 
+// As tests/reproductions/late_lookup_keeps_removed_contents.py.
+TEST(FileNameTable, AnEarlierRequestDoesNotReplaceAName) {
+  FileNameTable table;
+  table.add_reference(second_file, make_name("a"), TimePoint{1s});
+  table.add_reference(second_file, make_name("a"), TimePoint{3s});
+  table.add_reference(first_file, make_name("a"), TimePoint{2s});
+  table.erase_name(make_name("a"), TimePoint{2s});
+  EXPECT_EQ(take_names(table, first_file), "");
+  EXPECT_EQ(take_names(table, second_file), "a");
+}
+
 TEST(FileNameTable, NamesEndWithTheLastReference) {
   FileNameTable table;
   for (const std::string name : {"a", "b"}) table.add_reference(first_file, make_name(name));
