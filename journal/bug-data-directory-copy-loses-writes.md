@@ -34,3 +34,4 @@ A copy or a restore of the directory needs `bind`. Its file system needs stable 
 ## What remains
 
 A snapshot or a clone of the block device keeps inode numbers and birth times. Of two copies that exist at the upgrade, the first to be mounted wins.
+See also [a copy by hard links](bug-linked-data-directory-copy-is-accepted.md) and [a mount that is cut off](bug-cut-off-mount-writes-after-copy-bind.md).

@@ -9,7 +9,7 @@ State: fixed. Found by independent tests of the servers' recorded faults and of 
 - **Fix.** A revocation takes a version in any phase. It repeats each group's configuration, and the next phase needs every group settled in the latest version, so the argument for the phases is unchanged.
   `adopt_membership` had taken any successor of a retiring version for the end of the change, and now checks the phase.
 - **Tests.** The script, and `MembershipTest.RevocationTakesAVersionInEveryPhase`. The random membership changes of the simulators already drew revocations in every phase, which now apply.
-- **Cost.** A revocation restarts the wait of one lease in its phase.
+- **Cost.** A revocation restarted the wait of one lease in its phase, which was [a bug](bug-revocations-starve-membership-change.md).
 
 ## `revoked_writes_through_resumed_server`
 
