@@ -60,9 +60,9 @@ def upgrade_beside_low_disk(deployment):
     upgrade, results = run_beside_creates(deployment, "during", lambda: deployment.run_cli(
         "cluster", "upgrade", "--directory", deployment.cluster_directory, "--restart-command", restart_command,
         check=False))
-    is_refused = upgrade.returncode != 0 and not deployment.list_server_exits()
-    check_condition(is_refused or set(results) == {"ok"},
-                    f"the upgrade exited with {upgrade.returncode}; creates returned {results}")
+    is_refused = "disk space is low on server" in upgrade.stdout and not deployment.list_server_exits()
+    check_condition(is_refused or (upgrade.returncode == 0 and set(results) == {"ok"}),
+                    f"the upgrade exited with {upgrade.returncode}; creates returned {results}: {upgrade.stdout}")
 
 
 run_reproduction(upgrade_beside_low_disk)
