@@ -33,3 +33,9 @@ A connection that stays open on one mount excludes all others. Another program t
 - An atomic writeback would leave the stale pages of the other two files.
 - Listing the holders after the grant misses a holder that has just died: its half-written index would be used without a reset.
 - Refusing the open of a `-wal` file would also stop `cp` and `rsync`.
+
+## A paused mount
+
+An independent test of this fix, by a model, paused a mount beyond its lock lease inside a transaction (`paused_mount_overwrites_sqlite_wal`, which is the test). It then wrote over the
+next mount's log, and 20 of 21 commits were lost: SQLite never locks the `-wal` file, so no lost lock covered that write. Now each read, write, truncation and sync of the database or its log
+confirms the locks that its process has on the index. Their loss lasts until the close, because SQLite ignores the error of an unlock.

@@ -13,3 +13,9 @@ Found on commit 45f2245 by an independent test of the mount, by a model. Script 
 - **Remains.** If the truncation is first seen between that request and the copy, a read still fails with `EIO`: 5 of 662 reads beside a local writer and truncations without a pause.
   Without `CAP_DAC_READ_SEARCH` the mount cannot see when the kernel has finished a lowering reply, and only drops the page before the write. On recent kernels a writeback that the mount has not
   caused, as by `msync`, presumably zeroes an extending write in the same interval; that was not run.
+
+## A regression
+
+An independent test of this fix, by a model, found that a finished write of 1 MiB kept the gate for 0.5 s, because its call might have continued. A read after one truncation elsewhere then failed with `EIO`, 10 of 10
+times (`read_fails_after_finished_write`, which is the test). Now a call has also ended once its thread has exited, or has a kernel stack without a write. That does not help while the thread stays on a core, or if it is outside
+the mount's PID namespace.

@@ -19,7 +19,7 @@ void LockOwners::add_owner(const FileLock& lock, std::uint64_t handle) {
 
 void LockOwners::remove_owner(const FileLock& lock) {
   const std::scoped_lock guard{mutex_};
-  owners_.erase(get_key(lock));
+  if (auto owner = owners_.extract(get_key(lock))) replace_wal_files(owner.mapped(), std::nullopt);
   is_empty_ = owners_.empty();
 }
 
@@ -35,6 +35,7 @@ void LockOwners::remove_handle(const FileLock& lock, std::uint64_t handle,
   if (owner == owners_.end() || owner->second.handles.erase(handle) == 0 || !owner->second.handles.empty())
     return;
   unlock();
+  replace_wal_files(owner->second, std::nullopt);
   owners_.erase(owner);
   is_empty_ = owners_.empty();
 }
@@ -89,7 +90,26 @@ std::optional<std::vector<InodeId>> LockOwners::exchange_wal_files(
     const FileLock& lock, std::optional<std::vector<InodeId>> files) {
   const std::scoped_lock guard{mutex_};
   const auto owner = owners_.find(get_key(lock));
-  return owner != owners_.end() ? std::exchange(owner->second.wal_files, std::move(files)) : std::nullopt;
+  return owner != owners_.end() ? replace_wal_files(owner->second, std::move(files)) : std::nullopt;
+}
+
+std::optional<std::vector<InodeId>> LockOwners::replace_wal_files(Owner& owner,
+                                                                  std::optional<std::vector<InodeId>> files) {
+  for (const InodeId inode : owner.wal_files.value_or(std::vector<InodeId>{}))
+    wal_owners_.erase({inode, get_key(owner.unlock)});
+  for (const InodeId inode : files.value_or(std::vector<InodeId>{}))
+    wal_owners_.emplace(inode, get_key(owner.unlock));
+  return std::exchange(owner.wal_files, std::move(files));
+}
+
+auto LockOwners::list_wal_owners(InodeId inode) -> std::vector<Owner> {
+  std::vector<Owner> owners;
+  if (is_empty_) return owners;
+  const std::scoped_lock guard{mutex_};
+  for (auto entry = wal_owners_.lower_bound({inode, Key{}});
+       entry != wal_owners_.end() && entry->first == inode; ++entry)
+    owners.push_back(owners_.at(entry->second));
+  return owners;
 }
 
 void LockOwners::set_confirmed_end_time(const FileLock& lock, TimePoint time) {

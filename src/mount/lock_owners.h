@@ -10,6 +10,7 @@
 #include <optional>
 #include <set>
 #include <tuple>
+#include <utility>
 #include <vector>
 
 #include "common/base/clock.h"
@@ -64,14 +65,21 @@ class LockOwners {
   void set_confirmed_end_time(const FileLock& lock, TimePoint time);
 
   [[nodiscard]] std::vector<Owner> list_owners(InodeId inode);
+  /// Returns the owners that have `inode` in their `wal_files`.
+  [[nodiscard]] std::vector<Owner> list_wal_owners(InodeId inode);
 
  private:
   using Key = std::tuple<InodeId, FileLockKind, std::uint64_t>;
 
   [[nodiscard]] static Key get_key(const FileLock& lock) { return {lock.inode, lock.kind, lock.owner}; }
 
+  /// Needs `mutex_`. Returns the previous value.
+  std::optional<std::vector<InodeId>> replace_wal_files(Owner& owner,
+                                                        std::optional<std::vector<InodeId>> files);
+
   std::mutex mutex_;
   std::map<Key, Owner> owners_;
+  std::set<std::pair<InodeId, Key>> wal_owners_;  ///< By each of their `wal_files`.
   std::atomic<bool> is_empty_ = true;
 };
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "mount/caller_state.h"
 #include "mount/request_loop.h"
 #include "mount/request_wait.h"
 
@@ -65,8 +66,9 @@ void WriteGate::wait_for_calls() {
 
 bool WriteGate::is_idle() {
   const TimePoint time = BootClock::now();
-  return !has_request_ &&
-         std::ranges::all_of(calls_, [&](const Call& call) { return call.expiry_time < time; });
+  return !has_request_ && std::ranges::all_of(calls_, [&](const Call& call) {
+    return call.expiry_time < time || !may_be_in_write(call.thread_id);
+  });
 }
 
 }  // namespace fieldlock::mount
