@@ -96,3 +96,11 @@ which takes 4 s; the release build keeps 12. The checker's search on such chains
 
 Its seeds take 45 s in the release build and 135 s under AddressSanitizer. Under ThreadSanitizer, beside clang-tidy and with 36% of the CPU time lost to the host, they reached ctest's limit of 600 s.
 They check no duration, so their limit in that build is 1,800 s, as is that of the other tests that took over 200 s in that run. The workload is unchanged.
+
+## `AppendsOfManyBuffersStayWholeBesideStats` with `io_uring`
+
+It never failed, but took 7 s in the release build and from 60 to over 800 s under sanitizers, beside limits of 600 and 1,800 s. Without `O_APPEND`, a write through `io_uring` gets `ESTALE`
+if the other mount has appended since its `lseek`. The test repeated it until it won that race by chance. Now the other writer pauses after 3 refusals in a row.
+In 18 concurrent runs of all three builds, it took 18 to 47 s. A first limit of 50 refusals was slower than none, apparently because each attempt waits for the other mount's publication.
+
+An independent review by a model accepted the change, with that first limit. The assertions are unchanged, but these two variants have fewer racing attempts.

@@ -258,20 +258,31 @@ TEST_P(MountAppends, AppendsOfManyBuffersStayWholeBesideStats) {
   second_.emplace(*cluster_, "second");
   constexpr std::size_t buffer_count = 1024;
   constexpr std::size_t min_transfer_count = 10;
+  constexpr std::size_t max_racing_refusal_count = 3;
   for (const int open_flags : {append_flags, O_WRONLY}) {
     write_path(first_->get_path("log"), "");
+    // A refused append succeeds only if the other mount appends nothing between its lseek and its write.
+    std::atomic<char> refused_letter = 0;
     std::atomic<char> last_letter = 0;
     std::atomic<std::size_t> transfer_count = 0;
     const auto append_records = [&](const TestMount* mount, char letter) {
       const Descriptor log = open_log(*mount, open_flags);
       const std::vector<iovec> buffers(buffer_count, iovec{&letter, 1});
       std::size_t record_count = 0;
+      std::size_t refusal_count = 0;
       while (transfer_count < min_transfer_count) {
+        if (const char refused = refused_letter; refused != 0 && refused != letter) {
+          std::this_thread::sleep_for(std::chrono::milliseconds{1});
+          continue;
+        }
         const long result = GetParam().write({log.get(), buffers, 0, RWF_APPEND});
         if (result == -ESTALE && is_io_uring() && open_flags == O_WRONLY) {
+          if (++refusal_count >= max_racing_refusal_count) refused_letter = letter;
           ::lseek(log.get(), 0, SEEK_END);
           continue;
         }
+        refusal_count = 0;
+        if (refused_letter == letter) refused_letter = 0;
         EXPECT_EQ(result, buffer_count);
         if (std::cmp_not_equal(result, buffer_count)) transfer_count = min_transfer_count;
         ++record_count;
