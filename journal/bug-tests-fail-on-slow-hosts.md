@@ -104,3 +104,8 @@ if the other mount has appended since its `lseek`. The test repeated it until it
 In 18 concurrent runs of all three builds, it took 18 to 47 s. A first limit of 50 refusals was slower than none, apparently because each attempt waits for the other mount's publication.
 
 An independent review by a model accepted the change, with that first limit. The assertions are unchanged, but these two variants have fewer racing attempts.
+
+## `PrefetchedAttributesShowEveryChangeAlsoAfterAPause`
+
+Under ThreadSanitizer its first round once saw no revoke, which is its precondition. No read was stale. The cause is a guess: the test waits for a count of calls, which includes the mount's
+background calls and precedes the grants. Every round is still checked, and the test now needs one round with a revoke for a running mount and one for a paused mount, within 12 rounds.

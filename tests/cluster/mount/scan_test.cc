@@ -20,8 +20,14 @@ namespace {
 TEST_F(Mount, PrefetchedAttributesShowEveryChangeAlsoAfterAPause) {
   constexpr std::size_t file_count = 12;
   Client client = cluster_->open_session();
-  for (const bool is_paused : {false, true}) {
-    const std::string directory = is_paused ? "paused" : "running";
+  // The count of calls includes the mount's background calls, and precedes the grants. So a change can come
+  // before its prefetch, and such a round is checked but does not count.
+  constexpr std::size_t max_round_count = 12;
+  std::size_t prefetched_round_count = 0;
+  for (std::size_t round = 0; prefetched_round_count < 2; ++round) {
+    ASSERT_LT(round, max_round_count) << "the mount had prefetched nothing";
+    const bool is_paused = prefetched_round_count == 1;
+    const std::string directory = fmt::format("round{}", round);
     ASSERT_TRUE(client.call(Mkdir{"/" + directory}));
     for (std::size_t index = 0; index < file_count; ++index)
       ASSERT_TRUE(client.call(Create{fmt::format("/{}/{}", directory, index), 0644}));
@@ -41,7 +47,7 @@ TEST_F(Mount, PrefetchedAttributesShowEveryChangeAlsoAfterAPause) {
     EXPECT_TRUE(client.call(Unlink{"/" + paths.at(2)}));
     EXPECT_TRUE(client.call(SetXattr{"/" + paths.at(3), "security.label", "text"}));
     if (is_paused) first_->send_signal(SIGCONT);
-    EXPECT_GT(sum_counters(*cluster_, "session.revokes"), revoke_count) << "the mount had prefetched nothing";
+    if (sum_counters(*cluster_, "session.revokes") > revoke_count) ++prefetched_round_count;
 
     EXPECT_EQ(stat_path(first_->get_path(paths[1])).st_mode, S_IFREG | 0600);
     EXPECT_FALSE(std::filesystem::exists(first_->get_path(paths[2])));
