@@ -110,7 +110,7 @@ int run_bind(const DirectoryArguments& arguments, const Invocation& invocation) 
   const DirectoryFingerprint previous_fingerprint = std::exchange(description.fingerprint, {});
   if (OrError<DataDirectory> bound = DataDirectory::open(arguments.path, description)) {
     record_fingerprint(caller, description.identity, arguments.path);
-    if (!mount::matches_fingerprint(previous_fingerprint,
+    if (!matches_fingerprint(previous_fingerprint,
                                     get_value_or_throw(mount::read_fingerprint(arguments.path))))
       wait_for_mounts(description);
     return print_report(

@@ -101,6 +101,8 @@ Task<Result<AnyReply>> Mutator::run_mutation(const AnyRequest& request, Mutation
                                                               .credentials = call.credentials,
                                                               .fences = select_fences(plan),
                                                               .operation = std::move(plan.operation)});
+  if (auto* set_size = std::get_if<SetSizeOperation>(&mutation.operation))
+    set_size->fingerprint = context_.get_transport().get_fingerprint();
   std::optional<InodePair> stale_inodes;
   for (bool needs_inode = false;;) {
     if (!mutation.is_resent) {

@@ -118,15 +118,6 @@ OrError<DirectoryFingerprint> read_fingerprint(const fs::path& directory) {
   return DirectoryFingerprint{(inode_hash << 32U) | birth_time_s};
 }
 
-bool matches_fingerprint(DirectoryFingerprint recorded, DirectoryFingerprint actual) {
-  const auto has_birth_time = [](DirectoryFingerprint fingerprint) {
-    return (std::to_underlying(fingerprint) & UINT32_MAX) != 0;
-  };
-  if (recorded == DirectoryFingerprint{}) return true;
-  if (has_birth_time(recorded) && has_birth_time(actual)) return recorded == actual;
-  return std::to_underlying(recorded) >> 32U == std::to_underlying(actual) >> 32U;
-}
-
 void copy_ownership(const fs::path& model, const fs::path& path, bool with_mode) {
   struct stat status{};
   if (::stat(model.c_str(), &status) != 0) return;

@@ -41,8 +41,6 @@ struct DirectoryInspection {
 /// Derives it from the inode numbers of `directory` and of the file that holds the identity, and from that
 /// file's birth time. A copy has others, and all hosts of a network file system see the same.
 [[nodiscard]] OrError<DirectoryFingerprint> read_fingerprint(const std::filesystem::path& directory);
-/// Returns whether `actual` is of the directory that has `recorded`, or that is zero.
-[[nodiscard]] bool matches_fingerprint(DirectoryFingerprint recorded, DirectoryFingerprint actual);
 
 /// Gives the new `path` the owner and group of `model`, as far as the caller may, so that a command of root
 /// takes nothing from the mounts' user. With `with_mode`, it also gives it the mode.

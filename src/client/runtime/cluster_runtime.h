@@ -47,6 +47,9 @@ class Cluster::Runtime {
   /// Applies to all later connections. See Hello::data_directory.
   void set_data_directory(DataDirectoryId directory) { data_directory_ = directory; }
   [[nodiscard]] DataDirectoryId get_data_directory() const { return data_directory_; }
+  /// Applies to all later calls. See SetSizeOperation::fingerprint.
+  void set_fingerprint(DirectoryFingerprint fingerprint) { fingerprint_ = fingerprint; }
+  [[nodiscard]] DirectoryFingerprint get_fingerprint() const { return fingerprint_; }
 
   /// Runs on the thread of `loop`.
   [[nodiscard]] Connection connect(EventLoop& loop, ServerId server, ConnectionCallbacks callbacks) const;
@@ -60,6 +63,7 @@ class Cluster::Runtime {
   Principal principal_ = tls_.get_principal();
   std::atomic<NamespaceEpoch> required_epoch_;
   std::atomic<DataDirectoryId> data_directory_;
+  std::atomic<DirectoryFingerprint> fingerprint_;
   std::atomic<std::uint32_t> next_thread_ = 0;
   std::atomic<std::uint32_t> next_server_;
   std::vector<std::unique_ptr<client::IoThread>> threads_;

@@ -23,6 +23,8 @@ inline constexpr int retention_pass_count = 10;
 
 /// Answers every call of a session that requires another epoch than the namespace has.
 inline constexpr Status wrong_epoch_status = Status::access_denied;
+/// Answers a set_size from a copy of the data directory that a ShardFence excludes.
+inline constexpr Status wrong_copy_status = Status::busy;
 
 struct NamespaceDescription {
   NamespaceIdentity identity;
@@ -30,6 +32,7 @@ struct NamespaceDescription {
   Duration content_retention{};
   Duration lease_duration{};
   DirectoryFingerprint fingerprint{};  ///< Of the one copy of the data directory that may be used.
+  DirectoryToken token;
 };
 
 struct IdentityRead {
@@ -44,6 +47,20 @@ struct DirectoryBinding {
   DataDirectoryId data_directory{};
   DirectoryFingerprint fingerprint{};
   bool should_replace_fingerprint = false;  ///< It needs an admin certificate.
+};
+
+/// Records `token` if the namespace has `expected_token`. A single user's certificate cannot send it.
+struct TokenReplacement {
+  using Reply = NamespaceDescription;
+  DirectoryToken expected_token;
+  DirectoryToken token;
+};
+
+/// Makes `shard` refuse each set_size that has another fingerprint. It needs an admin certificate.
+struct ShardFence {
+  using Reply = std::monostate;
+  ShardId shard{};
+  DirectoryFingerprint fingerprint{};
 };
 
 /// Restarts the retention of those inodes among `items` that are removed.
@@ -76,10 +93,17 @@ struct RemovalRecord {
   RemovalRow row;
 };
 
+/// The bytes of `content` from `valid_length` on, if it has any, were truncated before its inode's removal.
+struct FinalLength {
+  ContentId content;
+  std::uint64_t valid_length = 0;
+};
+
 struct RemovalPage {
   bool is_refused = false;                 ///< The shard's previous pass is running, or too recent.
   std::vector<RemovalRecord> due_records;  ///< The caller may act on these.
   std::optional<ContentId> last_content;   ///< Absent at the end of the pass.
+  std::vector<FinalLength> final_lengths;  ///< For some of `due_records`.
 };
 
 /// Reads a page of a shard's removal records.
@@ -103,10 +127,16 @@ struct RemovalRead {
   std::uint64_t expected_generation = 0;  ///< If it is the final one, the authority needs no scan.
 };
 
+/// Reads the xattrs of a removed file. Values that the certificate cannot read are empty.
+struct FinalXattrsRead {
+  using Reply = std::optional<FinalXattrs>;  ///< Absent if it has never had xattrs, or has no removal record.
+  InodeId inode{};
+};
+
 struct ContentResult {
   Status status = Status::ok;
   std::variant<std::monostate, NamespaceDescription, std::vector<ContentUsage>, RemovalPage,
-               std::vector<InodeId>, std::optional<FinalSize>>
+               std::vector<InodeId>, std::optional<FinalSize>, std::optional<FinalXattrs>>
       reply;
 };
 
@@ -114,7 +144,7 @@ struct ContentResult {
 struct ContentCall {
   using Result = ContentResult;
   std::variant<IdentityRead, DirectoryBinding, OpenFileReport, ContentUsageRead, RemovalScan, RemovalErasure,
-               RemovalRead>
+               RemovalRead, TokenReplacement, ShardFence, FinalXattrsRead>
       request;
 };
 

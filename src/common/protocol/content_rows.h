@@ -4,6 +4,8 @@
 
 #include <compare>
 #include <cstdint>
+#include <utility>
+#include <vector>
 
 #include "fieldlock/types.h"
 
@@ -20,6 +22,26 @@ enum class DataDirectoryId : std::uint64_t {};
 
 /// Distinguishes a data directory from its copies, which have the same DataDirectoryId. Zero means none.
 enum class DirectoryFingerprint : std::uint64_t {};
+
+/// Returns whether `actual` is of the directory that has `recorded`, or that is zero. The high half is a hash of
+/// inode numbers. The low half is a birth time, or 0 on a host that cannot read it.
+[[nodiscard]] constexpr bool matches_fingerprint(DirectoryFingerprint recorded, DirectoryFingerprint actual) {
+  const auto has_birth_time = [](DirectoryFingerprint fingerprint) {
+    return (std::to_underlying(fingerprint) & UINT32_MAX) != 0;
+  };
+  if (recorded == DirectoryFingerprint{}) return true;
+  if (has_birth_time(recorded) && has_birth_time(actual)) return recorded == actual;
+  return std::to_underlying(recorded) >> 32U == std::to_underlying(actual) >> 32U;
+}
+
+/// Distinguishes a data directory from its block-level clones, which have the same fingerprint. Mounts keep
+/// replacing it, first in the directory and then on the servers.
+struct DirectoryToken {
+  std::uint64_t sequence = 0;  ///< Zero means none.
+  std::uint64_t nonce = 0;
+  bool is_on_overlay = false;  ///< The directory is on an overlayfs.
+  bool operator==(const DirectoryToken&) const = default;
+};
 
 /// The value of RowKind::identity.
 struct NamespaceIdentity {
@@ -61,6 +83,12 @@ struct FinalSize {
   bool is_tail_valid = false;
   RecoveryState recovery;
   bool operator==(const FinalSize&) const = default;
+};
+
+/// The xattrs of a file at its removal, and the ownership that protects them.
+struct FinalXattrs {
+  OwnershipGroup ownership;
+  std::vector<Xattr> xattrs;
 };
 
 }  // namespace fieldlock

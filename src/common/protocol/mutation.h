@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "common/base/ids.h"
+#include "common/protocol/content_rows.h"
 #include "fieldlock/file_lock_types.h"
 #include "fieldlock/status.h"
 #include "fieldlock/types.h"
@@ -89,6 +90,7 @@ struct SetSizeOperation {
   /// Set by the session server. The sender can access the data directory, so every file with contents is in
   /// scope.
   bool has_content_access = false;
+  DirectoryFingerprint fingerprint{};  ///< Of the sender's data directory, if it uses one.
 };
 struct SetTimesOperation {
   TimeUpdate atime;

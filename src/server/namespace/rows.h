@@ -22,8 +22,11 @@ enum class RowKind : std::uint8_t {
   part = 'F',            ///< directory: PartRow
   inode = 'I',           ///< inode: InodeRow
   link = 'L',            ///< inode, link id: LinkRow
-  identity = 'N',        ///< root: NamespaceIdentity; root, 'f': DirectoryFingerprint
+  /// root: NamespaceIdentity; root, 'f': DirectoryFingerprint; root, 't': DirectoryToken; root, 's', on any
+  /// shard: the DirectoryFingerprint of a ShardFence
+  identity = 'N',
   removal = 'R',         ///< inode, generation: StoredRemoval
+  final_xattrs = 'S',    ///< inode: FinalXattrs; present only while a removal record has the final size
   explicit_locks = 'X',  ///< inode: std::vector<ExplicitHold>
   layout = 'Y',          ///< directory: Layout
   // A new authority reads all rows of the following kinds. Nothing reads them later.
@@ -170,6 +173,8 @@ std::string make_holder_key(ServerId server);
 std::string make_link_key(InodeId inode, std::uint64_t link_id);
 inline std::string make_identity_key() { return make_key(RowKind::identity, root_inode); }
 inline std::string make_fingerprint_key() { return make_identity_key() + 'f'; }
+inline std::string make_token_key() { return make_identity_key() + 't'; }
+inline std::string make_shard_fence_key() { return make_identity_key() + 's'; }
 std::string make_removal_key(ContentId content);
 std::string make_result_key(ClientId client, std::optional<std::uint64_t> slot);
 /// `name_hash` may be name_hash_end, for the end of a range.

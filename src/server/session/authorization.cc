@@ -38,6 +38,9 @@ bool is_call_permitted(const Principal& principal, const CallBody& body) {
   if (const auto* call = std::get_if<ContentCall>(&body)) {
     const auto* binding = std::get_if<DirectoryBinding>(&call->request);
     if (binding != nullptr && binding->should_replace_fingerprint) return false;
+    if (std::holds_alternative<ShardFence>(call->request)) return false;
+    if (std::holds_alternative<TokenReplacement>(call->request) && principal.role == Role::single_user)
+      return false;
   }
   return is_any_of<ReadCall, Mutation, ListCall, TotalsCall, LocateCall, FileLockCall, ContentCall>(body);
 }

@@ -19,6 +19,7 @@ Task<ContentResult> ContentService::handle_request(IdentityRead /*request*/) {
 Task<ContentResult> ContentService::handle_request(DirectoryBinding request) {
   Workspace workspace{space_};
   DirectoryFingerprint fingerprint{};
+  DirectoryToken token;
   const NamespaceIdentity identity = co_await compute_with_rows(workspace, [&](Workspace& rows) {
     auto stored = rows.read_existing<NamespaceIdentity>(make_identity_key());
     if (stored.epoch == request.epoch && stored.data_directory == DataDirectoryId{}) {
@@ -32,13 +33,32 @@ Task<ContentResult> ContentService::handle_request(DirectoryBinding request) {
       fingerprint = request.fingerprint;
       rows.put(make_fingerprint_key(), fingerprint);
     }
+    token = rows.read<DirectoryToken>(make_token_key()).value_or(DirectoryToken{});
     return stored;
   });
   workspace.commit();
   co_await space_.state.wait_until_readable(space_.state.get_latest_index());
   co_return ContentResult{.reply = NamespaceDescription{identity, space_.cluster_map.shard_count,
                                                         options_.content_retention,
-                                                        space_.cluster_map.lease_duration, fingerprint}};
+                                                        space_.cluster_map.lease_duration, fingerprint, token}};
+}
+
+Task<ContentResult> ContentService::handle_request(TokenReplacement request) {
+  Workspace workspace{space_};
+  const DirectoryToken token = co_await compute_with_rows(workspace, [](Workspace& rows) {
+    return rows.read<DirectoryToken>(make_token_key()).value_or(DirectoryToken{});
+  });
+  if (token == request.expected_token) workspace.put(make_token_key(), request.token);
+  workspace.commit();
+  co_return co_await handle_request(IdentityRead{});
+}
+
+Task<ContentResult> ContentService::handle_request(ShardFence request) {
+  Workspace workspace{space_};
+  workspace.put(make_shard_fence_key(), request.fingerprint);
+  workspace.commit();
+  co_await space_.state.wait_until_readable(space_.state.get_latest_index());
+  co_return ContentResult{};
 }
 
 Task<ContentResult> ContentService::handle_request(OpenFileReport request) {
@@ -96,9 +116,15 @@ Task<ContentResult> ContentService::handle_request(RemovalScan request) {
 
   RemovalPage page{.last_content = scanned.resume_after.transform(parse_removal_key)};
   for (const auto& [key, value] : scanned.rows) {
-    const RemovalRecord record{parse_removal_key(key), decode_row<StoredRemoval>(value).row};
+    const auto [row, final_size] = decode_row<StoredRemoval>(value);
+    const RemovalRecord record{parse_removal_key(key), row};
     if (is_due(record)) {
       page.due_records.push_back(record);
+      if (final_size && !final_size->is_tail_valid) {
+        page.final_lengths.push_back({record.content, final_size->written_size});
+      } else if (final_size && final_size->recovery.tail_end_offset != 0) {
+        page.final_lengths.push_back({record.content, final_size->recovery.tail_end_offset});
+      }
     } else if (retention_starts_.size() < options_.max_timed_removal_count) {
       retention_starts_.try_emplace(record.content, pass_number_);
     }
@@ -119,6 +145,8 @@ Task<ContentResult> ContentService::handle_request(RemovalErasure request) {
     if (!stored || stored->row != record.row || !is_due(record)) continue;
     retention_starts_.erase(record.content);
     space_.state.write(keys[index], std::nullopt);
+    if (stored->final_size)
+      space_.state.write(make_key(RowKind::final_xattrs, record.content.inode), std::nullopt);
   }
   co_return ContentResult{};
 }
@@ -140,6 +168,13 @@ Task<ContentResult> ContentService::handle_request(RemovalRead request) {
   }
   co_await space_.state.wait_until_readable(space_.state.get_latest_index());
   co_return ContentResult{.reply = final_size};
+}
+
+Task<ContentResult> ContentService::handle_request(FinalXattrsRead request) {
+  const std::vector keys{make_key(RowKind::final_xattrs, request.inode)};
+  const BulkRead read = co_await space_.state.read_in_bulk(keys);
+  co_await space_.state.wait_until_readable(space_.state.get_latest_index());
+  co_return ContentResult{.reply = read.values[0].transform(decode_row<FinalXattrs>)};
 }
 
 bool ContentService::is_due(const RemovalRecord& record) const {

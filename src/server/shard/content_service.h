@@ -29,6 +29,9 @@ class ContentService {
   Task<ContentResult> handle_request(RemovalScan request);
   Task<ContentResult> handle_request(RemovalErasure request);
   Task<ContentResult> handle_request(RemovalRead request);
+  Task<ContentResult> handle_request(TokenReplacement request);
+  Task<ContentResult> handle_request(ShardFence request);
+  Task<ContentResult> handle_request(FinalXattrsRead request);
 
   [[nodiscard]] bool is_due(const RemovalRecord& record) const;
 

@@ -4,6 +4,7 @@
 #include <utility>
 #include <variant>
 
+#include "common/protocol/content_calls.h"
 #include "common/protocol/permissions.h"
 #include "fieldlock/limits.h"
 #include "server/namespace/content_planning.h"
@@ -172,6 +173,10 @@ Status plan_operation(MutationPlanner& planner, const SetSizeOperation& operatio
   if (!(operation.is_open_for_writing && is_assertion_trusted) &&
       !has_access(credentials, row.type, row.ownership, write_access)) {
     return Status::access_denied;
+  }
+  if (operation.fingerprint != DirectoryFingerprint{}) {
+    const auto fence = planner.get_planner().get_workspace().read<DirectoryFingerprint>(make_shard_fence_key());
+    if (fence && !matches_fingerprint(*fence, operation.fingerprint)) return wrong_copy_status;
   }
   if (operation.size > max_file_size_bytes) return Status::file_too_large;
   // The plan commits without a suspension, so it precedes the next holder's lock in the shard's journal.
