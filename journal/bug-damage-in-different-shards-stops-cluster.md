@@ -29,5 +29,4 @@ The first attempt kept no shard: RocksDB reads the last 512 KiB of a table when 
 readahead to the kernel. A neighboring shard can still be lost with the damaged one, because they share a block or a page, or its scan ends there.
 The script chose its shards at random, and a run with `--three` lost one shard on two servers, probably for that reason. It now chooses distant ones.
 
-Servers whose damage a scrub finds [restart one at a time](bug-scrub-restarts-servers-together.md). Damage to the journal, the manifest or a block of the shards'
-positions still loses every shard of that server.
+Servers whose damage a scrub finds [restart one at a time](bug-scrub-restarts-servers-together.md). The copy is now the second choice, after [a repair in place](bug-damage-in-adjacent-shards-stops-shard.md).

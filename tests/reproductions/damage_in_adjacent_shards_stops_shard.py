@@ -19,4 +19,4 @@ def select_adjacent_inodes(inodes):
                 if first >> SHARD_SHIFT > 0 and (second >> SHARD_SHIFT) - (first >> SHARD_SHIFT) == 1)
 
 
-run_reproduction(lambda deployment: damage_different_shards(deployment, select_adjacent_inodes))
+run_reproduction(lambda deployment: damage_different_shards(deployment, select_adjacent_inodes, mask=1))

@@ -1,7 +1,7 @@
-"""One flipped bit on each of two servers, in different shards, stops every shard for good.
+"""One corrupt byte on each of two servers, in different shards, stops every shard for good.
 
 1. Start 3 servers, and store 64 files with an incompressible xattr each. Stop them after a checkpoint.
-2. Flip one bit of the xattr of one file on server 0, and of a file of another shard on server 1. Each row still has
+2. Invert a byte of the xattr of one file on server 0, and of a file of another shard on server 1. Each row still has
    two intact copies. Start the servers, and run the monthly `scrub`.
 
 Expected: within 40 s, all 64 xattrs can be read.
@@ -16,12 +16,12 @@ import time
 from harness import CLI, capture_result, check_condition, create_probe_files, run_reproduction, wait_until
 
 
-def flip_bit(server_directory, value):
+def flip_bits(server_directory, value, mask):
     for path in (server_directory / "data/store").glob("*.sst"):
         if (offset := path.read_bytes().find(value[1000:1032])) >= 0:
             with open(path, "r+b") as file:
                 file.seek(offset)
-                return file.write(bytes([value[1000] ^ 1]))
+                return file.write(bytes([value[1000] ^ mask]))
     raise RuntimeError(f"no table of {server_directory.name} holds the value")
 
 
@@ -37,7 +37,7 @@ def select_distant_inodes(inodes):
     return sorted(inodes)[10::21]
 
 
-def damage_different_shards(deployment, select_inodes=select_distant_inodes):
+def damage_different_shards(deployment, select_inodes=select_distant_inodes, mask=0xFF):
     deployment.start_cluster()
     with deployment.open_client() as client:
         values = {inode: os.urandom(60000) for inode in create_probe_files(client)}
@@ -47,7 +47,7 @@ def damage_different_shards(deployment, select_inodes=select_distant_inodes):
     time.sleep(13)
     deployment.stop_servers()
     for server_id in range(1 if "--control" in sys.argv else 3 if "--three" in sys.argv else 2):
-        flip_bit(deployment.server_directories[server_id], values[inodes[server_id]])
+        flip_bits(deployment.server_directories[server_id], values[inodes[server_id]], mask)
     deployment.start_servers()
     wait_until(deployment.is_serving, 15)
     subprocess.Popen([CLI, "scrub", "--quiet"])

@@ -1,7 +1,8 @@
-"""A server with one bad block never rebuilds on a low disk, because its own `damaged-*` files take the space.
+"""A server with a damaged store never rebuilds on a low disk, because its own `damaged-*` files take the space.
 
 1. Server 0 of 3 has a tmpfs of 1.5 GiB. Store 500 MiB of xattrs, and stop server 0 after a checkpoint.
-2. Another program's file leaves 200 MiB available. Flip one bit of one xattr on server 0, start it and run `scrub`.
+2. Another program's file leaves 200 MiB available. Record damage that is in no page, so that
+   server 0 cannot repair its store in place. Start it, and run `scrub`.
 
 Expected: server 0 rebuilds, and is `up` within 120 s (OPS-6). With --control, the script deletes `damaged-*`.
 """
@@ -14,15 +15,6 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from harness import check_condition, create_probe_files, run_reproduction, wait_until
-
-
-def flip_bit(data_path, value):
-    for path in (data_path / "store").glob("*.sst"):
-        if (offset := path.read_bytes().find(value[1000:1032])) >= 0:
-            with open(path, "r+b") as file:
-                file.seek(offset)
-                return file.write(bytes([value[1000] ^ 1]))
-    raise RuntimeError("no table holds the value")
 
 
 def is_store_settled(data_path):
@@ -45,8 +37,7 @@ def run_scenario(deployment):
     deployment.start_servers()
     deployment.wait_for_cluster()
     client = deployment.open_client()
-    value = os.urandom(60000)
-    client.setxattr(create_probe_files(client)[0], "user.value", value)
+    create_probe_files(client)
     with ThreadPoolExecutor(8) as executor:
         list(executor.map(write_file, range(500 * 16)))
     time.sleep(13)
@@ -56,7 +47,7 @@ def run_scenario(deployment):
     deployment.stop_servers(0)
     with open(data_path / "other", "wb") as file:
         os.posix_fallocate(file.fileno(), 0, shutil.disk_usage(data_path).free - (200 << 20))
-    flip_bit(data_path, value)
+    (data_path / "store/DAMAGED").write_text("a read that failed once")
     deployment.start_servers(0)
     wait_until(deployment.is_serving, 15)
     log_path = deployment.server_directories[0] / "server.log"

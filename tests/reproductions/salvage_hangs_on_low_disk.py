@@ -1,7 +1,8 @@
-"""A server with one bad block never starts again if its disk has less room than its store occupies.
+"""A server with a damaged store never starts again if its disk has less room than its store occupies.
 
 1. Server 0 of 3 has a tmpfs of 1 GiB. Store 190 MiB of xattrs, and stop server 0 after a checkpoint.
-2. Another program's file leaves 120 MiB available. Flip one bit of one xattr on server 0, start it and run `scrub`.
+2. Another program's file leaves 120 MiB available. Record damage that is in no page, so that
+   server 0 cannot repair its store in place. Start it, and run `scrub`.
 
 Expected: server 0 rebuilds, and is `up` within 60 s (OPS-6). With --control, the other file is absent.
 """
@@ -16,15 +17,6 @@ from concurrent.futures import ThreadPoolExecutor
 from harness import CLI, check_condition, create_probe_files, run_reproduction, wait_until
 
 
-def flip_bit(data_path, value):
-    for path in (data_path / "store").glob("*.sst"):
-        if (offset := path.read_bytes().find(value[1000:1032])) >= 0:
-            with open(path, "r+b") as file:
-                file.seek(offset)
-                return file.write(bytes([value[1000] ^ 1]))
-    raise RuntimeError("no table holds the value")
-
-
 def run_scenario(deployment):
     deployment.initialize_cluster(checkpoint_mib=16)
     data_path = deployment.server_directories[0] / "data"
@@ -33,8 +25,7 @@ def run_scenario(deployment):
     deployment.start_servers()
     deployment.wait_for_cluster()
     client = deployment.open_client()
-    value = os.urandom(60000)
-    client.setxattr(create_probe_files(client)[0], "user.value", value)
+    create_probe_files(client)
 
     def write_file(index):
         client.setxattr(client.create(f"/d{index % 64}/{index}"), "user.value", os.urandom(65536))
@@ -46,7 +37,7 @@ def run_scenario(deployment):
     if "--control" not in sys.argv:
         with open(data_path / "other", "wb") as file:
             os.posix_fallocate(file.fileno(), 0, shutil.disk_usage(data_path).free - (120 << 20))
-    flip_bit(data_path, value)
+    (data_path / "store/DAMAGED").write_text("a read that failed once")
     deployment.start_servers(0)
     wait_until(deployment.is_serving, 15)
     subprocess.Popen([CLI, "scrub", "--quiet"])

@@ -4,7 +4,7 @@
 2. Flip one bit of an xattr of one file on server 0, and of a file of another shard on server 1. Start the servers.
 3. Run `scrub`.
 
-Expected: by their logs, one server restarts only after the other has copied its store. All xattrs can then be read.
+Expected: by their logs, one server restarts only after the other has repaired its store. All xattrs can then be read.
 With --control, only server 0 is damaged.
 """
 import itertools
@@ -28,10 +28,10 @@ def find_value(server_directory, value):
 
 
 def read_restart_times(server_directory):
-    """Returns the logged times of the restart and of the end of the store's copy, as far as they exist."""
+    """Returns the logged times of the restart and of the end of the store's repair, as far as they exist."""
     times = []
     for line in (server_directory / "server.log").read_text().splitlines():
-        if len(times) < 2 and ("; restarting", "moved the store to")[len(times)] in line:
+        if len(times) < 2 and ("; restarting", "repaired the store")[len(times)] in line:
             times.append(line.split()[0])
     return times
 

@@ -19,6 +19,7 @@
 #include "server/storage/disk_reserve.h"
 #include "server/storage/sequence_mark.h"
 #include "server/storage/storage_exception.h"
+#include "server/storage/store_repair.h"
 #include "server/storage/store_salvage.h"
 
 namespace fieldlock {
@@ -92,8 +93,12 @@ std::string format_shards(const std::set<ShardId>& shards) {
       shards | std::views::transform([](ShardId shard) { return std::to_underlying(shard); }), " "));
 }
 
-std::unexpected<OpenError> make_open_error(OpenError::Kind kind, std::string message) {
-  return std::unexpected(OpenError{kind, std::move(message)});
+/// Links the files of `source` into the new directory `destination`.
+void link_files(const std::filesystem::path& source, const std::filesystem::path& destination) {
+  std::error_code ignored;  // No server reads these files.
+  std::filesystem::create_directory(destination, ignored);
+  for (const auto& entry : std::filesystem::directory_iterator{source, ignored})
+    std::filesystem::create_hard_link(entry.path(), destination / entry.path().filename(), ignored);
 }
 
 }  // namespace
@@ -172,18 +177,27 @@ OrError<OpenedStorage> DataDirectory::open_storage(const CompletionPoster& poste
                                                    bool is_first_start) const {
   remove_salvage_directory();
   auto storage = open_existing_files(poster, is_first_start);
-  const auto is_damaged = [&] { return !storage && storage.error().kind == OpenError::Kind::damaged; };
-  const auto describe_damage = [&] {
-    return fmt::format("{} is damaged: {}", path_.string(), storage.error().message);
+  const auto is_damaged = [&] { return !storage && storage.error().error.kind == OpenError::Kind::damaged; };
+  const auto is_damaged_in = [&](std::string_view name) {
+    return is_damaged() && storage.error().directory_name == name;
   };
+  const auto describe_damage = [&] {
+    return fmt::format("{} is damaged: {}", path_.string(), storage.error().error.message);
+  };
+  const auto try_remedy = [&](std::string_view action,
+                              OrError<std::string> (DataDirectory::*remedy)() const) {
+    log_warning(fmt::format("{}; {}", describe_damage(), action));
+    const OrError<std::string> outcome = (this->*remedy)();
+    log_warning(outcome ? *outcome : fmt::format("{} has failed: {}", action, outcome.error()));
+    if (outcome) storage = open_existing_files(poster, false);
+  };
+  if (has_replicas_ && is_damaged_in(journal_name))
+    try_remedy("replacing the journal", &DataDirectory::replace_damaged_journal);
+  if (is_damaged_in(store_name)) try_remedy("repairing the store", &DataDirectory::repair_damaged_store);
   if (is_damaged() && !has_replicas_)
     return make_failure("{}; failure_tolerance is 0, so no other server has a copy", describe_damage());
-  if (is_damaged() && is_damage_recorded(path_ / store_name)) {
-    log_warning(fmt::format("{}; copying its intact shards", describe_damage()));
-    const OrError<std::string> outcome = replace_damaged_store();
-    log_warning(outcome ? *outcome : "kept no shard: " + outcome.error());
-    if (outcome) storage = open_existing_files(poster, false);
-  }
+  if (is_damaged_in(store_name) && is_damage_recorded(path_ / store_name))
+    try_remedy("copying the intact shards", &DataDirectory::replace_damaged_store);
   if (is_damaged()) {
     const auto destination = move_damaged_files();
     if (!destination) return std::unexpected(destination.error());
@@ -191,24 +205,32 @@ OrError<OpenedStorage> DataDirectory::open_storage(const CompletionPoster& poste
         fmt::format("{}; moved its files to {}, starting empty", describe_damage(), destination->string()));
     storage = open_existing_files(poster, false);
   }
-  if (!storage) return make_failure("cannot open {}: {}", path_.string(), storage.error().message);
+  if (!storage) return make_failure("cannot open {}: {}", path_.string(), storage.error().error.message);
   return std::move(*storage);
 }
 
-std::expected<OpenedStorage, OpenError> DataDirectory::open_existing_files(const CompletionPoster& poster,
-                                                                           bool is_first_start) const {
+std::expected<OpenedStorage, DataDirectory::OpenFailure> DataDirectory::open_existing_files(
+    const CompletionPoster& poster, bool is_first_start) const {
   using enum OpenError::Kind;
+  const auto make_open_error = [](OpenError::Kind kind, std::string message,
+                                  std::string_view directory_name = {}) {
+    return std::unexpected(OpenFailure{{kind, std::move(message)}, directory_name});
+  };
+  const auto has_own_identity = [&](const char* name) {
+    return read_identity_file(path_ / name / identity_name).value_or(std::nullopt).has_value();
+  };
   const auto identity = read_identity_file(path_ / identity_name);
   if (!identity) return make_open_error(io, identity.error());
-  const bool is_initialized = identity->has_value();
+  const bool is_initialized =
+      identity->has_value() || (has_own_identity(journal_name) && has_own_identity(store_name));
   for (const char* name : {journal_name, store_name}) {
     if (is_initialized && is_absent_or_empty(path_ / name)) {
-      return make_open_error(damaged, fmt::format("the {} is missing", name));
+      return make_open_error(damaged, fmt::format("the {} is missing", name), name);
     }
     // Nothing else would reveal a lost end of the only copy. Earlier releases did not sync the file.
     if (has_replicas_ || !is_present(path_ / name / identity_name)) continue;
     const auto is_intact = catch_open_error([&] { return SequenceMark::is_intact(path_ / name); });
-    if (!is_intact) return std::unexpected(is_intact.error());
+    if (!is_intact) return std::unexpected(OpenFailure{is_intact.error()});
     if (!*is_intact) {
       return make_open_error(damaged, fmt::format("{0}/SEQUENCE is corrupt or missing, so the {0} may be "
                                                   "incomplete (to accept that, delete {0}/identity)",
@@ -216,9 +238,9 @@ std::expected<OpenedStorage, OpenError> DataDirectory::open_existing_files(const
     }
   }
   auto journal = FileJournal::open(path_ / journal_name, poster);
-  if (!journal) return std::unexpected(journal.error());
+  if (!journal) return std::unexpected(OpenFailure{journal.error(), journal_name});
   auto store = RocksStore::open(path_ / store_name, poster, store_options_);
-  if (!store) return std::unexpected(store.error());
+  if (!store) return std::unexpected(OpenFailure{store.error(), store_name});
   if (!is_initialized) {
     if (!journal->recovered.records.empty() || !store->recovered.empty()) {
       return make_open_error(damaged, "the identity file is missing or corrupt");
@@ -259,17 +281,58 @@ void DataDirectory::remove_salvage_directory() const {
   std::filesystem::remove_all(salvage_path, ignored);
 }
 
+OrError<> DataDirectory::add_lost_shards(std::set<ShardId> lost_shards) const {
+  // An earlier rebuild may be unfinished.
+  auto all_lost_shards =
+      is_present(path_ / rebuilding_marker_name) ? read_lost_shards() : std::set<ShardId>{};
+  if (all_lost_shards) all_lost_shards->merge(lost_shards);
+  return write_rebuilding_marker(all_lost_shards);
+}
+
+// Any shard may have lost entries. The store is then that of an old disk, which the leaders continue.
+OrError<std::string> DataDirectory::replace_damaged_journal() const {
+  const std::filesystem::path journal_path = path_ / journal_name;
+  if (is_absent_or_empty(path_ / store_name)) return make_failure("the store is missing too");
+  if (auto marked = write_rebuilding_marker(); !marked) return std::unexpected(marked.error());
+  const auto destination = create_damaged_directory();
+  if (!destination) return destination;
+  if (rename(journal_path.c_str(), (*destination / journal_name).c_str()) != 0 && errno != ENOENT)
+    return make_file_failure("move", journal_path);
+  const auto created = catch_open_error([&] {
+    create_durable_directory(journal_path);
+    const SequenceMark mark{journal_path};
+  });
+  if (!created) return std::unexpected(created.error().message);
+  return fmt::format("moved the journal to {}, starting with the store alone", destination->string());
+}
+
+OrError<std::string> DataDirectory::repair_damaged_store() const {
+  const std::filesystem::path store_path = path_ / store_name;
+  const auto lost_shards = repair_store(store_path, has_replicas_);
+  if (!lost_shards) return std::unexpected(lost_shards.error().message);
+  std::string outcome = "repaired the store without loss";
+  if (!lost_shards->empty()) {
+    if (auto marked = add_lost_shards(*lost_shards); !marked) return std::unexpected(marked.error());
+    outcome = fmt::format("repaired the store, which lacks {} shards: {}", lost_shards->size(),
+                          format_shards(*lost_shards));
+    // The other rows of these shards stay available to an operator, in case no intact copy exists.
+    if (const auto destination = create_damaged_directory()) {
+      link_files(store_path, *destination / store_name);
+      outcome += fmt::format("; linked its files into {}", destination->string());
+    }
+  }
+  if (const auto finished = finish_store_repair(store_path); !finished)
+    return std::unexpected(finished.error().message);
+  return outcome;
+}
+
 OrError<std::string> DataDirectory::replace_damaged_store() const {
   const std::filesystem::path store_path = path_ / store_name;
   const std::filesystem::path copy_path = path_ / salvage_name;
   const absl::Cleanup cleanup{[this] { remove_salvage_directory(); }};
   const auto lost_shards = salvage_store(store_path, copy_path);
   if (!lost_shards) return std::unexpected(lost_shards.error().message);
-  // An earlier rebuild may be unfinished.
-  auto all_lost_shards =
-      is_present(path_ / rebuilding_marker_name) ? read_lost_shards() : std::set<ShardId>{};
-  if (all_lost_shards) all_lost_shards->insert(lost_shards->begin(), lost_shards->end());
-  if (auto marked = write_rebuilding_marker(all_lost_shards); !marked) return std::unexpected(marked.error());
+  if (auto marked = add_lost_shards(*lost_shards); !marked) return std::unexpected(marked.error());
   const auto destination = create_damaged_directory();
   if (!destination) return std::unexpected(destination.error());
   // A crash between two renames would leave no store.

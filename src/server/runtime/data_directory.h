@@ -35,8 +35,9 @@ class DataDirectory {
   /// Returns whether the data exists, and no release since 0.3.0 has opened it.
   [[nodiscard]] bool is_from_earlier_release() const;
 
-  /// Moves damaged data to a `damaged-*` subdirectory and opens storage with only the intact shards, unless
-  /// the cluster has no other copy. Absent data counts as lost, unless `is_first_start`.
+  /// Repairs damaged data, or moves it to a `damaged-*` subdirectory, and opens storage with only the intact
+  /// shards. It drops nothing if the cluster has no other copy. Absent data counts as lost, unless
+  /// `is_first_start`.
   [[nodiscard]] OrError<OpenedStorage> open_storage(const CompletionPoster& poster,
                                                     bool is_first_start) const;
 
@@ -48,17 +49,27 @@ class DataDirectory {
   void delete_damaged_files_for_rebuild() const;
 
  private:
+  struct OpenFailure {
+    OpenError error;
+    std::string_view directory_name;  ///< Of the journal or the store, if only that has failed.
+  };
+
   DataDirectory(std::filesystem::path path, const ServerConfig& config);
 
   [[nodiscard]] OrError<> check_identity() const;
-  [[nodiscard]] std::expected<OpenedStorage, OpenError> open_existing_files(const CompletionPoster& poster,
-                                                                            bool is_first_start) const;
+  [[nodiscard]] std::expected<OpenedStorage, OpenFailure> open_existing_files(const CompletionPoster& poster,
+                                                                              bool is_first_start) const;
   [[nodiscard]] OrError<> write_missing_identity_files() const;
   /// Without `lost_shards`, all are lost.
   [[nodiscard]] OrError<> write_rebuilding_marker(
       const std::optional<std::set<ShardId>>& lost_shards = {}) const;
   [[nodiscard]] std::optional<std::set<ShardId>> read_lost_shards() const;
+  [[nodiscard]] OrError<> add_lost_shards(std::set<ShardId> lost_shards) const;
   [[nodiscard]] OrError<std::filesystem::path> create_damaged_directory() const;
+  /// Replaces the journal with an empty one, and keeps the store. Returns what it did.
+  [[nodiscard]] OrError<std::string> replace_damaged_journal() const;
+  /// Repairs the store in place. Returns what it did.
+  [[nodiscard]] OrError<std::string> repair_damaged_store() const;
   /// Cleans up what a crash during replace_damaged_store has left in `salvage/`.
   void remove_salvage_directory() const;
   /// Replaces the store with a copy of its intact shards. Returns what it did.

@@ -42,6 +42,10 @@ rocksdb::IOStatus catch_io_status(Function function, bool is_read = false) {
   }
 }
 
+bool is_manifest_path(const std::filesystem::path& path) {
+  return path.filename().string().starts_with("MANIFEST-");
+}
+
 class NonblockingFile final : public rocksdb::FSRandomAccessFile {
  public:
   NonblockingFile(const std::string& path, bool has_exact_reads)
@@ -112,7 +116,10 @@ class PacedFile final : public rocksdb::FSWritableFile {
         is_compaction_output_(is_table_path(path) && directory_.filename() != staging_directory_name),
         writer_(path,
                 is_compaction_output_ ? PosixFile::FullDiskPolicy::fail : PosixFile::FullDiskPolicy::retry,
-                slice_interval) {}
+                slice_interval) {
+    if (is_manifest_path(path))
+      copy_writer_.emplace(make_manifest_copy_path(path), PosixFile::FullDiskPolicy::retry, slice_interval);
+  }
 
   using FSWritableFile::Append;
   rocksdb::IOStatus Append(const rocksdb::Slice& bytes, const rocksdb::IOOptions& /*options*/,
@@ -120,12 +127,16 @@ class PacedFile final : public rocksdb::FSWritableFile {
     return catch_io_status([&] {
       if (is_compaction_output_ && read_disk_space(directory_).available < compaction_min_available_bytes)
         throw std::system_error{ENOSPC, std::generic_category(), "cannot compact " + directory_.string()};
+      if (copy_writer_) copy_writer_->append_bytes(bytes.ToStringView());
       writer_.append_bytes(bytes.ToStringView());
     });
   }
   rocksdb::IOStatus Sync(const rocksdb::IOOptions& /*options*/,
                          rocksdb::IODebugContext* /*context*/) override {
-    return catch_io_status([&] { writer_.sync_data(); });
+    return catch_io_status([&] {
+      if (copy_writer_) copy_writer_->sync_data();
+      writer_.sync_data();
+    });
   }
   rocksdb::IOStatus Flush(const rocksdb::IOOptions& /*options*/,
                           rocksdb::IODebugContext* /*context*/) override {
@@ -148,6 +159,7 @@ class PacedFile final : public rocksdb::FSWritableFile {
   std::filesystem::path directory_;
   bool is_compaction_output_;
   TableWriter writer_;
+  std::optional<TableWriter> copy_writer_;  ///< Of a manifest. It is never behind `writer_`.
 };
 
 class NonblockingFileSystem final : public rocksdb::FileSystemWrapper {
@@ -203,6 +215,8 @@ class NonblockingFileSystem final : public rocksdb::FileSystemWrapper {
   rocksdb::IOStatus DeleteFile(const std::string& path, const rocksdb::IOOptions& options,
                                rocksdb::IODebugContext* context) override {
     delete_page_checksums(path);
+    std::error_code ignored;  // A manifest of an earlier release has no copy.
+    if (is_manifest_path(path)) std::filesystem::remove(make_manifest_copy_path(path), ignored);
     return FileSystemWrapper::DeleteFile(path, options, context);
   }
 
@@ -211,6 +225,11 @@ class NonblockingFileSystem final : public rocksdb::FileSystemWrapper {
 };
 
 }  // namespace
+
+std::filesystem::path make_manifest_copy_path(const std::filesystem::path& manifest_path) {
+  return manifest_path.parent_path() /
+         (std::string{manifest_copy_prefix} + manifest_path.filename().string());
+}
 
 rocksdb::Status take_table_read_error() { return std::exchange(table_read_error, {}); }
 

@@ -3,7 +3,9 @@
 #include <rocksdb/status.h>
 
 #include <cstdint>
+#include <filesystem>
 #include <memory>
+#include <string_view>
 
 namespace rocksdb {
 class FileSystem;
@@ -13,6 +15,11 @@ namespace fieldlock {
 
 /// A compaction fails if it would leave less space than this. Every other write waits for space.
 inline constexpr std::uint64_t compaction_min_available_bytes = std::uint64_t{8} << 20U;
+
+/// Each manifest is written twice, because no shard is readable without it. RocksDB ignores the copy's name.
+inline constexpr std::string_view manifest_copy_prefix = "COPY-";
+
+[[nodiscard]] std::filesystem::path make_manifest_copy_path(const std::filesystem::path& manifest_path);
 
 /// Returns and clears the latest error of this thread's blocking reads of table files.
 [[nodiscard]] rocksdb::Status take_table_read_error();

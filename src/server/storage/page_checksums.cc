@@ -20,13 +20,25 @@ std::size_t count_pages(std::uint64_t byte_count) {
   return (byte_count + checksum_page_size - 1) / checksum_page_size;
 }
 
-std::uint32_t hash_bytes(std::string_view bytes, std::uint64_t seed = 0) {
-  return static_cast<std::uint32_t>(XXH3_64bits_withSeed(bytes.data(), bytes.size(), seed));
+std::uint32_t hash_bytes(std::string_view bytes) {
+  return static_cast<std::uint32_t>(XXH3_64bits(bytes.data(), bytes.size()));
 }
 
 std::span<char> view_bytes(std::span<std::uint32_t> words) {
   // NOLINTNEXTLINE(cppcoreguidelines-pro-type-reinterpret-cast)
   return {reinterpret_cast<char*>(words.data()), words.size_bytes()};
+}
+
+/// The file holds the checksums, and then their hash with the table's id as the seed. `words` includes both.
+std::uint32_t hash_checksums(std::span<const std::uint32_t> words, std::uint64_t table_id) {
+  return static_cast<std::uint32_t>(
+      XXH3_64bits_withSeed(words.data(), words.size_bytes() - sizeof(std::uint32_t), table_id));
+}
+
+void write_checksums(const PosixFile& file, std::span<std::uint32_t> words, std::uint64_t table_id) {
+  words.back() = hash_checksums(words, table_id);
+  file.write_at(0, std::string_view{view_bytes(words)});
+  file.sync_data();
 }
 
 }  // namespace
@@ -42,29 +54,49 @@ void PageChecksumBuilder::append_bytes(std::string_view bytes) {
   }
 }
 
-// The file holds the checksums, and then their hash with the table's id as the seed.
 void PageChecksumBuilder::store_checksums(const fs::path& table_path, std::uint64_t table_id,
                                           PosixFile::FullDiskPolicy policy) const {
   std::vector<std::uint32_t> words = checksums_;
   if (!partial_page_.empty()) words.push_back(hash_bytes(partial_page_));
-  words.push_back(hash_bytes(std::string_view{view_bytes(words)}, table_id));
-  const PosixFile file{make_checksum_path(table_path), O_WRONLY | O_CREAT | O_TRUNC, policy};
-  file.write_at(0, std::string_view{view_bytes(words)});
-  file.sync_data();
+  words.emplace_back();
+  write_checksums({make_checksum_path(table_path), O_WRONLY | O_CREAT | O_TRUNC, policy}, words, table_id);
 }
 
-std::optional<PageChecksums> PageChecksums::open(const fs::path& table_path, std::uint64_t table_size,
-                                                 std::uint64_t table_id) try {
-  PosixFile file{make_checksum_path(table_path), O_RDONLY};
-  std::vector<std::uint32_t> words(count_pages(table_size) + 1);
-  const std::span<char> bytes = view_bytes(words);
-  if (file.read_at(0, bytes) != bytes.size() ||
-      words.back() != hash_bytes({bytes.data(), bytes.size() - sizeof(std::uint32_t)}, table_id))
+std::optional<StoredPageChecksums> StoredPageChecksums::read_file(const fs::path& table_path,
+                                                                  std::uint64_t table_size) try {
+  StoredPageChecksums checksums;
+  checksums.words_.resize(count_pages(table_size) + 1);
+  const std::span<char> bytes = view_bytes(checksums.words_);
+  if (PosixFile{make_checksum_path(table_path), O_RDONLY}.read_at(0, bytes) != bytes.size())
     return std::nullopt;
-  return PageChecksums{std::move(file)};
+  return checksums;
 } catch (const std::system_error& error) {
   if (error.code() != std::errc::no_such_file_or_directory && error.code() != std::errc::io_error) throw;
   return std::nullopt;
+}
+
+bool StoredPageChecksums::belongs_to_table(std::uint64_t table_id) const {
+  return words_.back() == hash_checksums(words_, table_id);
+}
+
+bool StoredPageChecksums::matches_page(std::size_t index, std::string_view page) const {
+  return words_[index] == hash_bytes(page);
+}
+
+void StoredPageChecksums::set_pages(std::size_t first_index, std::string_view pages) {
+  for (std::size_t index = 0; index < count_pages(pages.size()); ++index)
+    words_[first_index + index] = hash_bytes(pages.substr(index * checksum_page_size, checksum_page_size));
+}
+
+void StoredPageChecksums::overwrite_file(const fs::path& table_path, std::uint64_t table_id) {
+  write_checksums(PosixFile{make_checksum_path(table_path), O_WRONLY}, words_, table_id);
+}
+
+std::optional<PageChecksums> PageChecksums::open(const fs::path& table_path, std::uint64_t table_size,
+                                                 std::uint64_t table_id) {
+  const auto stored = StoredPageChecksums::read_file(table_path, table_size);
+  if (!stored || !stored->belongs_to_table(table_id)) return std::nullopt;
+  return PageChecksums{{make_checksum_path(table_path), O_RDONLY}};
 }
 
 bool PageChecksums::verify_pages(std::uint64_t offset, std::string_view bytes, FileReader read_bytes) const {

@@ -31,6 +31,26 @@ class PageChecksumBuilder {
   std::string partial_page_;
 };
 
+/// The contents of a table's checksum file, which may be corrupt.
+class StoredPageChecksums {
+ public:
+  /// Returns nothing if the checksum file of `table_path` is missing, unreadable or too short.
+  [[nodiscard]] static std::optional<StoredPageChecksums> read_file(const std::filesystem::path& table_path,
+                                                                    std::uint64_t table_size);
+
+  /// Returns false if the file is corrupt or that of another table.
+  [[nodiscard]] bool belongs_to_table(std::uint64_t table_id) const;
+  [[nodiscard]] std::size_t get_page_count() const { return words_.size() - 1; }
+  [[nodiscard]] bool matches_page(std::size_t index, std::string_view page) const;
+  /// `pages` ends with a page or with the table.
+  void set_pages(std::size_t first_index, std::string_view pages);
+  /// Writes and syncs the checksums in place, which needs no space.
+  void overwrite_file(const std::filesystem::path& table_path, std::uint64_t table_id);
+
+ private:
+  std::vector<std::uint32_t> words_;
+};
+
 /// The stored checksums of one table. They stay in the page cache, because they grow with the store.
 class PageChecksums {
  public:

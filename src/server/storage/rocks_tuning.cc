@@ -10,6 +10,7 @@
 
 #include "server/storage/nonblocking_file_system.h"
 #include "server/storage/paced_writer.h"
+#include "server/storage/shard_blocks.h"
 #include "server/storage/table_format.h"
 
 namespace fieldlock {
@@ -22,6 +23,7 @@ rocksdb::BlockBasedTableOptions make_table_options(std::size_t cache_byte_count)
   rocksdb::BlockBasedTableOptions table;
   table.checksum = rocksdb::kXXH3;
   table.format_version = table_format_version;
+  table.flush_block_policy_factory = make_shard_block_policy();
   table.block_cache = rocksdb::NewLRUCache(cache_byte_count);
   table.filter_policy.reset(rocksdb::NewBloomFilterPolicy(filter_bits_per_key));
   // Indexes and filters grow with the key count, so they are paged through the cache in small partitions.
@@ -95,6 +97,7 @@ rocksdb::Options make_rocks_options(std::size_t cache_byte_count, unsigned stagg
   options.create_if_missing = true;
   options.compression = rocksdb::kLZ4Compression;
   options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(make_table_options(cache_byte_count)));
+  options.table_properties_collector_factories.push_back(make_shard_collector());
   configure_compaction(options, stagger_index);
   options.sst_file_manager = make_gradual_deleter(options.env);
   // A lookup on the event loop must neither open nor delete a file.

@@ -51,21 +51,28 @@ std::vector<fs::path> list_files(const fs::path& directory, std::string_view ext
   throw StorageException{{.kind = kind, .message = fmt::format("journal {}: {}", path.string(), message)}};
 }
 
-/// An unreadable sector stays unreadable, so it is damage.
-std::string read_segment_bytes(const fs::path& path, const PosixFile& file) {
-  try {
-    return file.read_all();
-  } catch (const std::system_error& error) {
-    if (error.code() == std::errc::io_error) throw_journal_error(path, error.what());
-    throw;
-  }
+/// An unreadable block stays unreadable, so it reads as zeros, which no checksum accepts.
+std::string read_segment_bytes(const PosixFile& file) {
+  std::string bytes(file.get_size(), '\0');
+  const auto try_read = [&](std::size_t offset, std::size_t byte_count) {
+    try {
+      return file.read_at(offset, std::span{bytes}.subspan(offset, byte_count)) == byte_count;
+    } catch (const std::system_error& error) {
+      if (error.code() != std::errc::io_error) throw;
+      return false;
+    }
+  };
+  if (try_read(0, bytes.size())) return bytes;
+  for (std::size_t offset = 0; offset < bytes.size(); offset += journal_block_size)
+    try_read(offset, std::min(journal_block_size, bytes.size() - offset));
+  return bytes;
 }
 
-ParsedSegment read_segment(const fs::path& path) {
+ParsedSegment read_segment(const fs::path& path, JournalSequence trim_sequence) {
   const PosixFile file{path, O_RDWR};
   // A killed process may have left its last batch unsynced, and recovered records count as durable.
   file.sync_data();
-  auto parsed = parse_segment(read_segment_bytes(path, file));
+  auto parsed = parse_segment(read_segment_bytes(file), trim_sequence);
   if (!parsed) throw_journal_error(path, parsed.error().message, parsed.error().kind);
   if (path.filename() != get_file_name(parsed->generation, segment_extension)) {
     throw_journal_error(path, fmt::format("the header has generation {:x}", parsed->generation));
@@ -102,26 +109,33 @@ SegmentDirectory::SegmentDirectory(const fs::path& path, const FileJournalOption
 RecoveredSegments SegmentDirectory::recover() {
   RecoveredSegments recovered;
   RecoveredJournal& journal = recovered.journal;
-  JournalSequence trim_sequence = 1;
   std::vector<fs::path> unused_paths = list_files(path_, spare_extension);
-  for (const fs::path& path : list_files(path_, segment_extension)) {
-    ParsedSegment segment = read_segment(path);
-    next_generation_ = segment.generation + 1;
+  std::vector<fs::path> paths = list_files(path_, segment_extension);
+  std::deque<ParsedSegment> segments;
+  JournalSequence trim_sequence = 1;
+  // The last segment tells which records are needed, so it is read first.
+  for (; !paths.empty() && (segments.empty() || segments.front().first_sequence > trim_sequence);
+       paths.pop_back()) {
+    ParsedSegment segment = read_segment(paths.back(), trim_sequence);
+    next_generation_ = std::max(next_generation_, segment.generation + 1);
     if (segment.records.empty()) {
-      unused_paths.push_back(path);
+      unused_paths.push_back(paths.back());
       continue;
     }
-    if (journal.records.empty()) journal.first_sequence = segment.first_sequence;
-    const JournalSequence expected_sequence = journal.first_sequence + journal.records.size();
-    if (segment.first_sequence != expected_sequence) {
-      throw_journal_error(path, fmt::format("the first record is {}, expected {}", segment.first_sequence,
-                                            expected_sequence));
+    const JournalSequence end_sequence = segment.first_sequence + segment.records.size();
+    if (segments.empty()) {
+      trim_sequence = segment.trim_sequence;
+    } else if (end_sequence != segments.front().first_sequence) {
+      throw_journal_error(paths.back(), fmt::format("the last record is {}, expected {}", end_sequence - 1,
+                                                    segments.front().first_sequence - 1));
     }
-    trim_sequence = segment.trim_sequence;
-    std::ranges::move(segment.records, std::back_inserter(journal.records));
-    recovered.segments.push_back(
-        {.generation = segment.generation, .end_sequence = journal.first_sequence + journal.records.size()});
+    recovered.segments.push_front({.generation = segment.generation, .end_sequence = end_sequence});
+    segments.push_front(std::move(segment));
   }
+  std::ranges::move(paths, std::back_inserter(unused_paths));
+  if (!segments.empty()) journal.first_sequence = segments.front().first_sequence;
+  for (ParsedSegment& segment : segments)
+    std::ranges::move(segment.records, std::back_inserter(journal.records));
   if (journal.first_sequence > trim_sequence) {
     throw_journal_error(
         path_, fmt::format("records {} to {} are missing", trim_sequence, journal.first_sequence - 1));

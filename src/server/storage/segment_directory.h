@@ -37,7 +37,8 @@ class SegmentDirectory {
   /// Creates and locks the directory.
   SegmentDirectory(const std::filesystem::path& path, const FileJournalOptions& options);
 
-  /// Reads every segment and deletes the files that hold no record. Call it once, before the other methods.
+  /// Reads the segments that hold untrimmed records, and deletes the other files. Call it once, before the
+  /// other methods.
   [[nodiscard]] RecoveredSegments recover();
 
   /// Recycles or prewrites the segment of the next generation. A prewrite is spread over `prewrite_duration`.

@@ -129,24 +129,31 @@ void encode_batch(const SegmentIdentity& identity, const BatchPosition& position
   encode_blocks(header, identity, body, output);
 }
 
-std::expected<ParsedSegment, OpenError> parse_segment(std::string_view bytes) {
+std::expected<ParsedSegment, OpenError> parse_segment(std::string_view bytes, JournalSequence trim_sequence) {
   const auto identity = parse_identity(bytes);
   if (!identity) return std::unexpected(identity.error());
   ParsedSegment parsed{.generation = identity->generation};
-  std::size_t offset = journal_block_size;
-  while (const auto header = find_batch_header(bytes, *identity, offset)) {
+  std::size_t end_offset = journal_block_size;  // Of the last valid batch.
+  std::optional<std::size_t> corrupt_offset;
+  for (std::size_t offset = end_offset; offset < bytes.size();
+       offset = std::max(offset + journal_block_size, end_offset)) {
+    const auto header = find_batch_header(bytes, *identity, offset);
+    if (!header) continue;
+    if (offset != end_offset) {
+      corrupt_offset = end_offset;
+      parsed.records.clear();
+    }
     const std::string_view body = bytes.substr(offset + sizeof(BatchHeader), header->body_size);
-    if (body.size() != header->body_size || compute_checksum(body, *identity) != header->body_checksum) break;
+    if (body.size() != header->body_size || compute_checksum(body, *identity) != header->body_checksum)
+      continue;
     if (!append_records(header->position, body, parsed)) {
       return make_damage_error(fmt::format("the batch at offset {} is malformed", offset));
     }
-    offset += get_batch_size(body.size());
+    end_offset = offset + get_batch_size(body.size());
   }
-  for (std::size_t later = offset + journal_block_size; later < bytes.size(); later += journal_block_size) {
-    if (find_batch_header(bytes, *identity, later)) {
-      return make_damage_error(fmt::format("the synced batch at offset {} is corrupt", offset));
-    }
-  }
+  if (corrupt_offset &&
+      (parsed.records.empty() || parsed.first_sequence > std::max(trim_sequence, parsed.trim_sequence)))
+    return make_damage_error(fmt::format("the synced batch at offset {} is corrupt", *corrupt_offset));
   return parsed;
 }
 

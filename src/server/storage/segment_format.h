@@ -64,8 +64,10 @@ void encode_segment_header(const SegmentIdentity& identity, BlockBuffer& output,
 void encode_batch(const SegmentIdentity& identity, const BatchPosition& position, std::string_view body,
                   BlockBuffer& output);
 
-/// Returns the records of the leading valid batches. An invalid batch is a torn write unless a later batch
-/// exists, which proves that it was synced.
-[[nodiscard]] std::expected<ParsedSegment, OpenError> parse_segment(std::string_view bytes);
+/// Returns the records of consecutive valid batches. An invalid batch is a torn write unless a later batch
+/// exists, which proves that it was synced. That is damage, unless its records precede the last batch's trim
+/// sequence or `trim_sequence`, which is that of a later segment.
+[[nodiscard]] std::expected<ParsedSegment, OpenError> parse_segment(std::string_view bytes,
+                                                                    JournalSequence trim_sequence = 0);
 
 }  // namespace fieldlock

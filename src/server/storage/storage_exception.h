@@ -23,7 +23,12 @@ class StorageException : public std::runtime_error {
 template <class Function>
 std::expected<std::invoke_result_t<Function>, OpenError> catch_open_error(Function open) {
   try {
-    return open();
+    if constexpr (std::is_void_v<std::invoke_result_t<Function>>) {
+      open();
+      return {};
+    } else {
+      return open();
+    }
   } catch (const StorageException& error) {
     return std::unexpected(OpenError{.kind = error.get_kind(), .message = error.what()});
   } catch (const std::system_error& error) {

@@ -29,6 +29,14 @@ inline std::string make_data_key(ShardId shard, std::string_view key = {}) {
   return output;
 }
 
+/// Returns the shard number at the start of `key`, whose missing bytes count as zeros.
+inline ShardId get_key_shard(std::string_view key) {
+  const auto get_byte = [&](std::size_t index) -> unsigned {
+    return index < key.size() ? static_cast<unsigned char>(key[index]) : 0U;
+  };
+  return static_cast<ShardId>((get_byte(0) << 8U) | get_byte(1));
+}
+
 /// Returns the first key after those of `shard`.
 inline std::string make_shard_end_key(ShardId shard) {
   return make_data_key(static_cast<ShardId>(std::to_underlying(shard) + 1));

@@ -10,6 +10,7 @@
 #include "server/storage/rocks_tuning.h"
 #include "server/storage/segment_cursor.h"
 #include "server/storage/storage_exception.h"
+#include "server/storage/store_repair.h"
 #include "server/storage/stored_shards.h"
 
 namespace fieldlock {
@@ -61,8 +62,9 @@ std::expected<std::set<ShardId>, OpenError> salvage_store(const std::filesystem:
     std::ignore = recover_shards(copy);
     delete_abandoned_segments(copy);
     StagedTables tables{copy};
-    std::set<ShardId> lost_shards;
+    std::set<ShardId> lost_shards = read_incomplete_shards(source);
     for (const auto& [shard, position] : positions) {
+      if (lost_shards.contains(shard)) continue;
       const auto paths = catch_open_error([&] { return copy_shard(damaged, copy, shard); });
       if (paths) {
         tables.adopt_files(*paths);

@@ -12,6 +12,7 @@
 #include "server/storage/format_version.h"
 #include "server/storage/storage_exception.h"
 #include "server/storage/store_keys.h"
+#include "server/storage/store_repair.h"
 
 namespace fieldlock {
 namespace {
@@ -91,6 +92,8 @@ void stage_changes(StagedTables& tables, Part checkpoints, KeyVisitor on_put) {
 
 RecoveredStore recover_shards(RocksDatabase& database) {
   upgrade_format_version(database);
+  for (const ShardId shard : read_incomplete_shards(database.get_directory())) erase_shard(database, shard);
+  clear_incomplete_shards(database.get_directory());
   return read_positions(database);
 }
 
@@ -98,11 +101,8 @@ RecoveredStore read_positions(const RocksDatabase& database) {
   std::ignore = read_format_version(database);
   RecoveredStore recovered;
   database.scan(position_key_prefix, format_version_key, [&](std::string_view key, std::string_view value) {
-    unsigned shard_number = 0;
-    for (const char byte : key.substr(position_key_prefix.size())) {
-      shard_number = (shard_number << 8U) | static_cast<unsigned char>(byte);
-    }
-    recovered.emplace(static_cast<ShardId>(shard_number), decode_metadata<AppliedPosition>(database, value));
+    recovered.emplace(get_key_shard(key.substr(position_key_prefix.size())),
+                      decode_metadata<AppliedPosition>(database, value));
     return true;
   });
   return recovered;

@@ -11,10 +11,11 @@
 
 namespace fieldlock {
 
-/// Checks the format version, raises it to the current one, and returns the shards' positions.
+/// Checks the format version, raises it to the current one, erases the shards that a repair has left
+/// incomplete, and returns the shards' positions.
 [[nodiscard]] RecoveredStore recover_shards(RocksDatabase& database);
 
-/// As recover_shards, but it does not upgrade the format version.
+/// As recover_shards, but it changes nothing.
 [[nodiscard]] RecoveredStore read_positions(const RocksDatabase& database);
 
 /// Returns the zero position for a shard without state.

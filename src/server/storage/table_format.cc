@@ -63,6 +63,20 @@ std::optional<std::string> read_block(const PosixFile& file, BlockHandle handle)
   return compression_type == rocksdb::kLZ4Compression ? decompress_block(bytes) : std::nullopt;
 }
 
+std::string encode_empty_block(std::uint64_t size) {
+  std::string bytes(size + BlockHandle::trailer_size, '\0');
+  const auto checksum = static_cast<std::uint32_t>(XXH3_64bits(bytes.data(), size));
+  std::memcpy(&bytes[size + 1], &checksum, sizeof(checksum));
+  return bytes;
+}
+
+std::optional<std::vector<IndexEntry>> parse_index(std::string_view block) {
+  std::vector<IndexEntry> entries;
+  BlockCursor cursor{block, BlockCursor::Kind::index};
+  while (cursor.read_next_entry()) entries.emplace_back(std::string{cursor.get_key()}, cursor.get_handle());
+  return cursor.is_complete() ? std::optional{std::move(entries)} : std::nullopt;
+}
+
 // The offsets of the restart points and their count follow the entries.
 BlockCursor::BlockCursor(std::string_view block, Kind kind) : kind_(kind) {
   constexpr std::size_t word_size = sizeof(std::uint32_t);
@@ -115,6 +129,20 @@ std::uint64_t TableMetadata::get_property(std::string_view name) const {
   std::optional<Decoder> value = find_value(properties, name);
   std::uint64_t number = 0;
   return value && value->read(number) ? number : 0;
+}
+
+std::optional<std::string_view> TableMetadata::find_property(std::string_view name) const {
+  const std::optional<Decoder> value = find_value(properties, name);
+  return value ? std::optional{value->get_remainder()} : std::nullopt;
+}
+
+bool TableMetadata::has_partitioned_index() const {
+  return get_property("rocksdb.block.based.table.index.type") ==
+         rocksdb::BlockBasedTableOptions::kTwoLevelIndexSearch;
+}
+
+bool TableMetadata::has_user_key_separators() const {
+  return get_property("rocksdb.index.key.is.user.key") != 0;
 }
 
 std::optional<TableMetadata> read_table_metadata(const PosixFile& file) {

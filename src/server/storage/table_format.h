@@ -7,6 +7,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "server/storage/posix_file.h"
 
@@ -31,6 +32,18 @@ struct BlockHandle {
 
 /// Returns the uncompressed contents of a block, or nothing if it is corrupt. Blocks and throws.
 [[nodiscard]] std::optional<std::string> read_block(const PosixFile& file, BlockHandle handle);
+
+/// Returns `size` zeros and their trailer. RocksDB reads that as a data block without entries, or as a filter
+/// that contains every key.
+[[nodiscard]] std::string encode_empty_block(std::uint64_t size);
+
+struct IndexEntry {
+  std::string separator;  ///< At least the block's last key, and less than the next block's first.
+  BlockHandle handle;
+};
+
+/// Returns nothing if `block` is not an index.
+[[nodiscard]] std::optional<std::vector<IndexEntry>> parse_index(std::string_view block);
 
 /// Iterates over the entries of a block.
 class BlockCursor {
@@ -73,6 +86,10 @@ struct TableMetadata {
   [[nodiscard]] std::optional<BlockHandle> find_block(std::string_view name_prefix) const;
   /// Returns an integer property below 128 or with a varint encoding, or 0 if it is absent.
   [[nodiscard]] std::uint64_t get_property(std::string_view name) const;
+  [[nodiscard]] std::optional<std::string_view> find_property(std::string_view name) const;
+  [[nodiscard]] bool has_partitioned_index() const;
+  /// Without them, a separator ends with a sequence number and a type.
+  [[nodiscard]] bool has_user_key_separators() const;
 };
 
 /// Returns nothing if the footer, the metaindex or the properties of the table `file` are corrupt. RocksDB

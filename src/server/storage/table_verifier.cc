@@ -1,7 +1,6 @@
 #include "server/storage/table_verifier.h"
 
 #include <fmt/core.h>
-#include <rocksdb/table.h>
 
 #include <compare>
 #include <cstring>
@@ -65,9 +64,7 @@ bool may_contain_key(std::string_view filter, std::string_view user_key) {
 class TableVerifier {
  public:
   TableVerifier(const PosixFile& file, const TableMetadata& metadata)
-      : file_(file),
-        metadata_(metadata),
-        has_user_key_separators_(metadata.get_property("rocksdb.index.key.is.user.key") != 0) {}
+      : file_(file), metadata_(metadata), has_user_key_separators_(metadata.has_user_key_separators()) {}
 
   void verify_table() {
     if (const auto partitions = metadata_.find_block("partitionedfilter.")) {
@@ -75,8 +72,7 @@ class TableVerifier {
     } else if (const auto filter = metadata_.find_block("fullfilter.")) {
       load_filter(*filter);
     }
-    const bool is_partitioned = metadata_.get_property("rocksdb.block.based.table.index.type") ==
-                                rocksdb::BlockBasedTableOptions::kTwoLevelIndexSearch;
+    const bool is_partitioned = metadata_.has_partitioned_index();
     for (const IndexEntry& entry : read_index(metadata_.index)) {
       if (is_partitioned) {
         verify_index_partition(entry);
@@ -93,11 +89,6 @@ class TableVerifier {
   }
 
  private:
-  struct IndexEntry {
-    std::string separator;  ///< At least the block's last key, and less than the next block's first.
-    BlockHandle handle;
-  };
-
   [[nodiscard]] std::string read_valid_block(BlockHandle handle) const {
     std::optional<std::string> block = read_block(file_, handle);
     if (!block) throw TableDamage{handle, "has a checksum mismatch"};
@@ -105,12 +96,9 @@ class TableVerifier {
   }
 
   [[nodiscard]] std::vector<IndexEntry> read_index(BlockHandle handle) const {
-    const std::string block = read_valid_block(handle);
-    std::vector<IndexEntry> entries;
-    BlockCursor cursor{block, BlockCursor::Kind::index};
-    while (cursor.read_next_entry()) entries.emplace_back(std::string{cursor.get_key()}, cursor.get_handle());
-    if (!cursor.is_complete()) throw TableDamage{handle, "is not an index"};
-    return entries;
+    std::optional<std::vector<IndexEntry>> entries = parse_index(read_valid_block(handle));
+    if (!entries) throw TableDamage{handle, "is not an index"};
+    return std::move(*entries);
   }
 
   void count_pairs(BlockHandle handle, const auto& visit_key) {

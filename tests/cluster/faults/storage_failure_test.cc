@@ -81,7 +81,9 @@ TEST_F(StorageFailureTest, AServerThatCannotOpenItsStoreRebuildsAllShardsFromIts
   for (std::size_t index = 0; index < file_count; ++index) ASSERT_EQ(create_large_file(index), Status::ok);
   const fs::path data_directory = cluster.get_server_directory(0) / "data";
   cluster.kill_server(0);
-  std::ofstream{data_directory / "store/CURRENT"} << "corrupt";
+  for (const fs::directory_entry& entry : fs::directory_iterator{data_directory / "store"}) {
+    if (entry.path().filename().string().contains("MANIFEST")) std::ofstream{entry.path()} << "corrupt";
+  }
   cluster.restart_server(0);
 
   require_condition("server 0 has rebuilt", [&] {

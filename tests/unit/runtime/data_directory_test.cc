@@ -92,24 +92,66 @@ TEST_F(DataDirectoryTest, KeepsIntactData) {
   EXPECT_EQ(count_damaged_directories(), 0);
 }
 
-TEST_F(DataDirectoryTest, StartsEmptyIfAnyPartIsMissing) {
+TEST_F(DataDirectoryTest, StartsWithoutRecordsIfAnyPartIsMissing) {
   std::ptrdiff_t damage_count = 0;
-  for (const char* name : {"journal", "store", "identity"}) {
+  for (const auto& names :
+       {std::vector{"journal"}, {"store"}, {"journal", "store"}, {"identity", "store/identity"}}) {
     write_record();
-    std::filesystem::remove_all(path / name);
-    EXPECT_EQ(count_recovered_records(), 0U) << name;
-    EXPECT_EQ(count_damaged_directories(), ++damage_count) << name;
+    for (const char* name : names) std::filesystem::remove_all(path / name);
+    EXPECT_EQ(count_recovered_records(), 0U) << names.back();
+    EXPECT_EQ(count_damaged_directories(), ++damage_count) << names.back();
   }
 }
 
-TEST_F(DataDirectoryTest, StartsEmptyIfAFileIsCorrupt) {
-  std::ptrdiff_t damage_count = 0;
-  for (const char* name : {"identity", "store/CURRENT"}) {
-    write_record();
-    ASSERT_TRUE(replace_file(path / name, "corrupt", public_file_mode));
-    EXPECT_EQ(count_recovered_records(), 0U) << name;
-    EXPECT_EQ(count_damaged_directories(), ++damage_count) << name;
+TEST_F(DataDirectoryTest, RestoresACorruptFileThatHasACopy) {
+  write_record();
+  write_shards(3);
+  for (const std::uint32_t failure_tolerance : {1, 0}) {
+    for (const char* name : {"identity", "store/CURRENT"}) {
+      ASSERT_TRUE(replace_file(path / name, "corrupt", public_file_mode));
+      DataDirectory locked = DataDirectory::lock_directory(path, config).value();
+      locked.set_failure_tolerance(failure_tolerance);
+      const OpenedStorage storage =
+          locked.open_storage(std::bind_front(&EventLoop::post, &loop), false).value();
+      EXPECT_FALSE(storage.is_rebuilding) << name;
+      EXPECT_EQ(storage.journal.recovered.records.size(), 1U) << name;
+      EXPECT_EQ(storage.store.recovered.size(), 3U) << name;
+    }
   }
+}
+
+TEST_F(DataDirectoryTest, StartsEmptyIfTheManifestAndItsCopyAreCorrupt) {
+  write_record();
+  for (const auto& entry : std::filesystem::directory_iterator{path / "store"}) {
+    if (entry.path().filename().string().contains("MANIFEST"))
+      PosixFile{entry.path(), O_WRONLY}.write_at(0, "corrupt");
+  }
+  EXPECT_EQ(count_recovered_records(), 0U);
+  EXPECT_EQ(count_damaged_directories(), 1);
+}
+
+TEST_F(DataDirectoryTest, KeepsTheStoreOfADamagedJournal) {
+  write_shards(3);
+  write_record();
+  for (const auto& entry : std::filesystem::directory_iterator{path / "journal"}) {
+    if (entry.path().extension() == ".segment") PosixFile{entry.path(), O_WRONLY}.write_at(4096, "corrupt");
+  }
+  const OpenedStorage storage = open_storage().value();
+  EXPECT_TRUE(storage.is_rebuilding);
+  EXPECT_EQ(storage.lost_shards, std::nullopt);
+  EXPECT_TRUE(storage.journal.recovered.records.empty());
+  EXPECT_EQ(storage.store.recovered.size(), 3U);
+}
+
+TEST_F(DataDirectoryTest, CopiesAStoreWhoseDamageIsInNoPage) {
+  write_record();
+  write_shards(3);
+  ASSERT_TRUE(replace_file(path / "store/DAMAGED", "", public_file_mode));
+  const OpenedStorage storage = open_storage().value();
+  EXPECT_EQ(storage.lost_shards, std::set<ShardId>{});
+  EXPECT_EQ(storage.journal.recovered.records.size(), 1U);
+  EXPECT_EQ(storage.store.recovered.size(), 3U);
+  EXPECT_EQ(count_damaged_directories(), 1);
 }
 
 TEST_F(DataDirectoryTest, KeepsDamagedFilesAndStaysRebuildingUntilTheRebuildIsFinished) {

@@ -184,6 +184,38 @@ TEST_F(FileJournalTest, ReportsCorruptionAtTheEndOfAnEarlierSegment) {
   expect_open_error(OpenError::Kind::damaged);
 }
 
+TEST_F(FileJournalTest, IgnoresCorruptionOfTrimmedRecords) {
+  for (const JournalSequence trim_sequence : {3, 4}) {
+    for (const bool is_trim_in_next_segment : {false, true}) {
+      std::filesystem::remove_all(get_directory());
+      reopen_journal();
+      get_journal().append(make_entry(1));
+      write_batches(2, 3);
+      get_journal().append(make_entry(4));
+      if (is_trim_in_next_segment) {
+        sync_journal();
+        reopen_journal();
+      }
+      get_journal().append(make_entry(5));
+      get_journal().trim(trim_sequence);
+      sync_journal();
+      close_journal();
+      // This batch holds record 3.
+      corrupt_batch(0, 1);
+      if (trim_sequence == 3) {
+        expect_open_error(OpenError::Kind::damaged);
+        continue;
+      }
+      for (int count = 0; count < 2; ++count) {
+        const RecoveredJournal recovered = reopen_journal();
+        EXPECT_EQ(recovered.first_sequence, 4);
+        expect_entries_up_to(recovered, 5);
+      }
+      close_journal();
+    }
+  }
+}
+
 TEST_F(FileJournalTest, ReportsAMissingFirstSegment) {
   write_three_segments();
   std::filesystem::remove(list_files(".segment").at(0));

@@ -1,0 +1,136 @@
+#include "server/storage/store_repair.h"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+
+#include <cstdio>
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "server/storage/nonblocking_file_system.h"
+#include "server/storage/rocks_database.h"
+#include "server/storage/rocks_tuning.h"
+#include "server/storage/storage_exception.h"
+#include "server/storage/store_keys.h"
+#include "server/storage/table_repair.h"
+
+namespace fieldlock {
+namespace {
+
+namespace fs = std::filesystem;
+
+/// Followed by a shard number, it names an empty file, which needs no block and cannot be corrupt.
+constexpr std::string_view incomplete_prefix = "INCOMPLETE-";
+
+void sync_directory(const fs::path& directory) { PosixFile{directory, O_RDONLY | O_DIRECTORY}.sync_all(); }
+
+/// Returns what follows `prefix` in the names that start with it, in descending order.
+std::set<std::string, std::greater<>> list_name_suffixes(const fs::path& directory, std::string_view prefix) {
+  std::set<std::string, std::greater<>> suffixes;
+  for (const fs::directory_entry& entry : fs::directory_iterator{directory}) {
+    const std::string name = entry.path().filename();
+    if (name.starts_with(prefix)) suffixes.insert(name.substr(prefix.size()));
+  }
+  return suffixes;
+}
+
+fs::path make_incomplete_path(const fs::path& directory, ShardId shard) {
+  return directory / fmt::format("{}{}", incomplete_prefix, std::to_underlying(shard));
+}
+
+[[noreturn]] void throw_damage(std::string message) {
+  throw StorageException{{.kind = OpenError::Kind::damaged, .message = std::move(message)}};
+}
+
+/// Returns whether it found damage.
+bool repair_tables(const fs::path& directory, bool may_lose_shards) {
+  bool has_found_damage = false;
+  fs::path unrepaired_path;
+  for (const fs::path& path : std::vector<fs::path>{fs::directory_iterator{directory}, {}}) {
+    if (!is_table_path(path)) continue;
+    TableRepair repair{path};
+    if (!repair.is_repairable() || (!may_lose_shards && !repair.get_lost_shards().empty())) {
+      unrepaired_path = path;
+      continue;
+    }
+    if (!repair.has_found_damage()) continue;
+    has_found_damage = true;
+    if (!repair.get_lost_shards().empty()) {
+      // After a crash, the store must not open before the caller has recorded the lost shards.
+      std::ignore = PosixFile{directory / damage_marker_name, O_WRONLY | O_CREAT};
+      sync_directory(directory);
+    }
+    for (const ShardId shard : repair.get_lost_shards())
+      std::ignore = PosixFile{make_incomplete_path(directory, shard), O_WRONLY | O_CREAT};
+    sync_directory(directory);
+    repair.clear_corrupt_blocks();
+  }
+  if (!unrepaired_path.empty()) throw_damage(fmt::format("cannot repair {}", unrepaired_path.string()));
+  return has_found_damage;
+}
+
+bool is_manifest_usable(const fs::path& directory) {
+  constexpr std::size_t cache_byte_count = std::size_t{8} << 20U;
+  const auto opened = catch_open_error([&] {
+    if (!fs::exists(directory / "CURRENT")) throw_damage("the file CURRENT is missing");
+    const RocksDatabase database{directory, make_rocks_options(cache_byte_count),
+                                 RocksDatabase::Mode::salvage};
+  });
+  if (!opened && opened.error().kind != OpenError::Kind::damaged) throw StorageException{opened.error()};
+  return opened.has_value();
+}
+
+/// Tries each manifest that has a copy, and then that copy. A crash can leave those of two runs.
+void restore_manifest(const fs::path& directory) {
+  for (const std::string& name : list_name_suffixes(directory, manifest_copy_prefix)) {
+    fs::remove(directory / "CURRENT");
+    const PosixFile current{directory / "CURRENT", O_WRONLY | O_CREAT, PosixFile::FullDiskPolicy::fail};
+    current.write_at(0, name + '\n');
+    current.sync_data();
+    if (is_manifest_usable(directory)) return;
+    const fs::path copy_path = make_manifest_copy_path(directory / name);
+    // The exchange keeps both files, in case the damage is elsewhere.
+    if (::renameat2(AT_FDCWD, copy_path.c_str(), AT_FDCWD, (directory / name).c_str(), RENAME_EXCHANGE) != 0)
+      fs::rename(copy_path, directory / name);
+    if (is_manifest_usable(directory)) return;
+  }
+  throw_damage("no manifest is usable");
+}
+
+}  // namespace
+
+std::expected<std::set<ShardId>, OpenError> repair_store(const fs::path& directory, bool may_lose_shards) {
+  return catch_open_error([&] {
+    const bool has_repaired_tables = repair_tables(directory, may_lose_shards);
+    std::set<ShardId> lost_shards = read_incomplete_shards(directory);
+    if (!is_manifest_usable(directory)) {
+      restore_manifest(directory);
+    } else if (!has_repaired_tables && lost_shards.empty()) {
+      throw_damage("every table matches its checksums");
+    }
+    return lost_shards;
+  });
+}
+
+std::expected<void, OpenError> finish_store_repair(const fs::path& directory) {
+  return catch_open_error([&] {
+    fs::remove(directory / damage_marker_name);
+    sync_directory(directory);
+  });
+}
+
+std::set<ShardId> read_incomplete_shards(const fs::path& directory) {
+  std::set<ShardId> shards;
+  for (const std::string& number : list_name_suffixes(directory, incomplete_prefix))
+    shards.insert(static_cast<ShardId>(std::strtoul(number.c_str(), nullptr, 10)));
+  return shards;
+}
+
+void clear_incomplete_shards(const fs::path& directory) {
+  const std::set<ShardId> shards = read_incomplete_shards(directory);
+  for (const ShardId shard : shards) fs::remove(make_incomplete_path(directory, shard));
+  if (!shards.empty()) sync_directory(directory);
+}
+
+}  // namespace fieldlock
