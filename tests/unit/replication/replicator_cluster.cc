@@ -182,10 +182,13 @@ bool ReplicatorCluster::has_converged() {
     const auto shard = static_cast<ShardId>(index);
     const std::optional<std::size_t> leader = find_lease_holder(index);
     if (!leader) return false;
+    // The history lacks the commits that have not reached a listener on another loop.
+    const ShardLog& log = *get_process(*leader).find_log(shard);
+    if (log.get_commit_index() != log.get_last_index()) return false;
     for (const ServerId voter : environment_.cluster_map.get_voters(shard)) {
       const auto& shards = get_disk(std::to_underlying(voter)).shards;
       if (!shards.contains(shard) ||
-          shards.at(shard).position.index != get_process(*leader).find_log(shard)->get_last_index())
+          shards.at(shard).position.index != log.get_last_index())
         return false;
     }
   }
