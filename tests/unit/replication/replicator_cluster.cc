@@ -187,9 +187,7 @@ bool ReplicatorCluster::has_converged() {
     if (log.get_commit_index() != log.get_last_index()) return false;
     for (const ServerId voter : environment_.cluster_map.get_voters(shard)) {
       const auto& shards = get_disk(std::to_underlying(voter)).shards;
-      if (!shards.contains(shard) ||
-          shards.at(shard).position.index != log.get_last_index())
-        return false;
+      if (!shards.contains(shard) || shards.at(shard).position.index != log.get_last_index()) return false;
     }
   }
   return true;
