@@ -1,7 +1,14 @@
 # Bug: An inferred group grants the setgid bit
 
-State: open; caused by the fix of `pid_namespace_drops_groups`. Found by an independent test of the mount's fixes, by a model. Script: `inferred_group_grants_setgid`.
+Fixed. A regression of the fix of `pid_namespace_drops_groups`. Found by an independent test of the mount's fixes, by a model. Script: `inferred_group_grants_setgid`.
 
-- **Symptom.** A member of group 2000 only, outside the mount's PID namespace, repeated `fchmod(02755)` while another mount changed the group. In 3 of 3 runs the file got group 3000 with that bit.
-- **Cause (read).** `get_change_options` adds the gid that the kernel has when the request is handled. The kernel checked an earlier one, and a concurrent `stat` can deliver the new one in between.
-- **Untried.** Infer the gid only if the ownership has not changed since before the kernel's check. Never inferring it would fail each such chmod by a member with `EPERM`.
+- **Symptom.** A member of group 2000 only, outside the mount's PID namespace, repeated `fchmod(02755)` while another mount changed the group. The file got group 3000 with that bit.
+- **Cause.** The mount added the gid that the kernel had when the request was handled. The kernel had checked an earlier one, and a concurrent `stat` delivered the new one in between.
+- **Same mistake elsewhere** (by reading). The kernel permits a chown to the cached group (`chgrp_ok`, fs/attr.c, read in Debian's Linux 6.1.197), which the mount took for membership, so an `fchown`
+  could undo a chgrp. The creation of a setgid executable trusted an inferred gid of its directory.
+- **Fix.** The kernel makes these checks under the inode's lock. So the mount infers a gid only if it has not changed since an earlier holder of that lock left the kernel's inode current.
+  Otherwise it refreshes the inode and answers `ESTALE`. After a change of the group, a thread of the mount takes that lock at the next lookup or getattr, so calls that race with nothing succeed.
+- **Failed attempt.** The first version trusted an earlier confirmation of the ownership, and the script still failed. A preempted caller applies the reply to its setattr late, which
+  undoes the confirmation. So the holder of the lock refreshes again.
+- **Tests.** The script, which now preempts its caller and failed after 19 and 80 rounds before the fix; `NodeTable.*`; and `pid_namespace_calls_differ` for calls after a chgrp.
+- **Cost.** Such calls fail with `ESTALE` beside a chgrp. The first lookup or getattr by such a caller after a chgrp takes two more threads, and 200 ms if a call holds the inode's lock.

@@ -65,6 +65,18 @@ LockProbe InodeRefresher::start_lock_probe(InodeId directory) {
   };
 }
 
+void InodeRefresher::send_lock_probe(InodeId inode) {
+  constexpr Duration timeout = 200ms;
+  if (state_->lacks_capability) return;
+  const std::future<Outcome> outcome = start_thread({inode}, [](int descriptor) {
+    const std::array times{timespec{.tv_nsec = UTIME_NOW}, timespec{.tv_nsec = UTIME_OMIT}};
+    return ::utimensat(descriptor, "", times.data(), AT_EMPTY_PATH) == 0 ? 0 : errno;
+  });
+  const RequestLoop::NestedWait wait;
+  RequestLoop::prepare_to_block();
+  outcome.wait_for(timeout);
+}
+
 bool InodeRefresher::refresh_ownership(InodeId inode) {
   if (state_->lacks_capability) return false;
   const auto is_cancelled = std::make_shared<std::atomic<bool>>(false);

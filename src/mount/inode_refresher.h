@@ -54,6 +54,10 @@ class InodeRefresher {
   /// Looks up a name of over max_name_bytes in `directory`, for which the kernel takes its lock as a reader.
   [[nodiscard]] LockProbe start_lock_probe(InodeId directory);
 
+  /// Sends a setattr of the atime, which the mount must refuse. The kernel holds the lock of `inode` for it.
+  /// It waits only briefly, because its caller may hold that lock.
+  void send_lock_probe(InodeId inode);
+
   /// Returns whether a request of `thread_id` comes from one of those methods.
   [[nodiscard]] bool is_refresh_thread(pid_t thread_id);
   /// Waits for the running calls of refresh_ownership, which a stream of writes would otherwise starve.

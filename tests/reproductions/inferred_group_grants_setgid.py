@@ -20,9 +20,22 @@ from harness import start_process, wait_until
 IS_CONTROL = "--control" in sys.argv
 UID, MEMBER_GID, FOREIGN_GID = 1000, 2000, 3000
 MAX_ROUND_COUNT = 400
+CORE_INDEX = max(os.sched_getaffinity(0))
+
+
+def interrupt_core(_, is_stopped):
+    """Preempts repeat_fchmod, which may be between the kernel's check and its request."""
+    os.sched_setaffinity(0, [CORE_INDEX])
+    while not is_stopped.value:
+        end_time = time.monotonic() + 0.003
+        while time.monotonic() < end_time:
+            pass
+        time.sleep(0.0005)
 
 
 def repeat_fchmod(path, is_stopped):
+    os.sched_setaffinity(0, [CORE_INDEX])
+    os.sched_setscheduler(0, os.SCHED_IDLE, os.sched_param(0))
     os.setgroups([MEMBER_GID])
     os.setgid(UID)
     os.setuid(UID)
@@ -47,7 +60,8 @@ def check_setgid_bit(deployment):
     path_b.touch(0o755)
     os.chown(path_b, UID, MEMBER_GID)
     is_stopped = multiprocessing.RawValue("b", False)
-    waiters = [start_process(function, mount_a / "file", is_stopped) for function in (repeat_fchmod, repeat_stat)]
+    waiters = [start_process(function, mount_a / "file", is_stopped)
+               for function in (repeat_fchmod, repeat_stat, interrupt_core)]
     for round_count in range(1, MAX_ROUND_COUNT + 1):
         for gid in (MEMBER_GID, FOREIGN_GID):
             os.chown(path_b, -1, gid)

@@ -2,6 +2,7 @@
 
 Steps: start mount A by root under `unshare --pid --fork`, and mount B normally. On A, members and non-members of group
 2000 make each kind of call that depends on that group. Then A looks up names, B renames them, and A uses the new names.
+B also changes groups, after which their members and others set the setgid bit on A.
 Expected: the results equal those of a local directory. So the mount grants no more than the kernel has, and refuses
 no lookup that is outside a rename.
 """
@@ -73,9 +74,35 @@ def use_renamed_files(directory_a, directory_b):
     return results
 
 
+def use_changed_groups(directory_a, directory_b):
+    def run_as_member(function, *arguments):
+        def run_function():
+            os.setgroups([2000, 3000])
+            os.setgid(1000)
+            os.setuid(1000)
+            return capture_result(function, *arguments)
+
+        return start_process(run_function)()
+
+    (directory_b / "directory").mkdir(parents=True)
+    (directory_b / "file").touch()
+    results = []
+    for name in ("file", "directory"):
+        os.chown(directory_b / name, 1000, 0)
+        descriptor = os.open(directory_a / name, os.O_RDONLY)
+        for gid in (2000, 4000, 3000):
+            os.chown(directory_b / name, -1, gid)
+            os.fstat(descriptor)
+            result = run_as_member(os.chmod, directory_a / name, 0o2755)
+            results.append(((name, gid), (result, read_ownership(directory_b / name))))
+        os.close(descriptor)
+    return results
+
+
 def run_scenarios(directory_a, directory_b):
     return [*use_group(directory_a / "member", [2000]), *use_group(directory_a / "other", [3000]),
-            *use_renamed_files(directory_a / "renames", directory_b / "renames")]
+            *use_renamed_files(directory_a / "renames", directory_b / "renames"),
+            *use_changed_groups(directory_a / "groups", directory_b / "groups")]
 
 
 def compare_calls(deployment):
