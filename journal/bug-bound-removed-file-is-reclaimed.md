@@ -20,9 +20,7 @@ mount makes the kernel drop their dentries. What the kernel still holds after th
 | Report only the inodes that this mount has seen removed | Misses a bind mount whose file another host replaces, which is the usual case |
 | Find the references in `/proc` | Needs privileges, and misses other PID namespaces |
 | `FUSE_NOTIFY_PRUNE`, which needs no names | Only recent kernels have it. It is [now used there](bug-dentry-removal-hits-new-name.md) |
-| A lookup of the old path by a thread of the mount | Needs a thread and a path for each file |
-
-The notification waits for the directory's lock. It runs as a completion of the request loop, so a stop still answers that lock's holder.
+| A lookup of the old path by a thread of the mount | Needs a thread and a path for each file. It is now used on older kernels |
 
 ## Tests
 

@@ -31,5 +31,17 @@ A thread and at least two requests, at the first use of a cached inode after eac
 
 Without `default_permissions` the mount could decide alone, but nothing would check the opening of FIFOs and sockets.
 
-Without `CAP_DAC_READ_SEARCH` the mount logs that once. No directory is then confirmed after a change, and each open is checked again, so no
-contents are exposed. `access` can still succeed, and a call can fail with `EACCES`, by the old values.
+## Without `CAP_DAC_READ_SEARCH`
+
+The first fix did nothing there, which is the default of containers. `old_owner_enforced_without_capability` had 260 wrong results after 919 chowns, and now has none.
+
+The thread now follows the inode's cached path, if `open_by_handle_at` is refused. The kernel revalidates a cached name without a lock, so that works while the waiting request holds one.
+The mount answers those lookups from its own tables, so the walk drops and moves no dentry, also beneath a directory that another client has renamed. The table of names now has special files too.
+
+Cost: two requests for each component after a chmod or chown. A lookup of an uncached name of such an inode waits 100 ms, because the walk waits for that lookup.
+
+Not chosen: a hidden second name for the inode. Its lookup needs the lock of its parent, and it would move a directory's dentry.
+
+Remains: an inode without a cached path, or whose walk is blocked for 2 s, keeps the old behaviour. Each open is checked again, so no contents are exposed.
+
+A lead, by reading: a caller that is preempted applies the reply to its own setattr late. If another client's chmod is confirmed meanwhile, a check that overlaps that late reply uses the older mode.

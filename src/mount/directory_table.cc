@@ -1,5 +1,7 @@
 #include "mount/directory_table.h"
 
+#include <algorithm>
+
 namespace fieldlock::mount {
 
 bool DirectoryTable::add_reference(InodeId directory, const EntryName& name) {
@@ -92,6 +94,29 @@ auto DirectoryTable::find_names(InodeId directory) -> std::optional<Names> {
   const std::scoped_lock lock{mutex_};
   const auto position = entries_.find(directory);
   return position != entries_.end() ? position->second.names : std::nullopt;
+}
+
+InodeId DirectoryTable::find_cached_directory(const EntryName& name) {
+  const std::scoped_lock lock{mutex_};
+  const auto position = directories_by_latest_name_.find(name);
+  return position != directories_by_latest_name_.end() && !entries_.at(position->second).is_dropped
+             ? position->second
+             : InodeId{};
+}
+
+std::optional<std::vector<std::string>> DirectoryTable::find_cached_path(EntryName name) {
+  const std::scoped_lock lock{mutex_};
+  std::vector<std::string> path{name.name};
+  while (name.parent != root_inode) {
+    const auto position = entries_.find(name.parent);
+    // Moves that the kernel has refused can form a cycle.
+    if (position == entries_.end() || !position->second.names || path.size() > entries_.size())
+      return std::nullopt;
+    name = position->second.names->latest;
+    path.push_back(name.name);
+  }
+  std::ranges::reverse(path);
+  return path;
 }
 
 bool DirectoryTable::has_name(const EntryName& name) {

@@ -60,6 +60,10 @@ class DirectoryTable {
 
   /// Returns nothing for the root and for a removed directory.
   [[nodiscard]] std::optional<Names> find_names(InodeId directory);
+  /// Returns the directory whose dentry may have `name`, or zero.
+  [[nodiscard]] InodeId find_cached_directory(const EntryName& name);
+  /// Returns the latest names from the root down to `name`, or nothing if an ancestor has none.
+  [[nodiscard]] std::optional<std::vector<std::string>> find_cached_path(EntryName name);
   [[nodiscard]] bool has_name(const EntryName& name);
   /// Returns whether `name` is the latest of a directory whose dentry may still have another parent.
   [[nodiscard]] bool is_moving_to(const EntryName& name);

@@ -1,5 +1,8 @@
 #include "mount/file_name_table.h"
 
+#include <algorithm>
+#include <functional>
+
 namespace fieldlock::mount {
 
 void FileNameTable::add_reference(InodeId file, const EntryName& name, TimePoint request_time) {
@@ -30,13 +33,19 @@ void FileNameTable::record_rename(const RenamedEntry& source, const RenamedEntry
   set_file(target.name, source_file);
 }
 
-std::optional<EntryName> FileNameTable::take_name(InodeId file) {
+std::vector<EntryName> FileNameTable::list_names(InodeId file) {
   const std::scoped_lock lock{mutex_};
   const auto position = entries_.find(file);
-  if (position == entries_.end() || position->second.names.empty()) return std::nullopt;
-  EntryName name = *position->second.names.begin();
-  set_file(name, {}, TimePoint::max());
-  return name;
+  if (position == entries_.end()) return {};
+  std::vector<EntryName> names{position->second.names.begin(), position->second.names.end()};
+  std::ranges::sort(names, std::greater{},
+                    [this](const EntryName& name) { return files_by_name_.at(name).request_time; });
+  return names;
+}
+
+InodeId FileNameTable::find_named_file(const EntryName& name) {
+  const std::scoped_lock lock{mutex_};
+  return find_file({name});
 }
 
 void FileNameTable::set_file(const EntryName& name, InodeId file, TimePoint request_time) {

@@ -2,16 +2,16 @@
 
 #include <map>
 #include <mutex>
-#include <optional>
 #include <set>
 #include <unordered_map>
+#include <vector>
 
 #include "common/base/clock.h"
 #include "mount/directory_table.h"
 
 namespace fieldlock::mount {
 
-/// The names under which the kernel's dentry cache may hold regular files. Thread-safe.
+/// The names under which the kernel's dentry cache may hold regular and special files. Thread-safe.
 /// Lookups can complete out of order, so a name keeps the file of the latest `request_time`.
 class FileNameTable {
  public:
@@ -24,8 +24,10 @@ class FileNameTable {
   void erase_name(const EntryName& name, TimePoint request_time = BootClock::now());
   /// Follows a rename through this mount.
   void record_rename(const RenamedEntry& source, const RenamedEntry& target, bool is_exchange);
-  /// Erases and returns one name of `file`.
-  [[nodiscard]] std::optional<EntryName> take_name(InodeId file);
+  /// The name of the latest request is first.
+  [[nodiscard]] std::vector<EntryName> list_names(InodeId file);
+  /// Returns zero if `name` has no file.
+  [[nodiscard]] InodeId find_named_file(const EntryName& name);
 
  private:
   struct Entry {

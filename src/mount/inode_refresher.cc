@@ -3,12 +3,14 @@
 #include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <linux/openat2.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <array>
+#include <iterator>
 #include <thread>
 #include <tuple>
 #include <utility>
@@ -35,6 +37,26 @@ int open_node(InodeId inode) {
   NodeHandle handle{
       .words = {static_cast<std::uint32_t>(node_id >> 32U), static_cast<std::uint32_t>(node_id)}};
   return ::open_by_handle_at(AT_FDCWD, reinterpret_cast<file_handle*>(&handle), O_PATH | O_CLOEXEC);
+}
+
+/// For a thread with its own descriptor table. ThreadSanitizer would take a call of close for a race with the
+/// other threads' descriptor of the same number. It preserves errno.
+void close_descriptor(int descriptor) {
+  if (descriptor >= 0) ::syscall(SYS_close, descriptor);
+}
+
+/// Enters no other mount. It takes one name at a time, because `path` may exceed PATH_MAX.
+int open_cached_path(int directory, const CachedPath& path) {
+  const auto open_name = [](int parent, const char* name) {
+    const open_how options{.flags = O_PATH | O_CLOEXEC, .resolve = RESOLVE_NO_XDEV | RESOLVE_NO_SYMLINKS};
+    return static_cast<int>(::syscall(SYS_openat2, parent, name, &options, sizeof options));
+  };
+  int descriptor = open_name(directory, ".");
+  for (const std::string& name : path) {
+    if (descriptor < 0) break;
+    close_descriptor(std::exchange(descriptor, open_name(descriptor, name.c_str())));
+  }
+  return descriptor;
 }
 
 int read_status(int descriptor, int flags, struct statx& status) {
@@ -67,21 +89,24 @@ LockProbe InodeRefresher::start_lock_probe(InodeId directory) {
 
 void InodeRefresher::send_lock_probe(InodeId inode) {
   constexpr Duration timeout = 200ms;
-  if (state_->lacks_capability) return;
-  const std::future<Outcome> outcome = start_thread({inode}, [](int descriptor) {
-    const std::array times{timespec{.tv_nsec = UTIME_NOW}, timespec{.tv_nsec = UTIME_OMIT}};
-    return ::utimensat(descriptor, "", times.data(), AT_EMPTY_PATH) == 0 ? 0 : errno;
-  });
+  const std::future<Outcome> outcome =
+      start_thread({.inode = inode, .paths = names_.list_paths(inode)}, [](int descriptor) {
+        const std::array times{timespec{.tv_nsec = UTIME_NOW}, timespec{.tv_nsec = UTIME_OMIT}};
+        return ::utimensat(descriptor, "", times.data(), AT_EMPTY_PATH) == 0 ? 0 : errno;
+      });
   const RequestLoop::NestedWait wait;
   RequestLoop::prepare_to_block();
   outcome.wait_for(timeout);
 }
 
-bool InodeRefresher::refresh_ownership(InodeId inode) {
-  if (state_->lacks_capability) return false;
+bool InodeRefresher::refresh_ownership(InodeId inode, Duration walk_timeout) {
+  Refresh refresh{.inode = inode, .is_of_ownership = true, .paths = names_.list_paths(inode)};
+  if (state_->lacks_capability && refresh.paths.empty()) return false;
+  const auto is_open = std::make_shared<std::atomic<bool>>(false);
   const auto is_cancelled = std::make_shared<std::atomic<bool>>(false);
   const absl::Cleanup cancellation{[&] { *is_cancelled = true; }};
-  const auto compare_ownership = [is_cancelled](int descriptor) {
+  const auto compare_ownership = [is_cancelled, is_open](int descriptor) {
+    *is_open = true;
     constexpr unsigned mask = STATX_MODE | STATX_UID | STATX_GID | STATX_NLINK;
     while (!*is_cancelled) {
       struct statx replied{};
@@ -97,7 +122,33 @@ bool InodeRefresher::refresh_ownership(InodeId inode) {
     }
     return EAGAIN;
   };
-  return wait_for_thread(start_thread({inode, /*is_of_ownership=*/true}, compare_ownership)).has_value();
+  std::future<Outcome> outcome = start_thread(std::move(refresh), compare_ownership);
+  {
+    const RequestLoop::NestedWait wait;
+    const TimePoint walk_deadline = BootClock::now() + walk_timeout;
+    bool is_blocked = false;
+    std::ignore = poll_until_deadline([&](Duration timeout) {
+      if (outcome.wait_for(timeout) == std::future_status::ready || *is_open) return true;
+      is_blocked = state_->lacks_capability && BootClock::now() >= walk_deadline;
+      return is_blocked;
+    });
+    if (is_blocked) return false;
+  }
+  return wait_for_thread(std::move(outcome)).has_value();
+}
+
+void InodeRefresher::start_revalidation(const std::vector<InodeId>& removed_files) {
+  std::vector<CachedPath> paths;
+  for (const InodeId file : removed_files)
+    std::ranges::move(names_.list_paths(file), std::back_inserter(paths));
+  if (paths.empty() || state_->is_revalidating.exchange(true)) return;
+  // The thread may fail before it runs the action.
+  const std::shared_ptr<void> end{nullptr,
+                                  [state = state_](void* /*pointer*/) { state->is_revalidating = false; }};
+  start_thread({.inode = root_inode, .paths = {CachedPath{}}}, [end, paths = std::move(paths)](int root) {
+    for (const CachedPath& path : paths) close_descriptor(open_cached_path(root, path));
+    return 0;
+  });
 }
 
 std::optional<pid_t> InodeRefresher::send_empty_setattr(InodeId inode) {
@@ -162,13 +213,32 @@ void InodeRefresher::wait_for_refreshes(InodeId inode, bool Refresh::* is_select
   });
 }
 
-int InodeRefresher::run_action(State& state, const MountLocator& locator, InodeId inode,
+int InodeRefresher::open_inode(State& state, const Refresh& refresh) {
+  if (!state.lacks_capability) {
+    // After ESTALE, the kernel has no inode to correct.
+    const int node = open_node(refresh.inode);
+    if (node >= 0 || (errno != EPERM && errno != ENOSYS)) return node;
+    state.lacks_capability = true;
+  }
+  for (const CachedPath& path : refresh.paths) {
+    const int node = open_cached_path(AT_FDCWD, path);
+    struct statx status{};
+    if (node >= 0 && read_status(node, AT_STATX_DONT_SYNC, status) == 0 &&
+        InodeId{status.stx_ino} == refresh.inode)
+      return node;
+    close_descriptor(node);
+  }
+  errno = EPERM;
+  return -1;
+}
+
+int InodeRefresher::run_action(State& state, const MountLocator& locator, const Refresh& refresh,
                                const Action& action) {
   const auto report_failure = [&](std::string_view reason) {
     if (state.has_reported_failure.exchange(true)) return;
     print_diagnostic("fieldlock",
                      fmt::format("cannot correct the kernel's mode, owner or size of inode {}: {}",
-                                 std::to_underlying(inode), reason));
+                                 std::to_underlying(refresh.inode), reason));
   };
   errno = 0;
   if (!locator.isolate_thread({})) {
@@ -176,38 +246,32 @@ int InodeRefresher::run_action(State& state, const MountLocator& locator, InodeI
     report_failure("no path leads to the mount's root");
     return ENOENT;
   }
-  const int node = open_node(inode);
+  const int node = open_inode(state, refresh);
   const int error_number = node >= 0 ? 0 : errno;
   std::ignore = ::chdir("/");
-  // After ESTALE, the kernel has no inode to correct.
-  if (error_number == EPERM || error_number == ENOSYS) {
-    state.lacks_capability = true;
-    report_failure("open_by_handle_at needs CAP_DAC_READ_SEARCH");
-  }
+  if (error_number == EPERM) report_failure("open_by_handle_at needs CAP_DAC_READ_SEARCH");
   if (node < 0) return error_number;
   const int result = action(node);
-  // This thread has its own descriptor table. ThreadSanitizer would take a call of close for a race with
-  // the other threads' descriptor of the same number.
-  ::syscall(SYS_close, node);
+  close_descriptor(node);
   return result;
 }
 
 auto InodeRefresher::start_thread(Refresh refresh, Action action) -> std::future<Outcome> {
-  std::packaged_task<Outcome()> task{
-      [state = state_, locator = locator_, refresh, action = std::move(action)]() mutable {
-        const pid_t thread_id = ::gettid();
-        std::unique_lock lock{state->mutex};
-        refresh.sequence = state->next_sequence++;
-        state->refreshes.emplace(thread_id, refresh);
-        state->has_refreshes = true;
-        lock.unlock();
-        const int error_number = run_action(*state, locator, refresh.inode, action);
-        lock.lock();
-        state->refreshes.erase(thread_id);
-        state->has_refreshes = !state->refreshes.empty();
-        state->condition.notify_all();
-        return Outcome{thread_id, error_number};
-      }};
+  std::packaged_task<Outcome()> task{[state = state_, locator = locator_, refresh = std::move(refresh),
+                                      action = std::move(action)]() mutable {
+    const pid_t thread_id = ::gettid();
+    std::unique_lock lock{state->mutex};
+    refresh.sequence = state->next_sequence++;
+    state->refreshes.emplace(thread_id, refresh);
+    state->has_refreshes = true;
+    lock.unlock();
+    const int error_number = run_action(*state, locator, refresh, std::exchange(action, nullptr));
+    lock.lock();
+    state->refreshes.erase(thread_id);
+    state->has_refreshes = !state->refreshes.empty();
+    state->condition.notify_all();
+    return Outcome{thread_id, error_number};
+  }};
   std::future<Outcome> outcome = task.get_future();
   std::thread{std::move(task)}.detach();
   return outcome;

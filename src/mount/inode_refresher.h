@@ -11,9 +11,11 @@
 #include <memory>
 #include <mutex>
 #include <optional>
+#include <vector>
 
 #include "common/base/clock.h"
 #include "fieldlock/types.h"
+#include "mount/cached_names.h"
 #include "mount/mount_locator.h"
 
 namespace fieldlock::mount {
@@ -24,15 +26,19 @@ using LockProbe = std::function<LockProbeResult(Duration)>;
 
 /// Corrects the attributes in the kernel's inodes, by system calls on this process's own mount. The kernel
 /// discards a reply to a getattr or a lookup that overlaps a write, an invalidation or another reply, and no
-/// notification sets a mode or lowers a size. It needs CAP_DAC_READ_SEARCH. Thread-safe.
+/// notification sets a mode or lowers a size. Without CAP_DAC_READ_SEARCH it corrects only the ownership,
+/// and finds the inode by its cached names. Thread-safe.
 class InodeRefresher {
  public:
-  explicit InodeRefresher(const MountLocator& locator) : locator_(locator) {}
+  /// A name that the kernel has not cached needs its directory's lock, which the waiting request may hold.
+  static constexpr Duration default_walk_timeout = 2s;
+
+  InodeRefresher(const MountLocator& locator, const CachedNames& names) : locator_(locator), names_(names) {}
 
   // These two block, and throw EAGAIN if the request must end first.
   /// Repeats a getattr until the kernel's mode, uid and gid equal those of a reply, and a file's link count
-  /// is no lower. Returns false if it cannot. It takes no lock in the kernel.
-  [[nodiscard]] bool refresh_ownership(InodeId inode);
+  /// is no lower. Returns false if it cannot. It takes no lock of `inode`.
+  [[nodiscard]] bool refresh_ownership(InodeId inode, Duration walk_timeout = default_walk_timeout);
   /// Sends a setattr without fields, whose reply the kernel always applies. It takes the kernel's lock of
   /// `inode`. Returns the thread id in that request, or nothing if it cannot be sent.
   [[nodiscard]] std::optional<pid_t> send_empty_setattr(InodeId inode);
@@ -58,6 +64,10 @@ class InodeRefresher {
   /// It waits only briefly, because its caller may hold that lock.
   void send_lock_probe(InodeId inode);
 
+  /// Looks up the cached names of `removed_files`, so that the kernel drops those dentries and no others. It
+  /// returns at once, and has no effect while an earlier call runs.
+  void start_revalidation(const std::vector<InodeId>& removed_files);
+
   /// Returns whether a request of `thread_id` comes from one of those methods.
   [[nodiscard]] bool is_refresh_thread(pid_t thread_id);
   /// Waits for the running calls of refresh_ownership, which a stream of writes would otherwise starve.
@@ -70,6 +80,7 @@ class InodeRefresher {
     std::optional<std::uint64_t> max_reply_size;
     bool has_reply = false;
     std::uint64_t sequence = 0;
+    std::vector<CachedPath> paths;  ///< Of `inode`, for a process without CAP_DAC_READ_SEARCH.
   };
   /// The threads are detached, and may outlive the mount.
   struct State {
@@ -80,6 +91,7 @@ class InodeRefresher {
     std::atomic<bool> has_refreshes = false;
     std::atomic<bool> lacks_capability = false;
     std::atomic<bool> has_reported_failure = false;
+    std::atomic<bool> is_revalidating = false;
   };
   struct Outcome {
     pid_t thread_id = 0;
@@ -88,14 +100,17 @@ class InodeRefresher {
   /// Takes an O_PATH descriptor, and returns 0 or an errno.
   using Action = std::function<int(int)>;
 
-  [[nodiscard]] static int run_action(State& state, const MountLocator& locator, InodeId inode,
+  [[nodiscard]] static int run_action(State& state, const MountLocator& locator, const Refresh& refresh,
                                       const Action& action);
+  /// The working directory must be the mount's root. Returns -1 and sets errno after a failure.
+  [[nodiscard]] static int open_inode(State& state, const Refresh& refresh);
   /// Waits for the selected refreshes of `inode` that have started.
   void wait_for_refreshes(InodeId inode, bool Refresh::* is_selected);
   std::future<Outcome> start_thread(Refresh refresh, Action action);
   [[nodiscard]] static std::optional<pid_t> wait_for_thread(std::future<Outcome> outcome);
 
   const MountLocator& locator_;
+  const CachedNames& names_;
   const std::shared_ptr<State> state_ = std::make_shared<State>();
 };
 

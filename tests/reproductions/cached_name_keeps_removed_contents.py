@@ -4,8 +4,10 @@ Steps: set the retention to 1 s. Mount A gets a dentry of a file in each way: cr
 exchange. It also holds one file by O_PATH, and writes one file without contents after its removal. Mount B rewrites and
 removes all files. No process uses the names again.
 Expected: only the held file keeps its contents, and has B's bytes. After its close, no descriptor or content remains.
+The steps are then repeated as on a kernel without FUSE_NOTIFY_PRUNE.
 """
 import os
+import subprocess
 from pathlib import Path
 
 from harness import LIBC, capture_result, check_condition, run_reproduction, wait_until
@@ -14,15 +16,22 @@ AT_FDCWD, RENAME_EXCHANGE = -100, 2
 CONTENT = b"contents of a removed file"
 
 
+def disable_prune(deployment):
+    """Makes FUSE_NOTIFY_PRUNE fail in each process that starts afterwards."""
+    library_path = deployment.root / "no_prune.so"
+    subprocess.run(["clang++-19", "-shared", "-fPIC", Path(__file__).with_suffix(".cc"), "-o", library_path],
+                   check=True)
+    os.environ["LD_PRELOAD"] = str(library_path)
+
+
 def count_content_descriptors(deployment):
     links = Path(f"/proc/{deployment.mount_processes['a'].pid}/fd").iterdir()
     return sum(capture_result(os.readlink, link).startswith(f"{deployment.data_directory}/") for link in links)
 
 
-def run_steps(deployment):
-    deployment.start_cluster(content_retention_ms=1000)
-    mount_a, mount_b = deployment.start_mount("a"), deployment.start_mount("b")
-    (mount_a / "directory").mkdir()
+def check_contents(deployment, directory_name):
+    mount_a, mount_b = (deployment.start_mount(name) / directory_name for name in "ab")
+    (mount_a / "directory").mkdir(parents=True)
     for name in ("created", "linked", "renamed", "exchanged", "held"):
         (mount_a / name).write_bytes(b"old")
     os.mknod(mount_a / "node")
@@ -50,6 +59,16 @@ def run_steps(deployment):
     check_condition(
         wait_until(lambda: deployment.count_content_files(CONTENT) + count_content_descriptors(deployment) == 0, 20),
         "contents or their descriptors remain after the last close")
+    for name in "ab":
+        deployment.stop_mount(name)
 
 
-run_reproduction(run_steps)
+def run_steps(deployment):
+    deployment.start_cluster(content_retention_ms=1000)
+    check_contents(deployment, "with_prune")
+    disable_prune(deployment)
+    check_contents(deployment, "without_prune")
+
+
+if __name__ == "__main__":
+    run_reproduction(run_steps)

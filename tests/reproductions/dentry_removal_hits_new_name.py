@@ -1,5 +1,7 @@
 """The invalidation of a removed file's cached name hits a directory that has taken the name meanwhile.
 
+The mounts run as on a kernel without FUSE_NOTIFY_PRUNE.
+
 Steps: mount A has cached the file "result". An unlink in that directory waits for a paused mount's lease, and a rename
 of the directory "work" to "result" on A queues behind it. A library client removes the file "result". The rename then
 succeeds. "work" is the working directory of a process, and has a tmpfs beneath it.
@@ -11,11 +13,13 @@ import subprocess
 import sys
 import time
 
+from cached_name_keeps_removed_contents import disable_prune
 from harness import MissedRaceError, capture_result, check_condition, run_reproduction, start_process
 
 
 def run_steps(deployment):
     deployment.start_cluster(lease_ms=8000, content_retention_ms=2000)
+    disable_prune(deployment)
     mount_a, mount_b = deployment.start_mount("a"), deployment.start_mount("b")
     mount_c = deployment.start_mount("c")
     (mount_c / "result").write_bytes(b"old result")
