@@ -1,6 +1,6 @@
 # Bug: File lock waiters lose their order, or deadlock across files
 
-State: fixed for the order, open for the deadlock. Seen on commit 05c7f69. The scripts are in `tests/reproductions/`. A cause that was only read in the code is
+State: fixed; for the deadlock, see [its own file](bug-lock-deadlock-across-files.md). Seen on commit 05c7f69. The scripts are in `tests/reproductions/`. A cause that was only read in the code is
 a suspicion, and its line numbers are those of that commit.
 
 ## `file_lock_order_after_failover`

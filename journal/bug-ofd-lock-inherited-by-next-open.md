@@ -1,6 +1,6 @@
 # Bug: file locks outlive their close, report a false deadlock, or starve
 
-State: fixed, except for the last point. Found by an independent test of programs on mounts, by a model that wrote none of the code.
+State: fixed. Found by an independent test of programs on mounts, by a model that wrote none of the code.
 
 | Script | Symptom | Cause | Fix |
 |---|---|---|---|
@@ -12,4 +12,4 @@ State: fixed, except for the last point. Found by an independent test of program
   It remains for callers outside the mount's PID namespace, whose process is unknown.
 - **Tests.** The scripts, `LockOwners.*`, and in `FileLockScenario`: `ACancelledWaitHasLeftTheQueueWhenItReturns` and `ARepeatedWaitKeepsItsPositionOnlyDirectlyAfterItsCancellation`.
 - **Cost.** A field in the protocol. An interrupted wait takes one commit, and at most 0.2 s.
-- **Remains** (read, not reproduced). A library wait that reaches its timeout, or a cancellation without an answer in 0.2 s, returns before it has left the queue.
+- A library wait that reaches its timeout, or a cancellation without an answer in 0.2 s, still returns before it has left the queue. That [no longer causes `EDEADLK`](bug-lock-deadlock-across-files.md).

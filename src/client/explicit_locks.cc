@@ -123,17 +123,20 @@ HoldSelection ExplicitLocks::select_replaced_holds() const {
   return selection;
 }
 
-HoldSelection ExplicitLocks::select_released_holds(InodeId inode, std::span<const Fence> fences) const {
-  const bool may_acquire_inode = std::ranges::any_of(acquisitions_, [&](const auto& element) {
-    return element.second.inode == inode || element.second.inode == InodeId{};
-  });
-  HoldSelection selection{.is_complement = unknown_lock_count_ != 0 && !may_acquire_inode};
+void ExplicitLocks::select_released_holds(InodeId inode, std::span<const Fence> fences,
+                                          UnlockOperation& unlock) const {
+  HoldSelection selection{.is_complement = unknown_lock_count_ != 0 && acquisitions_.size() <= max_session_lock_count};
   for (const Entry& entry : entries_) {
     const bool is_released = is_plain(entry) && is_among(entry, fences);
     if (entry.fence.inode == inode && is_released != selection.is_complement)
       selection.tokens.push_back(entry.fence.token);
   }
-  return selection;
+  unlock.kept_sequences.clear();
+  for (const auto& [scope, acquisition] : acquisitions_) {
+    if (selection.is_complement && acquisition.sequence != 0) unlock.kept_sequences.push_back(acquisition.sequence);
+  }
+  std::ranges::sort(unlock.kept_sequences);
+  unlock.released_holds = std::move(selection);
 }
 
 void ExplicitLocks::erase_plain_locks(InodeId inode, Groups groups, std::span<const Fence> fences) {
@@ -147,6 +150,11 @@ void ExplicitLocks::erase_plain_locks(InodeId inode, Groups groups, std::span<co
 void ExplicitLocks::finish_acquisition(LockScope scope) {
   const auto acquisition = acquisitions_.extract(scope);
   if (acquisition && acquisition.mapped().is_ended) end_scope(scope);
+}
+
+void ExplicitLocks::record_sequence(LockScope scope, std::uint64_t sequence) {
+  if (const auto acquisition = acquisitions_.find(scope); acquisition != acquisitions_.end())
+    acquisition->second.sequence = sequence;
 }
 
 void ExplicitLocks::end_scope(LockScope scope) {

@@ -67,17 +67,20 @@ class ExplicitLocks {
   /// Returns the inode of the latest lock on any of `groups` that was taken through `location`.
   [[nodiscard]] std::optional<InodeId> find_inode(const Location& location, Groups groups) const;
   [[nodiscard]] HoldSelection select_replaced_holds() const;
-  [[nodiscard]] HoldSelection select_released_holds(InodeId inode, std::span<const Fence> fences) const;
+  /// Sets the selection of `unlock`.
+  void select_released_holds(InodeId inode, std::span<const Fence> fences, UnlockOperation& unlock) const;
   void erase_plain_locks(InodeId inode, Groups groups, std::span<const Fence> fences);
 
   // Scoped locks.
 
   /// These enclose a Lock call, whose scope may end before it does.
-  void begin_acquisition(LockScope scope, const Location& location) {
-    acquisitions_.emplace(scope, Acquisition{location.path.empty() ? location.base : InodeId{}});
+  void begin_acquisition(LockScope scope) {
+    acquisitions_.emplace(scope, Acquisition{});
     uses_scopes_ = true;
   }
   void finish_acquisition(LockScope scope);
+  /// Does nothing unless `scope` is being acquired.
+  void record_sequence(LockScope scope, std::uint64_t sequence);
   /// Later writes no longer carry the fence of `scope`.
   void end_scope(LockScope scope);
   /// Returns the inode on which the servers may still have a hold for the ended `scope`.
@@ -90,7 +93,7 @@ class ExplicitLocks {
 
  private:
   struct Acquisition {
-    InodeId inode{};  ///< Zero for a path.
+    std::uint64_t sequence = 0;  ///< Of its latest mutation, if it has one.
     bool is_ended = false;
   };
 

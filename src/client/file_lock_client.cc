@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "client/deadlock_search.h"
 #include "client/errors.h"
 #include "common/protocol/cluster_map.h"
 
@@ -18,6 +19,8 @@ constexpr Duration cancellation_timeout = 200ms;
 constexpr Duration max_restart_delay = 1s;
 /// Above FileLockOptions::max_poll_duration.
 constexpr Duration poll_timeout = 6s;
+constexpr Duration first_deadlock_check_delay = 200ms;
+constexpr Duration max_deadlock_check_interval = 2s;
 constexpr Duration state_check_interval = 2ms;
 constexpr Duration max_release_check_interval = 100ms;
 
@@ -151,6 +154,14 @@ Task<Status> FileLockClient::wait_for_lock(LockCall& call) {
   const WaitKey key{lock.inode, lock.kind, lock.owner, lock.mode, lock.start, lock.length};
   if (const auto previous = cancelled_waits_.extract(key)) call.start_time = previous.mapped().start_time;
   lease.begin_wait();
+  // A library's callers often share one owner among independent threads, whose cycles are no deadlocks.
+  if (lock.kind == FileLockKind::range && lock.is_open) {
+    const FileLockWait wait{.start_time_ns = context_.get_scheduler().get_wall_time_ns(),
+                            .shard = get_home_shard(lock.inode),
+                            .wait_id = call.id,
+                            .owner = lock.owner};
+    schedule_deadlock_check(call, wait, first_deadlock_check_delay);
+  }
   Status status = (co_await try_change(call, call.lock.mode)).status;
   while (status == Status::busy && call.should_wait) {
     const Future<Status> poll{context_.get_scheduler()};
@@ -171,8 +182,38 @@ Task<Status> FileLockClient::wait_for_lock(LockCall& call) {
                                                  cancelled_waits_.erase(key);
                                                }}};
   }
+  call.deadlock_timer.cancel();
+  for (LockLease* announcing_lease : call.announcing_leases) announcing_lease->withdraw_wait(call.id);
   lease.end_wait(call.id, status == Status::ok);
-  co_return status;
+  co_return status == Status::busy && call.is_deadlocked ? Status::deadlock : status;
+}
+
+void FileLockClient::schedule_deadlock_check(LockCall& call, const FileLockWait& wait, Duration delay) {
+  call.deadlock_timer = {context_.get_scheduler(), delay,
+                         [this, wait, delay] { tasks_.spawn(check_deadlock(wait, delay)); }};
+}
+
+Task<> FileLockClient::check_deadlock(FileLockWait wait, Duration previous_delay) {
+  const auto find_waiting_call = [&]() -> LockCall* {
+    const auto position = lock_calls_.find(wait.wait_id);
+    return position != lock_calls_.end() && position->second->should_wait ? position->second : nullptr;
+  };
+  LockCall* call = find_waiting_call();
+  if (call == nullptr) co_return;
+  for (auto& [shard, lease] : leases_) {
+    if (lease.announce_wait(wait)) call->announcing_leases.insert(&lease);
+  }
+  // An owner without locks blocks nobody.
+  bool is_deadlocked = false;
+  if (!call->announcing_leases.empty()) is_deadlocked = co_await detect_deadlock(context_, calls_, wait);
+  call = find_waiting_call();
+  if (call == nullptr) co_return;
+  if (!is_deadlocked)
+    co_return schedule_deadlock_check(*call, wait, std::min(2 * previous_delay, max_deadlock_check_interval));
+  context_.record("client.file_lock_deadlock");
+  call->is_deadlocked = true;
+  call->should_wait = false;
+  if (call->poll) call->poll->set(Status::busy);
 }
 
 Task<> FileLockClient::run_poll(ShardId shard, std::uint64_t wait_id, Future<Status> result) {

@@ -4,6 +4,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <tuple>
 
 #include "client/lock_lease.h"
@@ -41,10 +42,13 @@ class FileLockClient {
     FileLock lock;
     bool should_wait = false;
     bool is_cancelled = false;
+    bool is_deadlocked = false;
     Credentials credentials;
     TimePoint start_time;
     TimePoint deadline;
     Timer deadline_timer;
+    Timer deadlock_timer;
+    std::set<LockLease*> announcing_leases;
     std::shared_ptr<LockLease::Change> change;  ///< The latest attempt.
     std::optional<Future<Status>> poll;
   };
@@ -69,6 +73,9 @@ class FileLockClient {
   Task<Status> try_lock(LockCall& call);
   Task<Status> wait_for_lock(LockCall& call);
   Task<> run_poll(ShardId shard, std::uint64_t wait_id, Future<Status> result);
+  /// Looks for a deadlock across files after `delay`, and then at growing intervals.
+  void schedule_deadlock_check(LockCall& call, const FileLockWait& wait, Duration delay);
+  Task<> check_deadlock(FileLockWait wait, Duration previous_delay);
   void set_deadline(LockCall& call, TimePoint deadline);
   void expire_call(LockCall& call);
 

@@ -1,7 +1,7 @@
 #include "client/lock_lease.h"
 
 #include <algorithm>
-#include <set>
+#include <ranges>
 
 namespace fieldlock::client {
 namespace {
@@ -53,6 +53,17 @@ void LockLease::end_wait(std::uint64_t wait_id, bool is_granted) {
   wake_.set();
 }
 
+bool LockLease::announce_wait(const FileLockWait& wait) {
+  const auto hold = range_holds_.lower_bound({wait.owner, InodeId{}});
+  if (hold == range_holds_.end() || hold->first != wait.owner) return false;
+  if (announced_waits_.size() < max_file_lock_batch_size &&
+      announced_waits_.try_emplace(wait.wait_id, wait).second) {
+    has_unsent_wait_ = true;
+    wake_.set();
+  }
+  return true;
+}
+
 std::expected<TimePoint, Status> LockLease::get_expiry_time(const FileLock& lock) const {
   if (lost_ranges_.contains(get_owner_key(lock))) return std::unexpected(Status::lock_lost);
   if (!holds_.contains(get_owner_key(lock))) return std::unexpected(Status::no_locks);
@@ -89,7 +100,7 @@ Task<> LockLease::run_batches() {
     // An unused lease expires by itself, or the next one replaces it.
     if (holds_.empty() && wait_count_ == 0 && cancelled_wait_ids_.empty()) id_ = {};
     if (id_ == LockLeaseId{}) cancelled_wait_ids_.clear();
-    const bool is_renewal_due = id_ != LockLeaseId{} && context_.get_time() >= renewal_time_;
+    const bool is_renewal_due = (std::exchange(has_unsent_wait_, false) || context_.get_time() >= renewal_time_) && id_ != LockLeaseId{};
     FileLockBatch batch = take_batch();
     if (is_renewal_due || !batch.changes.empty() || !batch.cancelled_wait_ids.empty()) {
       co_await send_batch(std::move(batch));
@@ -134,6 +145,7 @@ FileLockBatch LockLease::take_batch() {
     batch.cancelled_wait_ids.push_back(cancelled_wait_ids_.back());
     cancelled_wait_ids_.pop_back();
   }
+  for (const FileLockWait& wait : std::views::values(announced_waits_)) batch.waits.push_back(wait);
   // An owner's second change depends on the outcome of its first.
   std::set<OwnerKey> owners;
   std::size_t item_count = 0;
@@ -194,6 +206,10 @@ void LockLease::apply_outcome(Change& change, FileLockOutcome outcome) {
       }
     }
     hold.ranges = std::move(ranges);
+    if (change.lock.kind == FileLockKind::range) {
+      range_holds_.emplace(change.lock.owner, change.lock.inode);
+      if (hold.ranges.empty()) range_holds_.erase({change.lock.owner, change.lock.inode});
+    }
     if (hold.ranges.empty()) holds_.erase(key);
   }
   change.outcome.set(outcome);
@@ -217,6 +233,7 @@ void LockLease::add_lost_ranges(const OwnerKey& key, const LockRanges& ranges) {
 void LockLease::handle_lease_loss() {
   if (!holds_.empty()) context_.record("client.file_locks_lost");
   for (const auto& [key, hold] : std::exchange(holds_, {})) add_lost_ranges(key, hold.ranges);
+  range_holds_.clear();
   id_ = {};
   is_sending_ = false;
   for (; !sent_changes_.empty(); sent_changes_.pop_back()) {

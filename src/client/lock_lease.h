@@ -6,6 +6,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <utility>
 #include <vector>
 
@@ -42,6 +43,10 @@ class LockLease {
   // The lease is renewed between these two, which enclose the attempts of a call that waits.
   void begin_wait() { ++wait_count_; }
   void end_wait(std::uint64_t wait_id, bool is_granted);
+  /// If the owner of `wait` holds ranges on this shard, tells the shard of `wait` until withdraw_wait, and
+  /// returns true.
+  bool announce_wait(const FileLockWait& wait);
+  void withdraw_wait(std::uint64_t wait_id) { announced_waits_.erase(wait_id); }
 
   [[nodiscard]] LockLeaseId get_id() const { return id_; }
   /// Returns until when the locks of the owner of `lock` last, Status::lock_lost or Status::no_locks.
@@ -92,6 +97,9 @@ class LockLease {
   TimePoint expiry_time_;
   TimePoint renewal_time_;
   std::map<OwnerKey, Hold> holds_;
+  std::set<std::pair<std::uint64_t, InodeId>> range_holds_;  ///< Those of FileLockKind::range, by owner.
+  std::map<std::uint64_t, FileLockWait> announced_waits_;    ///< By wait id.
+  bool has_unsent_wait_ = false;
   /// Ranges whose owner believes that it holds them.
   std::map<OwnerKey, LockRanges> lost_ranges_;
   std::deque<std::shared_ptr<Change>> queued_changes_;

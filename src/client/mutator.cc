@@ -65,7 +65,7 @@ Task<Result<AnyReply>> Mutator::run_lock(const AnyRequest& request, MutationPlan
   if (auto result = find_early_result(plan)) co_return std::move(*result);
   // The owner of the scope has received an error, so a plain Unlock must release what a resend acquires.
   if (pending) plan.scope = {};
-  if (plan.scope != LockScope{}) locks_.begin_acquisition(plan.scope, *plan.location);
+  if (plan.scope != LockScope{}) locks_.begin_acquisition(plan.scope);
   Result<AnyReply> result = co_await run_mutation(request, plan, call, pending);
   locks_.finish_acquisition(plan.scope);
   const bool is_unknown = !result && result.error().status == Status::unknown;
@@ -168,7 +168,7 @@ Task<bool> Mutator::chain_mutation(const MutationPlan& plan, PathWalk& walk, Exc
   if (!name) co_return false;
   auto& mutation = std::get<Mutation>(exchange.call.body);
   MutationResolver::set_target(plan, {InodeId{}, std::string{*name}}, mutation);
-  assign_sequence(mutation);
+  assign_sequence(plan, mutation);
   read.chained_mutations.push_back(std::move(mutation));
   ++chained_lookup_count_;
   co_await calls_.perform(lookup, call);
@@ -194,7 +194,7 @@ Task<OrStatus<MutationResult>> Mutator::submit(Exchange& exchange, const Mutatio
     if (lock != nullptr && !locks_.reserve(mutation.target, *lock)) {
       co_return std::unexpected(Status::no_locks);
     }
-    if (!mutation.is_resent && !exchange.frame_number) assign_sequence(mutation);
+    if (!mutation.is_resent && !exchange.frame_number) assign_sequence(plan, mutation);
     if (plan.scope == LockScope{}) select_holds(mutation);
     co_await calls_.perform(exchange, call);
     if (lock != nullptr) locks_.release_reservation();
@@ -219,8 +219,9 @@ Task<OrStatus<MutationResult>> Mutator::submit(Exchange& exchange, const Mutatio
   }
 }
 
-void Mutator::assign_sequence(Mutation& mutation) {
+void Mutator::assign_sequence(const MutationPlan& plan, Mutation& mutation) {
   mutation.sequence = sequences_.allocate();
+  if (std::holds_alternative<LockOperation>(mutation.operation)) locks_.record_sequence(plan.scope, mutation.sequence);
   sequences_.advance_floor();
   mutation.sequence_floor = sequences_.get_floor();
   mutation.retained_sequences = sequences_.get_retained_ranges();
@@ -241,7 +242,7 @@ void Mutator::select_holds(Mutation& mutation) const {
   if (lock != nullptr && lock->replaced_holds.is_complement)
     lock->replaced_holds = locks_.select_replaced_holds();
   if (auto* unlock = std::get_if<UnlockOperation>(&mutation.operation))
-    unlock->released_holds = locks_.select_released_holds(mutation.target.inode, mutation.fences);
+    locks_.select_released_holds(mutation.target.inode, mutation.fences, *unlock);
 }
 
 void Mutator::handle_release_timer() {

@@ -45,7 +45,7 @@ class Mutator {
   Task<bool> chain_mutation(const MutationPlan& plan, PathWalk& walk, Exchange& exchange, CallContext& call);
   /// Returns a decided result, a redirection to a symlink that must be followed, or an error of the library.
   Task<OrStatus<MutationResult>> submit(Exchange& exchange, const MutationPlan& plan, CallContext& call);
-  void assign_sequence(Mutation& mutation);
+  void assign_sequence(const MutationPlan& plan, Mutation& mutation);
   /// Releases the results of a burst of mutations once it has ended.
   void handle_release_timer();
   [[nodiscard]] Result<AnyReply> make_reply(const MutationPlan& plan, const Mutation& mutation,

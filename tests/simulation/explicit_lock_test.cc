@@ -34,6 +34,14 @@ class LockScenario {
     return record;
   }
 
+  /// The request arrives, and its reply does not.
+  HistoryRecord execute_without_reply(const AnyRequest& request) {
+    scenario_.block_direction(0, holder_.get_host());
+    HistoryRecord record = execute(request, 100ms);
+    scenario_.heal_network();
+    return record;
+  }
+
   Status resend(const HistoryRecord& unknown) {
     std::optional<Status> status;
     holder_.run_after(0s, [&] {
@@ -265,6 +273,38 @@ TEST(ExplicitLockScenario, EndOfAScopeReleasesAnEarlierLockWithAnUnknownOutcome)
     ASSERT_EQ(locks.run(Unlock{.scope = LockScope{last_scope}}), Status::ok);
     EXPECT_FALSE(locks.break_lock());
     EXPECT_EQ(locks.run(SetSize{"/f", 1}), Status::ok);
+  });
+}
+
+// unlock_keeps_unknown_lock
+TEST(ExplicitLockScenario, UnlockReleasesALockWithAnUnknownOutcomeBesideAWaitingScope) {
+  run_lock_scenario([](LockScenario& locks, Scenario& scenario) {
+    ASSERT_EQ(locks.run(Create{"/other"}), Status::ok);
+    ASSERT_EQ(locks.run(Stat{"/f"}), Status::ok);
+    ASSERT_EQ(LockScenario::get_status(locks.execute_without_reply(make_lock())), Status::unknown);
+    scenario.run_for(5s);
+    locks.start_other_call(Lock{"/other"});
+    const auto scoped = locks.start_holder_call(Lock{"/other", Groups::xattr, true, other_thread_scope});
+    ASSERT_EQ(locks.run(Unlock{"/f"}), Status::ok);
+    ASSERT_FALSE(*scoped);
+    EXPECT_FALSE(locks.break_lock());
+  });
+}
+
+TEST(ExplicitLockScenario, UnlockOfUnknownLocksKeepsAScopeWhoseReplyIsOnItsWay) {
+  run_lock_scenario([](LockScenario& locks, Scenario& scenario) {
+    for (const bool is_scope_first : {true, false}) {
+      ASSERT_EQ(locks.run(Stat{"/f"}), Status::ok);
+      ASSERT_EQ(LockScenario::get_status(locks.execute_while_cut_off(make_lock())), Status::unknown);
+      scenario.run_for(5s);
+      const InodeId inode = std::get<LockReply>(locks.execute(make_lock()).result.value()).inode;
+      std::vector<AnyRequest> requests{Lock{inode, Groups::xattr, true, outer_scope}, Unlock{inode}};
+      if (!is_scope_first) std::ranges::reverse(requests);
+      for (const HistoryRecord& record : locks.execute_concurrently(requests)) ASSERT_TRUE(record.result);
+      EXPECT_EQ(locks.write(), Status::ok);
+      ASSERT_EQ(locks.run(Unlock{.scope = outer_scope}), Status::ok);
+      EXPECT_FALSE(locks.break_lock());
+    }
   });
 }
 

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "client/file_lock_client.h"
+#include "common/base/check.h"
 #include "simulation/directed_cluster.h"
 
 namespace fieldlock::simulation {
@@ -38,7 +39,7 @@ class FileLockScenario : public testing::Test {
   }
   PendingStatus start_lock(std::size_t client_index, FileLock lock, bool should_wait = true,
                            std::uint32_t uid = 0) {
-    lock.inode = inode_;
+    if (lock.inode == InodeId{}) lock.inode = inode_;
     return start_call(client_index, [=, call_id = ++last_call_id_](auto& locks, const auto& callback) {
       locks.set_lock(call_id, lock, should_wait, {{uid}, 1h}, callback);
     });
@@ -75,6 +76,28 @@ class FileLockScenario : public testing::Test {
   void cancel_wait(std::size_t client_index, std::uint64_t call_id) {
     start_call(client_index,
                [call_id](auto& locks, const auto& /*callback*/) { locks.cancel_wait(call_id); });
+  }
+  /// Returns a lock of a mount on a new file. Consecutive files are on different shards.
+  FileLock create_mounted_file(std::size_t index) {
+    EXPECT_TRUE(cluster_.execute(cluster_.clients[0], Mkdir{fmt::format("/{}", index), 0755, 4}).result);
+    for (int attempt = 0; attempt < 100; ++attempt) {
+      const Create request{fmt::format("/{}/{}", index, attempt)};
+      const InodeId inode = std::get<InodeReply>(cluster_.execute(cluster_.clients[0], request).result.value()).inode;
+      if (get_home_shard(inode) == static_cast<ShardId>(index % 3)) return {.inode = inode, .is_open = true};
+    }
+    abort_with_message("each shard has a fragment");
+  }
+  /// Starts a wait whose client is cut off at its timeout, before it can leave the queue.
+  void leave_stale_waiter(std::size_t client_index, const FileLock& lock) {
+    ClientProcess& client = cluster_.clients[client_index];
+    const PendingStatus status =
+        start_call(client_index, [&, call_id = ++last_call_id_](auto& locks, const auto& callback) {
+          locks.set_lock(call_id, lock, /*should_wait=*/true, {{}, 1s}, [&, callback](Result<void> result) {
+            for (Network::Host host = 0; host < 3; ++host) cluster_.network.block(client.get_host(), host);
+            callback(result);
+          });
+        });
+    ASSERT_EQ(wait_for_status(status), Status::busy);
   }
   void restart_servers(Duration outage) {
     for (ServerProcess& server : cluster_.servers) server.crash(true);
@@ -307,6 +330,58 @@ TEST_F(FileLockScenario, ACycleOfThreeOwnersIsADeadlock) {
   EXPECT_EQ(*start_lock(2, {.start = 0, .length = 1}), Status::deadlock);
   ASSERT_EQ(try_lock(2, {.mode = unlocked}), Status::ok);
   EXPECT_EQ(*second, Status::ok);
+  EXPECT_EQ(*first, std::nullopt);
+}
+
+TEST_F(FileLockScenario, AWaitThatTimedOutCausesNoDeadlock) {
+  for (std::size_t index = 0; index < 2; ++index)
+    ASSERT_EQ(try_lock(index, {.start = index, .length = 1}), Status::ok);
+  leave_stale_waiter(0, {.inode = inode_, .start = 1, .length = 1});
+  const PendingStatus waiter = start_lock(1, {.start = 0, .length = 1});
+  EXPECT_EQ(wait_for_status(waiter), std::nullopt);
+  cluster_.network.heal();
+  ASSERT_EQ(try_lock(0, {.mode = unlocked}), Status::ok);
+  EXPECT_EQ(wait_for_status(waiter), Status::ok);
+}
+
+// See the script lock_deadlock_across_files.
+TEST_F(FileLockScenario, ACycleAcrossFilesHasOneVictim) {
+  constexpr std::size_t count = 4;
+  std::vector<FileLock> locks;
+  for (std::size_t index = 0; index < count; ++index)
+    ASSERT_EQ(try_lock(index, locks.emplace_back(create_mounted_file(index))), Status::ok);
+  std::vector<PendingStatus> waiters;
+  for (std::size_t index = 0; index + 1 < count; ++index) waiters.push_back(start_lock(index, locks[index + 1]));
+  const auto count_ended = [&] {
+    return std::ranges::count_if(waiters, [](const PendingStatus& status) { return status->has_value(); });
+  };
+  // A chain is no deadlock, and a new authority learns of its waits again.
+  restart_servers(1s);
+  cluster_.world.run_for(10s);
+  ASSERT_EQ(count_ended(), 0);
+  waiters.push_back(start_lock(count - 1, locks[0]));
+  EXPECT_EQ(wait_for_status(waiters.back()), Status::deadlock);
+  cluster_.world.run_for(10s);
+  EXPECT_EQ(count_ended(), 1);
+  ASSERT_EQ(try_lock(count - 1, {.inode = locks.back().inode, .mode = unlocked}), Status::ok);
+  EXPECT_EQ(wait_for_status(waiters[count - 2]), Status::ok);
+}
+
+TEST_F(FileLockScenario, AWaitThatTimedOutCausesNoDeadlockAcrossFiles) {
+  std::vector<FileLock> locks;
+  for (std::size_t index = 0; index < 2; ++index)
+    ASSERT_EQ(try_lock(index, locks.emplace_back(create_mounted_file(index))), Status::ok);
+  leave_stale_waiter(0, locks[1]);
+  // The lease of the first client ends.
+  EXPECT_EQ(wait_for_status(start_lock(1, locks[0]), 15s), Status::ok);
+}
+
+TEST_F(FileLockScenario, ACycleAcrossFilesIsNoDeadlockAmongLibraryOwners) {
+  std::vector<FileLock> locks;
+  for (std::size_t index = 0; index < 2; ++index)
+    ASSERT_EQ(try_lock(index, locks.emplace_back(create_mounted_file(index).inode)), Status::ok);
+  const PendingStatus first = start_lock(0, locks[1]);
+  EXPECT_EQ(wait_for_status(start_lock(1, locks[0]), 10s), std::nullopt);
   EXPECT_EQ(*first, std::nullopt);
 }
 

@@ -98,6 +98,7 @@ class Scenario {  // NOLINT(cppcoreguidelines-special-member-functions)
     network_.block(left, right);
     network_.block(right, left);
   }
+  void block_direction(Network::Host sender, Network::Host receiver) { network_.block(sender, receiver); }
   void isolate_server(std::size_t index) { block_other_servers(index, index); }
   void heal_network() { network_.heal(); }
 

@@ -17,7 +17,7 @@
 
 namespace fieldlock {
 
-/// Bounds the changes of one batch, and its cancelled waits.
+/// Bounds each list of a batch, and FileLockResult::blocking_waits.
 inline constexpr std::size_t max_file_lock_batch_size = 256;
 
 /// Identifies the lease under which one client holds all its file locks of one shard. Zero means none.
@@ -53,13 +53,24 @@ struct FileLockChange {
   bool is_last_attempt = false;  ///< A conflict ends the wait instead of queueing the change.
 };
 
+/// A waiting call of an owner that may hold locks in other files.
+struct FileLockWait {
+  std::int64_t start_time_ns = 0;  ///< By the client's wall clock. It only selects the victim of a deadlock.
+  ShardId shard{};
+  ClientId client{};  ///< Zero for the client that sends or receives the message.
+  std::uint64_t wait_id = 0;
+  std::uint64_t owner = 0;
+  auto operator<=>(const FileLockWait&) const = default;
+};
+
 /// Renews the lease, and applies `changes` in order. A client has one batch in flight for each shard.
 struct FileLockBatch {
   LockLeaseId lease{};         ///< Without one, the batch starts a lease, which replaces any earlier one.
   std::uint64_t sequence = 0;  ///< Ascends over all leases of the client.
   std::vector<FileLockChange> changes;
   std::vector<std::uint64_t> cancelled_wait_ids;
-  ClientProcess process;  ///< Set at the start of a lease.
+  ClientProcess process;            ///< Set at the start of a lease.
+  std::vector<FileLockWait> waits;  ///< Replaces those of earlier batches.
 };
 
 /// Answered with Status::ok when the change should be sent again, or with Status::busy after a while.
@@ -81,6 +92,13 @@ struct FileLockQuery {
   FileAccess access;
 };
 
+/// Reports the waits of the owners whose locks block a queued wait. Status::not_found: it is not blocked.
+struct FileLockWaitQuery {
+  ClientId client{};  ///< As in FileLockWait.
+  std::uint64_t wait_id = 0;
+  bool needs_confirmation = false;  ///< The wait counts only if its client repeats it after this query.
+};
+
 struct FileLockOutcome {
   Status status = Status::ok;
   bool is_release_expected = false;  ///< The conflicting holder has sent a FileLockReleaseNotice.
@@ -92,12 +110,13 @@ struct FileLockResult {
   Duration lease_duration{};
   std::vector<FileLockOutcome> outcomes;  ///< One for each change, or one for a query.
   FileLockReport report;
+  std::vector<FileLockWait> blocking_waits;
 };
 
 struct FileLockCall {
   using Result = FileLockResult;
   ShardId shard{};  ///< The home of every inode in `request`.
-  std::variant<FileLockBatch, FileLockPoll, FileLockReleaseNotice, FileLockQuery> request;
+  std::variant<FileLockBatch, FileLockPoll, FileLockReleaseNotice, FileLockQuery, FileLockWaitQuery> request;
   // The session server sets these.
   ClientId client{};
   CertificateSerial certificate{};

@@ -118,6 +118,9 @@ struct LockOperation {
 struct UnlockOperation {
   Groups groups = Groups::none;
   HoldSelection released_holds;  ///< They lose `groups`.
+  /// A complement omits the holds that the mutations with these sequences acquired, and those of later
+  /// mutations than this one.
+  std::vector<std::uint64_t> kept_sequences;
 };
 
 using Operation =

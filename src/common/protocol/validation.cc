@@ -64,7 +64,9 @@ Status validate_operation(const Operation& operation) {
           },
           [](const RemoveXattrOperation& remove) { return validate_xattr_name(remove.name); },
           [](const LockOperation& lock) { return validate_lock(lock.groups, lock.replaced_holds); },
-          [](const UnlockOperation& unlock) { return validate_lock(unlock.groups, unlock.released_holds); },
+          [](const UnlockOperation& unlock) {
+            if (unlock.kept_sequences.size() > max_session_lock_count) return Status::invalid_argument;
+            return validate_lock(unlock.groups, unlock.released_holds); },
           [](const auto& /*operation*/) { return Status::ok; },
       },
       operation);

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <iterator>
-#include <set>
 #include <tuple>
 #include <utility>
 
@@ -12,18 +11,6 @@ namespace fieldlock {
 namespace {
 
 constexpr std::size_t range_search_comparison_count = 8;
-
-/// Returns a range of `other` that conflicts with `request`, or null.
-const LockRange* find_conflicting_range(const OwnedRanges& other, const OwnedRanges& request) {
-  if (other.owner == request.owner) return nullptr;
-  for (const LockRange& requested : request.ranges) {
-    for (auto range = std::ranges::upper_bound(other.ranges, requested.start, {}, &LockRange::end);
-         range != other.ranges.end() && range->start < requested.end; ++range) {
-      if (!is_compatible(range->mode, requested.mode)) return &*range;
-    }
-  }
-  return nullptr;
-}
 
 bool wakes_waiters(const LockRanges& held, const LockRanges& requested) {
   const auto select_released = [](FileLockMode old_mode, FileLockMode new_mode) {
@@ -41,6 +28,17 @@ std::vector<LockRange> subtract_elements(const LockRanges& left, const LockRange
 }
 
 }  // namespace
+
+const LockRange* find_conflicting_range(const OwnedRanges& other, const OwnedRanges& request) {
+  if (other.owner == request.owner) return nullptr;
+  for (const LockRange& requested : request.ranges) {
+    for (auto range = std::ranges::upper_bound(other.ranges, requested.start, {}, &LockRange::end);
+         range != other.ranges.end() && range->start < requested.end; ++range) {
+      if (!is_compatible(range->mode, requested.mode)) return &*range;
+    }
+  }
+  return nullptr;
+}
 
 LockRanges get_acquired_ranges(const LockRanges& held, const LockRanges& requested) {
   return combine_ranges(held, requested, [](FileLockMode old_mode, FileLockMode new_mode) {
@@ -96,24 +94,33 @@ TimePoint FileLockTable::get_overtaking_time(TimePoint earlier_start_time, TimeP
   return earlier_start_time + age;
 }
 
-bool FileLockTable::would_deadlock(const OwnedRanges& request) const {
+auto FileLockTable::find_cycle(const OwnedRanges& request,
+                               absl::FunctionRef<bool(const WaitHistory&)> is_included) const
+    -> std::vector<WaitKey> {
   const auto own_hold = holds_.find(request.owner);
-  if (own_hold == holds_.end()) return false;
-  std::set<FileLockOwner> visited_owners{request.owner};
+  if (own_hold == holds_.end()) return {};
+  // For each visited owner, its wait and the owner that blocks it.
+  std::map<FileLockOwner, std::pair<WaitKey, FileLockOwner>> edges;
+  edges.try_emplace(request.owner, WaitKey{}, request.owner);
   for (std::vector<const Hold*> blocking_holds{&own_hold->second}; !blocking_holds.empty();) {
     const Hold& blocking_hold = *blocking_holds.back();
     blocking_holds.pop_back();
     for (const auto& [key, waiter] : blocked_index_.get_candidates(blocking_hold)) {
       const auto hold = holds_.find(waiter->owner);
-      if (hold == holds_.end() || find_conflicting_range(blocking_hold, *waiter) == nullptr ||
-          !visited_owners.insert(waiter->owner).second) {
+      if (hold == holds_.end() || !is_included(waiter->history) ||
+          find_conflicting_range(blocking_hold, *waiter) == nullptr ||
+          !edges.try_emplace(waiter->owner, key, blocking_hold.owner).second) {
         continue;
       }
-      if (find_conflicting_range(hold->second, request) != nullptr) return true;
       blocking_holds.push_back(&hold->second);
+      if (find_conflicting_range(hold->second, request) == nullptr) continue;
+      std::vector<WaitKey> cycle;
+      for (FileLockOwner owner = waiter->owner; owner != request.owner; owner = edges.at(owner).second)
+        cycle.push_back(edges.at(owner).first);
+      return cycle;
     }
   }
-  return false;
+  return {};
 }
 
 void FileLockTable::set_hold(OwnedRanges hold) {
@@ -134,8 +141,26 @@ void FileLockTable::record_release_notice(FileLockOwner owner, TimePoint end_tim
     hold->second.release_notice_end_time = end_time;
 }
 
-void FileLockTable::add_waiter(const WaitKey& key, OwnedRanges request) {
-  blocked_index_.add_entry(key, waiters_.emplace(key, Waiter{std::move(request)}).first->second);
+void FileLockTable::add_waiter(const WaitKey& key, OwnedRanges request, const WaitHistory& history) {
+  blocked_index_.add_entry(key, waiters_.emplace(key, Waiter{std::move(request), history}).first->second);
+}
+
+void FileLockTable::request_confirmation(const WaitKey& key) {
+  const auto waiter = waiters_.find(key);
+  if (waiter == waiters_.end()) return;
+  waiter->second.needs_confirmation = true;
+  if (waiter->second.poll) waiter->second.poll->set();
+}
+
+void FileLockTable::watch_cycle(const WaitKey& key, const std::vector<WaitKey>& cycle) {
+  const std::uint64_t arrival_index = waiters_.at(key).history.arrival_index;
+  for (const WaitKey& other_key : cycle) {
+    Waiter& other = waiters_.at(other_key);
+    if (other.history.confirmation_index > arrival_index) continue;
+    request_confirmation(other_key);
+    std::erase_if(other.watchers, [this](const WaitKey& watcher) { return !waiters_.contains(watcher); });
+    other.watchers.insert(key);
+  }
 }
 
 void FileLockTable::remove_waiter(const WaitKey& key, bool is_granted) {
@@ -143,6 +168,7 @@ void FileLockTable::remove_waiter(const WaitKey& key, bool is_granted) {
   offer_index_.remove_entry(key);
   const auto node = waiters_.extract(key);
   if (const auto& poll = node.mapped().poll) poll->set();
+  for (const WaitKey& watcher : node.mapped().watchers) request_confirmation(watcher);
   if (!is_granted) needs_offers_ = true;
 }
 

@@ -1,9 +1,12 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <compare>
 #include <cstdint>
 #include <map>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "common/base/future.h"
@@ -30,6 +33,9 @@ struct OwnedRanges {
 /// Returns the parts of `requested` that are stronger than `held`.
 [[nodiscard]] LockRanges get_acquired_ranges(const LockRanges& held, const LockRanges& requested);
 
+/// Returns a range of `other` that conflicts with `request`, or null.
+[[nodiscard]] const LockRange* find_conflicting_range(const OwnedRanges& other, const OwnedRanges& request);
+
 /// The holders and waiters of one kind of lock on one file.
 ///
 /// A waiter never becomes a holder here. When its turn comes it gets an offer, which conflicts like a lock
@@ -46,7 +52,18 @@ class FileLockTable {
     std::uint64_t wait_id = 0;
     auto operator<=>(const WaitKey&) const = default;
   };
+  /// What a wait keeps over its attempts at one authority. A queued call may have returned already, so a
+  /// deadlock is reported only after the clients of the other waits in the cycle have confirmed them.
+  struct WaitHistory {
+    std::uint64_t arrival_index = 0;  ///< From the same counter as the other indexes here.
+    std::uint64_t prompt_index = 0;   ///< Of the latest poll that was answered with a request to confirm.
+    /// The prompt_index at the latest attempt. The call was still waiting after it.
+    std::uint64_t confirmation_index = 0;
+  };
   struct Waiter : OwnedRanges {
+    WaitHistory history;
+    bool needs_confirmation = false;
+    std::set<WaitKey> watchers;  ///< See watch_cycle.
     std::optional<TimePoint> offer_time;
     std::optional<Future<>> poll;  ///< Set at the offer, or when the waiter is removed.
   };
@@ -66,14 +83,21 @@ class FileLockTable {
   /// `wait_start_time` also yields to earlier waiters.
   [[nodiscard]] bool is_grantable(const OwnedRanges& request, std::optional<TimePoint> wait_start_time,
                                   TimePoint now);
-  /// Returns whether a holder that blocks `request` waits for its owner, directly or through other holders.
-  [[nodiscard]] bool would_deadlock(const OwnedRanges& request) const;
+  /// Returns the waits through which a holder that blocks `request` waits for its owner, or none. Only those
+  /// that `is_included` accepts count.
+  [[nodiscard]] std::vector<WaitKey> find_cycle(const OwnedRanges& request,
+                                                absl::FunctionRef<bool(const WaitHistory&)> is_included) const;
 
   /// Replaces the ranges of the owner.
   void set_hold(OwnedRanges hold);
   void record_release_notice(FileLockOwner owner, TimePoint end_time);
 
-  void add_waiter(const WaitKey& key, OwnedRanges request);
+  void add_waiter(const WaitKey& key, OwnedRanges request, const WaitHistory& history);
+  /// Ends the poll of the waiter, so that its client repeats the change.
+  void request_confirmation(const WaitKey& key);
+  void record_prompt(const WaitKey& key, std::uint64_t index) { waiters_.at(key).history.prompt_index = index; }
+  /// Makes the waiter repeat its change when one of `cycle` has done so, or has left the queue.
+  void watch_cycle(const WaitKey& key, const std::vector<WaitKey>& cycle);
   /// With `is_granted`, a hold takes over the waiter's ranges, so no other waiter can proceed.
   void remove_waiter(const WaitKey& key, bool is_granted = false);
   /// Completes the previous poll of the waiter.

@@ -20,7 +20,7 @@ TEST(FileLockTableTest, ASearchForOffersRunsInSlicesAndOnlyAfterAChange) {
   FileLockTable table{options};
   for (std::uint64_t index = 0; index < count; ++index) {
     table.set_hold(make_ranges(index, index));
-    table.add_waiter({TimePoint{}, ClientId{1}, index}, make_ranges(count + index, index));
+    table.add_waiter({TimePoint{}, ClientId{1}, index}, make_ranges(count + index, index), {});
   }
   table.review_yielding_waiters();
   EXPECT_FALSE(table.needs_offers());

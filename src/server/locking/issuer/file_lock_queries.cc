@@ -9,6 +9,8 @@ namespace fieldlock {
 namespace {
 
 constexpr std::size_t max_reported_entry_count = 1000;
+constexpr Duration confirmation_timeout = 1s;
+constexpr Duration confirmation_check_interval = 5ms;
 
 }  // namespace
 
@@ -44,18 +46,51 @@ auto FileLockService::find_blocked_wait(ClientId client, std::uint64_t wait_id) 
   if (lease == leases_.end()) return nullptr;
   const auto wait = lease->second.waits.find(wait_id);
   if (wait == lease->second.waits.end()) return nullptr;
-  return tables_.at(wait->second.file).get_waiters().at(wait->second.key).offer_time ? nullptr
-                                                                                     : &wait->second;
+  return get_waiter(wait->second).offer_time ? nullptr : &wait->second;
 }
 
 Task<FileLockResult> FileLockService::handle_request(ClientId client, FileLockPoll poll) {
-  if (const Wait* wait = find_blocked_wait(client, poll.wait_id)) {
+  const Wait* wait = find_blocked_wait(client, poll.wait_id);
+  if (wait != nullptr && !get_waiter(*wait).needs_confirmation) {
     const Future<> end{context_.scheduler};
     const Timer timer{context_.scheduler, options_.max_poll_duration, [end] { end.set(); }};
     tables_.at(wait->file).set_poll(wait->key, end);
     co_await end;
+    wait = find_blocked_wait(client, poll.wait_id);
   }
-  co_return FileLockResult{find_blocked_wait(client, poll.wait_id) != nullptr ? Status::busy : Status::ok};
+  if (wait == nullptr) co_return FileLockResult{};
+  if (!get_waiter(*wait).needs_confirmation) co_return FileLockResult{Status::busy};
+  tables_.at(wait->file).record_prompt(wait->key, ++last_event_index_);
+  co_return FileLockResult{};
+}
+
+Task<FileLockResult> FileLockService::handle_request(ClientId client, FileLockWaitQuery query) {
+  const ClientId waiting_client = query.client != ClientId{} ? query.client : client;
+  const std::uint64_t start_index = last_event_index_;
+  const TimePoint deadline = context_.scheduler.get_time() + confirmation_timeout;
+  while (const Wait* wait = find_blocked_wait(waiting_client, query.wait_id)) {
+    if (!query.needs_confirmation || get_waiter(*wait).history.confirmation_index > start_index)
+      co_return FileLockResult{.blocking_waits = list_blocking_waits(*wait, client)};
+    if (context_.scheduler.get_time() >= deadline) break;
+    tables_.at(wait->file).request_confirmation(wait->key);
+    co_await sleep_for(context_.scheduler, confirmation_check_interval);
+  }
+  co_return FileLockResult{Status::not_found};
+}
+
+std::vector<FileLockWait> FileLockService::list_blocking_waits(const Wait& wait, ClientId receiver) const {
+  const FileLockTable::Waiter& waiter = get_waiter(wait);
+  std::vector<FileLockWait> waits;
+  for (const auto& [owner, hold] : tables_.at(wait.file).get_holds()) {
+    const auto announced_waits = std::ranges::equal_range(leases_.at(owner.client).announced_waits,
+                                                          owner.number, {}, &FileLockWait::owner);
+    if (announced_waits.empty() || find_conflicting_range(hold, waiter) == nullptr) continue;
+    for (const FileLockWait& announced : announced_waits) {
+      if (waits.size() == max_file_lock_batch_size) return waits;
+      waits.emplace_back(announced).client = owner.client != receiver ? owner.client : ClientId{};
+    }
+  }
+  return waits;
 }
 
 Task<FileLockResult> FileLockService::handle_request(ClientId client, FileLockReleaseNotice notice) {

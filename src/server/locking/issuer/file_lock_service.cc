@@ -97,6 +97,8 @@ Task<FileLockResult> FileLockService::handle_request(ClientId client, FileLockBa
     write_row(make_lease_key(client), encode(lease->row));
   }
   for (const std::uint64_t wait_id : batch.cancelled_wait_ids) remove_wait(*lease, wait_id);
+  lease->announced_waits = std::move(batch.waits);
+  std::ranges::sort(lease->announced_waits, {}, &FileLockWait::owner);
   LeaseRow& row = lease->row;
   if (!batch.changes.empty() && batch.sequence > row.sequence) {
     row.sequence = batch.sequence;
@@ -162,11 +164,14 @@ FileLockOutcome FileLockService::request_ranges(Lease& lease, const FileLockChan
   FileLockTable& table = modify_table(change.file);
   if (needs_offers(change.file) && !searched_files_.contains(change.file)) table.make_offers(now);
   std::optional<TimePoint> start_time;
+  FileLockTable::WaitHistory history{.arrival_index = ++last_event_index_};
   if (const auto wait = lease.waits.find(change.wait_id); wait != lease.waits.end()) {
-    const FileLockTable::Waiter& waiter = tables_.at(wait->second.file).get_waiters().at(wait->second.key);
+    const FileLockTable::Waiter& waiter = get_waiter(wait->second);
     const bool is_offered = waiter.offer_time && wait->second.file == change.file &&
                             waiter.owner == request.owner && waiter.ranges == request.ranges;
     start_time = wait->second.key.start_time;
+    history = waiter.history;
+    history.confirmation_index = history.prompt_index;
     remove_wait(lease, change.wait_id, is_offered);
     if (is_offered) {
       check(!table.find_conflict(request), "no lock conflicts with an offer");
@@ -186,12 +191,19 @@ FileLockOutcome FileLockService::request_ranges(Lease& lease, const FileLockChan
     return {Status::busy, conflict && now < conflict->hold->release_notice_end_time};
   }
   if (change.is_last_attempt) return {Status::busy};
-  if (table.would_deadlock(request)) return {Status::deadlock};
+  // The latest wait of a cycle is its victim.
+  const auto is_earlier = [&](const auto& other) { return other.arrival_index < history.arrival_index; };
+  const auto is_confirmed = [&](const auto& other) {
+    return is_earlier(other) && other.confirmation_index > history.arrival_index;
+  };
+  const std::vector<FileLockTable::WaitKey> cycle = table.find_cycle(request, is_earlier);
+  if (!cycle.empty() && !table.find_cycle(request, is_confirmed).empty()) return {Status::deadlock};
   context_.counters.record("file_lock.queued");
   const FileLockTable::WaitKey key{*start_time, request.owner.client, change.wait_id};
   lease.waits[change.wait_id] = {change.file, key};
   count_ranges(lease, 0, request.ranges.size());
-  table.add_waiter(key, std::move(request));
+  table.add_waiter(key, std::move(request), history);
+  table.watch_cycle(key, cycle);
   return {Status::busy};
 }
 

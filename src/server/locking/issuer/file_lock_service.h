@@ -52,6 +52,7 @@ class FileLockService {
     bool is_renewed = false;  ///< In this term, and since its age was last journaled.
     std::set<std::pair<LockedFile, std::uint64_t>> holds;  ///< With the owner's number.
     std::map<std::uint64_t, Wait> waits;
+    std::vector<FileLockWait> announced_waits;  ///< On any shard. Sorted by owner.
     std::size_t range_count = 0;
   };
   /// The strongest mode that a caller may acquire.
@@ -61,6 +62,7 @@ class FileLockService {
   Task<FileLockResult> handle_request(ClientId client, FileLockPoll poll);
   Task<FileLockResult> handle_request(ClientId client, FileLockReleaseNotice notice);
   Task<FileLockResult> handle_request(ClientId client, FileLockQuery query);
+  Task<FileLockResult> handle_request(ClientId client, FileLockWaitQuery query);
   Task<Permission> read_permission(LockedFile file, const FileAccess& access);
 
   [[nodiscard]] bool holds_lock(InodeId inode, const FileLockFence& fence) const;
@@ -97,6 +99,11 @@ class FileLockService {
 
   /// Returns null unless the wait is queued without an offer.
   [[nodiscard]] const Wait* find_blocked_wait(ClientId client, std::uint64_t wait_id) const;
+  [[nodiscard]] const FileLockTable::Waiter& get_waiter(const Wait& wait) const {
+    return tables_.at(wait.file).get_waiters().at(wait.key);
+  }
+  /// Returns the announced waits of the holders that block `wait`, for a message to `receiver`.
+  [[nodiscard]] std::vector<FileLockWait> list_blocking_waits(const Wait& wait, ClientId receiver) const;
   [[nodiscard]] FileLockEntry make_entry(LockedFile file, const OwnedRanges& owned,
                                          const LockRange& range) const;
   [[nodiscard]] FileLockReport make_report(InodeId inode) const;
@@ -115,6 +122,7 @@ class FileLockService {
   /// These may have had waiters at the previous authority. None is served until that duration has passed.
   std::set<LockedFile> requeued_files_;
   std::size_t range_count_ = 0;
+  std::uint64_t last_event_index_ = 0;  ///< See FileLockTable::WaitHistory.
   LogIndex last_write_index_ = 0;
   std::vector<ClientId> expired_clients_;  ///< Found by the latest sweep, and not yet erased.
   Timer sweep_timer_;

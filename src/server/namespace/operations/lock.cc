@@ -34,6 +34,24 @@ std::vector<ExplicitHold> release_groups(MutationPlanner& planner, const LocalIn
   return holds;
 }
 
+/// Returns the holds that `unlock` releases. A complement also omits those of its kept_sequences.
+HoldSelection select_released_holds(MutationPlanner& planner, const UnlockOperation& unlock) {
+  HoldSelection selection = unlock.released_holds;
+  if (!selection.is_complement) return selection;
+  const Mutation& mutation = planner.get_mutation();
+  if (const auto tokens = planner.get_planner().get_workspace().get_namespace().results.find_lock_tokens(
+          mutation.client, unlock.kept_sequences, mutation.sequence)) {
+    selection.tokens.insert(selection.tokens.end(), tokens->begin(), tokens->end());
+    return selection;
+  }
+  // Any hold without a fence could be that of an open scope.
+  HoldSelection known_holds{.is_complement = false};
+  for (const Fence& fence : mutation.fences) {
+    if (std::ranges::count(selection.tokens, fence.token) == 0) known_holds.tokens.push_back(fence.token);
+  }
+  return known_holds;
+}
+
 /// Bounds the holds of one client. Beyond the limit of a session, it has holds whose tokens it never learned.
 /// Only the oldest goes, because a recent one may have been granted after `mutation` was sent.
 void drop_unknown_hold(std::vector<ExplicitHold>& holds, const Mutation& mutation) {
@@ -97,7 +115,7 @@ Status plan_operation(MutationPlanner& planner, const UnlockOperation& operation
   const auto inode = planner.resolve_inode();
   if (!inode) return inode.error();
   std::vector<ExplicitHold> holds =
-      release_groups(planner, *inode, operation.groups, operation.released_holds);
+      release_groups(planner, *inode, operation.groups, select_released_holds(planner, operation));
   if (!holds.empty())
     planner.get_planner().get_workspace().put_holds(inode->id, inode->row, std::move(holds));
   return Status::ok;
