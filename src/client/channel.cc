@@ -195,7 +195,8 @@ void Channel::update_lease(const LeaseUpdate& update) {
   // A server that knows no recent epoch sends 0.
   if (update.request_epoch != 0) {
     request_epoch_ = update.request_epoch;
-    request_epoch_time_ = now;
+    // The update may have waited in the socket while this process was paused.
+    request_epoch_time_ = update.sent_time;
   }
   if (is_suspended_) return;
   cache_.update_lease(update, now);

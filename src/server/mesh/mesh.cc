@@ -1,6 +1,7 @@
 #include "server/mesh/mesh.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "common/base/check.h"
 
@@ -11,6 +12,8 @@ constexpr Duration request_epoch_duration = 1s;
 /// The epoch stops this long after confirm_request_epoch, which bounds its regression at a restart of all
 /// servers.
 constexpr Duration epoch_confirmation_timeout = 10s;
+/// After a long pause, the frames that arrive within this time may have waited in a socket.
+constexpr Duration stale_frame_duration = 1s;
 /// An outbox of this size is sent without waiting for the flush, which keeps frames below their limit.
 constexpr std::size_t max_outbox_bytes = std::size_t{1} << 20U;
 constexpr std::size_t max_remembered_incarnation_count = 16;
@@ -140,8 +143,9 @@ bool Mesh::receive_frame(ServerId server, std::string_view frame, Path path, con
   if (detours_ != nullptr) detours_->record_received_frame(server, path == Path::direct);
   if (header.request_epoch > get_request_epoch()) {
     raise_request_epoch(header.request_epoch);
-    shared_->epoch_adoption_time.store(scheduler_.get_time());
     schedule_epoch_advance();
+    if (scheduler_.get_time() >= stale_frame_end_time_)
+      shared_->epoch_adoption_time.store(scheduler_.get_time());
   }
   return dispatch({server, header.incarnation}, decoder, path, handler);
 }
@@ -164,6 +168,9 @@ bool Mesh::dispatch(Peer sender, Decoder& decoder, Path path, const Handler& han
 }
 
 void Mesh::schedule_epoch_advance() {
+  const TimePoint now = scheduler_.get_time();
+  if (now - std::exchange(epoch_timer_start_time_, now) > max_recent_epoch_age)
+    stale_frame_end_time_ = now + stale_frame_duration;
   epoch_timer_ = {
       scheduler_, request_epoch_duration, [this, epoch = get_request_epoch() + 1] {
         if (shared_->epoch_confirmation_time.load() >= scheduler_.get_time() - epoch_confirmation_timeout)

@@ -106,6 +106,8 @@ class Mesh : public MeshEndpoint {
   std::vector<PeerState> peers_;
   std::vector<ServerId> pending_servers_;  ///< Other servers whose outbox is not empty.
   Timer epoch_timer_;
+  TimePoint epoch_timer_start_time_ = scheduler_.get_time();
+  TimePoint stale_frame_end_time_ = TimePoint::min();
   std::uint64_t sent_message_count_ = 0;
   RoundOptions options_;
   RoundTripMeter round_trips_;

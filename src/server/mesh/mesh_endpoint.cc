@@ -257,10 +257,9 @@ bool MeshEndpoint::is_superseded(Peer peer) const {
 }
 
 std::uint32_t MeshEndpoint::get_recent_request_epoch() const {
-  constexpr Duration max_epoch_age = 30s;
   const TimePoint update_time =
       std::max(shared_->epoch_confirmation_time.load(), shared_->epoch_adoption_time.load());
-  return update_time >= scheduler_.get_time() - max_epoch_age ? get_request_epoch() : 0;
+  return update_time >= scheduler_.get_time() - max_recent_epoch_age ? get_request_epoch() : 0;
 }
 
 void MeshEndpoint::raise_request_epoch(std::uint32_t epoch) {

@@ -151,6 +151,8 @@ class MeshEndpoint {
  private:
   friend class Mesh;
 
+  static constexpr Duration max_recent_epoch_age = 30s;
+
   /// A value that one loop writes and all loops read. A loop that handles a message reads a value at
   /// least as new as that message's frame.
   template <class Value>

@@ -149,5 +149,17 @@ TEST_F(MeshTest, AnUnconfirmedRequestEpochStopsAndIsWithheld) {
   EXPECT_EQ(receiver.mesh.get_recent_request_epoch(), 0U);
 }
 
+TEST_F(MeshTest, AFrameThatWaitedDuringAPauseMakesNoRequestEpochRecent) {
+  sender.mesh.raise_request_epoch(9);
+  const std::string stale_frame = sender.make_frame("a");
+  scheduler.set_time(scheduler.get_time() + 20min, 0);
+  receiver.receive(stale_frame);
+  EXPECT_EQ(receiver.mesh.get_recent_request_epoch(), 0U);
+  advance_time(1s);
+  sender.mesh.raise_request_epoch(1200);
+  receiver.receive(sender.make_frame("b"));
+  EXPECT_EQ(receiver.mesh.get_recent_request_epoch(), 1200U);
+}
+
 }  // namespace
 }  // namespace fieldlock

@@ -112,6 +112,17 @@ TEST_F(MutationTest, FirstMutationAfterLongIdlenessCarriesTheCurrentEpoch) {
   EXPECT_EQ(server.get_mutations().front().epoch, 1200U);
 }
 
+TEST_F(MutationTest, AnUpdateThatWaitedDuringAPauseMakesNoEpochRecent) {
+  run_stat(file);
+  const LeaseUpdate stale_update{.sent_time = scheduler.get_time(), .duration = 1s, .request_epoch = 9};
+  advance_time(20min);
+  send_to_client(stale_update);
+  server.request_epoch = 1200;
+  EXPECT_EQ(run_for_status(Chmod{file}), Status::ok);
+  ASSERT_EQ(server.get_mutations().size(), 1U);
+  EXPECT_EQ(server.get_mutations().front().epoch, 1200U);
+}
+
 TEST_F(MutationTest, AMutationWaitsUntilTheServerKnowsAnEpoch) {
   server.request_epoch = 0;
   const Outcome outcome = start_call(Chmod{file});
