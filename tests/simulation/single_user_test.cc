@@ -158,7 +158,8 @@ TEST_F(SingleUserTest, HardLinksAreProtected) {
 }
 
 // revoked_writes_through_resumed_server
-TEST_F(SingleUserTest, AServerThatMissedARevocationGetsNoMutationApplied) {
+TEST_F(SingleUserTest, AServerThatMissedARevocationServesItsHolderNothing) {
+  ASSERT_TRUE(execute_as_user(List{"/top/inner"}).result);
   servers.back().stall_membership_writes(1h);
   for (Network::Host host = 0; host < 2; ++host) network.block(std::to_underlying(user_server), host);
   const auto is_revoked = [&](const ServerProcess& server) {
@@ -174,9 +175,13 @@ TEST_F(SingleUserTest, AServerThatMissedARevocationGetsNoMutationApplied) {
   world.run_for(5s);
   ASSERT_FALSE(is_revoked(servers.back()));
   ASSERT_EQ(servers.back().get_led_shard_count(), 0);
-  ASSERT_TRUE(execute_as_user(List{"/top/inner"}).result);
-  ASSERT_EQ(user->get_server(), user_server);
-  EXPECT_FALSE(execute_as_user(Create{"/top/inner/revoked"}, 200ms).result);
+  // Only this server knows the holder's certificate.
+  for (Network::Host host = 0; host < 2; ++host) network.block(user->get_host(), host);
+  for (const AnyRequest& request :
+       std::vector<AnyRequest>{List{"/top/inner"}, List{directory}, Stat{file}, Totals{directory},
+                               Create{{directory, "revoked"}}, Create{"/top/inner/revoked"}}) {
+    EXPECT_FALSE(execute_as_user(request, 2s).result) << request.index();
+  }
   EXPECT_EQ(get_status(execute(*admin, Stat{"/top/inner/revoked"})), Status::not_found);
 }
 

@@ -51,6 +51,9 @@ class Mesh : public MeshEndpoint {
   /// Sends the frames that are due, if a round is due.
   void flush();
 
+  /// Each frame carries the number of certificates that this server knows to be revoked.
+  void set_revocation_count(std::size_t count) { revocation_count_ = count; }
+
   /// Returns the number of messages sent to other servers.
   [[nodiscard]] std::uint64_t get_sent_message_count() const { return sent_message_count_; }
 
@@ -65,6 +68,7 @@ class Mesh : public MeshEndpoint {
     Duration delay{};
     Duration read_delay{};
     Duration round_trip{};
+    std::size_t revocation_count = 0;
   };
 
   /// The last frame that was accepted from one incarnation.
@@ -109,6 +113,7 @@ class Mesh : public MeshEndpoint {
   TimePoint epoch_timer_start_time_ = scheduler_.get_time();
   TimePoint stale_frame_end_time_ = TimePoint::min();
   std::uint64_t sent_message_count_ = 0;
+  std::size_t revocation_count_ = 0;
   RoundOptions options_;
   RoundTripMeter round_trips_;
 };

@@ -138,6 +138,9 @@ class MeshEndpoint {
   [[nodiscard]] bool is_mute() const { return shared_->is_mute.load(); }
   void set_mute(bool is_mute) { shared_->is_mute.store(is_mute); }
 
+  /// Returns the most revoked certificates that the sender of any frame knew of. Revocations are permanent.
+  [[nodiscard]] std::size_t get_peer_revocation_count() const { return shared_->peer_revocation_count; }
+
   /// A coarse logical clock: the highest value that any server has reached, or 0 before this server knows
   /// one. It advances about once a second while some shard can store it.
   [[nodiscard]] std::uint32_t get_request_epoch() const { return shared_->request_epoch; }
@@ -188,6 +191,7 @@ class MeshEndpoint {
     Published<Duration> reply_allowance{};
     Published<Duration> round_interval{};
     Published<bool> is_mute{};
+    std::atomic<std::size_t> peer_revocation_count = 0;
     std::atomic<std::uint32_t> request_epoch = 0;
     Published<TimePoint> epoch_confirmation_time{TimePoint::min()};  ///< Any loop may write it.
     Published<TimePoint> epoch_adoption_time{TimePoint::min()};  ///< Of the latest frame with a higher epoch.

@@ -137,6 +137,11 @@ Task<> CallExecutor::run_void_request(CallPosition call, Mutation mutation) {
   calls_.send_result(call, result);
 }
 
+template <class Reply>
+void CallExecutor::send_read_reply(CallPosition call, Reply reply) {
+  calls_.send_result(call, context_.lacks_revocation() ? Reply{Status::retry} : std::move(reply));
+}
+
 void CallExecutor::grant_lookup(Session& session, NameRead& found, auto& result) {
   result.status = found.inode.status;
   result.is_name_granted = cache_.grant_to_client(session, found.cached);
@@ -154,6 +159,7 @@ Task<> CallExecutor::run_read(CallPosition call, ReadCall read) {
 
 void CallExecutor::send_read_result(CallPosition call, ReadCall& read, ReadRunner::Values& values,
                                     std::vector<NameRead>& further_lookups) {
+  if (context_.lacks_revocation()) return calls_.send_result(call, ReadResult{Status::retry});
   auto& [directory, found] = values;
   InodeRead& last = (further_lookups.empty() ? found : further_lookups.back()).inode;
   monitor_.end_call(call->trace, last.status);
@@ -208,13 +214,13 @@ Task<> CallExecutor::read_further_steps(const ActiveCall& call, ReadCall& read, 
 Task<> CallExecutor::run_list(CallPosition call, ListCall list) {
   ListPage page = co_await reads_.list_directory(*call, list);
   const std::size_t byte_count = ReadRunner::count_reply_bytes(page);
-  calls_.send_result(call, std::move(page));
+  send_read_reply(call, std::move(page));
   if (Session* session = sessions_.find(call->connection))
     reads_.get_budget().record_reply(*session, byte_count);
 }
 
 Task<> CallExecutor::run_totals(CallPosition call, InodeId directory) {
-  calls_.send_result(call, co_await reader_.read_totals(directory));
+  send_read_reply(call, co_await reader_.read_totals(directory));
 }
 
 Task<> CallExecutor::run_locate(CallPosition call, InodeId inode) {
@@ -224,7 +230,7 @@ Task<> CallExecutor::run_locate(CallPosition call, InodeId inode) {
   for (const Fragment& fragment : found.layout.fragments) {
     result.fragment_servers.push_back(router_.get_leader(fragment.shard));
   }
-  calls_.send_result(call, std::move(result));
+  send_read_reply(call, std::move(result));
 }
 
 Task<> CallExecutor::run_file_lock_call(CallPosition call, FileLockCall request) {
@@ -250,7 +256,7 @@ Task<> CallExecutor::run_content_call(const Session& session, CallPosition call,
     DataDirectoryId& directory = description->identity.data_directory;
     if (directory != DataDirectoryId{} && directory != claimed_directory) directory = hidden_data_directory;
   }
-  calls_.send_result(call, std::move(result));
+  send_read_reply(call, std::move(result));
 }
 
 InodeValue& CallExecutor::grant_value(Session& session, InodeRead& read) {

@@ -49,7 +49,9 @@ class Node::Components : public LeadershipListener, public Administration, priva
         store(storage.store),
         loops(create_loops(hosts)),
         replicator(context, std::move(storage), *this, options.replication),
-        maintenance({context, replicator, store, authorities}) {}
+        maintenance({context, replicator, store, authorities}) {
+    mesh.set_revocation_count(options.cluster_map.membership.revoked_certificates.size());
+  }
 
   std::deque<ServerLoop> create_loops(std::span<const LoopHost> hosts) {
     check(hosts.size() == options.loops.get_loop_count(), "each loop has a host");
@@ -112,6 +114,7 @@ class Node::Components : public LeadershipListener, public Administration, priva
 
   void on_membership_learned(const Membership& membership) override {
     options.cluster_map.set_membership(membership);
+    mesh.set_revocation_count(membership.revoked_certificates.size());
     loops.front().get_sessions().handle_membership_change();
     for (std::size_t index = 1; index < loops.size(); ++index) {
       mesh.post(static_cast<LoopId>(index), [this, index, membership] {
