@@ -197,6 +197,18 @@ TEST_F(FileLockScenario, ARenewalRestoresTheWholeLeaseAtTheNextAuthority) {
   EXPECT_EQ(wait_for_status(start_lock(1, {}), 8s), std::nullopt);
 }
 
+TEST_F(FileLockScenario, ALeaseShrinksAfterTheGrantLeaseWasLowered) {
+  for (ServerProcess& server : cluster_.servers) server.set_lease_duration(8s);
+  restart_servers(2s);
+  ASSERT_EQ(wait_for_status(start_lock(0, {}), 20s), Status::ok);
+  for (ServerProcess& server : cluster_.servers) server.set_lease_duration(ClusterMap{}.lease_duration);
+  restart_servers(8s);
+  cluster_.world.run_for(60s);
+  ASSERT_EQ(confirm_locks(0), Status::ok);
+  cluster_.clients[0].pause(1h);
+  EXPECT_EQ(wait_for_status(start_lock(1, {}), 11s), Status::ok);
+}
+
 TEST_F(FileLockScenario, ALeaseEndsInSlicesAndStaysEndedAtTheNextAuthority) {
   ASSERT_EQ(try_lock(0, {.length = 1}), Status::ok);
   for (std::uint64_t owner = 1; owner < 8; ++owner)

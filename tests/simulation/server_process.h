@@ -52,6 +52,8 @@ class ServerProcess final : public Process, public ServerEndpoint, private Trans
   void set_cpu_cost(CpuCost cost) { cpu_cost_ = cost; }
   /// Takes effect at the next start.
   void set_loop_options(const LoopOptions& loops) { options_.loops = loops; }
+  /// Likewise.
+  void set_lease_duration(Duration duration) { options_.cluster_map.lease_duration = duration; }
   void request_membership_change(MembershipChange change);
 
   void set_probe_observer(ProbeObserver observer) { probe_observer_ = std::move(observer); }

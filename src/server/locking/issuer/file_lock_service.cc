@@ -92,7 +92,9 @@ Task<FileLockResult> FileLockService::handle_request(ClientId client, FileLockBa
   if (lease == nullptr) co_return FileLockResult{Status::lock_lost};
   lease->age = {};
   lease->is_renewed = true;
-  if (lease->row.duration < lease_duration_) {
+  // After lease_ms was lowered, the client may rely on the reply of an earlier authority until it has expired.
+  if (lease->row.duration < lease_duration_ ||
+      (lease->row.duration > lease_duration_ && context_.scheduler.get_time() - start_time_ >= add_drift(lease->row.duration))) {
     lease->row.duration = lease_duration_;
     write_row(make_lease_key(client), encode(lease->row));
   }
@@ -108,7 +110,7 @@ Task<FileLockResult> FileLockService::handle_request(ClientId client, FileLockBa
     write_row(make_lease_key(client), encode(row));
   }
   finish_changes();
-  FileLockResult result{.lease = row.id, .lease_duration = row.duration};
+  FileLockResult result{.lease = row.id, .lease_duration = lease_duration_};
   if (batch.sequence == row.sequence) result.outcomes = row.outcomes;
   co_return result;
 }
