@@ -77,6 +77,12 @@ Mutation* find_mutation(Exchange& exchange) {
   return read->chained_mutations.empty() ? nullptr : &read->chained_mutations.front();
 }
 
+/// A session has one batch in flight for each shard, and loses its file locks if that waits behind a backlog.
+bool is_lock_batch(const Exchange& exchange) {
+  const auto* call = std::get_if<FileLockCall>(&exchange.call.body);
+  return call != nullptr && std::holds_alternative<FileLockBatch>(call->request);
+}
+
 /// Records that the copy in flight, if any, will not be answered.
 void abandon_copy(Exchange& exchange) {
   Mutation* mutation = find_mutation(exchange);
@@ -144,18 +150,22 @@ void CallTable::send_if_ready(Exchange& exchange) {
   }
   if (find_mutation(exchange) != nullptr && !channel_.ensure_recent_epoch()) return;
   if (!std::holds_alternative<FileLockCall>(exchange.call.body) && !channel_.ensure_send_window()) return;
-  exchange.is_paced = !pacer_.request(exchange.flow, exchange.call.call_id, exchange.stale_time);
+  exchange.is_paced = !is_lock_batch(exchange) && !pacer_.request(exchange.flow, exchange.call.call_id, exchange.stale_time);
   exchange.is_paced ? request_wake(pacer_.get_wake_time()) : send(exchange);
 }
 
 void CallTable::send_paced_calls() {
   if (!pacer_.is_pacing()) return;
-  while (const std::optional<std::uint64_t> call_id = pacer_.take_next(context_.get_time())) {
+  // handle_open continues after a wait for the window or the epoch.
+  while (channel_.ensure_send_window()) {
+    const std::optional<std::uint64_t> call_id = pacer_.take_next(context_.get_time());
+    if (!call_id) return request_wake(pacer_.get_wake_time());
     Exchange& exchange = *exchanges_.at(*call_id).exchange;
     exchange.is_paced = false;
-    if (context_.get_time() < exchange.deadline) send(exchange);
+    if (context_.get_time() < exchange.deadline &&
+        (find_mutation(exchange) == nullptr || channel_.ensure_recent_epoch()))
+      send(exchange);
   }
-  request_wake(pacer_.get_wake_time());
 }
 
 void CallTable::send(Exchange& exchange) {
@@ -192,6 +202,7 @@ bool CallTable::is_movable() const {
 
 void CallTable::handle_open() {
   for (const auto& [call_id, entry] : exchanges_) send_if_ready(*entry.exchange);
+  send_paced_calls();
 }
 
 void CallTable::handle_loss() {

@@ -60,5 +60,35 @@ TEST_F(SendWindowTest, ASessionWithoutFileLocksHasNoWindow) {
   EXPECT_EQ(count_unconfirmed_writes(), write_count);
 }
 
+TEST_F(SendWindowTest, PacedCallsWaitForTheWindow) {
+  start_file_lock(1);
+  send_to_client(OverloadNotice{{options.credentials.uid, /*is_read=*/false}});
+  // These use up the credit, so the large writes queue in the pacer while the window is open.
+  const std::uint64_t first_small_count = counters.get("client.sent_call");
+  for (int index = 0; index < 16; ++index) start_call(Chmod{file});
+  scheduler.run_ready();
+  ASSERT_EQ(counters.get("client.sent_call"), first_small_count + 16);
+  const std::uint64_t initial_count = counters.get("client.sent_call");
+  ASSERT_LE(count_unconfirmed_writes(), 1U);
+  // Each 50 ms adds the credit for one call. No frame is delivered.
+  for (int step = 0; step < 35; ++step) {
+    scheduler.set_time(scheduler.get_time() + 10ms, 0);
+    scheduler.run_ready();
+  }
+  EXPECT_EQ(counters.get("client.sent_call") - initial_count, 4U);
+  advance_time(500ms);
+  EXPECT_GT(server.get_mutations().size(), 16U + 4U);
+}
+
+TEST_F(SendWindowTest, ARenewalOfFileLocksIsNotPaced) {
+  options.credentials = {};
+  send_to_client(OverloadNotice{{0, /*is_read=*/false}});
+  for (std::size_t index = 0; index < write_count; ++index) start_call(Chmod{file});
+  scheduler.run_ready();
+  const std::uint64_t sent_count = counters.get("client.sent_call");
+  start_file_lock(1);
+  EXPECT_EQ(counters.get("client.sent_call"), sent_count + 1);
+}
+
 }  // namespace
 }  // namespace fieldlock::client
