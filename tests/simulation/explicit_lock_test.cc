@@ -162,6 +162,22 @@ TEST(ExplicitLockScenario, RecoveryCountsTowardTheLeaseOfADeadHolder) {
   });
 }
 
+TEST(ExplicitLockScenario, AWriterKeepsItsPositionAtTheEndOfARecovery) {
+  run_scenario(5, [](Scenario& scenario) {
+    ASSERT_TRUE(scenario.execute(scenario.add_client(1), Lock{"/f", Groups::ownership}).result);
+    ClientProcess& locker = scenario.add_client(2);
+    scenario.fail_over_with_silent_holder("/f");
+    scenario.run_for(max_election_duration);
+    std::optional<HistoryRecord> lock;
+    locker.run_after(write_margin, [&] {
+      locker.execute(Lock{"/f", Groups::ownership}, {{}, 30s}, [&](const HistoryRecord& record) { lock = record; });
+    });
+    EXPECT_LT(scenario.measure_write(scenario.add_client(3), Chmod{"/f", new_mode}), lease_duration + write_margin);
+    scenario.run_for(lease_duration);
+    EXPECT_TRUE(lock && lock->result);
+  });
+}
+
 // See the script paused_waiters_delay_two_leases.
 TEST(ExplicitLockScenario, PausedWaitersDelayAWriterByOneLease) {
   run_lock_scenario([](LockScenario& locks, Scenario& scenario) {

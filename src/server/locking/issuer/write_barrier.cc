@@ -46,12 +46,19 @@ Task<> WriteBarrier::clear(ClientId client, std::vector<LockRequest> locks, Barr
     if (mode != BarrierMode::recall && concerns_explicit_locks(request))
       locks_by_inode[request.key.inode].push_back(request);
   }
+  TaskScope other_waits;
+  std::map<InodeId, Future<>> wait_ends;
+  const auto start_wait = [&](InodeId inode, std::vector<LockRequest> inode_locks) {
+    const Future<> end{context_.scheduler};
+    wait_ends.insert_or_assign(inode, end);
+    other_waits.spawn(run_and_notify(explicit_locks_.wait_for_holds(client, inode, std::move(inode_locks), mode), end));
+  };
   if (std::ranges::any_of(locks, is_written) && grants_.get_leases().is_recovering()) {
-    // The recovery counts toward the lease of an explicit lock. The waits below continue these.
-    TaskScope early_waits;
-    for (const auto& [inode, inode_locks] : locks_by_inode)
-      early_waits.spawn(explicit_locks_.wait_for_holds(client, inode, inode_locks, mode));
+    // The recovery counts toward the lease of an explicit lock.
+    for (const auto& [inode, inode_locks] : locks_by_inode) start_wait(inode, inode_locks);
     co_await grants_.get_leases().wait_for_recovery();
+    // A wait in progress keeps its position. One that has ended is repeated, because a locker may have followed.
+    std::erase_if(locks_by_inode, [&](const auto& element) { return !wait_ends.at(element.first).is_set(); });
   }
   std::optional<Future<>> writer_recall;
   if (const auto request = std::ranges::find(locks, LockIntent::recall_writer, &LockRequest::intent);
@@ -67,17 +74,13 @@ Task<> WriteBarrier::clear(ClientId client, std::vector<LockRequest> locks, Barr
   }
   for (const GrantKey& key : keys) grants_.record_waiting_writer(key, keys.size());
   // The leases of grants, explicit locks and the write lock run out together.
-  TaskScope other_waits;
-  std::vector<Future<>> wait_ends;
   while (locks_by_inode.size() > 1) {
     auto element = locks_by_inode.extract(locks_by_inode.begin());
-    other_waits.spawn(run_and_notify(
-        explicit_locks_.wait_for_holds(client, element.key(), std::move(element.mapped()), mode),
-        wait_ends.emplace_back(context_.scheduler)));
+    start_wait(element.key(), std::move(element.mapped()));
   }
   for (auto& [inode, inode_locks] : locks_by_inode)
     co_await explicit_locks_.wait_for_holds(client, inode, std::move(inode_locks), mode);
-  for (const Future<>& wait_end : wait_ends) co_await wait_end;
+  for (const auto& [inode, wait_end] : wait_ends) co_await wait_end;
   for (const GrantKey& key : keys) co_await grants_.wait_for_recall(key);
   if (writer_recall) co_await *writer_recall;
   for (const LockRequest& request : locks) {
