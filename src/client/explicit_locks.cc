@@ -40,14 +40,13 @@ std::vector<Fence> ExplicitLocks::get_fences() const {
   return fences;
 }
 
-std::vector<Fence> ExplicitLocks::get_enclosing_fences(LockScope scope, bool is_exclusive) const {
+std::vector<Fence> ExplicitLocks::get_enclosing_fences(LockScope scope) const {
   std::vector<Fence> fences;
   fences.reserve(entries_.size());
   for (const Entry& entry : entries_) {
-    const bool is_enclosing = scope != LockScope{} && is_open_scope(entry) &&
-                              is_same_thread(entry.scope, scope) && (entry.is_exclusive || !is_exclusive);
+    const bool is_enclosing = scope == LockScope{} ? is_plain(entry) : is_open_scope(entry) && is_same_thread(entry.scope, scope);
     fences.push_back(
-        {entry.fence.inode, is_enclosing ? entry.outermost_groups : Groups::none, entry.fence.token});
+        {entry.fence.inode, is_enclosing ? entry.outermost_groups & entry.fence.groups : Groups::none, entry.fence.token});
   }
   return fences;
 }

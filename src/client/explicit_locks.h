@@ -27,7 +27,6 @@ class ExplicitLocks {
     Location location;  ///< As the Lock request named the inode.
     Credentials credentials;
     LockScope scope{};
-    bool is_exclusive = false;
     /// The groups that no enclosing scope held. Only they enclose further scopes, so that a chain of
     /// overlapping scopes cannot starve a waiter.
     Groups outermost_groups = Groups::none;
@@ -42,8 +41,8 @@ class ExplicitLocks {
   /// Returns what a mutation that begins now carries through all its sends.
   [[nodiscard]] std::vector<Fence> get_fences() const;
   /// Returns the fences of a Lock or of a scoped Unlock: one for each known hold. A fence has groups only if
-  /// it encloses `scope`, which is a scope of the same thread in a mode that `is_exclusive` does not exceed.
-  [[nodiscard]] std::vector<Fence> get_enclosing_fences(LockScope scope, bool is_exclusive) const;
+  /// it encloses `scope`: it is a scope of the same thread, or both are plain.
+  [[nodiscard]] std::vector<Fence> get_enclosing_fences(LockScope scope) const;
   /// A write keeps the result while it is in flight.
   [[nodiscard]] Usages get_usages() const;
   void record_lost_lock(InodeId inode, FencingToken token);

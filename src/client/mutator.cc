@@ -232,9 +232,8 @@ void Mutator::assign_sequence(const MutationPlan& plan, Mutation& mutation) {
 }
 
 std::vector<Fence> Mutator::select_fences(const MutationPlan& plan) const {
-  if (const auto* lock = std::get_if<LockOperation>(&plan.operation))
-    return locks_.get_enclosing_fences(plan.scope, lock->is_exclusive);
-  return plan.scope == LockScope{} ? locks_.get_fences() : locks_.get_enclosing_fences({}, false);
+  return plan.scope != LockScope{} || std::holds_alternative<LockOperation>(plan.operation)
+             ? locks_.get_enclosing_fences(plan.scope) : locks_.get_fences();
 }
 
 void Mutator::select_holds(Mutation& mutation) const {
@@ -282,10 +281,16 @@ Result<AnyReply> Mutator::make_reply(const MutationPlan& plan, const Mutation& m
     const Fence fence{result.inode, lock->groups & get_applicable_groups(result.type), result.token};
     Groups outermost_groups = fence.groups;
     for (const Fence& enclosing : mutation.fences) {
-      if (enclosing.inode == fence.inode) outermost_groups = outermost_groups - enclosing.groups;
+      if (enclosing.inode != fence.inode) continue;
+      if (plan.scope != LockScope{}) {
+        outermost_groups = outermost_groups - enclosing.groups;
+      } else if (enclosing.groups - fence.groups != Groups::none) {
+        // Plain locks may belong to several threads, which must not pass a waiter in turn.
+        outermost_groups = Groups::none;
+      }
     }
     locks_.insert(
-        {fence, *plan.location, mutation.credentials, plan.scope, lock->is_exclusive, outermost_groups},
+        {fence, *plan.location, mutation.credentials, plan.scope, outermost_groups},
         lock->replaced_holds);
     return LockReply{result.token, result.inode};
   }

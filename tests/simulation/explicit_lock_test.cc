@@ -219,6 +219,47 @@ TEST(ExplicitLockScenario, NestedScopeDoesNotQueueBehindAWaiter) {
 }
 
 // new_lock_block_shares_broken_lock
+TEST(ExplicitLockScenario, NestedLockOfAnotherGroupOrModeDoesNotQueueBehindAWaiter) {
+  const std::vector<std::pair<Lock, Lock>> cases{
+      {make_lock(outer_scope), make_lock(inner_scope, Groups::size)},
+      {make_lock(outer_scope, Groups::xattr, /*is_exclusive=*/false), make_lock(inner_scope)},
+      {make_lock(), make_lock({}, Groups::size)}};
+  for (const auto& [outer, inner] : cases) {
+    run_lock_scenario([&](LockScenario& locks, Scenario& /*scenario*/) {
+      ASSERT_EQ(locks.run(outer), Status::ok);
+      const auto waiter = locks.start_other_call(Lock{"/f"});
+      const auto nested = locks.start_holder_call(inner);
+      ASSERT_TRUE(*nested && (*nested)->result);
+      EXPECT_EQ(locks.write(), Status::ok);
+      EXPECT_FALSE(*waiter);
+    });
+  }
+}
+
+TEST(ExplicitLockScenario, NestedLockWaitsForTheHolderOfItsGroup) {
+  run_lock_scenario([](LockScenario& locks, Scenario& scenario) {
+    locks.start_other_call(make_lock({}, Groups::size));
+    ASSERT_EQ(locks.run(make_lock(outer_scope)), Status::ok);
+    const auto nested = locks.start_holder_call(make_lock(inner_scope, Groups::size));
+    EXPECT_FALSE(*nested);
+    scenario.run_for(lease_duration);
+    EXPECT_TRUE(*nested);
+  });
+}
+
+TEST(ExplicitLockScenario, ChainOfPlainLocksQueuesBehindAWaiter) {
+  run_lock_scenario([](LockScenario& locks, Scenario& /*scenario*/) {
+    ASSERT_EQ(locks.run(make_lock()), Status::ok);
+    const auto waiter = locks.start_other_call(Lock{"/f"});
+    ASSERT_EQ(locks.run(make_lock({}, Groups::size)), Status::ok);
+    ASSERT_EQ(locks.run(Unlock{"/f", Groups::xattr}), Status::ok);
+    const auto next = locks.start_holder_call(make_lock());
+    locks.start_holder_call(Unlock{"/f", Groups::size});
+    EXPECT_TRUE(*waiter);
+    EXPECT_FALSE(*next);
+  });
+}
+
 TEST(ExplicitLockScenario, ScopeInsideABrokenOneWaitsForTheNewHolder) {
   run_lock_scenario([](LockScenario& locks, Scenario& scenario) {
     ASSERT_EQ(locks.run(make_lock(outer_scope)), Status::ok);

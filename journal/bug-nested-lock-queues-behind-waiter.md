@@ -1,0 +1,9 @@
+# Bug: the holder of one group queues behind a waiter for all, and loses its lock
+
+State: fixed. Found by a model that read the code.
+
+- **Symptom.** A holds the xattrs, B waits for all groups, and A locks the size. A waited behind B, who broke its lock after a lease. Its next write failed with `lock_lost`. An upgrade in a nested scope did the same.
+- **Cause.** Only the groups of the enclosing lock passed the queue, in no stronger mode, and only for scopes.
+- **Fix.** A nested lock passes on any groups if no other client has a conflicting hold. Plain locks nest too. One that was nested encloses no other, so a session's threads cannot pass a waiter in turn.
+- **Tests.** In `ExplicitLockScenario`: `NestedLockOfAnotherGroupOrModeDoesNotQueueBehindAWaiter`, `NestedLockWaitsForTheHolderOfItsGroup` and `ChainOfPlainLocksQueuesBehindAWaiter`.
+- **Not covered.** A scope inside a plain lock, and the reverse, still queue. **Cost.** None.
