@@ -1,6 +1,7 @@
 // Fault sequences that random seeds rarely produce. Each test repeats its sequence with different latencies,
 // clock rates and phases of the leases.
 
+#include "simulation/directed_cluster.h"
 #include "simulation/scenario.h"
 
 namespace fieldlock::simulation {
@@ -124,6 +125,27 @@ TEST(LeaseScenario, NewAuthorityCreatesANameBesideAPolledOneWithoutWaiting) {
     scenario.fail_over_with_silent_holder("/absent");
     EXPECT_LT(scenario.measure_write(scenario.add_client(1), Create{"/other"}), max_election_duration);
   });
+}
+
+// See the script long_lease_waits_twice.
+TEST(LeaseScenario, AQuickRestartDelaysAWriteByOneLongLease) {
+  constexpr Duration long_lease = 20s;
+  DirectedCluster cluster;
+  cluster.options.cluster_map = {3, 1, 1};
+  cluster.options.cluster_map.lease_duration = long_lease;
+  ASSERT_TRUE(cluster.start_servers());
+  ASSERT_TRUE(cluster.world.run_until([&] { return cluster.servers[0].get_led_shard_count() == 1; }, 15s));
+  ClientProcess& writer = cluster.add_client(ServerId{1});
+  ASSERT_TRUE(cluster.execute(writer, Create{"/f"}).result);
+  ClientProcess& holder = cluster.add_client();
+  for (int count = 0; count < 3; ++count) ASSERT_TRUE(cluster.execute(holder, Stat{"/f"}).result);
+  cluster.servers[0].crash(true);
+  cluster.world.run_for(2s);
+  cluster.servers[0].start();
+  const HistoryRecord write = cluster.execute_concurrently(writer, {Chmod{"/f", new_mode}}, 60s).front();
+  EXPECT_TRUE(write.result);
+  EXPECT_LT(Duration{write.end_ns - write.start_ns}, long_lease + max_election_duration);
+  EXPECT_TRUE(cluster.world.run_until([&] { return cluster.servers[0].get_led_shard_count() == 1; }, 15s));
 }
 
 TEST(LeaseScenario, AHotDirectoryEndsItsGrantsOfAbsentNames) {

@@ -368,7 +368,8 @@ class Replicator::Components {
   [[nodiscard]] bool may_return_to_preferred_leader(const ShardReplica& replica) const {
     // The first `cluster start` waits for the preferred leaders.
     constexpr Duration max_delay = 10s;
-    const Duration delay = std::min(context_.cluster_map.lease_duration * 5 / 4, max_delay);
+    const Duration full_delay = context_.cluster_map.lease_duration * 5 / 4;
+    const Duration delay = replica.awaits_lease_expiry() ? full_delay : std::min(full_delay, max_delay);
     return !balancer_.is_pinned(replica.get_shard()) &&
            context_.scheduler.get_time() >= replica.get_predecessor_contact_bound() + delay;
   }

@@ -51,6 +51,9 @@ class ShardLog {  // NOLINT(cppcoreguidelines-special-member-functions)
   /// Counts `byte_count` toward the next checkpoint, for an entry whose rows take far more memory than its
   /// payload.
   virtual void record_excess_bytes(std::size_t /*byte_count*/) {}
+  /// Reports whether this term may have to wait until the leases of earlier terms expire. A successor that
+  /// began before the holders' rows are updated would then wait for a whole lease again.
+  virtual void set_awaits_lease_expiry(bool /*awaits_expiry*/) {}
 
   /// Returns whether no other leader can have been elected by the scheduler's current time.
   [[nodiscard]] virtual bool has_read_lease() const = 0;

@@ -62,6 +62,13 @@ class ShardLogBridge::Proxy final : public ShardLog {
     });
   }
 
+  void set_awaits_lease_expiry(bool awaits_expiry) override {
+    bridge_.post_to_replicator_([&bridge = bridge_, shard = shard_, awaits_expiry] {
+      if (const auto source = bridge.sources_.find(shard); source != bridge.sources_.end())
+        source->second.replica->set_awaits_lease_expiry(awaits_expiry);
+    });
+  }
+
  private:
   ShardLogBridge& bridge_;
   ShardId shard_;

@@ -82,6 +82,8 @@ class ShardReplica final : public ShardLog, private RaftHost {
   [[nodiscard]] bool is_space_critical() const override { return environment_.is_space_critical; }
   void propose(SharedBytes payload) override;
   void record_excess_bytes(std::size_t byte_count) override { on_commit(byte_count); }
+  void set_awaits_lease_expiry(bool awaits_expiry) override { awaits_lease_expiry_ = awaits_expiry; }
+  [[nodiscard]] bool awaits_lease_expiry() const { return awaits_lease_expiry_; }
   [[nodiscard]] bool has_read_lease() const override;
   [[nodiscard]] TimePoint get_quorum_contact_time() const override;
   [[nodiscard]] TimePoint get_predecessor_contact_bound() const override;
@@ -120,6 +122,7 @@ class ShardReplica final : public ShardLog, private RaftHost {
   std::optional<std::pair<LogIndex, TimePoint>> timed_entry_;
   std::uint64_t watched_sync_number_ = 0;
   bool is_authority_ = false;
+  bool awaits_lease_expiry_ = false;
   bool has_unflushed_proposals_ = false;
   RaftGroup group_;
 };

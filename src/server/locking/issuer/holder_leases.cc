@@ -28,6 +28,7 @@ HolderLeases::HolderLeases(ServerContext context, ShardId shard, ShardLog& log, 
 void HolderLeases::start_recovery(const std::vector<Peer>& registered_processes) {
   for (const Peer process : registered_processes)
     silent_servers_.emplace(process.server, process.incarnation);
+  log_.set_awaits_lease_expiry(!silent_servers_.empty());
   continue_recovery();
   if (context_.cluster_map.is_large()) return;
   for (const ServerId server : context_.cluster_map.get_members()) {
@@ -46,6 +47,7 @@ void HolderLeases::continue_recovery() {
   }
   context_.counters.record(silent_servers_.empty() ? "recall.recovered_by_reassertion"
                                                    : "recall.recovered_by_expiry");
+  if (time < inherited_lease_end_) log_.set_awaits_lease_expiry(false);
   silent_servers_.clear();
   reasserted_loops_.clear();
   is_recovering_ = false;
