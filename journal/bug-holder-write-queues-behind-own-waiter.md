@@ -1,6 +1,6 @@
 # Bug: Waits exceed their promised bounds
 
-State: fixed, except in a directory with over 64 polled names. Seen on commit 05c7f69. The scripts are in `tests/reproductions/`. A cause that was only read in the code is
+State: fixed. Seen on commit 05c7f69. The scripts are in `tests/reproductions/`. A cause that was only read in the code is
 a suspicion, and its line numbers are those of that commit.
 
 ## `holder_write_queues_behind_own_waiter`
@@ -55,5 +55,8 @@ After a server crash, a create waits a whole lease if anybody ever polled anothe
   second, or when the shard has over 2,048 such rows (absent_name_registry.cc), so by the code one poll counts for an unlimited time.
 - Fix: the row lists the hashes of up to 64 polled names, and recovery delays only those. An empty value, as earlier releases wrote it, covers all names, and so does
   the row beyond that count. The test is `LeaseScenario.NewAuthorityCreatesANameBesideAPolledOneWithoutWaiting`. The first grant of each such name waits for a commit.
+- Second fix: a row never covers all names. It lists up to 1,024, and further names are not granted until it is erased 30 s later. The test is
+  `LeaseScenario.NewAuthorityCreatesANameBesideManyPolledOnesWithoutWaiting`. The cost is a round trip for each lookup of those further names, a recall of the others every 30 s,
+  and a row of up to 9 KiB that each new name rewrites. A row for each name would avoid that rewrite, but needs a new format.
 - Same mistake (fixed with it): mkdir, symlink, link, and a rename to an absent name in such a directory.
 - Found by an independent test of the recorded histories under faults, by a model that wrote none of the code.

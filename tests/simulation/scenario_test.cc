@@ -127,6 +127,26 @@ TEST(LeaseScenario, NewAuthorityCreatesANameBesideAPolledOneWithoutWaiting) {
   });
 }
 
+TEST(LeaseScenario, NewAuthorityCreatesANameBesideManyPolledOnesWithoutWaiting) {
+  Scenario scenario{1, 5, 1};
+  ClientProcess& poller = scenario.add_client(4);
+  const auto poll_name = [&](int index) {
+    const std::uint64_t initial_count = scenario.get_probe_count("recall.absent_names_registered");
+    for (int count = 0; count < 3; ++count) scenario.execute(poller, Stat{fmt::format("/absent{}", index)});
+    return scenario.get_probe_count("recall.absent_names_registered") > initial_count;
+  };
+  for (int index = 0; index < 1100; ++index) poll_name(index);
+  EXPECT_FALSE(poll_name(1100));
+  // The full row is replaced.
+  scenario.run_for(35s);
+  EXPECT_TRUE(poll_name(1100));
+  for (int index = 0; index < 1100; ++index) poll_name(index);
+  scenario.fail_over_with_silent_holder("/absent0");
+  EXPECT_LT(scenario.measure_write(scenario.add_client(1), Create{"/other"}), max_election_duration);
+  for (const char* path : {"/absent1099", "/absent0"}) scenario.measure_write(scenario.add_client(1), Create{path});
+  scenario.run_for(lease_duration);
+}
+
 // See the script long_lease_waits_twice.
 TEST(LeaseScenario, AQuickRestartDelaysAWriteByOneLongLease) {
   constexpr Duration long_lease = 20s;

@@ -3,6 +3,7 @@
 #include <absl/container/btree_map.h>
 
 #include <algorithm>
+#include <optional>
 #include <string_view>
 #include <vector>
 
@@ -13,7 +14,8 @@ namespace fieldlock {
 
 /// Journals the absent names that may be granted by one shard, in one row for each directory. A new authority
 /// can create any other name before it has recovered the grants of its predecessor. A directory whose names
-/// change often loses its row, after its grants of absent names have been recalled.
+/// change often loses its row, after its grants of absent names have been recalled. So does one whose row has
+/// had no room for a name, which lets the names that are read now replace the others.
 class AbsentNameRegistry {
  public:
   AbsentNameRegistry(ServerContext context, ShardState& state, GrantTable& grants,
@@ -43,10 +45,12 @@ class AbsentNameRegistry {
     LogIndex index = 0;
     TimePoint last_use_time;
     std::uint32_t name_change_count = 0;     ///< Since the last check.
-    std::vector<std::uint64_t> name_hashes;  ///< Empty if the row covers every name.
+    /// Sorted. Empty if the row covers every name, which only earlier releases wrote.
+    std::vector<std::uint64_t> name_hashes;
+    std::optional<TimePoint> overflow_time;  ///< When it first had no room for a name.
 
     [[nodiscard]] bool covers(const GrantKey& name) const {
-      return name_hashes.empty() || std::ranges::count(name_hashes, name.name_hash) != 0;
+      return name_hashes.empty() || std::ranges::binary_search(name_hashes, name.name_hash);
     }
   };
 
@@ -59,6 +63,7 @@ class AbsentNameRegistry {
   GrantTable& grants_;
   std::uint32_t max_name_change_count_;
   absl::btree_map<InodeId, Registration> registrations_;
+  std::size_t listed_name_count_ = 0;
   Timer check_timer_;
   TaskScope tasks_;
 };
