@@ -173,6 +173,36 @@ TEST(DeepTrees, SearchesDoNotMultiplyWhileTheCacheKeepsBeingEvicted) {
   EXPECT_LT(sent_count, 20 * tree_count * depth);
 }
 
+// See the script busy_deep_trees_delay_quiet_totals. Its trees are 20 times as deep.
+TEST(DeepTrees, BusyTreesDoNotDelayTheTotalsOfAQuietOne) {
+  constexpr std::uint64_t depth = 100;
+  constexpr std::size_t tree_count = 41;
+  SlowCluster cluster{1, {.rollup_pause_per_directory = 2ms, .max_rollup_directory_count = 4 * depth}};
+  cluster.start_servers();
+  std::vector<InodeId> deepest(tree_count, root_inode);
+  for (std::size_t tree = 0; tree < tree_count; ++tree) {
+    for (std::uint64_t level = 0; level < depth; ++level)
+      deepest[tree] = cluster.execute_call(Mkdir{{deepest[tree], std::to_string(tree)}}).inode;
+  }
+  std::uint64_t round_count = 0;
+  const auto change_busy_trees = [&] {
+    for (std::size_t tree = 1; tree < tree_count; ++tree)
+      cluster.execute_call(Create{{deepest[tree], std::to_string(round_count)}});
+    ++round_count;
+  };
+  while (round_count < 20) change_busy_trees();
+  for (std::uint64_t file_count = 1; file_count <= 3; ++file_count) {
+    cluster.execute_call(Create{{deepest[0], std::to_string(file_count)}});
+    const Duration start_time = cluster.world.get_time();
+    while (cluster.execute_call(Totals{"/0"}).totals.file_count != file_count) {
+      ASSERT_LT(cluster.world.get_time() - start_time, 3s);
+      change_busy_trees();
+    }
+  }
+  cluster.world.run_for(5s);
+  EXPECT_EQ(cluster.execute_call(Totals{"/"}).totals.file_count, 3 + (round_count * (tree_count - 1)));
+}
+
 class TreeDeeperThanARollup : public DeepTree {
  public:
   TreeDeeperThanARollup() : DeepTree({.max_rollup_directory_count = depth / 4}) {}

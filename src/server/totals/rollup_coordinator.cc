@@ -8,6 +8,8 @@
 namespace fieldlock {
 namespace {
 
+constexpr Duration pass_count_half_life = 20s;
+
 /// Returns the totals that differ from `reported` once each directory has its descendants' `current` totals.
 /// Concurrent renames can make the parents form a cycle, whose directories get no prediction.
 std::vector<DirectoryTotals> predict_totals(const std::vector<DirectoryTotals>& reported,
@@ -71,37 +73,58 @@ Task<> RollupCoordinator::run_rollups() {
   const auto max_count = static_cast<std::ptrdiff_t>(options_.max_rollup_directory_count);
   while (!queue_.empty()) {
     const Pass pass = take_requests();
+    // Waiting requests must become exact within 5 s, which takes precedence over the share of the servers' time.
+    const Duration pause = std::max(options_.rollup_pause, (queue_.empty() ? std::ssize(pass.directories) : 0) * options_.rollup_pause_per_directory);
     ancestors_.evict_if_idle();
     for (auto first = pass.directories.rbegin(); first != pass.directories.rend();) {
       const auto last = std::ranges::next(first, max_count, pass.directories.rend());
       co_await run_rollup(pass, Directories(std::exchange(first, last), last));
     }
-    co_await sleep_for(
-        context_.scheduler,
-        std::max(options_.rollup_pause, std::ssize(pass.directories) * options_.rollup_pause_per_directory));
+    co_await sleep_for(context_.scheduler, pause);
   }
   is_running_ = false;
 }
 
 RollupCoordinator::Pass RollupCoordinator::take_requests() {
+  decay_pass_counts();
+  std::multimap<std::uint32_t, InodeId> requests;
+  for (const InodeId directory : queue_) requests.emplace(pass_counts_[directory], directory);
   Pass pass;
-  for (InodeId directory : std::exchange(queue_, {})) {
-    requested_.erase(directory);
-    const std::ptrdiff_t previous_count = std::ssize(pass.directories);
-    while (directory != root_inode && pass.members.try_emplace(directory).second) {
-      pass.directories.push_back({directory});
-      directory = ancestors_.find_parent(directory).value_or(root_inode);
-    }
-    std::reverse(pass.directories.begin() + previous_count, pass.directories.end());
-    const auto parent = pass.members.find(directory);
-    InodeId sampled_ancestor = parent != pass.members.end() ? parent->second : InodeId{};
-    for (DirectoryTotals& totals : std::span{pass.directories}.subspan(previous_count)) {
-      if (is_sampled(totals.directory, options_.sample_interval))
-        totals.skip_pointer = std::exchange(sampled_ancestor, totals.directory);
-      pass.members[totals.directory] = sampled_ancestor;
-    }
+  add_with_ancestors(pass, queue_.front());
+  const std::size_t max_count = pass.directories.size() + options_.max_rollup_directory_count;
+  for (const auto& [pass_count, directory] : requests) {
+    if (pass.directories.size() < max_count) add_with_ancestors(pass, directory);
   }
+  std::erase_if(queue_, [&](InodeId directory) {
+    if (!pass.members.contains(directory)) return false;
+    requested_.erase(directory);
+    ++pass_counts_[directory];
+    return true;
+  });
   return pass;
+}
+
+void RollupCoordinator::add_with_ancestors(Pass& pass, InodeId directory) {
+  const std::ptrdiff_t previous_count = std::ssize(pass.directories);
+  while (directory != root_inode && pass.members.try_emplace(directory).second) {
+    pass.directories.push_back({directory});
+    directory = ancestors_.find_parent(directory).value_or(root_inode);
+  }
+  std::reverse(pass.directories.begin() + previous_count, pass.directories.end());
+  const auto parent = pass.members.find(directory);
+  InodeId sampled_ancestor = parent != pass.members.end() ? parent->second : InodeId{};
+  for (DirectoryTotals& totals : std::span{pass.directories}.subspan(previous_count)) {
+    if (is_sampled(totals.directory, options_.sample_interval))
+      totals.skip_pointer = std::exchange(sampled_ancestor, totals.directory);
+    pass.members[totals.directory] = sampled_ancestor;
+  }
+}
+
+void RollupCoordinator::decay_pass_counts() {
+  if (context_.scheduler.get_time() < next_decay_time_) return;
+  next_decay_time_ = context_.scheduler.get_time() + pass_count_half_life;
+  for (auto& [directory, count] : pass_counts_) count /= 2;
+  absl::erase_if(pass_counts_, [](const auto& element) { return element.second == 0; });
 }
 
 Task<> RollupCoordinator::run_rollup(const Pass& pass, Directories directories) {

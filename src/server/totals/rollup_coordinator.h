@@ -34,7 +34,11 @@ class RollupCoordinator {
   void request_rollup(InodeId directory);
   Task<> enqueue_with_ancestors(InodeId directory);
   Task<> run_rollups();
+  /// Takes the oldest request, and about one rollup's directories of those that were served least. The others
+  /// stay in the queue.
   Pass take_requests();
+  void add_with_ancestors(Pass& pass, InodeId directory);
+  void decay_pass_counts();
   Task<> run_rollup(const Pass& pass, Directories directories);
   Task<Directories> run_step(RollupStep step, const Directories& directories);
   Task<> send_batches(RollupStep step, Directories directories, Future<Directories> results);
@@ -45,6 +49,8 @@ class RollupCoordinator {
   AncestorCache ancestors_;
   std::set<InodeId> requested_;  ///< In queue_, or waiting for their ancestors.
   std::vector<InodeId> queue_;
+  absl::flat_hash_map<InodeId, std::uint32_t> pass_counts_;  ///< Of the recently requested directories.
+  TimePoint next_decay_time_;
   bool is_running_ = false;
   std::uint64_t rollup_id_ = 0;
   TaskScope tasks_;

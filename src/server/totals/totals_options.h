@@ -23,6 +23,7 @@ struct TotalsOptions {
   /// A change that has passed through this many reports in a row requests a rollup.
   std::uint32_t max_hop_count = 16;
   /// The pause after a pass of rollups is the longer of these, which bounds their share of the servers' time.
+  /// It is the first if the pass had no room for all requests.
   Duration rollup_pause = 200ms;
   Duration rollup_pause_per_directory = 100us;
   std::size_t max_rollup_directory_count = 8192;
