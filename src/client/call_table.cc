@@ -150,7 +150,8 @@ void CallTable::send_if_ready(Exchange& exchange) {
   }
   if (find_mutation(exchange) != nullptr && !channel_.ensure_recent_epoch()) return;
   if (!std::holds_alternative<FileLockCall>(exchange.call.body) && !channel_.ensure_send_window()) return;
-  exchange.is_paced = !is_lock_batch(exchange) && !pacer_.request(exchange.flow, exchange.call.call_id, exchange.stale_time);
+  exchange.is_paced =
+      !is_lock_batch(exchange) && !pacer_.request(exchange.flow, exchange.call.call_id, exchange.stale_time);
   exchange.is_paced ? request_wake(pacer_.get_wake_time()) : send(exchange);
 }
 

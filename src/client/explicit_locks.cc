@@ -44,9 +44,11 @@ std::vector<Fence> ExplicitLocks::get_enclosing_fences(LockScope scope) const {
   std::vector<Fence> fences;
   fences.reserve(entries_.size());
   for (const Entry& entry : entries_) {
-    const bool is_enclosing = scope == LockScope{} ? is_plain(entry) : is_open_scope(entry) && is_same_thread(entry.scope, scope);
-    fences.push_back(
-        {entry.fence.inode, is_enclosing ? entry.outermost_groups & entry.fence.groups : Groups::none, entry.fence.token});
+    const bool is_enclosing =
+        scope == LockScope{} ? is_plain(entry) : is_open_scope(entry) && is_same_thread(entry.scope, scope);
+    fences.push_back({entry.fence.inode,
+                      is_enclosing ? entry.outermost_groups & entry.fence.groups : Groups::none,
+                      entry.fence.token});
   }
   return fences;
 }
@@ -124,7 +126,8 @@ HoldSelection ExplicitLocks::select_replaced_holds() const {
 
 void ExplicitLocks::select_released_holds(InodeId inode, std::span<const Fence> fences,
                                           UnlockOperation& unlock) const {
-  HoldSelection selection{.is_complement = unknown_lock_count_ != 0 && acquisitions_.size() <= max_session_lock_count};
+  HoldSelection selection{.is_complement =
+                              unknown_lock_count_ != 0 && acquisitions_.size() <= max_session_lock_count};
   for (const Entry& entry : entries_) {
     const bool is_released = is_plain(entry) && is_among(entry, fences);
     if (entry.fence.inode == inode && is_released != selection.is_complement)
@@ -132,7 +135,8 @@ void ExplicitLocks::select_released_holds(InodeId inode, std::span<const Fence> 
   }
   unlock.kept_sequences.clear();
   for (const auto& [scope, acquisition] : acquisitions_) {
-    if (selection.is_complement && acquisition.sequence != 0) unlock.kept_sequences.push_back(acquisition.sequence);
+    if (selection.is_complement && acquisition.sequence != 0)
+      unlock.kept_sequences.push_back(acquisition.sequence);
   }
   std::ranges::sort(unlock.kept_sequences);
   unlock.released_holds = std::move(selection);

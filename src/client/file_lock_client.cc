@@ -185,7 +185,7 @@ Task<Status> FileLockClient::wait_for_lock(LockCall& call) {
   call.deadlock_timer.cancel();
   for (LockLease* announcing_lease : call.announcing_leases) announcing_lease->withdraw_wait(call.id);
   lease.end_wait(call.id, status == Status::ok);
-  co_return status == Status::busy && call.is_deadlocked ? Status::deadlock : status;
+  co_return status == Status::busy&& call.is_deadlocked ? Status::deadlock : status;
 }
 
 void FileLockClient::schedule_deadlock_check(LockCall& call, const FileLockWait& wait, Duration delay) {

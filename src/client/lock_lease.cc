@@ -100,7 +100,9 @@ Task<> LockLease::run_batches() {
     // An unused lease expires by itself, or the next one replaces it.
     if (holds_.empty() && wait_count_ == 0 && cancelled_wait_ids_.empty()) id_ = {};
     if (id_ == LockLeaseId{}) cancelled_wait_ids_.clear();
-    const bool is_renewal_due = (std::exchange(has_unsent_wait_, false) || context_.get_time() >= renewal_time_) && id_ != LockLeaseId{};
+    const bool is_renewal_due =
+        (std::exchange(has_unsent_wait_, false) || context_.get_time() >= renewal_time_) &&
+        id_ != LockLeaseId{};
     FileLockBatch batch = take_batch();
     if (is_renewal_due || !batch.changes.empty() || !batch.cancelled_wait_ids.empty()) {
       co_await send_batch(std::move(batch));

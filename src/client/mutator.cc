@@ -221,7 +221,8 @@ Task<OrStatus<MutationResult>> Mutator::submit(Exchange& exchange, const Mutatio
 
 void Mutator::assign_sequence(const MutationPlan& plan, Mutation& mutation) {
   mutation.sequence = sequences_.allocate();
-  if (std::holds_alternative<LockOperation>(mutation.operation)) locks_.record_sequence(plan.scope, mutation.sequence);
+  if (std::holds_alternative<LockOperation>(mutation.operation))
+    locks_.record_sequence(plan.scope, mutation.sequence);
   sequences_.advance_floor();
   mutation.sequence_floor = sequences_.get_floor();
   mutation.retained_sequences = sequences_.get_retained_ranges();
@@ -233,7 +234,8 @@ void Mutator::assign_sequence(const MutationPlan& plan, Mutation& mutation) {
 
 std::vector<Fence> Mutator::select_fences(const MutationPlan& plan) const {
   return plan.scope != LockScope{} || std::holds_alternative<LockOperation>(plan.operation)
-             ? locks_.get_enclosing_fences(plan.scope) : locks_.get_fences();
+             ? locks_.get_enclosing_fences(plan.scope)
+             : locks_.get_fences();
 }
 
 void Mutator::select_holds(Mutation& mutation) const {
@@ -289,9 +291,8 @@ Result<AnyReply> Mutator::make_reply(const MutationPlan& plan, const Mutation& m
         outermost_groups = Groups::none;
       }
     }
-    locks_.insert(
-        {fence, *plan.location, mutation.credentials, plan.scope, outermost_groups},
-        lock->replaced_holds);
+    locks_.insert({fence, *plan.location, mutation.credentials, plan.scope, outermost_groups},
+                  lock->replaced_holds);
     return LockReply{result.token, result.inode};
   }
   if (std::holds_alternative<CreateOperation>(operation) ||

@@ -170,9 +170,11 @@ TEST(ExplicitLockScenario, AWriterKeepsItsPositionAtTheEndOfARecovery) {
     scenario.run_for(max_election_duration);
     std::optional<HistoryRecord> lock;
     locker.run_after(write_margin, [&] {
-      locker.execute(Lock{"/f", Groups::ownership}, {{}, 30s}, [&](const HistoryRecord& record) { lock = record; });
+      locker.execute(Lock{"/f", Groups::ownership}, {{}, 30s},
+                     [&](const HistoryRecord& record) { lock = record; });
     });
-    EXPECT_LT(scenario.measure_write(scenario.add_client(3), Chmod{"/f", new_mode}), lease_duration + write_margin);
+    EXPECT_LT(scenario.measure_write(scenario.add_client(3), Chmod{"/f", new_mode}),
+              lease_duration + write_margin);
     scenario.run_for(lease_duration);
     EXPECT_TRUE(lock && lock->result);
   });

@@ -82,7 +82,8 @@ class FileLockScenario : public testing::Test {
     EXPECT_TRUE(cluster_.execute(cluster_.clients[0], Mkdir{fmt::format("/{}", index), 0755, 4}).result);
     for (int attempt = 0; attempt < 100; ++attempt) {
       const Create request{fmt::format("/{}/{}", index, attempt)};
-      const InodeId inode = std::get<InodeReply>(cluster_.execute(cluster_.clients[0], request).result.value()).inode;
+      const InodeId inode =
+          std::get<InodeReply>(cluster_.execute(cluster_.clients[0], request).result.value()).inode;
       if (get_home_shard(inode) == static_cast<ShardId>(index % 3)) return {.inode = inode, .is_open = true};
     }
     abort_with_message("each shard has a fragment");
@@ -363,7 +364,8 @@ TEST_F(FileLockScenario, ACycleAcrossFilesHasOneVictim) {
   for (std::size_t index = 0; index < count; ++index)
     ASSERT_EQ(try_lock(index, locks.emplace_back(create_mounted_file(index))), Status::ok);
   std::vector<PendingStatus> waiters;
-  for (std::size_t index = 0; index + 1 < count; ++index) waiters.push_back(start_lock(index, locks[index + 1]));
+  for (std::size_t index = 0; index + 1 < count; ++index)
+    waiters.push_back(start_lock(index, locks[index + 1]));
   const auto count_ended = [&] {
     return std::ranges::count_if(waiters, [](const PendingStatus& status) { return status->has_value(); });
   };

@@ -1,8 +1,8 @@
 // Fault sequences that random seeds rarely produce. Each test repeats its sequence with different latencies,
 // clock rates and phases of the leases.
 
-#include "simulation/directed_cluster.h"
 #include "simulation/scenario.h"
+#include "simulation/directed_cluster.h"
 
 namespace fieldlock::simulation {
 namespace {
@@ -143,7 +143,8 @@ TEST(LeaseScenario, NewAuthorityCreatesANameBesideManyPolledOnesWithoutWaiting) 
   for (int index = 0; index < 1100; ++index) poll_name(index);
   scenario.fail_over_with_silent_holder("/absent0");
   EXPECT_LT(scenario.measure_write(scenario.add_client(1), Create{"/other"}), max_election_duration);
-  for (const char* path : {"/absent1099", "/absent0"}) scenario.measure_write(scenario.add_client(1), Create{path});
+  for (const char* path : {"/absent1099", "/absent0"})
+    scenario.measure_write(scenario.add_client(1), Create{path});
   scenario.run_for(lease_duration);
 }
 

@@ -66,7 +66,8 @@ Status validate_operation(const Operation& operation) {
           [](const LockOperation& lock) { return validate_lock(lock.groups, lock.replaced_holds); },
           [](const UnlockOperation& unlock) {
             if (unlock.kept_sequences.size() > max_session_lock_count) return Status::invalid_argument;
-            return validate_lock(unlock.groups, unlock.released_holds); },
+            return validate_lock(unlock.groups, unlock.released_holds);
+          },
           [](const auto& /*operation*/) { return Status::ok; },
       },
       operation);

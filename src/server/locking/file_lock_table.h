@@ -85,8 +85,8 @@ class FileLockTable {
                                   TimePoint now);
   /// Returns the waits through which a holder that blocks `request` waits for its owner, or none. Only those
   /// that `is_included` accepts count.
-  [[nodiscard]] std::vector<WaitKey> find_cycle(const OwnedRanges& request,
-                                                absl::FunctionRef<bool(const WaitHistory&)> is_included) const;
+  [[nodiscard]] std::vector<WaitKey> find_cycle(
+      const OwnedRanges& request, absl::FunctionRef<bool(const WaitHistory&)> is_included) const;
 
   /// Replaces the ranges of the owner.
   void set_hold(OwnedRanges hold);
@@ -95,7 +95,9 @@ class FileLockTable {
   void add_waiter(const WaitKey& key, OwnedRanges request, const WaitHistory& history);
   /// Ends the poll of the waiter, so that its client repeats the change.
   void request_confirmation(const WaitKey& key);
-  void record_prompt(const WaitKey& key, std::uint64_t index) { waiters_.at(key).history.prompt_index = index; }
+  void record_prompt(const WaitKey& key, std::uint64_t index) {
+    waiters_.at(key).history.prompt_index = index;
+  }
   /// Makes the waiter repeat its change when one of `cycle` has done so, or has left the queue.
   void watch_cycle(const WaitKey& key, const std::vector<WaitKey>& cycle);
   /// With `is_granted`, a hold takes over the waiter's ranges, so no other waiter can proceed.

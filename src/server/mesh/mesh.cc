@@ -45,9 +45,10 @@ std::string& Mesh::prepare_outbox(ServerId server, Duration max_delay) {
   PeerState& peer = peers_.at(std::to_underlying(server));
   if (peer.outbox.size() >= max_outbox_bytes && !relay_frame(server)) send_frame(server);
   if (peer.outbox.empty()) {
-    append_encoded(peer.outbox, FrameHeader{self_.incarnation, ++peer.sent_frame_count, peer.gap_count,
-                                            get_request_epoch(), get_delay(self_.server),
-                                            get_read_delay(self_.server), get_round_trip(self_.server), revocation_count_});
+    append_encoded(peer.outbox,
+                   FrameHeader{self_.incarnation, ++peer.sent_frame_count, peer.gap_count,
+                               get_request_epoch(), get_delay(self_.server), get_read_delay(self_.server),
+                               get_round_trip(self_.server), revocation_count_});
     if (detours_ != nullptr) detours_->record_sent_frame(server);
   }
   if (peer.send_deadline == TimePoint::max()) pending_servers_.push_back(server);
@@ -141,7 +142,8 @@ bool Mesh::receive_frame(ServerId server, std::string_view frame, Path path, con
   if (path == Path::direct)
     round_trips_.record_trailer(server, scheduler_.get_time(), frame.substr(frame.size() - trailer_bytes));
   if (detours_ != nullptr) detours_->record_received_frame(server, path == Path::direct);
-  if (header.revocation_count > get_peer_revocation_count()) shared_->peer_revocation_count = header.revocation_count;
+  if (header.revocation_count > get_peer_revocation_count())
+    shared_->peer_revocation_count = header.revocation_count;
   if (header.request_epoch > get_request_epoch()) {
     raise_request_epoch(header.request_epoch);
     schedule_epoch_advance();

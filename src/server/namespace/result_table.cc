@@ -106,8 +106,8 @@ std::optional<MutationResult> ResultTable::find_result(const ResultLookupRequest
   return std::nullopt;
 }
 
-std::optional<std::vector<FencingToken>> ResultTable::find_lock_tokens(ClientId client, std::span<const std::uint64_t> sequences,
-    std::uint64_t max_omitted_sequence) const {
+std::optional<std::vector<FencingToken>> ResultTable::find_lock_tokens(
+    ClientId client, std::span<const std::uint64_t> sequences, std::uint64_t max_omitted_sequence) const {
   constexpr std::size_t max_visited_row_count = 4096;
   std::vector<FencingToken> tokens;
   const auto position = clients_.find(client);
@@ -118,7 +118,8 @@ std::optional<std::vector<FencingToken>> ResultTable::find_lock_tokens(ClientId 
   };
   for (const std::uint64_t sequence : sequences) {
     if (!results.sequences.contains(sequence)) return std::nullopt;
-    if (const auto row = results.rows.find(sequence); row != results.rows.end()) add_token(row->second.result);
+    if (const auto row = results.rows.find(sequence); row != results.rows.end())
+      add_token(row->second.result);
   }
   std::size_t visited_row_count = 0;
   for (auto row = results.rows.upper_bound(max_omitted_sequence); row != results.rows.end(); ++row) {

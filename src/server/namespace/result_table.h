@@ -45,8 +45,8 @@ class ResultTable {
   [[nodiscard]] std::optional<MutationResult> find_result(const ResultLookupRequest& request, bool is_resent);
   /// Returns the tokens of the locks that the mutations of `client` acquired here, if their sequences are
   /// among `sequences` or above `max_omitted_sequence`. Returns nothing if it cannot list them all.
-  [[nodiscard]] std::optional<std::vector<FencingToken>> find_lock_tokens(ClientId client, std::span<const std::uint64_t> sequences,
-      std::uint64_t max_omitted_sequence) const;
+  [[nodiscard]] std::optional<std::vector<FencingToken>> find_lock_tokens(
+      ClientId client, std::span<const std::uint64_t> sequences, std::uint64_t max_omitted_sequence) const;
   /// Returns whether a new result of `client` fits within ResultOptions::max_row_count.
   [[nodiscard]] bool has_capacity(ClientId client) const;
 

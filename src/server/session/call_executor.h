@@ -48,7 +48,8 @@ class CallExecutor {
   /// Looks up the further steps of `read`, starting in `first`, and appends to `lookups`.
   Task<> read_further_steps(const ActiveCall& call, ReadCall& read, const InodeRead& first,
                             std::vector<NameRead>& lookups);
-  /// Refuses the call instead if its certificate may be revoked. The shards check only mutations and file locks.
+  /// Refuses the call instead if its certificate may be revoked. The shards check only mutations and file
+  /// locks.
   template <class Reply>
   void send_read_reply(CallPosition call, Reply reply);
   Task<> run_list(CallPosition call, ListCall list);

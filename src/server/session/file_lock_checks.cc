@@ -38,22 +38,23 @@ Status validate_file_lock_call(const FileLockCall& call, const ClusterMap& clust
   const auto is_valid_wait = [&](const FileLockWait& wait) {
     return std::to_underlying(wait.shard) < cluster_map.shard_count;
   };
-  const bool is_valid =
-      std::visit(Overloaded{
-                     [&](const FileLockBatch& batch) {
-                       return std::max({batch.changes.size(), batch.cancelled_wait_ids.size(), batch.waits.size()}) <=
-                                  max_file_lock_batch_size &&
-                              std::ranges::all_of(batch.changes, is_valid_change) && std::ranges::all_of(batch.waits, is_valid_wait);
-                     },
-                     [](const FileLockPoll& /*poll*/) { return true; },
-                     [](const FileLockWaitQuery& /*query*/) { return true; },
-                     [&](const FileLockReleaseNotice& notice) { return is_on_shard(notice.file); },
-                     [&](const FileLockQuery& query) {
-                       return is_on_shard(query.file) && is_valid_access(query.access) &&
-                              (!query.range || is_valid_ranges({*query.range}));
-                     },
-                 },
-                 call.request);
+  const bool is_valid = std::visit(
+      Overloaded{
+          [&](const FileLockBatch& batch) {
+            return std::max({batch.changes.size(), batch.cancelled_wait_ids.size(), batch.waits.size()}) <=
+                       max_file_lock_batch_size &&
+                   std::ranges::all_of(batch.changes, is_valid_change) &&
+                   std::ranges::all_of(batch.waits, is_valid_wait);
+          },
+          [](const FileLockPoll& /*poll*/) { return true; },
+          [](const FileLockWaitQuery& /*query*/) { return true; },
+          [&](const FileLockReleaseNotice& notice) { return is_on_shard(notice.file); },
+          [&](const FileLockQuery& query) {
+            return is_on_shard(query.file) && is_valid_access(query.access) &&
+                   (!query.range || is_valid_ranges({*query.range}));
+          },
+      },
+      call.request);
   return is_valid ? Status::ok : Status::invalid_argument;
 }
 

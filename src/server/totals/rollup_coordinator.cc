@@ -73,8 +73,11 @@ Task<> RollupCoordinator::run_rollups() {
   const auto max_count = static_cast<std::ptrdiff_t>(options_.max_rollup_directory_count);
   while (!queue_.empty()) {
     const Pass pass = take_requests();
-    // Waiting requests must become exact within 5 s, which takes precedence over the share of the servers' time.
-    const Duration pause = std::max(options_.rollup_pause, (queue_.empty() ? std::ssize(pass.directories) : 0) * options_.rollup_pause_per_directory);
+    // Waiting requests must become exact within 5 s, which takes precedence over the share of the servers'
+    // time.
+    const Duration pause =
+        std::max(options_.rollup_pause,
+                 (queue_.empty() ? std::ssize(pass.directories) : 0) * options_.rollup_pause_per_directory);
     ancestors_.evict_if_idle();
     for (auto first = pass.directories.rbegin(); first != pass.directories.rend();) {
       const auto last = std::ranges::next(first, max_count, pass.directories.rend());

@@ -82,8 +82,11 @@ void AbsentNameRegistry::check_directories() {
       continue;
     }
     const bool is_unused = context_.scheduler.get_time() > registration.last_use_time + max_unused_duration;
-    const bool is_outdated = registration.overflow_time && context_.scheduler.get_time() > *registration.overflow_time + max_overflow_duration;
-    if (registration.phase == Phase::registered && (is_changing_often || is_outdated || (is_half_full && is_unused)) &&
+    const bool is_outdated =
+        registration.overflow_time &&
+        context_.scheduler.get_time() > *registration.overflow_time + max_overflow_duration;
+    if (registration.phase == Phase::registered &&
+        (is_changing_often || is_outdated || (is_half_full && is_unused)) &&
         tasks_.get_task_count() < max_concurrent_recall_count) {
       registration.phase = Phase::recalling;
       tasks_.spawn(unregister_directory(directory));

@@ -44,7 +44,7 @@ class AbsentNameRegistry {
     Phase phase = Phase::registered;
     LogIndex index = 0;
     TimePoint last_use_time;
-    std::uint32_t name_change_count = 0;     ///< Since the last check.
+    std::uint32_t name_change_count = 0;  ///< Since the last check.
     /// Sorted. Empty if the row covers every name, which only earlier releases wrote.
     std::vector<std::uint64_t> name_hashes;
     std::optional<TimePoint> overflow_time;  ///< When it first had no room for a name.

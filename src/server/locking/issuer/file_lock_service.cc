@@ -92,9 +92,11 @@ Task<FileLockResult> FileLockService::handle_request(ClientId client, FileLockBa
   if (lease == nullptr) co_return FileLockResult{Status::lock_lost};
   lease->age = {};
   lease->is_renewed = true;
-  // After lease_ms was lowered, the client may rely on the reply of an earlier authority until it has expired.
+  // After lease_ms was lowered, the client may rely on the reply of an earlier authority until it has
+  // expired.
   if (lease->row.duration < lease_duration_ ||
-      (lease->row.duration > lease_duration_ && context_.scheduler.get_time() - start_time_ >= add_drift(lease->row.duration))) {
+      (lease->row.duration > lease_duration_ &&
+       context_.scheduler.get_time() - start_time_ >= add_drift(lease->row.duration))) {
     lease->row.duration = lease_duration_;
     write_row(make_lease_key(client), encode(lease->row));
   }

@@ -51,13 +51,15 @@ Task<> WriteBarrier::clear(ClientId client, std::vector<LockRequest> locks, Barr
   const auto start_wait = [&](InodeId inode, std::vector<LockRequest> inode_locks) {
     const Future<> end{context_.scheduler};
     wait_ends.insert_or_assign(inode, end);
-    other_waits.spawn(run_and_notify(explicit_locks_.wait_for_holds(client, inode, std::move(inode_locks), mode), end));
+    other_waits.spawn(
+        run_and_notify(explicit_locks_.wait_for_holds(client, inode, std::move(inode_locks), mode), end));
   };
   if (std::ranges::any_of(locks, is_written) && grants_.get_leases().is_recovering()) {
     // The recovery counts toward the lease of an explicit lock.
     for (const auto& [inode, inode_locks] : locks_by_inode) start_wait(inode, inode_locks);
     co_await grants_.get_leases().wait_for_recovery();
-    // A wait in progress keeps its position. One that has ended is repeated, because a locker may have followed.
+    // A wait in progress keeps its position. One that has ended is repeated, because a locker may have
+    // followed.
     std::erase_if(locks_by_inode, [&](const auto& element) { return !wait_ends.at(element.first).is_set(); });
   }
   std::optional<Future<>> writer_recall;

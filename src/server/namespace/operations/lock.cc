@@ -76,8 +76,8 @@ Groups get_enclosed_groups(const std::vector<ExplicitHold>& holds, const Mutatio
   return groups;
 }
 
-/// Returns whether the client still holds a lock that encloses `operation`, on any groups and in any mode, and no
-/// other client has a conflicting one.
+/// Returns whether the client still holds a lock that encloses `operation`, on any groups and in any mode,
+/// and no other client has a conflicting one.
 bool is_nested_without_conflict(const std::vector<ExplicitHold>& holds, const Mutation& mutation,
                                 const LockOperation& operation) {
   return get_enclosed_groups(holds, mutation, /*is_exclusive=*/false) != Groups::none &&
@@ -106,8 +106,10 @@ Status plan_operation(MutationPlanner& planner, const LockOperation& operation) 
   Planner& plan = planner.get_planner();
   std::vector<ExplicitHold> holds = release_groups(planner, *inode, groups, operation.replaced_holds);
   // A nested lock does not queue, because the waiters before it would break the enclosing lock.
-  const Groups enclosed_groups = is_nested_without_conflict(holds, planner.get_mutation(), operation) ? groups :
-      get_enclosed_groups(holds, planner.get_mutation(), operation.is_exclusive);
+  const Groups enclosed_groups =
+      is_nested_without_conflict(holds, planner.get_mutation(), operation)
+          ? groups
+          : get_enclosed_groups(holds, planner.get_mutation(), operation.is_exclusive);
   const LockIntent intent = operation.is_exclusive ? LockIntent::hold_exclusive : LockIntent::hold_shared;
   for (const Groups group : simple_groups) {
     if (!has_any(groups, group)) continue;
