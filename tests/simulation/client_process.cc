@@ -16,6 +16,11 @@ ClientProcess::ClientProcess(World& world, Network& network, History& history, s
   options_.counters = &world.get_counters();
 }
 
+void ClientProcess::set_single_user(Credentials credentials) {
+  single_user_ = std::move(credentials);
+  options_.is_single_user = true;
+}
+
 void ClientProcess::start() {
   session_ = ++history_.session_count;
   is_closed_ = false;
@@ -48,7 +53,11 @@ void ClientProcess::run_after(Duration delay, Action action) {
   });
 }
 
-void ClientProcess::execute(AnyRequest request, const CallOptions& options, Continuation continuation) {
+void ClientProcess::execute(AnyRequest request, CallOptions options, Continuation continuation) {
+  if (single_user_) {
+    get_world().get_counters().record("client.single_user_call");
+    options.credentials = *single_user_;
+  }
   HistoryRecord record{.session = session_, .credentials = options.credentials, .request = request};
   if (!is_read_request(request)) record.resend_id = ++history_.call_count;
   core_->execute(std::move(request), options, begin_call(std::move(record), std::move(continuation)));
@@ -85,7 +94,8 @@ void ClientProcess::add_record(HistoryRecord record) {
   if (get_world().is_tracing()) {
     std::string line;
     append_history_record(line, record);
-    get_world().trace("record {} {}", history_.records.size() + 1, trim_line(line));
+    const int server = get_server() ? std::to_underlying(*get_server()) : -1;
+    get_world().trace("record {} on server {} {}", history_.records.size() + 1, server, trim_line(line));
   }
   history_.records.push_back(std::move(record));
 }
@@ -112,12 +122,13 @@ void ClientProcess::connect(ServerId server) {
   connections_[server] = network_.connect(host_, *this, server);
 }
 
-void ClientProcess::record_first_epochs(std::string_view frame) {
+void ClientProcess::observe_calls(std::string_view frame) {
   for (Decoder decoder{frame}; !decoder.is_at_end();) {
     ClientMessage message;
     check(decoder.read(message), "a client's frame is well-formed");
     const auto* call = std::get_if<Call>(&message);
     if (call == nullptr) continue;
+    if (call_observer_) call_observer_(*call);
     const auto* mutation = std::get_if<Mutation>(&call->body);
     if (const auto* read = std::get_if<ReadCall>(&call->body);
         read != nullptr && !read->chained_mutations.empty())
@@ -129,7 +140,7 @@ void ClientProcess::record_first_epochs(std::string_view frame) {
 void ClientProcess::send(ServerId server, std::string_view frame) {
   check(connections_.contains(server), "a session sends only on an open connection");
   check(frame.size() <= max_client_frame_bytes, "a client's frame has at most max_client_frame_bytes");
-  record_first_epochs(frame);
+  observe_calls(frame);
   network_.send_to_server(connections_.at(server), std::string{frame});
 }
 

@@ -26,6 +26,11 @@ class ClientProcess final : public Process, public ClientEndpoint, private Clien
   ClientProcess(World& world, Network& network, History& history, std::uint64_t seed,
                 SessionCoreOptions options);
 
+  /// Before `start`. All its calls then have `credentials`.
+  void set_single_user(Credentials credentials);
+  /// `observer` gets each call that a session sends.
+  void set_call_observer(std::function<void(const Call& call)> observer) { call_observer_ = std::move(observer); }
+
   /// Opens a new session.
   void start();
   /// Ends the session without a message. Its unfinished calls are recorded as `unknown` or `retry`.
@@ -36,7 +41,7 @@ class ClientProcess final : public Process, public ClientEndpoint, private Clien
   /// Runs `action` in the loop after `delay`, unless the session ends first.
   void run_after(Duration delay, Action action);
   /// These two must run in the loop.
-  void execute(AnyRequest request, const CallOptions& options, Continuation continuation);
+  void execute(AnyRequest request, CallOptions options, Continuation continuation);
   void resend(const HistoryRecord& unknown, std::chrono::milliseconds timeout, Continuation continuation);
 
   /// Its calls must run in the loop, and are not recorded.
@@ -63,13 +68,15 @@ class ClientProcess final : public Process, public ClientEndpoint, private Clien
   void close(ServerId server) override;
 
   Callback<AnyReply> begin_call(HistoryRecord record, Continuation continuation);
-  void record_first_epochs(std::string_view frame);
+  void observe_calls(std::string_view frame);
   void add_record(HistoryRecord record);
 
   Network& network_;
   History& history_;
   Network::Host host_;
   SessionCoreOptions options_;
+  std::optional<Credentials> single_user_;
+  std::function<void(const Call& call)> call_observer_;
   std::uint64_t session_ = 0;
   bool is_closed_ = false;
   std::map<ServerId, ConnectionId> connections_;

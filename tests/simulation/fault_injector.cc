@@ -46,6 +46,11 @@ FaultInjector::FaultInjector(World& world, std::uint64_t seed, FaultTargets targ
   for (const Fault& fault : faults_) {
     weights_.push_back(fault.weight * (weights_.empty() ? 1U : random_.pick({0U, 1U, 1U, 4U})));
   }
+  if (targets_.has_second_processes) {
+    faults_.push_back({"second_process", 40, &FaultInjector::start_second_process});
+    weights_.push_back(faults_.back().weight);
+    mean_interval_ = std::min<Duration>(mean_interval_, 800ms);
+  }
   const LoopOptions loops = draw_loop_options(random_);
   for (ServerProcess* server : targets_.servers) {
     server->set_loop_options(loops);
@@ -62,6 +67,7 @@ void FaultInjector::start() {
 void FaultInjector::heal() {
   world_.trace("faults end");
   is_active_ = false;
+  stop_second_process();
   targets_.network.heal();
   for (ClientProcess* client : targets_.clients) client->resume();
   for (ServerProcess* server : targets_.servers) {
@@ -70,6 +76,7 @@ void FaultInjector::heal() {
     server->stall_disk(0s);
     server->start();
   }
+  restart_superseded_servers();
 }
 
 void FaultInjector::cut_redundant_links() {
@@ -142,11 +149,56 @@ void FaultInjector::cut_power_after_stall() {
   });
 }
 
-void FaultInjector::replace_disk() {
-  std::erase_if(bad_disks_, [&](ServerId id) { return targets_.servers.at(get_host(id))->is_up(); });
-  ServerProcess& server = draw_server();
-  if (!bad_disks_.contains(server.get_id()) && bad_disks_.size() >= targets_.failure_tolerance) return;
+bool FaultInjector::mark_disk_bad(const ServerProcess& server) {
+  std::erase_if(bad_disks_, [&](ServerId id) {
+    return !duplicated_servers_.contains(id) && targets_.servers.at(get_host(id))->is_up();
+  });
+  if (!bad_disks_.contains(server.get_id()) && bad_disks_.size() >= targets_.failure_tolerance) return false;
   bad_disks_.insert(server.get_id());
+  return true;
+}
+
+void FaultInjector::start_second_process() {
+  ServerProcess& first = draw_server();
+  if (has_second_process_ || !mark_disk_bad(first)) return;
+  record("second_process_started");
+  has_second_process_ = true;
+  duplicated_servers_.insert(first.get_id());
+  first.pause(draw_outage());
+  ServerProcess& second = second_processes_.emplace_back(first, random_.draw_seed());
+  targets_.network.set_second_process(first.get_id(), &second);
+  second.copy_wall_clock(first);
+  second.start();
+  const Duration duration = random_.draw_duration(100ms, 6s);
+  world_.schedule(random_.draw_duration(0s, 2 * duration), [this, &second] { second.pause(draw_outage()); });
+  world_.schedule(duration, [this] {
+    if (is_active_) stop_second_process();
+  });
+}
+
+void FaultInjector::stop_second_process() {
+  if (!std::exchange(has_second_process_, false)) return;
+  ServerProcess& second = second_processes_.back();
+  ServerProcess& first = *targets_.servers.at(get_host(second.get_id()));
+  second.crash(true);
+  targets_.network.set_second_process({}, nullptr);
+  if (random_.draw_percent(50)) {
+    first.crash(true);
+    first.get_disk() = second.get_disk();
+    duplicated_servers_.erase(first.get_id());
+  }
+  restart_later(first);
+}
+
+void FaultInjector::restart_superseded_servers() {
+  if (duplicated_servers_.empty()) return;
+  for (const ServerId server : duplicated_servers_) targets_.servers.at(get_host(server))->start();
+  world_.schedule(200ms, [this] { restart_superseded_servers(); });
+}
+
+void FaultInjector::replace_disk() {
+  ServerProcess& server = draw_server();
+  if (!mark_disk_bad(server)) return;
   server.crash(true);
   const auto backup = backups_.find(server.get_id());
   const bool is_rolled_back = backup != backups_.end() && random_.draw_percent(75);

@@ -12,6 +12,7 @@ struct FaultTargets {
   std::vector<ClientProcess*> clients;
   std::uint32_t failure_tolerance = 0;
   bool has_mixed_images = false;  ///< See SimulationOptions.
+  bool has_second_processes = false;
 };
 
 /// Injects a mix of faults that the seed selects, within the assumptions of the promises.
@@ -24,6 +25,7 @@ class FaultInjector {
   void heal();
   /// In some seeds, blocks links between servers for the rest of the run. A spanning tree stays intact.
   void cut_redundant_links();
+  void cut_power();
 
  private:
   struct Fault {
@@ -40,9 +42,14 @@ class FaultInjector {
 
   void crash_server();
   void crash_minority();
-  void cut_power();
   void cut_power_after_stall();
   void replace_disk();
+  /// Returns false if `server` may not lose its disk, because too many others have.
+  bool mark_disk_bad(const ServerProcess& server);
+  void start_second_process();
+  void stop_second_process();
+  /// From now on, starts the servers that exit because of a second process, as an operator would.
+  void restart_superseded_servers();
   void pause_server();
   void pause_loop();
   void change_loop_counts();
@@ -78,6 +85,10 @@ class FaultInjector {
   bool is_active_ = false;
   std::map<ServerId, SimulatedDisk> backups_;
   std::set<ServerId> bad_disks_;  ///< Wiped or rolled back, and not seen confirmed since.
+  std::deque<ServerProcess> second_processes_;
+  bool has_second_process_ = false;  ///< The last one has not been stopped.
+  /// Their first process may be superseded without knowing it, so that it only seems to be confirmed.
+  std::set<ServerId> duplicated_servers_;
 };
 
 }  // namespace fieldlock::simulation

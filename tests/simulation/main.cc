@@ -124,8 +124,16 @@ int run_command(int argument_count, char** arguments) {
                "Expire and evict stored results within seconds");
   app.add_flag("--mixed-images", simulation.has_mixed_images,
                "Roll journals, stores and memberships back separately");
+  const std::map<std::string, Variant> variants{{"second-process", Variant::second_process},
+                                                {"stopped-servers", Variant::stopped_servers},
+                                                {"idle-period", Variant::idle_period},
+                                                {"single-user", Variant::single_user},
+                                                {"altered-calls", Variant::altered_calls}};
+  std::string variant_name;
+  app.add_option("--variant", variant_name, "Add a kind of fault or client")->check(CLI::IsMember(variants));
   CLI11_PARSE(app, argument_count, arguments);
   if (sizes->count() != 0) return print_traffic(server_counts, traffic);
+  if (!variant_name.empty()) simulation.variant = variants.at(variant_name);
   simulation.has_faults = !is_fault_free;
   campaign.simulation = simulation;
   if (seed->count() != 0) return run_one_seed(simulation, history_path);

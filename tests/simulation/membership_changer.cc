@@ -5,6 +5,11 @@
 namespace fieldlock::simulation {
 
 void MembershipChanger::start() {
+  is_stopped_ = false;
+  schedule_change();
+}
+
+void MembershipChanger::schedule_change() {
   world_.schedule(random_.draw_duration(0s, 2s), [this] {
     if (is_stopped_) return;
     for (ServerProcess* server : servers_) {
@@ -13,7 +18,7 @@ void MembershipChanger::start() {
       server->request_membership_change(
           draw_membership_change(membership, servers_.size(), min_failure_tolerance_, random_.draw_seed()));
     }
-    start();
+    schedule_change();
   });
 }
 

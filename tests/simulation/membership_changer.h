@@ -21,6 +21,8 @@ class MembershipChanger {
   [[nodiscard]] bool is_stable() const;
 
  private:
+  void schedule_change();
+
   World& world_;
   Random random_;
   std::vector<ServerProcess*> servers_;

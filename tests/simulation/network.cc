@@ -7,13 +7,28 @@ constexpr Duration retransmission_interval = 40ms;
 
 }  // namespace
 
+ServerEndpoint& Network::select_process(ServerId from, ServerId to) {
+  ServerEndpoint& first = *servers_.at(std::to_underlying(to));
+  if (second_process_.endpoint == nullptr || second_process_.server != to) return first;
+  bool& is_linked = second_process_.is_linked[from];
+  if (random_.draw_percent(second_process_.relink_percent)) is_linked = !is_linked;
+  return is_linked ? *second_process_.endpoint : first;
+}
+
+void Network::set_second_process(ServerId server, ServerEndpoint* process) {
+  second_process_ = {server, process, random_.pick({0U, 1U, 10U, 50U})};
+  for (std::size_t index = 0; index < servers_.size(); ++index)
+    second_process_.is_linked[static_cast<ServerId>(index)] = random_.draw_percent(75);
+}
+
 void Network::send_between_servers(ServerId from, ServerId to, std::string_view frame) {
   world_.add_to_digest(frame);
   if (blocked_links_.contains({std::to_underlying(from), std::to_underlying(to)})) return;
   if (random_.draw_percent(conditions_.loss_percent)) return world_.get_counters().record("fault.frame_lost");
+  ServerEndpoint& destination = select_process(from, to);
   const auto deliver_after = [&](Duration delay) {
-    world_.schedule(delay, [this, from, to, copy = std::string{frame}]() mutable {
-      servers_.at(std::to_underlying(to))->receive_from_server(from, std::move(copy));
+    world_.schedule(delay, [&destination, from, copy = std::string{frame}]() mutable {
+      destination.receive_from_server(from, std::move(copy));
     });
   };
   const auto draw_reorder_delay = [&] { return random_.draw_duration(0s, conditions_.max_reorder_delay); };

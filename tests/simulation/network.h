@@ -47,6 +47,12 @@ class Network {
       : world_(world), random_(seed), max_latency_(max_latency) {}
 
   void add_server(ServerEndpoint& server) { servers_.push_back(&server); }
+  /// Until the next call, `process` gets some of the frames that servers send to `server`. It may be null. No frame
+  /// reaches both processes, because a real one travels on one connection.
+  void set_second_process(ServerId server, ServerEndpoint* process);
+  [[nodiscard]] Host get_client_host(ConnectionId connection) const {
+    return connections_.at(std::to_underlying(connection) - 1).client_host;
+  }
   Host add_client() { return servers_.size() + client_count_++; }
 
   void send_between_servers(ServerId from, ServerId to, std::string_view frame);
@@ -84,6 +90,14 @@ class Network {
     Stream to_client;
   };
 
+  struct SecondProcess {
+    ServerId server{};
+    ServerEndpoint* endpoint = nullptr;
+    std::uint32_t relink_percent = 0;  ///< Of the frames, before which the sender changes to the other process.
+    std::map<ServerId, bool> is_linked;
+  };
+
+  ServerEndpoint& select_process(ServerId from, ServerId to);
   Duration draw_latency() { return random_.draw_duration(max_latency_ / 4, max_latency_); }
   void enqueue(ConnectionId id, bool is_to_server, std::optional<std::string> frame);
   void drain(ConnectionId id, bool is_to_server);
@@ -94,6 +108,7 @@ class Network {
   Duration max_latency_;
   LinkConditions conditions_;
   std::vector<ServerEndpoint*> servers_;
+  SecondProcess second_process_;
   std::size_t client_count_ = 0;
   std::multiset<std::pair<Host, Host>> blocked_links_;
   std::map<std::pair<ServerId, ServerId>, Duration> last_arrivals_;

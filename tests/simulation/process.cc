@@ -9,6 +9,7 @@ namespace {
 constexpr std::int64_t million = 1'000'000;
 /// The fastest and the slowest clock then differ by the drift limit.
 constexpr std::int64_t max_drift_ppm = million / clock_drift_divisor / 2;
+constexpr Duration min_wall_offset = 1'700'000'000s;
 
 }  // namespace
 
@@ -16,7 +17,7 @@ Process::Process(World& world, std::uint64_t seed)
     : world_(world),
       random_(seed),
       drift_ppm_(random_.pick<std::int64_t>({-max_drift_ppm, 0, max_drift_ppm})),
-      wall_offset_(1'700'000'000s + random_.draw_duration(0s, 100s)) {}
+      wall_offset_(min_wall_offset + random_.draw_duration(0s, 100s)) {}
 
 Scheduler& Process::start_loop() {
   clock_offset_ =
@@ -43,6 +44,8 @@ void Process::deliver(Action input, std::size_t loop_index) {
   // The delay lets inputs form batches.
   wake_at(loop_index, world_.get_time() + random_.draw_duration(1us, 60us));
 }
+
+void Process::synchronize_wall_clock() { wall_offset_ = min_wall_offset + (wall_offset_ - min_wall_offset) / 4; }
 
 void Process::remove_clock_drift() {
   clock_offset_ += world_.get_time() * std::exchange(drift_ppm_, 0) / million;

@@ -21,6 +21,9 @@ class Process {  // NOLINT(cppcoreguidelines-special-member-functions)
   void pause_loop(std::size_t loop_index, Duration duration);
   void resume();
   void step_wall_clock(Duration step) { wall_offset_ += step; }
+  /// Brings the wall clock within 25 s of those of all other processes that have called this.
+  void synchronize_wall_clock();
+  void copy_wall_clock(const Process& other) { wall_offset_ = other.wall_offset_; }
   /// The clock continues from its current time at the world's rate.
   void remove_clock_drift();
 

@@ -16,9 +16,20 @@ ServerProcess::ServerProcess(World& world, Network& network, std::uint64_t seed,
   network.add_server(*this);
 }
 
+ServerProcess::ServerProcess(const ServerProcess& first, std::uint64_t seed)
+    : Process(first.get_world(), seed),
+      network_(first.network_),
+      options_(first.options_),
+      disk_options_(first.disk_options_),
+      is_second_process_(true) {}
+
+std::string ServerProcess::describe() const {
+  return fmt::format("{}server {}", is_second_process_ ? "second " : "", std::to_underlying(get_id()));
+}
+
 void ServerProcess::start() {
   if (is_running()) return;
-  get_world().trace("server {} starts with {} session loops and {} shard loops", std::to_underlying(get_id()),
+  get_world().trace("{} starts with {} session loops and {} shard loops", describe(),
                     options_.loops.session_loop_count, options_.loops.shard_loop_count);
   Scheduler& scheduler = start_loop();
   is_crash_requested_ = is_output_dropped_ = false;
@@ -43,7 +54,7 @@ void ServerProcess::start() {
     loop_work_.push_back({&counters.get("shard.background_rows"), &counters.get("mutation.executed")});
     counters.set_observer([this](std::string_view probe) {
       get_world().get_counters().record(probe);
-      get_world().trace("server {} loop {} {}", std::to_underlying(get_id()), get_current_loop_index(),
+      if (get_world().is_tracing()) get_world().trace("{} loop {} {}", describe(), get_current_loop_index(),
                         probe);
       if (probe_observer_ && !is_crash_requested_) probe_observer_(*this, probe);
     });
@@ -52,7 +63,7 @@ void ServerProcess::start() {
 
 void ServerProcess::crash(bool is_power_loss) {
   if (!is_running()) return;
-  get_world().trace("server {} crashes", std::to_underlying(get_id()));
+  get_world().trace("{} crashes", describe());
   is_crash_requested_ = is_output_dropped_ = true;
   max_request_epoch_ = get_max_request_epoch();
   node_.reset();
@@ -60,7 +71,7 @@ void ServerProcess::crash(bool is_power_loss) {
   store_.reset();
   journal_.reset();
   stop_loop();
-  network_.drop_server_connections(get_id(), is_power_loss);
+  if (!is_second_process_) network_.drop_server_connections(get_id(), is_power_loss);
 }
 
 void ServerProcess::request_crash(bool is_output_sent) {
@@ -104,8 +115,11 @@ void ServerProcess::receive_from_client(ConnectionId connection, std::optional<s
   const LoopId loop = get_session_loop(connection);
   Action input = [this, loop, connection, frame = std::move(frame)] {
     if (closed_connections_.contains(connection)) return;
-    if (accepted_connections_.insert(connection).second)
-      node_->handle_client_connect(loop, connection, client_principal_);
+    if (accepted_connections_.insert(connection).second) {
+      const auto principal = host_principals_.find(network_.get_client_host(connection));
+      node_->handle_client_connect(loop, connection,
+                                   principal != host_principals_.end() ? principal->second : client_principal_);
+    }
     received_byte_count_ += frame ? std::ssize(*frame) : 0;
     if (frame) return node_->receive_from_client(loop, connection, *frame);
     closed_connections_.insert(connection);
@@ -126,7 +140,9 @@ void ServerProcess::flush() {
   pause_loop(get_current_loop_index(), work.last_iteration_duration + work_duration);
   if (work.last_iteration_duration != Duration{}) report_admission_counts(loop);
   sent_traffic_.message_count = node_->get_sent_message_count();
-  if (is_crash_requested_) crash(false);
+  const bool is_superseded = node_->is_superseded();
+  if (is_superseded) get_world().get_counters().record("server.superseded");
+  if (is_superseded || is_crash_requested_) crash(false);
 }
 
 Duration ServerProcess::charge_work(LoopWork& work) {

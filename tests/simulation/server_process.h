@@ -37,6 +37,8 @@ class ServerProcess final : public Process, public ServerEndpoint, private Trans
 
   ServerProcess(World& world, Network& network, std::uint64_t seed, NodeOptions options,
                 const SimulatedDiskOptions& disk_options);
+  /// Creates a second process with the id of `first` and an empty disk. It accepts no clients.
+  ServerProcess(const ServerProcess& first, std::uint64_t seed);
 
   void start();
   /// With `is_power_loss`, clients see no closed connection.
@@ -49,6 +51,10 @@ class ServerProcess final : public Process, public ServerEndpoint, private Trans
   void stall_membership_writes(Duration duration);
   /// Applies to the connections that it accepts later.
   void set_client_principal(Principal principal) { client_principal_ = std::move(principal); }
+  /// Takes precedence for the connections of `host`.
+  void set_client_principal(Network::Host host, Principal principal) {
+    host_principals_[host] = std::move(principal);
+  }
   void set_cpu_cost(CpuCost cost) { cpu_cost_ = cost; }
   /// Takes effect at the next start.
   void set_loop_options(const LoopOptions& loops) { options_.loops = loops; }
@@ -89,6 +95,7 @@ class ServerProcess final : public Process, public ServerEndpoint, private Trans
     Duration last_iteration_duration{};
   };
 
+  [[nodiscard]] std::string describe() const;
   [[nodiscard]] LoopId get_session_loop(ConnectionId connection) const;
   void flush() override;
   void report_admission_counts(LoopId loop);
@@ -103,6 +110,8 @@ class ServerProcess final : public Process, public ServerEndpoint, private Trans
   NodeOptions options_;
   SimulatedDiskOptions disk_options_;
   Principal client_principal_{Role::admin};
+  std::map<Network::Host, Principal> host_principals_;
+  bool is_second_process_ = false;
   ProbeObserver probe_observer_;
   bool is_crash_requested_ = false;
   bool is_output_dropped_ = false;

@@ -2,12 +2,15 @@
 
 #include <algorithm>
 
+#include "history/audit.h"
+#include "simulation/altering_client.h"
 #include "simulation/configuration.h"
 #include "simulation/fault_injector.h"
 #include "simulation/file_lock_workload.h"
 #include "simulation/membership_changer.h"
 #include "simulation/result_limits.h"
 #include "simulation/tree_reader.h"
+#include "simulation/wait_bounds.h"
 
 namespace fieldlock::simulation {
 namespace {
@@ -17,6 +20,9 @@ constexpr Duration convergence_timeout = 30s;
 constexpr std::uint64_t max_checker_step_count = 300'000'000;
 /// Exceeds the pauses and frame delays that can hold a request between its deadline checks.
 constexpr Duration max_request_delay = 10s;
+/// Exceeds the lead that a request epoch may have, and is below the retention of results.
+constexpr Duration idle_duration = 10min;
+constexpr std::uint32_t single_user_uid = 1002;
 
 template <class Element>
 std::vector<Element*> get_pointers(std::deque<Element>& elements) {
@@ -40,22 +46,27 @@ class Simulation {
       configuration_.node.authority.results = draw_small_result_limits(limit_random);
     }
     const ClusterMap& map = configuration_.node.cluster_map;
+    if (options.variant == Variant::stopped_servers && configuration_.spare_server_count == 0)
+      configuration_.spare_server_count = random_.draw_between(1, 3);
     for (std::uint32_t id = 0; id < map.server_count + configuration_.spare_server_count; ++id) {
       NodeOptions node = configuration_.node;
       node.server = static_cast<ServerId>(id);
       servers_.emplace_back(world_, network_, random_.draw_seed(), node, configuration_.disk);
+      if (has_synchronized_wall_clocks()) servers_.back().synchronize_wall_clock();
     }
     for (std::uint32_t index = 0; index < configuration_.client_count; ++index) add_client();
+    if (options.variant == Variant::single_user) add_single_user();
+    if (options.variant == Variant::altered_calls) add_altering_client();
     workload_.emplace(world_, random_.draw_seed(), get_pointers(clients_), map.server_count);
     if (options.has_small_result_limits)
       workload_->set_expiry_predicate(std::bind_front(&Simulation::is_expiry_explained, this));
     // Lock calls keep sessions busy, which hides the faults of idle ones. So most seeds have none.
-    const bool has_file_locks = lock_random.draw_percent(25);
+    const bool has_file_locks = lock_random.draw_percent(25) && options.variant != Variant::idle_period && options.variant != Variant::single_user;
     file_locks_.emplace(world_, lock_random.draw_seed(),
                         has_file_locks ? get_pointers(clients_) : std::vector<ClientProcess*>{});
     injector_.emplace(world_, random_.draw_seed(),
                       FaultTargets{network_, *workload_, get_pointers(servers_), get_pointers(clients_),
-                                   map.failure_tolerance, options.has_mixed_images});
+                                   map.failure_tolerance, options.has_mixed_images, options.variant == Variant::second_process});
     changer_.emplace(world_, random_.draw_seed(), get_pointers(servers_), map.failure_tolerance);
   }
 
@@ -65,6 +76,10 @@ class Simulation {
                                         .resolves_paths_during_calls = true,
                                         .max_request_delay_ns = max_request_delay.count()};
     const bool is_healed = run_fault_phase() && run_healed_phase();
+    if (options_.variant == Variant::single_user) check_options.single_user_uid = single_user_uid;
+    check_options.has_synchronized_wall_clocks =
+        has_synchronized_wall_clocks() && !world_.get_counters().get_all().contains("fault.wall_clock_step");
+    const std::size_t audit_start_index = history_.records.size();
     check_options.recovery_time_ns = world_.get_time().count();
     if (is_healed) run_audit(Duration{check_options.quiet_duration_ns});
     result_.digest = world_.get_digest();
@@ -74,7 +89,15 @@ class Simulation {
     for (ClientProcess& client : clients_) client.crash();
     for (ServerProcess& server : servers_) server.crash(true);
     result_.records = std::move(history_.records);
-    result_.report = history::check_history(result_.records, check_options);
+    result_.report = altering_client_ ? history::audit_tree(std::span{result_.records}.subspan(audit_start_index))
+                                      : history::check_history(result_.records, check_options);
+    if (result_.counters.contains("txn.inconsistency_skipped"))
+      result_.failures.emplace_back("a shard skipped a step that contradicts its rows");
+    if (!options_.has_faults && options_.variant == Variant::standard && configuration_.spare_server_count == 0 &&
+        !configuration_.has_startup_faults) {
+      std::ranges::copy(list_long_waits(result_.records, configuration_.node.cluster_map.lease_duration),
+                        std::back_inserter(result_.failures));
+    }
     if (result_.report.is_step_limit_reached)
       result_.failures.push_back(
           fmt::format("the history checker exceeded {} steps", max_checker_step_count));
@@ -93,6 +116,23 @@ class Simulation {
         SessionCoreOptions{.server_count = static_cast<std::uint32_t>(servers_.size()),
                            .max_cached_grant_count = configuration_.max_cached_grant_count});
   }
+
+  void add_single_user() {
+    const Credentials credentials{single_user_uid, 100};
+    // The first client builds the tree, and the last one may only poll.
+    ClientProcess& client = clients_.at(1);
+    client.set_single_user(credentials);
+    for (ServerProcess& server : servers_)
+      server.set_client_principal(client.get_host(), {Role::single_user, "user", CertificateSerial{2}, credentials});
+  }
+
+  void add_altering_client() {
+    AlteringClient& altering_client = altering_client_.emplace(world_, network_, random_.draw_seed(), servers_.size());
+    for (ClientProcess& client : clients_)
+      client.set_call_observer(std::bind_front(&AlteringClient::repeat_call, &altering_client));
+  }
+
+  [[nodiscard]] bool has_synchronized_wall_clocks() const { return options_.seed % 2 == 0; }
 
   [[nodiscard]] bool is_expiry_explained(const ClientProcess& client, const Mutation& mutation) const {
     const std::uint32_t request_epoch =
@@ -129,7 +169,10 @@ class Simulation {
     file_locks_->start();
     if (options_.has_faults) injector_->start();
     if (configuration_.spare_server_count > 0) changer_->start();
+    if (altering_client_) altering_client_->start();
     world_.run_for(configuration_.fault_duration);
+    if (options_.variant == Variant::idle_period) run_idle_period();
+    if (altering_client_) altering_client_->stop();
     changer_->stop();
     injector_->heal();
     // A server that leaves the membership stops relaying, which could disconnect the others.
@@ -137,11 +180,34 @@ class Simulation {
     return true;
   }
 
-  bool run_healed_phase() {
-    if (!wait_until("all servers are up and all shards serve", [&] { return is_serving(); }) ||
-        !wait_for_setup()) {
-      return false;
+  /// Calls that ended with `unknown` are resent afterwards.
+  void run_idle_period() {
+    changer_->stop();
+    injector_->heal();
+    workload_->suspend(idle_duration);
+    world_.run_for(idle_duration);
+    injector_->cut_power();
+    injector_->start();
+    world_.run_for(configuration_.fault_duration);
+  }
+
+  void change_membership_with_stopped_servers() {
+    for (std::uint32_t count = 0; count < configuration_.node.cluster_map.failure_tolerance; ++count) {
+      world_.get_counters().record("fault.server_stopped");
+      random_.pick_from(servers_).crash(true);
     }
+    changer_->start();
+    world_.run_for(5s);
+    changer_->stop();
+  }
+
+  bool wait_until_serving() {
+    return wait_until("all servers are up and all shards serve", [&] { return is_serving(); });
+  }
+
+  bool run_healed_phase() {
+    if (!wait_until_serving() || !wait_for_setup()) return false;
+    if (options_.variant == Variant::stopped_servers) change_membership_with_stopped_servers();
     workload_->finish();
     file_locks_->finish();
     const bool is_finished = wait_until(
@@ -150,6 +216,10 @@ class Simulation {
     std::ranges::copy(workload_->get_failures(), std::back_inserter(result_.failures));
     std::ranges::copy(file_locks_->get_failures(), std::back_inserter(result_.failures));
     if (!is_finished) return false;
+    if (options_.variant == Variant::stopped_servers) {
+      for (ServerProcess& server : servers_) server.start();
+      if (!wait_until_serving()) return false;
+    }
     for (ClientProcess& client : clients_) client.close();
     return wait_until("all sessions close",
                       [&] { return std::ranges::none_of(clients_, &Process::is_running); });
@@ -173,6 +243,7 @@ class Simulation {
   History history_;
   std::deque<ServerProcess> servers_;
   std::deque<ClientProcess> clients_;
+  std::optional<AlteringClient> altering_client_;
   std::optional<Workload> workload_;
   std::optional<FileLockWorkload> file_locks_;
   std::optional<FaultInjector> injector_;

@@ -9,6 +9,16 @@
 
 namespace fieldlock::simulation {
 
+/// An addition to the standard workload and faults.
+enum class Variant : std::uint8_t {
+  standard,
+  second_process,   ///< A server also runs as a second process, with an empty disk.
+  stopped_servers,  ///< `failure_tolerance` servers stay down while the membership changes.
+  idle_period,      ///< The cluster is idle for minutes before a power loss.
+  single_user,      ///< One client has a single-user certificate.
+  altered_calls,    ///< A client repeats the others' calls with one byte changed. Only the audit is checked.
+};
+
 struct SimulationOptions {
   std::uint64_t seed = 0;
   bool is_tracing = false;  ///< Prints every fault, probe and call.
@@ -17,6 +27,7 @@ struct SimulationOptions {
   bool has_small_result_limits = false;
   /// A disk that is rolled back gets its journal, its store and its membership from different instants.
   bool has_mixed_images = false;
+  Variant variant = Variant::standard;
 };
 
 struct SimulationResult {

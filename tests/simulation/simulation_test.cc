@@ -4,6 +4,7 @@
 
 #include "simulation/campaign.h"
 #include "simulation/result_limits.h"
+#include "simulation/wait_bounds.h"
 
 namespace fieldlock::simulation {
 namespace {
@@ -91,6 +92,29 @@ TEST(Simulation, PromisesHoldWithMixedImages) {
   const CampaignResult result = run_seeds(3001, 3150, {.has_mixed_images = true});
   expect_no_failure(result);
   expect_counters(result, {"fault.disk_images_mixed"});
+}
+
+TEST(Simulation, PromisesHoldInEachVariant) {
+  const auto expect_success = [](Variant variant, std::uint64_t seed_count, std::string_view counter) {
+    SCOPED_TRACE(counter);
+    const CampaignResult result = run_seeds(4001, 4000 + seed_count, {.variant = variant});
+    expect_no_failure(result);
+    expect_counters(result, {counter});
+  };
+  expect_success(Variant::second_process, 30, "server.superseded");
+  expect_success(Variant::stopped_servers, 10, "fault.server_stopped");
+  expect_success(Variant::single_user, 20, "client.single_user_call");
+  expect_success(Variant::altered_calls, 20, "fault.call_altered");
+}
+
+TEST(Simulation, AWaitBeyondTheLeasesOfItsPredecessorsIsReported) {
+  const auto make_record = [](AnyRequest request, Duration duration) {
+    return HistoryRecord{.request = std::move(request), .result = EmptyReply{}, .end_ns = duration.count()};
+  };
+  std::vector records{make_record(Chmod{"/f"}, 10s), make_record(Chmod{"/f"}, 12s)};
+  EXPECT_EQ(list_long_waits(records, 10s).size(), 1);
+  records.push_back(make_record(Lock{"/f"}, 1ms));
+  EXPECT_EQ(list_long_waits(records, 10s).size(), 0);
 }
 
 TEST(Simulation, OnlyAnExceededLimitExplainsAnExpiredResult) {

@@ -111,7 +111,8 @@ std::chrono::milliseconds Workload::draw_timeout() {
 }
 
 void Workload::schedule_step(Worker& worker) {
-  worker.client->run_after(draw_think_time(worker.role), [this, &worker] { run_step(worker); });
+  const Duration suspension = std::max(resume_time_ - world_.get_time(), Duration{});
+  worker.client->run_after(suspension + draw_think_time(worker.role), [this, &worker] { run_step(worker); });
 }
 
 void Workload::run_step(Worker& worker) {

@@ -26,6 +26,9 @@ class Workload {
   /// Replaces the session of client `index`, which gets no chance to clean up.
   void restart_client(std::size_t index);
 
+  /// No worker begins a new step for `duration`.
+  void suspend(Duration duration) { resume_time_ = world_.get_time() + duration; }
+
   /// Each worker resends its `unknown` mutations, makes a few more calls and stops. All must get an answer.
   void finish();
   [[nodiscard]] bool is_finished() const;
@@ -84,6 +87,7 @@ class Workload {
   std::deque<Worker> workers_;
   std::uint64_t last_lock_scope_ = 0;
   bool is_started_ = false;
+  Duration resume_time_{};
   ExpiryPredicate is_expiry_explained_;
   bool is_finishing_ = false;
   std::vector<std::string> failures_;

@@ -184,6 +184,19 @@ void audit_final_state(const std::vector<Call>& calls, Sweep& sweep, const Check
   if (audit.check_directories()) audit.check_whole_tree(sweep.list_existing_inodes(last_change));
 }
 
+Report audit_tree(std::span<const HistoryRecord> records) {
+  Report report;
+  const std::vector<Call> calls = collect_calls(records, report);
+  report.call_count = calls.size();
+  Audit audit{report};
+  for (const Call& call : calls) {
+    const InodeId directory = find_directory(call, {});
+    if (call.reply != nullptr && directory != InodeId{}) audit.add_read(call, directory, /*is_quiet=*/true);
+  }
+  if (audit.check_directories()) audit.check_whole_tree({});
+  return report;
+}
+
 void require_checked_audit(const std::vector<Call>& calls, const Sweep& sweep, const CheckOptions& options,
                            Report& report) {
   const Time last_change = find_last_change(calls, options);

@@ -15,4 +15,7 @@ void audit_final_state(const std::vector<Call>& calls, Sweep& sweep, const Check
 void require_checked_audit(const std::vector<Call>& calls, const Sweep& sweep, const CheckOptions& options,
                            Report& report);
 
+/// Checks only that `records`, the reads by handle of a quiet tree, agree with each other.
+[[nodiscard]] Report audit_tree(std::span<const HistoryRecord> records);
+
 }  // namespace fieldlock::history

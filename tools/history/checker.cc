@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "history/audit.h"
+#include "history/directory_times.h"
 #include "history/fencing.h"
 #include "history/sweep.h"
 
@@ -17,6 +18,8 @@ Report check_calls(const std::vector<Call>& calls, const CheckOptions& options, 
   Sweep sweep{calls, options, limits, report};
   sweep.run();
   check_fencing(calls, sweep.get_subjects(), report);
+  if (options.has_synchronized_wall_clocks)
+    check_directory_times(calls, sweep.get_subjects(), options.max_request_delay_ns, report);
   audit_final_state(calls, sweep, options, report);
   if (limits.allows_incremental_search) require_checked_audit(calls, sweep, options, report);
   return report;

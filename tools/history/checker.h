@@ -3,6 +3,7 @@
 #include <array>
 #include <cstdint>
 #include <limits>
+#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -86,6 +87,10 @@ struct CheckOptions {
   /// Requires that an `unknown` mutation applies at most this long after its last attempt. Servers drop
   /// abandoned requests, but no promise bounds the delay of a message.
   std::int64_t max_request_delay_ns = std::numeric_limits<std::int64_t>::max();
+  /// The servers' wall clocks stay within 60 s of each other, so a directory's times must not decrease.
+  bool has_synchronized_wall_clocks = false;
+  /// The calls with this uid, and no others, have a single-user certificate.
+  std::optional<std::uint32_t> single_user_uid;
 };
 
 /// Checks `records`, in any order, against the promises. They must share one clock and hold every mutation

@@ -58,10 +58,25 @@ bool may_release(const Call& call, InodeId subject, const Call& lock, InodeId in
          (subject == inode || subject == InodeId{});
 }
 
+/// Returns whether `call`, of another session than `lock`, needs that lock broken if both have one subject.
+bool may_break(const Call& call, const Call& lock) {
+  const auto& request = std::get<Lock>(*lock.request);
+  // A valid call can wait, break the lock, and then fail for a reason that arose meanwhile.
+  constexpr Time min_wait_ns = 100'000'000;
+  const bool was_valid = call.may_have_applied() || call.status == Status::retry ||
+                         call.status == Status::lock_lost || call.end - call.start >= min_wait_ns;
+  const bool changes_links =
+      std::holds_alternative<Unlink>(*call.request) || std::holds_alternative<Rmdir>(*call.request) ||
+      std::holds_alternative<Rename>(*call.request) || std::holds_alternative<Link>(*call.request);
+  const bool changes_size = std::holds_alternative<SetTimes>(*call.request);
+  return was_valid && (changes_links || (changes_size && has_any(request.groups, Groups::size)) ||
+                       is_conflicting(call, request.groups, request.is_exclusive));
+}
+
 class FencingCheck {
  public:
   FencingCheck(const std::vector<Call>& calls, const std::vector<InodeId>& subjects, Report& report)
-      : report_(report) {
+      : calls_(calls), subjects_(subjects), report_(report) {
     for (std::size_t index = 0; index < calls.size(); ++index) {
       const Call& call = calls[index];
       const bool is_lock = std::holds_alternative<Lock>(*call.request);
@@ -82,9 +97,45 @@ class FencingCheck {
       check_tokens(locks);
       for (const Call* lock : locks) check_hold(*lock, inode, successes_[inode]);
     }
+    for (const Call& call : calls_) {
+      if (call.status == Status::lock_lost) check_loss(call);
+    }
   }
 
  private:
+  /// Returns whether a call that began before `end_time` can have ended `lock`, whose subject is `inode`.
+  [[nodiscard]] bool may_be_lost(const Call& lock, InodeId inode, Time end_time) const {
+    for (std::size_t index = 0; index < calls_.size() && calls_[index].start <= end_time; ++index) {
+      const Call& call = calls_[index];
+      const InodeId subject = subjects_[index];
+      if (&call == &lock || (call.end < lock.start && call.status != Status::unknown)) continue;
+      const bool is_own = call.session == lock.session;
+      if (is_own && std::holds_alternative<Unlock>(*call.request)) return true;
+      if (subject != inode && subject != InodeId{} && inode != InodeId{}) continue;
+      if (is_own ? std::holds_alternative<Lock>(*call.request) : may_break(call, lock)) return true;
+    }
+    return false;
+  }
+
+  /// Requires a cause for the `lock_lost` of `write`. A lock counts until its release has succeeded.
+  void check_loss(const Call& write) {
+    ++report_.get_counts(Check::fencing).case_count;
+    const auto& lock_calls = lock_calls_[write.session];
+    for (const auto& [lock, inode] : lock_calls) {
+      if (!std::holds_alternative<Lock>(*lock->request) || !lock->may_have_applied() || lock->start > write.end)
+        continue;
+      const auto is_release = [&](const auto& entry) {
+        const Call& call = *entry.first;
+        const auto* unlock = std::get_if<Unlock>(call.request);
+        return unlock != nullptr && call.status == Status::ok && call.start > lock->end &&
+               call.end < write.start && unlock->scope != LockScope{} && unlock->scope == get_scope(*lock);
+      };
+      if (std::ranges::none_of(lock_calls, is_release) && may_be_lost(*lock, inode, write.end)) return;
+    }
+    report_.add_violation(Check::fencing, write.record_index,
+                          describe_call(write) + " has no call that could have ended its lock");
+  }
+
   void check_tokens(const CallList& locks) {
     CallList by_end = locks;
     std::ranges::sort(by_end, {}, &Call::end);
@@ -133,6 +184,8 @@ class FencingCheck {
     }
   }
 
+  const std::vector<Call>& calls_;
+  const std::vector<InodeId>& subjects_;
   Report& report_;
   /// Lock and unlock calls by session, with any result, and their subjects.
   std::map<std::uint64_t, std::vector<std::pair<const Call*, InodeId>>> lock_calls_;

@@ -208,6 +208,16 @@ bool require_movable(Execution& execution, const Entry& from, const Entry& to, I
          (!replaces_child || require_empty(execution, target));
 }
 
+bool require_linkable(Execution& execution, InodeId inode) {
+  // The model does not track a file's setgid bit.
+  const bool is_refused = execution.get_input().status == Status::not_permitted;
+  const auto is_linkable = [&](OwnershipGroup ownership) {
+    if (is_refused) ownership.mode |= setgid_bit;
+    return may_link_protected(execution.get_credentials(), execution.get_type(inode), ownership);
+  };
+  return execution.require(execution.test_ownership(inode, is_linkable), Status::not_permitted);
+}
+
 }  // namespace
 
 void execute(Execution& execution, const Create& request) {
@@ -225,6 +235,7 @@ void execute(Execution& execution, const Symlink& request) {
 
 void execute(Execution& execution, const Link& request) {
   const std::optional<InodeId> inode = resolve_inode(execution, request.location, false);
+  if (inode && execution.is_single_user() && !require_linkable(execution, *inode)) return;
   const std::optional<Entry> entry = inode ? resolve_entry(execution, request.new_location) : std::nullopt;
   if (inode && entry && require_free_name(execution, *entry, FileType::file) &&
       execution.require(!is_directory(execution, *inode), Status::not_permitted) &&

@@ -23,7 +23,8 @@ class PathWalk {
       return std::nullopt;
     }
     const Model& model = execution_.get_model();
-    if (const std::optional<InodeId> base = model.find_inode(location.base)) return base;
+    if (const std::optional<InodeId> base = model.find_inode(location.base))
+      return !execution_.is_single_user() || require_searchable_ancestors(*base) ? base : std::nullopt;
     // The handle belongs to a creation without a reply, or to no inode.
     const std::vector<InodeId>& candidates = model.get_possible_placeholders();
     if (const std::size_t index = execution_.choose(candidates.size() + 1); index < candidates.size())
@@ -78,6 +79,23 @@ class PathWalk {
     const bool is_removed =
         execution_.get_input().status == Status::not_found && !execution_.is_existing(directory);
     return execution_.require_strictly(false, is_removed ? Status::not_found : Status::access_denied);
+  }
+
+  /// A file with several links is exempt, because the user may reach it through any of them.
+  bool require_searchable_ancestors(InodeId inode) {
+    const auto get_parent = [](const Links& links) {
+      return links.size() == 1 ? links.front().directory : InodeId{};
+    };
+    // Links from different instants can form a cycle.
+    for (absl::flat_hash_set<InodeId> visited{root_inode}; visited.insert(inode).second;) {
+      if (execution_.get_model().has_untracked_links(inode))
+        return execution_.require_strictly(execution_.guess(Check::permission), Status::access_denied);
+      inode = execution_.observe<Links>({inode, Field::links}, Check::path, false, get_parent)
+                  .value_or(InodeId{});
+      if (inode == InodeId{}) break;
+      if (!require_search(inode)) return false;
+    }
+    return true;
   }
 
   /// Symlinks with equal targets continue the walk in the same way, so the first represents all of them.

@@ -127,6 +127,18 @@ TEST(FencingCheck, HolderCannotWriteAfterAnotherSessionDid) {
   EXPECT_TRUE(write_after_other(conflicting, EmptyReply{}).violates(Check::fencing));
 }
 
+TEST(FencingCheck, OnlyAConflictingCallThatCouldSucceedExplainsALostLock) {
+  const auto lose_lock_after = [](AnyRequest other, const Result<AnyReply>& result) {
+    HistoryBuilder history = make_locked_history().with(30, 40, std::move(other), result);
+    history.add(50, 60, SetXattr{"/d/f", "user.x", "holder"}, make_error(Status::lock_lost)).session = 1;
+    return history;
+  };
+  EXPECT_TRUE(lose_lock_after(RemoveXattr{"/d/f", "user.y"}, make_error(Status::retry)).passes(Check::fencing));
+  EXPECT_TRUE(lose_lock_after(Chmod{"/d/f", 0600}, EmptyReply{}).violates(Check::fencing));
+  EXPECT_TRUE(lose_lock_after(SetXattr{"/d", "user.y", "other"}, EmptyReply{}).violates(Check::fencing));
+  EXPECT_TRUE(lose_lock_after(Rename{"/d/f", "/e/f"}, make_error(Status::not_found)).violates(Check::fencing));
+}
+
 TEST(FencingCheck, OnlyItsOwnUnlockEndsAFence) {
   const auto write_after_unlock = [](LockScope scope, std::int64_t unlock_start, const Unlock& unlock) {
     HistoryBuilder history;

@@ -46,6 +46,35 @@ TEST(StatisticsCheck, SumMayIncludeAnySubsetOfConcurrentChanges) {
   EXPECT_TRUE(history.with(21, 29, Stat{"/d"}, make_dirstat(1)).violates(Check::direct_statistics));
 }
 
+TEST(StatisticsCheck, OnlySetTimesLowersTheMtime) {
+  const auto make_reply = [](std::int64_t mtime_ns, std::int64_t ctime_ns) {
+    StatReply reply = make_dirstat(1);
+    reply.attributes.dirstat = DirstatGroup{.file_count = 1, .mtime_ns = mtime_ns, .ctime_ns = ctime_ns};
+    return reply;
+  };
+  const auto get_verdict = [](const HistoryBuilder& history) {
+    return history.check({.has_synchronized_wall_clocks = true}).get_verdict();
+  };
+  const auto history = HistoryBuilder{}.with(10, 20, Stat{"/d"}, make_reply(7, 7));
+  EXPECT_EQ(get_verdict(history.with(15, 60, Stat{"/d"}, make_reply(6, 6))), Verdict::passed);
+  EXPECT_EQ(get_verdict(history.with(50, 60, Stat{"/d"}, make_reply(6, 7))), Verdict::violated);
+  const auto touched = history.with(30, 40, SetTimes{"/d", {}, {TimeUpdate::Kind::now}});
+  EXPECT_EQ(get_verdict(touched.with(50, 60, Stat{"/d"}, make_reply(6, 7))), Verdict::passed);
+  EXPECT_EQ(get_verdict(touched.with(50, 60, Stat{"/d"}, make_reply(6, 6))), Verdict::violated);
+}
+
+TEST(PermissionCheck, TheHandleOfASingleUserNeedsSearchableAncestors) {
+  const auto get_verdict = [](std::uint32_t mode, const Result<AnyReply>& result) {
+    HistoryBuilder history = HistoryBuilder{}.with(10, 20, Chmod{"/d", mode});
+    history.add(30, 40, SetSize{file_inode, 1}, result).credentials = {1000, 100};
+    return history.check({.single_user_uid = 1000}).get_verdict();
+  };
+  EXPECT_EQ(get_verdict(0711, EmptyReply{}), Verdict::passed);
+  EXPECT_EQ(get_verdict(0711, make_error(Status::access_denied)), Verdict::violated);
+  EXPECT_EQ(get_verdict(0700, EmptyReply{}), Verdict::violated);
+  EXPECT_EQ(get_verdict(0700, make_error(Status::access_denied)), Verdict::passed);
+}
+
 TEST(StatisticsCheck, RenameWithinADirectoryChangesNoCount) {
   const auto history = HistoryBuilder{}.with(10, 50, Rename{"/d/f", "/d/g"});
   EXPECT_TRUE(history.with(20, 30, Stat{"/d"}, make_dirstat(1)).passes(Check::direct_statistics));
