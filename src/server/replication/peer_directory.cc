@@ -18,6 +18,7 @@ bool PeerDirectory::handle_status(ServerId server, const ServerStatus& status) {
   peer.membership_version = status.membership_version;
   peer.disk_state = status.disk_state;
   peer.has_deferred_damage = status.has_deferred_damage;
+  peer.sync_duration = status.sync_duration;
   peer.hears_self = status.hears_receiver;
   for (const LedShard& led : peer.led_shards) {
     std::optional<KnownLeader>& leader = leaders_[std::to_underlying(led.shard)];

@@ -30,6 +30,10 @@ class PeerDirectory {
   [[nodiscard]] bool is_connected(ServerId server) const;
   /// Returns whether `server` has been able to lead for a while, so that a flapping one gets no leadership.
   [[nodiscard]] bool can_lead(ServerId server) const;
+  /// Returns ServerStatus::sync_duration of a connected server.
+  [[nodiscard]] std::optional<Duration> find_sync_duration(ServerId server) const {
+    return is_connected(server) ? get_peer(server).sync_duration : std::nullopt;
+  }
   /// Returns whether the store of `server` has kept up with its commits for a while.
   [[nodiscard]] bool has_healthy_store(ServerId server) const;
   /// Returns DiskState::normal for a server that is not heard.
@@ -46,6 +50,7 @@ class PeerDirectory {
     bool hears_self = false;
     bool has_deferred_damage = false;
     DiskState disk_state = DiskState::normal;
+    std::optional<Duration> sync_duration;
     std::vector<LedShard> led_shards;
     std::uint64_t membership_version = 0;
   };

@@ -34,6 +34,8 @@ struct ServerStatus {
   std::uint64_t proposal_load = 0;  ///< From FollowerRanking::get_load.
   DiskState disk_state = DiskState::normal;
   bool has_deferred_damage = false;  ///< See DamageRestartPolicy.
+  /// From SyncBatcher::get_recent_sync_duration. Absent if more than slow syncs keep the sender from leading.
+  std::optional<Duration> sync_duration;
 };
 
 /// Answered with the receiver's Membership.

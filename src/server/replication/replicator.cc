@@ -388,6 +388,7 @@ class Replicator::Components {
       }
       if (!must_give_up && !stall_policy_.is_outlier()) return;
     }
+    if (transfer_to_slow_voter(replica)) return;
     // This leader would never confirm the learners of the newer membership, which therefore cannot report
     // can_lead.
     if (!learner_.is_stalled()) return;
@@ -395,21 +396,53 @@ class Replicator::Components {
       leader.prepare_transfer(*voter);
   }
 
-  [[nodiscard]] bool can_lead() const {
+  /// Relieves a leader that cannot continue, although no voter has had only fast syncs. Returns whether it
+  /// tries.
+  bool transfer_to_slow_voter(ShardReplica& replica) {
+    constexpr Duration min_hang_duration = 3s;
+    constexpr Duration sync_tolerance = 300ms;
+    const std::vector<ServerId>& voters = replica.get_state().configuration.voters;
+    const auto find_sync_duration = [&](ServerId voter) {
+      return voter == self_ ? std::nullopt : peers_.find_sync_duration(voter);
+    };
+    std::optional<Duration> min_duration;
+    for (const ServerId voter : voters) {
+      if (const std::optional<Duration> duration = find_sync_duration(voter))
+        min_duration = std::min(*duration, min_duration.value_or(*duration));
+    }
+    if (!min_duration) return false;
+    const Duration max_duration = (2 * *min_duration) + sync_tolerance;
+    // Disks that are about equally slow must not pass the leadership back and forth.
+    const bool is_hung = is_journal_behind_followers() &&
+                         environment_.journal.get_sync_age() > std::max(min_hang_duration, 2 * max_duration);
+    const bool must_give_up = is_hung || is_disk_full() || learner_.is_stalled() || is_leaving(replica);
+    Leader& leader = *replica.get_group().find_leader_role();
+    for (const ServerId voter : voters) {
+      if (find_sync_duration(voter).value_or(Duration::max()) > max_duration || !leader.is_caught_up(voter) ||
+          !(must_give_up || stall_policy_.try_reserve_transfer(voter)))
+        continue;
+      leader.prepare_transfer(voter);
+      return true;
+    }
+    return false;
+  }
+
+  [[nodiscard]] bool can_lead_with_slow_syncs() const {
     const auto reaches_quorum = [&](const auto& replica) {
       const RaftConfiguration& configuration = replica->get_state().configuration;
       const auto is_connected = [&](ServerId voter) { return voter == self_ || peers_.is_connected(voter); };
       return configuration.voters.front() != self_ || configuration.has_quorum(is_connected);
     };
-    return is_confirmed() && !environment_.journal.is_slow() && !checkpointer_.is_stalled() &&
-           !learner_.is_stalled() && !is_disk_full() && !stall_policy_.is_outlier() &&
-           std::ranges::all_of(replicas_, reaches_quorum);
+    return is_confirmed() && !checkpointer_.is_stalled() && !learner_.is_stalled() && !is_disk_full() &&
+           !stall_policy_.is_outlier() && std::ranges::all_of(replicas_, reaches_quorum);
   }
 
   [[nodiscard]] ServerStatus make_status() const {
-    ServerStatus status{.can_lead = can_lead(),
+    const bool is_operable = can_lead_with_slow_syncs();
+    ServerStatus status{.can_lead = is_operable && !environment_.journal.is_slow(),
                         .membership_version = context_.cluster_map.membership.version,
                         .is_store_lagging = checkpointer_.is_lagging()};
+    if (is_operable) status.sync_duration = environment_.journal.get_recent_sync_duration();
     status.disk_state = environment_.disk_space.state;
     status.has_deferred_damage = store_.has_deferred_damage();
     status.proposal_load = environment_.ranking.get_load(self_);

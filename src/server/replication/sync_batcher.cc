@@ -52,6 +52,7 @@ void SyncBatcher::finish_sync() {
   sync_durations_.record(get_sync_age());
   if (is_stalled()) {
     slow_period_end_ = scheduler_.get_time() + slow_period_duration;
+    slow_sync_duration_ = get_sync_age();
     counters_.record("replication.slow_sync");
   }
   sync_start_time_.reset();
@@ -63,6 +64,11 @@ void SyncBatcher::finish_sync() {
 
 bool SyncBatcher::is_stalled() const {
   return sync_start_time_ && scheduler_.get_time() - *sync_start_time_ > slow_sync_duration;
+}
+
+Duration SyncBatcher::get_recent_sync_duration() const {
+  return std::max(get_sync_age(),
+                  scheduler_.get_time() < slow_period_end_ ? slow_sync_duration_ : Duration{});
 }
 
 bool SyncBatcher::is_slow() const { return is_stalled() || scheduler_.get_time() < slow_period_end_; }

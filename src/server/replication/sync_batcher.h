@@ -32,6 +32,8 @@ class SyncBatcher {
   [[nodiscard]] bool is_stalled() const;
   /// Returns whether any recent sync has taken too long.
   [[nodiscard]] bool is_slow() const;
+  /// Returns the greater of get_sync_age and the duration of the latest slow sync, if that is recent.
+  [[nodiscard]] Duration get_recent_sync_duration() const;
   /// Returns how long the sync in flight has taken; 0 without one.
   [[nodiscard]] Duration get_sync_age() const {
     return scheduler_.get_time() - sync_start_time_.value_or(scheduler_.get_time());
@@ -56,6 +58,7 @@ class SyncBatcher {
   std::optional<TimePoint> first_append_time_;  ///< Of the buffered records.
   std::optional<TimePoint> sync_start_time_;
   TimePoint slow_period_end_ = TimePoint::min();
+  Duration slow_sync_duration_{};  ///< Of the latest slow sync.
   bool is_sync_due_ = false;
   bool is_lazy_timer_set_ = false;
   Timer lazy_timer_;

@@ -140,6 +140,37 @@ TEST(LeadershipTest, LeaderWithStuckJournalTransfersAndReturns) {
   cluster.expect_convergence();
 }
 
+// As tests/reproductions/hung_leader_stays_beside_busy_disks.py.
+TEST(LeadershipTest, LeaderWithHungJournalTransfersToASlowVoter) {
+  ReplicatorCluster cluster{{}};
+  ASSERT_TRUE(cluster.run_until_balanced(2s));
+  cluster.set_load(50ms, 1);
+  for (std::size_t server = 0; server < 3; ++server)
+    cluster.get_process(server).get_journal().get_device().get_options() = {350ms, 700ms};
+  cluster.run_for(20s);
+  EXPECT_EQ(cluster.get_count("replication.leadership_lost"), 0);
+  cluster.get_process(0).get_journal().get_device().stall(1h);
+  EXPECT_TRUE(cluster.run_until([&] { return has_other_lease_holder(cluster, 0); }, 15s));
+}
+
+// As tests/reproductions/disk_stall_postpones_election.py.
+TEST(LeadershipTest, AStallThatHasEndedPostponesNoElection) {
+  for (std::uint64_t seed = 1; seed <= 10; ++seed) {
+    SCOPED_TRACE(seed);
+    ReplicatorCluster cluster{{.seed = seed}};
+    ASSERT_TRUE(cluster.run_until_balanced(2s));
+    cluster.run_for(2s);
+    for (std::size_t server = 0; server < 3; ++server) cluster.isolate_server(server);
+    cluster.get_process(0).get_journal().get_device().stall(60s);
+    cluster.get_process(1).get_journal().get_device().stall(1h);
+    cluster.set_load(50ms);
+    cluster.run_for(3s);
+    cluster.heal_network();
+    cluster.run_for(57s);
+    EXPECT_TRUE(cluster.run_until([&] { return cluster.has_all_leases(); }, 5s));
+  }
+}
+
 TEST(LeadershipTest, StallOfAllJournalsMovesNoLeadership) {
   ReplicatorCluster cluster{{}};
   ASSERT_TRUE(cluster.run_until_balanced(2s));

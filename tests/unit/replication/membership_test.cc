@@ -169,6 +169,21 @@ TEST_F(MembershipTest, DrainedServerResumes) {
   get_cluster().expect_convergence();
 }
 
+// As tests/reproductions/slow_commits_prevent_transfer.py and drain_starves_on_busy_disks.py.
+TEST_F(MembershipTest, DrainCompletesAlthoughAllDisksAreSlow) {
+  for (const Duration latency : {240ms, 350ms, 900ms}) {
+    SCOPED_TRACE(latency / 1ms);
+    start_cluster(4, 1);
+    for (std::size_t server = 0; server < 4; ++server)
+      get_cluster().get_process(server).get_journal().get_device().get_options() = {latency, latency * 6 / 5};
+    get_cluster().run_for(2s);
+    begin_change({.drained_servers = {ServerId{3}}});
+    EXPECT_TRUE(
+        get_cluster().run_until([&] { return get_map().membership.phase == MembershipPhase::stable; }, 30s));
+    expect_commit();
+  }
+}
+
 // As tests/reproductions/revoke_refused_during_stuck_change.py.
 TEST_F(MembershipTest, RevocationTakesAVersionInEveryPhase) {
   start_cluster(3, 3);

@@ -11,6 +11,7 @@ using Phase = FollowerProgress::Phase;
 
 /// Limits the outages that a target which cannot win its elections may cause.
 constexpr Duration transfer_backoff = 1s;
+constexpr Duration max_transfer_extension = 5s;
 /// A follower whose checkpoints pause its appends is caught up only at intervals. A change of membership
 /// would starve if it needed all followers of all groups to be caught up at one instant.
 constexpr Duration max_caught_up_age = 2s;
@@ -321,6 +322,7 @@ void Leader::send_append(FollowerProgress& follower, AppendMode mode, std::vecto
 
 void Leader::send_heartbeats() {
   caught_up_index_ = std::exchange(heartbeat_commit_index_, state_.commit_index);
+  if (transfer_target_ && state_.commit_index < state_.log.get_last_index()) extend_transfer();
   if (transfer_target_ && get_time() >= transfer_deadline_) {
     transfer_target_.reset();
     context_.counters.record("raft.transfer_abandoned");
@@ -488,11 +490,19 @@ void Leader::finish_commit_watch() {
 void Leader::prepare_transfer(ServerId target) {
   if (!is_established_ || transfer_target_ || get_time() < next_transfer_time_) return;
   transfer_target_ = target;
-  transfer_deadline_ = get_time() + context_.timing.heartbeat_interval + context_.timing.promise_duration / 4;
-  next_transfer_time_ = transfer_deadline_ + transfer_backoff;
+  transfer_start_time_ = get_time();
+  extend_transfer();
   FollowerProgress& follower = *std::ranges::find(followers_, target, &FollowerProgress::server);
   follower.is_eager = true;
   send_append(follower, AppendMode::eager);
+}
+
+// The target's disk may be as slow as the quorum's, so it gets the time that the commit has taken once more.
+void Leader::extend_transfer() {
+  transfer_deadline_ = get_time() + context_.timing.heartbeat_interval +
+                       context_.timing.promise_duration / 4 +
+                       std::min(get_time() - transfer_start_time_, max_transfer_extension);
+  next_transfer_time_ = transfer_deadline_ + transfer_backoff;
 }
 
 std::optional<ServerId> Leader::find_ready_transfer_target() const {

@@ -54,8 +54,8 @@ class Leader {  // NOLINT(cppcoreguidelines-special-member-functions)
   /// Recomputes the commit index and the quorum contact time, and reports progress to the host.
   void update_quorum();
 
-  /// Holds back proposals until `target` has the whole log, or until a timeout. Does nothing during a
-  /// transfer or soon after the election or a failed transfer.
+  /// Holds back proposals until `target` has the whole log, or until a timeout after its commit. Does nothing
+  /// during a transfer or soon after the election or a failed transfer.
   void prepare_transfer(ServerId target);
   /// Returns the target of the transfer, if it holds the whole log and that is committed.
   [[nodiscard]] std::optional<ServerId> find_ready_transfer_target() const;
@@ -84,6 +84,7 @@ class Leader {  // NOLINT(cppcoreguidelines-special-member-functions)
   /// Makes `followers_` match the configuration.
   void update_followers();
   void select_eager_followers();
+  void extend_transfer();
   void send_entries(FollowerProgress& follower);
   void send_append(FollowerProgress& follower, AppendMode mode, std::vector<LogEntry> entries = {});
   void reset_incarnation(FollowerProgress& follower, Incarnation incarnation);
@@ -115,6 +116,7 @@ class Leader {  // NOLINT(cppcoreguidelines-special-member-functions)
   CommitWatch watch_;
   CatchUpThrottle throttle_;
   std::optional<ServerId> transfer_target_;
+  TimePoint transfer_start_time_;
   TimePoint transfer_deadline_;
   TimePoint next_transfer_time_;
 };

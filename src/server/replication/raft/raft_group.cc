@@ -84,6 +84,7 @@ void RaftGroup::handle_append_request(ServerId server, AppendRequest request) {
   }
   election_.reset();
   leader_contact_time_ = get_time();
+  last_vote_sync_duration_ = {};
   reset_election_timeout();
   if (!lost_servers_.empty() && state_.log.get_position(state_.commit_index).term == request.term)
     lost_servers_.clear();

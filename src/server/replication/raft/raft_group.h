@@ -117,8 +117,10 @@ class RaftGroup {  // NOLINT(cppcoreguidelines-special-member-functions)
   TimePoint leader_contact_time_;
   std::optional<GrantedVote> granted_vote_;
   std::size_t unsynced_vote_count_ = 0;
-  Duration own_vote_sync_duration_{};  ///< In this server's latest election.
-  TimePoint pending_vote_deadline_;    ///< `election_` awaits pending votes until this time at most.
+  /// The shorter of the vote syncs in this server's last two elections, because one stall predicts nothing.
+  Duration own_vote_sync_duration_{};
+  Duration last_vote_sync_duration_{};  ///< Zero if the group has had a leader since.
+  TimePoint pending_vote_deadline_;     ///< `election_` awaits pending votes until this time at most.
   /// Until this time, this server starts no further election soon after `voting_peer_time_`.
   TimePoint yield_deadline_ = TimePoint::min();
   TimePoint voting_peer_time_ = TimePoint::min();  ///< Of the latest response with `is_voting`.

@@ -160,7 +160,8 @@ void RaftGroup::start_election(ElectionKind kind, bool may_exclude_lost_voters,
   set_election_deadline(TimePoint::max());
   sync_vote([this, term, kind, may_exclude_lost_voters, voters = std::move(restamped_voters),
              start_time = get_time()] {
-    own_vote_sync_duration_ = get_time() - start_time;
+    const Duration duration = get_time() - start_time;
+    own_vote_sync_duration_ = std::min(duration, std::exchange(last_vote_sync_duration_, duration));
     yield_deadline_ = get_time() + (pending_vote_sync_count * own_vote_sync_duration_);
     if (election_deadline_ == TimePoint::max())
       set_election_deadline(get_time() + context_.timing.ballot_duration);
@@ -225,6 +226,7 @@ void RaftGroup::conclude_election() {
   check(election_->get_term() == state_.term && !leader_ && !follower_,
         "an election is won in the current term, which has no other leader");
   state_.accept_confirmation();
+  last_vote_sync_duration_ = {};
   leader_ = std::make_unique<Leader>(context_, state_, *election_);
   election_.reset();
   set_election_deadline(TimePoint::max());
