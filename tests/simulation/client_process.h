@@ -29,7 +29,9 @@ class ClientProcess final : public Process, public ClientEndpoint, private Clien
   /// Before `start`. All its calls then have `credentials`.
   void set_single_user(Credentials credentials);
   /// `observer` gets each call that a session sends.
-  void set_call_observer(std::function<void(const Call& call)> observer) { call_observer_ = std::move(observer); }
+  void set_call_observer(std::function<void(const Call& call)> observer) {
+    call_observer_ = std::move(observer);
+  }
 
   /// Opens a new session.
   void start();

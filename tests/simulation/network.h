@@ -47,8 +47,8 @@ class Network {
       : world_(world), random_(seed), max_latency_(max_latency) {}
 
   void add_server(ServerEndpoint& server) { servers_.push_back(&server); }
-  /// Until the next call, `process` gets some of the frames that servers send to `server`. It may be null. No frame
-  /// reaches both processes, because a real one travels on one connection.
+  /// Until the next call, `process` gets some of the frames that servers send to `server`. It may be null. No
+  /// frame reaches both processes, because a real one travels on one connection.
   void set_second_process(ServerId server, ServerEndpoint* process);
   [[nodiscard]] Host get_client_host(ConnectionId connection) const {
     return connections_.at(std::to_underlying(connection) - 1).client_host;
@@ -93,7 +93,8 @@ class Network {
   struct SecondProcess {
     ServerId server{};
     ServerEndpoint* endpoint = nullptr;
-    std::uint32_t relink_percent = 0;  ///< Of the frames, before which the sender changes to the other process.
+    std::uint32_t relink_percent =
+        0;  ///< Of the frames, before which the sender changes to the other process.
     std::map<ServerId, bool> is_linked;
   };
 

@@ -45,7 +45,9 @@ void Process::deliver(Action input, std::size_t loop_index) {
   wake_at(loop_index, world_.get_time() + random_.draw_duration(1us, 60us));
 }
 
-void Process::synchronize_wall_clock() { wall_offset_ = min_wall_offset + (wall_offset_ - min_wall_offset) / 4; }
+void Process::synchronize_wall_clock() {
+  wall_offset_ = min_wall_offset + (wall_offset_ - min_wall_offset) / 4;
+}
 
 void Process::remove_clock_drift() {
   clock_offset_ += world_.get_time() * std::exchange(drift_ppm_, 0) / million;

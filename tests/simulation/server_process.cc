@@ -54,8 +54,8 @@ void ServerProcess::start() {
     loop_work_.push_back({&counters.get("shard.background_rows"), &counters.get("mutation.executed")});
     counters.set_observer([this](std::string_view probe) {
       get_world().get_counters().record(probe);
-      if (get_world().is_tracing()) get_world().trace("{} loop {} {}", describe(), get_current_loop_index(),
-                        probe);
+      if (get_world().is_tracing())
+        get_world().trace("{} loop {} {}", describe(), get_current_loop_index(), probe);
       if (probe_observer_ && !is_crash_requested_) probe_observer_(*this, probe);
     });
   }
@@ -117,8 +117,8 @@ void ServerProcess::receive_from_client(ConnectionId connection, std::optional<s
     if (closed_connections_.contains(connection)) return;
     if (accepted_connections_.insert(connection).second) {
       const auto principal = host_principals_.find(network_.get_client_host(connection));
-      node_->handle_client_connect(loop, connection,
-                                   principal != host_principals_.end() ? principal->second : client_principal_);
+      node_->handle_client_connect(
+          loop, connection, principal != host_principals_.end() ? principal->second : client_principal_);
     }
     received_byte_count_ += frame ? std::ssize(*frame) : 0;
     if (frame) return node_->receive_from_client(loop, connection, *frame);

@@ -61,12 +61,14 @@ class Simulation {
     if (options.has_small_result_limits)
       workload_->set_expiry_predicate(std::bind_front(&Simulation::is_expiry_explained, this));
     // Lock calls keep sessions busy, which hides the faults of idle ones. So most seeds have none.
-    const bool has_file_locks = lock_random.draw_percent(25) && options.variant != Variant::idle_period && options.variant != Variant::single_user;
+    const bool has_file_locks = lock_random.draw_percent(25) && options.variant != Variant::idle_period &&
+                                options.variant != Variant::single_user;
     file_locks_.emplace(world_, lock_random.draw_seed(),
                         has_file_locks ? get_pointers(clients_) : std::vector<ClientProcess*>{});
     injector_.emplace(world_, random_.draw_seed(),
                       FaultTargets{network_, *workload_, get_pointers(servers_), get_pointers(clients_),
-                                   map.failure_tolerance, options.has_mixed_images, options.variant == Variant::second_process});
+                                   map.failure_tolerance, options.has_mixed_images,
+                                   options.variant == Variant::second_process});
     changer_.emplace(world_, random_.draw_seed(), get_pointers(servers_), map.failure_tolerance);
   }
 
@@ -89,12 +91,13 @@ class Simulation {
     for (ClientProcess& client : clients_) client.crash();
     for (ServerProcess& server : servers_) server.crash(true);
     result_.records = std::move(history_.records);
-    result_.report = altering_client_ ? history::audit_tree(std::span{result_.records}.subspan(audit_start_index))
-                                      : history::check_history(result_.records, check_options);
+    result_.report = altering_client_
+                         ? history::audit_tree(std::span{result_.records}.subspan(audit_start_index))
+                         : history::check_history(result_.records, check_options);
     if (result_.counters.contains("txn.inconsistency_skipped"))
       result_.failures.emplace_back("a shard skipped a step that contradicts its rows");
-    if (!options_.has_faults && options_.variant == Variant::standard && configuration_.spare_server_count == 0 &&
-        !configuration_.has_startup_faults) {
+    if (!options_.has_faults && options_.variant == Variant::standard &&
+        configuration_.spare_server_count == 0 && !configuration_.has_startup_faults) {
       std::ranges::copy(list_long_waits(result_.records, configuration_.node.cluster_map.lease_duration),
                         std::back_inserter(result_.failures));
     }
@@ -123,11 +126,13 @@ class Simulation {
     ClientProcess& client = clients_.at(1);
     client.set_single_user(credentials);
     for (ServerProcess& server : servers_)
-      server.set_client_principal(client.get_host(), {Role::single_user, "user", CertificateSerial{2}, credentials});
+      server.set_client_principal(client.get_host(),
+                                  {Role::single_user, "user", CertificateSerial{2}, credentials});
   }
 
   void add_altering_client() {
-    AlteringClient& altering_client = altering_client_.emplace(world_, network_, random_.draw_seed(), servers_.size());
+    AlteringClient& altering_client =
+        altering_client_.emplace(world_, network_, random_.draw_seed(), servers_.size());
     for (ClientProcess& client : clients_)
       client.set_call_observer(std::bind_front(&AlteringClient::repeat_call, &altering_client));
   }

@@ -25,7 +25,8 @@ std::vector<std::string> list_long_waits(std::span<const HistoryRecord> records,
     if (duration <= (lease * 101 / 100 * (1 + lock_count)) + max_latency) continue;
     std::string line;
     append_history_record(line, record);
-    descriptions.push_back(fmt::format("a call took {} ms beside {} lock calls: {}", duration / 1ms, lock_count, line));
+    descriptions.push_back(
+        fmt::format("a call took {} ms beside {} lock calls: {}", duration / 1ms, lock_count, line));
   }
   return descriptions;
 }

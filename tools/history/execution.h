@@ -86,7 +86,9 @@ class Execution {
   [[nodiscard]] Model& get_model() { return model_; }
   [[nodiscard]] const ExecutionInput& get_input() const { return input_; }
   [[nodiscard]] const Credentials& get_credentials() const { return *input_.call.credentials; }
-  [[nodiscard]] bool is_single_user() const { return input_.options.single_user_uid == get_credentials().uid; }
+  [[nodiscard]] bool is_single_user() const {
+    return input_.options.single_user_uid == get_credentials().uid;
+  }
   [[nodiscard]] Time get_start() const { return input_.call.start; }
   [[nodiscard]] FileType get_type(InodeId inode) const { return model_.get_inode(inode).type; }
 

@@ -122,7 +122,8 @@ class FencingCheck {
     ++report_.get_counts(Check::fencing).case_count;
     const auto& lock_calls = lock_calls_[write.session];
     for (const auto& [lock, inode] : lock_calls) {
-      if (!std::holds_alternative<Lock>(*lock->request) || !lock->may_have_applied() || lock->start > write.end)
+      if (!std::holds_alternative<Lock>(*lock->request) || !lock->may_have_applied() ||
+          lock->start > write.end)
         continue;
       const auto is_release = [&](const auto& entry) {
         const Call& call = *entry.first;

@@ -133,10 +133,12 @@ TEST(FencingCheck, OnlyAConflictingCallThatCouldSucceedExplainsALostLock) {
     history.add(50, 60, SetXattr{"/d/f", "user.x", "holder"}, make_error(Status::lock_lost)).session = 1;
     return history;
   };
-  EXPECT_TRUE(lose_lock_after(RemoveXattr{"/d/f", "user.y"}, make_error(Status::retry)).passes(Check::fencing));
+  EXPECT_TRUE(
+      lose_lock_after(RemoveXattr{"/d/f", "user.y"}, make_error(Status::retry)).passes(Check::fencing));
   EXPECT_TRUE(lose_lock_after(Chmod{"/d/f", 0600}, EmptyReply{}).violates(Check::fencing));
   EXPECT_TRUE(lose_lock_after(SetXattr{"/d", "user.y", "other"}, EmptyReply{}).violates(Check::fencing));
-  EXPECT_TRUE(lose_lock_after(Rename{"/d/f", "/e/f"}, make_error(Status::not_found)).violates(Check::fencing));
+  EXPECT_TRUE(
+      lose_lock_after(Rename{"/d/f", "/e/f"}, make_error(Status::not_found)).violates(Check::fencing));
 }
 
 TEST(FencingCheck, OnlyItsOwnUnlockEndsAFence) {

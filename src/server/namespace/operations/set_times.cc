@@ -30,8 +30,10 @@ void plan_directory_times(MutationPlanner& planner, InodeId directory, const Set
     }
   }
   update_times(row, operation, plan.get_time_ns());
-  // sum_statistics recognizes a touch by these equal times. A server with a faster clock may have set the ctime.
-  if (operation.mtime.kind == Kind::now && row.ctime_ns - max_mtime_lead_ns <= row.mtime_ns) row.mtime_ns = row.ctime_ns;
+  // sum_statistics recognizes a touch by these equal times. A server with a faster clock may have set the
+  // ctime.
+  if (operation.mtime.kind == Kind::now && row.ctime_ns - max_mtime_lead_ns <= row.mtime_ns)
+    row.mtime_ns = row.ctime_ns;
   plan.get_workspace().put_directory(directory, row);
 }
 
