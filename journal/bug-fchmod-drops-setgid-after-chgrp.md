@@ -34,5 +34,6 @@ So the mount gets no request that it could answer better. An invalidation (`fuse
 that check ignores. The call fails and changes nothing, and succeeds after an `fstat`. The two ways out:
 
 - Without `default_permissions`, the kernel skips that check. It then also checks no `inotify` watch, FIFO or socket, which is worse.
-- Untried: every mount that has the inode open holds a grant on its ownership, and refreshes the kernel's inode before it acknowledges the recall. The client
-  library has no such callback, and each chown would wait for those mounts. Polling would only shorten the interval.
+- A recall callback, judged without building it. Every mount that has the inode open would hold a grant on its ownership. But it cannot refresh the kernel's inode before it acknowledges the
+  recall, because the chown commits only after that. It would have to hold the kernel's lock of the inode from before the acknowledgement until it has read the new owner. A local chmod or
+  write that holds that lock and waits for the same chown then blocks the acknowledgement for a lease, and a paused mount still gives `EPERM`. Polling would only shorten the interval.

@@ -70,4 +70,4 @@ permission check of a directory it moves each renamed subdirectory that contains
 answers `EINTR`. Cost: one `poll` for each lookup and each step of a path, and a cached call for each such subdirectory. Tests: the script,
 `moved_beneath_closed_directory` and `SubmountTable.*`.
 
-Remains: a mount that exists only in another mount namespace is not in that `mountinfo`. Untried: reading that of every namespace in `/proc`.
+[Later fixes](bug-submount-lost-after-rotation.md) cover reused names and other mount namespaces.

@@ -32,3 +32,7 @@ A thread with its own cloned descriptor would not help: the kernel ends the unre
 thread that could read them.
 
 The hang remains if one SIGKILL reaches the child too, as for a whole cgroup, or if `fusectl` is neither mounted nor mountable.
+
+No fix inside the process was found for that. In Debian's Linux 6.1.197, `fuse_dev_release` (fs/fuse/dev.c) aborts the connection only at the release of its last device, and a notification is a
+write to such a device, which keeps it open. `fuse_reverse_inval_inode` (fs/fuse/inode.c) waits for the page's lock uninterruptibly. The other callers of `fuse_abort_conn` need a live process.
+Untried: replacing every notification that can wait for a page by a system call on the mount, from a thread without the device.

@@ -14,6 +14,7 @@
 #include "common/protocol/permissions.h"
 #include "fieldlock/limits.h"
 #include "mount/errors.h"
+#include "mount/request_loop.h"
 #include "mount/request_wait.h"
 
 namespace fieldlock::mount {
@@ -46,10 +47,23 @@ std::string make_unknown_name(InodeId directory) {
 
 bool DentryUpdater::update_dentry(InodeId directory, CallOptions options, bool needs_real_names) {
   options = prefer_root_credentials(std::move(options));
+  std::vector<InodeId> displaced_directories;
+  const bool is_updated = update_one_dentry(directory, options, needs_real_names, displaced_directories);
+  for (std::set<InodeId> visited{directory}; !displaced_directories.empty();) {
+    const InodeId displaced = displaced_directories.back();
+    displaced_directories.pop_back();
+    if (visited.insert(displaced).second)
+      update_one_dentry(displaced, options, needs_real_names, displaced_directories);
+  }
+  return is_updated;
+}
+
+bool DentryUpdater::update_one_dentry(InodeId directory, const CallOptions& options, bool needs_real_names,
+                                      std::vector<InodeId>& displaced_directories) {
   for (int attempt = 0; attempt < max_walk_count; ++attempt) {
     const Result<StatReply> reply = call_until_deadline(client_, Stat{directory, Groups::link}, options);
     if (!reply) return has_status(reply, Status::stale) && drop_dentry(directory, options.credentials);
-    const WalkResult result = move_dentry(directory, options, needs_real_names);
+    const WalkResult result = move_dentry(directory, options, needs_real_names, displaced_directories);
     if (result == WalkResult::blocked) return false;
     if (result == WalkResult::reached &&
         directories_.confirm_parent(directory, reply->attributes.link->parent))
@@ -70,41 +84,84 @@ bool DentryUpdater::follow_rename(const EntryName& name, InodeId directory, cons
   return update_dentry(directory, options);
 }
 
-std::optional<InodeId> DentryUpdater::find_walked_directory(const EntryName& name) {
-  if (unverified_walk_count_ == 0) return std::nullopt;
+bool DentryUpdater::has_submounts(InodeId directory, const CallOptions& options) {
+  if (has_status(
+          call_until_deadline(client_, Stat{directory, Groups::link}, prefer_root_credentials(options)),
+          Status::stale))
+    return false;
+  submounts_.update_mount_points(locator_.get_device());
+  if (directories_.is_mount_ancestor(directory)) return true;
+  RequestLoop::prepare_to_block();
+  submounts_.update_foreign_mount_points(locator_.get_device());
+  return directories_.is_mount_ancestor(directory);
+}
+
+InodeId DentryUpdater::find_revalidated_directory(const EntryName& name) {
+  const InodeId directory = directories_.find_cached_directory(name);
+  if (walk_count_ == 0) return directory;
   const std::scoped_lock lock{mutex_};
-  for (const PathStep& step : unverified_walks_ | std::views::join) {
+  for (const PathStep& step : walks_ | std::views::transform(&Walk::old_names) | std::views::join) {
+    if (step.name == name) return step.directory;
+  }
+  return directory;
+}
+
+std::optional<InodeId> DentryUpdater::find_walked_directory(const EntryName& name) {
+  if (walk_count_ == 0) return std::nullopt;
+  const std::scoped_lock lock{mutex_};
+  for (const PathStep& step : walks_ | std::views::transform(&Walk::unverified_path) | std::views::join) {
     if (step.name == name) return step.directory;
   }
   return std::nullopt;
 }
 
-WalkResult DentryUpdater::move_dentry(InodeId directory, const CallOptions& options, bool needs_real_names) {
+WalkResult DentryUpdater::move_dentry(InodeId directory, const CallOptions& options, bool needs_real_names,
+                                      std::vector<InodeId>& displaced_directories) {
   try {
     const std::vector<PathStep> steps = find_path(directory, options);
-    const bool is_verified = std::ranges::all_of(steps, &PathStep::is_verified);
-    if (!is_verified && needs_real_names) return WalkResult::reached;
-    std::vector<std::string> path;
-    path.reserve(steps.size());
-    for (const PathStep& step : steps) path.push_back(step.name.name);
-    const auto names = directories_.find_names(directory);
-    const PendingMoves::Scope move{pending_moves_, names ? names->confirmed.parent : InodeId{}};
-    if (is_verified) return walk_in_kernel(locator_, std::move(path), directory, options.credentials);
-    std::unique_lock lock{mutex_};
-    const auto walk = unverified_walks_.insert(unverified_walks_.end(), steps);
-    ++unverified_walk_count_;
-    lock.unlock();
-    const absl::Cleanup removal{[&] {
-      const std::scoped_lock removal_lock{mutex_};
-      unverified_walks_.erase(walk);
-      --unverified_walk_count_;
-    }};
-    return walk_in_kernel(locator_, std::move(path), directory, /*credentials=*/{});
+    if (needs_real_names && !std::ranges::all_of(steps, &PathStep::is_verified)) return WalkResult::reached;
+    // The walk would drop another directory's dentry that still has a name on the path, with its submounts.
+    for (auto step = steps.begin(); step != steps.end(); ++step) {
+      const InodeId other = directories_.find_cached_directory(step->name);
+      if (other == InodeId{} || other == step->directory || !has_submounts(other, options)) continue;
+      std::vector<PathStep> temporary_path{steps.begin(), step};
+      temporary_path.push_back({{step->name.parent, make_unknown_name(other)}, other, /*is_verified=*/false});
+      displaced_directories.push_back(other);
+      if (const WalkResult result = walk_steps(temporary_path, other, options.credentials);
+          result != WalkResult::reached)
+        return result;
+    }
+    return walk_steps(steps, directory, options.credentials);
   } catch (const std::system_error& error) {
     // Another user's lookup may have moved the dentry.
     if (error.code().value() == EACCES) return WalkResult::reached;
     return error.code().value() == ESTALE ? WalkResult::missed : WalkResult::blocked;
   }
+}
+
+WalkResult DentryUpdater::walk_steps(const std::vector<PathStep>& steps, InodeId directory,
+                                     const Credentials& credentials) {
+  const bool is_verified = std::ranges::all_of(steps, &PathStep::is_verified);
+  Walk walk{.unverified_path = is_verified ? std::vector<PathStep>{} : steps};
+  std::vector<std::string> path;
+  for (const PathStep& step : steps) {
+    path.push_back(step.name.name);
+    const auto names = directories_.find_names(step.directory);
+    if (names && names->latest != step.name && directories_.is_mount_ancestor(step.directory))
+      walk.old_names.push_back({names->latest, step.directory});
+  }
+  const auto names = directories_.find_names(directory);
+  const PendingMoves::Scope move{pending_moves_, names ? names->confirmed.parent : InodeId{}};
+  std::unique_lock lock{mutex_};
+  const auto position = walks_.insert(walks_.end(), std::move(walk));
+  ++walk_count_;
+  lock.unlock();
+  const absl::Cleanup removal{[&] {
+    const std::scoped_lock removal_lock{mutex_};
+    walks_.erase(position);
+    --walk_count_;
+  }};
+  return walk_in_kernel(locator_, std::move(path), directory, is_verified ? credentials : Credentials{});
 }
 
 void DentryUpdater::watch_working_directories(const std::stop_token& stop_token) {

@@ -136,9 +136,10 @@ bool DirectoryTable::is_empty() {
   return entries_.empty();
 }
 
-void DirectoryTable::set_mount_points(const std::vector<std::vector<std::string>>& paths) {
+void DirectoryTable::set_mount_points(const std::vector<std::vector<std::string>>& paths, bool are_foreign) {
   const std::scoped_lock lock{mutex_};
-  mount_points_.clear();
+  std::vector<InodeId>& mount_points = are_foreign ? foreign_mount_points_ : mount_points_;
+  mount_points.clear();
   mount_ancestors_.reset();
   for (const std::vector<std::string>& path : paths) {
     InodeId directory = root_inode;
@@ -147,15 +148,15 @@ void DirectoryTable::set_mount_points(const std::vector<std::vector<std::string>
       if (position == directories_by_latest_name_.end()) break;
       directory = position->second;
     }
-    mount_points_.push_back(directory);
+    mount_points.push_back(directory);
   }
 }
 
-std::map<std::string, InodeId> DirectoryTable::list_mount_ancestors(InodeId parent) {
-  const std::scoped_lock lock{mutex_};
-  if (!mount_ancestors_) {
-    mount_ancestors_.emplace();
-    for (InodeId directory : mount_points_) {
+void DirectoryTable::ensure_mount_ancestors() {
+  if (mount_ancestors_) return;
+  mount_ancestors_.emplace();
+  for (const std::vector<InodeId>* mount_points : {&mount_points_, &foreign_mount_points_}) {
+    for (InodeId directory : *mount_points) {
       for (auto position = entries_.find(directory); position != entries_.end() && position->second.names;
            position = entries_.find(directory)) {
         const EntryName& name = position->second.names->latest;
@@ -164,6 +165,23 @@ std::map<std::string, InodeId> DirectoryTable::list_mount_ancestors(InodeId pare
       }
     }
   }
+}
+
+bool DirectoryTable::is_mount_ancestor(InodeId directory) {
+  const std::scoped_lock lock{mutex_};
+  ensure_mount_ancestors();
+  const auto position = entries_.find(directory);
+  if (position == entries_.end() || !position->second.names) return false;
+  const EntryName& name = position->second.names->latest;
+  const auto siblings = mount_ancestors_->find(name.parent);
+  if (siblings == mount_ancestors_->end()) return false;
+  const auto ancestor = siblings->second.find(name.name);
+  return ancestor != siblings->second.end() && ancestor->second == directory;
+}
+
+std::map<std::string, InodeId> DirectoryTable::list_mount_ancestors(InodeId parent) {
+  const std::scoped_lock lock{mutex_};
+  ensure_mount_ancestors();
   const auto position = mount_ancestors_->find(parent);
   return position != mount_ancestors_->end() ? position->second : std::map<std::string, InodeId>{};
 }

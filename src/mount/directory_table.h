@@ -69,9 +69,10 @@ class DirectoryTable {
   [[nodiscard]] bool is_moving_to(const EntryName& name);
   [[nodiscard]] bool is_empty();
 
-  /// `paths` are those of all mount points beneath the root. The kernel unmounts them if it drops an
-  /// ancestor.
-  void set_mount_points(const std::vector<std::vector<std::string>>& paths);
+  /// `paths` are those of all mount points beneath the root, in this process's mount namespace or in all
+  /// others. The kernel unmounts them if it drops an ancestor.
+  void set_mount_points(const std::vector<std::vector<std::string>>& paths, bool are_foreign = false);
+  [[nodiscard]] bool is_mount_ancestor(InodeId directory);
   /// Returns the subdirectories of `parent` that are or contain a mount point, by name.
   [[nodiscard]] std::map<std::string, InodeId> list_mount_ancestors(InodeId parent);
 
@@ -82,13 +83,15 @@ class DirectoryTable {
     bool is_dropped = false;
   };
 
-  /// Needs `mutex_`.
+  // These need `mutex_`.
+  void ensure_mount_ancestors();
   void set_names(InodeId directory, std::optional<Names> names);
 
   std::mutex mutex_;
   std::unordered_map<InodeId, Entry> entries_;
   std::map<EntryName, InodeId> directories_by_latest_name_;
   std::vector<InodeId> mount_points_;  ///< For a file, its directory.
+  std::vector<InodeId> foreign_mount_points_;
   /// By parent. It is absent once one of these directories has moved.
   std::optional<std::map<InodeId, std::map<std::string, InodeId>>> mount_ancestors_;
 };

@@ -12,6 +12,7 @@ struct RenameCall {
   std::string source_path;
   std::string target_path;
   bool is_exchange = false;
+  bool is_no_replace = false;
 
   /// Returns whether a lookup of `target_name` in this call, directly after its thread's lookup of
   /// `source_name`, can only be that of the last component of `target_path`. Both have found an inode of

@@ -74,6 +74,16 @@ std::optional<EntryName> RenameSources::record_lookup(pid_t thread_id, const Ent
   return caller.previous.name;
 }
 
+std::optional<RenamedEntry> RenameSources::find_previous_entry(pid_t thread_id) {
+  const std::scoped_lock lock{mutex_};
+  const auto position = callers_.find(thread_id);
+  if (position == callers_.end()) return std::nullopt;
+  const Lookup& previous = position->second.previous;
+  if (!previous.inode || previous.has_later_request || previous.inode == position->second.latest.name.parent)
+    return std::nullopt;
+  return RenamedEntry{previous.name, previous.inode};
+}
+
 void RenameSources::record_refusal(pid_t thread_id) {
   const std::scoped_lock lock{mutex_};
   const auto position = callers_.find(thread_id);

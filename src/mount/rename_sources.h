@@ -23,6 +23,9 @@ class RenameSources {
   /// before `name`, if both have found `inode`.
   [[nodiscard]] std::optional<EntryName> record_lookup(pid_t thread_id, const EntryName& name,
                                                        std::optional<InodeId> inode);
+  /// Returns the entry that the thread has found directly before its latest lookup, unless that is a step of
+  /// the same path.
+  [[nodiscard]] std::optional<RenamedEntry> find_previous_entry(pid_t thread_id);
   /// Records that the thread's latest lookup is not answered with its inode.
   void record_refusal(pid_t thread_id);
   /// Returns `name`, the source or the target of the thread's rename, with the inode that its lookup gave.

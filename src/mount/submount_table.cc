@@ -6,10 +6,14 @@
 #include <sys/sysmacros.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <charconv>
+#include <filesystem>
+#include <iterator>
 #include <map>
 #include <ranges>
+#include <set>
 #include <sstream>
 
 #include "mount/proc_directory.h"
@@ -43,9 +47,21 @@ std::vector<std::string> split_escaped_path(std::string_view path) {
   return names;
 }
 
+std::string read_mount_info(const Descriptor& file) {
+  std::string text;
+  std::array<char, 4096> buffer{};
+  for (ssize_t byte_count = 0; (byte_count = ::pread(file.get(), buffer.data(), buffer.size(),
+                                                     static_cast<off_t>(text.size()))) > 0;) {
+    text.append(buffer.data(), byte_count);
+  }
+  return text;
+}
+
 }  // namespace
 
 std::vector<std::vector<std::string>> parse_submount_paths(std::string_view mount_info, dev_t device) {
+  const std::string device_text = fmt::format("{}:{}", major(device), minor(device));
+  if (!mount_info.contains(device_text)) return {};
   std::map<int, MountEntry> entries;
   for (const auto line : std::views::split(mount_info, '\n')) {
     std::istringstream fields{std::string{std::string_view{line}}};
@@ -53,7 +69,6 @@ std::vector<std::vector<std::string>> parse_submount_paths(std::string_view moun
     if (MountEntry entry; fields >> id >> entry.parent_id >> entry.device >> entry.root >> entry.mount_point)
       entries[id] = std::move(entry);
   }
-  const std::string device_text = fmt::format("{}:{}", major(device), minor(device));
   std::vector<std::vector<std::string>> paths;
   for (const MountEntry& entry : entries | std::views::values) {
     const auto parent = entries.find(entry.parent_id);
@@ -75,13 +90,26 @@ void SubmountTable::update_mount_points(dev_t device) {
   const std::scoped_lock lock{mutex_};
   pollfd change{.fd = mount_info_.get(), .events = POLLPRI};
   if (::poll(&change, 1, /*timeout=*/0) <= 0) return;
-  std::string text;
-  std::array<char, 4096> buffer{};
-  for (ssize_t byte_count = 0; (byte_count = ::pread(mount_info_.get(), buffer.data(), buffer.size(),
-                                                     static_cast<off_t>(text.size()))) > 0;) {
-    text.append(buffer.data(), byte_count);
+  directories_.set_mount_points(parse_submount_paths(read_mount_info(mount_info_), device));
+}
+
+void SubmountTable::update_foreign_mount_points(dev_t device) {
+  const std::scoped_lock lock{foreign_mutex_};
+  std::error_code error;
+  std::set namespaces{std::filesystem::read_symlink(get_proc_directory() + "/self/ns/mnt", error)};
+  std::vector<std::vector<std::string>> paths;
+  for (std::filesystem::directory_iterator process{get_proc_directory(), error}, end; process != end;
+       process.increment(error)) {
+    const auto name = std::filesystem::read_symlink(process->path() / "ns/mnt", error);
+    // The link needs the right to trace the process, and mountinfo does not.
+    if (error ? error != std::errc::permission_denied || ::geteuid() != 0 : namespaces.contains(name))
+      continue;
+    const std::string text =
+        read_mount_info(Descriptor{::open((process->path() / "mountinfo").c_str(), O_RDONLY | O_CLOEXEC)});
+    if (!text.empty()) namespaces.insert(name);
+    std::ranges::move(parse_submount_paths(text, device), std::back_inserter(paths));
   }
-  directories_.set_mount_points(parse_submount_paths(text, device));
+  directories_.set_mount_points(paths, /*are_foreign=*/true);
 }
 
 }  // namespace fieldlock::mount

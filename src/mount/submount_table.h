@@ -17,18 +17,21 @@ namespace fieldlock::mount {
 [[nodiscard]] std::vector<std::vector<std::string>> parse_submount_paths(std::string_view mount_info,
                                                                          dev_t device);
 
-/// Keeps the mount points of a DirectoryTable current. It sees only this process's mount namespace.
-/// Thread-safe.
+/// Keeps the mount points of a DirectoryTable current. Thread-safe.
 class SubmountTable {
  public:
   explicit SubmountTable(DirectoryTable& directories);
 
-  /// It costs one poll if no mount has changed.
+  /// For this process's mount namespace. It costs one poll if no mount has changed.
   void update_mount_points(dev_t device);
+  /// For the namespaces of all other processes. Their changes cannot be polled, because an open mountinfo
+  /// keeps its namespace's mounts. It scans /proc.
+  void update_foreign_mount_points(dev_t device);
 
  private:
   DirectoryTable& directories_;
   std::mutex mutex_;
+  std::mutex foreign_mutex_;
   Descriptor mount_info_;
 };
 

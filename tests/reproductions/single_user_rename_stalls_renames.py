@@ -22,10 +22,7 @@ def rename_during_blocked_rename(deployment):
             client.makedirs(f"/{name}")
     mount_b = deployment.start_mount("b")
     if "--control" not in sys.argv:
-        config_path = deployment.root / "user.toml"
-        deployment.run_cli("certificate", "issue", "--directory", deployment.cluster_directory, "--role", "single-user",
-                           "--name", "user", "--uid", 1000, "--gid", 1000, "--output", config_path)
-        os.environ["FIELDLOCK_CONFIG"] = str(config_path)
+        deployment.use_single_user_certificate(1000)
     mount_a = deployment.start_mount("a")
     time.sleep(1)
     for _ in range(3):

@@ -200,7 +200,11 @@ TEST_F(Mount, AnUnlinkedOrReplacedOpenFileSupportsEveryCall) {
   }
 }
 
-TEST_F(Mount, ARenameThatWaitsForAPausedClientDelaysNoOther) {
+/// The parameter makes the renaming mount serve one user.
+class MountRenames : public Mount, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(SingleUser, MountRenames, testing::Bool());
+
+TEST_P(MountRenames, ARenameThatWaitsForAPausedClientDelaysNoOther) {
   first_.reset();
   second_.reset();
   cluster_.emplace(TestClusterOptions{.lease_ms = 5000});
@@ -209,6 +213,12 @@ TEST_F(Mount, ARenameThatWaitsForAPausedClientDelaysNoOther) {
   for (const char* name : {"source1/job", "target1", "source2/job", "target2"})
     std::filesystem::create_directories(first_->get_path(name));
   Client observer = cluster_->open_session();
+  if (GetParam()) {
+    for (const auto& entry : std::filesystem::recursive_directory_iterator{first_->get_root()})
+      std::filesystem::permissions(entry, std::filesystem::perms::all);
+    cluster_->replace_client_certificate({.role = Role::single_user, .name = "user", .user = {1000, 1000}});
+    first_.emplace(*cluster_, "first");
+  }
   ASSERT_TRUE(wait_until([&] { return observer.stat("/source1/job", Groups::simple).value().is_cached; }));
   std::ignore = stat_path(second_->get_path("source1/job"));
   second_->send_signal(SIGSTOP);
