@@ -93,7 +93,7 @@ Not chosen: treating every direct request of over 255 bytes as incomplete. The n
 is answered once a thread of the mount has held the old directory's lock, and otherwise gets `ESTALE`. Cost: one thread for such a lookup, and 50 ms
 if its own caller holds that lock. Tests: the script, `pid_namespace_calls_differ` and `AnonymousLookupsTest`. Not chosen:
 
-- One `ESTALE` for each new name. A revalidation by another thread can use it up. It remains the fallback without `CAP_DAC_READ_SEARCH`.
+- One `ESTALE` for each new name. A revalidation by another thread can use it up. It remains the fallback if, without `CAP_DAC_READ_SEARCH`, the thread finds no [cached path](bug-stale-mode-after-chmod.md#without-cap_dac_read_search) to that directory.
 - An entry invalidation as the barrier. It takes the lock exclusively, so every plain lookup in that directory would block it.
 
 ## Still open: `pid_namespace_ignores_sigkill`

@@ -44,4 +44,4 @@ Not chosen: a hidden second name for the inode. Its lookup needs the lock of its
 
 Remains: an inode without a cached path, or whose walk is blocked for 2 s, keeps the old behaviour. Each open is checked again, so no contents are exposed.
 
-A lead, by reading: a caller that is preempted applies the reply to its own setattr late. If another client's chmod is confirmed meanwhile, a check that overlaps that late reply uses the older mode.
+[A late reply to a setattr](bug-late-setattr-restores-old-mode.md) was a further cause.

@@ -70,21 +70,23 @@ int send_setattr(int descriptor) {
 }  // namespace
 
 LockProbe InodeRefresher::start_lock_probe(InodeId directory) {
-  if (state_->lacks_capability) return [](Duration /*timeout*/) { return LockProbeResult::unavailable; };
   const auto look_up_name = [](int descriptor) {
     struct statx status{};
     const std::string name(max_name_bytes + 1, '-');
     return ::statx(descriptor, name.c_str(), AT_STATX_DONT_SYNC, 0, &status) == 0 ? EEXIST : errno;
   };
-  return [outcome = start_thread({directory}, look_up_name).share()](Duration timeout) {
-    const RequestLoop::NestedWait wait;
-    RequestLoop::prepare_to_block();
-    if (outcome.wait_for(timeout) != std::future_status::ready) return LockProbeResult::waiting;
-    // After ESTALE, the kernel has no such inode.
-    const int error_number = outcome.get().error_number;
-    return error_number == ENAMETOOLONG || error_number == ESTALE ? LockProbeResult::acquired
-                                                                  : LockProbeResult::unavailable;
-  };
+  return
+      [outcome =
+           start_thread({.inode = directory, .paths = names_.list_paths(directory)}, look_up_name).share()](
+          Duration timeout) {
+        const RequestLoop::NestedWait wait;
+        RequestLoop::prepare_to_block();
+        if (outcome.wait_for(timeout) != std::future_status::ready) return LockProbeResult::waiting;
+        // After ESTALE, the kernel has no such inode.
+        const int error_number = outcome.get().error_number;
+        return error_number == ENAMETOOLONG || error_number == ESTALE ? LockProbeResult::acquired
+                                                                      : LockProbeResult::unavailable;
+      };
 }
 
 void InodeRefresher::send_lock_probe(InodeId inode) {
