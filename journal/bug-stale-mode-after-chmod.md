@@ -42,6 +42,6 @@ Cost: two requests for each component after a chmod or chown. A lookup of an unc
 
 Not chosen: a hidden second name for the inode. Its lookup needs the lock of its parent, and it would move a directory's dentry.
 
-Remains: an inode without a cached path, or whose walk is blocked for 2 s, keeps the old behaviour. Each open is checked again, so no contents are exposed.
+Remains: an inode without a cached path, or whose walk is blocked for 5 s, keeps the old behaviour. Each open is checked again, so no contents are exposed.
 
 [A late reply to a setattr](bug-late-setattr-restores-old-mode.md) was a further cause.

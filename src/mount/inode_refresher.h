@@ -31,7 +31,7 @@ using LockProbe = std::function<LockProbeResult(Duration)>;
 class InodeRefresher {
  public:
   /// A name that the kernel has not cached needs its directory's lock, which the waiting request may hold.
-  static constexpr Duration default_walk_timeout = 2s;
+  static constexpr Duration default_walk_timeout = 5s;
 
   InodeRefresher(const MountLocator& locator, const CachedNames& names) : locator_(locator), names_(names) {}
 
