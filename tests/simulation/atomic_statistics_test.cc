@@ -96,6 +96,44 @@ TEST_P(AtomicStatisticsTest, CountAndBytesIncludeTheSameTransactions) {
   EXPECT_EQ(report.get_verdict(), history::Verdict::passed) << history::format_report(report);
 }
 
+// See tests/reproductions/statistics_mix_truncation_and_unlink.py.
+TEST_P(AtomicStatisticsTest, ATransactionCountsOnlyWithTheChangesThatItDependsOn) {
+  for (std::uint32_t index = 0; index < server_count; ++index) {
+    ClientProcess& reader = add_client(static_cast<ServerId>(index));
+    reader.run_after(0s, [this, &reader] { repeat_statistics_read(reader); });
+  }
+  constexpr std::uint64_t reduced_size = 30;
+  const InodeId target =
+      std::get<StatReply>(execute(clients.front(), Stat{"/target"}).result.value()).attributes.inode;
+  const Network::Host home =
+      std::to_underlying(options.cluster_map.get_preferred_leader(get_home_shard(target)));
+  for (std::size_t index = 0; index < file_count / 2; ++index) {
+    const Network::Host late_host = (home + 1 + (random.draw_seed() % (server_count - 1))) % server_count;
+    ClientProcess& writer = clients[1 + late_host];
+    const std::string path = fmt::format("/target/{}", index);
+    ASSERT_TRUE(execute(writer, Rename{get_source_path(index), path}).result);
+    // That shard gets the requests of the gathers only after the others have answered.
+    network.block(home, late_host);
+    world.schedule(40ms, [this] { network.heal(); });
+    world.run_for(5ms);
+    ASSERT_TRUE(execute(writer, SetSize{path, reduced_size}).result);
+    ASSERT_TRUE(index % 2 == 0 ? execute(writer, Unlink{path}).result
+                               : execute(writer, Rename{path, get_source_path(index)}).result);
+    world.run_for(200ms);
+  }
+  is_finished = true;
+  world.run_for(5s);
+  // A slow read can include one file's arrival without the previous one's removal.
+  for (const auto& [count, byte_count] : answers) {
+    bool is_possible = false;
+    for (std::uint64_t reduced_count = 0; reduced_count <= count; ++reduced_count)
+      is_possible =
+          is_possible || byte_count == (reduced_count * reduced_size) + ((count - reduced_count) * file_size);
+    EXPECT_TRUE(is_possible) << count << " files with " << byte_count << " bytes";
+  }
+  EXPECT_GT(world.get_counters().get("gather.local_change_added"), 0U);
+}
+
 INSTANTIATE_TEST_SUITE_P(Commits, AtomicStatisticsTest,
                          testing::Values(Variant{}, Variant{.uses_last_agent = true},
                                          Variant{.uses_two_rounds = true}, Variant{.has_crashes = true},

@@ -15,6 +15,8 @@ namespace fieldlock {
 struct ChangeCursor {
   Term term{};
   std::uint64_t change_count = 0;  ///< The contribution includes this many transactions of the term.
+  std::uint64_t part_change_count =
+      0;  ///< It lacks the local changes after this ShardNamespace::part_change_count.
   TimePoint read_time;
   /// None of them has changed the counts of the directory after this time.
   TimePoint last_change_time = TimePoint::min();
@@ -31,18 +33,20 @@ struct ContributionRead {
   InodeId directory{};
 };
 
-/// What one cross-shard transaction did to one contribution.
+/// What one transaction did to one contribution.
 struct ContributionChange {
-  TransactionId transaction;
+  TransactionId transaction;    ///< Zero for a change of this shard alone.
+  std::vector<InodeId> inodes;  ///< Those that it counts. It depends on their earlier changes.
   Counts direct;
   std::int64_t mtime_ns = 0;
   std::uint64_t mtime_version = 0;  ///< 0 if it changed no name.
 };
 
 struct ContributionChanges {
-  bool is_complete = false;                       ///< Otherwise the lists are empty.
-  std::vector<TransactionId> included;            ///< Applied from the start time until the cursor.
-  std::vector<ContributionChange> later_changes;  ///< Applied after the cursor.
+  bool is_complete = false;             ///< Otherwise the lists are empty.
+  std::vector<TransactionId> included;  ///< Applied from the start time until the cursor.
+  /// In order: the cross-shard ones after the cursor, and the local ones after it on which those depend.
+  std::vector<ContributionChange> later_changes;
 };
 
 /// The second round of a gather, if a transaction may have been applied between the reads of two shards.

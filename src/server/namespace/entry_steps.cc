@@ -23,14 +23,22 @@ void StepApplier::change_entry(InodeId directory, std::string_view name, const E
   if (fragment == nullptr) return workspace_.skip_step({directory, "the name's fragment is absent"});
   if (entry == nullptr && !old_entry) return workspace_.skip_step({directory, "the erased name is absent"});
 
+  const Counts old_counts = part.contribution.direct;
+  std::array<InodeId, 2> counted_inodes{};
   if (old_entry) {
     --fragment->entry_count;
     // A replaced target leaves the directory even if the name that replaces it was there before.
-    if (is_counted || entry != nullptr) count_entry(part.contribution, *old_entry, -1);
+    if (is_counted || entry != nullptr) {
+      count_entry(part.contribution, *old_entry, -1);
+      counted_inodes[1] = old_entry->inode;
+    }
   }
   if (entry != nullptr) {
     ++fragment->entry_count;
-    if (is_counted) count_entry(part.contribution, *entry, 1);
+    if (is_counted) {
+      count_entry(part.contribution, *entry, 1);
+      counted_inodes[0] = entry->inode;
+    }
     workspace_.put(std::move(key), *entry);
   } else {
     workspace_.erase(std::move(key));
@@ -46,12 +54,16 @@ void StepApplier::change_entry(InodeId directory, std::string_view name, const E
   }
   part.contribution.mtime_version = part.contribution.version + 1;
   const PartRow::OwnedFragment changed_fragment = *fragment;
+  const Counts new_counts = part.contribution.direct;
   workspace_.put_changed_part(directory, std::move(part), changed_fragment);
+  PartChange& change = workspace_.get_last_part_change();
+  change.direct = new_counts;
+  change.direct.add(old_counts, -1);
+  change.inodes = counted_inodes;
 
   const std::string_view stem =
       get_name_hash_version(directory) == NameHashVersion::stem ? find_stem(name) : name;
   if (stem.size() == name.size() || old_entry.has_value() == (entry != nullptr)) return;
-  PartChange& change = workspace_.get_last_part_change();
   change.temporary_name_change = old_entry ? -1 : 1;
   change.stem_hash = workspace_.get_namespace().hash_name(directory, stem);
 }

@@ -4,12 +4,12 @@ namespace fieldlock {
 namespace {
 
 /// Moves the bytes of `row` to `parent`, which becomes the directory of its oldest link. Zero: to none.
-void move_oldest_link(Workspace& workspace, InodeRow& row, InodeId parent) {
+void move_oldest_link(Workspace& workspace, InodeId inode, InodeRow& row, InodeId parent) {
   const InodeId old_parent = std::exchange(row.link.parent, parent);
   if (row.type != FileType::file || old_parent == parent) return;
   const auto byte_count = static_cast<std::int64_t>(row.size.size);
-  add_bytes(workspace, old_parent, -byte_count);
-  if (parent != InodeId{}) add_bytes(workspace, parent, byte_count);
+  add_bytes(workspace, old_parent, inode, -byte_count);
+  if (parent != InodeId{}) add_bytes(workspace, parent, inode, byte_count);
 }
 
 /// Sets `field` of the extra link `link_id` to `value`. Link id 0 stands for the list's end in `list_end`.
@@ -67,13 +67,15 @@ void erase_inode(Workspace& workspace, InodeId inode, const InodeRow& row) {
                                   content.is_tail_valid, row.recovery});
 }
 
-void add_bytes(Workspace& workspace, InodeId directory, std::int64_t byte_count) {
+void add_bytes(Workspace& workspace, InodeId directory, InodeId inode, std::int64_t byte_count) {
   if (byte_count == 0) return;
   // The part is absent if the directory was removed after the unlink that this shard applies only now.
   std::optional<PartRow> part = workspace.read_part(directory);
   if (!part) return;
   part->contribution.direct.bytes.add(byte_count);
   workspace.put_changed_part(directory, std::move(*part));
+  workspace.get_last_part_change().direct.bytes.add(byte_count);
+  workspace.get_last_part_change().inodes = {inode};
 }
 
 std::optional<InodeRow> StepApplier::read_changed_inode(InodeId inode, bool is_directory) const {
@@ -113,7 +115,7 @@ void StepApplier::operator()(const MoveLinkStep& step) const {
   if (!found) return;
   InodeRow& row = *found;
   if (step.link_id == row.oldest_link_id) {
-    move_oldest_link(workspace_, row, step.parent);
+    move_oldest_link(workspace_, step.inode, row, step.parent);
   } else {
     auto link = workspace_.read_existing<LinkRow>(make_link_key(step.inode, step.link_id));
     link.parent = step.parent;
@@ -128,13 +130,14 @@ void StepApplier::operator()(const RemoveLinkStep& step) const {
   if (!found) return;
   InodeRow& row = *found;
   if (row.link.link_count == 1) {
-    move_oldest_link(workspace_, row, {});
+    move_oldest_link(workspace_, step.inode, row, {});
     erase_inode(workspace_, step.inode, row);
     return;
   }
   if (step.link_id == row.oldest_link_id) {
     row.oldest_link_id = row.first_extra_link_id;
-    move_oldest_link(workspace_, row, remove_extra_link(workspace_, step.inode, row, row.oldest_link_id));
+    move_oldest_link(workspace_, step.inode, row,
+                     remove_extra_link(workspace_, step.inode, row, row.oldest_link_id));
   } else {
     remove_extra_link(workspace_, step.inode, row, step.link_id);
   }

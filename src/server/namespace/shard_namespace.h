@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
+#include <array>
 #include <cstdint>
 #include <functional>
 #include <span>
@@ -78,6 +79,9 @@ struct PartChange {
   /// 1 or -1 if `fragment` gained or lost a name that differs from its stem.
   std::int8_t temporary_name_change = 0;
   std::uint64_t stem_hash = 0;  ///< Of that name.
+  Counts direct;                ///< The difference.
+  /// The inodes that `direct` counts, or zero: one whose name or bytes changed, and one that it replaced.
+  std::array<InodeId, 2> inodes{};
 };
 
 /// A contradiction between a transaction and this shard's state, which the shard has tolerated.
@@ -121,6 +125,10 @@ struct ShardNamespace {
   bool may_have_removals = true;
   /// Runs in the middle of a change, so it must not write to the state.
   std::function<void(const PartChange&)> on_part_changed;
+  std::uint64_t part_change_count = 0;  ///< The commits of workspaces that changed a part.
+  /// Follows such a commit, unless it was part of a cross-shard transaction.
+  std::function<void(std::span<const PartChange>)> on_local_part_changes =
+      [](std::span<const PartChange> /*changes*/) {};
   std::function<void(const Inconsistency&)> on_inconsistency = [](const Inconsistency& /*inconsistency*/) {};
   /// Precedes the commit of `workspace`, which applies `steps` of a committed transaction. That may be
   /// acknowledged before this change is durable.

@@ -74,7 +74,7 @@ void remove_generations(Workspace& workspace, InodeId inode, const ContentState&
 /// Erases an inode with its xattrs and explicit locks.
 void erase_inode(Workspace& workspace, InodeId inode, const InodeRow& row);
 
-/// Adds `byte_count` to this shard's contribution to `directory`.
-void add_bytes(Workspace& workspace, InodeId directory, std::int64_t byte_count);
+/// Adds `byte_count` of `inode` to this shard's contribution to `directory`.
+void add_bytes(Workspace& workspace, InodeId directory, InodeId inode, std::int64_t byte_count);
 
 }  // namespace fieldlock

@@ -44,6 +44,7 @@ class Workspace : public RowBatch {
   /// Returns what the last put_changed_part reports at the commit.
   [[nodiscard]] PartChange& get_last_part_change() { return part_changes_.back(); }
   [[nodiscard]] std::span<const PartChange> get_part_changes() const { return part_changes_; }
+  void mark_cross_shard() { is_cross_shard_ = true; }
   void erase_part(InodeId directory);
 
   [[nodiscard]] std::vector<Xattr> read_xattrs(InodeId inode, const InodeRow& row);
@@ -74,6 +75,7 @@ class Workspace : public RowBatch {
   std::vector<RecordResultStep> results_;
   std::vector<Inconsistency> skipped_steps_;
   bool has_removal_ = false;
+  bool is_cross_shard_ = false;
 };
 
 /// Repeats `compute(Workspace&)` until it has all its rows, and returns its result. `workspace` is then the

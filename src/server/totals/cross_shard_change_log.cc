@@ -1,5 +1,7 @@
 #include "server/totals/cross_shard_change_log.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include <algorithm>
 
 namespace fieldlock {
@@ -12,7 +14,35 @@ constexpr Duration expiry_interval = 1s;
 /// Of one directory. It keeps a reply far below the limit of a frame.
 constexpr std::size_t max_entry_count = std::size_t{1} << 17U;
 
+/// The result has no inodes if `part_changes` count nothing in `directory`.
+ContributionChange sum_changes(std::span<const PartChange> part_changes, InodeId directory) {
+  ContributionChange change;
+  for (const PartChange& part_change : part_changes) {
+    if (part_change.directory != directory) continue;
+    change.direct.add(part_change.direct);
+    for (const InodeId inode : part_change.inodes) {
+      if (inode != InodeId{}) change.inodes.push_back(inode);
+    }
+  }
+  return change;
+}
+
 }  // namespace
+
+std::vector<const ContributionChange*> select_with_dependencies(
+    std::span<const ContributionChange> changes, absl::FunctionRef<bool(const TransactionId&)> is_selected) {
+  std::vector<const ContributionChange*> selection;
+  absl::flat_hash_set<InodeId> inodes;
+  for (auto change = changes.rbegin(); change != changes.rend(); ++change) {
+    if ((change->transaction == TransactionId{} || !is_selected(change->transaction)) &&
+        std::ranges::none_of(change->inodes, [&](InodeId inode) { return inodes.contains(inode); }))
+      continue;
+    inodes.insert(change->inodes.begin(), change->inodes.end());
+    selection.push_back(&*change);
+  }
+  std::ranges::reverse(selection);
+  return selection;
+}
 
 CrossShardChangeLog::CrossShardChangeLog(Scheduler& scheduler, ShardNamespace& space)
     : scheduler_(scheduler), space_(space) {
@@ -25,6 +55,11 @@ void CrossShardChangeLog::DirectoryLog::drop_first_entry() {
   entries.pop_front();
 }
 
+void CrossShardChangeLog::DirectoryLog::drop_first_local_entry() {
+  unlogged_part_change_count = local_entries.front().part_change_count;
+  local_entries.pop_front();
+}
+
 TimePoint& CrossShardChangeLog::get_bucket_change_time(InodeId directory) {
   constexpr std::uint64_t fibonacci_multiplier = 0x9e3779b97f4a7c15;
   return bucket_change_times_[(std::to_underlying(directory) * fibonacci_multiplier) >>
@@ -33,6 +68,7 @@ TimePoint& CrossShardChangeLog::get_bucket_change_time(InodeId directory) {
 
 void CrossShardChangeLog::record_transaction(Workspace& workspace, const TransactionId& transaction) {
   ++change_count_;
+  workspace.mark_cross_shard();
   for (const PartChange& part_change : workspace.get_part_changes()) {
     const InodeId directory = part_change.directory;
     get_bucket_change_time(directory) = scheduler_.get_time();
@@ -40,22 +76,36 @@ void CrossShardChangeLog::record_transaction(Workspace& workspace, const Transac
     if (position == logs_.end()) continue;
     DirectoryLog& log = position->second;
     if (!log.entries.empty() && log.entries.back().number == change_count_) continue;
+    ContributionChange change = sum_changes(workspace.get_part_changes(), directory);
+    if (change.inodes.empty()) continue;
+    change.transaction = transaction;
     const Contribution before = Workspace{space_}.read_part(directory).value_or(PartRow{}).contribution;
     const Contribution after = workspace.read_part(directory).value_or(PartRow{}).contribution;
-    if (after.direct == before.direct) continue;
-    ContributionChange change{transaction, after.direct};
-    change.direct.add(before.direct, -1);
     if (after.mtime_version != before.mtime_version) {
       change.mtime_ns = after.mtime_ns;
       change.mtime_version = after.mtime_version;
     }
     if (log.entries.size() == max_entry_count) log.drop_first_entry();
-    log.entries.push_back({change_count_, scheduler_.get_time(), change});
+    log.entries.push_back(
+        {change_count_, space_.part_change_count + 1, scheduler_.get_time(), std::move(change)});
   }
 }
 
-ChangeCursor CrossShardChangeLog::make_cursor(InodeId directory) {
-  ChangeCursor cursor{space_.state.get_term(), change_count_, scheduler_.get_time(),
+void CrossShardChangeLog::record_local_changes(std::span<const PartChange> part_changes) {
+  for (const PartChange& part_change : part_changes) {
+    const auto position = logs_.find(part_change.directory);
+    if (position == logs_.end()) continue;
+    std::deque<Entry>& entries = position->second.local_entries;
+    if (!entries.empty() && entries.back().part_change_count == space_.part_change_count) continue;
+    ContributionChange change = sum_changes(part_changes, part_change.directory);
+    if (change.inodes.empty()) continue;
+    if (entries.size() == max_entry_count) position->second.drop_first_local_entry();
+    entries.push_back({change_count_, space_.part_change_count, scheduler_.get_time(), std::move(change)});
+  }
+}
+
+ChangeCursor CrossShardChangeLog::make_cursor(InodeId directory, std::uint64_t part_change_count) {
+  ChangeCursor cursor{space_.state.get_term(), change_count_, part_change_count, scheduler_.get_time(),
                       get_bucket_change_time(directory)};
   if (const auto position = logs_.find(directory); position != logs_.end()) {
     DirectoryLog& log = position->second;
@@ -69,7 +119,10 @@ ContributionChanges CrossShardChangeLog::list_changes(const ContributionChangesR
   if (request.cursor.term != space_.state.get_term()) return {};
   const auto [position, is_new] = logs_.try_emplace(request.directory);
   DirectoryLog& log = position->second;
-  if (is_new) log.unlogged_change_time = get_bucket_change_time(request.directory);
+  if (is_new) {
+    log.unlogged_change_time = get_bucket_change_time(request.directory);
+    log.unlogged_part_change_count = space_.part_change_count;
+  }
   log.last_read_time = scheduler_.get_time();
   log.retention =
       std::max({log.retention, min_retention, retention_factor * (log.last_read_time - request.start_time)});
@@ -77,14 +130,25 @@ ContributionChanges CrossShardChangeLog::list_changes(const ContributionChangesR
     expiry_timer_ = {scheduler_, expiry_interval, [this] { expire_entries(); }};
   if (log.unlogged_change_time >= request.start_time) return {};
   ContributionChanges changes{.is_complete = true};
+  std::vector<ContributionChange> later_changes;
+  auto local_entry = std::ranges::upper_bound(log.local_entries, request.cursor.part_change_count, {},
+                                              &Entry::part_change_count);
   for (auto entry = std::ranges::lower_bound(log.entries, request.start_time, {}, &Entry::time);
        entry != log.entries.end(); ++entry) {
     if (entry->number <= request.cursor.change_count) {
       changes.included.push_back(entry->change.transaction);
-    } else {
-      changes.later_changes.push_back(entry->change);
+      continue;
     }
+    if (request.cursor.part_change_count < log.unlogged_part_change_count) return {};
+    for (;
+         local_entry != log.local_entries.end() && local_entry->part_change_count < entry->part_change_count;
+         ++local_entry)
+      later_changes.push_back(local_entry->change);
+    later_changes.push_back(entry->change);
   }
+  for (const ContributionChange* change :
+       select_with_dependencies(later_changes, [](const TransactionId& /*id*/) { return true; }))
+    changes.later_changes.push_back(*change);
   return changes;
 }
 
@@ -95,6 +159,8 @@ void CrossShardChangeLog::expire_entries() {
   });
   for (auto& [directory, log] : logs_) {
     while (!log.entries.empty() && log.entries.front().time + log.retention < now) log.drop_first_entry();
+    while (!log.local_entries.empty() && log.local_entries.front().time + log.retention < now)
+      log.drop_first_local_entry();
   }
   if (!logs_.empty()) expiry_timer_ = {scheduler_, expiry_interval, [this] { expire_entries(); }};
 }

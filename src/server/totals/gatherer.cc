@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 #include <set>
+#include <utility>
 
 #include "server/totals/directory_sums.h"
 
@@ -34,6 +35,7 @@ Gatherer::Gatherer(ServerContext context, Router& router, ShardNamespace& space,
     if (!is_committed) snapshots_.drop_snapshots(workspace);
     change_log_.record_transaction(workspace, id);
   };
+  space.on_local_part_changes = std::bind_front(&CrossShardChangeLog::record_local_changes, &change_log_);
 }
 
 Task<StatisticsShare> Gatherer::read_local_share(InodeId directory) {
@@ -44,7 +46,7 @@ Task<StatisticsShare> Gatherer::read_local_share(InodeId directory) {
   } else {
     share = co_await snapshots_.read_latest(directory);
   }
-  share->cursor = change_log_.make_cursor(directory);
+  share->cursor = change_log_.make_cursor(directory, share->cursor.part_change_count);
   if (std::optional<DirectoryRow>& row = share->row) {
     for (const ShardId shard : list_prepared_contributors_(directory)) {
       if (row->find_contributor(shard) != nullptr) continue;
@@ -130,11 +132,22 @@ Task<bool> Gatherer::complete_transactions(InodeId directory, Contributions& con
   std::set<TransactionId> included;
   for (const ContributionChanges& reply : replies)
     included.insert(reply.included.begin(), reply.included.end());
+  // A transaction that an added one depends on is older, so all its shards have applied it too.
+  std::vector<std::vector<const ContributionChange*>> additions(replies.size());
+  for (std::size_t previous_count = 0; std::exchange(previous_count, included.size()) != included.size();) {
+    for (std::size_t index = 0; index < replies.size(); ++index) {
+      additions[index] = select_with_dependencies(
+          replies[index].later_changes, [&](const TransactionId& id) { return included.contains(id); });
+      for (const ContributionChange* change : additions[index]) {
+        if (change->transaction != TransactionId{}) included.insert(change->transaction);
+      }
+    }
+  }
   for (std::size_t index = 0; index < replies.size(); ++index) {
-    for (const ContributionChange& change : replies[index].later_changes) {
-      if (!included.contains(change.transaction)) continue;
-      context_.counters.record("gather.transaction_completed");
-      add_change(contributors[index].accounted, change);
+    for (const ContributionChange* change : additions[index]) {
+      context_.counters.record(change->transaction != TransactionId{} ? "gather.transaction_completed"
+                                                                      : "gather.local_change_added");
+      add_change(contributors[index].accounted, *change);
     }
   }
   co_return true;

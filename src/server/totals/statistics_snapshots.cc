@@ -18,6 +18,7 @@ StatisticsShare read_share(Workspace& workspace, InodeId directory) {
   if (get_home_shard(directory) == workspace.get_namespace().shard)
     share.row = read_contributions(workspace, directory);
   share.index = workspace.get_required_index();
+  share.cursor.part_change_count = workspace.get_namespace().part_change_count;
   return share;
 }
 

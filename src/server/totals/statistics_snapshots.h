@@ -15,7 +15,7 @@ struct StatisticsShare {
   Contribution contribution;
   std::optional<DirectoryRow> row;  ///< On the home shard of an existing directory: from read_contributions.
   LogIndex index = 0;               ///< The entry that must commit before it is revealed.
-  ChangeCursor cursor;              ///< Set by the Gatherer.
+  ChangeCursor cursor;              ///< The Gatherer sets all but its part_change_count.
 };
 
 /// Lets a gather answer without waiting for a commit. The counters of a hot directory always have an

@@ -394,7 +394,7 @@ TEST_F(TwoPhaseCommitTest, AContributorOmitsOnlyUncommittedChangesThatAreNotAckn
     InodeRow row = make_inode(FileType::file, directory, {}, 0);
     row.size.size = size;
     workspace.put_inode(inode, row);
-    add_bytes(workspace, directory, size);
+    add_bytes(workspace, directory, InodeId{}, size);
     workspace.commit();
   };
   add_inode(InodeId{10}, 100);

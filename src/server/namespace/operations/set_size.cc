@@ -144,7 +144,7 @@ class SizeStepPlanner {
   void set_size(std::uint64_t new_size, std::int64_t mtime_ns) {
     Planner& plan = planner_.get_planner();
     InodeRow::Size& size = inode_.row.size;
-    add_bytes(plan.get_workspace(), inode_.row.link.parent,
+    add_bytes(plan.get_workspace(), inode_.row.link.parent, inode_.id,
               static_cast<std::int64_t>(new_size) - static_cast<std::int64_t>(size.size));
     size.size = new_size;
     size.mtime_ns = mtime_ns;
@@ -175,7 +175,8 @@ Status plan_operation(MutationPlanner& planner, const SetSizeOperation& operatio
     return Status::access_denied;
   }
   if (operation.fingerprint != DirectoryFingerprint{}) {
-    const auto fence = planner.get_planner().get_workspace().read<DirectoryFingerprint>(make_shard_fence_key());
+    const auto fence =
+        planner.get_planner().get_workspace().read<DirectoryFingerprint>(make_shard_fence_key());
     if (fence && !matches_fingerprint(*fence, operation.fingerprint)) return wrong_copy_status;
   }
   if (operation.size > max_file_size_bytes) return Status::file_too_large;
