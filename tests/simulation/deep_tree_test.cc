@@ -173,14 +173,21 @@ TEST(DeepTrees, SearchesDoNotMultiplyWhileTheCacheKeepsBeingEvicted) {
   EXPECT_LT(sent_count, 20 * tree_count * depth);
 }
 
-// See the script busy_deep_trees_delay_quiet_totals. Its trees are 20 times as deep.
+// See the script busy_deep_trees_delay_quiet_totals. The pause of a pass over all trees is as long as there.
 TEST(DeepTrees, BusyTreesDoNotDelayTheTotalsOfAQuietOne) {
-  constexpr std::uint64_t depth = 100;
-  constexpr std::size_t tree_count = 41;
-  SlowCluster cluster{1, {.rollup_pause_per_directory = 2ms, .max_rollup_directory_count = 4 * depth}};
+  constexpr std::uint64_t depth = 500;
+  constexpr std::size_t tree_count = 9;
+  SlowCluster cluster{1, {.rollup_pause_per_directory = 2ms, .max_rollup_directory_count = depth}};
   cluster.start_servers();
   std::vector<InodeId> deepest(tree_count, root_inode);
-  for (std::size_t tree = 0; tree < tree_count; ++tree) {
+  // Renames spread the quiet tree over the shards, so that its regular reports take far longer than a rollup.
+  deepest[0] = cluster.execute_call(Mkdir{"/0"}).inode;
+  for (std::uint64_t level = 1; level < depth; ++level) {
+    cluster.execute_call(Mkdir{"/new"});
+    cluster.execute_call(Rename{"/0", "/new/d"});
+    cluster.execute_call(Rename{"/new", "/0"});
+  }
+  for (std::size_t tree = 1; tree < tree_count; ++tree) {
     for (std::uint64_t level = 0; level < depth; ++level)
       deepest[tree] = cluster.execute_call(Mkdir{{deepest[tree], std::to_string(tree)}}).inode;
   }
@@ -189,8 +196,10 @@ TEST(DeepTrees, BusyTreesDoNotDelayTheTotalsOfAQuietOne) {
     for (std::size_t tree = 1; tree < tree_count; ++tree)
       cluster.execute_call(Create{{deepest[tree], std::to_string(round_count)}});
     ++round_count;
+    cluster.world.run_for(200ms);
   };
-  while (round_count < 20) change_busy_trees();
+  cluster.world.run_for(20s);
+  while (round_count < 15) change_busy_trees();
   for (std::uint64_t file_count = 1; file_count <= 3; ++file_count) {
     cluster.execute_call(Create{{deepest[0], std::to_string(file_count)}});
     const Duration start_time = cluster.world.get_time();

@@ -374,20 +374,30 @@ TEST_F(FileLockScenario, ACycleAcrossFilesHasOneVictim) {
   cluster_.world.run_for(10s);
   ASSERT_EQ(count_ended(), 0);
   waiters.push_back(start_lock(count - 1, locks[0]));
-  EXPECT_EQ(wait_for_status(waiters.back()), Status::deadlock);
+  ASSERT_TRUE(cluster_.world.run_until([&] { return count_ended() != 0; }, 3s));
   cluster_.world.run_for(10s);
-  EXPECT_EQ(count_ended(), 1);
-  ASSERT_EQ(try_lock(count - 1, {.inode = locks.back().inode, .mode = unlocked}), Status::ok);
-  EXPECT_EQ(wait_for_status(waiters[count - 2]), Status::ok);
+  ASSERT_EQ(count_ended(), 1);
+  // The clients' wall clocks select it.
+  std::size_t victim = 0;
+  while (!*waiters[victim]) ++victim;
+  EXPECT_EQ(*waiters[victim], Status::deadlock);
+  ASSERT_EQ(try_lock(victim, {.inode = locks[victim].inode, .mode = unlocked}), Status::ok);
+  EXPECT_EQ(wait_for_status(waiters[(victim + count - 1) % count]), Status::ok);
 }
 
 TEST_F(FileLockScenario, AWaitThatTimedOutCausesNoDeadlockAcrossFiles) {
-  std::vector<FileLock> locks;
-  for (std::size_t index = 0; index < 2; ++index)
-    ASSERT_EQ(try_lock(index, locks.emplace_back(create_mounted_file(index))), Status::ok);
-  leave_stale_waiter(0, locks[1]);
-  // The lease of the first client ends.
-  EXPECT_EQ(wait_for_status(start_lock(1, locks[0]), 15s), Status::ok);
+  // Only the client with the later wall clock searches this cycle.
+  for (std::size_t stale_index = 0; stale_index < 2; ++stale_index) {
+    std::vector<FileLock> locks;
+    for (std::size_t index = 0; index < 2; ++index)
+      ASSERT_EQ(try_lock(index, locks.emplace_back(create_mounted_file((2 * stale_index) + index))),
+                Status::ok);
+    leave_stale_waiter(stale_index, locks[1 - stale_index]);
+    // The lease of the other client ends.
+    EXPECT_EQ(wait_for_status(start_lock(1 - stale_index, locks[stale_index]), 15s), Status::ok);
+    cluster_.network.heal();
+    cluster_.world.run_for(5s);
+  }
 }
 
 TEST_F(FileLockScenario, ACycleAcrossFilesIsNoDeadlockAmongLibraryOwners) {
