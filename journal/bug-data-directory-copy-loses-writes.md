@@ -1,6 +1,6 @@
 # Bug: Two copies of the data directory are used at once
 
-Fixed, except for block-level clones. Found on commit 05c7f69 by an independent test of the mount's recorded and suspected faults, by a model.
+Fixed. Found on commit 05c7f69 by an independent test of the mount's recorded and suspected faults, by a model.
 The script is `tests/reproductions/data_directory_copy_loses_writes.py`.
 
 ## Symptom
@@ -33,5 +33,5 @@ A copy or a restore of the directory needs `bind`. Its file system needs stable 
 
 ## What remains
 
-A snapshot or a clone of the block device keeps inode numbers and birth times. Of two copies that exist at the upgrade, the first to be mounted wins.
+[A clone of the block device](bug-data-directory-clone-loses-writes.md) keeps inode numbers and birth times. Of two copies that exist at the upgrade, the first to be mounted wins.
 See also [a copy by hard links](bug-linked-data-directory-copy-is-accepted.md) and [a mount that is cut off](bug-cut-off-mount-writes-after-copy-bind.md).

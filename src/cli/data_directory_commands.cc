@@ -9,6 +9,7 @@
 #include "common/config/client_config.h"
 #include "common/net/random_seed.h"
 #include "mount/content_caller.h"
+#include "mount/directory_token.h"
 
 namespace fieldlock::cli {
 namespace {
@@ -94,13 +95,18 @@ void wait_for_mounts(const NamespaceDescription& description) {
                                                      description.content_retention / retention_pass_count));
 }
 
-/// Makes `path` the only copy of the data directory that mounts accept.
-void record_fingerprint(mount::ContentCaller& caller, const NamespaceIdentity& identity,
-                        const std::string& path) {
+/// Makes `path` the only copy of the data directory that mounts accept, and that can publish writes.
+void record_copy(mount::ContentCaller& caller, const NamespaceDescription& description, const std::string& path) {
   const DirectoryFingerprint fingerprint = get_value_or_throw(mount::read_fingerprint(path));
-  const NamespaceDescription description = get_value_or_throw(caller.call(DirectoryBinding{
+  // A mount that is cut off now can reach any shard before it checks the fingerprint again.
+  for (std::uint32_t shard = 0; shard < description.shard_count; ++shard)
+    get_value_or_throw(caller.call(ShardFence{static_cast<ShardId>(shard), fingerprint}));
+  const NamespaceIdentity& identity = description.identity;
+  const NamespaceDescription recorded = get_value_or_throw(caller.call(DirectoryBinding{
       identity.epoch, identity.data_directory, fingerprint, /*should_replace_fingerprint=*/true}));
-  if (description.fingerprint != fingerprint) throw CommandError{"the servers were emptied or restored"};
+  if (recorded.fingerprint != fingerprint) throw CommandError{"the servers were emptied or restored"};
+  for (DirectoryToken token = recorded.token; !get_value_or_throw(mount::has_token(path, token));)
+    token = get_value_or_throw(mount::replace_token(path, token, caller));
 }
 
 int run_bind(const DirectoryArguments& arguments, const Invocation& invocation) {
@@ -108,11 +114,19 @@ int run_bind(const DirectoryArguments& arguments, const Invocation& invocation) 
   mount::ContentCaller caller{cluster, get_timeout(invocation)};
   NamespaceDescription description = get_value_or_throw(caller.call(IdentityRead{}));
   const DirectoryFingerprint previous_fingerprint = std::exchange(description.fingerprint, {});
+  const DirectoryToken previous_token = std::exchange(description.token, {});
   if (OrError<DataDirectory> bound = DataDirectory::open(arguments.path, description)) {
-    record_fingerprint(caller, description.identity, arguments.path);
-    if (!matches_fingerprint(previous_fingerprint,
-                                    get_value_or_throw(mount::read_fingerprint(arguments.path))))
-      wait_for_mounts(description);
+    const auto has_previous_fingerprint = [&] {
+      return matches_fingerprint(previous_fingerprint,
+                                 get_value_or_throw(mount::read_fingerprint(arguments.path)));
+    };
+    // A new file gives a clone a fingerprint of its own.
+    if (has_previous_fingerprint() && !get_value_or_throw(mount::has_token(arguments.path, previous_token))) {
+      get_value_or_throw(
+          mount::replace_identity(arguments.path, get_value_or_throw(mount::read_identity(arguments.path))));
+    }
+    record_copy(caller, description, arguments.path);
+    if (!has_previous_fingerprint()) wait_for_mounts(description);
     return print_report(
         check_contents(cluster, std::move(*bound), QuarantinePolicy::none, arguments, invocation),
         invocation);
@@ -152,7 +166,7 @@ int run_bind(const DirectoryArguments& arguments, const Invocation& invocation) 
   get_value_or_throw(mount::record_former_epoch(arguments.path, description.identity.epoch));
   identity.epoch = description.identity.epoch;
   get_value_or_throw(mount::replace_identity(arguments.path, identity));
-  record_fingerprint(caller, description.identity, arguments.path);
+  record_copy(caller, description, arguments.path);
   return print_report(report, invocation);
 }
 

@@ -7,6 +7,7 @@
 #include "common/json/terminal_escape.h"
 #include "common/net/random_seed.h"
 #include "mount/content_caller.h"
+#include "mount/directory_token.h"
 #include "mount/errors.h"
 
 namespace fieldlock::mount {
@@ -16,6 +17,13 @@ namespace fs = std::filesystem;
 
 DirectoryIdentity get_expected_identity(const NamespaceIdentity& identity) {
   return {identity.data_directory, identity.namespace_id, identity.epoch};
+}
+
+OrError<bool> is_recorded_copy(const fs::path& path, const NamespaceDescription& description) {
+  const OrError<DirectoryFingerprint> fingerprint = read_fingerprint(path);
+  if (!fingerprint) return std::unexpected(fingerprint.error());
+  if (!matches_fingerprint(description.fingerprint, *fingerprint)) return false;
+  return has_token(path, description.token);
 }
 
 /// Decides whether a directory without an identity may become that of a namespace that has recorded none.
@@ -86,19 +94,29 @@ OrError<DataDirectory> DataDirectory::attach(const Cluster& cluster, const Attac
   if (!description)
     return make_failure("cannot read the identity of the namespace: {}", description.error().message);
   OrError<DataDirectory> directory = open(options.directory, *description);
-  if (directory && description->fingerprint == DirectoryFingerprint{}) {
-    const OrError<DirectoryFingerprint> fingerprint = read_fingerprint(options.directory);
-    if (!fingerprint) return std::unexpected(fingerprint.error());
+  if (!directory) return directory;
+  const OrError<DirectoryFingerprint> fingerprint = read_fingerprint(options.directory);
+  if (!fingerprint) return std::unexpected(fingerprint.error());
+  if (description->fingerprint == DirectoryFingerprint{}) {
     description = call(
         DirectoryBinding{description->identity.epoch, description->identity.data_directory, *fingerprint});
     if (!description)
       return make_failure("cannot record the data directory's fingerprint: {}", description.error().message);
     directory = open(options.directory, *description);
   }
+  // Of two mounts that start on a directory and on its clone, only one replaces the token. A full file system
+  // must still be mountable, so a failure is ignored.
+  if (directory && runtime->get_principal().role != Role::single_user) {
+    ContentCaller caller{cluster, options.timeout};
+    description->token =
+        replace_token(options.directory, description->token, caller).value_or(description->token);
+    directory = open(options.directory, *description);
+  }
   if (!directory) return directory;
   if (const OrError<> result = exclude_version_1_mounts(options.directory); !result)
     return std::unexpected(result.error());
   runtime->require_epoch(description->identity.epoch);
+  runtime->set_fingerprint(*fingerprint);
   return directory;
 }
 
@@ -126,9 +144,9 @@ OrError<DataDirectory> DataDirectory::open(const fs::path& path, const Namespace
         path.string(), std::to_underlying(actual.data_directory), std::to_underlying(actual.namespace_id),
         std::to_underlying(expected.data_directory), std::to_underlying(expected.namespace_id));
   }
-  const OrError<DirectoryFingerprint> fingerprint = read_fingerprint(path);
-  if (!fingerprint) return std::unexpected(fingerprint.error());
-  if (!matches_fingerprint(description.fingerprint, *fingerprint)) {
+  const OrError<bool> is_recorded = is_recorded_copy(path, description);
+  if (!is_recorded) return std::unexpected(is_recorded.error());
+  if (!*is_recorded) {
     return make_failure(
         "the cluster uses another copy of the data directory than {0}. To use this one instead, unmount all "
         "mounts and run: fieldlock data-directory bind {0}",
@@ -176,11 +194,10 @@ void DataDirectory::detach(std::string_view reason) const {
       fmt::format("{}, so this process no longer uses its contents; unmount it if it is a mount", reason));
 }
 
-void DataDirectory::verify_fingerprint(DirectoryFingerprint recorded) const {
-  if (recorded == namespace_.fingerprint) return;
-  const OrError<DirectoryFingerprint> actual = read_fingerprint(get_path());
-  if (actual && !matches_fingerprint(recorded, *actual))
-    detach("the cluster was bound to another copy of the data directory");
+bool DataDirectory::verify_copy(const NamespaceDescription& description) const {
+  const OrError<bool> is_recorded = is_recorded_copy(get_path(), description);
+  if (is_recorded && !*is_recorded) detach_as_other_copy();
+  return is_recorded.value_or(false);
 }
 
 bool DataDirectory::verify_identity() const {

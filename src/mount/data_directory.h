@@ -36,7 +36,7 @@ class DataDirectory {
   /// the first call of its sessions.
   [[nodiscard]] static OrError<DataDirectory> attach(const Cluster& cluster, const AttachOptions& options);
   /// Changes nothing. Fails unless `path` is bound to the namespace and epoch of `description`, and has its
-  /// fingerprint.
+  /// fingerprint and token.
   [[nodiscard]] static OrError<DataDirectory> open(const std::filesystem::path& path,
                                                    const NamespaceDescription& description);
   /// Opens a directory that must keep `identity`, which has no epoch during a bind.
@@ -60,8 +60,10 @@ class DataDirectory {
   void detach(std::string_view reason) const;
   /// Reads the identity again, and detaches the directory if it has changed. Returns whether it is confirmed.
   bool verify_identity() const;
-  /// Detaches the directory if `recorded`, the cluster's current fingerprint, is that of another copy.
-  void verify_fingerprint(DirectoryFingerprint recorded) const;
+  /// Detaches the directory if the cluster's current `description` names another copy. Returns whether it names
+  /// this one.
+  bool verify_copy(const NamespaceDescription& description) const;
+  void detach_as_other_copy() const { detach("the cluster uses another copy of the data directory"); }
 
  private:
   struct State {

@@ -100,8 +100,7 @@ std::optional<IdentityVersion> find_identity_version(int directory_descriptor) {
   return IdentityVersion{status.stx_ino, status.stx_ctime.tv_sec, status.stx_ctime.tv_nsec};
 }
 
-// The high half is a hash of the inode numbers. The low half is the birth time in seconds, or 0 if this host
-// cannot read it, as with most NFS clients.
+// Most NFS clients cannot read the birth time.
 OrError<DirectoryFingerprint> read_fingerprint(const fs::path& directory) {
   const fs::path path = directory / identity_name;
   struct statx status{};
@@ -125,11 +124,14 @@ void copy_ownership(const fs::path& model, const fs::path& path, bool with_mode)
   if (with_mode) ::fchmodat(AT_FDCWD, path.c_str(), status.st_mode & ALLPERMS, AT_SYMLINK_NOFOLLOW);
 }
 
-OrError<> record_former_epoch(const fs::path& directory, NamespaceEpoch epoch) {
-  const fs::path path = get_former_epoch_path(directory, epoch);
+OrError<> create_marker(const fs::path& path) {
   OrError<> result = install_file(path, "", ::rename);
-  copy_ownership(directory, path.parent_path(), false);
+  copy_ownership(get_identity_path(path.parent_path().parent_path()), path.parent_path(), false);
   return result;
+}
+
+OrError<> record_former_epoch(const fs::path& directory, NamespaceEpoch epoch) {
+  return create_marker(get_former_epoch_path(directory, epoch));
 }
 
 OrError<bool> has_former_epoch(const fs::path& directory, NamespaceEpoch epoch) {

@@ -91,6 +91,10 @@ Status PublishedFile::send_step(const write_lock::Step& step, std::uint64_t size
 
 bool PublishedFile::accept_status(Status status) {
   if (status == Status::ok || status == Status::lock_lost) return status == Status::ok;
+  if (status == wrong_copy_status) {
+    store_.get_directory().detach_as_other_copy();
+    throw_errno(EIO);
+  }
   if (status != Status::stale || !attributes_) throw_errno(get_errno(status));
   if (!is_orphan_) become_orphan();
   attributes_->link->link_count = 0;

@@ -9,6 +9,7 @@
 #include "common/json/terminal_escape.h"
 #include "common/net/random_seed.h"
 #include "mount/content_caller.h"
+#include "mount/directory_token.h"
 #include "mount/errors.h"
 #include "mount/file_system.h"
 
@@ -18,6 +19,8 @@ namespace {
 /// Short, because an unmount waits for the call.
 constexpr std::chrono::milliseconds call_timeout = 2s;
 constexpr int reports_per_retention = 5;
+/// The mount that first sees a token of this age replaces it.
+constexpr Duration token_lifetime = 5s;
 /// Each unlink waits for the disk or the NFS server, so batches of this size run in parallel.
 constexpr std::size_t batch_record_count = 64;
 
@@ -81,6 +84,21 @@ void Reclaimer::close_deleted_contents(const std::stop_token& stop_token) const 
   }
 }
 
+bool Reclaimer::confirm_directory(ContentCaller& caller, ObservedToken& observed) const {
+  const DataDirectory& directory = file_system_.store.get_directory();
+  const Result<NamespaceDescription> description = caller.call(IdentityRead{});
+  if (has_status(description, Status::stale)) directory.detach(description.error().message);
+  if (!description || !directory.verify_copy(*description)) return false;
+  if (description->token != observed.token) observed = {description->token, BootClock::now()};
+  if (BootClock::now() >= observed.time + token_lifetime &&
+      Cluster::Runtime::get_shared(cluster_)->get_principal().role != Role::single_user &&
+      directory.verify_identity()) {
+    observed = {replace_token(directory.get_path(), observed.token, caller).value_or(observed.token),
+                BootClock::now()};
+  }
+  return true;
+}
+
 // A mount visits the shards in turn until one refuses. So in each interval, a shard serves one pass and a
 // mount meets one refusal at most, however many mounts there are.
 void Reclaimer::run_passes(const std::stop_token& stop_token) const {
@@ -89,11 +107,12 @@ void Reclaimer::run_passes(const std::stop_token& stop_token) const {
   const std::uint32_t shard_count = directory.get_namespace().shard_count;
   const Duration interval = directory.get_namespace().content_retention / retention_pass_count;
   std::uint32_t shard = read_random_seed() % shard_count;
+  ObservedToken observed{directory.get_namespace().token, BootClock::now()};
   while (sleep_unless_stopped(stop_token, interval)) {
     if (!directory.verify_identity()) continue;
-    if (const auto description = caller.call(IdentityRead{}))
-      directory.verify_fingerprint(description->fingerprint);
-    for (std::uint32_t pass_count = 0; pass_count < shard_count; ++pass_count) {
+    // A mount of another copy must not erase the records.
+    const bool is_confirmed = confirm_directory(caller, observed);
+    for (std::uint32_t pass_count = 0; is_confirmed && pass_count < shard_count; ++pass_count) {
       if (!run_pass(caller, static_cast<ShardId>(shard), stop_token)) break;
       shard = (shard + 1) % shard_count;
     }

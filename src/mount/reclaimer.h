@@ -27,8 +27,15 @@ class Reclaimer {
   /// more numerous than open files, whose reports they must not delay.
   enum class ReportScope : std::uint8_t { open_files, nodes };
 
+  struct ObservedToken {
+    DirectoryToken token;
+    TimePoint time;  ///< Of its first observation.
+  };
+
   void run_reports(ReportScope scope, const std::stop_token& stop_token) const;
   void close_deleted_contents(const std::stop_token& stop_token) const;
+  /// Returns whether the servers use this copy of the data directory, and replaces an old token.
+  bool confirm_directory(ContentCaller& caller, ObservedToken& observed) const;
   void run_passes(const std::stop_token& stop_token) const;
   /// Returns false if the shard refused the pass, because another mount serves it.
   bool run_pass(ContentCaller& caller, ShardId shard, const std::stop_token& stop_token) const;

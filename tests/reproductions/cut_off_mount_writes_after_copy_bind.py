@@ -58,7 +58,8 @@ def run_steps(deployment):
         check_condition(content == b"from B", f"A's read of B's fsynced file gives {content}")
     # The truncation precedes the first access to the data directory.
     rewrite_error = capture_result(write_file, mount_b / "result", "wb", b"from B")
-    print(f"B's rewrite gives {rewrite_error}; A then reads {capture_result((mount_a / 'result').read_bytes)}")
+    content = capture_result((mount_a / "result").read_bytes)
+    check_condition(rewrite_error and content == b"from A", f"B's rewrite gives {rewrite_error}; A then reads {content}")
 
 
 run_reproduction(run_steps)

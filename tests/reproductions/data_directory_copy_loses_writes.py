@@ -3,11 +3,15 @@
 Steps: write a file, and unmount. Copy the data directory whole. Start mount A on the copy, and mount B on the original.
 Then bind the cluster to the copy while B still runs, and overwrite the file through the copy. Rename the copy.
 Expected: A is refused until the bind. After it, B's writes fail and the original is refused. The renamed copy works.
+--control gives A the original directory and omits the bind; each mount must then read the other's writes.
 """
 import os
 import subprocess
+import sys
 
-from harness import MountRefusedError, capture_result, check_condition, run_reproduction, wait_until
+from harness import MountRefusedError, capture_result, check_condition, run_reproduction
+
+IS_CONTROL = "--control" in sys.argv
 
 
 def overwrite_file(path, content):
@@ -28,14 +32,20 @@ def use_both_copies(deployment):
     deployment.start_cluster(content_retention_ms=2000)
     (deployment.start_mount("first") / "file").write_bytes(b"version 1")
     deployment.stop_mount("first")
+    if IS_CONTROL:
+        mount_a, mount_b = deployment.start_mount("a"), deployment.start_mount("b")
+        for writer, reader, content in (mount_a, mount_b, b"version 2"), (mount_b, mount_a, b"version 3"):
+            overwrite_file(writer / "file", content)
+            check_condition((reader / "file").read_bytes() == content, f"{reader.name} must read {content!r}")
+        return
     copy_directory = deployment.root / "contents-copy"
     subprocess.run(["cp", "-a", deployment.data_directory, copy_directory], check=True)
     check_condition(is_refused(deployment, "a", copy_directory), "a mount started on the copy without a bind")
     mount_b = deployment.start_mount("b")
 
     deployment.run_cli("data-directory", "bind", copy_directory)
-    check_condition(wait_until(lambda: capture_result(overwrite_file, mount_b / "file", b"version 1") == "EIO", 20),
-                    "the mount on the original still writes after the bind")
+    error_name = capture_result(overwrite_file, mount_b / "file", b"version 1")
+    check_condition(error_name == "EIO", f"after the bind, a write on the original gives {error_name or 'success'}")
     check_condition(is_refused(deployment, "original", deployment.data_directory),
                     "a mount started on the original after the bind")
     overwrite_file(deployment.start_mount("copy", copy_directory) / "file", b"version 2")
