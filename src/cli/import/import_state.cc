@@ -36,10 +36,11 @@ ImportState::ImportState(TreeWalker& walker, const Location& root)
     : walker_(walker), location_(root.base, ".fieldlock-import-" + format_name_hash(root.path)) {}
 
 Task<Result<void>> ImportState::load_markers() {
-  const Result<StatReply> stat = co_await walker_.call(Stat{location_, Groups::ownership, /*follow=*/false});
+  const Result<StatReply> stat = co_await walker_.call(Stat{location_, Groups::ownership | Groups::link, /*follow=*/false});
   if (!stat) co_return stat.error().status == Status::not_found ? Result<void>{} : discard_reply(stat);
   directory_ = stat->attributes.inode;
   owner_uid_ = stat->attributes.ownership->uid;
+  link_ctime_ns_ = stat->attributes.link->ctime_ns;
   const TreeEntry directory{.location = location_, .attributes = stat->attributes};
   co_return co_await walker_.visit_children(directory, Groups::none, [this](TreeEntry marker) -> Task<> {
     const std::string& name = marker.location.path;

@@ -24,7 +24,7 @@ namespace {
 namespace fs = std::filesystem;
 
 struct SourceEntry {
-  fs::path path;  ///< For messages only.
+  fs::path path;  ///< For messages and the source tag. It is never opened.
   Location destination;
   SourceEntry* parent = nullptr;  ///< Null for the root.
   SourceInode source;
@@ -101,6 +101,7 @@ class Importer {
     bool is_imported = false;
     bool is_being_imported = false;
     bool is_interrupted = false;
+    std::vector<std::int64_t> source_tags;  ///< Of all its names, in a resumed import.
     std::vector<std::coroutine_handle<>> waiters;
   };
 
@@ -128,6 +129,12 @@ class Importer {
     if (!existing && existing.error().status != Status::not_found)
       co_return std::unexpected(existing.error());
     const Result<void> loaded = co_await state_.load_markers();
+    if (existing) root_inode_ = existing->attributes.inode;
+    if (loaded && existing && !state_.is_trusted(walker_.get_effective_uid(), existing->attributes)) {
+      co_return make_conflict(
+          fmt::format("uid {} made {} after the copy; remove that directory, or resume as that user",
+                      state_.get_owner_uid().value_or(0), state_.get_directory_name()));
+    }
     if (existing && existing->attributes.type == FileType::directory)
       may_lack_markers_ = state_.get_marker_count() == 0 && is_renamed_directory(existing->attributes);
     if (!loaded || existing) co_return loaded;
@@ -237,6 +244,7 @@ class Importer {
     load_remaining_work(entry);
     const bool is_directory = S_ISDIR(entry.status.st_mode);
     if (!is_directory && !has_several_names(entry)) co_return;
+    if (!is_directory) get_linked_inode(entry).source_tags.push_back(get_source_tag(entry));
     const Result<StatReply> existing = co_await stat_destination(entry.destination);
     if (!existing && existing.error().status == Status::retry)
       is_link_search_incomplete_ = !check_result(entry, existing);
@@ -323,6 +331,7 @@ class Importer {
     if (destination->existing &&
         !check_result(entry, co_await check_existing_inode(entry, *destination->existing)))
       co_return std::nullopt;
+    if (entry.parent == nullptr) root_inode_ = destination->inode;
     entry.is_renamed = entry.parent != nullptr && destination->existing &&
                        (entry.parent->is_renamed || is_renamed(entry.status, *destination->existing));
     const bool is_directory = S_ISDIR(entry.status.st_mode);
@@ -332,7 +341,7 @@ class Importer {
       co_await copy_attributes(entry, *destination);
       // The contents follow the mtime, which tells a resumed import which version of the source they have.
       if (has_contents(entry) && options_.copier != nullptr) {
-        const Result<void> copied = co_await copy_contents(entry, destination->inode);
+        const Result<void> copied = co_await copy_contents(entry, *destination);
         if (!copied) walker_.report_error(entry.path.native(), copied.error());
       }
     }
@@ -340,13 +349,27 @@ class Importer {
     co_return destination->inode;
   }
 
-  Task<Result<void>> copy_contents(const SourceEntry& entry, InodeId inode) {
-    if (!entry.is_renamed || !is_version_repeated_[hash_version(entry.status)])
-      co_return co_await options_.copier->copy_contents(entry.source.get_descriptor_path(), entry.status,
-                                                        inode);
-    co_return require_contents(inode,
-                               "the copy lacks contents, and may have another source: it or a directory "
-                               "above it was renamed or linked");
+  [[nodiscard]] std::int64_t get_source_tag(const SourceEntry& entry) const {
+    return make_source_tag(entry.path, options_.source_directory, root_inode_);
+  }
+
+  bool may_have_other_source(const SourceEntry& entry, const Attributes& existing) {
+    const std::int64_t recorded_tag = existing.size->recovery.content_mtime_ns;
+    // Release 0.3 and earlier recorded none.
+    if (recorded_tag == 0) return entry.is_renamed && is_version_repeated_[hash_version(entry.status)];
+    const auto is_match = [&](std::int64_t tag) { return matches_source_tag(recorded_tag, tag); };
+    return !is_match(get_source_tag(entry)) &&
+           !(has_several_names(entry) && std::ranges::any_of(get_linked_inode(entry).source_tags, is_match));
+  }
+
+  Task<Result<void>> copy_contents(const SourceEntry& entry, const DestinationInode& destination) {
+    if (destination.existing && may_have_other_source(entry, *destination.existing)) {
+      co_return require_contents(destination.inode,
+                                 "the copy lacks contents, and may have another source: it or a directory "
+                                 "above it was renamed or linked");
+    }
+    co_return co_await options_.copier->copy_contents(entry.source.get_descriptor_path(), entry.status,
+                                                      destination.inode);
   }
 
   [[nodiscard]] Result<void> require_contents(InodeId inode, std::string message) const {
@@ -446,10 +469,13 @@ class Importer {
   /// Copies the size and the times of a non-directory. Returns whether it has them.
   Task<bool> copy_size(SourceEntry& entry, const DestinationInode& destination) {
     if (destination.existing && has_source_mtime(entry.status, *destination.existing)) co_return true;
-    // The file must have contents from now on, so reads fail until they are copied.
+    // The file must have contents from now on, so reads fail until they are copied. An acquisition without a
+    // writer takes no lock, and stores the tag.
     const SetSize request{.location = destination.inode,
                           .size = static_cast<std::uint64_t>(entry.status.st_size),
-                          .is_written = true};
+                          .is_written = true,
+                          .step = write_lock::Acquire{.should_truncate = true,
+                                                      .content_mtime_ns = get_source_tag(entry)}};
     const bool has_size = !has_contents(entry) ||
                           (destination.existing && has_source_size(entry.status, *destination.existing));
     if (!has_size && !check_result(entry, co_await walker_.call(request))) co_return false;
@@ -560,6 +586,7 @@ class Importer {
   TreeWalker& walker_;
   const ImportOptions& options_;
   Location root_;
+  InodeId root_inode_{};
   ImportState state_;
   std::size_t max_directory_task_count_ = get_max_directory_task_count();
   std::size_t directory_task_count_ = 0;

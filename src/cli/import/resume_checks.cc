@@ -1,5 +1,7 @@
 #include "cli/import/resume_checks.h"
 
+#include <xxhash.h>
+
 #include <algorithm>
 #include <utility>
 
@@ -16,6 +18,21 @@ bool has_source_owner(const struct stat& source, const OwnershipGroup& existing)
 
 std::uint32_t get_initial_mode(const struct stat& source) {
   return S_ISDIR(source.st_mode) ? 0700U : (source.st_mode & 0777U) | 0600U;
+}
+
+std::int64_t make_source_tag(const std::filesystem::path& path, const std::filesystem::path& source_root,
+                             InodeId root_inode) {
+  const auto hash_path = [](std::string_view text, std::uint64_t seed) {
+    return (XXH3_64bits_withSeed(text.data(), text.size(), seed) & UINT32_MAX) | 1U;
+  };
+  return static_cast<std::int64_t>(
+      (hash_path(path.native(), 0) << 32U) |
+      hash_path(path.lexically_relative(source_root).native(), std::to_underlying(root_inode)));
+}
+
+bool matches_source_tag(std::int64_t recorded_tag, std::int64_t tag) {
+  const auto difference = static_cast<std::uint64_t>(recorded_tag) ^ static_cast<std::uint64_t>(tag);
+  return (difference >> 32U) == 0 || (difference & UINT32_MAX) == 0;
 }
 
 bool is_renamed_directory(const Attributes& existing) {

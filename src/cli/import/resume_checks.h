@@ -6,6 +6,7 @@
 #include <sys/stat.h>
 
 #include <cstdint>
+#include <filesystem>
 #include <span>
 
 #include "fieldlock/types.h"
@@ -27,7 +28,15 @@ namespace fieldlock::cli {
 [[nodiscard]] bool is_intermediate_ownership(const struct stat& source, const OwnershipGroup& existing,
                                              std::span<const std::uint32_t> importer_uids);
 
-/// Returns whether a name of `existing` has changed since its import, so that it may have another source.
+/// Identifies the source of an imported file, which keeps it in RecoveryState::content_mtime_ns until its first
+/// writer. It is never 0. One half is a hash of `path`, and holds in a resume of a subtree. The other is a hash of
+/// the path below `source_root` and of `root_inode`, the copy of that, and holds after a move of the source.
+[[nodiscard]] std::int64_t make_source_tag(const std::filesystem::path& path,
+                                           const std::filesystem::path& source_root, InodeId root_inode);
+[[nodiscard]] bool matches_source_tag(std::int64_t recorded_tag, std::int64_t tag);
+
+/// For an inode without a source tag. Returns whether a name of `existing` is known to have changed since its
+/// import, so that it may have another source.
 [[nodiscard]] bool is_renamed(const struct stat& source, const Attributes& existing);
 [[nodiscard]] bool is_renamed_directory(const Attributes& existing);
 /// Returns whether reads of `existing` fail unless the data directory has its first generation.
