@@ -16,8 +16,11 @@ After the upgrade, a file that release 0.1.0 imported reads as zeros with no err
 
 ## Why it is still open
 
-The source of 0.1.0 confirms the cause. Its import sends a create, `set_size`, a chown and `set_times`, and copies no contents. Its mount creates a content
-file only for a write. So `cp -p`, `tar` or `rsync -aS` of a file that is one hole leaves the same row, and no content file either. This was read, not run.
+The two kinds of file cannot be told apart. The import of 0.1.0 sends a create, `set_size`, a chown and `set_times` (`copy_attributes` in its `src/cli/import_command.cc`), and copies no
+contents. Its mount sends the same four mutations for `touch`, `truncate`, `chown` and `utime`, after which POSIX demands zeros. A row records no origin.
+
+This was run on commit ef3157b. The imported file and such a file of 32 bytes had the same `stat --json` but for the inode number and the ctime, and neither had a content file.
+An earlier guess, that `cp -a` of a hole does the same, was wrong: that run left a content file.
 
 A rule by the times (set after the size) would pass the script, but would make those correct files fail with `EIO`, and later ones that a library
 client sizes. Only the operator knows which trees were imported. The changelog's step is to import them again. No fix was built.

@@ -66,3 +66,11 @@ do not overlap on one mount. The first read of an empty file creates a file in t
 
 After a pause beyond the retention the record is gone, and the mount infers the size from its descriptor as before. A generation that began
 and was deleted during the pause cannot be read at all. Keeping it would let one dead mount stop all deletion.
+
+That inference gave the old bytes of a file that was rewritten or truncated during the pause: `paused_mount_reads_rewritten_removed_file`, which is also the test. The descriptor
+is all that the paused mount has, so the deleting mount now sets the sticky bit of a superseded content file, or of one with truncated bytes, and reads then fail with `EIO`.
+Trimming the file instead would have cut off what another paused mount had appended to its orphan. It costs a chmod for each superseded generation, and an `open` for each
+removed file without a valid tail. The size stays the old one, and pages that the kernel has cached stay readable.
+
+On NFS the descriptor itself fails once another host deletes the name. A hard link for each open file would keep it, but nobody can tell a paused mount's links from a dead one's,
+so they would need the same timeout. That was not built.

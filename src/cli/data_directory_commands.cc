@@ -96,7 +96,8 @@ void wait_for_mounts(const NamespaceDescription& description) {
 }
 
 /// Makes `path` the only copy of the data directory that mounts accept, and that can publish writes.
-void record_copy(mount::ContentCaller& caller, const NamespaceDescription& description, const std::string& path) {
+void record_copy(mount::ContentCaller& caller, const NamespaceDescription& description,
+                 const std::string& path) {
   const DirectoryFingerprint fingerprint = get_value_or_throw(mount::read_fingerprint(path));
   // A mount that is cut off now can reach any shard before it checks the fingerprint again.
   for (std::uint32_t shard = 0; shard < description.shard_count; ++shard)

@@ -49,6 +49,12 @@ auto ContentFile::read_metadata() const -> Metadata {
   return *metadata;
 }
 
+bool ContentFile::is_outdated() const {
+  struct statx status{};
+  return ::statx(get_descriptor(), "", AT_EMPTY_PATH | AT_STATX_FORCE_SYNC, STATX_MODE, &status) == 0 &&
+         (status.stx_mode & S_ISVTX) != 0;
+}
+
 void ContentFile::set_length(std::uint64_t length) const {
   check_io(::ftruncate(get_descriptor_for_change(), static_cast<off_t>(length)));
 }

@@ -43,6 +43,8 @@ class ContentFile {
   /// file.
   [[nodiscard]] std::optional<Metadata> find_metadata() const;
   [[nodiscard]] Metadata read_metadata() const;
+  /// See ContentStore::mark_outdated.
+  [[nodiscard]] bool is_outdated() const;
   void set_length(std::uint64_t length) const;
   /// A failure leaves the length unchanged, unless the file system lacks FALLOC_FL_KEEP_SIZE.
   void allocate_range(const Allocation& allocation) const;

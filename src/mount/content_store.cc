@@ -115,6 +115,12 @@ void ContentStore::link_file(const std::filesystem::path& source, ContentId cont
   sync_name(content.inode);
 }
 
+void ContentStore::mark_outdated(ContentId content) const {
+  // A file system without that bit must still free the file.
+  ::fchmodat(directory_.get_descriptor(), get_content_path(content).c_str(), private_file_mode | S_ISVTX,
+             AT_SYMLINK_NOFOLLOW);
+}
+
 void ContentStore::remove_file(ContentId content) const {
   const std::string path = get_content_path(content);
   if (::unlinkat(directory_.get_descriptor(), path.c_str(), 0) == 0) return;

@@ -42,6 +42,9 @@ class ContentStore {
   [[nodiscard]] std::optional<std::uint64_t> find_length(ContentId content) const;
   /// Durably makes the file `source`, of the same file system, that of `content`, unless `content` has one.
   void link_file(const std::filesystem::path& source, ContentId content) const;
+  /// Tells the holders of descriptors, by the sticky bit, that the file does not have its inode's last bytes.
+  /// It precedes remove_file. The file may be absent.
+  void mark_outdated(ContentId content) const;
   /// The file may be absent.
   void remove_file(ContentId content) const;
   /// Makes the creations and removals in the inode's bucket durable. Returns false if it is absent.

@@ -60,8 +60,8 @@ class DataDirectory {
   void detach(std::string_view reason) const;
   /// Reads the identity again, and detaches the directory if it has changed. Returns whether it is confirmed.
   bool verify_identity() const;
-  /// Detaches the directory if the cluster's current `description` names another copy. Returns whether it names
-  /// this one.
+  /// Detaches the directory if the cluster's current `description` names another copy. Returns whether it
+  /// names this one.
   bool verify_copy(const NamespaceDescription& description) const;
   void detach_as_other_copy() const { detach("the cluster uses another copy of the data directory"); }
 

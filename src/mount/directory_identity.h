@@ -46,7 +46,8 @@ struct DirectoryInspection {
 /// takes nothing from the mounts' user. With `with_mode`, it also gives it the mode.
 void copy_ownership(const std::filesystem::path& model, const std::filesystem::path& path, bool with_mode);
 
-/// Durably creates the empty file `path` in a subdirectory of a data directory, which belongs to the mounts' user.
+/// Durably creates the empty file `path` in a subdirectory of a data directory, which belongs to the mounts'
+/// user.
 [[nodiscard]] OrError<> create_marker(const std::filesystem::path& path);
 
 /// Durably records that `directory` is or has been bound to `epoch`.

@@ -1,7 +1,7 @@
 #pragma once
 
-// The empty files by which a data directory shows that it has the servers' DirectoryToken. A block-level clone
-// lacks the tokens that were made after it.
+// The empty files by which a data directory shows that it has the servers' DirectoryToken. A block-level
+// clone lacks the tokens that were made after it.
 
 #include <filesystem>
 
@@ -18,6 +18,7 @@ class ContentCaller;
 /// Makes a new token in `directory`, and gives it to the servers if they still have `previous_token`. Returns
 /// the token that they have then.
 [[nodiscard]] OrError<DirectoryToken> replace_token(const std::filesystem::path& directory,
-                                                    const DirectoryToken& previous_token, ContentCaller& caller);
+                                                    const DirectoryToken& previous_token,
+                                                    ContentCaller& caller);
 
 }  // namespace fieldlock::mount

@@ -117,6 +117,8 @@ void PublishedFile::become_orphan() {
     group.recovery = final_size->recovery;
   }
   has_final_size_ = final_size.has_value();
+  // The last bytes were deleted with the record, so reads must fail.
+  if (!final_size && contents_ && contents_->is_outdated()) contents_.reset();
   if (!final_size || final_size->is_tail_valid) include_content_tail();
   is_orphan_ = true;
 }

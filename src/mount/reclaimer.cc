@@ -128,20 +128,21 @@ bool Reclaimer::run_pass(ContentCaller& caller, ShardId shard, const std::stop_t
     if (!page) break;
     if (page->is_refused) return false;
     if (!page->due_records.empty() && directory.verify_identity())
-      std::ignore = caller.call(RemovalErasure{free_contents(page->due_records, stop_token)});
+      std::ignore = caller.call(RemovalErasure{free_contents(*page, stop_token)});
     scan.last_content = page->last_content;
     if (!scan.last_content) break;
   }
   return true;
 }
 
-std::vector<RemovalRecord> Reclaimer::free_contents(const std::vector<RemovalRecord>& records,
+std::vector<RemovalRecord> Reclaimer::free_contents(const RemovalPage& page,
                                                     const std::stop_token& stop_token) const {
+  const std::vector<RemovalRecord>& records = page.due_records;
   std::vector<std::future<std::vector<RemovalRecord>>> batches;
   for (auto first = records.begin(); first != records.end();) {
     const auto last = std::ranges::next(first, batch_record_count, records.end());
-    batches.push_back(
-        std::async(&Reclaimer::free_batch, this, std::span{std::exchange(first, last), last}, stop_token));
+    batches.push_back(std::async(&Reclaimer::free_batch, this, std::span{std::exchange(first, last), last},
+                                 std::span{page.final_lengths}, stop_token));
   }
   std::vector<RemovalRecord> completed_records;
   for (auto& batch : batches) std::ranges::copy(batch.get(), std::back_inserter(completed_records));
@@ -149,6 +150,7 @@ std::vector<RemovalRecord> Reclaimer::free_contents(const std::vector<RemovalRec
 }
 
 std::vector<RemovalRecord> Reclaimer::free_batch(std::span<const RemovalRecord> records,
+                                                 std::span<const FinalLength> final_lengths,
                                                  const std::stop_token& stop_token) const {
   const ContentStore& store = file_system_.store;
   std::vector<RemovalRecord> remaining_records{records.begin(), records.end()};
@@ -177,6 +179,13 @@ std::vector<RemovalRecord> Reclaimer::free_batch(std::span<const RemovalRecord> 
   };
   run_step([&](const RemovalRecord& record) {
     if (record.row.cause != RemovalCause::truncated) {
+      // A mount that is paused beyond the retention finds no record, and has only its descriptor.
+      const auto final_length = std::ranges::find(final_lengths, record.content, &FinalLength::content);
+      if (record.row.cause == RemovalCause::superseded ||
+          (final_length != final_lengths.end() &&
+           store.find_length(record.content) > final_length->valid_length)) {
+        store.mark_outdated(record.content);
+      }
       store.remove_file(record.content);
     } else if (store.find_length(record.content)) {
       file_system_.open_files.acquire_file(record.content.inode)->trim_contents();

@@ -39,10 +39,11 @@ class Reclaimer {
   void run_passes(const std::stop_token& stop_token) const;
   /// Returns false if the shard refused the pass, because another mount serves it.
   bool run_pass(ContentCaller& caller, ShardId shard, const std::stop_token& stop_token) const;
-  /// Returns those of `records` whose contents are freed.
-  [[nodiscard]] std::vector<RemovalRecord> free_contents(const std::vector<RemovalRecord>& records,
+  /// Returns those due records of `page` whose contents are freed.
+  [[nodiscard]] std::vector<RemovalRecord> free_contents(const RemovalPage& page,
                                                          const std::stop_token& stop_token) const;
   [[nodiscard]] std::vector<RemovalRecord> free_batch(std::span<const RemovalRecord> records,
+                                                      std::span<const FinalLength> final_lengths,
                                                       const std::stop_token& stop_token) const;
 
   Cluster cluster_;

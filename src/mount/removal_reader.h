@@ -22,8 +22,14 @@ class RemovalReader {
   /// Returns nothing if the cluster has no final size of `content.inode`. `content.generation` is the latest
   /// known one. Throws std::system_error: EAGAIN after a timeout.
   [[nodiscard]] std::optional<FinalSize> read_final_size(ContentId content);
+  /// Returns nothing if the cluster has none of `inode`, or the certificate may not read them. Throws
+  /// likewise.
+  [[nodiscard]] std::optional<FinalXattrs> read_final_xattrs(InodeId inode);
 
  private:
+  template <class Request>
+  Request::Reply call_until_deadline(const Request& request);
+
   std::timed_mutex mutex_;
   std::unique_ptr<ContentCaller> caller_;
 };

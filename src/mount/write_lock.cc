@@ -340,8 +340,12 @@ void WriteLock::handle_lock_loss() {
     if (is_timeout(error.code().value())) throw;
     discard_writes(error.code().value());
   }
-  if (file_.is_orphan() && file_.get_size_group().content.generation == generation_)
-    file_.get_size_group() = get_size_group();
+  // A final size already has those unpublished writes that no later truncation or set_times has overridden.
+  SizeGroup& group = file_.get_size_group();
+  const bool is_overridden =
+      file_.has_final_size() && (may_have_truncated_bytes(group) || group.recovery.is_mtime_set);
+  if (file_.is_orphan() && group.content.generation == generation_ && !is_overridden)
+    group = get_size_group();
   forget_lock();
 }
 

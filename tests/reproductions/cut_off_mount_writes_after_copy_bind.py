@@ -59,7 +59,8 @@ def run_steps(deployment):
     # The truncation precedes the first access to the data directory.
     rewrite_error = capture_result(write_file, mount_b / "result", "wb", b"from B")
     content = capture_result((mount_a / "result").read_bytes)
-    check_condition(rewrite_error and content == b"from A", f"B's rewrite gives {rewrite_error}; A then reads {content}")
+    check_condition(rewrite_error and content == b"from A",
+                    f"B's rewrite gives {rewrite_error}; A then reads {content}")
 
 
 run_reproduction(run_steps)

@@ -25,7 +25,7 @@ def run_steps(deployment):
                                   for path in Path(f"/proc/{pid}/task").glob("*/status")), 60)
     wait = start_process(lambda: os.write(os.open(mount_a / "log", os.O_WRONLY | os.O_APPEND), b"a" * APPEND_BYTES))
     assert wait_until(lambda: any(path.stat().st_size >= 16 << 20
-                                  for path in deployment.data_directory.glob("*/*")), 60)
+                                  for path in deployment.data_directory.glob("[0-9]*/*")), 60)
     os.write(other, b"b")
     byte_count = wait()
     check_condition(byte_count == APPEND_BYTES, f"the append of {APPEND_BYTES} bytes returned {byte_count}")

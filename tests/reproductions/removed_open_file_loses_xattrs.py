@@ -18,4 +18,14 @@ def read_xattr_of_removed_file(directory_a, directory_b):
         return capture_result(os.getxattr, file.fileno(), "user.stage"), capture_result(os.listxattr, file.fileno())
 
 
-compare_with_local(read_xattr_of_removed_file)
+def read_xattr_that_follows_open(directory_a, directory_b):
+    (directory_b / "file").touch()
+    with open(directory_a / "file") as file:
+        os.setxattr(directory_b / "file", "user.stage", b"done")
+        os.unlink((directory_a if "--control" in sys.argv else directory_b) / "file")
+        value = capture_result(os.getxattr, file.fileno(), "user.stage")
+        capture_result(os.setxattr, file.fileno(), "user.stage", b"changed")
+        return value, capture_result(os.getxattr, file.fileno(), "user.stage")
+
+
+compare_with_local(read_xattr_of_removed_file, read_xattr_that_follows_open)

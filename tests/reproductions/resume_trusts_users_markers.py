@@ -1,8 +1,8 @@
 """`import --resume` acts on markers that another user has made, and copies private contents into that user's directory.
 
-Steps: root imports the metadata of a tree into a sticky directory that all users can write. The tree's root has mode 777,
-and a private directory. A user renames that, makes an own one with its name, and makes the import's state directory with a
-marker for it. Root adds the contents with --resume.
+Steps: root imports the metadata of a tree into a sticky directory that all users can write. The tree's root has mode
+777, and a private directory. A user renames that, makes an own one with its name, and makes the import's state
+directory with a marker for it. Root adds the contents with --resume.
 Expected: the resume fails, and creates nothing in the user's directory. --control omits the marker.
 """
 import os
@@ -20,7 +20,8 @@ def find_state_name(deployment, mount_path, name):
     parent = mount_path / f"probe-{name}"
     parent.mkdir()
     parent.chmod(0o777)
-    deployment.run_cli("import", "-q", "--uid", USER_ID, "--gid", USER_ID, source, f"/{parent.name}/{name}", check=False)
+    deployment.run_cli("import", "-q", "--uid", USER_ID, "--gid", USER_ID, source, f"/{parent.name}/{name}",
+                       check=False)
     return next(parent.glob(".fieldlock-import-*")).name
 
 

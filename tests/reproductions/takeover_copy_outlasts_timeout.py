@@ -24,14 +24,14 @@ def run_steps(deployment):
     mount_a, mount_b = deployment.start_mount("a"), deployment.start_mount("b", timeout_ms=4000)
     os.write(os.open(mount_a / "file", os.O_WRONLY | os.O_CREAT), b"a" * 10)
     deployment.stop_mount("a", signal.SIGKILL)
-    old_path, = deployment.data_directory.glob("*/*")
+    old_path, = deployment.data_directory.glob("[0-9]*/*")
     pid = deployment.mount_processes["b"].pid
     tracer = subprocess.Popen(["strace", "-f", "-qq", "-o", os.devnull, "-e", "trace=sendfile", "-e",
                                f"inject=sendfile:delay_enter={MAX_BLOCK_S}s", "-p", str(pid)])
     assert wait_until(lambda: "TracerPid:\t0" not in Path(f"/proc/{pid}/status").read_text(), 60)
     # A write can also time out before its copy has started.
     while (result := capture_result(write_byte, mount_b / "file")) == "EAGAIN":
-        if len(list(deployment.data_directory.glob("*/*"))) > 1:
+        if len(list(deployment.data_directory.glob("[0-9]*/*"))) > 1:
             break
     check_condition(result == "EAGAIN", f"the write beside the blocked copy gave {result}")
     tracer.kill()

@@ -37,6 +37,7 @@ OrError<> run_on_threads(const std::function<OrError<>()>& work) {
 struct RequiredContent {
   ContentId content;
   std::uint64_t written_size = 0;
+  std::int64_t ctime_ns = 0;  ///< Of the size group.
 };
 
 /// Scrub reports malformed rows.
@@ -44,7 +45,8 @@ std::vector<RequiredContent> list_required_contents(const RowBlock& block) {
   std::vector<RequiredContent> contents;
   for (const auto& [key, value] : decompress_rows(block).value_or(std::vector<KeyValue>{})) {
     if (const std::optional<InodeRow> row = decode<InodeRow>(value); row && row->size.written_size != 0)
-      contents.push_back({{parse_inode_key(key), row->content.generation}, row->size.written_size});
+      contents.push_back(
+          {{parse_inode_key(key), row->content.generation}, row->size.written_size, row->size.ctime_ns});
   }
   return contents;
 }
@@ -57,10 +59,25 @@ std::optional<std::uint64_t> find_own_length(const ContentCheck& check, ContentI
   return is_foreign(check, content) ? std::nullopt : check.store.find_length(content);
 }
 
+/// An inode that has changed since the backup was written by the restored cluster itself.
+void check_write_time(ContentCheck& check, const RequiredContent& required) {
+  if (!check.backup_time_ns || required.ctime_ns > *check.backup_time_ns) return;
+  const mount::ContentFile file = check.store.open_file(required.content, mount::ContentAccess::read);
+  if (!file.is_open() || file.read_metadata().mtime_ns <= *check.backup_time_ns) return;
+  check.add_problem(
+      {.kind = "changed_contents",
+       .inode = required.content.inode,
+       .message = fmt::format("{} was written after the backup, so its {} bytes may be newer than its inode",
+                              mount::get_content_path(required.content), required.written_size)});
+}
+
 OrError<> check_length(ContentCheck& check, Client& client, const RequiredContent& required) {
-  const auto& [content, written_size] = required;
+  const auto& [content, written_size, ctime_ns] = required;
   const std::optional<std::uint64_t> length = find_own_length(check, content);
-  if (length >= written_size) return {};
+  if (length >= written_size) {
+    check_write_time(check, required);
+    return {};
+  }
   // The file may have been removed, replaced or truncated since the cut.
   const Result<StatReply> current = client.stat(
       content.inode, Groups::size, {.timeout = std::chrono::ceil<std::chrono::milliseconds>(check.timeout)});
@@ -202,9 +219,11 @@ Task<OrError<>> check_inodes(MaintenanceSession& session, ContentCheck& check) {
   Cut cut{session};
   co_return co_await cut.run_with_cut([&]() -> Task<OrError<>> {
     OrError<> result = co_await cut.resolve_transactions();
-    if (result && check.policy == QuarantinePolicy::newer_than_backup_and_foreign) {
+    if (result && check.policy >= QuarantinePolicy::newer_than_backup) {
       result = co_await cut.read_rows(RowKind::identity, [&](ShardId /*shard*/, const KeyValue& row) {
-        if (row.key == make_first_counter_key())
+        if (row.key == make_backup_time_key()) check.backup_time_ns = decode<std::int64_t>(row.value);
+        if (row.key == make_first_counter_key() &&
+            check.policy == QuarantinePolicy::newer_than_backup_and_foreign)
           check.first_foreign_counter = decode<std::uint64_t>(row.value);
       });
     }

@@ -41,6 +41,8 @@ struct ContentCheck {
   ContentReport report;
   /// The files of inodes with this counter or a greater one are foreign. check_inodes sets it.
   std::optional<std::uint64_t> first_foreign_counter;
+  /// Set by check_inodes if the cluster was restored, and the policy is for that.
+  std::optional<std::int64_t> backup_time_ns;
 
   /// Thread-safe.
   void add_problem(ScrubProblem problem);

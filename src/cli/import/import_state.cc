@@ -36,7 +36,8 @@ ImportState::ImportState(TreeWalker& walker, const Location& root)
     : walker_(walker), location_(root.base, ".fieldlock-import-" + format_name_hash(root.path)) {}
 
 Task<Result<void>> ImportState::load_markers() {
-  const Result<StatReply> stat = co_await walker_.call(Stat{location_, Groups::ownership | Groups::link, /*follow=*/false});
+  const Result<StatReply> stat =
+      co_await walker_.call(Stat{location_, Groups::ownership | Groups::link, /*follow=*/false});
   if (!stat) co_return stat.error().status == Status::not_found ? Result<void>{} : discard_reply(stat);
   directory_ = stat->attributes.inode;
   owner_uid_ = stat->attributes.ownership->uid;

@@ -29,8 +29,8 @@ class ImportState {
   Task<Result<void>> load_markers();
   /// Returns the owner of the state directory, who began the import, if load_markers has found it.
   [[nodiscard]] std::optional<std::uint32_t> get_owner_uid() const { return owner_uid_; }
-  /// Returns whether the caller `uid` may act on the markers for the existing copy `root`. Any user who can write
-  /// to the parent can make a state directory, but an import makes its own before the copy.
+  /// Returns whether the caller `uid` may act on the markers for the existing copy `root`. Any user who can
+  /// write to the parent can make a state directory, but an import makes its own before the copy.
   [[nodiscard]] bool is_trusted(std::uint32_t uid, const Attributes& root) const {
     return !owner_uid_ || owner_uid_ == uid || owner_uid_ == 0 || link_ctime_ns_ <= root.link->ctime_ns;
   }
@@ -53,7 +53,7 @@ class ImportState {
   Location location_;
   std::optional<InodeId> directory_;
   std::optional<std::uint32_t> owner_uid_;
-  std::int64_t link_ctime_ns_ = 0;  ///< When the state directory got its name.
+  std::int64_t link_ctime_ns_ = 0;                ///< When the state directory got its name.
   std::map<std::string, RemainingWork> markers_;  ///< By the parent's inode number and the name's hash.
 };
 

@@ -470,12 +470,12 @@ class Importer {
   Task<bool> copy_size(SourceEntry& entry, const DestinationInode& destination) {
     if (destination.existing && has_source_mtime(entry.status, *destination.existing)) co_return true;
     // The file must have contents from now on, so reads fail until they are copied. An acquisition without a
-    // writer takes no lock, and stores the tag.
-    const SetSize request{.location = destination.inode,
-                          .size = static_cast<std::uint64_t>(entry.status.st_size),
-                          .is_written = true,
-                          .step = write_lock::Acquire{.should_truncate = true,
-                                                      .content_mtime_ns = get_source_tag(entry)}};
+    // writer takes no lock, stores the tag, and fails unless the file is still new.
+    const SetSize request{
+        .location = destination.inode,
+        .size = static_cast<std::uint64_t>(entry.status.st_size),
+        .is_written = true,
+        .step = write_lock::Acquire{.should_truncate = true, .content_mtime_ns = get_source_tag(entry)}};
     const bool has_size = !has_contents(entry) ||
                           (destination.existing && has_source_size(entry.status, *destination.existing));
     if (!has_size && !check_result(entry, co_await walker_.call(request))) co_return false;

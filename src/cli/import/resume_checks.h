@@ -28,9 +28,10 @@ namespace fieldlock::cli {
 [[nodiscard]] bool is_intermediate_ownership(const struct stat& source, const OwnershipGroup& existing,
                                              std::span<const std::uint32_t> importer_uids);
 
-/// Identifies the source of an imported file, which keeps it in RecoveryState::content_mtime_ns until its first
-/// writer. It is never 0. One half is a hash of `path`, and holds in a resume of a subtree. The other is a hash of
-/// the path below `source_root` and of `root_inode`, the copy of that, and holds after a move of the source.
+/// Identifies the source of an imported file, which keeps it in RecoveryState::content_mtime_ns until its
+/// first writer. It is never 0. One half is a hash of `path`, and holds in a resume of a subtree. The other
+/// is a hash of the path below `source_root` and of `root_inode`, the copy of that, and holds after a move of
+/// the source.
 [[nodiscard]] std::int64_t make_source_tag(const std::filesystem::path& path,
                                            const std::filesystem::path& source_root, InodeId root_inode);
 [[nodiscard]] bool matches_source_tag(std::int64_t recorded_tag, std::int64_t tag);

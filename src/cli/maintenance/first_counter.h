@@ -25,4 +25,7 @@ namespace fieldlock {
   return make_key(RowKind::identity, InodeId{std::to_underlying(root_inode) + 1});
 }
 
+/// The root's shard of a restored cluster stores the BackupHeader::time_ns of its backup under this key.
+[[nodiscard]] inline std::string make_backup_time_key() { return make_first_counter_key() + 't'; }
+
 }  // namespace fieldlock

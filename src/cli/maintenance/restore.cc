@@ -76,6 +76,7 @@ class Restorer {
     }
     ShardRows rows = make_allocators();
     rows.add_row(get_home_shard(root_inode), make_identity_key(), identity_);
+    rows.add_row(get_home_shard(root_inode), make_backup_time_key(), backup_.get_summary().header.time_ns);
     if (result) result = co_await target_.load_rows(std::move(rows));
     co_return result;
   }

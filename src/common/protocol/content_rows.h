@@ -23,8 +23,8 @@ enum class DataDirectoryId : std::uint64_t {};
 /// Distinguishes a data directory from its copies, which have the same DataDirectoryId. Zero means none.
 enum class DirectoryFingerprint : std::uint64_t {};
 
-/// Returns whether `actual` is of the directory that has `recorded`, or that is zero. The high half is a hash of
-/// inode numbers. The low half is a birth time, or 0 on a host that cannot read it.
+/// Returns whether `actual` is of the directory that has `recorded`, or that is zero. The high half is a hash
+/// of inode numbers. The low half is a birth time, or 0 on a host that cannot read it.
 [[nodiscard]] constexpr bool matches_fingerprint(DirectoryFingerprint recorded, DirectoryFingerprint actual) {
   const auto has_birth_time = [](DirectoryFingerprint fingerprint) {
     return (std::to_underlying(fingerprint) & UINT32_MAX) != 0;

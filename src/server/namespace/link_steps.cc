@@ -57,6 +57,11 @@ void remove_generations(Workspace& workspace, InodeId inode, const ContentState&
 
 void erase_inode(Workspace& workspace, InodeId inode, const InodeRow& row) {
   workspace.erase(make_key(RowKind::inode, inode));
+  // Also an empty list, because a mount may know earlier xattrs.
+  if (row.may_have_contents() && row.xattr != XattrGroup{}) {
+    workspace.put(make_key(RowKind::final_xattrs, inode),
+                  FinalXattrs{row.ownership, workspace.read_xattrs(inode, row)});
+  }
   if (row.xattr.xattr_count != 0) workspace.erase(make_key(RowKind::xattrs, inode));
   if (row.has_explicit_locks) workspace.erase(make_key(RowKind::explicit_locks, inode));
   if (!row.may_have_contents()) return;

@@ -16,12 +16,12 @@
 namespace fieldlock {
 
 enum class RowKind : std::uint8_t {
-  xattrs = 'A',          ///< inode: std::vector<Xattr>
-  directory = 'D',       ///< directory: DirectoryRow
-  entry = 'E',           ///< directory, name hash, name: EntryRow
-  part = 'F',            ///< directory: PartRow
-  inode = 'I',           ///< inode: InodeRow
-  link = 'L',            ///< inode, link id: LinkRow
+  xattrs = 'A',     ///< inode: std::vector<Xattr>
+  directory = 'D',  ///< directory: DirectoryRow
+  entry = 'E',      ///< directory, name hash, name: EntryRow
+  part = 'F',       ///< directory: PartRow
+  inode = 'I',      ///< inode: InodeRow
+  link = 'L',       ///< inode, link id: LinkRow
   /// root: NamespaceIdentity; root, 'f': DirectoryFingerprint; root, 't': DirectoryToken; root, 's', on any
   /// shard: the DirectoryFingerprint of a ShardFence
   identity = 'N',

@@ -240,7 +240,8 @@ Task<> CallExecutor::run_file_lock_call(CallPosition call, FileLockCall request)
 
 Task<> CallExecutor::run_content_call(const Session& session, CallPosition call, ContentCall request) {
   // `session` can be erased during a suspension.
-  const bool is_admin = session.principal.role == Role::admin;
+  const Principal principal = session.principal;
+  const bool is_admin = principal.role == Role::admin;
   const DataDirectoryId claimed_directory = session.claimed_data_directory;
   const bool has_access = has_content_access(session);
   bool is_permitted = is_content_call_permitted(session.principal.role, has_access, request);
@@ -256,6 +257,9 @@ Task<> CallExecutor::run_content_call(const Session& session, CallPosition call,
     DataDirectoryId& directory = description->identity.data_directory;
     if (directory != DataDirectoryId{} && directory != claimed_directory) directory = hidden_data_directory;
   }
+  if (auto* xattrs = std::get_if<std::optional<FinalXattrs> >(&result.reply);
+      xattrs != nullptr && !principal.is_unrestricted())
+    hide_xattrs(principal, *xattrs);
   send_read_reply(call, std::move(result));
 }
 

@@ -12,6 +12,10 @@ namespace fieldlock {
 /// Empties the xattr values of `read` that no credentials of `principal` may read. `read` has the ownership.
 void hide_xattrs(const Principal& principal, InodeRead& read);
 
+/// Removes the names that `principal` may not list, and discards `final_xattrs` if it may not read the
+/// others.
+void hide_xattrs(const Principal& principal, std::optional<FinalXattrs>& final_xattrs);
+
 /// Returns an inode that `body` addresses and of which `user` cannot search an ancestor, or zero. Inode
 /// numbers can be guessed, so a handle does not prove that a lookup succeeded. `body` must outlive the task.
 Task<InodeId> find_unreachable_inode(Reader& reader, Credentials user, const CallBody& body);

@@ -38,9 +38,9 @@ Task<ContentResult> ContentService::handle_request(DirectoryBinding request) {
   });
   workspace.commit();
   co_await space_.state.wait_until_readable(space_.state.get_latest_index());
-  co_return ContentResult{.reply = NamespaceDescription{identity, space_.cluster_map.shard_count,
-                                                        options_.content_retention,
-                                                        space_.cluster_map.lease_duration, fingerprint, token}};
+  co_return ContentResult{
+      .reply = NamespaceDescription{identity, space_.cluster_map.shard_count, options_.content_retention,
+                                    space_.cluster_map.lease_duration, fingerprint, token}};
 }
 
 Task<ContentResult> ContentService::handle_request(TokenReplacement request) {
@@ -134,19 +134,20 @@ Task<ContentResult> ContentService::handle_request(RemovalScan request) {
 
 Task<ContentResult> ContentService::handle_request(RemovalErasure request) {
   std::vector<std::string> keys;
-  keys.reserve(request.items.size());
-  for (const RemovalRecord& record : request.items) keys.push_back(make_removal_key(record.content));
+  for (const RemovalRecord& record : request.items) {
+    keys.push_back(make_removal_key(record.content));
+    keys.push_back(make_key(RowKind::final_xattrs, record.content.inode));
+  }
   const BulkRead read = co_await space_.state.read_in_bulk(keys);
   // The reply does not wait for the commit, because a lost erasure only repeats a deletion.
   space_.state.begin_change();
-  for (std::size_t index = 0; index < keys.size(); ++index) {
-    const RemovalRecord& record = request.items[index];
+  for (std::size_t index = 0; index < keys.size(); index += 2) {
+    const RemovalRecord& record = request.items[index / 2];
     const std::optional<StoredRemoval> stored = read.values[index].transform(decode_row<StoredRemoval>);
     if (!stored || stored->row != record.row || !is_due(record)) continue;
     retention_starts_.erase(record.content);
     space_.state.write(keys[index], std::nullopt);
-    if (stored->final_size)
-      space_.state.write(make_key(RowKind::final_xattrs, record.content.inode), std::nullopt);
+    if (stored->final_size && read.values[index + 1]) space_.state.write(keys[index + 1], std::nullopt);
   }
   co_return ContentResult{};
 }

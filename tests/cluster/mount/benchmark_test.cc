@@ -65,10 +65,9 @@ TEST_F(MountBenchmark, TwoGeneratorsPublishAndCompareFilesWhileAServerCrashes) {
 TEST_F(MountBenchmark, DamagedContentsAreAViolation) {
   ChildProcess generator{make_command({first_->get_root(), second_->get_root()})};
   ASSERT_TRUE(wait_until([&] {
-    for (std::filesystem::recursive_directory_iterator position{get_data_directory(*cluster_)}, end;
-         position != end; ++position) {
-      if (position.depth() == 0 || position->file_size() == 0) continue;
-      write_text(open_path(position->path(), O_WRONLY), "damage");
+    for (const std::filesystem::path& path : list_content_files()) {
+      if (std::filesystem::file_size(path) == 0) continue;
+      write_text(open_path(path, O_WRONLY), "damage");
       return true;
     }
     return false;

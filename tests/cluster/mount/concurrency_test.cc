@@ -20,10 +20,8 @@ TEST_F(Mount, BlockedRequestsDoNotStopOthers) {
   // It is destroyed after the leases, which its elements wait for.
   std::vector<std::future<std::string>> reads;
   std::vector<Descriptor> leased_files;
-  for (std::filesystem::recursive_directory_iterator position{get_data_directory(*cluster_)}, end;
-       position != end; ++position) {
-    if (position.depth() == 0) continue;
-    const int descriptor = leased_files.emplace_back(open_path(position->path(), O_RDWR)).get();
+  for (const std::filesystem::path& path : list_content_files()) {
+    const int descriptor = leased_files.emplace_back(open_path(path, O_RDWR)).get();
     // Unlike SIGIO, this signal is ignored by default.
     ASSERT_EQ(::fcntl(descriptor, F_SETSIG, SIGURG), 0);
     ASSERT_TRUE(wait_until([&] { return ::fcntl(descriptor, F_SETLEASE, F_WRLCK) == 0; }));

@@ -126,11 +126,13 @@ TEST_F(DataDirectoryTest, AMountOfEmptiedServersTouchesNoContents) {
 
 TEST_F(DataDirectoryTest, ARestoredClusterNeedsABindingWhichKeepsNewerContents) {
   TestMount old_mount{cluster_, "old"};
-  for (const std::string name : {"kept", "extended", "removed"}) write_path(old_mount.get_path(name), name);
+  for (const std::string name : {"kept", "extended", "overwritten", "removed"})
+    write_path(old_mount.get_path(name), name);
   run_report(cluster_, {"backup", root_ / "tree.backup"});
   write_path(old_mount.get_path("newer"), "newer");
   const ino_t newer_inode = stat_path(old_mount.get_path("newer")).st_ino;
   write_text(open_path(old_mount.get_path("extended"), O_WRONLY | O_APPEND), " later");
+  write_text(open_path(old_mount.get_path("overwritten"), O_WRONLY), "OVER");
   const fs::path removed_path = get_content_path("/removed");
   fs::remove(old_mount.get_path("removed"));
   ASSERT_TRUE(wait_until([&] { return !fs::exists(removed_path); }));
@@ -141,7 +143,9 @@ TEST_F(DataDirectoryTest, ARestoredClusterNeedsABindingWhichKeepsNewerContents) 
   EXPECT_EQ(read_path(old_mount.get_path("newer")), "newer");
 
   const json report = run_report(restored, {"data-directory", "bind", directory_}, 4);
-  EXPECT_THAT(list_problems(report), ElementsAre("missing_contents /removed"));
+  EXPECT_THAT(list_problems(report),
+              UnorderedElementsAre("missing_contents /removed", "changed_contents /extended",
+                                   "changed_contents /overwritten"));
   EXPECT_THAT(read_tree(directory_ / report.at("quarantine")),
               UnorderedElementsAre("newer", "extended later"));
   EXPECT_TRUE(wait_until([&] { return try_read_path(old_mount.get_path("kept")) == "EIO"; }));

@@ -58,13 +58,7 @@ class MountInode : public Mount {
     second_.emplace(*cluster_, "second");
   }
 
-  [[nodiscard]] std::filesystem::path find_content_file() const {
-    for (std::filesystem::recursive_directory_iterator position{get_data_directory(*cluster_)}, end;
-         position != end; ++position) {
-      if (position.depth() == 1) return position->path();
-    }
-    throw std::runtime_error{"the data directory has no content file"};
-  }
+  [[nodiscard]] std::filesystem::path find_content_file() const { return list_content_files().at(0); }
 };
 
 TEST_F(MountInode, ALockSetsTheKernelsSize) {

@@ -84,14 +84,16 @@ void Mount::SetUp() {
   second_.emplace(*cluster_, "second");
 }
 
-int Mount::count_content_files() const {
-  int file_count = 0;
-  for (std::filesystem::recursive_directory_iterator position{get_data_directory(*cluster_)}, end;
-       position != end; ++position) {
-    file_count += position.depth();
+std::vector<std::filesystem::path> Mount::list_content_files() const {
+  std::vector<std::filesystem::path> paths;
+  for (const auto& bucket : std::filesystem::directory_iterator{get_data_directory(*cluster_)}) {
+    if (std::isdigit(bucket.path().filename().string().front()) == 0) continue;
+    for (const auto& entry : std::filesystem::directory_iterator{bucket}) paths.push_back(entry.path());
   }
-  return file_count;
+  return paths;
 }
+
+int Mount::count_content_files() const { return static_cast<int>(list_content_files().size()); }
 
 std::uint64_t sum_counters(const TestCluster& cluster, std::string_view name) {
   std::uint64_t sum = 0;

@@ -45,6 +45,7 @@ class Mount : public testing::Test {
 
   /// Returns the count of content files in the data directory.
   [[nodiscard]] int count_content_files() const;
+  [[nodiscard]] std::vector<std::filesystem::path> list_content_files() const;
 
   Duration content_retention_ = short_retention;
   std::optional<TestCluster> cluster_;

@@ -36,11 +36,8 @@ class MountWrites : public Mount {
   }
 
   [[nodiscard]] std::filesystem::path find_content_file() const {
-    for (std::filesystem::recursive_directory_iterator position{get_data_directory(*cluster_)}, end;
-         position != end; ++position) {
-      if (position.depth() == 1) return position->path();
-    }
-    return {};
+    const auto paths = list_content_files();
+    return paths.empty() ? std::filesystem::path{} : paths.front();
   }
 
   /// Appends to the empty file /log through the first mount, and returns its size.

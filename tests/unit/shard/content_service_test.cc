@@ -169,6 +169,24 @@ TEST_F(ContentServiceTest, ReportsTheFinalSizeOfARemovedFileUntilItsErasure) {
   EXPECT_EQ(call(RemovalRead{first_file}), std::nullopt);
 }
 
+TEST_F(ContentServiceTest, KeepsTheXattrsOfARemovedFileUntilItsErasure) {
+  const std::vector<Xattr> xattrs{{"user.stage", "done"}};
+  change_rows([&](Workspace& rows) { rows.put(make_key(RowKind::xattrs, first_file), xattrs); });
+  remove_file(first_file, {.xattr = {.xattr_count = 1}, .size = {.size = 1, .written_size = 1}});
+  EXPECT_EQ(call(FinalXattrsRead{first_file}).value().xattrs, xattrs);
+  call(RemovalErasure{run_passes(retention_pass_count + 2)});
+  EXPECT_FALSE(call(FinalXattrsRead{first_file}).has_value());
+}
+
+TEST_F(ContentServiceTest, ReplacesOnlyTheExpectedToken) {
+  change_rows(
+      [&](Workspace& rows) { rows.put(make_identity_key(), NamespaceIdentity{.epoch = NamespaceEpoch{7}}); });
+  constexpr DirectoryToken first_token{1, 10};
+  EXPECT_EQ(call(TokenReplacement{{}, first_token}).token, first_token);
+  EXPECT_EQ(call(TokenReplacement{{}, {1, 11}}).token, first_token);
+  EXPECT_EQ(call(TokenReplacement{first_token, {2, 12}}).token, (DirectoryToken{2, 12}));
+}
+
 TEST_F(ContentServiceTest, ErasesARecordOfFormatVersion2) {
   remove_file(second_file);
   change_rows([&](Workspace& rows) { rows.put(make_removal_key({first_file}), RemovalRow{}); });

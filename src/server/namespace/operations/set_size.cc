@@ -39,6 +39,11 @@ class SizeStepPlanner {
   }
 
   bool operator()(const Acquire& step) {
+    // Only an import has no writer. Its call can be late, and must not cut off what was written since.
+    if (step.writer == WriterId{} && (inode_.row.size.size != 0 || inode_.row.may_have_contents())) {
+      lock_size();
+      return false;
+    }
     lock_size_without_writer(planner_, inode_);
     if (step.should_truncate) truncate_file();
     if (content_.is_abandoned) return true;
@@ -121,8 +126,19 @@ class SizeStepPlanner {
     if (ownership != inode_.row.ownership) planner_.change_ownership(inode_, ownership);
   }
 
+  [[nodiscard]] bool is_first_resize_by_mount() const {
+    return operation_.fingerprint != DirectoryFingerprint{} && !operation_.is_written &&
+           operation_.size != inode_.row.size.size && inode_.row.size.written_size == 0 &&
+           content_ == ContentState{.writer = content_.writer};
+  }
+
   void truncate_file() {
     clear_privileges();
+    if (is_first_resize_by_mount()) {
+      // Without a content state, the removal would write no record of the final size for other mounts.
+      content_.is_tail_valid = true;
+      switch_generation(planner_.get_planner().get_workspace(), inode_, ++content_.last_generation);
+    }
     set_size(operation_.size, planner_.get_planner().get_time_ns());
     truncate_contents(planner_.get_planner().get_workspace(), inode_, operation_.size);
     if (!operation_.is_written) return;
