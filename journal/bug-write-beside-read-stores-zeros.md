@@ -11,8 +11,8 @@ Found on commit 45f2245 by an independent test of the mount, by a model. Script 
 - **Failed attempts.** With the gate alone, the script's readers got `EIO`: a short read kept its page locked while it waited for the write, which waited for that page. Holding
   the gate until the write's reply had a like cycle, through its invalidation. Direct I/O for all writes would bring back the loss through `io_uring`, which needs no race.
 - **Remains.** If the truncation is first seen between that request and the copy, a read still fails with `EIO`: 5 of 662 reads beside a local writer and truncations without a pause.
-  Without `CAP_DAC_READ_SEARCH` the mount cannot see when the kernel has finished a lowering reply, and only drops the page before the write. On recent kernels a writeback that the mount has not
-  caused, as by `msync`, presumably zeroes an extending write in the same interval; that was not run.
+  Without `CAP_DAC_READ_SEARCH` the mount cannot see when the kernel has finished a lowering reply, and only drops the page before the write. A writeback in the same interval is
+  [another bug](bug-writeback-zeroes-extending-write.md).
 
 ## A regression
 

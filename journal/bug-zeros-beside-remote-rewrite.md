@@ -43,4 +43,4 @@ file can send a store notification.
 - A store of no bytes would wait for no page, but raises no size either (`fuse_write_update_attr`).
 
 A reader that is preempted between its page lookup and its `i_size_read` can still see a padded page under a larger size. FUSE sends no request there.
-Without `CAP_DAC_READ_SEARCH` the mount can neither read nor lower the kernel's size, and the zeros remain.
+Mounts without `CAP_DAC_READ_SEARCH` got [a later fix](bug-unprivileged-mount-reads-zeros.md).

@@ -102,13 +102,9 @@ void InodeRefresher::send_lock_probe(InodeId inode) {
 }
 
 bool InodeRefresher::refresh_ownership(InodeId inode, Duration walk_timeout) {
-  Refresh refresh{.inode = inode, .is_of_ownership = true, .paths = names_.list_paths(inode)};
-  if (state_->lacks_capability && refresh.paths.empty()) return false;
-  const auto is_open = std::make_shared<std::atomic<bool>>(false);
   const auto is_cancelled = std::make_shared<std::atomic<bool>>(false);
   const absl::Cleanup cancellation{[&] { *is_cancelled = true; }};
-  const auto compare_ownership = [is_cancelled, is_open](int descriptor) {
-    *is_open = true;
+  const auto compare_ownership = [is_cancelled](int descriptor) {
     constexpr unsigned mask = STATX_MODE | STATX_UID | STATX_GID | STATX_NLINK;
     while (!*is_cancelled) {
       struct statx replied{};
@@ -124,7 +120,18 @@ bool InodeRefresher::refresh_ownership(InodeId inode, Duration walk_timeout) {
     }
     return EAGAIN;
   };
-  std::future<Outcome> outcome = start_thread(std::move(refresh), compare_ownership);
+  return run_thread({.inode = inode, .is_of_ownership = true}, compare_ownership, walk_timeout).has_value();
+}
+
+std::optional<pid_t> InodeRefresher::run_thread(Refresh refresh, Action action, Duration walk_timeout) {
+  refresh.paths = names_.list_paths(refresh.inode);
+  if (state_->lacks_capability && refresh.paths.empty()) return std::nullopt;
+  const auto is_open = std::make_shared<std::atomic<bool>>(false);
+  std::future<Outcome> outcome =
+      start_thread(std::move(refresh), [is_open, action = std::move(action)](int descriptor) {
+        *is_open = true;
+        return action(descriptor);
+      });
   {
     const RequestLoop::NestedWait wait;
     const TimePoint walk_deadline = BootClock::now() + walk_timeout;
@@ -134,9 +141,9 @@ bool InodeRefresher::refresh_ownership(InodeId inode, Duration walk_timeout) {
       is_blocked = state_->lacks_capability && BootClock::now() >= walk_deadline;
       return is_blocked;
     });
-    if (is_blocked) return false;
+    if (is_blocked) return std::nullopt;
   }
-  return wait_for_thread(std::move(outcome)).has_value();
+  return wait_for_thread(std::move(outcome));
 }
 
 void InodeRefresher::start_revalidation(const std::vector<InodeId>& removed_files) {
@@ -154,31 +161,33 @@ void InodeRefresher::start_revalidation(const std::vector<InodeId>& removed_file
 }
 
 std::optional<pid_t> InodeRefresher::send_empty_setattr(InodeId inode) {
-  if (state_->lacks_capability) return std::nullopt;
-  return wait_for_thread(start_thread({inode}, send_setattr));
+  return run_thread({inode}, send_setattr, default_walk_timeout);
 }
 
 void InodeRefresher::start_empty_setattr(InodeId inode) {
-  if (!state_->lacks_capability) start_thread({inode}, send_setattr);
+  start_thread({.inode = inode, .paths = names_.list_paths(inode)}, send_setattr);
 }
 
 std::optional<std::uint64_t> InodeRefresher::read_size(InodeId inode) {
-  if (state_->lacks_capability) return std::nullopt;
   const auto status = std::make_shared<struct statx>();
   const auto read_cached_size = [status](int descriptor) {
     return read_status(descriptor, AT_STATX_DONT_SYNC, *status);
   };
-  return wait_for_thread(start_thread({inode}, read_cached_size)) ? std::optional{status->stx_size}
-                                                                  : std::nullopt;
+  return run_thread({inode}, read_cached_size, default_walk_timeout) ? std::optional{status->stx_size}
+                                                                     : std::nullopt;
 }
 
 void InodeRefresher::send_getattr(InodeId inode, std::uint64_t max_reply_size, bool should_wait) {
-  std::future<Outcome> outcome =
-      start_thread({.inode = inode, .max_reply_size = max_reply_size}, [](int descriptor) {
-        struct statx status{};
-        return read_status(descriptor, AT_STATX_FORCE_SYNC, status);
-      });
-  if (should_wait) std::ignore = wait_for_thread(std::move(outcome));
+  const Refresh refresh{.inode = inode, .max_reply_size = max_reply_size, .paths = names_.list_paths(inode)};
+  const auto read_new_size = [](int descriptor) {
+    struct statx status{};
+    return read_status(descriptor, AT_STATX_FORCE_SYNC, status);
+  };
+  if (should_wait) {
+    std::ignore = run_thread(refresh, read_new_size, default_walk_timeout);
+  } else {
+    start_thread(refresh, read_new_size);
+  }
 }
 
 std::optional<std::uint64_t> InodeRefresher::start_reply(pid_t thread_id) {

@@ -26,8 +26,8 @@ using LockProbe = std::function<LockProbeResult(Duration)>;
 
 /// Corrects the attributes in the kernel's inodes, by system calls on this process's own mount. The kernel
 /// discards a reply to a getattr or a lookup that overlaps a write, an invalidation or another reply, and no
-/// notification sets a mode or lowers a size. Without CAP_DAC_READ_SEARCH it corrects only the ownership,
-/// and finds the inode by its cached names. Thread-safe.
+/// notification sets a mode or lowers a size. Without CAP_DAC_READ_SEARCH it
+/// finds the inode by its cached names. Thread-safe.
 class InodeRefresher {
  public:
   /// A name that the kernel has not cached needs its directory's lock, which the waiting request may hold.
@@ -107,6 +107,8 @@ class InodeRefresher {
   /// Waits for the selected refreshes of `inode` that have started.
   void wait_for_refreshes(InodeId inode, bool Refresh::* is_selected);
   std::future<Outcome> start_thread(Refresh refresh, Action action);
+  /// Sets `refresh.paths`, and waits for the thread. Returns its id if `action` has succeeded.
+  [[nodiscard]] std::optional<pid_t> run_thread(Refresh refresh, Action action, Duration walk_timeout);
   [[nodiscard]] static std::optional<pid_t> wait_for_thread(std::future<Outcome> outcome);
 
   const MountLocator& locator_;
