@@ -65,4 +65,7 @@ monitor of write locks completes the switch. Abandoning the copy would leave a l
 copy; a writeback still waits, because nothing would repeat it. The test is `takeover_copy_outlasts_timeout`.
 
 `blocked_releases_stall_reads`: a release gets its reply before it waits for the file. The test is `MountInode.AReadWaitsForNoCloseOfAnotherFile`.
-Twelve readaheads of the waiting file still fill that queue. A larger `max_background` would only move the limit, and costs a thread for each request.
+Twelve readaheads of the waiting file still fill that queue. A `max_background` of 512 was tried, and taken back after reading the writeback path: it only moves the limit, and a large `msync` would
+queue 512 MiB for the file's mutex. On a slow data directory those writebacks would time out, and lose their stores.
+
+The quarter of a lease stays. Without it, a live writer from which a grant has kept the request would lose its unpublished writes.

@@ -17,3 +17,5 @@ State: fixed. Script: `ftruncate_applies_after_lost_lock`. Found by an independe
   unlocked descriptors either, and callers of other PID namespaces share that state.
 - **Remains** (read, not reproduced). A mount that is paused between its last check and its `pwrite` writes late, unless the next holder has written. No call can fence
   a write to the data directory. A child that opens the file itself, as under `flock FILE COMMAND`, is not known to depend on its parent's lock.
+- **Rejected for the late write.** Each new holder could take the write lock from a silent writer, which replaces the generation. But a reader would then wait for a copy of the whole file, and get `ENOLCK` without space for it,
+  after every crash of a writer. The grant of a file lock does not say whether it follows an expiry, so it would also recall live writers. This was not built.

@@ -28,3 +28,8 @@ The script, by hand. `failed_write_hides_lost_writeback` imitates the loss witho
 ## Cost
 
 A sync after each failed write that follows unpublished ones.
+
+## Removed files
+
+Their `fsync` checked nothing. It now flushes the content file and compares its length, as does a failed write. The test is `removed_file_hides_lost_writeback`.
+A lost overwrite that only a later write's error has reported stays unnoticed by `fsync`.

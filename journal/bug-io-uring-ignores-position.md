@@ -48,3 +48,4 @@ On a handle with `O_RDWR | O_APPEND`, recent kernels still do not advance the po
 append of such a handle.
 Programs open logs with those flags far more often than they read them at the position through `io_uring`. The mount cannot refuse only the wrong reads:
 `fuse_direct_IO` (fs/fuse/file.c) copies `ki_pos` into a local variable, and its request equals that of a read at an explicit offset.
+In Linux 7.3.11, `fuse_direct_read_iter` still sends every asynchronous read that way.

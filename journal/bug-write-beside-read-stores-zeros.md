@@ -19,3 +19,6 @@ Found on commit 45f2245 by an independent test of the mount, by a model. Script 
 An independent test of this fix, by a model, found that a finished write of 1 MiB kept the gate for 0.5 s, because its call might have continued. A read after one truncation elsewhere then failed with `EIO`, 10 of 10
 times (`read_fails_after_finished_write`, which is the test). Now a call has also ended once its thread has exited, or has a kernel stack without a write. That does not help while the thread stays on a core, or if it is outside
 the mount's PID namespace.
+
+For those, a read that finds a call now starts a setattr of the mount's own. It takes the inode's lock, and so shows the end of the call. The same script now also runs a mount in its own PID namespace.
+A spinning writer did not show the error.

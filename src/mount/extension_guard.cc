@@ -29,7 +29,8 @@ void ExtensionGuard::restore_bytes(WriteRequest& write, const std::optional<Capa
                             probe ? std::optional{probe->writeback_count} : std::nullopt);
   if (!extension || !file_.may_have_dirty_pages()) return;
   const bool may_be_mapped = extension->fills_page || file_.may_have_cached_page(extension->page_offset);
-  // A mapping that is in use can also read, dirty and write back the page between the reply and the call's end.
+  // A mapping that is in use can also read, dirty and write back the page between the reply and the call's
+  // end.
   if (may_be_mapped || tracker.get_writeback_count() != 0) extension_ = extension;
   if (!may_be_mapped) return;
 

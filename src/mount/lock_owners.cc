@@ -112,6 +112,14 @@ auto LockOwners::list_wal_owners(InodeId inode) -> std::vector<Owner> {
   return owners;
 }
 
+void LockOwners::retire_wal_owners(const FileLock& lock) {
+  const std::scoped_lock guard{mutex_};
+  for (auto owner = owners_.lower_bound(Key{lock.inode, FileLockKind{}, 0});
+       owner != owners_.end() && owner->second.unlock.inode == lock.inode; ++owner) {
+    if (owner->first != get_key(lock) && owner->second.wal_files) owner->second.error_count.reset();
+  }
+}
+
 void LockOwners::set_confirmed_end_time(const FileLock& lock, TimePoint time) {
   const std::scoped_lock guard{mutex_};
   if (const auto owner = owners_.find(get_key(lock)); owner != owners_.end())

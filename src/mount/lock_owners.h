@@ -62,6 +62,9 @@ class LockOwners {
   /// Returns the previous value.
   std::optional<std::vector<InodeId>> exchange_wal_files(const FileLock& lock,
                                                          std::optional<std::vector<InodeId>> files);
+  /// `lock` is an exclusive dead man switch, so all other holders have lost theirs. They no longer count as
+  /// writers.
+  void retire_wal_owners(const FileLock& lock);
   void set_confirmed_end_time(const FileLock& lock, TimePoint time);
 
   [[nodiscard]] std::vector<Owner> list_owners(InodeId inode);

@@ -33,6 +33,10 @@ void record_wal_index_name(const Request& request, InodeId inode, const EntryNam
   });
 }
 
+bool is_wal_index(const Request& request, InodeId inode) {
+  return find_wal_index(request, inode).has_value();
+}
+
 bool is_wal_index_lock(const Request& request, const FileLock& lock) {
   return lock.kind == FileLockKind::range && lock.start == dead_man_switch_offset && lock.length == 1 &&
          find_wal_index(request, lock.inode);

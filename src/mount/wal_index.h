@@ -21,6 +21,8 @@ void record_wal_index_name(const Request& request, InodeId inode, const EntryNam
 
 inline constexpr std::uint64_t dead_man_switch_offset = 128;
 
+[[nodiscard]] bool is_wal_index(const Request& request, InodeId inode);
+
 /// Returns whether `lock` is on exactly the dead man switch of an index.
 [[nodiscard]] bool is_wal_index_lock(const Request& request, const FileLock& lock);
 

@@ -58,6 +58,11 @@ bool WriteGate::has_calls() {
   return !is_idle();
 }
 
+bool WriteGate::has_started_call() {
+  const std::scoped_lock lock{mutex_};
+  return has_request_ || !calls_.empty();
+}
+
 void WriteGate::wait_for_calls() {
   const RequestLoop::NestedWait wait;
   std::unique_lock lock{mutex_};

@@ -48,6 +48,8 @@ class WriteGate {
   /// Notes a reply that may lower the kernel's size at an unknown time.
   void record_lower_size(std::uint64_t size);
   [[nodiscard]] bool has_calls();
+  /// The same, but it also counts a call that has outlasted `max_request_delay`, or may have ended.
+  [[nodiscard]] bool has_started_call();
   /// Needs a Change. Throws EAGAIN if the request must end first.
   void wait_for_calls();
 

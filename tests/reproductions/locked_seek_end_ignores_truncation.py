@@ -2,13 +2,15 @@
 
 Steps: the mounts lack that capability, as every mount of a user does. In turn, under an exclusive fcntl lock from byte
 1 on, mount A truncates a file to 1 byte, and mount B seeks to the end and writes 100 bytes. Two further processes on B
-repeatedly take and release a shared lock on byte 0. At most 2,000 rounds.
+repeatedly take and release a shared lock on byte 0. It runs for 10 s.
 Expected: each seek returns 1, and the file never has a zero byte. --control keeps the capability.
 """
 import fcntl
+import itertools
 import multiprocessing
 import os
 import sys
+import time
 
 import harness
 from harness import check_condition, run_reproduction, start_process
@@ -36,7 +38,8 @@ def run_steps(deployment):
     is_done = multiprocessing.Event()
     lockers = [start_process(lock_header, path_b, is_done) for _ in range(2)]
     descriptor_a, descriptor_b = os.open(path_a, os.O_RDWR), os.open(path_b, os.O_RDWR)
-    for round_index in range(2000):
+    end_time = time.monotonic() + 10
+    for round_index in itertools.count():
         fcntl.lockf(descriptor_a, fcntl.LOCK_EX, 0, 1)
         os.ftruncate(descriptor_a, 1)
         fcntl.lockf(descriptor_a, fcntl.LOCK_UN, 0, 1)
@@ -44,7 +47,7 @@ def run_steps(deployment):
         end_offset = os.lseek(descriptor_b, 0, os.SEEK_END)
         os.write(descriptor_b, b"r" * 100)
         fcntl.lockf(descriptor_b, fcntl.LOCK_UN, 0, 1)
-        if end_offset != 1:
+        if end_offset != 1 or time.monotonic() > end_time:
             break
     is_done.set()
     for wait_for_locker in lockers:

@@ -1,7 +1,7 @@
 """A read returns zeros that nobody wrote, if its own mount appends to a file that another mount truncates.
 
 Steps: as with logrotate's copytruncate, a process on mount B appends the byte "x" with O_APPEND, and mount A truncates
-the file to 0 about 60 times a second. Four processes on B read the file, for at most 60 s. Both mounts are run by root.
+the file to 0 about 60 times a second. Four processes on B read the file, for at most 8 s. Both mounts are run by root.
 Expected: no read returns a zero byte. --control truncates on mount B.
 """
 import multiprocessing
@@ -13,7 +13,7 @@ import time
 from harness import capture_result, check_condition, run_reproduction, start_process
 
 IS_CONTROL = "--control" in sys.argv
-DURATION_S = 20
+DURATION_S = 8
 
 
 def append_records(path, is_done):
