@@ -47,3 +47,9 @@ instead of joining their cycle, which would have displaced some of them.
 The test machine's kernel has no NFS. Debian's User Mode Linux 6.1 has both the server and the client. Three `nosharecache`
 mounts give three page and attribute caches. They share one NFS client id, so delegations are off. The guest has one CPU, and
 completes about a quarter of the operations.
+
+## More interfaces, and stricter errors
+
+Each mount now has three workers. They also write through AIO and `io_uring`, punch holes, and change and check a mode. Two files are changed only under a file lock: one also through a mapping, and one at `SEEK_END`.
+A mapped store without a lock would meet the documented limit on equal bytes, and a `read` into the mapping turns `SIGBUS` into an error. `allowed_errors.py` names the promise for each error that passes.
+Two of them need no fault: `ESTALE` for `io_uring`, and `EIO` for a read beside another mount's truncation. The first runs found [short writes](bug-untraceable-overwrite-cut-short.md).

@@ -10,7 +10,7 @@ INDEX_BITS = 16
 
 @dataclasses.dataclass
 class Operation:
-    kind: str  # write, append, truncate, read, rename, open or sync
+    kind: str  # write, append, punch, truncate, read, rename, open, sync, lock, chmod or access
     name: str
     mount: int
     descriptor_id: int
@@ -22,6 +22,8 @@ class Operation:
     end_time: float = math.inf
     settled_time: float = math.inf  # The operation cannot take effect after this time.
     durable_time: float = math.inf  # Every open after this time must see the operation.
+    interface: str = ""  # Of a write or an append.
+    is_readable: bool = False  # For other users, as a chmod has set it or an access has found it.
     error: str = ""
     cells: array.array = dataclasses.field(default=None, repr=False)  # What a read returned.
 

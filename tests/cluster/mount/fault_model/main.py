@@ -16,7 +16,7 @@ from takeover import run_takeover
 from workload import NAMES, Worker
 
 MOUNT_COUNT = 3
-WORKERS_PER_MOUNT = 2
+WORKERS_PER_MOUNT = 3
 FAULT_KINDS = ["pause_mount", "kill_mount", "kill_server", "pause_mount", "pause_server", "kill_mount", "pause_mount",
                "kill_all_servers"]
 
@@ -46,6 +46,7 @@ def run_workload(deployment, options):
     directories[0].mkdir()
     for name in NAMES:
         auditors[0].replace_file(name)
+    auditors[0].create_mode_file()
     end_time = time.monotonic() + options.duration
     faults = []
     with multiprocessing.Pool(len(workers)) as pool:
@@ -79,7 +80,7 @@ def main():
         exit_codes = deployment.stop()
     violations += list_violations(operations, faults)
     violations += [f"a mount exited with {exit_code}" for exit_code in exit_codes if exit_code]
-    counts = collections.Counter(operation.error or operation.kind for operation in operations)
+    counts = collections.Counter(operation.error or operation.interface or operation.kind for operation in operations)
     if not any(operation.durable_time < math.inf and operation.name in NAMES and operation.write_id
                for operation in operations):
         violations.append("no write to a shared file succeeded")

@@ -3,11 +3,10 @@ import collections
 import itertools
 import math
 
+from allowed_errors import CHANGE_KINDS, is_error_allowed
 from history import Operation, get_write_id, make_cells
 
 EMPTY_FILE = Operation("truncate", "", -1, -1, start_time=-math.inf, settled_time=-math.inf)
-# A call may fail until this long after a fault, while leases end and leaders change.
-RECOVERY_S = 5
 
 
 def list_visible_operations(read, operations):
@@ -36,7 +35,8 @@ def check_positional_read(read, changes):
     # Whether a cell is inside the file is set by each truncate, and by each write that ends after the cell.
     for index, is_inside in [(size, False)] + [(size - 1, True)] * (size > 0):
         visible = list_visible_operations(read, [
-            change for change in changes if change.kind == "truncate" or change.offset + change.cell_count > index])
+            change for change in changes
+            if change.kind == "truncate" or (change.kind == "write" and change.offset + change.cell_count > index)])
         if all((change.offset + change.cell_count > index) != is_inside for change in visible):
             yield f"the size of {size} cells follows from none of {visible}"
 
@@ -70,29 +70,29 @@ def check_log_read(read, changes):
             yield f"the log holds {first} before {second}"
 
 
-def is_error_expected(operation, open_time, faults):
-    """ENOENT and ESTALE of a name that always exists need a killed mount. Other errors need any fault."""
-    if operation.error in ("ENOENT", "ESTALE"):
-        faults = [fault for fault in faults if fault.kind == "kill_mount" and fault.target == operation.mount]
-    return any(fault.start_time < operation.end_time and open_time < fault.end_time + RECOVERY_S for fault in faults)
-
-
 def list_violations(operations, faults):
     operations = sorted(operations, key=lambda operation: operation.start_time)
     changes_by_inode = collections.defaultdict(lambda: [EMPTY_FILE])
     renames_by_name = collections.defaultdict(list)
+    chmods = [operation for operation in operations if operation.kind == "chmod"]
     open_times = {}
     for operation in operations:
         open_times.setdefault(operation.descriptor_id, operation.start_time)
-        if operation.kind in ("write", "append", "truncate"):
+        if operation.kind in CHANGE_KINDS:
             changes_by_inode[operation.inode].append(operation)
         elif operation.kind == "rename":
             renames_by_name[operation.name].append(operation)
     violations = []
     for operation in operations:
         if operation.error:
-            if not is_error_expected(operation, open_times[operation.descriptor_id], faults):
-                violations.append(f"{operation}: no fault explains the error")
+            if not is_error_allowed(operation, open_times[operation.descriptor_id], faults,
+                                    changes_by_inode[operation.inode][1:]):
+                violations.append(f"{operation}: no promise allows the error")
+        elif operation.kind == "access":
+            visible = list_visible_operations(operation, [chmod for chmod in chmods
+                                                          if chmod.start_time < operation.end_time])
+            if all(chmod.is_readable != operation.is_readable for chmod in visible):
+                violations.append(f"{operation}: the permission follows from none of {visible}")
         elif operation.kind == "read":
             changes, renames = ([other for other in others if other.start_time < operation.end_time]
                                 for others in (changes_by_inode[operation.inode], renames_by_name[operation.name]))
