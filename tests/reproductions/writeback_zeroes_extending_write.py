@@ -22,6 +22,7 @@ from harness import LIBC, capture_result, check_condition, run_reproduction, sta
 
 IS_CONTROL = "--control" in sys.argv
 RECORD = b"r" * 100
+ZEROED_BYTES = len(RECORD) if tuple(map(int, os.uname().release.split(".")[:2])) >= (6, 17) else 0
 SYNC_FILE_RANGE_WRITE = 2
 PR_CAPBSET_DROP, CAP_SYS_PTRACE = 24, 19
 RACE_DURATION_S = float(os.environ.get("RACE_DURATION_S", "1"))
@@ -71,7 +72,8 @@ def check_paused_write(deployment, mount, write_back):
     wait_for_stack(writer, lambda stack: "fuse_perform_write" in stack and "fault" not in stack)
     # The kernel's own writeback may have made the page read-only, and a store would then wait for the mount.
     threads = [writer] if IS_CONTROL else [
-        writer, start_thread(lambda stack: "fault" in stack, ctypes.memset, ctypes.addressof(mapping) + 100, 0, 100),
+        writer,
+        start_thread(lambda stack: "fault" in stack, ctypes.memset, ctypes.addressof(mapping) + 100, 0, ZEROED_BYTES),
         start_thread(lambda stack: "fuse" in stack or "folio" in stack, write_back, descriptor)]
     processes[mount].send_signal(signal.SIGCONT)
     for thread in threads:

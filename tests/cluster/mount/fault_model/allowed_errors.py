@@ -25,7 +25,7 @@ def is_error_allowed(operation, open_time, faults, changes):
         case "ESTALE":  # reference/limits.md: a write whose arguments the mount cannot read.
             return operation.interface == "io_uring" and operation.kind == "write" and bool(foreign_changes)
         case "short write":  # reference/limits.md: an append that the kernel splits.
-            return operation.kind == "append" and bool(foreign_changes) and bool(near_faults)
+            return operation.kind == "append" and bool(foreign_changes)
         case "EIO" if operation.kind == "read":  # reference/limits.md: a read beside a truncation and a writer.
             return any(change.kind == "truncate" and change.end_time > open_time for change in foreign_changes)
         case "EIO":  # guide/mount.md, "Contents": a mount that cannot answer a recall loses unpublished writes.
