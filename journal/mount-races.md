@@ -117,6 +117,25 @@ Under QEMU, before that fix, 149 tests passed and 5 were skipped. After it, 32 o
 | `AppendsStayWholeInEveryOpenMode` | Passes on User Mode Linux. Under QEMU it was stopped after 120 s |
 | `Mount.AgreesWithTheKernel` | Not run |
 
+### The fixes after release 0.2.0 on User Mode Linux 6.1.176
+
+All 34 scripts of the old size, the old mode, failed and misplaced writes, mapped stores, disk errors, guessed lookups and false `EAGAIN` pass. 29 did on release 0.3.0 with `run_on_linux_6_1.sh`.
+Four need `O_DIRECT`, `fallocate` modes or loop devices, and `fallocate_reverts_chmod` exceeded that script's 115 s. Those five passed on a later build, in a guest with `loop.ko`, ext4 under `TMPDIR` and more time.
+So did the scripts of [cached names](bug-dentry-removal-hits-new-name.md) and [submounts](bug-submount-lost-after-rotation.md).
+
+In such guests, 158 of the 208 tests of `mount_test` passed, including `Mount.AgreesWithTheKernel`, and 11 were skipped. The output of one or more tests in each row was read. No failure led to a fix.
+
+| Tests | Failure | Cause |
+|---|---|---|
+| 26 of writes and truncations, with both seeds of the fault model | The mount refuses the call | This kernel has no `/proc/TID/syscall`, so every caller meets the limits for one that cannot be traced |
+| 6 of `AppendsOfManyBuffersStayWholeBesideStats` | A torn append | The same, before Linux 6.12 |
+| 4 of `MountRaces` on a mount for one user | `ESTALE` | The same |
+| `APausedHolderGetsEioUntilItUnlocks` | It hangs in a `close` while its mount is stopped | Probably the same: a refused write throws before the test resumes that mount |
+| `AFatalSignalEndsACallThatWaitsForTheCluster` | Its wait for `/proc/PID/wchan` expires | That file does not show the request there |
+| `AReadWaitsForNoCloseOfAnotherFile` | The write ends before the read | `fuse_flush` (fs/fuse/file.c, read in Debian's 6.1.197) takes the inode's lock, so the test's closes wait for that write |
+
+Linux 6.1 on real hardware has `/proc/TID/syscall`, and was not run.
+
 ## Rates after these changes
 
 Commit dc66fa6, 16 servers on one machine of 32 cores. The second and third runs of both commands ran beside each other, the reproduction scripts and compilers.
