@@ -20,6 +20,8 @@ constexpr std::uint32_t max_idle_ticks = 15;
 constexpr std::uint32_t search_backoff_ticks = 5;
 constexpr std::uint32_t active_relays_per_search = 3;
 constexpr std::uint32_t max_random_step_count = 8;
+/// A search with this many random steps follows several that have failed.
+constexpr std::uint32_t min_exhaustive_step_count = 3;
 
 bool is_valid_path(const ServerPath& path) {
   std::bitset<max_server_count> visited;
@@ -129,27 +131,33 @@ void Detours::run_tick(ServerId server) {
     link.detour.clear();
     link.idle_ticks = 0;
   }
-  if (!link.reverse_path.empty()) adopt_detour(link, std::exchange(link.reverse_path, {}));
+  if (!link.reverse_path.empty())
+    adopt_detour(link, std::exchange(link.reverse_path, {}), /*is_answered=*/false);
   if (link.detour.empty() && ++link.idle_ticks > max_idle_ticks) {
     suspect_links_.erase(server);
     return;
   }
   probe_link(server, link);
-  if (link.detour.empty()) {
+  // The reverse of the peer's path may work in one direction only, so the search continues beside it.
+  if (link.detour.empty() || !link.is_detour_answered) {
     const std::uint32_t attempt_index = link.search_ticks++;
     if (attempt_index < search_backoff_ticks || attempt_index % search_backoff_ticks == 0)
       start_search(server, attempt_index);
-    return;
   }
+  if (link.detour.empty()) return;
   forward_frame({.kind = Kind::probe, .path = link.detour});
   ++link.detour_age_ticks;
 }
 
-void Detours::adopt_detour(SuspectLink& link, ServerPath path) {
-  if (!link.detour.empty() && link.detour.size() <= path.size()) return;
+void Detours::adopt_detour(SuspectLink& link, ServerPath path, bool is_answered) {
+  const bool is_better =
+      is_answered != link.is_detour_answered ? is_answered : path.size() < link.detour.size();
+  if (!link.detour.empty() && !is_better) return;
   counters_.record("mesh.detour_found");
   link.detour = std::move(path);
-  link.detour_age_ticks = link.detour_silence_ticks = link.search_ticks = 0;
+  link.is_detour_answered = is_answered;
+  link.detour_age_ticks = link.detour_silence_ticks = 0;
+  if (is_answered) link.search_ticks = 0;
 }
 
 void Detours::handle_answer(ServerPath path) {
@@ -158,12 +166,13 @@ void Detours::handle_answer(ServerPath path) {
   if (position == suspect_links_.end()) return;
   SuspectLink& link = position->second;
   if (path == link.detour) {
-    link.detour_silence_ticks = 0;
+    link.is_detour_answered = true;
+    link.detour_silence_ticks = link.search_ticks = 0;
     if (link.detour_age_ticks >= min_failure_ticks && !std::exchange(link.is_failed, true))
       counters_.record("mesh.link_failed");
     return;
   }
-  if (has_relay(path)) return adopt_detour(link, std::move(path));
+  if (has_relay(path)) return adopt_detour(link, std::move(path), /*is_answered=*/true);
   if (!std::exchange(link.has_direct_answer, true)) ++link.recovery_ticks;
   if (link.is_failed && !link.detour.empty() && link.recovery_ticks < min_recovery_ticks) return;
   if (link.is_failed) counters_.record("mesh.link_recovered");
@@ -193,8 +202,10 @@ void Detours::start_search(ServerId destination, std::uint32_t attempt_index) {
 
 void Detours::extend_search(const DetourFrame& search) {
   const ServerId destination = search.path.back();
-  if (is_link_active(destination)) return;
-  if (const ServerPath* detour = find_detour(destination)) {
+  // A link that delivers the destination's frames may still have failed in the other direction.
+  if (is_link_active(destination) && search.random_step_count < min_exhaustive_step_count) return;
+  if (const ServerPath* detour = find_detour(destination);
+      detour != nullptr && suspect_links_.at(destination).is_detour_answered) {
     DetourFrame probe{.kind = Kind::probe, .path = search.path};
     probe.path.insert(probe.path.end() - 1, detour->begin() + 1, detour->end() - 1);
     if (is_valid_path(probe.path)) return forward_frame(probe);

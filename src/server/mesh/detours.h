@@ -68,15 +68,16 @@ class Detours {
     std::uint32_t idle_ticks = 0;      ///< Since the last frame to the peer.
     std::uint32_t recovery_ticks = 0;  ///< Consecutive ticks with an answer on the link.
     bool has_direct_answer = false;    ///< Since the last tick.
-    bool is_failed = false;            ///< The peer has kept answering on a detour only.
-    std::uint32_t search_ticks = 0;    ///< Consecutive ticks without a detour.
+    bool is_detour_answered = false;
+    bool is_failed = false;          ///< The peer has kept answering on a detour only.
+    std::uint32_t search_ticks = 0;  ///< Consecutive ticks without an answered detour.
     Timer tick_timer;
   };
 
   void suspect_link(ServerId server);
   void probe_link(ServerId server, SuspectLink& link);
   void run_tick(ServerId server);
-  void adopt_detour(SuspectLink& link, ServerPath path);
+  void adopt_detour(SuspectLink& link, ServerPath path, bool is_answered);
   void handle_answer(ServerPath path);
 
   void start_search(ServerId destination, std::uint32_t attempt_index);

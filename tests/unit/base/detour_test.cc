@@ -170,6 +170,35 @@ TEST_F(DetourTest, AllPairsCommunicateWhenTheRemainingLinksFormALine) {
   expect_all_replies();
 }
 
+TEST_F(DetourTest, AllFlowsRecoverWhenLinksBesideATreeFailInOneDirection) {
+  constexpr std::size_t server_count = 5;
+  for (std::uint64_t seed = 1; seed <= 500; ++seed) {
+    SCOPED_TRACE(seed);
+    std::mt19937_64 random{seed};
+    servers.clear();
+    frames.clear();
+    flows.clear();
+    blocked_links.clear();
+    start_servers(server_count);
+    std::array<std::size_t, server_count> order{0, 1, 2, 3, 4};
+    std::ranges::shuffle(order, random);
+    for (std::size_t index = 1; index < server_count; ++index) {
+      const std::size_t parent_index = random() % index;
+      for (std::size_t other_index = 0; other_index < index; ++other_index) {
+        const Link link{order.at(index), order.at(other_index)};
+        const Link reverse_link{link.second, link.first};
+        if (random() % 2 == 0) flows.insert(link);
+        if (other_index == parent_index) continue;
+        const std::uint64_t direction = random() % 3;
+        if (direction != 0) blocked_links.insert(link);
+        if (direction != 1) blocked_links.insert(reverse_link);
+      }
+    }
+    run_for(25s);
+    expect_all_replies();
+  }
+}
+
 TEST_F(DetourTest, AServerOfALargeClusterIsReachedThroughItsOnlyLink) {
   start_servers(100);
   flows.insert({10, 50});
