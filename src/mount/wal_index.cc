@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <memory>
 #include <optional>
 #include <string>
@@ -22,6 +23,11 @@ std::optional<Node::WalIndex> find_wal_index(const Request& request, InodeId ino
       inode, [](Node& node) { return node.wal_index ? std::optional{*node.wal_index} : std::nullopt; });
 }
 
+std::uint64_t get_error_count(const Request& request, InodeId inode) {
+  const auto file = request.file_system.open_files.find_file(inode);
+  return file ? file->get_error_count() : 0;
+}
+
 }  // namespace
 
 void record_wal_index_name(const Request& request, InodeId inode, const EntryName& name) {
@@ -40,6 +46,24 @@ bool is_wal_index(const Request& request, InodeId inode) {
 bool is_wal_index_lock(const Request& request, const FileLock& lock) {
   return lock.kind == FileLockKind::range && lock.start == dead_man_switch_offset && lock.length == 1 &&
          find_wal_index(request, lock.inode);
+}
+
+bool is_wal_index_held(const Request& request, InodeId inode) {
+  return std::ranges::any_of(request.file_system.lock_owners.list_owners(inode),
+                             [](const LockOwners::Owner& owner) { return owner.wal_files.has_value(); });
+}
+
+void record_wal_index_reset(const Request& request, InodeId index) {
+  const std::uint64_t error_count = get_error_count(request, index);
+  request.file_system.nodes.access_node(
+      index, [&](Node& node) { node.wal_index->initial_error_count = error_count; });
+}
+
+bool has_lost_wal_stores(const Request& request, InodeId index) {
+  const std::uint64_t error_count = get_error_count(request, index);
+  if (error_count == 0 || !is_wal_index_held(request, index)) return false;
+  const std::optional<Node::WalIndex> state = find_wal_index(request, index);
+  return state && state->initial_error_count != error_count;
 }
 
 std::vector<InodeId> find_wal_files(const Request& request, InodeId index) {

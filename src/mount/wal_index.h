@@ -7,6 +7,9 @@
 // Each connection has a shared lock on one byte of the index, the "dead man switch". The first one takes it
 // exclusively, resets the index, and downgrades. A mount grants the shared lock only beside a local holder,
 // so all holders are on the mount of the first. SQLite repeats a refused lock for 10 s.
+//
+// SQLite never syncs the index, and ignores the errors of its unlocks. So the mount retains the pages of a
+// failed writeback. If stores are lost nevertheless, the index is unusable until its next reset.
 
 #include <cstdint>
 #include <vector>
@@ -25,6 +28,14 @@ inline constexpr std::uint64_t dead_man_switch_offset = 128;
 
 /// Returns whether `lock` is on exactly the dead man switch of an index.
 [[nodiscard]] bool is_wal_index_lock(const Request& request, const FileLock& lock);
+
+/// Returns whether an owner on this mount has taken the dead man switch of `inode`. It may have lost it.
+[[nodiscard]] bool is_wal_index_held(const Request& request, InodeId inode);
+
+/// Follows the exclusive acquisition of the dead man switch of `index`.
+void record_wal_index_reset(const Request& request, InodeId index);
+/// Returns whether writes to `index` were lost since record_wal_index_reset, and it is still held.
+[[nodiscard]] bool has_lost_wal_stores(const Request& request, InodeId index);
 
 /// Returns the database and the log of `index`, if they exist.
 [[nodiscard]] std::vector<InodeId> find_wal_files(const Request& request, InodeId index);
