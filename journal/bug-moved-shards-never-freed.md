@@ -3,13 +3,11 @@
 Found by an independent test of replication, disks and membership, by a model.
 
 - `moved_shards_never_freed`, fixed: after `add-server`, a server kept the 700 MiB that it had given away, and refused growth.
-- `reserve_useless_on_ext4`, open: after a root process filled an ext4 disk, the reserve of a server that is not root helped neither deletes nor a restart.
+- `reserve_useless_on_ext4` has [its own file](bug-reserve-useless-on-ext4.md).
 
 ## Cause
 
 Erasing a shard only added a range tombstone, and the compaction that frees it needed room for a third copy.
-
-The released reserve only refills the blocks that ext4 keeps for root.
 
 ## Fix
 
@@ -32,9 +30,3 @@ Each attempt writes a small table and RocksDB's options file twice.
 ## Other options, and what remains
 
 Tables in level 0 and those that span shards still wait for a compaction.
-
-No fix of the reserve was built. Three were considered:
-
-- A reserve that also covers root's blocks would work, but takes 5% of the file system for each server, also where many share one.
-- `CAP_SYS_RESOURCE` in the systemd unit lets the server use root's blocks, but also lifts its quotas and limits, and helps no other way to start it.
-- Using the reserve without freeing it, by renaming preallocated files, must cover each file that a start and a checkpoint create or extend, and must recycle the deleted ones. That includes RocksDB's manifest, options and `CURRENT`. It is the remaining fix to try.

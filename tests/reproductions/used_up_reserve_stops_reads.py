@@ -1,7 +1,7 @@
 """Once another program has taken the reserve of every disk too, reads and deletes stop.
 
 Steps: put each server's data on a tmpfs of 160 MiB, and create 64 files. Keep filling the disks with another file.
-Change the files' modes until a call fails, at most 300 times. In a new session, stat and remove the files.
+Change the files' modes until a call fails, at most 3,000 times. In a new session, stat and remove the files.
 Expected: all of these calls succeed.
 With --control, the disks are filled only once, so the servers keep the space of their reserves.
 """
@@ -39,7 +39,7 @@ def use_up_reserves(deployment):
         if "--control" not in sys.argv:
             threading.Thread(target=keep_disks_full, args=(deployment.server_directories,), daemon=True).start()
         time.sleep(3)
-        for index in range(300):
+        for index in range(3000):
             if count_successes(client.chmod_many(inodes, 0o600 + index % 64)) < len(inodes):
                 break
     print(deployment.run_cli("cluster", "status", check=False).stdout)

@@ -29,7 +29,6 @@ constexpr const char* identity_name = "identity";
 constexpr const char* journal_name = "journal";
 constexpr const char* store_name = "store";
 constexpr const char* salvage_name = "salvage";
-constexpr const char* reserve_name = "reserve";
 constexpr const char* rebuilding_marker_name = "rebuilding";
 constexpr const char* replaced_marker_name = "replaced";
 constexpr std::string_view damaged_prefix = "damaged-";
@@ -112,7 +111,7 @@ DataDirectory::DataDirectory(std::filesystem::path path, const ServerConfig& con
                      .stagger_index = std::to_underlying(config.server),
                      .margin_bytes = std::max(RocksStoreOptions{}.margin_bytes,
                                               (margin_checkpoint_count * config.checkpoint_mib) << 20U),
-                     .reserve_path = path_ / reserve_name} {}
+                     .reserve_path = path_ / disk_reserve_name} {}
 
 OrError<DataDirectory> DataDirectory::lock_directory(const std::filesystem::path& path,
                                                      const ServerConfig& config) {
@@ -125,7 +124,7 @@ OrError<DataDirectory> DataDirectory::lock_directory(const std::filesystem::path
     return make_failure("data_directory {} is in use by another process", path.string());
   }
   if (auto checked = directory.check_identity(); !checked) return std::unexpected(checked.error());
-  release_disk_reserve_for_start(path / reserve_name);
+  release_disk_reserve_for_start(path / disk_reserve_name);
   return directory;
 }
 

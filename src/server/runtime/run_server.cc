@@ -1,7 +1,9 @@
 #include "server/runtime/run_server.h"
 
+#include <fcntl.h>
 #include <sys/epoll.h>
 #include <sys/signalfd.h>
+#include <unistd.h>
 
 #include <csignal>
 #include <thread>
@@ -80,6 +82,18 @@ OrError<ListeningSockets> wait_for_listening_sockets(const ServerConfig& config)
   }
 }
 
+OrError<> write_pid_file(const std::filesystem::path& path) {
+  const std::string contents = fmt::format("{}\n", getpid());
+  const OrError<> replaced = replace_file(path, contents, public_file_mode);
+  if (replaced) return replaced;
+  // A full disk has no block for a new file.
+  const Descriptor file{open(path.c_str(), O_WRONLY | O_CLOEXEC)};
+  if (write(file.get(), contents.data(), contents.size()) != std::ssize(contents) ||
+      ftruncate(file.get(), std::ssize(contents)) != 0)
+    return replaced;
+  return {};
+}
+
 OrError<> run_node(const ServerConfig& config, const StoredMap& stored_map, const TlsContext& tls,
                    ListeningSockets sockets, const DataDirectory& data_directory, StorageRecovery& recovery,
                    Action on_reload) {
@@ -140,10 +154,7 @@ OrError<> run_server(const std::filesystem::path& config_path) {
   if (!data_directory) return std::unexpected(data_directory.error());
   const auto lock = lock_server_directory(directory);
   if (!lock) return std::unexpected(lock.error());
-  if (auto written = replace_file(directory / "pid", fmt::format("{}\n", getpid()), public_file_mode);
-      !written) {
-    return written;
-  }
+  if (auto written = write_pid_file(directory / "pid"); !written) return written;
   const auto stored_map =
       reconcile_membership_files({*cluster_map, directory, directory / config->data_directory}, *config,
                                  data_directory->is_from_earlier_release());

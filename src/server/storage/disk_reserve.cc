@@ -6,6 +6,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <cstdio>
 #include <limits>
 #include <string>
 #include <system_error>
@@ -25,6 +26,14 @@ constexpr std::uint64_t capacity_divisor = 8;
 /// The pid file, two journal segments, RocksDB's new metadata files, and the tables of the first checkpoints.
 constexpr std::uint64_t start_inode_count = 24;
 
+constexpr std::uint64_t max_reserved_file_count = 16;
+/// A journal segment, the manifest, its copy and CURRENT.
+constexpr std::uint64_t start_file_count = 4;
+
+fs::path get_reserved_file_path(const fs::path& reserve_path, std::uint64_t index) {
+  return fs::path{reserve_path.string() + "-files"} / std::to_string(index);
+}
+
 fs::path get_inode_directory(const fs::path& reserve_path) { return reserve_path.string() + "-inodes"; }
 
 fs::path get_inode_path(const fs::path& reserve_path, std::uint64_t index) {
@@ -43,11 +52,14 @@ void release_inodes(const fs::path& reserve_path, std::uint64_t retained_count) 
     ::unlink(get_inode_path(reserve_path, count - 1).c_str());
 }
 
-void allocate_file(const fs::path& path, std::uint64_t byte_count) {
+/// `mode` is that of fallocate(2). Returns whether it succeeded.
+bool allocate_file(const fs::path& path, std::uint64_t byte_count, int mode = 0) {
   const int descriptor = ::open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, S_IRUSR | S_IWUSR);
-  if (descriptor < 0) return;
-  if (byte_count > 0) ::fallocate(descriptor, 0, 0, static_cast<off_t>(byte_count));
+  if (descriptor < 0) return false;
+  const bool is_allocated =
+      byte_count == 0 || ::fallocate(descriptor, mode, 0, static_cast<off_t>(byte_count)) == 0;
   ::close(descriptor);
+  return is_allocated;
 }
 
 }  // namespace
@@ -80,6 +92,30 @@ void adjust_inode_reserve(const fs::path& path, std::uint64_t available_inode_co
     for (std::uint64_t index = 0; index < reserved_inode_count; ++index)
       allocate_file(get_inode_path(path, index), 0);
   }
+}
+
+// The files are allocated in ascending order and taken in descending order. A copied file has no blocks.
+void refill_reserved_files(const fs::path& path, const fs::space_info& space) {
+  const std::uint64_t file_count =
+      std::min(max_reserved_file_count, space.capacity / (2 * capacity_divisor) / reserved_file_bytes);
+  if (file_count == 0 || space.available <= 3 * (min_reserve_bytes + (file_count * reserved_file_bytes)))
+    return;
+  const fs::path last_path = get_reserved_file_path(path, file_count - 1);
+  if (struct stat status{}; ::stat(last_path.c_str(), &status) == 0 && status.st_blocks > 0) return;
+  if (count_available_inodes(path.parent_path()) <= 3 * reserved_inode_count) return;
+  ::mkdir(last_path.parent_path().c_str(), S_IRWXU);
+  for (std::uint64_t index = 0; index < file_count; ++index) {
+    if (!allocate_file(get_reserved_file_path(path, index), reserved_file_bytes, FALLOC_FL_KEEP_SIZE)) return;
+  }
+}
+
+bool take_reserved_file(const fs::path& destination, ReserveUse use) {
+  const fs::path path = destination.parent_path().parent_path() / disk_reserve_name;
+  const std::uint64_t retained_count = use == ReserveUse::start ? 0 : start_file_count;
+  for (std::uint64_t count = max_reserved_file_count; count > retained_count; --count) {
+    if (::rename(get_reserved_file_path(path, count - 1).c_str(), destination.c_str()) == 0) return true;
+  }
+  return false;
 }
 
 void release_disk_reserve_for_start(const fs::path& path) {

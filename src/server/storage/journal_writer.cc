@@ -11,7 +11,7 @@ namespace fieldlock {
 JournalWriter::JournalWriter(SegmentDirectory directory, std::deque<UsedSegment> used_segments)
     : directory_(std::move(directory)),
       used_segments_(std::move(used_segments)),
-      segment_(directory_.prepare_segment()) {
+      segment_(directory_.prepare_segment(ReserveUse::start)) {
   request_next_segment();
 }
 
@@ -41,15 +41,18 @@ void JournalWriter::request_next_segment() {
   std::promise<PreparedSegment> promise;
   next_segment_ = promise.get_future();
   directory_thread_.submit([this, duration, promise = std::move(promise)]() mutable {
-    promise.set_value(directory_.prepare_segment(duration));
+    promise.set_value(directory_.prepare_segment(ReserveUse::running, duration));
   });
 }
 
 void JournalWriter::switch_segment_if_full(std::uint64_t batch_size) {
   // An oversized batch extends an empty segment.
   if (offset_ + batch_size <= segment_.byte_count || offset_ == journal_block_size) return;
-  // Extending the file slows a sync less than waiting for the next segment would.
-  if (next_segment_.wait_for(std::chrono::seconds{0}) != std::future_status::ready) return;
+  // Extending the file slows a sync less than waiting for the next segment would. On a full disk, only the
+  // next one can use the reserve.
+  if (next_segment_.wait_for(std::chrono::seconds{0}) != std::future_status::ready &&
+      segment_.file.try_allocate(offset_, batch_size))
+    return;
   segment_ = next_segment_.get();
   offset_ = journal_block_size;
   request_next_segment();

@@ -8,8 +8,10 @@
 #include <filesystem>
 #include <string>
 #include <system_error>
+#include <tuple>
 #include <utility>
 
+#include "server/storage/disk_reserve.h"
 #include "server/storage/failure_handler.h"
 #include "server/storage/info_logger.h"
 #include "server/storage/posix_file.h"
@@ -44,6 +46,21 @@ rocksdb::IOStatus catch_io_status(Function function, bool is_read = false) {
 
 bool is_manifest_path(const std::filesystem::path& path) {
   return path.filename().string().starts_with("MANIFEST-");
+}
+
+/// Nothing reads that file, and RocksDB only logs a failure to write it.
+bool is_options_path(const std::filesystem::path& path) {
+  return path.filename().string().starts_with("OPTIONS-");
+}
+
+/// Each start writes a manifest, and CURRENT by way of a temporary file. On a full disk, they use the
+/// reserve.
+void prepare_start_file(const std::filesystem::path& path) {
+  if (!is_manifest_path(path) && (path.extension() != ".dbtmp" || is_options_path(path))) return;
+  if (read_disk_space(path.parent_path()).available >= reserved_file_bytes) return;
+  std::ignore = take_reserved_file(path, ReserveUse::start);
+  if (is_manifest_path(path))
+    std::ignore = take_reserved_file(make_manifest_copy_path(path), ReserveUse::start);
 }
 
 class NonblockingFile final : public rocksdb::FSRandomAccessFile {
@@ -115,7 +132,8 @@ class PacedFile final : public rocksdb::FSWritableFile {
       : directory_(path.parent_path()),
         is_compaction_output_(is_table_path(path) && directory_.filename() != staging_directory_name),
         writer_(path,
-                is_compaction_output_ ? PosixFile::FullDiskPolicy::fail : PosixFile::FullDiskPolicy::retry,
+                is_compaction_output_ || is_options_path(path) ? PosixFile::FullDiskPolicy::fail
+                                                               : PosixFile::FullDiskPolicy::retry,
                 slice_interval) {
     if (is_manifest_path(path))
       copy_writer_.emplace(make_manifest_copy_path(path), PosixFile::FullDiskPolicy::retry, slice_interval);
@@ -125,7 +143,8 @@ class PacedFile final : public rocksdb::FSWritableFile {
   rocksdb::IOStatus Append(const rocksdb::Slice& bytes, const rocksdb::IOOptions& /*options*/,
                            rocksdb::IODebugContext* /*context*/) override {
     return catch_io_status([&] {
-      if (is_compaction_output_ && read_disk_space(directory_).available < compaction_min_available_bytes)
+      if (is_compaction_output_ && writer_.get_byte_count() + bytes.size() > small_table_bytes &&
+          read_disk_space(directory_).available < compaction_min_available_bytes)
         throw std::system_error{ENOSPC, std::generic_category(), "cannot compact " + directory_.string()};
       if (copy_writer_) copy_writer_->append_bytes(bytes.ToStringView());
       writer_.append_bytes(bytes.ToStringView());
@@ -185,7 +204,10 @@ class NonblockingFileSystem final : public rocksdb::FileSystemWrapper {
   rocksdb::IOStatus NewWritableFile(const std::string& path, const rocksdb::FileOptions& /*options*/,
                                     std::unique_ptr<rocksdb::FSWritableFile>* result,
                                     rocksdb::IODebugContext* /*context*/) override {
-    return catch_io_status([&] { *result = std::make_unique<PacedFile>(path); });
+    return catch_io_status([&] {
+      prepare_start_file(path);
+      *result = std::make_unique<PacedFile>(path);
+    });
   }
 
   rocksdb::IOStatus NewLogger(const std::string& path, const rocksdb::IOOptions& /*options*/,

@@ -13,8 +13,10 @@ class FileSystem;
 
 namespace fieldlock {
 
-/// A compaction fails if it would leave less space than this. Every other write waits for space.
+/// A compaction fails if it would leave less space than this, once its table exceeds small_table_bytes. Every
+/// other write waits for space.
 inline constexpr std::uint64_t compaction_min_available_bytes = std::uint64_t{8} << 20U;
+inline constexpr std::uint64_t small_table_bytes = std::uint64_t{1} << 20U;
 
 /// Each manifest is written twice, because no shard is readable without it. RocksDB ignores the copy's name.
 inline constexpr std::string_view manifest_copy_prefix = "COPY-";

@@ -70,6 +70,13 @@ void PosixFile::write_at(std::uint64_t offset, std::string_view bytes) const {
   });
 }
 
+bool PosixFile::try_allocate(std::uint64_t offset, std::uint64_t byte_count) const {
+  // After any other failure, a write allocates the blocks or reports the error.
+  return ::fallocate(descriptor_, FALLOC_FL_KEEP_SIZE, static_cast<off_t>(offset),
+                     static_cast<off_t>(byte_count)) == 0 ||
+         (errno != ENOSPC && errno != EDQUOT);
+}
+
 void PosixFile::run_with_policy(absl::FunctionRef<void()> operation) const {
   if (policy_ == FullDiskPolicy::retry) {
     retry_while_disk_is_full(operation);

@@ -35,6 +35,8 @@ class PosixFile {
   [[nodiscard]] std::size_t read_at(std::uint64_t offset, std::span<char> buffer) const;
   [[nodiscard]] std::string read_all() const;
   void write_at(std::uint64_t offset, std::string_view bytes) const;
+  /// Allocates blocks without changing the size. Returns false only if the disk or the quota lacks them.
+  [[nodiscard]] bool try_allocate(std::uint64_t offset, std::uint64_t byte_count) const;
   void sync_data() const;
   /// Also syncs the metadata, or the entries of a directory.
   void sync_all() const;

@@ -112,8 +112,10 @@ RocksDatabase::RocksDatabase(const fs::path& directory, rocksdb::Options options
   rocksdb::DB* database = nullptr;
   check_status(rocksdb::DB::Open(options_, directory, &database));
   database_.reset(database);
-  fs::remove_all(directory / staging_directory_name);
+  // A full disk may have no block for a new directory.
   fs::create_directory(directory / staging_directory_name);
+  for (const fs::directory_entry& entry : fs::directory_iterator{directory / staging_directory_name})
+    fs::remove_all(entry.path());
 }
 
 std::unique_ptr<rocksdb::DB> RocksDatabase::open_read_only() const {
@@ -285,6 +287,30 @@ bool RocksDatabase::compact_all_tables() {
   const rocksdb::Status status = database_->CompactRange(options, nullptr, nullptr);
   if (!status.IsNoSpace() && !status.IsManualCompactionPaused()) check_status(status);
   return status.ok();
+}
+
+void RocksDatabase::merge_small_tables(std::uint64_t max_byte_count) {
+  constexpr std::size_t min_table_count = 8;
+  rocksdb::ColumnFamilyMetaData metadata;
+  database_->GetColumnFamilyMetaData(&metadata);
+  std::vector<std::string> names;
+  std::uint64_t byte_count = 0;
+  // The newest table is first. One that is far larger than the newer ones would be rewritten too often.
+  for (const rocksdb::SstFileMetaData& table : metadata.levels.front().files) {
+    if (table.being_compacted || byte_count + table.size > max_byte_count ||
+        table.size > (2 * byte_count) + small_table_bytes)
+      break;
+    names.push_back(table.name);
+    byte_count += table.size;
+  }
+  if (names.size() < min_table_count) return;
+  rocksdb::CompactionOptions options;
+  options.compression = options_.compression;
+  const rocksdb::Status status = database_->CompactFiles(options, names, /*output_level=*/0);
+  // An automatic compaction that was already scheduled may have taken the tables.
+  if (!status.IsAborted() && !status.IsInvalidArgument() && !status.IsNoSpace() &&
+      !status.IsManualCompactionPaused())
+    check_status(status);
 }
 
 void RocksDatabase::set_automatic_compaction(bool is_enabled) {

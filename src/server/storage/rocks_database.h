@@ -75,6 +75,8 @@ class RocksDatabase {
   /// Drops every overwritten or erased value. Returns false, and changes nothing, if the disk has no room for
   /// the result.
   [[nodiscard]] bool compact_all_tables();
+  /// Merges the newest tables of level 0 into one, if they are many and total at most `max_byte_count`.
+  void merge_small_tables(std::uint64_t max_byte_count);
   void set_automatic_compaction(bool is_enabled);
   /// Makes wait_for_compaction and compact_all_tables return.
   void begin_shutdown();

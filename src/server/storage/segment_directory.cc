@@ -9,6 +9,7 @@
 #include <string>
 
 #include "common/base/check.h"
+#include "server/storage/failure_handler.h"
 #include "server/storage/paced_writer.h"
 #include "server/storage/sequence_mark.h"
 #include "server/storage/storage_exception.h"
@@ -150,12 +151,13 @@ RecoveredSegments SegmentDirectory::recover() {
   return recovered;
 }
 
-PreparedSegment SegmentDirectory::prepare_segment(std::chrono::nanoseconds prewrite_duration) {
+PreparedSegment SegmentDirectory::prepare_segment(ReserveUse use,
+                                                  std::chrono::nanoseconds prewrite_duration) {
   const std::uint64_t max_block_count =
       read_disk_space(path_).available / available_space_divisor / journal_block_size;
   next_byte_count_ = std::clamp<std::uint64_t>(max_block_count * journal_block_size,
                                                options_.min_segment_byte_count, next_byte_count_);
-  const fs::path spare_path = take_spare(prewrite_duration);
+  const fs::path spare_path = take_spare(use, prewrite_duration);
   const SegmentIdentity identity{.generation = next_generation_++, .salt = generate_salt()};
   {
     const PosixFile spare{spare_path, O_WRONLY};
@@ -191,7 +193,17 @@ void SegmentDirectory::retire_segment(std::uint64_t generation) {
   directory_.sync_all();
 }
 
-fs::path SegmentDirectory::take_spare(std::chrono::nanoseconds prewrite_duration) {
+void SegmentDirectory::allocate_spare(const fs::path& path, ReserveUse use) {
+  retry_while_disk_is_full([&] {
+    if (PosixFile{path, O_WRONLY | O_CREAT | O_TRUNC}.try_allocate(0, next_byte_count_)) return;
+    fs::remove(path);
+    next_byte_count_ = options_.min_segment_byte_count;
+    if (!take_reserved_file(path, use))
+      throw std::system_error{ENOSPC, std::generic_category(), "cannot allocate " + path.string()};
+  });
+}
+
+fs::path SegmentDirectory::take_spare(ReserveUse use, std::chrono::nanoseconds prewrite_duration) {
   if (!spares_.empty()) {
     fs::path path = std::move(spares_.back());
     spares_.pop_back();
@@ -199,7 +211,8 @@ fs::path SegmentDirectory::take_spare(std::chrono::nanoseconds prewrite_duration
     return path;
   }
   fs::path path = path_ / get_file_name(next_generation_, spare_extension);
-  const PosixFile file{path, O_WRONLY | O_CREAT | O_EXCL};
+  allocate_spare(path, use);
+  const PosixFile file{path, O_WRONLY};
   file.request_direct_io();
   prewrite_file(file, next_byte_count_, prewrite_duration);
   return path;

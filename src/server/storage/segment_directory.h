@@ -6,6 +6,7 @@
 #include <filesystem>
 #include <vector>
 
+#include "server/storage/disk_reserve.h"
 #include "server/storage/file_journal.h"
 #include "server/storage/posix_file.h"
 #include "server/storage/segment_format.h"
@@ -42,7 +43,8 @@ class SegmentDirectory {
   [[nodiscard]] RecoveredSegments recover();
 
   /// Recycles or prewrites the segment of the next generation. A prewrite is spread over `prewrite_duration`.
-  [[nodiscard]] PreparedSegment prepare_segment(std::chrono::nanoseconds prewrite_duration = {});
+  [[nodiscard]] PreparedSegment prepare_segment(ReserveUse use,
+                                                std::chrono::nanoseconds prewrite_duration = {});
 
   /// Removes the oldest segment from the journal.
   void retire_segment(std::uint64_t generation);
@@ -51,7 +53,9 @@ class SegmentDirectory {
 
  private:
   /// Returns the path of a spare file of next_byte_count_ prewritten bytes.
-  std::filesystem::path take_spare(std::chrono::nanoseconds prewrite_duration);
+  std::filesystem::path take_spare(ReserveUse use, std::chrono::nanoseconds prewrite_duration);
+  /// Creates `path` with the blocks of a segment. Lowers next_byte_count_ if the disk is full.
+  void allocate_spare(const std::filesystem::path& path, ReserveUse use);
 
   std::filesystem::path path_;
   FileJournalOptions options_;

@@ -76,6 +76,7 @@ void SpaceManager::measure_space() {
   const std::uint64_t available_inode_count = count_available_inodes(database_.get_directory());
   if (!reserve_path_.empty()) {
     adjust_disk_reserve(reserve_path_, space, live_bytes);
+    refill_reserved_files(reserve_path_, space);
     adjust_inode_reserve(reserve_path_, available_inode_count);
   }
   const bool lacks_inodes = available_inode_count < reserved_inode_count;
@@ -118,6 +119,12 @@ void SpaceManager::reclaim_space() {
   if (removed_shards_.delete_tables()) record_replaced_shard();
   // RocksDB would repeat a compaction that does not fit every second.
   database_.set_automatic_compaction(has_room_to_compact_);
+  // Even an idle server writes checkpoints.
+  if (!has_room_to_compact_ && state_ != DiskState::full) {
+    const std::uint64_t available_bytes = available_bytes_;
+    database_.merge_small_tables(std::max(
+        available_bytes - std::min(available_bytes, compaction_min_available_bytes), small_table_bytes));
+  }
   if (database_.is_shutting_down() || !is_compaction_useful()) return;
   const Clock::time_point start_time = Clock::now();
   const std::uint64_t replaced_shard_count = replaced_shard_count_;

@@ -8,10 +8,9 @@ namespace fieldlock {
 
 TableWriter::TableWriter(const std::filesystem::path& path, PosixFile::FullDiskPolicy policy,
                          std::chrono::nanoseconds slice_interval)
-    : path_(path),
-      policy_(policy),
-      file_(path, O_RDWR | O_CREAT | O_TRUNC, policy),
-      writer_(file_, slice_interval) {
+    : path_(path), policy_(policy), file_(path, O_RDWR | O_CREAT, policy), writer_(file_, slice_interval) {
+  // Truncating an empty file would free the blocks that it has from the reserve.
+  if (file_.get_size() > 0) std::filesystem::resize_file(path, 0);
   if (is_table_path(path)) checksums_.emplace();
 }
 

@@ -139,13 +139,13 @@ TEST_F(FileJournalTest, RecycledSegmentHidesItsOldBatches) {
   constexpr std::size_t segment_size = 8 * journal_block_size;
   SegmentDirectory directory{get_directory(), {segment_size, segment_size}};
   EXPECT_TRUE(directory.recover().segments.empty());
-  const PreparedSegment first = directory.prepare_segment();
+  const PreparedSegment first = directory.prepare_segment(ReserveUse::running);
   BlockBuffer blocks;
   encode_batch(first.identity, {.offset = journal_block_size, .first_sequence = 1},
                encode(std::vector{make_entry(1)}), blocks);
   first.file.write_at(journal_block_size, blocks.get_bytes());
   directory.retire_segment(first.identity.generation);
-  EXPECT_GT(directory.prepare_segment().identity.generation, first.identity.generation);
+  EXPECT_GT(directory.prepare_segment(ReserveUse::running).identity.generation, first.identity.generation);
   const std::string bytes = PosixFile{list_files(".segment").at(0), 0}.read_all();
   EXPECT_TRUE(bytes.contains(blocks.get_bytes())) << "the file was not recycled";
   EXPECT_TRUE(parse_segment(bytes).value().records.empty());

@@ -1,0 +1,93 @@
+#include <fcntl.h>
+#include <sys/mount.h>
+
+#include <random>
+#include <thread>
+
+#include "server/storage/disk_reserve.h"
+#include "server/storage/file_journal.h"
+#include "server/storage/posix_file.h"
+#include "unit/storage/store_fixture.h"
+
+namespace fieldlock {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::uint64_t mebibyte = std::uint64_t{1} << 20U;
+
+/// The directory is a tmpfs.
+class LowDiskTest : public StorageFixture {
+ protected:
+  void SetUp() override {
+    StorageFixture::SetUp();
+    fs::create_directory(get_directory());
+    if (::mount("tmpfs", get_directory().c_str(), "tmpfs", 0, "size=160m") != 0)
+      GTEST_SKIP() << "needs the right to mount";
+  }
+
+  void TearDown() override {
+    ::umount2(get_directory().c_str(), MNT_DETACH);
+    StorageFixture::TearDown();
+  }
+
+  /// Takes space as another program would.
+  void fill_disk(std::uint64_t available_bytes) {
+    const PosixFile file{get_directory() / "filler", O_WRONLY | O_CREAT};
+    for (std::uint64_t bytes = 0; (bytes = fs::space(get_directory()).available) > available_bytes;) {
+      if (file.try_allocate(filler_bytes_, bytes - available_bytes)) filler_bytes_ += bytes - available_bytes;
+    }
+  }
+
+ private:
+  std::uint64_t filler_bytes_ = 0;
+};
+
+// As tests/reproductions/idle_server_fills_low_disk.py.
+TEST_F(LowDiskTest, SmallTablesAreMergedWithoutRoomToCompactTheStore) {
+  const auto store = RocksStore::open(get_directory() / "store", make_poster()).value().store;
+  const auto write_pair = [&](LogIndex index, const std::string& key, const std::string& value) {
+    wait_for_completion([&](Action on_durable) {
+      store->write_checkpoint({make_checkpoint(ShardId{1}, index, {{key, value}})}, std::move(on_durable));
+    });
+  };
+  std::string large_value(8 * mebibyte, '\0');
+  std::ranges::generate(large_value, [random = std::minstd_rand{1}]() mutable {  // NOLINT(cert-msc*)
+    return static_cast<char>(random() >> 8U);
+  });
+  write_pair(1, "large", large_value);
+  fill_disk(6 * mebibyte);
+  while (store->get_disk_space().state == DiskState::normal) std::this_thread::sleep_for(10ms);
+  for (LogIndex index = 2; index <= 40; ++index) write_pair(index, "small", std::to_string(index));
+  const auto count_tables = [&] {
+    return std::ranges::count(fs::directory_iterator{get_directory() / "store"}, ".sst",
+                              [](const auto& entry) { return entry.path().extension(); });
+  };
+  while (count_tables() > 10) std::this_thread::sleep_for(10ms);
+  const auto values = wait_for_result<std::vector<std::optional<std::string>>>(
+      [&](auto on_read) { store->get(ShardId{1}, {"large", "small"}, on_read); });
+  EXPECT_TRUE(values.at(0) == large_value);
+  EXPECT_EQ(values.at(1), "40");
+}
+
+// As tests/reproductions/reserve_useless_on_ext4.py.
+TEST_F(LowDiskTest, TheJournalContinuesAndBothReopenWithoutAnyAvailableBlock) {
+  refill_reserved_files(get_directory() / disk_reserve_name, fs::space(get_directory()));
+  std::size_t record_count = 0;
+  for (const std::size_t batch_count : {1000, 100}) {
+    const auto store = RocksStore::open(get_directory() / "store", make_poster());
+    ASSERT_TRUE(store) << store.error().message;
+    // Without a failure handler, the preparation of a segment aborts instead of waiting.
+    const auto opened = FileJournal::open(get_directory() / "journal", make_poster());
+    ASSERT_TRUE(opened) << opened.error().message;
+    EXPECT_EQ(opened->recovered.records.size(), record_count);
+    for (std::size_t index = 0; index < batch_count; ++index, ++record_count) {
+      opened->journal->append(VoteRecord{});
+      wait_for_completion([&](Action on_synced) { opened->journal->sync(std::move(on_synced)); });
+      fill_disk(0);
+    }
+  }
+}
+
+}  // namespace
+}  // namespace fieldlock
