@@ -1,7 +1,9 @@
 #include <fcntl.h>
 #include <sys/mount.h>
 
+#include <fstream>
 #include <random>
+#include <sstream>
 #include <thread>
 
 #include "server/storage/disk_reserve.h"
@@ -57,7 +59,13 @@ TEST_F(LowDiskTest, SmallTablesAreMergedWithoutRoomToCompactTheStore) {
   });
   write_pair(1, "large", large_value);
   fill_disk(6 * mebibyte);
-  while (store->get_disk_space().state == DiskState::normal) std::this_thread::sleep_for(10ms);
+  const auto disables_compaction = [](const fs::path& path) {
+    std::ostringstream text;
+    if (path.filename().string().starts_with("OPTIONS-")) text << std::ifstream{path}.rdbuf();
+    return text.str().contains("disable_auto_compactions=true");
+  };
+  while (std::ranges::none_of(fs::directory_iterator{get_directory() / "store"}, disables_compaction))
+    std::this_thread::sleep_for(10ms);
   for (LogIndex index = 2; index <= 40; ++index) write_pair(index, "small", std::to_string(index));
   const auto count_tables = [&] {
     return std::ranges::count(fs::directory_iterator{get_directory() / "store"}, ".sst",

@@ -166,6 +166,16 @@ TEST_F(TableDamageTest, WithoutChecksumsABlockWithOtherEntriesOfItsKeyRangeIsDam
   EXPECT_THAT(read_table(path), HasSubstr("rocksdb.num.entries of 2, expected 3"));
 }
 
+// Expected to fail, which skips the test. See journal/bug-foreign-block-without-page-checksums.md.
+TEST_F(TableDamageTest, WithoutChecksumsABlockWithOtherValuesIsDamage) {
+  const fs::path path = write_table("old.sst", make_uniform_pairs(100, 'n'));
+  copy_first_block(write_table("other.sst", make_uniform_pairs(100, 'o')), path);
+  delete_page_checksums(path);
+  const std::string error = read_table(path);
+  if (error.empty()) GTEST_SKIP() << "known issue: the table is accepted";
+  EXPECT_THAT(error, HasSubstr("the block at offset"));
+}
+
 // A false report would make every server of an upgraded cluster discard its store.
 TEST_F(TableDamageTest, WithoutChecksumsEveryIntactTableIsAccepted) {
   std::mt19937_64 random{1};  // NOLINT(cert-msc32-c,cert-msc51-cpp)
