@@ -40,7 +40,7 @@ computed from the limits, not measured.
 | Removal records; a listing page | 1,024 for each page; 4,096 |
 | Log replay | Yields between entries, after 2,048 changes |
 
-Not covered: an entry above the frame limit that 0.1.0 had already put in a leader's log. It needs a handover between two
+[Fixed later](bug-oversized-log-entry.md): an entry above the frame limit that 0.1.0 had already put in a leader's log. It needs a handover between two
 shards of one server, and could not be replicated by either version.
 
 ## Fragment moves

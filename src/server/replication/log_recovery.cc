@@ -1,6 +1,7 @@
 #include "server/replication/log_recovery.h"
 
 #include "common/base/overloaded.h"
+#include "common/protocol/cluster_map.h"
 
 namespace fieldlock {
 namespace {
@@ -59,6 +60,13 @@ RecoveredLogs recover_raft_states(RecoveredJournal journal, const RecoveredStore
   }
   for (auto& [shard, state] : states) state.term = std::max(state.term, state.log.get_last_position().term);
   return {std::move(states), std::move(mismatched_shards)};
+}
+
+void drop_unsendable_entries(RaftLog& log, const RaftConfiguration& configuration) {
+  if (configuration.voters.size() == 1 || configuration.outgoing_voters.size() == 1) return;
+  for (LogIndex index = log.get_base().index + 1; index <= log.get_last_index(); ++index) {
+    if (log.get_entry(index).payload->size() >= max_server_frame_bytes) log.truncate_after(index - 1);
+  }
 }
 
 }  // namespace fieldlock

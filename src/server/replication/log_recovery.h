@@ -19,4 +19,8 @@ struct RecoveredLogs {
 
 [[nodiscard]] RecoveredLogs recover_raft_states(RecoveredJournal journal, const RecoveredStore& store);
 
+/// Release 0.1.0 could log an entry that exceeds a frame. If the group has several voters, neither it nor a
+/// later one has committed, and this drops them.
+void drop_unsendable_entries(RaftLog& log, const RaftConfiguration& configuration);
+
 }  // namespace fieldlock

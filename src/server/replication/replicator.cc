@@ -203,6 +203,7 @@ class Replicator::Components {
       if (ShardReplica* replica = replicas_by_shard_[index]) {
         replica->get_group().reconfigure(std::move(configuration));
       } else if (configuration.is_member(self_) || recovered_states.contains(shard)) {
+        drop_unsendable_entries(recovered_states[shard].log, configuration);
         recovered_states[shard].is_rebuilding =
             has_lost_data_ && (!lost_shards_ || lost_shards_->contains(shard));
         replicas_.push_back(

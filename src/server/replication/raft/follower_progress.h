@@ -51,7 +51,10 @@ struct FollowerProgress {
   /// Whether holding `confirmation_index` confirms the follower.
   bool is_confirmable = false;
 
-  /// Some confirmed incarnation of the server started at this time or later.
+  TimePoint start_bound =
+      TimePoint::min();  ///< The incarnation with `issued_stamp` started at this time or later.
+  /// Some incarnation of the server that is confirmed, or was sent its confirmation, started at this time or
+  /// later.
   TimePoint confirmed_start_bound = TimePoint::min();
   ConfirmedProcess confirmed_process;
   std::optional<Incarnation> superseded_incarnation;  ///< An unconfirmed one that must exit.

@@ -315,8 +315,12 @@ void Leader::send_append(FollowerProgress& follower, AppendMode mode, std::vecto
                         .stamp_version = stamp_version_,
                         .superseded_incarnation = follower.superseded_incarnation};
   if (follower.stamp_version != stamp_version_) request.known_stamps = state_.known_stamps.get_entries();
-  if (!follower.is_confirmed && follower.is_confirmable && follower.issued_stamp)
+  if (!follower.is_confirmed && follower.is_confirmable && follower.issued_stamp) {
     request.confirmation = {follower.incarnation, follower.confirmation_index, *follower.issued_stamp};
+    // The follower may accept it and hang before it responds. A stamp for an earlier process would then end
+    // it.
+    follower.confirmed_start_bound = std::max(follower.confirmed_start_bound, follower.start_bound);
+  }
   context_.host.send(follower.server, std::move(request), mode != AppendMode::lazy);
 }
 
@@ -398,6 +402,7 @@ void Leader::update_stamps(FollowerProgress& follower, const AppendResponse& res
   } else if (follower.issued_stamp != stamps.get_stamp(follower.server)) {
     // Each later request carries the stamp, so the quorum that makes the follower confirmable knows it.
     follower.issued_stamp = ConfirmationStamp{state_.term, ++stamp_version_};
+    follower.start_bound = start_time.earliest;
     stamps.merge_entry({follower.server, *follower.issued_stamp});
     restart_confirmation(follower);
   }
