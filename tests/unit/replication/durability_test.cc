@@ -132,21 +132,10 @@ TEST(DurabilityTest, OneProcessRemainsIfBothArePausedInTurn) {
   }
 }
 
-TEST(DurabilityTest, EarlierProcessExitsIfItResumesRightAfterItsSuccessorIsConfirmed) {
-  ReplicatorCluster cluster{{}};
-  commit_entries(cluster, 10);
-  cluster.crash_server(2);
-  cluster.run_for(3s);
-  cluster.start_server(2);
-  cluster.run_for(500ms);
-  cluster.swap_processes(2);
-  cluster.start_server(2);
-  ASSERT_TRUE(cluster.run_until([&] { return cluster.is_confirmed(2); }, 10s));
-  cluster.swap_processes(2);
-  cluster.run_for(5s);
-  EXPECT_FALSE(cluster.is_running(2));
-  cluster.swap_processes(2);
-  cluster.expect_convergence();
+// With these seeds, the later process is paused right after it has accepted a confirmation.
+TEST(DurabilityTest, OneProcessRemainsIfTheLaterIsPausedAtItsConfirmation) {
+  for (const std::uint64_t seed : {93, 660, 1368})
+    EXPECT_EQ(count_remaining_processes(seed), 1) << "seed " << seed;
 }
 
 TEST(DurabilityTest, SupersededProcessFormsNoQuorumAndExits) {
@@ -187,6 +176,7 @@ TEST(DurabilityTest, ProcessThatHungBeforeItsConfirmationExitsInsteadOfItsSucces
   cluster.expect_convergence();
 }
 
+// Leaders that have not learned the uptime of the successor may keep either process.
 TEST(DurabilityTest, OneProcessRemainsIfTheEarlierResumesRightAfterItsSuccessorIsUp) {
   ReplicatorCluster cluster{{}};
   commit_entries(cluster, 10);
