@@ -24,7 +24,7 @@ class LowDiskTest : public StorageFixture {
   void SetUp() override {
     StorageFixture::SetUp();
     fs::create_directory(get_directory());
-    if (::mount("tmpfs", get_directory().c_str(), "tmpfs", 0, "size=160m") != 0)
+    if (::mount("tmpfs", get_directory().c_str(), "tmpfs", 0, "size=256m") != 0)
       GTEST_SKIP() << "needs the right to mount";
   }
 
@@ -47,7 +47,10 @@ class LowDiskTest : public StorageFixture {
 
 // As tests/reproductions/idle_server_fills_low_disk.py.
 TEST_F(LowDiskTest, SmallTablesAreMergedWithoutRoomToCompactTheStore) {
-  const auto store = RocksStore::open(get_directory() / "store", make_poster()).value().store;
+  const auto open_store = [&] {
+    return RocksStore::open(get_directory() / "store", make_poster()).value().store;
+  };
+  std::unique_ptr<RocksStore> store = open_store();
   const auto write_pair = [&](LogIndex index, const std::string& key, const std::string& value) {
     wait_for_completion([&](Action on_durable) {
       store->write_checkpoint({make_checkpoint(ShardId{1}, index, {{key, value}})}, std::move(on_durable));
@@ -58,7 +61,9 @@ TEST_F(LowDiskTest, SmallTablesAreMergedWithoutRoomToCompactTheStore) {
     return static_cast<char>(random() >> 8U);
   });
   write_pair(1, "large", large_value);
+  store.reset();
   fill_disk(6 * mebibyte);
+  store = open_store();
   const auto disables_compaction = [](const fs::path& path) {
     std::ostringstream text;
     if (path.filename().string().starts_with("OPTIONS-")) text << std::ifstream{path}.rdbuf();
