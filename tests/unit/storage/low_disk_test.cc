@@ -1,14 +1,16 @@
 #include <fcntl.h>
 #include <sys/mount.h>
 
-#include <fstream>
 #include <random>
-#include <sstream>
 #include <thread>
 
 #include "server/storage/disk_reserve.h"
 #include "server/storage/file_journal.h"
 #include "server/storage/posix_file.h"
+#include "server/storage/rocks_tuning.h"
+#include "server/storage/space_manager.h"
+#include "server/storage/store_keys.h"
+#include "server/storage/stored_shards.h"
 #include "unit/storage/store_fixture.h"
 
 namespace fieldlock {
@@ -47,40 +49,27 @@ class LowDiskTest : public StorageFixture {
 
 // As tests/reproductions/idle_server_fills_low_disk.py.
 TEST_F(LowDiskTest, SmallTablesAreMergedWithoutRoomToCompactTheStore) {
-  const auto open_store = [&] {
-    return RocksStore::open(get_directory() / "store", make_poster()).value().store;
-  };
-  std::unique_ptr<RocksStore> store = open_store();
+  constexpr ShardId shard{1};
+  RocksDatabase database{get_directory() / "store", make_rocks_options(8 * mebibyte)};
+  database.set_automatic_compaction(false);
   const auto write_pair = [&](LogIndex index, const std::string& key, const std::string& value) {
-    wait_for_completion([&](Action on_durable) {
-      store->write_checkpoint({make_checkpoint(ShardId{1}, index, {{key, value}})}, std::move(on_durable));
-    });
+    std::array checkpoints{make_checkpoint(shard, index, {{key, value}})};
+    apply_checkpoints(database, checkpoints, [](ShardId /*shard*/, std::string_view /*key*/) {});
+    return database.get_live_bytes();
   };
   std::string large_value(8 * mebibyte, '\0');
   std::ranges::generate(large_value, [random = std::minstd_rand{1}]() mutable {  // NOLINT(cert-msc*)
     return static_cast<char>(random() >> 8U);
   });
-  write_pair(1, "large", large_value);
-  store.reset();
+  const std::uint64_t large_table_bytes = write_pair(1, "large", large_value);
+  const std::uint64_t table_bytes = write_pair(2, "small", "") - large_table_bytes;
   fill_disk(6 * mebibyte);
-  store = open_store();
-  const auto disables_compaction = [](const fs::path& path) {
-    std::ostringstream text;
-    if (path.filename().string().starts_with("OPTIONS-")) text << std::ifstream{path}.rdbuf();
-    return text.str().contains("disable_auto_compactions=true");
-  };
-  while (std::ranges::none_of(fs::directory_iterator{get_directory() / "store"}, disables_compaction))
+  const SpaceManager space_manager{database, {}, RocksStoreOptions{}.margin_bytes, {}};
+  for (LogIndex index = 3; index <= 40; ++index) write_pair(index, "small", std::to_string(index));
+  while (database.get_live_bytes() > large_table_bytes + (10 * table_bytes))
     std::this_thread::sleep_for(10ms);
-  for (LogIndex index = 2; index <= 40; ++index) write_pair(index, "small", std::to_string(index));
-  const auto count_tables = [&] {
-    return std::ranges::count(fs::directory_iterator{get_directory() / "store"}, ".sst",
-                              [](const auto& entry) { return entry.path().extension(); });
-  };
-  while (count_tables() > 10) std::this_thread::sleep_for(10ms);
-  const auto values = wait_for_result<std::vector<std::optional<std::string>>>(
-      [&](auto on_read) { store->get(ShardId{1}, {"large", "small"}, on_read); });
-  EXPECT_TRUE(values.at(0) == large_value);
-  EXPECT_EQ(values.at(1), "40");
+  EXPECT_TRUE(database.get(make_data_key(shard, "large")) == large_value);
+  EXPECT_EQ(database.get(make_data_key(shard, "small")), "40");
 }
 
 // As tests/reproductions/reserve_useless_on_ext4.py.
