@@ -1,4 +1,5 @@
 // For LD_PRELOAD: each fdatasync and fsync lasts for the milliseconds in the file $SYNC_DELAY_PATH (4 bytes).
+// With $LIMIT_WRITE_RATE, the pwrite calls of the process are limited to 10 MB/s in all.
 #include <dlfcn.h>
 #include <fcntl.h>
 #include <sys/mman.h>
@@ -6,6 +7,7 @@
 
 #include <chrono>
 #include <cstdlib>
+#include <mutex>
 
 static void delay_sync() {
   static auto* delay_ms = static_cast<volatile unsigned*>(
@@ -22,4 +24,15 @@ extern "C" int fdatasync(int descriptor) {
 extern "C" int fsync(int descriptor) {
   delay_sync();
   return reinterpret_cast<int (*)(int)>(dlsym(RTLD_NEXT, "fsync"))(descriptor);
+}
+
+extern "C" ssize_t pwrite(int descriptor, const void* bytes, size_t size, off_t offset) {
+  static auto* write_at =
+      reinterpret_cast<ssize_t (*)(int, const void*, size_t, off_t)>(dlsym(RTLD_NEXT, "pwrite"));
+  if (getenv("LIMIT_WRITE_RATE") != nullptr) {
+    static std::mutex disk_mutex;
+    const std::scoped_lock lock{disk_mutex};
+    usleep(size / 10);
+  }
+  return write_at(descriptor, bytes, size, offset);
 }

@@ -4,6 +4,7 @@
 
 #include "cli/cluster/cluster_files.h"
 #include "cli/cluster/local_cluster.h"
+#include "cli/cluster/membership_query.h"
 #include "cli/cluster/server_process.h"
 #include "common/config/files.h"
 #include "common/config/first_start_marker.h"
@@ -199,9 +200,7 @@ class Launcher {
   std::vector<ServerProcess> processes_;  ///< Parallel to launched_servers_.
 };
 
-}  // namespace
-
-OrError<StartReport> start_cluster(const StartOptions& options) {
+OrError<StartReport> start_configured_servers(const StartOptions& options) {
   if (options.directory.empty()) return make_failure("the cluster directory must not be an empty path");
   const auto executable = find_server_executable(options.server_executable);
   if (!executable) return std::unexpected(executable.error());
@@ -224,6 +223,22 @@ OrError<StartReport> start_cluster(const StartOptions& options) {
     return std::unexpected(started.error());
   }
   return report;
+}
+
+}  // namespace
+
+OrError<StartReport> start_cluster(const StartOptions& options) {
+  auto report = start_configured_servers(options);
+  if (!report) return report;
+  // An interrupted `add-server` can have committed a member whose files it has not written.
+  const auto replies =
+      refresh_membership(options.directory, StatusCall{}, BootClock::now() + first_contact_timeout);
+  const auto configs = replies ? read_local_cluster(options.directory) : std::unexpected(replies.error());
+  if (!configs) report->warnings.push_back(configs.error());
+  if (!configs || configs->servers.size() <= report->server_count) return report;
+  auto second_report = start_configured_servers(options);
+  if (second_report) second_report->started_server_count += report->started_server_count;
+  return second_report;
 }
 
 }  // namespace fieldlock

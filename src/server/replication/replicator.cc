@@ -21,6 +21,8 @@ namespace {
 
 /// Below the silence timeout, after which the membership coordinator disregards a status.
 constexpr std::uint64_t progress_report_tick_count = 4;
+/// A sync that the followers have passed is regarded as hung from this age on.
+constexpr Duration min_hang_duration = 3s;
 
 }  // namespace
 
@@ -316,12 +318,17 @@ class Replicator::Components {
     damage_policy_.tick();
     balancer_.tick();
     update_disk_space();
-    const bool must_give_up_leadership =
-        is_journal_behind_followers() || is_disk_full() || learner_.is_stalled();
+    const bool is_journal_behind = is_journal_behind_followers();
+    const bool cannot_continue =
+        (is_journal_behind && environment_.journal.get_sync_age() > min_hang_duration) || is_disk_full() ||
+        learner_.is_stalled();
     for (const auto& replica : replicas_) {
       replica->get_group().tick();
-      if (replica->is_authority())
-        rebalance_leadership(*replica, must_give_up_leadership || is_leaving(*replica));
+      if (!replica->is_authority()) continue;
+      const bool must_give_up = cannot_continue || is_leaving(*replica);
+      // A new leader starts each snapshot again, so occasional slow syncs could keep one from ever ending.
+      if (must_give_up || stall_policy_.is_outlier() || !snapshot_sender_.is_sending(replica->get_shard()))
+        rebalance_leadership(*replica, must_give_up || is_journal_behind);
     }
     if (ShardReplica* replica = find_replica(context_.cluster_map.get_membership_group()))
       coordinator_.tick(*replica);
@@ -400,7 +407,6 @@ class Replicator::Components {
   /// Relieves a leader that cannot continue, although no voter has had only fast syncs. Returns whether it
   /// tries.
   bool transfer_to_slow_voter(ShardReplica& replica) {
-    constexpr Duration min_hang_duration = 3s;
     constexpr Duration sync_tolerance = 300ms;
     const std::vector<ServerId>& voters = replica.get_state().configuration.voters;
     const auto find_sync_duration = [&](ServerId voter) {

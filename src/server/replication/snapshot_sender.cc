@@ -35,6 +35,11 @@ bool SnapshotSender::is_active(const Transfers::value_type& item) {
   return find_phase(item.first.first, item.second) == FollowerProgress::Phase::snapshot;
 }
 
+bool SnapshotSender::is_sending(ShardId shard) const {
+  return std::ranges::any_of(transfers_,
+                             [&](const auto& item) { return item.first.second == shard && is_active(item); });
+}
+
 Duration SnapshotSender::get_stall_duration(const Transfer& transfer) const {
   return environment_.context.scheduler.get_time() - transfer.progress_time;
 }

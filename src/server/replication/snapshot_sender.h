@@ -21,6 +21,8 @@ class SnapshotSender {
   /// Starts and cancels transfers, and resends chunks that may have been lost.
   void tick();
   void handle_acknowledgement(ServerId server, const SnapshotAcknowledgement& acknowledgement);
+  /// Returns whether a change of the leader of `shard` would restart a snapshot.
+  [[nodiscard]] bool is_sending(ShardId shard) const;
 
  private:
   using TransferKey = std::pair<ServerId, ShardId>;

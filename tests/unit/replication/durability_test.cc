@@ -363,6 +363,22 @@ TEST(DurabilityTest, FollowerCatchesUpAlthoughEachSnapshotOutlastsTheRecoveryLog
     GTEST_SKIP() << "known issue: unconfirmed after " << snapshot_count << " snapshots";
 }
 
+// As tests/reproductions/slow_sync_restarts_snapshot.py.
+TEST(DurabilityTest, OnlyAHungSyncMovesALeaderThatSendsASnapshot) {
+  for (const Duration stall_duration : {600ms, 20'000ms}) {
+    ClusterOptions options = small_chunks;
+    options.cluster_map = {.server_count = 5, .shard_count = 1, .failure_tolerance = 2};
+    ReplicatorCluster cluster{options};
+    start_long_snapshot(cluster);
+    cluster.get_process(2).get_store().get_device().get_options() = {500ms, 500ms};
+    cluster.set_load(50ms);
+    cluster.get_process(0).get_journal().get_device().stall(stall_duration);
+    cluster.run_for(5s);
+    EXPECT_EQ(cluster.get_count("replication.snapshot_installed"), 0);
+    EXPECT_EQ(cluster.get_count("raft.transfer_started"), stall_duration < 1s ? 0 : 1);
+  }
+}
+
 TEST(DurabilityTest, SnapshotResumesAfterItsReceiverRestarts) {
   ReplicatorCluster cluster{small_chunks};
   start_long_snapshot(cluster);
