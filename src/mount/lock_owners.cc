@@ -120,6 +120,14 @@ void LockOwners::retire_wal_owners(const FileLock& lock) {
   }
 }
 
+void LockOwners::record_wal_locks(const FileLock& lock, std::uint8_t mask) {
+  const std::scoped_lock guard{mutex_};
+  const auto owner = owners_.find(get_key(lock));
+  if (owner == owners_.end()) return;
+  std::uint8_t& held_mask = owner->second.wal_lock_mask;
+  held_mask = lock.mode == FileLockMode::unlocked ? held_mask & ~mask : held_mask | mask;
+}
+
 void LockOwners::set_confirmed_end_time(const FileLock& lock, TimePoint time) {
   const std::scoped_lock guard{mutex_};
   if (const auto owner = owners_.find(get_key(lock)); owner != owners_.end())

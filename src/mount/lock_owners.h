@@ -39,6 +39,7 @@ class LockOwners {
     bool has_lost_locks = false;  ///< This mount has released them without the owner's request.
     /// The database and its log, while the owner holds the dead man switch of their index. See wal_index.h.
     std::optional<std::vector<InodeId>> wal_files;
+    std::uint8_t wal_lock_mask = 0;  ///< The transaction locks that its calls have taken and not released.
   };
 
   // In these, the inode, kind and owner of `lock` select the owner.
@@ -65,6 +66,8 @@ class LockOwners {
   /// `lock` is an exclusive dead man switch, so all other holders have lost theirs. They no longer count as
   /// writers.
   void retire_wal_owners(const FileLock& lock);
+  /// Applies the mode of `lock` to the bits `mask` of Owner::wal_lock_mask.
+  void record_wal_locks(const FileLock& lock, std::uint8_t mask);
   void set_confirmed_end_time(const FileLock& lock, TimePoint time);
 
   [[nodiscard]] std::vector<Owner> list_owners(InodeId inode);

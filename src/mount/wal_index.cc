@@ -48,6 +48,14 @@ bool is_wal_index_lock(const Request& request, const FileLock& lock) {
          find_wal_index(request, lock.inode);
 }
 
+std::uint8_t get_wal_lock_mask(const Request& request, const FileLock& lock) {
+  constexpr std::uint64_t first_offset = dead_man_switch_offset - 8;
+  if (lock.kind != FileLockKind::range || lock.start < first_offset || lock.length == 0 ||
+      lock.start + lock.length > dead_man_switch_offset || !is_wal_index_held(request, lock.inode))
+    return 0;
+  return ((1U << lock.length) - 1) << (lock.start - first_offset);
+}
+
 bool is_wal_index_held(const Request& request, InodeId inode) {
   return std::ranges::any_of(request.file_system.lock_owners.list_owners(inode),
                              [](const LockOwners::Owner& owner) { return owner.wal_files.has_value(); });

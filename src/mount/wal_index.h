@@ -29,6 +29,9 @@ inline constexpr std::uint64_t dead_man_switch_offset = 128;
 /// Returns whether `lock` is on exactly the dead man switch of an index.
 [[nodiscard]] bool is_wal_index_lock(const Request& request, const FileLock& lock);
 
+/// Returns a bit for each byte of `lock`, if it is within the 8 bytes of an index that transactions lock.
+[[nodiscard]] std::uint8_t get_wal_lock_mask(const Request& request, const FileLock& lock);
+
 /// Returns whether an owner on this mount has taken the dead man switch of `inode`. It may have lost it.
 [[nodiscard]] bool is_wal_index_held(const Request& request, InodeId inode);
 
