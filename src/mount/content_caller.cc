@@ -1,6 +1,7 @@
 #include "mount/content_caller.h"
 
 #include <algorithm>
+#include <numeric>
 #include <thread>
 
 #include "client/errors.h"
@@ -32,21 +33,44 @@ ContentCaller::ContentCaller(const Cluster& cluster, Duration timeout)
   connections_.identify_process();
 }
 
-Result<ContentResult> ContentCaller::send_call(const ContentCall& call) {
+Task<std::vector<std::size_t>> ContentCaller::run_attempt(const std::vector<ContentCall>& calls,
+                                                          std::vector<std::size_t> indexes,
+                                                          std::vector<Result<ContentResult>>& results) {
+  client::DirectCaller& caller = connections_.get_caller();
+  const Future<bool> completion{caller.get_scheduler()};
+  std::size_t running_count = indexes.size();
+  const auto run_call = [&](std::size_t index) -> Task<> {
+    results[index] =
+        convert_result(co_await caller.call(server_, calls[index], std::min(timeout_, max_attempt_timeout)));
+    if (--running_count == 0) completion.set(true);
+  };
+  TaskScope scope;
+  for (const std::size_t index : indexes) scope.spawn(run_call(index));
+  co_await completion;
+  std::erase_if(indexes, [&](std::size_t index) { return results[index].has_value(); });
+  co_return indexes;
+}
+
+std::vector<Result<ContentResult>> ContentCaller::send_calls(const std::vector<ContentCall>& calls) {
   const TimePoint deadline = BootClock::now() + timeout_;
-  std::uint32_t rejection_count = 0;
-  while (true) {
-    Result<ContentResult> result = convert_result(connections_.run_task(
-        connections_.get_caller().call(server_, call, std::min(timeout_, max_attempt_timeout))));
-    if (result) return result;
-    const Status status = result.error().status;
-    const bool is_retryable =
-        status == Status::retry || status == Status::unknown ||
-        (status == Status::access_denied && ++rejection_count < cluster_.get_server_count());
+  std::vector<Result<ContentResult>> results(calls.size());
+  std::vector<std::size_t> indexes(calls.size());
+  std::iota(indexes.begin(), indexes.end(),
+            0);  // NOLINT(modernize-use-ranges): libstdc++ 12 lacks ranges::iota.
+  for (std::uint32_t rejection_count = 0; !indexes.empty(); std::this_thread::sleep_for(retry_delay)) {
+    indexes = connections_.run_task(run_attempt(calls, std::move(indexes), results));
+    if (indexes.empty()) break;
+    const auto get_status = [&](std::size_t index) { return results[index].error().status; };
+    if (get_status(indexes.front()) == Status::access_denied) ++rejection_count;
+    std::erase_if(indexes, [&](std::size_t index) {
+      const Status status = get_status(index);
+      return status != Status::retry && status != Status::unknown &&
+             (status != Status::access_denied || rejection_count >= cluster_.get_server_count());
+    });
     server_ = static_cast<ServerId>((std::to_underlying(server_) + 1) % cluster_.get_server_count());
-    if (!is_retryable || BootClock::now() >= deadline) return result;
-    std::this_thread::sleep_for(retry_delay);
+    if (indexes.empty() || BootClock::now() >= deadline) break;
   }
+  return results;
 }
 
 }  // namespace fieldlock::mount

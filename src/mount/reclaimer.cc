@@ -19,6 +19,8 @@ namespace {
 /// Short, because an unmount waits for the call.
 constexpr std::chrono::milliseconds call_timeout = 2s;
 constexpr int reports_per_retention = 5;
+/// The reports to shards without a leader share one timeout, instead of delaying the others by one each.
+constexpr std::size_t max_concurrent_report_count = 64;
 /// The mount that first sees a token of this age replaces it.
 constexpr Duration token_lifetime = 5s;
 /// Each unlink waits for the disk or the NFS server, so batches of this size run in parallel.
@@ -61,12 +63,17 @@ void Reclaimer::run_reports(ReportScope scope, const std::stop_token& stop_token
     // Each report then reaches few shards, so one without a leader delays few reports.
     std::ranges::sort(inodes);
     for (auto first = inodes.begin(); first != inodes.end() && !stop_token.stop_requested();) {
-      const auto last = std::ranges::next(first, max_content_item_count, inodes.end());
-      const auto result = caller.call(OpenFileReport{{std::exchange(first, last), last}});
-      // The next server is tried at once, because several in a row may be down.
-      if (has_status(result, Status::unknown) || has_status(result, Status::retry)) delay = {};
-      // A cached dentry would keep the node, and so the contents, for any time.
-      if (result && has_nodes) file_system_.start_dentry_removal(*result);
+      std::vector<OpenFileReport> reports;
+      while (first != inodes.end() && reports.size() < max_concurrent_report_count) {
+        const auto last = std::ranges::next(first, max_content_item_count, inodes.end());
+        reports.push_back({{std::exchange(first, last), last}});
+      }
+      for (const auto& result : caller.call_concurrently(std::move(reports))) {
+        // The next server is tried at once, because several in a row may be down.
+        if (has_status(result, Status::unknown) || has_status(result, Status::retry)) delay = {};
+        // A cached dentry would keep the node, and so the contents, for any time.
+        if (result && has_nodes) file_system_.start_dentry_removal(*result);
+      }
     }
   }
 }
