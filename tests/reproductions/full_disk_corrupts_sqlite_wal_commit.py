@@ -6,7 +6,7 @@ its content file are a hole, so that overwriting them needs space, as on a copy-
 Expected: the commit succeeds, and a new connection reads 3,000 rows of value 1.
 
 In a second case, a write call to the last page of the index then makes the mount give up the stores of that page.
-Expected: the commit fails, or applies wholly. --control does not fill the tmpfs.
+Expected: the commit fails, or applies wholly, and the close keeps the log. --control does not fill the tmpfs.
 """
 import contextlib
 import os
@@ -63,6 +63,8 @@ def run_transaction(deployment, path, should_lose_stores):
             is_committed = True
         except sqlite3.Error:
             is_committed = False
+    if should_lose_stores and not IS_CONTROL:
+        check_condition(path.with_name(path.name + "-wal").exists(), "a close after lost stores must keep the log")
     return is_committed, run_sql(path, QUERY)
 
 
