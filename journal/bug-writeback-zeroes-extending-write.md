@@ -32,6 +32,8 @@ Each left zeros in about 1 of 3,000 racing writes.
 
 ## Cost
 
-A write drops the partial last page if that is cached. Once a mapping of the file has been written back, an extending write starts up to two threads. This was not timed.
+A write drops the partial last page if that is cached. While a mapping stores into the last page, an extending write starts up to two threads.
+In two trials on a loaded host, appends of 100 bytes ran at 40,000 a second before and after. With a read of each, they fell from 41,000-45,000 to 21,000, and with stores to a mapped header from 41,000-45,000 to 28,000.
+Starting those threads after any writeback of the file left 280 a second there.
 A caller whose memory the mount cannot read gets `EAGAIN` for new bytes with a zero, if a mapping stores into that page during the call.
-A read can still see the zeros during the call. The first store of a file's mapping is unprotected if its read, the store and the writeback all fall between a write's reply and the end of its call.
+A read can still see the zeros during the call. A mapping's first store near the end of the file is unprotected if its read, the store and the writeback all fall between a write's reply and the end of its call.

@@ -31,7 +31,7 @@ void ExtensionGuard::restore_bytes(WriteRequest& write, const std::optional<Capa
   const bool may_be_mapped = extension->fills_page || file_.may_have_cached_page(extension->page_offset);
   // A mapping that is in use can also read, dirty and write back the page between the reply and the call's
   // end.
-  if (may_be_mapped || tracker.get_writeback_count() != 0) extension_ = extension;
+  if (may_be_mapped || extension->has_active_mapping) extension_ = extension;
   if (!may_be_mapped) return;
 
   const std::uint64_t offset = std::max(write.offset, extension->kernel_size);

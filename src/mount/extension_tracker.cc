@@ -16,11 +16,13 @@ std::optional<PageExtension> ExtensionTracker::track_request(std::uint64_t offse
   if (call_.raised_size >= std::min(end_offset, page_end_offset) || call_.kernel_size == page_offset ||
       call_.offset >= page_end_offset || end_offset <= call_.kernel_size)
     return std::nullopt;
-  return PageExtension{.call_offset = call_.offset,
-                       .page_offset = page_offset,
-                       .kernel_size = call_.kernel_size,
-                       .end_offset = std::min(end_offset, page_end_offset),
-                       .fills_page = offset <= page_offset && end_offset >= page_end_offset};
+  return PageExtension{
+      .call_offset = call_.offset,
+      .page_offset = page_offset,
+      .kernel_size = call_.kernel_size,
+      .end_offset = std::min(end_offset, page_end_offset),
+      .has_active_mapping = partial_page_index_ && page_offset / page_bytes_ <= *partial_page_index_ + 1,
+      .fills_page = offset <= page_offset && end_offset >= page_end_offset};
 }
 
 void ExtensionTracker::record_raised_size(std::uint64_t size) {
@@ -31,6 +33,7 @@ void ExtensionTracker::record_raised_size(std::uint64_t size) {
 void ExtensionTracker::record_writeback(std::uint64_t offset, std::uint64_t end_offset) {
   const std::scoped_lock lock{mutex_};
   writebacks_.record_read(offset, end_offset);
+  if (end_offset % page_bytes_ != 0) partial_page_index_ = end_offset / page_bytes_;
 }
 
 bool ExtensionTracker::has_writeback(const PageExtension& extension) {

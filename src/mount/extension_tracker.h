@@ -14,7 +14,9 @@ struct PageExtension {
   std::uint64_t page_offset = 0;
   std::uint64_t kernel_size = 0;
   std::uint64_t end_offset = 0;  ///< At most the end of the page.
-  bool fills_page = false;       ///< The kernel then caches the page without a read.
+  /// A mapping has recently stored into the file's last page: this one, or the previous.
+  bool has_active_mapping = false;
+  bool fills_page = false;  ///< The kernel then caches the page without a read.
 };
 
 /// Follows the cached write calls on one file, which the kernel runs one at a time. Thread-safe.
@@ -49,6 +51,7 @@ class ExtensionTracker {
   std::mutex mutex_;
   Call call_;
   RecentReads writebacks_;
+  std::optional<std::uint64_t> partial_page_index_;  ///< Of the latest writeback that ended inside a page.
 };
 
 }  // namespace fieldlock::mount
