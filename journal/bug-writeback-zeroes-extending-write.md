@@ -20,15 +20,16 @@ It applies from FUSE 7.44, to a file that has a handle for mappings (`extension_
 - If the page was read again and the new bytes include a zero, the mount takes them from the caller's memory. If it cannot, it waits for the page's writeback, and fails the write with `EAGAIN` if there was one.
 - Before the reply, it raises the kernel's size itself, takes zeros beyond the old size for no stores, and drops the page.
 
-On 7.2.7, 29,000 racing writes then left no zeros.
+On 7.2.7, 25,900 racing writes of 1,900 bytes then left no zeros.
 
 ## Failed attempts
 
-Each left zeros in about 1 of 3,000 racing writes.
+Each left zeros in about one of some thousand racing writes.
 
 - Recognizing the harmful writeback by its end at the old size, which spares the refusals beside stores. The kernel cuts a writeback at the size when it sends it, and a preempted one has the new size.
 - No raise for a page that the write keeps locked. Its unlock wakes a faulting thread, which can read, store and write back before the writer runs again.
 - Noting the page as dropped while the invalidation still waited for it.
+- Choosing the raise before the write, and dropping a zeroed page only after the write's reply. The zeros then stayed in the page cache, though not in the file.
 
 ## Cost
 

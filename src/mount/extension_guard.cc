@@ -28,11 +28,9 @@ void ExtensionGuard::restore_bytes(WriteRequest& write, const std::optional<Capa
       tracker.track_request(write.offset, write.offset + write.bytes.size(), write.unpadded_size,
                             probe ? std::optional{probe->writeback_count} : std::nullopt);
   if (!extension || !file_.may_have_dirty_pages()) return;
-  const bool may_be_mapped = extension->fills_page || file_.may_have_cached_page(extension->page_offset);
-  // A mapping that is in use can also read, dirty and write back the page between the reply and the call's
-  // end.
-  if (may_be_mapped || extension->has_active_mapping) extension_ = extension;
-  if (!may_be_mapped) return;
+  extension_ = extension;
+  may_be_mapped_ = extension->fills_page || file_.may_have_cached_page(extension->page_offset);
+  if (!may_be_mapped_) return;
 
   const std::uint64_t offset = std::max(write.offset, extension->kernel_size);
   if (offset >= extension->end_offset) return;
@@ -55,6 +53,8 @@ void ExtensionGuard::restore_bytes(WriteRequest& write, const std::optional<Capa
 
 void ExtensionGuard::raise_size(std::uint64_t end_offset) {
   if (!extension_ || end_offset <= extension_->kernel_size) return;
+  // Such a mapping can read, dirty and write back the page between the reply and the call's end.
+  if (!may_be_mapped_ && !file_.get_extension_tracker().has_active_mapping(*extension_)) return;
   const std::uint64_t size = std::min(end_offset, extension_->end_offset);
   record_kernel_write(request_, inode_, size);
   try {

@@ -38,6 +38,7 @@ class ExtensionGuard {
   OpenFile& file_;
   const InodeId inode_;
   std::optional<PageExtension> extension_;
+  bool may_be_mapped_ = false;
   std::vector<char> restored_bytes_;
   std::vector<std::future<void>> threads_;
 };

@@ -16,13 +16,11 @@ std::optional<PageExtension> ExtensionTracker::track_request(std::uint64_t offse
   if (call_.raised_size >= std::min(end_offset, page_end_offset) || call_.kernel_size == page_offset ||
       call_.offset >= page_end_offset || end_offset <= call_.kernel_size)
     return std::nullopt;
-  return PageExtension{
-      .call_offset = call_.offset,
-      .page_offset = page_offset,
-      .kernel_size = call_.kernel_size,
-      .end_offset = std::min(end_offset, page_end_offset),
-      .has_active_mapping = partial_page_index_ && page_offset / page_bytes_ <= *partial_page_index_ + 1,
-      .fills_page = offset <= page_offset && end_offset >= page_end_offset};
+  return PageExtension{.call_offset = call_.offset,
+                       .page_offset = page_offset,
+                       .kernel_size = call_.kernel_size,
+                       .end_offset = std::min(end_offset, page_end_offset),
+                       .fills_page = offset <= page_offset && end_offset >= page_end_offset};
 }
 
 void ExtensionTracker::record_raised_size(std::uint64_t size) {
@@ -39,6 +37,11 @@ void ExtensionTracker::record_writeback(std::uint64_t offset, std::uint64_t end_
 bool ExtensionTracker::has_writeback(const PageExtension& extension) {
   const std::scoped_lock lock{mutex_};
   return writebacks_.may_overlap(call_.writeback_count, extension.page_offset, extension.end_offset);
+}
+
+bool ExtensionTracker::has_active_mapping(const PageExtension& extension) {
+  const std::scoped_lock lock{mutex_};
+  return partial_page_index_ && extension.page_offset / page_bytes_ <= *partial_page_index_ + 1;
 }
 
 }  // namespace fieldlock::mount

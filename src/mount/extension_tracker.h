@@ -14,9 +14,7 @@ struct PageExtension {
   std::uint64_t page_offset = 0;
   std::uint64_t kernel_size = 0;
   std::uint64_t end_offset = 0;  ///< At most the end of the page.
-  /// A mapping has recently stored into the file's last page: this one, or the previous.
-  bool has_active_mapping = false;
-  bool fills_page = false;  ///< The kernel then caches the page without a read.
+  bool fills_page = false;       ///< The kernel then caches the page without a read.
 };
 
 /// Follows the cached write calls on one file, which the kernel runs one at a time. Thread-safe.
@@ -37,6 +35,8 @@ class ExtensionTracker {
   [[nodiscard]] std::uint64_t get_writeback_count() const { return writebacks_.get_read_count(); }
   /// Returns whether the page may have been written back since the start of the call.
   [[nodiscard]] bool has_writeback(const PageExtension& extension);
+  /// Returns whether the latest writeback of the file's last page was of that page or the previous.
+  [[nodiscard]] bool has_active_mapping(const PageExtension& extension);
 
  private:
   struct Call {
