@@ -103,3 +103,11 @@ On a968cac, 99,988 seeds passed, 10 were undecided and **2 failed**.
 - **42742 is not fixed.** A change of membership was still running 30 s after the faults had ended. Its learning phase lasted until 27 s after them, because five servers trailed their leaders by 9 to 173 entries in the sampled checks, and the change needs
   all groups caught up within 2 s. With checkpoints of 512 bytes, those five wrote about 70 a second, so their stores are the likely limit. No quorum needs a learner, so nothing slows the writers for it. The candidate fix is a leader that
   delays proposals for a learner that has lagged for long. It would let one slow new server slow the cluster, and needs measurements.
+
+## 100,000 seeds of 0.3.0
+
+On f57804e, 99,982 seeds passed, 14 were undecided and **4 failed**. None violated a check of the history.
+
+- 53286 and 62711 [found no detour](bug-one-way-links-defeat-detours.md).
+- In 86529 a restarted server with a slow store [never caught up](bug-follower-repeats-snapshots.md) under steady writes.
+- In 60638 the history checker exceeded its 300 million steps, so that history is unchecked.

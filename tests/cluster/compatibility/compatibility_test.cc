@@ -100,9 +100,9 @@ std::string format_test_name(const testing::TestParamInfo<std::string>& release)
   return std::regex_replace(release.param, std::regex{"\\."}, "_");
 }
 
-INSTANTIATE_TEST_SUITE_P(Release, ReleasedData, testing::Values("0.1.0", "0.2.0"), format_test_name);
+INSTANTIATE_TEST_SUITE_P(Release, ReleasedData, testing::Values("0.1.0", "0.2.0", "0.3.0"), format_test_name);
 INSTANTIATE_TEST_SUITE_P(Release, UnboundReleasedData, testing::Values("0.1.0"), format_test_name);
-INSTANTIATE_TEST_SUITE_P(Release, BoundReleasedData, testing::Values("0.2.0"), format_test_name);
+INSTANTIATE_TEST_SUITE_P(Release, BoundReleasedData, testing::Values("0.2.0", "0.3.0"), format_test_name);
 
 TEST_P(ReleasedData, KilledClusterRecoversAndAcceptsWrites) {
   const TestCluster cluster = start_released_cluster();
