@@ -8,6 +8,9 @@ namespace fieldlock {
 namespace {
 
 constexpr Duration hello_timeout = 30s;
+/// Less output of a connection does not count toward the budget.
+constexpr std::size_t min_backlog_bytes = std::size_t{64} << 10U;
+constexpr Duration backlog_check_interval = 100ms;
 
 bool starts_administrative_call(std::string_view first_frame) {
   Decoder decoder{first_frame};
@@ -23,8 +26,33 @@ bool starts_administrative_call(std::string_view first_frame) {
 }  // namespace
 
 void ClientConnections::send_frame(ConnectionId id, std::string_view frame) {
-  if (const auto position = connections_.find(id); position != connections_.end())
-    position->second.send(frame);
+  const auto position = connections_.find(id);
+  if (position == connections_.end()) return;
+  position->second.send(frame);
+  if (position->second.get_queued_byte_count() < min_backlog_bytes) return;
+  backlogged_connections_.insert(id);
+  if (!backlog_timer_.is_pending())
+    backlog_timer_ = {loop_.get_scheduler(), backlog_check_interval, [this] { check_backlogs(); }};
+}
+
+void ClientConnections::check_backlogs() {
+  PartialFrameBudget budget;
+  std::erase_if(backlogged_connections_, [&](ConnectionId id) {
+    const auto certificate = certificates_.find(id);
+    const std::size_t byte_count =
+        certificate != certificates_.end() ? connections_.at(id).get_queued_byte_count() : 0;
+    if (byte_count < min_backlog_bytes) return true;
+    budget.set_byte_count(certificate->second, id, byte_count);
+    return false;
+  });
+  while (const std::optional<ConnectionId> excess = budget.find_excess_connection()) {
+    const CertificateSerial certificate = certificates_.at(*excess);
+    log_warning(
+        fmt::format("closed a client with certificate {}: unread replies exceed the limit of {} bytes",
+                    format_serial(certificate), PartialFrameBudget::max_byte_count));
+    budget.set_byte_count(certificate, *excess, 0);
+    remove_connection(*excess);
+  }
 }
 
 void ClientConnections::close_connection(ConnectionId id) {

@@ -52,6 +52,8 @@ class ClientConnections {
   /// Returns whether the overflow connection `id` may stay open, judging by its first frame.
   bool classify_overflow_connection(ConnectionId id, std::string_view first_frame);
   void record_partial_frame(ConnectionId id, std::size_t byte_count);
+  /// Closes connections while their unsent output exceeds a budget like that of the incomplete frames.
+  void check_backlogs();
   void remove_connection(ConnectionId id);
   void log_warning(std::string_view message);
 
@@ -63,6 +65,9 @@ class ClientConnections {
   absl::flat_hash_map<ConnectionId, Connection> connections_;
   absl::flat_hash_map<ConnectionId, CertificateSerial> certificates_;  ///< Of the admitted connections.
   PartialFrameBudget partial_frames_;
+  std::set<ConnectionId>
+      backlogged_connections_;  ///< Includes those that have drained or closed since the last check.
+  Timer backlog_timer_;
   /// The overflow connections that started with an administrative call, and the other ones.
   std::set<ConnectionId> administrative_connections_;
   std::set<ConnectionId> unclassified_connections_;

@@ -9,7 +9,7 @@
 
 namespace fieldlock {
 
-/// Bounds the memory of the frames that the clients of one event loop have sent in part.
+/// Bounds the memory of the frames that the clients of one event loop have sent in part, or have not read.
 class PartialFrameBudget {
  public:
   /// The library's frames have about 256 KiB at most.
