@@ -7,3 +7,10 @@ State: fixed. Found by a model that read the code.
 - **Fix.** A nested lock passes on any groups if no other client has a conflicting hold. Plain locks nest too. One that was nested encloses no other, so a session's threads cannot pass a waiter in turn.
 - **Tests.** In `ExplicitLockScenario`: `NestedLockOfAnotherGroupOrModeDoesNotQueueBehindAWaiter`, `NestedLockWaitsForTheHolderOfItsGroup` and `ChainOfPlainLocksQueuesBehindAWaiter`.
 - **Not covered.** A scope inside a plain lock, and the reverse, still queue. **Cost.** None.
+
+## Found in the first fix
+
+By an independent test of that fix, by a model that wrote none of the code.
+
+`nested_locks_starve_writer`: nested locks passed a writer that did not conflict with the enclosing lock, so nothing ever ended their right to pass. Now one passes only if its enclosing hold blocks
+every waiter for its groups, and no writer has reserved them. The test is `NestedLockQueuesBehindAWaiterThatTheEnclosingLockDoesNotBlock`.

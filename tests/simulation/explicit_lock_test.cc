@@ -249,6 +249,19 @@ TEST(ExplicitLockScenario, NestedLockWaitsForTheHolderOfItsGroup) {
   });
 }
 
+// See the script nested_locks_starve_writer.
+TEST(ExplicitLockScenario, NestedLockQueuesBehindAWaiterThatTheEnclosingLockDoesNotBlock) {
+  run_lock_scenario([](LockScenario& locks, Scenario& /*scenario*/) {
+    ASSERT_EQ(locks.run(make_lock(outer_scope, Groups::size)), Status::ok);
+    ASSERT_EQ(locks.run(make_lock(other_thread_scope)), Status::ok);
+    const auto waiter = locks.start_other_call(SetXattr{"/f", "user.y", "1"});
+    const auto nested = locks.start_holder_call(make_lock(inner_scope));
+    EXPECT_FALSE(*nested);
+    locks.start_holder_call(Unlock{.scope = other_thread_scope});
+    EXPECT_TRUE(*waiter && *nested);
+  });
+}
+
 TEST(ExplicitLockScenario, ChainOfPlainLocksQueuesBehindAWaiter) {
   run_lock_scenario([](LockScenario& locks, Scenario& /*scenario*/) {
     ASSERT_EQ(locks.run(make_lock()), Status::ok);

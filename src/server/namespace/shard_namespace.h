@@ -69,6 +69,8 @@ class NumberAllocator {
   std::uint64_t first_ = next_;
 };
 
+struct ExplicitHold;
+
 /// What a change did to one part, for the background work that follows it.
 struct PartChange {
   InodeId directory{};
@@ -140,6 +142,10 @@ struct ShardNamespace {
       [](Workspace& /*workspace*/, const TransactionId& /*id*/, bool /*is_committed*/) {};
   /// Returns whether the owner of the fence holds a file lock on the inode, as of the latest change.
   std::function<bool(InodeId, const FileLockFence&)> holds_file_lock;
+  /// Returns whether a hold on the inode keeps every waiter for the groups waiting, and no writer has
+  /// reserved them.
+  std::function<bool(InodeId, const ExplicitHold&, Groups)> blocks_all_waiters =
+      [](InodeId /*inode*/, const ExplicitHold& /*hold*/, Groups /*groups*/) { return false; };
   /// Every call on a name reads the part of its directory.
   DecodedRowCache<PartRow> latest_part;
   mutable NameHashCache name_hashes{cluster_map.name_hash_seed};

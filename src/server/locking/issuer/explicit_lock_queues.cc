@@ -1,6 +1,7 @@
 #include "server/locking/issuer/explicit_lock_queues.h"
 
 #include <algorithm>
+#include <functional>
 #include <limits>
 #include <optional>
 #include <ranges>
@@ -15,7 +16,9 @@ constexpr std::size_t max_interrupted_wait_count = 1024;
 
 class ExplicitLockQueues::QueuePosition {  // NOLINT(cppcoreguidelines-special-member-functions)
  public:
-  QueuePosition(ExplicitLockQueues& owner, InodeId inode, Groups groups) : owner_(owner), inode_(inode) {
+  QueuePosition(ExplicitLockQueues& owner, InodeId inode, Groups groups, ClientId client,
+                std::span<const LockRequest> locks)
+      : owner_(owner), inode_(inode), client_(client), locks_(locks) {
     for (const Groups group : simple_groups) {
       if (!has_any(groups, group)) continue;
       Queue& queue = owner.queues_[inode][group];
@@ -37,6 +40,10 @@ class ExplicitLockQueues::QueuePosition {  // NOLINT(cppcoreguidelines-special-m
     return std::ranges::all_of(elements_,
                                [this](const Element& element) { return element.queue->front() == this; });
   }
+  [[nodiscard]] bool is_blocked_by(const ExplicitHold& hold) const {
+    return std::ranges::any_of(locks_,
+                               [&](const LockRequest& request) { return conflicts(hold, client_, request); });
+  }
   [[nodiscard]] Future<> wait() { return wakeups_.wait(owner_.context_.scheduler); }
   void notify() { wakeups_.notify_all(); }
 
@@ -49,6 +56,8 @@ class ExplicitLockQueues::QueuePosition {  // NOLINT(cppcoreguidelines-special-m
 
   ExplicitLockQueues& owner_;
   InodeId inode_;
+  ClientId client_;
+  std::span<const LockRequest> locks_;
   absl::InlinedVector<Element, 1> elements_;
   WaitQueue wakeups_;
 };
@@ -95,11 +104,25 @@ class ExplicitLockQueues::BreakDeadline {  // NOLINT(cppcoreguidelines-special-m
   TimePoint start_time_;
 };
 
+ExplicitLockQueues::ExplicitLockQueues(ServerContext context, ShardNamespace& space, PlanAdmission& admission)
+    : context_(context), space_(space), admission_(admission) {
+  space.blocks_all_waiters = std::bind_front(&ExplicitLockQueues::blocks_all_waiters, this);
+}
+
+bool ExplicitLockQueues::blocks_all_waiters(InodeId inode, const ExplicitHold& hold, Groups groups) const {
+  const auto queues = queues_.find(inode);
+  if (queues == queues_.end() || is_reserved(inode, groups)) return false;
+  const auto is_blocked = [&](const QueuePosition* position) { return position->is_blocked_by(hold); };
+  return std::ranges::all_of(queues->second, [&](const auto& element) {
+    return !has_any(groups, element.first) || std::ranges::all_of(element.second, is_blocked);
+  });
+}
+
 Task<> ExplicitLockQueues::wait_for_holds(ClientId client, InodeId inode, std::vector<LockRequest> locks,
                                           BarrierMode mode) {
   Groups groups = Groups::none;
   for (const LockRequest& request : locks) groups = groups | request.key.get_group();
-  QueuePosition position{*this, inode, groups};
+  QueuePosition position{*this, inode, groups, client, locks};
   std::optional<BreakDeadline> deadline;
   const bool is_write = locks.front().intent >= LockIntent::write;
   const ReservationKey reservation{inode, mode == BarrierMode::reserve ? client : ClientId{}};

@@ -20,8 +20,7 @@ class ExplicitLockQueues {
   /// Only a write of the client ends its reservation. With ClientId{}, any write does.
   using ReservationKey = std::pair<InodeId, ClientId>;
 
-  ExplicitLockQueues(ServerContext context, ShardNamespace& space, PlanAdmission& admission)
-      : context_(context), space_(space), admission_(admission) {}
+  ExplicitLockQueues(ServerContext context, ShardNamespace& space, PlanAdmission& admission);
 
   /// Waits for the holds on `inode` that conflict with `locks`, and breaks them after one lease. It
   /// ends in a turn of the PlanAdmission.
@@ -52,6 +51,8 @@ class ExplicitLockQueues {
     Duration duration{};
   };
 
+  /// See ShardNamespace.
+  [[nodiscard]] bool blocks_all_waiters(InodeId inode, const ExplicitHold& hold, Groups groups) const;
   void notify_waiters(InodeId inode);
   [[nodiscard]] bool is_reserved(InodeId inode, Groups groups) const;
   void release_reservation(ReservationKey key, Groups written_groups);

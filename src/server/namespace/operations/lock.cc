@@ -76,15 +76,22 @@ Groups get_enclosed_groups(const std::vector<ExplicitHold>& holds, const Mutatio
   return groups;
 }
 
-/// Returns whether the client still holds a lock that encloses `operation`, on any groups and in any mode,
-/// and no other client has a conflicting one.
-bool is_nested_without_conflict(const std::vector<ExplicitHold>& holds, const Mutation& mutation,
-                                const LockOperation& operation) {
-  return get_enclosed_groups(holds, mutation, /*is_exclusive=*/false) != Groups::none &&
-         std::ranges::none_of(holds, [&](const ExplicitHold& hold) {
-           return hold.client != mutation.client && has_any(hold.groups, operation.groups) &&
-                  (hold.is_exclusive || operation.is_exclusive);
-         });
+/// Returns whether no other client has a conflicting hold, and a hold that encloses `operation`, on any
+/// groups and in any mode, blocks all its waiters. Those lose nothing, and break that hold after a lease.
+bool may_pass_waiters(MutationPlanner& planner, InodeId inode, const std::vector<ExplicitHold>& holds,
+                      const LockOperation& operation) {
+  const Mutation& mutation = planner.get_mutation();
+  const auto is_conflicting = [&](const ExplicitHold& hold) {
+    return hold.client != mutation.client && has_any(hold.groups, operation.groups) &&
+           (hold.is_exclusive || operation.is_exclusive);
+  };
+  const auto blocks_waiters = [&](const ExplicitHold& hold) {
+    return hold.client == mutation.client &&
+           get_enclosed_groups({hold}, mutation, /*is_exclusive=*/false) != Groups::none &&
+           planner.get_planner().get_workspace().get_namespace().blocks_all_waiters(inode, hold,
+                                                                                    operation.groups);
+  };
+  return std::ranges::none_of(holds, is_conflicting) && std::ranges::any_of(holds, blocks_waiters);
 }
 
 }  // namespace
@@ -107,7 +114,7 @@ Status plan_operation(MutationPlanner& planner, const LockOperation& operation) 
   std::vector<ExplicitHold> holds = release_groups(planner, *inode, groups, operation.replaced_holds);
   // A nested lock does not queue, because the waiters before it would break the enclosing lock.
   const Groups enclosed_groups =
-      is_nested_without_conflict(holds, planner.get_mutation(), operation)
+      may_pass_waiters(planner, inode->id, holds, operation)
           ? groups
           : get_enclosed_groups(holds, planner.get_mutation(), operation.is_exclusive);
   const LockIntent intent = operation.is_exclusive ? LockIntent::hold_exclusive : LockIntent::hold_shared;
