@@ -6,3 +6,10 @@ State: fixed. Found by a model that read the code.
 - **Cause.** A renewal only raised the stored duration.
 - **Fix.** Replies name the new duration at once. The stored one follows when the authority has served for the old one, because a client whose replies are lost still relies on an earlier reply.
 - **Test.** `FileLockScenario.ALeaseShrinksAfterTheGrantLeaseWasLowered`. **Cost.** None.
+
+## Found in the first fix
+
+By an independent test of that fix, by a model that wrote none of the code.
+
+`lowered_lease_ends_confirmed_lock`: the age of the term was compared with a stored duration that had shrunk by the same age, so a lock ended within its confirmed time. The end is now fixed when
+the row is restored. The test is `ALeaseKeepsItsConfirmedTimeAfterTheGrantLeaseWasLowered`.

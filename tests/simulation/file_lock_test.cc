@@ -210,6 +210,21 @@ TEST_F(FileLockScenario, ALeaseShrinksAfterTheGrantLeaseWasLowered) {
   EXPECT_EQ(wait_for_status(start_lock(1, {}), 11s), Status::ok);
 }
 
+// See the script lowered_lease_ends_confirmed_lock.
+TEST_F(FileLockScenario, ALeaseKeepsItsConfirmedTimeAfterTheGrantLeaseWasLowered) {
+  for (ServerProcess& server : cluster_.servers) server.set_lease_duration(30s);
+  restart_servers(2s);
+  ASSERT_EQ(wait_for_status(start_lock(0, {}), 60s), Status::ok);
+  const Duration confirmed_end_time = cluster_.world.get_time() + 110s;
+  cluster_.clients[0].pause(70s);
+  for (ServerProcess& server : cluster_.servers) server.set_lease_duration(ClusterMap{}.lease_duration);
+  restart_servers(0s);
+  cluster_.world.run_for(75s);
+  cluster_.clients[0].pause(1h);
+  EXPECT_EQ(wait_for_status(start_lock(1, {}), 120s), Status::ok);
+  EXPECT_GE(cluster_.world.get_time(), confirmed_end_time);
+}
+
 TEST_F(FileLockScenario, ALeaseEndsInSlicesAndStaysEndedAtTheNextAuthority) {
   ASSERT_EQ(try_lock(0, {.length = 1}), Status::ok);
   for (std::uint64_t owner = 1; owner < 8; ++owner)

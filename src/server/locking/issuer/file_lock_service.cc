@@ -47,7 +47,9 @@ bool FileLockService::holds_lock(InodeId inode, const FileLockFence& fence) cons
 void FileLockService::restore_row(const KeyValue& row) {
   const std::string_view key_suffix = std::string_view{row.key}.substr(1);
   if (static_cast<RowKind>(row.key.front()) == RowKind::file_lock_lease) {
-    leases_[decode_row<ClientId>(key_suffix)].row = decode_row<LeaseRow>(row.value);
+    Lease& lease = leases_[decode_row<ClientId>(key_suffix)];
+    lease.row = decode_row<LeaseRow>(row.value);
+    lease.inherited_end_time = context_.scheduler.get_time() + add_drift(lease.row.duration);
     return;
   }
   const auto key = decode_row<HoldKey>(key_suffix);
@@ -95,8 +97,7 @@ Task<FileLockResult> FileLockService::handle_request(ClientId client, FileLockBa
   // After lease_ms was lowered, the client may rely on the reply of an earlier authority until it has
   // expired.
   if (lease->row.duration < lease_duration_ ||
-      (lease->row.duration > lease_duration_ &&
-       context_.scheduler.get_time() - start_time_ >= add_drift(lease->row.duration))) {
+      (lease->row.duration > lease_duration_ && context_.scheduler.get_time() >= lease->inherited_end_time)) {
     lease->row.duration = lease_duration_;
     write_row(make_lease_key(client), encode(lease->row));
   }

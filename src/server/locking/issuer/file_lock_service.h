@@ -48,8 +48,9 @@ class FileLockService {
   };
   struct Lease {
     LeaseRow row;
-    Duration age{};           ///< Counts against `row.duration`.
-    bool is_renewed = false;  ///< In this term, and since its age was last journaled.
+    TimePoint inherited_end_time;  ///< When the replies of all earlier authorities have expired.
+    Duration age{};                ///< Counts against `row.duration`.
+    bool is_renewed = false;       ///< In this term, and since its age was last journaled.
     std::set<std::pair<LockedFile, std::uint64_t>> holds;  ///< With the owner's number.
     std::map<std::uint64_t, Wait> waits;
     std::vector<FileLockWait> announced_waits;  ///< On any shard. Sorted by owner.
