@@ -55,7 +55,8 @@ class FileLocks {
   [[nodiscard]] Result<FileLockReport> list_locks(InodeId inode, const CallOptions& options = {}) const;
 
   /// For mounts: the owner of `lock` may be about to unlock. For a moment, calls that do not wait for its
-  /// locks are repeated before they report a conflict.
+  /// locks are repeated before they report a conflict. Without `is_open`, they no longer count in a deadlock
+  /// across files.
   void announce_release_async(const FileLock& lock, const CallOptions& options,
                               Callback<void> callback) const;
 

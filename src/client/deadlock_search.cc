@@ -12,7 +12,7 @@ namespace {
 
 /// Above the time for which a shard awaits a confirmation.
 constexpr Duration query_timeout = 2s;
-constexpr std::size_t max_visited_wait_count = 64;
+constexpr std::size_t max_visited_wait_count = 12;
 
 /// Returns no waits if `wait` is not blocked, or if its shard does not answer.
 Task<std::vector<FileLockWait>> query_blocking_waits(SessionContext& context, CallTable& calls,

@@ -20,7 +20,7 @@ constexpr Duration max_restart_delay = 1s;
 /// Above FileLockOptions::max_poll_duration.
 constexpr Duration poll_timeout = 6s;
 constexpr Duration first_deadlock_check_delay = 200ms;
-constexpr Duration max_deadlock_check_interval = 2s;
+constexpr Duration max_deadlock_check_interval = 16s;
 constexpr Duration state_check_interval = 2ms;
 constexpr Duration max_release_check_interval = 100ms;
 
@@ -209,7 +209,7 @@ Task<> FileLockClient::check_deadlock(FileLockWait wait, Duration previous_delay
   call = find_waiting_call();
   if (call == nullptr) co_return;
   if (!is_deadlocked)
-    co_return schedule_deadlock_check(*call, wait, std::min(2 * previous_delay, max_deadlock_check_interval));
+    co_return schedule_deadlock_check(*call, wait, std::min(3 * previous_delay, max_deadlock_check_interval));
   context_.record("client.file_lock_deadlock");
   call->is_deadlocked = true;
   call->should_wait = false;
@@ -305,6 +305,8 @@ Task<Result<FileLockFence>> FileLockClient::run_fence_query(FileLock lock, TimeP
 
 void FileLockClient::announce_release(const FileLock& lock, const CallOptions& options,
                                       Callback<void> callback) {
+  if (const auto lease = leases_.find(get_home_shard(lock.inode)); lease != leases_.end() && !lock.is_open)
+    lease->second.record_close(lock);
   tasks_.spawn(run_call(check_call({.mode = FileLockMode::unlocked, .kind = lock.kind}, options),
                         run_notice({{lock.inode, lock.kind}, lock.owner}, get_deadline(options)),
                         std::move(callback)));

@@ -53,9 +53,17 @@ void LockLease::end_wait(std::uint64_t wait_id, bool is_granted) {
   wake_.set();
 }
 
+void LockLease::record_close(const FileLock& lock) {
+  if (lock.kind == FileLockKind::range && range_holds_.contains({lock.owner, lock.inode}))
+    closed_range_holds_.emplace(lock.owner, lock.inode);
+}
+
 bool LockLease::announce_wait(const FileLockWait& wait) {
-  const auto hold = range_holds_.lower_bound({wait.owner, InodeId{}});
-  if (hold == range_holds_.end() || hold->first != wait.owner) return false;
+  const auto has_owner = [&](const auto& holds) {
+    const auto hold = holds.lower_bound({wait.owner, InodeId{}});
+    return hold != holds.end() && hold->first == wait.owner;
+  };
+  if (!has_owner(range_holds_) || has_owner(closed_range_holds_)) return false;
   if (announced_waits_.size() < max_file_lock_batch_size &&
       announced_waits_.try_emplace(wait.wait_id, wait).second) {
     has_unsent_wait_ = true;
@@ -210,7 +218,10 @@ void LockLease::apply_outcome(Change& change, FileLockOutcome outcome) {
     hold.ranges = std::move(ranges);
     if (change.lock.kind == FileLockKind::range) {
       range_holds_.emplace(change.lock.owner, change.lock.inode);
-      if (hold.ranges.empty()) range_holds_.erase({change.lock.owner, change.lock.inode});
+      if (hold.ranges.empty()) {
+        range_holds_.erase({change.lock.owner, change.lock.inode});
+        closed_range_holds_.erase({change.lock.owner, change.lock.inode});
+      }
     }
     if (hold.ranges.empty()) holds_.erase(key);
   }
@@ -236,6 +247,7 @@ void LockLease::handle_lease_loss() {
   if (!holds_.empty()) context_.record("client.file_locks_lost");
   for (const auto& [key, hold] : std::exchange(holds_, {})) add_lost_ranges(key, hold.ranges);
   range_holds_.clear();
+  closed_range_holds_.clear();
   id_ = {};
   is_sending_ = false;
   for (; !sent_changes_.empty(); sent_changes_.pop_back()) {

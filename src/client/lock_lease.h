@@ -46,6 +46,9 @@ class LockLease {
   /// If the owner of `wait` holds ranges on this shard, tells the shard of `wait` until withdraw_wait, and
   /// returns true.
   bool announce_wait(const FileLockWait& wait);
+  /// The number of the owner of `lock` may be reused. Its waits are not announced here while it holds ranges
+  /// in that file.
+  void record_close(const FileLock& lock);
   void withdraw_wait(std::uint64_t wait_id) { announced_waits_.erase(wait_id); }
 
   [[nodiscard]] LockLeaseId get_id() const { return id_; }
@@ -98,7 +101,8 @@ class LockLease {
   TimePoint renewal_time_;
   std::map<OwnerKey, Hold> holds_;
   std::set<std::pair<std::uint64_t, InodeId>> range_holds_;  ///< Those of FileLockKind::range, by owner.
-  std::map<std::uint64_t, FileLockWait> announced_waits_;    ///< By wait id.
+  std::set<std::pair<std::uint64_t, InodeId>> closed_range_holds_;  ///< A subset; see record_close.
+  std::map<std::uint64_t, FileLockWait> announced_waits_;           ///< By wait id.
   bool has_unsent_wait_ = false;
   /// Ranges whose owner believes that it holds them.
   std::map<OwnerKey, LockRanges> lost_ranges_;

@@ -389,7 +389,7 @@ TEST_F(FileLockScenario, ACycleAcrossFilesHasOneVictim) {
   cluster_.world.run_for(10s);
   ASSERT_EQ(count_ended(), 0);
   waiters.push_back(start_lock(count - 1, locks[0]));
-  ASSERT_TRUE(cluster_.world.run_until([&] { return count_ended() != 0; }, 3s));
+  ASSERT_TRUE(cluster_.world.run_until([&] { return count_ended() != 0; }, 17s));
   cluster_.world.run_for(10s);
   ASSERT_EQ(count_ended(), 1);
   // The clients' wall clocks select it.
@@ -413,6 +413,35 @@ TEST_F(FileLockScenario, AWaitThatTimedOutCausesNoDeadlockAcrossFiles) {
     cluster_.network.heal();
     cluster_.world.run_for(5s);
   }
+}
+
+// See the script closed_ofd_lock_gives_false_edeadlk.
+TEST_F(FileLockScenario, AClosedDescriptionCausesNoDeadlockAcrossFiles) {
+  std::vector<FileLock> locks;
+  for (std::size_t index = 0; index < 2; ++index)
+    ASSERT_EQ(try_lock(index, locks.emplace_back(create_mounted_file(index))), Status::ok);
+  start_call(0, [&](auto& client, const auto& callback) {
+    client.announce_release({locks[0].inode}, {}, callback);
+  });
+  const PendingStatus first = start_lock(0, locks[1]);
+  EXPECT_EQ(wait_for_status(start_lock(1, locks[0]), 10s), std::nullopt);
+  EXPECT_EQ(*first, std::nullopt);
+}
+
+// See the script signals_hide_deadlock_in_one_file.
+TEST_F(FileLockScenario, AWaitThatKeepsBeingCancelledFindsItsDeadlock) {
+  for (std::size_t index = 0; index < 2; ++index)
+    ASSERT_EQ(try_lock(index, {.start = index, .length = 1}), Status::ok);
+  start_lock(0, {.start = 1, .length = 1});
+  std::optional<Status> status = Status::busy;
+  for (int count = 0; count < 50 && status == Status::busy; ++count) {
+    status =
+        wait_for_status(start_call(1, [this, call_id = ++last_call_id_](auto& locks, const auto& callback) {
+          locks.set_lock(call_id, {.inode = inode_, .length = 1}, /*should_wait=*/true, {}, callback);
+          cluster_.clients[1].run_after(10us, [&locks, call_id] { locks.cancel_wait(call_id); });
+        }));
+  }
+  EXPECT_EQ(status, Status::deadlock);
 }
 
 TEST_F(FileLockScenario, ACycleAcrossFilesIsNoDeadlockAmongLibraryOwners) {

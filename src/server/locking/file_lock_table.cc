@@ -12,6 +12,18 @@ namespace {
 
 constexpr std::size_t range_search_comparison_count = 8;
 
+/// Returns a range of `other` that conflicts with `request`, or null.
+const LockRange* find_conflicting_range(const OwnedRanges& other, const OwnedRanges& request) {
+  if (other.owner == request.owner) return nullptr;
+  for (const LockRange& requested : request.ranges) {
+    for (auto range = std::ranges::upper_bound(other.ranges, requested.start, {}, &LockRange::end);
+         range != other.ranges.end() && range->start < requested.end; ++range) {
+      if (!is_compatible(range->mode, requested.mode)) return &*range;
+    }
+  }
+  return nullptr;
+}
+
 bool wakes_waiters(const LockRanges& held, const LockRanges& requested) {
   const auto select_released = [](FileLockMode old_mode, FileLockMode new_mode) {
     return get_transition(old_mode, new_mode).wakes_waiters ? old_mode : FileLockMode::unlocked;
@@ -28,17 +40,6 @@ std::vector<LockRange> subtract_elements(const LockRanges& left, const LockRange
 }
 
 }  // namespace
-
-const LockRange* find_conflicting_range(const OwnedRanges& other, const OwnedRanges& request) {
-  if (other.owner == request.owner) return nullptr;
-  for (const LockRange& requested : request.ranges) {
-    for (auto range = std::ranges::upper_bound(other.ranges, requested.start, {}, &LockRange::end);
-         range != other.ranges.end() && range->start < requested.end; ++range) {
-      if (!is_compatible(range->mode, requested.mode)) return &*range;
-    }
-  }
-  return nullptr;
-}
 
 LockRanges get_acquired_ranges(const LockRanges& held, const LockRanges& requested) {
   return combine_ranges(held, requested, [](FileLockMode old_mode, FileLockMode new_mode) {

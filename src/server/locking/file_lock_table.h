@@ -33,9 +33,6 @@ struct OwnedRanges {
 /// Returns the parts of `requested` that are stronger than `held`.
 [[nodiscard]] LockRanges get_acquired_ranges(const LockRanges& held, const LockRanges& requested);
 
-/// Returns a range of `other` that conflicts with `request`, or null.
-[[nodiscard]] const LockRange* find_conflicting_range(const OwnedRanges& other, const OwnedRanges& request);
-
 /// The holders and waiters of one kind of lock on one file.
 ///
 /// A waiter never becomes a holder here. When its turn comes it gets an offer, which conflicts like a lock

@@ -79,17 +79,13 @@ Task<FileLockResult> FileLockService::handle_request(ClientId client, FileLockWa
 }
 
 std::vector<FileLockWait> FileLockService::list_blocking_waits(const Wait& wait, ClientId receiver) const {
-  const FileLockTable::Waiter& waiter = get_waiter(wait);
   std::vector<FileLockWait> waits;
-  for (const auto& [owner, hold] : tables_.at(wait.file).get_holds()) {
-    const auto announced_waits = std::ranges::equal_range(leases_.at(owner.client).announced_waits,
-                                                          owner.number, {}, &FileLockWait::owner);
-    if (announced_waits.empty() || find_conflicting_range(hold, waiter) == nullptr) continue;
-    for (const FileLockWait& announced : announced_waits) {
-      if (waits.size() == max_file_lock_batch_size) return waits;
-      waits.emplace_back(announced).client = owner.client != receiver ? owner.client : ClientId{};
-    }
-  }
+  const auto conflict = tables_.at(wait.file).find_conflict(get_waiter(wait));
+  if (!conflict) return waits;
+  const FileLockOwner owner = conflict->hold->owner;
+  for (const FileLockWait& announced : std::ranges::equal_range(leases_.at(owner.client).announced_waits,
+                                                                owner.number, {}, &FileLockWait::owner))
+    waits.emplace_back(announced).client = owner.client != receiver ? owner.client : ClientId{};
   return waits;
 }
 

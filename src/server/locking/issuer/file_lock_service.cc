@@ -195,7 +195,6 @@ FileLockOutcome FileLockService::request_ranges(Lease& lease, const FileLockChan
     const auto conflict = table.find_conflict(request);
     return {Status::busy, conflict && now < conflict->hold->release_notice_end_time};
   }
-  if (change.is_last_attempt) return {Status::busy};
   // The latest wait of a cycle is its victim.
   const auto is_earlier = [&](const auto& other) { return other.arrival_index < history.arrival_index; };
   const auto is_confirmed = [&](const auto& other) {
@@ -203,6 +202,8 @@ FileLockOutcome FileLockService::request_ranges(Lease& lease, const FileLockChan
   };
   const std::vector<FileLockTable::WaitKey> cycle = table.find_cycle(request, is_earlier);
   if (!cycle.empty() && !table.find_cycle(request, is_confirmed).empty()) return {Status::deadlock};
+  // Only now, because signals can make every repeated attempt a last one.
+  if (change.is_last_attempt) return {Status::busy};
   context_.counters.record("file_lock.queued");
   const FileLockTable::WaitKey key{*start_time, request.owner.client, change.wait_id};
   lease.waits[change.wait_id] = {change.file, key};

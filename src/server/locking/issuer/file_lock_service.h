@@ -103,7 +103,7 @@ class FileLockService {
   [[nodiscard]] const FileLockTable::Waiter& get_waiter(const Wait& wait) const {
     return tables_.at(wait.file).get_waiters().at(wait.key);
   }
-  /// Returns the announced waits of the holders that block `wait`, for a message to `receiver`.
+  /// Returns the announced waits of one holder that blocks `wait`, for a message to `receiver`.
   [[nodiscard]] std::vector<FileLockWait> list_blocking_waits(const Wait& wait, ClientId receiver) const;
   [[nodiscard]] FileLockEntry make_entry(LockedFile file, const OwnedRanges& owned,
                                          const LockRange& range) const;
