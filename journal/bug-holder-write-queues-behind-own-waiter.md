@@ -56,7 +56,8 @@ After a server crash, a create waits a whole lease if anybody ever polled anothe
 - Fix: the row lists the hashes of up to 64 polled names, and recovery delays only those. An empty value, as earlier releases wrote it, covers all names, and so does
   the row beyond that count. The test is `LeaseScenario.NewAuthorityCreatesANameBesideAPolledOneWithoutWaiting`. The first grant of each such name waits for a commit.
 - Second fix: a row never covers all names. It lists up to 1,024, and further names are not granted until it is erased 30 s later. The test is
-  `LeaseScenario.NewAuthorityCreatesANameBesideManyPolledOnesWithoutWaiting`. The cost is a round trip for each lookup of those further names, a recall of the others every 30 s,
-  and a row of up to 9 KiB that each new name rewrites. A row for each name would avoid that rewrite, but needs a new format.
+  `LeaseScenario.NewAuthorityCreatesANameBesideManyPolledOnesWithoutWaiting`. The cost is a round trip for each lookup of those further names, a recall of the others every 30 s.
+  Its first version rewrote one row for each new name, about 10 KB (`absent_names_flood_journal`, found by an independent test, by a model). Now a directory has a row for every 32 names.
+  That alone still wrote 2,701 bytes for each name, because each lookup awaited a commit of its own. Beyond 64 names, it no longer does.
 - Same mistake (fixed with it): mkdir, symlink, link, and a rename to an absent name in such a directory.
 - Found by an independent test of the recorded histories under faults, by a model that wrote none of the code.

@@ -12,10 +12,10 @@
 
 namespace fieldlock {
 
-/// Journals the absent names that may be granted by one shard, in one row for each directory. A new authority
-/// can create any other name before it has recovered the grants of its predecessor. A directory whose names
-/// change often loses its row, after its grants of absent names have been recalled. So does one whose row has
-/// had no room for a name, which lets the names that are read now replace the others.
+/// Journals the absent names that may be granted by one shard, in a few rows for each directory. A new
+/// authority can create any other name before it has recovered the grants of its predecessor. A directory
+/// whose names change often loses its row, after its grants of absent names have been recalled. So does one
+/// whose row has had no room for a name, which lets the names that are read now replace the others.
 class AbsentNameRegistry {
  public:
   AbsentNameRegistry(ServerContext context, ShardState& state, GrantTable& grants,
@@ -25,10 +25,10 @@ class AbsentNameRegistry {
         grants_(grants),
         max_name_change_count_(max_name_changes_per_second) {}
 
-  /// Adopts the row of an earlier authority.
+  /// Adopts a row of an earlier authority.
   void restore(InodeId directory, std::string_view value);
 
-  /// Registers the absent `name` if it can be. Returns the index whose commit permits its grants.
+  /// Registers the absent `name` if it can be. Returns the index whose commit the read should await.
   [[nodiscard]] LogIndex register_name(const GrantKey& name);
   [[nodiscard]] bool may_grant(const GrantKey& name) const;
   /// `directory` gained or lost a name. Does not write to the state.
@@ -47,13 +47,16 @@ class AbsentNameRegistry {
     std::uint32_t name_change_count = 0;  ///< Since the last check.
     /// Sorted. Empty if the row covers every name, which only earlier releases wrote.
     std::vector<std::uint64_t> name_hashes;
-    std::optional<TimePoint> overflow_time;  ///< When it first had no room for a name.
+    std::size_t row_count = 0;
+    std::vector<std::uint64_t> last_row_hashes;  ///< Empty if the next name starts a row.
+    std::optional<TimePoint> overflow_time;      ///< When it first had no room for a name.
 
     [[nodiscard]] bool covers(const GrantKey& name) const {
       return name_hashes.empty() || std::ranges::binary_search(name_hashes, name.name_hash);
     }
   };
 
+  void add_name(Registration& registration, std::uint64_t name_hash);
   void check_directories();
   Task<> unregister_directory(InodeId directory);
   void schedule_check();
