@@ -19,7 +19,8 @@ class FileLocks {
   /// Sets the owner's mode in the range, which also converts and unlocks. A failed call acquires nothing.
   ///
   /// - Status::busy: another owner has a conflicting lock; with `should_wait`, until the timeout.
-  /// - Status::deadlock: the wait would close a cycle among the owners of this file.
+  /// - Status::deadlock: the wait would close a cycle among the owners of this file, or with `is_open` of any
+  /// files.
   /// - Status::lock_lost: the owner has lost locks in this file. An unlock of them ends that state.
   /// - Status::unknown: the timeout passed. An unlock still applies later.
   ///

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
+#include <ranges>
 
 namespace fieldlock {
 namespace {
@@ -33,12 +34,12 @@ std::vector<const ContributionChange*> select_with_dependencies(
     std::span<const ContributionChange> changes, absl::FunctionRef<bool(const TransactionId&)> is_selected) {
   std::vector<const ContributionChange*> selection;
   absl::flat_hash_set<InodeId> inodes;
-  for (auto change = changes.rbegin(); change != changes.rend(); ++change) {
-    if ((change->transaction == TransactionId{} || !is_selected(change->transaction)) &&
-        std::ranges::none_of(change->inodes, [&](InodeId inode) { return inodes.contains(inode); }))
+  for (const ContributionChange& change : std::views::reverse(changes)) {
+    if ((change.transaction == TransactionId{} || !is_selected(change.transaction)) &&
+        std::ranges::none_of(change.inodes, [&](InodeId inode) { return inodes.contains(inode); }))
       continue;
-    inodes.insert(change->inodes.begin(), change->inodes.end());
-    selection.push_back(&*change);
+    inodes.insert(change.inodes.begin(), change.inodes.end());
+    selection.push_back(&change);
   }
   std::ranges::reverse(selection);
   return selection;
