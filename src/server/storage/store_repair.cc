@@ -23,6 +23,9 @@ namespace fs = std::filesystem;
 /// Followed by a shard number, it names an empty file, which needs no block and cannot be corrupt.
 constexpr std::string_view incomplete_prefix = "INCOMPLETE-";
 
+/// Exists while a store with a damage marker is being repaired.
+constexpr const char* repairing_marker_name = "REPAIRING";
+
 void sync_directory(const fs::path& directory) { PosixFile{directory, O_RDONLY | O_DIRECTORY}.sync_all(); }
 
 /// Returns what follows `prefix` in the names that start with it, in descending order.
@@ -70,12 +73,29 @@ bool repair_tables(const fs::path& directory, bool may_lose_shards) {
   return has_found_damage;
 }
 
-bool is_manifest_usable(const fs::path& directory) {
+RocksDatabase open_for_salvage(const fs::path& directory) {
   constexpr std::size_t cache_byte_count = std::size_t{8} << 20U;
+  return {directory, make_rocks_options(cache_byte_count), RocksDatabase::Mode::salvage};
+}
+
+/// The rows of erased shards keep their space until a compaction, which may not fit.
+void require_space_for_rebuild(const fs::path& directory, const std::set<ShardId>& lost_shards) {
+  const RocksDatabase database = open_for_salvage(directory);
+  std::uint64_t lost_bytes = 0;
+  for (const ShardId shard : lost_shards)
+    lost_bytes += database.estimate_stored_bytes(make_data_key(shard), make_shard_end_key(shard));
+  const std::uint64_t required_bytes = lost_bytes + (lost_bytes / 8) + compaction_min_available_bytes;
+  const std::uint64_t available_bytes = read_disk_space(directory).available;
+  if (available_bytes < required_bytes) {
+    throw_damage(fmt::format("replacing the lost shards needs {} bytes, but {} are available", required_bytes,
+                             available_bytes));
+  }
+}
+
+bool is_manifest_usable(const fs::path& directory) {
   const auto opened = catch_open_error([&] {
     if (!fs::exists(directory / "CURRENT")) throw_damage("the file CURRENT is missing");
-    const RocksDatabase database{directory, make_rocks_options(cache_byte_count),
-                                 RocksDatabase::Mode::salvage};
+    const RocksDatabase database = open_for_salvage(directory);
   });
   if (!opened && opened.error().kind != OpenError::Kind::damaged) throw StorageException{opened.error()};
   return opened.has_value();
@@ -102,13 +122,21 @@ void restore_manifest(const fs::path& directory) {
 
 std::expected<std::set<ShardId>, OpenError> repair_store(const fs::path& directory, bool may_lose_shards) {
   return catch_open_error([&] {
+    // An interrupted repair may have removed the damage already.
+    const bool was_interrupted = fs::exists(directory / repairing_marker_name);
+    if (fs::exists(directory / damage_marker_name)) {
+      std::ignore = PosixFile{directory / repairing_marker_name, O_WRONLY | O_CREAT};
+      sync_directory(directory);
+    }
     const bool has_repaired_tables = repair_tables(directory, may_lose_shards);
     std::set<ShardId> lost_shards = read_incomplete_shards(directory);
     if (!is_manifest_usable(directory)) {
       restore_manifest(directory);
-    } else if (!has_repaired_tables && lost_shards.empty()) {
+    } else if (!has_repaired_tables && lost_shards.empty() && !was_interrupted) {
+      fs::remove(directory / repairing_marker_name);
       throw_damage("every table matches its checksums");
     }
+    if (!lost_shards.empty()) require_space_for_rebuild(directory, lost_shards);
     return lost_shards;
   });
 }
@@ -116,6 +144,7 @@ std::expected<std::set<ShardId>, OpenError> repair_store(const fs::path& directo
 std::expected<void, OpenError> finish_store_repair(const fs::path& directory) {
   return catch_open_error([&] {
     fs::remove(directory / damage_marker_name);
+    fs::remove(directory / repairing_marker_name);
     sync_directory(directory);
   });
 }

@@ -13,7 +13,8 @@ namespace fieldlock {
 
 /// Makes the tables and the manifest of the closed store `directory` readable. Returns the shards that lost
 /// rows, which the first open after finish_store_repair erases. Fails if it finds no damage that it can
-/// remove, if other damage remains, or if a shard would lose rows without `may_lose_shards`.
+/// remove, if other damage remains, if the disk has no room to replace those shards, or if a shard would lose
+/// rows without `may_lose_shards`.
 [[nodiscard]] std::expected<std::set<ShardId>, OpenError> repair_store(const std::filesystem::path& directory,
                                                                        bool may_lose_shards);
 

@@ -10,6 +10,7 @@
 #include "server/storage/rocks_tuning.h"
 #include "server/storage/space_manager.h"
 #include "server/storage/store_keys.h"
+#include "server/storage/store_repair.h"
 #include "server/storage/stored_shards.h"
 #include "unit/storage/store_fixture.h"
 
@@ -19,6 +20,15 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::uint64_t mebibyte = std::uint64_t{1} << 20U;
+
+/// Returns 8 MiB that do not compress.
+std::string make_large_value() {
+  std::string value(8 * mebibyte, '\0');
+  std::ranges::generate(value, [random = std::minstd_rand{1}]() mutable {  // NOLINT(cert-msc*)
+    return static_cast<char>(random() >> 8U);
+  });
+  return value;
+}
 
 /// The directory is a tmpfs.
 class LowDiskTest : public StorageFixture {
@@ -57,10 +67,7 @@ TEST_F(LowDiskTest, SmallTablesAreMergedWithoutRoomToCompactTheStore) {
     apply_checkpoints(database, checkpoints, [](ShardId /*shard*/, std::string_view /*key*/) {});
     return database.get_live_bytes();
   };
-  std::string large_value(8 * mebibyte, '\0');
-  std::ranges::generate(large_value, [random = std::minstd_rand{1}]() mutable {  // NOLINT(cert-msc*)
-    return static_cast<char>(random() >> 8U);
-  });
+  const std::string large_value = make_large_value();
   const std::uint64_t large_table_bytes = write_pair(1, "large", large_value);
   const std::uint64_t table_bytes = write_pair(2, "small", "") - large_table_bytes;
   fill_disk(6 * mebibyte);
@@ -70,6 +77,22 @@ TEST_F(LowDiskTest, SmallTablesAreMergedWithoutRoomToCompactTheStore) {
     std::this_thread::sleep_for(10ms);
   EXPECT_TRUE(database.get(make_data_key(shard, "large")) == large_value);
   EXPECT_EQ(database.get(make_data_key(shard, "small")), "40");
+}
+
+// As tests/reproductions/repair_never_ends_on_low_disk.py.
+TEST_F(LowDiskTest, ARepairFailsWithoutRoomToReplaceTheLostShards) {
+  const fs::path store = get_directory() / "store";
+  {
+    RocksDatabase database{store, make_rocks_options(8 * mebibyte)};
+    // The estimate of a shard's size omits its last block.
+    std::array checkpoints{make_checkpoint(ShardId{1}, 1, {{"large", make_large_value()}, {"small", ""}})};
+    apply_checkpoints(database, checkpoints, [](ShardId /*shard*/, std::string_view /*key*/) {});
+  }
+  overwrite_file(list_files(".sst").at(0), mebibyte, "corrupt");
+  fill_disk(20 * mebibyte);
+  EXPECT_TRUE(repair_store(store, true));
+  fill_disk(12 * mebibyte);
+  EXPECT_FALSE(repair_store(store, true));
 }
 
 // As tests/reproductions/reserve_useless_on_ext4.py.

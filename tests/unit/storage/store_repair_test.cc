@@ -214,6 +214,19 @@ TEST_F(StoreRepairTest, AnInterruptedRepairStillLosesItsShards) {
   expect_store_without({shards[1]});
 }
 
+// As tests/reproductions/interrupted_repair_never_starts.py.
+TEST_F(StoreRepairTest, AnInterruptedRepairWithoutLossSucceedsOnce) {
+  write_original(4, 1000);
+  reset_store();
+  const auto record_damage = [&] { std::ignore = PosixFile{store / damage_marker_name, O_WRONLY | O_CREAT}; };
+  flip_bits(table_names.back(), 0, 1);
+  record_damage();
+  for (int count = 0; count < 2; ++count) ASSERT_TRUE(repair_store(store, false));
+  expect_store_without({});
+  record_damage();
+  for (int count = 0; count < 2; ++count) EXPECT_FALSE(repair_store(store, false));
+}
+
 TEST_F(StoreRepairTest, ATableOfAnEarlierReleaseIsCopiedIfABlockMayHoldManyShards) {
   rocksdb::Options options = make_options();
   options.table_properties_collector_factories.clear();
