@@ -1,0 +1,8 @@
+# Bug: a revocation stalls a cluster whose disks are all slow
+
+State: open. Script: `revocation_stalls_slow_cluster`. Found by an independent test of the servers' fixes, by a model that wrote none of the code.
+
+- **Symptom.** With syncs of 0.7 to 1 s, writes stalled for 9.1 to 11.0 s and reads for 4.8 to 7.4 s. In 0.3.0 they stalled for up to 5.6 and 3.0 s.
+- **Cause (read).** A membership write takes four syncs, so each server in turn counts as stalled, and hands its shards to an equally slow voter. Each also
+  [refuses reads](bug-revoke-refused-during-stuck-change.md) until it has stored the revocation. That stays, because answering the revoked holder is worse.
+- **Untried.** Let sessions enforce a fetched revocation before it is stored, in a list apart from the membership. Hand over a shard only to a voter that has stored the new membership.
