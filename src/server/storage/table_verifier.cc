@@ -48,6 +48,8 @@ bool may_contain_key(std::string_view filter, std::string_view user_key) {
   constexpr unsigned bit_index_shift = 32 - 9;
   constexpr std::uint32_t probe_factor = 0x9E3779B9;
   if (filter.size() < line_size + parameter_size) return false;
+  // See encode_empty_block.
+  if (filter.find_first_not_of('\0') == std::string_view::npos) return true;
   const std::string_view parameters = filter.substr(filter.size() - parameter_size);
   if (!parameters.starts_with(std::string_view{"\xFF\0", 2})) return false;
   const std::uint64_t hash = rocksdb::Hash64(user_key.data(), user_key.size());

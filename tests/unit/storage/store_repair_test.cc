@@ -162,6 +162,8 @@ TEST_F(StoreRepairTest, ACorruptFilterLosesNothing) {
     flip_bits(name, metadata.get_property("rocksdb.data.size") + checksum_page_size, 0xFF);
   }
   ASSERT_EQ(repair_store(store, false).value(), Shards{});
+  // As tests/reproductions/cleared_filter_fails_verification.py.
+  for (const fs::path& name : table_names) delete_page_checksums(store / name);
   expect_store_without({});
 }
 
