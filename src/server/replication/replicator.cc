@@ -422,7 +422,11 @@ class Replicator::Components {
     // Disks that are about equally slow must not pass the leadership back and forth.
     const bool is_hung = is_journal_behind_followers() &&
                          environment_.journal.get_sync_age() > std::max(min_hang_duration, 2 * max_duration);
-    const bool must_give_up = is_hung || is_disk_full() || learner_.is_stalled() || is_leaving(replica);
+    constexpr int membership_write_sync_count = 4;
+    const bool is_membership_hung =
+        learner_.get_write_age() >
+        std::max(min_hang_duration, 2 * membership_write_sync_count * max_duration);
+    const bool must_give_up = is_hung || is_membership_hung || is_disk_full() || is_leaving(replica);
     Leader& leader = *replica.get_group().find_leader_role();
     for (const ServerId voter : voters) {
       if (find_sync_duration(voter).value_or(Duration::max()) > max_duration || !leader.is_caught_up(voter) ||
