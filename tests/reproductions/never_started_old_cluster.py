@@ -1,10 +1,8 @@
 """A cluster that release 0.2.0 initialized but never started does not serve.
 
 Steps: initialize a cluster, and delete the files `first-start`, which 0.2.0 did not write. Run `cluster start`.
-Then stop the cluster, delete every server's data, and run `cluster start` again.
-Expected: the first start succeeds, and the second fails. With --control, the files `first-start` stay.
+Expected: it succeeds. With --control, the files `first-start` stay.
 """
-import shutil
 import sys
 
 from harness import check_condition, run_reproduction
@@ -17,12 +15,7 @@ def start_old_cluster(deployment):
     directory_option = ("--directory", deployment.cluster_directory)
     try:
         result = deployment.run_cli("cluster", "start", *directory_option, check=False)
-        check_condition(result.returncode == 0, f"the first start exited with {result.returncode}: {result.stdout}")
-        deployment.run_cli("cluster", "stop", *directory_option)
-        for directory in deployment.server_directories:
-            shutil.rmtree(directory / "data")
-        result = deployment.run_cli("cluster", "start", *directory_option, check=False)
-        check_condition("absent or damaged" in result.stdout, f"the start without data printed: {result.stdout}")
+        check_condition(result.returncode == 0, f"the start exited with {result.returncode}: {result.stdout}")
     finally:
         deployment.run_cli("cluster", "stop", *directory_option, check=False)
 

@@ -7,8 +7,6 @@
 #include "cli/cluster/membership_query.h"
 #include "cli/cluster/server_process.h"
 #include "common/config/files.h"
-#include "common/config/first_start_marker.h"
-#include "common/config/membership_file.h"
 #include "common/config/server_lock.h"
 #include "common/net/listener.h"
 #include "fieldlock/client.h"
@@ -69,25 +67,6 @@ std::uint32_t sum_reports(const ClusterStatus& status, std::uint32_t ServerRepor
   std::uint32_t total = 0;
   for (const ServerReport& report : status.servers) total += report.*member;
   return total;
-}
-
-/// Releases before 0.3.0 wrote no first-start markers. A server that has run leaves files beside its
-/// configuration even if its data is lost.
-OrError<> mark_unused_cluster(const std::filesystem::path& cluster_directory, const ClusterConfigs& configs) {
-  if (is_present(get_membership_path(cluster_directory))) return {};
-  std::vector<std::filesystem::path> directories;
-  for (const ServerConfig& config : configs.servers) {
-    const auto& directory =
-        directories.emplace_back(get_server_directory(cluster_directory, std::to_underlying(config.server)));
-    std::error_code error;
-    if (std::distance(std::filesystem::directory_iterator{directory, error}, {}) != 1 ||
-        is_present(directory / config.data_directory))
-      return {};
-  }
-  for (const std::filesystem::path& directory : directories) {
-    if (auto written = write_first_start_marker(directory); !written) return written;
-  }
-  return {};
 }
 
 /// Launches the servers of one cluster directory, and waits until the cluster is ready.
@@ -215,8 +194,6 @@ OrError<StartReport> start_configured_servers(const StartOptions& options) {
   // Concurrent starts take turns; otherwise both would launch each server, and one would report a failure.
   const auto lock = lock_cluster_directory(options.directory);
   if (!lock) return std::unexpected(lock.error());
-  if (auto marked = mark_unused_cluster(options.directory, *configs); !marked)
-    return std::unexpected(marked.error());
   const auto cluster = Cluster::open(report.client_config_path);
   if (!cluster) return std::unexpected(cluster.error().message);
   if (auto started = Launcher{options, *executable, *configs}.start_servers(*cluster, report); !started) {

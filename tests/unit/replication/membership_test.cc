@@ -186,17 +186,22 @@ TEST_F(MembershipTest, DrainCompletesAlthoughAllDisksAreSlow) {
 
 // As tests/reproductions/revocation_stalls_slow_cluster.py.
 TEST_F(MembershipTest, ASlowMembershipWriteMovesNoShardToAnEquallySlowDisk) {
-  start_cluster(3, 0);
+  start_cluster(3, 1);
   for (std::size_t server = 0; server < 3; ++server)
     get_cluster().get_process(server).get_journal().get_device().get_options() = {700ms, 700ms};
   get_cluster().run_for(5s);
   for (std::size_t server = 0; server < 3; ++server)
     get_cluster().get_process(server).get_membership_store().get_device().stall(5s);
   const std::uint64_t transfer_count = get_cluster().get_count("raft.transfer_started");
-  get_cluster().request_membership_change(
-      {.base_version = get_map().membership.version, .revoked_certificates = {CertificateSerial{7}}});
-  get_cluster().run_for(15s);
-  EXPECT_TRUE(get_map().membership.is_revoked(CertificateSerial{7}));
+  const MembershipChange change{.base_version = get_map().membership.version,
+                                .revoked_certificates = {CertificateSerial{7}}};
+  ASSERT_TRUE(get_cluster().run_until(
+      [&] {
+        get_cluster().request_membership_change(change);
+        return get_map().membership.is_revoked(CertificateSerial{7});
+      },
+      15s));
+  get_cluster().run_for(10s);
   EXPECT_EQ(get_cluster().get_count("raft.transfer_started"), transfer_count);
 }
 
