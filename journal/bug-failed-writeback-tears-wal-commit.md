@@ -8,4 +8,4 @@ Found by an independent test of the mount under load, by a model. The scripts ar
 - **Second fix.** Stores can also be lost after their writeback, as by a failed sync. The holders then get `EIO` from locks of the index, and from reads, writes, truncations and exclusive locks of the database and its log. The lock matters: under it, a close deletes a log that an outdated index shows as checkpointed. No connection can join them.
 - **Cost.** Memory up to the size of the index. After a loss, the database is unavailable until its connections have closed.
 - **Rejected.** The second fix alone makes an idle connection block the database after each long outage. Releasing the holders' locks would let a new connection reset the index beneath one that still stores into it.
-- **Remains** (by reading). After a loss, a read transaction that is already running can get wrong rows from cached pages of the database.
+- **Cached pages** (by reading; not reproduced). After a loss, a running read transaction could get wrong rows from cached pages of the database. A read of the index [now drops them](bug-lost-wal-transaction-shares-index.md).

@@ -5,4 +5,4 @@ Found by an independent test of the mount, by a model. The script is `idle_wal_c
 - **Symptom.** Each new connection on that mount failed with `locking protocol`, and the idle process died of `SIGBUS` at its next query.
 - **Cause.** A writeback is refused while any owner that may write has a lost lock, and an idle connection stays such an owner. Its page fault failed for the same loss.
 - **Fix.** An exclusive dead man switch shows that the other holders have lost theirs, and they no longer count as writers. Its holder resets the index. A page fault of an index needs no lock, because SQLite's next lock call or read fails.
-- **Remains** (by reading). A process that is paused between its write to the log and its store to the index shares that page with a new connection that had opened the database before. [Later ones are refused](bug-lost-wal-lock-mixes-snapshots.md).
+- **Regressions.** The fix also applied to connections that were not idle, and [corrupted commits](bug-lost-wal-transaction-shares-index.md).

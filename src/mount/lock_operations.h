@@ -20,6 +20,14 @@ void check_file_locks(const Request& request, InodeId inode, const fuse_file_inf
 [[nodiscard]] std::optional<FileLockFence> get_file_lock_fence(const Request& request, InodeId inode,
                                                                const fuse_file_info& info);
 
+/// Throws EIO if the calling process has lost a lock of the file `database_name`. SQLite takes none on that
+/// file's journal or log, which the next holder may be using.
+void check_database_locks(const Request& request, const EntryName& database_name);
+
+/// Precedes the reply with a page of `index`. A transaction that has lost its locks or stores could look up
+/// the wrong version of a page there, so its next read of the database or the log must reach the mount.
+void drop_lost_wal_pages(const Request& request, InodeId index);
+
 /// Ends the locks of the closing process. Throws EIO if it had lost one, or if the handle has.
 void close_file_locks(const Request& request, InodeId inode, const fuse_file_info& info);
 

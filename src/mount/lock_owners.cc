@@ -128,6 +128,12 @@ void LockOwners::record_wal_locks(const FileLock& lock, std::uint8_t mask) {
   held_mask = lock.mode == FileLockMode::unlocked ? held_mask & ~mask : held_mask | mask;
 }
 
+void LockOwners::record_database_lock(const FileLock& lock) {
+  const std::scoped_lock guard{mutex_};
+  if (const auto owner = owners_.find(get_key(lock)); owner != owners_.end())
+    owner->second.has_exclusive_database_lock = lock.mode == FileLockMode::exclusive;
+}
+
 void LockOwners::set_confirmed_end_time(const FileLock& lock, TimePoint time) {
   const std::scoped_lock guard{mutex_};
   if (const auto owner = owners_.find(get_key(lock)); owner != owners_.end())

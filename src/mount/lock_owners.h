@@ -40,6 +40,7 @@ class LockOwners {
     /// The database and its log, while the owner holds the dead man switch of their index. See wal_index.h.
     std::optional<std::vector<InodeId>> wal_files;
     std::uint8_t wal_lock_mask = 0;  ///< The transaction locks that its calls have taken and not released.
+    bool has_exclusive_database_lock = false;  ///< See is_database_lock.
   };
 
   // In these, the inode, kind and owner of `lock` select the owner.
@@ -68,6 +69,7 @@ class LockOwners {
   void retire_wal_owners(const FileLock& lock);
   /// Applies the mode of `lock` to the bits `mask` of Owner::wal_lock_mask.
   void record_wal_locks(const FileLock& lock, std::uint8_t mask);
+  void record_database_lock(const FileLock& lock);
   void set_confirmed_end_time(const FileLock& lock, TimePoint time);
 
   [[nodiscard]] std::vector<Owner> list_owners(InodeId inode);

@@ -17,6 +17,7 @@ namespace {
 
 constexpr std::string_view index_suffix = "-shm";
 constexpr std::string_view log_suffix = "-wal";
+constexpr std::string_view journal_suffix = "-journal";
 
 std::optional<Node::WalIndex> find_wal_index(const Request& request, InodeId inode) {
   return request.file_system.nodes.access_node(
@@ -30,13 +31,31 @@ std::uint64_t get_error_count(const Request& request, InodeId inode) {
 
 }  // namespace
 
-void record_wal_index_name(const Request& request, InodeId inode, const EntryName& name) {
-  if (name.name.size() <= index_suffix.size() || !name.name.ends_with(index_suffix)) return;
+std::optional<EntryName> get_database_name(const EntryName& name) {
+  for (const std::string_view suffix : {index_suffix, log_suffix, journal_suffix}) {
+    if (name.name.size() > suffix.size() && name.name.ends_with(suffix))
+      return EntryName{name.parent, name.name.substr(0, name.name.size() - suffix.size())};
+  }
+  return std::nullopt;
+}
+
+void record_sqlite_name(const Request& request, InodeId inode, const EntryName& name) {
+  const std::optional<EntryName> database_name = get_database_name(name);
+  if (!database_name) return;
   request.file_system.nodes.access_node(inode, [&](Node& node) {
+    node.database_name = std::make_shared<EntryName>(*database_name);
+    if (!name.name.ends_with(index_suffix)) return;
     if (!node.wal_index) node.wal_index = std::make_shared<Node::WalIndex>();
     node.wal_index->directory = name.parent;
-    node.wal_index->database_name = name.name.substr(0, name.name.size() - index_suffix.size());
+    node.wal_index->database_name = database_name->name;
   });
+}
+
+bool is_database_lock(const FileLock& lock) {
+  constexpr std::uint64_t shared_range_offset = 0x40000002;
+  constexpr std::uint64_t shared_range_length = 510;
+  return lock.kind == FileLockKind::range && lock.start == shared_range_offset &&
+         lock.length == shared_range_length;
 }
 
 bool is_wal_index(const Request& request, InodeId inode) {

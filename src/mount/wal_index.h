@@ -12,6 +12,7 @@
 // failed writeback. If stores are lost nevertheless, the index is unusable until its next reset.
 
 #include <cstdint>
+#include <optional>
 #include <vector>
 
 #include "fieldlock/file_lock_types.h"
@@ -19,8 +20,15 @@
 
 namespace fieldlock::mount {
 
-/// Notes `name` if it is that of an index. `inode` must have a node.
-void record_wal_index_name(const Request& request, InodeId inode, const EntryName& name);
+/// Returns the name of the database if `name` is that of a rollback journal, a log or an index.
+[[nodiscard]] std::optional<EntryName> get_database_name(const EntryName& name);
+
+/// Notes `name` if it is that of a rollback journal, a log or an index. `inode` must have a node.
+void record_sqlite_name(const Request& request, InodeId inode, const EntryName& name);
+
+/// Returns whether `lock` is on exactly the range of a database that its readers share. A connection that
+/// holds it exclusively uses the index without transaction locks.
+[[nodiscard]] bool is_database_lock(const FileLock& lock);
 
 inline constexpr std::uint64_t dead_man_switch_offset = 128;
 

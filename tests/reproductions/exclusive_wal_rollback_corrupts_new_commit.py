@@ -1,0 +1,55 @@
+"""With locking_mode=EXCLUSIVE, the rollback after lost locks still erases the index of a new connection's transaction.
+
+Steps: in WAL mode, a process on mount A reads, sets locking_mode=EXCLUSIVE, and inserts 3,000 rows without a commit.
+Pause A for 12 s, which exceeds the lock lease. A second process on A updates 3,000 other rows. The first one rolls
+back, and then the second one commits.
+Expected: the second transaction fails, or applies wholly. --control keeps locking_mode=NORMAL.
+"""
+import signal
+import sqlite3
+import subprocess
+import sys
+import time
+
+from harness import check_condition, run_reproduction
+
+IS_CONTROL = "--control" in sys.argv
+ROW_COUNT = 3000
+OLD_PROGRAM = """
+import sqlite3, sys
+connection = sqlite3.connect(sys.argv[1])
+connection.execute("SELECT count(*) FROM jobs").fetchall()
+connection.execute("PRAGMA locking_mode=" + sys.argv[2])
+connection.executescript("CREATE TABLE other (value)")  # The log then has a committed frame.
+connection.executemany("INSERT INTO jobs VALUES (0, zeroblob(2000))", [()] * 3000)
+print(flush=True)
+input()
+connection.rollback()
+"""
+
+
+def run_steps(deployment):
+    deployment.start_cluster()
+    path = deployment.start_mount("a") / "jobs.db"
+    subprocess.run(["sqlite3", path, "PRAGMA journal_mode=WAL; CREATE TABLE jobs (version, payload); INSERT INTO jobs "
+                    f"SELECT 1, zeroblob(2000) FROM generate_series(1, {ROW_COUNT})"], check=True)
+    old_process = subprocess.Popen([sys.executable, "-c", OLD_PROGRAM, path, "NORMAL" if IS_CONTROL else "EXCLUSIVE"],
+                                   stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+    old_process.stdout.readline()
+    deployment.mount_processes["a"].send_signal(signal.SIGSTOP)
+    time.sleep(12)
+    deployment.mount_processes["a"].send_signal(signal.SIGCONT)
+    try:
+        connection = sqlite3.connect(path)
+        connection.execute("UPDATE jobs SET version = 2")
+        old_process.communicate(b"\n")
+        connection.commit()
+    except sqlite3.DatabaseError as error:
+        print("the second transaction failed:", error)
+        return
+    connection.close()
+    rows = sqlite3.connect(path).execute("SELECT version, count(*) FROM jobs GROUP BY version").fetchall()
+    check_condition(rows == [(2, ROW_COUNT)], f"after a successful COMMIT, (version, row count) are {rows}")
+
+
+run_reproduction(run_steps)

@@ -1,0 +1,62 @@
+"""The rollback of an SQLite connection that has lost its locks erases the index of a new connection's transaction.
+
+Steps: in WAL mode, a process on mount A inserts 3,000 rows without a commit. Pause A for 12 s, which exceeds the lock
+lease. A second process on A updates 3,000 other rows. The first one rolls back, and then the second one commits.
+Expected: the second transaction fails, or applies wholly, and nobody can lock byte 128 of the index before the
+rollback. --control rolls back before the second process connects.
+"""
+import contextlib
+import fcntl
+import signal
+import sqlite3
+import subprocess
+import sys
+import time
+
+from harness import check_condition, run_reproduction
+
+IS_CONTROL = "--control" in sys.argv
+ROW_COUNT = 3000
+OLD_PROGRAM = """
+import sqlite3, sys
+connection = sqlite3.connect(sys.argv[1])
+connection.executescript("CREATE TABLE other (value)")  # The log then has a committed frame.
+connection.executemany("INSERT INTO jobs VALUES (0, zeroblob(2000))", [()] * 3000)
+print(flush=True)
+input()
+connection.rollback()
+"""
+
+
+def run_steps(deployment):
+    deployment.start_cluster()
+    path = deployment.start_mount("a") / "jobs.db"
+    subprocess.run(["sqlite3", path, "PRAGMA journal_mode=WAL; CREATE TABLE jobs (version, payload); INSERT INTO jobs "
+                    f"SELECT 1, zeroblob(2000) FROM generate_series(1, {ROW_COUNT})"], check=True)
+    old_process = subprocess.Popen([sys.executable, "-c", OLD_PROGRAM, path], stdin=subprocess.PIPE,
+                                   stdout=subprocess.PIPE)
+    old_process.stdout.readline()
+    deployment.mount_processes["a"].send_signal(signal.SIGSTOP)
+    time.sleep(12)
+    deployment.mount_processes["a"].send_signal(signal.SIGCONT)
+    if IS_CONTROL:
+        old_process.communicate(b"\n")
+    else:
+        with contextlib.suppress(OSError), open(f"{path}-shm", "r+b") as index:
+            fcntl.lockf(index, fcntl.LOCK_EX | fcntl.LOCK_NB, 1, 128)
+            check_condition(False, "another process got the lock under which SQLite resets the index")
+    try:
+        connection = sqlite3.connect(path)
+        connection.execute("UPDATE jobs SET version = 2")
+        if not IS_CONTROL:
+            old_process.communicate(b"\n")
+        connection.commit()
+    except sqlite3.DatabaseError as error:
+        print("the second transaction failed:", error)
+        return
+    connection.close()
+    rows = sqlite3.connect(path).execute("SELECT version, count(*) FROM jobs GROUP BY version").fetchall()
+    check_condition(rows == [(2, ROW_COUNT)], f"after a successful COMMIT, (version, row count) are {rows}")
+
+
+run_reproduction(run_steps)
