@@ -131,7 +131,7 @@ void LockOwners::record_wal_locks(const FileLock& lock, std::uint8_t mask) {
 void LockOwners::record_database_lock(const FileLock& lock) {
   const std::scoped_lock guard{mutex_};
   if (const auto owner = owners_.find(get_key(lock)); owner != owners_.end())
-    owner->second.has_exclusive_database_lock = lock.mode == FileLockMode::exclusive;
+    owner->second.database_lock_mode = lock.mode;
 }
 
 void LockOwners::set_confirmed_end_time(const FileLock& lock, TimePoint time) {

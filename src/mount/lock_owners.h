@@ -40,7 +40,7 @@ class LockOwners {
     /// The database and its log, while the owner holds the dead man switch of their index. See wal_index.h.
     std::optional<std::vector<InodeId>> wal_files;
     std::uint8_t wal_lock_mask = 0;  ///< The transaction locks that its calls have taken and not released.
-    bool has_exclusive_database_lock = false;  ///< See is_database_lock.
+    FileLockMode database_lock_mode = FileLockMode::unlocked;  ///< See is_database_lock.
   };
 
   // In these, the inode, kind and owner of `lock` select the owner.

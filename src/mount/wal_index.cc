@@ -18,6 +18,7 @@ namespace {
 constexpr std::string_view index_suffix = "-shm";
 constexpr std::string_view log_suffix = "-wal";
 constexpr std::string_view journal_suffix = "-journal";
+constexpr std::uint64_t shared_range_offset = 0x40000002;
 
 std::optional<Node::WalIndex> find_wal_index(const Request& request, InodeId inode) {
   return request.file_system.nodes.access_node(
@@ -52,10 +53,14 @@ void record_sqlite_name(const Request& request, InodeId inode, const EntryName& 
 }
 
 bool is_database_lock(const FileLock& lock) {
-  constexpr std::uint64_t shared_range_offset = 0x40000002;
   constexpr std::uint64_t shared_range_length = 510;
   return lock.kind == FileLockKind::range && lock.start == shared_range_offset &&
          lock.length == shared_range_length;
+}
+
+bool is_database_writer_unlock(const FileLock& lock) {
+  return lock.kind == FileLockKind::range && lock.mode == FileLockMode::unlocked && lock.length == 2 &&
+         lock.start + lock.length == shared_range_offset;
 }
 
 bool is_wal_index(const Request& request, InodeId inode) {

@@ -30,6 +30,9 @@ void record_sqlite_name(const Request& request, InodeId inode, const EntryName& 
 /// holds it exclusively uses the index without transaction locks.
 [[nodiscard]] bool is_database_lock(const FileLock& lock);
 
+/// Returns whether `lock` is the unlock of the two bytes of a database that only its writers keep locked.
+[[nodiscard]] bool is_database_writer_unlock(const FileLock& lock);
+
 inline constexpr std::uint64_t dead_man_switch_offset = 128;
 
 [[nodiscard]] bool is_wal_index(const Request& request, InodeId inode);
