@@ -62,6 +62,11 @@ class ReleasedData : public testing::TestWithParam<std::string> {
     return TestCluster{{}, [this](const ClusterSandbox& sandbox) { install_cluster(sandbox); }};
   }
 
+  /// Since 0.3.0, a cluster tells its data directory from a copy, such as the one from the archive.
+  static void bind_copied_directory(const TestCluster& cluster) {
+    if (GetParam() >= "0.3.0") run_report(cluster, {"data-directory", "bind", get_data_directory(cluster)});
+  }
+
   void expect_recorded_replies(const TestCluster& cluster) const {
     BatchProcess batch{cluster.get_client_config_path()};
     ASSERT_GT(expected.at("calls").size(), 1000);
@@ -142,6 +147,7 @@ TEST_P(ReleasedData, BackupRestores) {
 TEST_P(ReleasedData, MountReadsAndExtendsTheContents) {
   if (!can_mount_fuse()) GTEST_SKIP() << "needs /dev/fuse and the right to mount";
   const TestCluster cluster = start_released_cluster();
+  bind_copied_directory(cluster);
   const TestMount first{cluster, "first"};
   const TestMount second{cluster, "second"};
   const std::map<std::string, std::string> contents = expected.at("contents");
@@ -183,6 +189,7 @@ TEST_P(BoundReleasedData, MountRefusesANewDirectory) {
   if (!can_mount_fuse()) GTEST_SKIP() << "needs /dev/fuse and the right to mount";
   const TestCluster cluster = start_released_cluster();
   EXPECT_THAT(get_mount_refusal(cluster, fixture.get_path() / "new"), testing::HasSubstr("data directory"));
+  bind_copied_directory(cluster);
   EXPECT_EQ(get_mount_refusal(cluster, get_data_directory(cluster)), "");
 }
 
@@ -204,6 +211,7 @@ TEST_P(BoundReleasedData, MountDeletesOnlyTheContentsOfARemovedFile) {
       removed_path = entry.path();
   }
   ASSERT_FALSE(removed_path.empty());
+  bind_copied_directory(cluster);
   const TestMount mount{cluster, "mount"};
   EXPECT_TRUE(wait_until([&] { return !std::filesystem::exists(removed_path); }));
   for (const auto& [name, text] : expected.at("contents").get<std::map<std::string, std::string>>())
