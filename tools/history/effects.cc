@@ -35,7 +35,7 @@ std::vector<Version*> Effects::announce(const std::vector<Trace>& explanations, 
     for (const Delta& delta : trace.deltas) {
       auto effect = std::ranges::find(counters_, delta.counter, &CounterEffect::counter);
       if (effect == counters_.end()) effect = counters_.insert(effect, {delta.counter});
-      const Range widened = effect->announced.unite(delta.partial);
+      const Range widened = effect->announced.unite(delta.range);
       delta.counter->announce(effect->announced, widened, now);
       effect->announced = effect->committed = widened;
     }

@@ -155,8 +155,6 @@ void Execution::add_delta(InodeId directory, Statistic statistic, Range range) {
   auto delta = std::ranges::find(trace_.deltas, counter, &Delta::counter);
   if (delta == trace_.deltas.end()) delta = trace_.deltas.insert(delta, {counter});
   delta->range = delta->range + range;
-  // Bytes change on each inode's own shard, so the moved and the replaced file of a rename are two changes.
-  delta->partial = statistic == Statistic::byte_count ? delta->partial + range.unite({}) : delta->range;
 }
 
 }  // namespace fieldlock::history

@@ -30,7 +30,6 @@ struct Write {
 struct Delta {
   CounterBounds* counter = nullptr;
   Range range;
-  Range partial;  ///< What a concurrent read may see of it.
 };
 
 /// The pages of a listing before the current one.

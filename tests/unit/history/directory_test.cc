@@ -89,14 +89,16 @@ TEST(StatisticsCheck, BytesFollowTheOldestLink) {
   EXPECT_TRUE(unlinked.with(70, 80, Stat{"/d"}, make_dirstat(0, 7)).violates(Check::direct_statistics));
 }
 
-TEST(StatisticsCheck, ReplacingRenameChangesTheBytesOfEachFileSeparately) {
+TEST(StatisticsCheck, TheBytesOfAReplacingRenameAreOneChange) {
   const auto history = HistoryBuilder{}
                            .with(1, 2, SetSize{"/d/f", 1})
                            .with(3, 4, Create{"/g"}, InodeReply{other_inode})
                            .with(5, 6, SetSize{"/g", 3})
                            .with(10, 40, Rename{"/g", "/d/f"});
-  EXPECT_TRUE(history.with(20, 30, Stat{"/d"}, make_dirstat(1, 0)).passes(Check::direct_statistics));
-  EXPECT_TRUE(history.with(20, 30, Stat{"/d"}, make_dirstat(1, 4)).passes(Check::direct_statistics));
+  EXPECT_TRUE(history.with(20, 30, Stat{"/d"}, make_dirstat(1, 1)).passes(Check::direct_statistics));
+  EXPECT_TRUE(history.with(20, 30, Stat{"/d"}, make_dirstat(1, 3)).passes(Check::direct_statistics));
+  EXPECT_TRUE(history.with(20, 30, Stat{"/d"}, make_dirstat(1, 0)).violates(Check::direct_statistics));
+  EXPECT_TRUE(history.with(20, 30, Stat{"/d"}, make_dirstat(1, 4)).violates(Check::direct_statistics));
   EXPECT_TRUE(history.with(20, 30, Stat{"/d"}, make_dirstat(0, 1)).violates(Check::direct_statistics));
   EXPECT_TRUE(history.with(20, 30, Stat{"/d"}, make_dirstat(2, 1)).violates(Check::direct_statistics));
   EXPECT_TRUE(history.with(20, 30, Stat{"/d"}, make_dirstat(1, 5)).violates(Check::direct_statistics));
