@@ -52,7 +52,7 @@ completes about a quarter of the operations.
 
 Each mount now has three workers. They also write through AIO and `io_uring`, punch holes, and change and check a mode. Two files are changed only under a file lock: one also through a mapping, and one at `SEEK_END`.
 A mapped store without a lock would meet the documented limit on equal bytes, and a `read` into the mapping turns `SIGBUS` into an error. `allowed_errors.py` names the promise for each error that passes.
-Three need no fault, but another mount's change: `ESTALE` for `io_uring`, a short append, and `EIO` for a read beside a truncation. The first runs found [short writes](bug-untraceable-overwrite-cut-short.md).
+Three need no fault, but another mount's change: `ESTALE` for `io_uring`, a short append that took a quarter of a lease, and `EIO` for a read beside a truncation. The first runs found [short writes](bug-untraceable-overwrite-cut-short.md).
 
 Behind NFS, two runs of 40 s broke no promise. Both reported that no paused write survived a takeover, as did release 0.3.0. Presumably those bytes stay in the paused mount's own NFS cache.
 That line checks the run's coverage, and no promise.

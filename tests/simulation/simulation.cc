@@ -96,6 +96,8 @@ class Simulation {
                          : history::check_history(result_.records, check_options);
     if (result_.counters.contains("txn.inconsistency_skipped"))
       result_.failures.emplace_back("a shard skipped a step that contradicts its rows");
+    if (options_.variant != Variant::second_process && result_.counters.contains("server.superseded"))
+      result_.failures.emplace_back("a server without a second process exited as superseded");
     if (!options_.has_faults && options_.variant == Variant::standard &&
         configuration_.spare_server_count == 0 && !configuration_.has_startup_faults) {
       std::ranges::copy(list_long_waits(result_.records, configuration_.node.cluster_map.lease_duration),

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "client/message_codec.h"
 #include "simulation/directed_cluster.h"
 
 namespace fieldlock::simulation {
@@ -73,6 +74,26 @@ class SingleUserTest : public testing::Test, public DirectedCluster {
     return records.front();
   }
 
+  /// Sends a chmod of `inode` without the library, which avoids a server that lacks a revocation.
+  void send_raw_chmod(ClientId client_id, InodeId inode, std::uint16_t mode) {
+    std::string frame;
+    client::append_message(frame, Hello{protocol_version, client_id});
+    client::append_message(frame, Call{.call_id = 1,
+                                       .timeout_ms = 2000,
+                                       .body = Mutation{.client = client_id,
+                                                        .sequence = 1,
+                                                        .epoch = servers.back().get_max_request_epoch(),
+                                                        .credentials = credentials,
+                                                        .target = {inode},
+                                                        .operation = ChmodOperation{mode}}});
+    network.send_to_server(network.connect(network.add_client(), raw_client, user_server), std::move(frame));
+    world.run_for(3s);
+  }
+
+  struct : ClientEndpoint {
+    void receive(ServerId /*server*/, ConnectionId /*connection*/,
+                 std::optional<std::string> /*frame*/) override {}
+  } raw_client;
   const Credentials credentials{1000, 1000};
   ClientProcess* admin = nullptr;
   ClientProcess* user = nullptr;
@@ -160,6 +181,12 @@ TEST_F(SingleUserTest, HardLinksAreProtected) {
 // revoked_writes_through_resumed_server
 TEST_F(SingleUserTest, AServerThatMissedARevocationServesItsHolderNothing) {
   ASSERT_TRUE(execute_as_user(List{"/top/inner"}).result);
+  const InodeId own_file = std::get<InodeReply>(execute_as_user(Create{"/top/own"}).result.value()).inode;
+  const auto get_mode = [&] {
+    return std::get<StatReply>(execute(*admin, Stat{own_file}).result.value()).attributes.ownership->mode;
+  };
+  send_raw_chmod(ClientId{77}, own_file, 0600);
+  ASSERT_EQ(get_mode(), 0600);
   servers.back().stall_membership_writes(1h);
   for (Network::Host host = 0; host < 2; ++host) network.block(std::to_underlying(user_server), host);
   const auto is_revoked = [&](const ServerProcess& server) {
@@ -183,6 +210,8 @@ TEST_F(SingleUserTest, AServerThatMissedARevocationServesItsHolderNothing) {
     EXPECT_FALSE(execute_as_user(request, 2s).result) << request.index();
   }
   EXPECT_EQ(get_status(execute(*admin, Stat{"/top/inner/revoked"})), Status::not_found);
+  send_raw_chmod(ClientId{78}, own_file, 0666);
+  EXPECT_EQ(get_mode(), 0600);
 }
 
 }  // namespace

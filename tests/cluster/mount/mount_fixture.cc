@@ -87,7 +87,7 @@ void Mount::SetUp() {
 std::vector<std::filesystem::path> Mount::list_content_files() const {
   std::vector<std::filesystem::path> paths;
   for (const auto& bucket : std::filesystem::directory_iterator{get_data_directory(*cluster_)}) {
-    if (std::isdigit(bucket.path().filename().string().front()) == 0) continue;
+    if (!bucket.is_directory() || bucket.path().filename() == "tokens") continue;
     for (const auto& entry : std::filesystem::directory_iterator{bucket}) paths.push_back(entry.path());
   }
   return paths;

@@ -45,7 +45,7 @@ TEST(FileNameTable, NamesEndWithTheLastReference) {
   FileNameTable table;
   for (const std::string name : {"a", "b"}) table.add_reference(first_file, make_name(name));
   table.remove_references(first_file, 1);
-  EXPECT_EQ(table.list_names(first_file).size(), 2);
+  EXPECT_EQ(join_names(table, first_file), "ab");
   table.remove_references(first_file, 1);
   EXPECT_EQ(join_names(table, first_file), "");
 }

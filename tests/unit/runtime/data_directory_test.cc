@@ -103,6 +103,14 @@ TEST_F(DataDirectoryTest, StartsWithoutRecordsIfAnyPartIsMissing) {
   }
 }
 
+TEST_F(DataDirectoryTest, RestoresAMissingIdentity) {
+  write_record();
+  std::filesystem::remove(path / "identity");
+  EXPECT_EQ(count_recovered_records(), 1U);
+  EXPECT_TRUE(std::filesystem::exists(path / "identity"));
+  EXPECT_EQ(count_damaged_directories(), 0);
+}
+
 TEST_F(DataDirectoryTest, RestoresACorruptFileThatHasACopy) {
   write_record();
   write_shards(3);
