@@ -12,9 +12,8 @@ import os
 import signal
 import struct
 import sys
-import time
 
-from harness import capture_result, check_condition, run_reproduction, start_process
+from harness import capture_result, check_condition, run_reproduction, start_process, wait_until
 
 
 def lock_description(descriptor, lock_type):
@@ -34,7 +33,7 @@ def cache_size(deployment, start_event, sender):
         start_event.wait()
         client.stat("/a")
         sender.send(os.getpid())
-        time.sleep(5)
+        signal.pause()
 
 
 def lock_after_close(deployment):
@@ -51,7 +50,7 @@ def lock_after_close(deployment):
     descriptor = os.open(first_mount / "a", os.O_RDONLY)
     lock_description(descriptor, fcntl.F_RDLCK)
     lock_event.set()
-    time.sleep(1)
+    assert wait_until(lambda: "1 awaited" in deployment.run_cli("locks", "/a").stdout, 120)
     os.write(appender, b"record\n")
     stat_event.set()
     reader_pid = receiver.recv()

@@ -1,7 +1,7 @@
 """After a mount has lost its file locks, one idle SQLite connection in WAL mode blocks all new ones on that mount.
 
-Steps: a process on mount A opens a database in WAL mode, commits a row and stays idle. Pause A for 12 s, which exceeds
-the lock lease. A new process on A then inserts a row. Afterwards a process on mount B inserts one, and the idle process
+Steps: a process on mount A opens a database in WAL mode, commits a row and stays idle. Pause A until its locks have
+ended. A new process on A then inserts a row. Afterwards a process on mount B inserts one, and the idle process
 runs a query.
 Expected: both inserts succeed, and the idle process gets an I/O error, not a signal. --control omits the pause, and the
 insert on B.
@@ -9,9 +9,8 @@ insert on B.
 import signal
 import subprocess
 import sys
-import time
 
-from harness import check_condition, run_reproduction
+from harness import check_condition, run_reproduction, wait_until
 
 IS_CONTROL = "--control" in sys.argv
 IDLE_PROGRAM = """
@@ -41,7 +40,8 @@ def run_steps(deployment):
     idle_process.stdout.readline()
     if not IS_CONTROL:
         deployment.mount_processes["a"].send_signal(signal.SIGSTOP)
-        time.sleep(12)
+        assert wait_until(lambda: not any("file locks" in deployment.run_cli("locks", path).stdout
+                                          for path in ("/jobs.db", "/jobs.db-shm")), 120)
         deployment.mount_processes["a"].send_signal(signal.SIGCONT)
     insert_row(mount_a)
     if not IS_CONTROL:

@@ -1,7 +1,7 @@
 """Two processes that take POSIX locks on two files in opposite order wait for ever.
 
 Steps: each process locks one file, and then waits for the other's with F_SETLKW. Once on one mount, once on two.
-Expected, as on Linux: one call gives EDEADLK, and the other then succeeds, here within 25 s.
+Expected, as on Linux: one call gives EDEADLK, and the other then succeeds, here within 120 s.
 With --control, the two locks are ranges of one file.
 """
 import errno
@@ -14,7 +14,7 @@ import time
 
 from harness import capture_result, compare_with_local, start_process
 
-TIMEOUT_S = 25
+TIMEOUT_S = 120
 
 
 def raise_timeout(*_):

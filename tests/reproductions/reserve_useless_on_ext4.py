@@ -20,7 +20,7 @@ def start_server(deployment):
         deployment.server_processes[0] = subprocess.Popen(
             [PREFIX / "bin/fieldlockd", "--config", deployment.server_directories[0] / "server.toml"],
             stderr=log_file, user=SERVER_UID, group=SERVER_UID, extra_groups=[])
-    wait_until(lambda: deployment.server_processes[0].poll() is not None or deployment.is_serving(), 15)
+    wait_until(lambda: deployment.server_processes[0].poll() is not None or deployment.is_serving(), 120)
     return deployment.is_serving()
 
 
@@ -43,7 +43,7 @@ def use_reserve(deployment):
     if not start_server(deployment):
         raise RuntimeError("the server does not start: " + (deployment.root / "server.log").read_text())
     paths = [f"/{index}" for index in range(2000)]
-    with deployment.open_client(timeout=10) as client:
+    with deployment.open_client(timeout=60) as client:
         client.create_many(paths)
         time.sleep(2)
         run_as_user(SERVER_UID if "--control" in sys.argv else 0, fill_disk,

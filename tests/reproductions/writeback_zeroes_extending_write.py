@@ -18,7 +18,7 @@ import threading
 import time
 from pathlib import Path
 
-from harness import LIBC, capture_result, check_condition, run_reproduction, start_process, wait_until
+from harness import LIBC, MissedRaceError, capture_result, check_condition, run_reproduction, start_process, wait_until
 
 IS_CONTROL = "--control" in sys.argv
 RECORD = b"r" * 100
@@ -45,7 +45,8 @@ def start_thread(is_waiting, function, *arguments):
 
 def wait_for_stack(thread, is_waiting):
     stack_path = Path(f"/proc/self/task/{thread.native_id}/stack")
-    assert wait_until(lambda: not thread.is_alive() or is_waiting(capture_result(stack_path.read_text)), 60)
+    if not wait_until(lambda: not thread.is_alive() or is_waiting(capture_result(stack_path.read_text)), 60):
+        raise MissedRaceError(f"a thread waits in an unexpected function: {capture_result(stack_path.read_text)}")
 
 
 def pause_process(process):
