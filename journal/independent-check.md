@@ -658,3 +658,30 @@ This covers `10085fa` to `14f6f1b`. Reading the changes found no bug, and missed
 | `FullFilterIsReplacedByALargerOne` | Its two successors cover the old case at saturation, and keys stored during a replacement |
 | `CallSiteTest` | One expectation follows the changed behaviour, and two were added |
 | `scripts/measure-overload` | The generator no longer uses the last core, so its figures are not comparable with earlier ones |
+
+## Changed tests of 0.4.0
+
+The changes to tests, scripts and the history checker since 0.3.0 were reviewed by a model that wrote none of these changes.
+
+| Change | Finding |
+|---|---|
+| `AServerThatMissedARevocationServesItsHolderNothing` | **Weaker, restored.** The library no longer sends a mutation to such a server, so the authority's refusal was untested. The test now also sends a raw chmod, and fails if that refusal is removed |
+| A superseded process exits in the simulator | **Weaker, restored.** The end of the faults would restart a server that had wrongly exited. Such an exit now fails every run that has no second process |
+| The mount's fault model | Stricter beside a fault. **Restored:** a short append again needs a fault, or a duration of a quarter of a lease. **Wider:** `EIO` for a read beside a truncation needs no fault, as in `limits.md`; so does `ESTALE` for `io_uring`, which is new |
+| The mount fixture's list of content files | **Weaker, restored.** It skipped every directory that is no bucket, and now skips only `tokens` |
+| `FileNameTable`, `DataDirectoryTest.StartsWithoutRecordsIfAnyPartIsMissing` | Each had lost one case: the names of a file with a reference left, and a missing `identity`. Both are back |
+| Close wall clocks in even seeds | They add a check, but only odd seeds still start with offsets above 25 s |
+| `damage_in_adjacent_shards_stops_shard` | Its flipped bit is now corrected, so it loses no shard. It also passed with an inverted byte, and `damage_on_two_servers_stops_cluster` zeroes a sector |
+| `salvage_hangs_on_low_disk`, `damaged_files_block_rebuild`, `StorageFailureTest` | As strict, with damage that still needs a rebuild. The log of the first shows the refused copy |
+| `dentry_removal_hits_new_name` | It runs only without `FUSE_NOTIFY_PRUNE`, and also passed with it |
+| `ARestoredClusterNeedsABindingWhichKeepsNewerContents`, `ARenameThatWaitsForAPausedClientDelaysNoOther`, `ReplicatorCluster::has_converged`, the other scripts that left `expected-failures.txt` | As strict or stricter |
+
+Several scripts of SQLite after a lost lock accept a failed transaction, as the manual does. `read_only_wal_reader_is_stale`, `killed_sqlite_reader_corrupts_wal_commit` and
+`resume_beside_suspended_import` would accept a refusal too, but their logs show that the calls succeeded.
+
+**The history checker** now takes the bytes of a replacing rename as one change, as P2 does. Seeds 1 to 2,000 passed with 2,295,376 calls, and so did 1,200 runs with the simulator's other options.
+It still compares each count only with its lowest and highest possible value, so it accepts a wrong value between those.
+
+**Real time.** `closed_ofd_lock_gives_false_edeadlk` and three scripts that pause a mount slept instead of waiting for a lock's state. The first and `idle_wal_connection_blocks_mount` still fail on builds before their fixes.
+`lock_deadlock_across_files` and `reserve_useless_on_ext4` had timeouts of 10 to 25 s for bugs that never end, and now have 60 to 120 s. `signals_hide_deadlock_in_one_file` needs its limit, so it is run by hand.
+`writeback_zeroes_extending_write` reports an unexpected kernel stack as a missed race.

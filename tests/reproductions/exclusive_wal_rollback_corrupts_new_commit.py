@@ -1,15 +1,13 @@
 """With locking_mode=EXCLUSIVE, the rollback after lost locks still erases the index of a new connection's transaction.
 
 Steps: in WAL mode, a process on mount A reads, sets locking_mode=EXCLUSIVE, and inserts 3,000 rows without a commit.
-Pause A for 12 s, which exceeds the lock lease. A second process on A updates 3,000 other rows. The first one rolls
+Pause A until its locks have ended. A second process on A updates 3,000 other rows. The first one rolls
 back, and then the second one commits.
 Expected: the second transaction fails, or applies wholly. --control keeps locking_mode=NORMAL.
 """
-import signal
 import sqlite3
 import subprocess
 import sys
-import time
 
 from harness import check_condition, run_reproduction
 
@@ -36,9 +34,7 @@ def run_steps(deployment):
     old_process = subprocess.Popen([sys.executable, "-c", OLD_PROGRAM, path, "NORMAL" if IS_CONTROL else "EXCLUSIVE"],
                                    stdin=subprocess.PIPE, stdout=subprocess.PIPE)
     old_process.stdout.readline()
-    deployment.mount_processes["a"].send_signal(signal.SIGSTOP)
-    time.sleep(12)
-    deployment.mount_processes["a"].send_signal(signal.SIGCONT)
+    deployment.pause_mount_until_unlocked("a", "/jobs.db", "/jobs.db-shm")
     try:
         connection = sqlite3.connect(path)
         connection.execute("UPDATE jobs SET version = 2")

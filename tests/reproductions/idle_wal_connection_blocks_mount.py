@@ -6,11 +6,10 @@ runs a query.
 Expected: both inserts succeed, and the idle process gets an I/O error, not a signal. --control omits the pause, and the
 insert on B.
 """
-import signal
 import subprocess
 import sys
 
-from harness import check_condition, run_reproduction, wait_until
+from harness import check_condition, run_reproduction
 
 IS_CONTROL = "--control" in sys.argv
 IDLE_PROGRAM = """
@@ -39,10 +38,7 @@ def run_steps(deployment):
                                     stdin=subprocess.PIPE, stdout=subprocess.PIPE)
     idle_process.stdout.readline()
     if not IS_CONTROL:
-        deployment.mount_processes["a"].send_signal(signal.SIGSTOP)
-        assert wait_until(lambda: not any("file locks" in deployment.run_cli("locks", path).stdout
-                                          for path in ("/jobs.db", "/jobs.db-shm")), 120)
-        deployment.mount_processes["a"].send_signal(signal.SIGCONT)
+        deployment.pause_mount_until_unlocked("a", "/jobs.db", "/jobs.db-shm")
     insert_row(mount_a)
     if not IS_CONTROL:
         insert_row(mount_b)

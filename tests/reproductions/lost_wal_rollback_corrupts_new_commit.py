@@ -1,17 +1,15 @@
 """The rollback of an SQLite connection that has lost its locks erases the index of a new connection's transaction.
 
-Steps: in WAL mode, a process on mount A inserts 3,000 rows without a commit. Pause A for 12 s, which exceeds the lock
-lease. A second process on A updates 3,000 other rows. The first one rolls back, and then the second one commits.
+Steps: in WAL mode, a process on mount A inserts 3,000 rows without a commit. Pause A until its locks have
+ended. A second process on A updates 3,000 other rows. The first one rolls back, and then the second one commits.
 Expected: the second transaction fails, or applies wholly, and nobody can lock byte 128 of the index before the
 rollback. --control rolls back before the second process connects.
 """
 import contextlib
 import fcntl
-import signal
 import sqlite3
 import subprocess
 import sys
-import time
 
 from harness import check_condition, run_reproduction
 
@@ -36,9 +34,7 @@ def run_steps(deployment):
     old_process = subprocess.Popen([sys.executable, "-c", OLD_PROGRAM, path], stdin=subprocess.PIPE,
                                    stdout=subprocess.PIPE)
     old_process.stdout.readline()
-    deployment.mount_processes["a"].send_signal(signal.SIGSTOP)
-    time.sleep(12)
-    deployment.mount_processes["a"].send_signal(signal.SIGCONT)
+    deployment.pause_mount_until_unlocked("a", "/jobs.db", "/jobs.db-shm")
     if IS_CONTROL:
         old_process.communicate(b"\n")
     else:
