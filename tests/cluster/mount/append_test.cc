@@ -10,6 +10,7 @@
 #include <atomic>
 #include <bit>
 #include <csignal>
+#include <fstream>
 #include <future>
 #include <span>
 #include <thread>
@@ -118,6 +119,20 @@ long write_by_io_uring(const VectoredWrite& write) {
 long write_string(WriteFunction write, const Descriptor& file, std::string text, off_t offset, int flags) {
   const iovec buffer{text.data(), text.size()};
   return write({file.get(), {&buffer, 1}, static_cast<std::uint64_t>(offset), flags});
+}
+
+/// Returns whether the kernel adds a write through `mount` to `write_bytes` of the calling thread.
+bool has_write_accounting(const TestMount& mount) {
+  const auto read_counter = [] {
+    std::ifstream counters{"/proc/thread-self/io"};
+    for (std::string line; std::getline(counters, line);) {
+      if (line.starts_with("write_bytes:")) return line;
+    }
+    return std::string{};
+  };
+  const std::string initial_counter = read_counter();
+  write_path(mount.get_path("accounted"), "text");
+  return read_counter() != initial_counter;
 }
 
 struct Interface {
@@ -256,6 +271,8 @@ TEST_P(MountAppends, AppendsOfManyBuffersStayWholeBesideStats) {
   cluster_.emplace(TestClusterOptions{.lease_ms = 10'000});
   first_.emplace(*cluster_, "first");
   second_.emplace(*cluster_, "second");
+  if (is_io_uring() && !has_write_accounting(*first_))
+    GTEST_SKIP() << "the kernel shows no bounds of an io_uring write without write_bytes in /proc/TID/io";
   constexpr std::size_t buffer_count = 1024;
   constexpr std::size_t min_transfer_count = 10;
   constexpr std::size_t max_racing_refusal_count = 3;

@@ -143,7 +143,21 @@ TEST_F(MountInode, AReadWaitsForNoCloseOfAnotherFile) {
   const std::uint64_t recall_count = count_recalls();
   auto write = std::async(std::launch::async, [&] { write_text(writer, "b"); });
   EXPECT_TRUE(wait_until([&] { return count_recalls() > recall_count; }));
-  readers.clear();
+  std::atomic<pid_t> closer_thread_id = 0;
+  auto closes = std::async(std::launch::async, [&] {
+    closer_thread_id = ::gettid();
+    readers.clear();
+  });
+  // A wait for the mount's reply would show request_wait_answer.
+  std::string wait_channel;
+  EXPECT_TRUE(wait_until([&] {
+    std::ifstream{fmt::format("/proc/self/task/{}/wchan", closer_thread_id.load())} >> wait_channel;
+    return wait_channel == "fuse_flush" || closes.wait_for(0s) == std::future_status::ready;
+  }));
+  if (wait_channel == "fuse_flush") {
+    second_->send_signal(SIGCONT);
+    GTEST_SKIP() << "this kernel's close waits for the inode's lock, which the write holds";
+  }
   EXPECT_EQ(read_path(first_->get_path("unrelated")), "text");
   EXPECT_EQ(write.wait_for(0s), std::future_status::timeout);
   second_->send_signal(SIGCONT);
