@@ -134,7 +134,9 @@ In such guests, 158 of the 208 tests of `mount_test` passed, including `Mount.Ag
 | `AFatalSignalEndsACallThatWaitsForTheCluster` | Its wait for `/proc/PID/wchan` expires | That file does not show the request there |
 | `AReadWaitsForNoCloseOfAnotherFile` | The write ends before the read | `fuse_flush` (fs/fuse/file.c, read in Debian's 6.1.197) takes the inode's lock, so the test's closes wait for that write |
 
-Linux 6.1 on real hardware has `/proc/TID/syscall`, and was not run.
+### Debian's own 6.1.197 after release 0.3.0
+
+That kernel has `/proc/TID/syscall`. `tests/reproductions/run_under_qemu.sh` runs it. It showed that [the mount did not recognize a stat](bug-stat-unrecognized-on-linux-6-1.md).
 
 ## Rates after these changes
 

@@ -3,7 +3,7 @@
 namespace fieldlock::mount {
 namespace {
 
-/// Returns the frame that has called inode_permission. `stack` begins in the frame of fuse_permission.
+/// Returns the caller of the frame in which `stack` begins. It skips inode_permission.
 std::string_view find_checking_frame(std::string_view stack) {
   for (std::size_t end = stack.find('\n'); end != std::string_view::npos;) {
     stack.remove_prefix(end + 1);
@@ -23,10 +23,19 @@ CallSite parse_permission_check(std::string_view stack) {
   return stack.contains(" vfs_rename") ? CallSite::rename_check : CallSite::other_check;
 }
 
+// In Debian's Linux 6.1, tail calls remove the frames of vfs_getattr and fuse_getattr.
+bool is_getattr_of_stat(std::string_view stack) {
+  const std::size_t index = stack.find(" fuse_do_getattr");
+  if (index == std::string_view::npos) return false;
+  const std::string_view frame = find_checking_frame(stack.substr(index));
+  return frame.contains(" vfs_statx") || frame.contains(" vfs_fstat");
+}
+
 }  // namespace
 
 CallSite parse_call_site(std::string_view stack) {
-  if (stack.contains(" fuse_getattr") || stack.contains(" vfs_getattr")) return CallSite::other;
+  if (stack.contains(" fuse_getattr") || stack.contains(" vfs_getattr") || is_getattr_of_stat(stack))
+    return CallSite::other;
   if (const std::size_t index = stack.find(" fuse_permission"); index != std::string_view::npos)
     return parse_permission_check(stack.substr(index));
   return stack.contains(" fuse_dentry_revalidate") || stack.contains(" fuse_lookup") ? CallSite::other

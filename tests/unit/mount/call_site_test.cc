@@ -36,5 +36,14 @@ TEST(CallSiteTest, AStatOrALookupIsNoPermissionCheck) {
   EXPECT_EQ(parse_frames({}), CallSite::unknown);
 }
 
+TEST(CallSiteTest, AStatIsRecognizedWithoutTheFramesOfTailCalls) {
+  EXPECT_EQ(parse_frames({"fuse_do_getattr", "vfs_statx", "vfs_fstatat"}), CallSite::other);
+  EXPECT_EQ(parse_frames({"fuse_do_getattr", "vfs_fstat"}), CallSite::other);
+  EXPECT_EQ(parse_frames({"fuse_do_getattr", "fuse_permission", "link_path_walk", "vfs_statx"}),
+            CallSite::path_walk);
+  EXPECT_EQ(parse_frames({"fuse_do_getattr", "fuse_file_llseek"}), CallSite::unknown);
+  EXPECT_EQ(parse_frames({"filename_lookup", "vfs_statx"}), CallSite::unknown);
+}
+
 }  // namespace
 }  // namespace fieldlock::mount
