@@ -7,3 +7,6 @@
 **Cause.** Only the membership commands wrote a new member's files, and only `add-server` launched it.
 
 **Fix.** Once the known servers serve, `cluster start` updates the files from the cluster's membership, and launches the members that it has gained.
+
+**Open.** `cluster start` fails before that if a server that is being replaced cannot start (`interrupted_replacement_of_broken_server`). `cluster wait` then writes the new server's files, and `fieldlockd` must be started by hand.
+Letting `wait` launch it was rejected: it cannot tell a local server from one that `--hosts` added and that the operator starts.

@@ -14,3 +14,8 @@ By an independent test of that fix, by a model that wrote none of the code.
 
 `nested_locks_starve_writer`: nested locks passed a writer that did not conflict with the enclosing lock, so nothing ever ended their right to pass. Now one passes only if its enclosing hold blocks
 every waiter for its groups, and no writer has reserved them. The test is `NestedLockQueuesBehindAWaiterThatTheEnclosingLockDoesNotBlock`.
+
+## A waiter behind a blocked one
+
+A later independent test showed that an upgrade still queued if a shared locker waited behind a writer that the enclosing lock blocks (`nested_lock_queues_behind_blocked_waiter`). It is enough that the enclosing lock blocks the
+first waiter of each queue: that one breaks it within a lease, so the right to pass still ends. Test: `ExplicitLockScenario.UpgradePassesASharedLockerThatWaitsBehindABlockedWriter`.

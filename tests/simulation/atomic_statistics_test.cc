@@ -35,7 +35,9 @@ class AtomicStatisticsTest : public testing::TestWithParam<Variant>, public Dire
     if (GetParam().uses_two_rounds) transactions.max_staged_participant_count = 0;
     ASSERT_TRUE(start_servers());
     ClientProcess& writer = add_client();
-    ASSERT_TRUE(execute(writer, Mkdir{"/target", 0777, 4, 2}).result);
+    const InodeId target =
+        std::get<InodeReply>(execute(writer, Mkdir{"/target", 0777, 4, 2}).result.value()).inode;
+    home = std::to_underlying(options.cluster_map.get_preferred_leader(get_home_shard(target)));
     for (std::size_t index = 0; index < source_count; ++index)
       ASSERT_TRUE(execute(writer, Mkdir{fmt::format("/source{}", index)}).result);
     for (std::size_t index = 0; index < file_count; ++index) {
@@ -57,15 +59,32 @@ class AtomicStatisticsTest : public testing::TestWithParam<Variant>, public Dire
     });
   }
 
+  /// Client 1 + N is the reader on server N.
+  void start_readers() {
+    for (std::uint32_t index = 0; index < server_count; ++index) {
+      ClientProcess& reader = add_client(static_cast<ServerId>(index));
+      reader.run_after(0s, [this, &reader] { repeat_statistics_read(reader); });
+    }
+  }
+
+  Network::Host draw_late_host() {
+    return (home + 1 + (random.draw_seed() % (server_count - 1))) % server_count;
+  }
+
+  /// `late_host` gets the requests of the gathers only after the others have answered.
+  void delay_gathers(Network::Host late_host) {
+    network.block(home, late_host);
+    world.schedule(40ms, [this] { network.heal(); });
+    world.run_for(5ms);
+  }
+
+  Network::Host home = 0;  ///< Of /target.
   std::set<std::pair<std::uint64_t, std::uint64_t>> answers;
   bool is_finished = false;
 };
 
 TEST_P(AtomicStatisticsTest, CountAndBytesIncludeTheSameTransactions) {
-  for (std::uint32_t index = 0; index < server_count; ++index) {
-    ClientProcess& reader = add_client(static_cast<ServerId>(index));
-    reader.run_after(0s, [this, &reader] { repeat_statistics_read(reader); });
-  }
+  start_readers();
   std::size_t request_count = 0;
   bool are_all_running = true;
   for (ServerProcess& server : servers) {
@@ -98,24 +117,14 @@ TEST_P(AtomicStatisticsTest, CountAndBytesIncludeTheSameTransactions) {
 
 // See tests/reproductions/statistics_mix_truncation_and_unlink.py.
 TEST_P(AtomicStatisticsTest, ATransactionCountsOnlyWithTheChangesThatItDependsOn) {
-  for (std::uint32_t index = 0; index < server_count; ++index) {
-    ClientProcess& reader = add_client(static_cast<ServerId>(index));
-    reader.run_after(0s, [this, &reader] { repeat_statistics_read(reader); });
-  }
+  start_readers();
   constexpr std::uint64_t reduced_size = 30;
-  const InodeId target =
-      std::get<StatReply>(execute(clients.front(), Stat{"/target"}).result.value()).attributes.inode;
-  const Network::Host home =
-      std::to_underlying(options.cluster_map.get_preferred_leader(get_home_shard(target)));
   for (std::size_t index = 0; index < file_count / 2; ++index) {
-    const Network::Host late_host = (home + 1 + (random.draw_seed() % (server_count - 1))) % server_count;
+    const Network::Host late_host = draw_late_host();
     ClientProcess& writer = clients[1 + late_host];
     const std::string path = fmt::format("/target/{}", index);
     ASSERT_TRUE(execute(writer, Rename{get_source_path(index), path}).result);
-    // That shard gets the requests of the gathers only after the others have answered.
-    network.block(home, late_host);
-    world.schedule(40ms, [this] { network.heal(); });
-    world.run_for(5ms);
+    delay_gathers(late_host);
     ASSERT_TRUE(execute(writer, SetSize{path, reduced_size}).result);
     ASSERT_TRUE(index % 2 == 0 ? execute(writer, Unlink{path}).result
                                : execute(writer, Rename{path, get_source_path(index)}).result);
@@ -132,6 +141,50 @@ TEST_P(AtomicStatisticsTest, ATransactionCountsOnlyWithTheChangesThatItDependsOn
     EXPECT_TRUE(is_possible) << count << " files with " << byte_count << " bytes";
   }
   EXPECT_GT(world.get_counters().get("gather.local_change_added"), 0U);
+}
+
+// As tests/reproductions/statistics_count_bytes_without_their_file.py.
+TEST_P(AtomicStatisticsTest, NoBytesCountWithoutAFileThatIsEmptyAtItsTransaction) {
+  start_readers();
+  for (std::size_t index = 0; index < 60; ++index) {
+    const Network::Host late_host = draw_late_host();
+    ClientProcess& writer = clients[1 + late_host];
+    const std::string path = fmt::format("/target/{}", index);
+    ASSERT_TRUE(execute(writer, SetSize{get_source_path(index), 0}).result);
+    delay_gathers(late_host);
+    ASSERT_TRUE(execute(writer, Rename{get_source_path(index), path}).result);
+    ASSERT_TRUE(execute(writer, SetSize{path, file_size}).result);
+    world.run_for(200ms);
+    delay_gathers(late_host);
+    ASSERT_TRUE(execute(writer, SetSize{path, 0}).result);
+    ASSERT_TRUE(index % 2 == 0 ? execute(writer, Unlink{path}).result
+                               : execute(writer, Rename{path, get_source_path(index)}).result);
+    world.run_for(200ms);
+  }
+  is_finished = true;
+  world.run_for(5s);
+  EXPECT_FALSE(answers.contains({0, file_size}));
+  EXPECT_TRUE(answers.contains({1, file_size}));
+}
+
+// As tests/reproductions/statistics_count_bytes_before_link.py.
+TEST_P(AtomicStatisticsTest, NoBytesCountWithoutTheLinkThatInheritsThem) {
+  start_readers();
+  for (std::size_t index = 0; index < 40; ++index) {
+    const Network::Host late_host = draw_late_host();
+    ClientProcess& writer = clients[1 + late_host];
+    const std::string path = fmt::format("/target/{}", index);
+    delay_gathers(late_host);
+    ASSERT_TRUE(execute(writer, Link{get_source_path(index), path}).result);
+    ASSERT_TRUE(execute(writer, Unlink{get_source_path(index)}).result);
+    world.run_for(200ms);
+    ASSERT_TRUE(execute(writer, Unlink{path}).result);
+    world.run_for(200ms);
+  }
+  is_finished = true;
+  world.run_for(5s);
+  EXPECT_FALSE(answers.contains({0, file_size}));
+  EXPECT_TRUE(answers.contains({1, file_size}));
 }
 
 INSTANTIATE_TEST_SUITE_P(Commits, AtomicStatisticsTest,

@@ -262,6 +262,18 @@ TEST(ExplicitLockScenario, NestedLockQueuesBehindAWaiterThatTheEnclosingLockDoes
   });
 }
 
+// See the script nested_lock_queues_behind_blocked_waiter.
+TEST(ExplicitLockScenario, UpgradePassesASharedLockerThatWaitsBehindABlockedWriter) {
+  run_lock_scenario([](LockScenario& locks, Scenario& /*scenario*/) {
+    ASSERT_EQ(locks.run(Lock{"/f", Groups::xattr, false, outer_scope}), Status::ok);
+    const auto writer = locks.start_other_call(SetXattr{"/f", "user.y", "1"});
+    const auto shared_locker = locks.start_other_call(Lock{"/f", Groups::xattr, false});
+    ASSERT_EQ(locks.run(make_lock(inner_scope)), Status::ok);
+    EXPECT_FALSE(*writer || *shared_locker);
+    EXPECT_EQ(locks.write(), Status::ok);
+  });
+}
+
 TEST(ExplicitLockScenario, ChainOfPlainLocksQueuesBehindAWaiter) {
   run_lock_scenario([](LockScenario& locks, Scenario& /*scenario*/) {
     ASSERT_EQ(locks.run(make_lock()), Status::ok);

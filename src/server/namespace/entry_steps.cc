@@ -24,21 +24,14 @@ void StepApplier::change_entry(InodeId directory, std::string_view name, const E
   if (entry == nullptr && !old_entry) return workspace_.skip_step({directory, "the erased name is absent"});
 
   const Counts old_counts = part.contribution.direct;
-  std::array<InodeId, 2> counted_inodes{};
   if (old_entry) {
     --fragment->entry_count;
     // A replaced target leaves the directory even if the name that replaces it was there before.
-    if (is_counted || entry != nullptr) {
-      count_entry(part.contribution, *old_entry, -1);
-      counted_inodes[1] = old_entry->inode;
-    }
+    if (is_counted || entry != nullptr) count_entry(part.contribution, *old_entry, -1);
   }
   if (entry != nullptr) {
     ++fragment->entry_count;
-    if (is_counted) {
-      count_entry(part.contribution, *entry, 1);
-      counted_inodes[0] = entry->inode;
-    }
+    if (is_counted) count_entry(part.contribution, *entry, 1);
     workspace_.put(std::move(key), *entry);
   } else {
     workspace_.erase(std::move(key));
@@ -59,7 +52,8 @@ void StepApplier::change_entry(InodeId directory, std::string_view name, const E
   PartChange& change = workspace_.get_last_part_change();
   change.direct = new_counts;
   change.direct.add(old_counts, -1);
-  change.inodes = counted_inodes;
+  // A rename within the directory counts no new name, but depends on the change that counted the old one.
+  change.inodes = {entry != nullptr ? entry->inode : InodeId{}, old_entry ? old_entry->inode : InodeId{}};
 
   const std::string_view stem =
       get_name_hash_version(directory) == NameHashVersion::stem ? find_stem(name) : name;

@@ -7,9 +7,12 @@ namespace {
 void move_oldest_link(Workspace& workspace, InodeId inode, InodeRow& row, InodeId parent) {
   const InodeId old_parent = std::exchange(row.link.parent, parent);
   if (row.type != FileType::file || old_parent == parent) return;
-  const auto byte_count = static_cast<std::int64_t>(row.size.size);
-  add_bytes(workspace, old_parent, inode, -byte_count);
-  if (parent != InodeId{}) add_bytes(workspace, parent, inode, byte_count);
+  const auto move_bytes = [&](InodeId directory, std::int64_t sign) {
+    if (row.size.size == 0) return workspace.record_uncounted_link(directory, inode);
+    add_bytes(workspace, directory, inode, sign * static_cast<std::int64_t>(row.size.size));
+  };
+  move_bytes(old_parent, -1);
+  if (parent != InodeId{}) move_bytes(parent, 1);
 }
 
 /// Sets `field` of the extra link `link_id` to `value`. Link id 0 stands for the list's end in `list_end`.
@@ -110,6 +113,7 @@ void StepApplier::operator()(const AddLinkStep& step) const {
   set_neighbor(workspace_, step.inode, row.last_extra_link_id, &LinkRow::next_link_id,
                row.first_extra_link_id, step.link_id);
   row.last_extra_link_id = step.link_id;
+  workspace_.record_uncounted_link(step.parent, step.inode);
   ++row.link.link_count;
   row.link.ctime_ns = advance_ctime(row.link.ctime_ns, time_ns_);
   workspace_.put_inode(step.inode, row);
@@ -123,7 +127,8 @@ void StepApplier::operator()(const MoveLinkStep& step) const {
     move_oldest_link(workspace_, step.inode, row, step.parent);
   } else {
     auto link = workspace_.read_existing<LinkRow>(make_link_key(step.inode, step.link_id));
-    link.parent = step.parent;
+    workspace_.record_uncounted_link(std::exchange(link.parent, step.parent), step.inode);
+    workspace_.record_uncounted_link(step.parent, step.inode);
     workspace_.put(make_link_key(step.inode, step.link_id), link);
   }
   row.link.ctime_ns = advance_ctime(row.link.ctime_ns, time_ns_);
@@ -144,7 +149,8 @@ void StepApplier::operator()(const RemoveLinkStep& step) const {
     move_oldest_link(workspace_, step.inode, row,
                      remove_extra_link(workspace_, step.inode, row, row.oldest_link_id));
   } else {
-    remove_extra_link(workspace_, step.inode, row, step.link_id);
+    workspace_.record_uncounted_link(remove_extra_link(workspace_, step.inode, row, step.link_id),
+                                     step.inode);
   }
   --row.link.link_count;
   row.link.ctime_ns = advance_ctime(row.link.ctime_ns, time_ns_);

@@ -103,7 +103,10 @@ void StatisticsSnapshots::account_committed_steps(Workspace& workspace, std::spa
       continue;
     const Contribution before = Workspace{space_}.read_part(directory).value_or(PartRow{}).contribution;
     const Contribution after = workspace.read_part(directory).value_or(PartRow{}).contribution;
-    if (before.direct.bytes != after.direct.bytes &&
+    const auto is_link_change = [&](const PartChange& change) {
+      return change.directory == directory && !change.fragment;
+    };
+    if (std::ranges::any_of(workspace.get_part_changes(), is_link_change) &&
         std::ranges::any_of(steps, std::bind_front(may_move_uncommitted_size, std::ref(workspace))))
       history.snapshots.clear();
     for (auto& [contribution, row, index, cursor] : history.snapshots) {

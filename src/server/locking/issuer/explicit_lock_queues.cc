@@ -112,9 +112,9 @@ ExplicitLockQueues::ExplicitLockQueues(ServerContext context, ShardNamespace& sp
 bool ExplicitLockQueues::blocks_all_waiters(InodeId inode, const ExplicitHold& hold, Groups groups) const {
   const auto queues = queues_.find(inode);
   if (queues == queues_.end() || is_reserved(inode, groups)) return false;
-  const auto is_blocked = [&](const QueuePosition* position) { return position->is_blocked_by(hold); };
+  // The later waiters of a queue wait for its first.
   return std::ranges::all_of(queues->second, [&](const auto& element) {
-    return !has_any(groups, element.first) || std::ranges::all_of(element.second, is_blocked);
+    return !has_any(groups, element.first) || element.second.front()->is_blocked_by(hold);
   });
 }
 
