@@ -8,7 +8,7 @@ State: fixed as far as the clocks agree. Recorded with [the data directory](data
   reported too, because its mtime cannot show that the older bytes are intact.
 - **Not chosen.** The inode's own times: a user can set the mtime, and an import or a takeover writes the content file after the ctime. Checksums: each write would have to maintain them.
 - **Cost.** One more `open` for each file in that `bind`, which now exits with 4 for extended files.
-- **Remains.** The old bytes are gone. Writes within the clocks' difference, or between the backup's cut and its header, are missed. A cluster that 0.3.0 restored has no time.
+- **Remains.** The old bytes are gone. Writes within the clocks' difference are missed. A cluster that 0.3.0 restored has no time.
 
 ## A file that was extended after a dead writer
 

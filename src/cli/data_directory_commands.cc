@@ -3,6 +3,7 @@
 #include "cli/data_directory_commands.h"
 
 #include <algorithm>
+#include <cstdio>
 #include <cstdlib>
 #include <thread>
 
@@ -110,6 +111,16 @@ void record_copy(mount::ContentCaller& caller, const NamespaceDescription& descr
     token = get_value_or_throw(mount::replace_token(path, token, caller));
 }
 
+/// Distinguishes `path` from the other copies that have the recorded fingerprint. If it has `token`, mounts
+/// may be running on it, which a new fingerprint would fence.
+void exclude_clones(mount::ContentCaller& caller, DirectoryToken token, const std::string& path) {
+  if (get_value_or_throw(mount::has_token(path, token)))
+    token = get_value_or_throw(mount::replace_token(path, token, caller));
+  // A new file gives a clone a fingerprint of its own.
+  if (!get_value_or_throw(mount::has_token(path, token)))
+    get_value_or_throw(mount::replace_identity(path, get_value_or_throw(mount::read_identity(path))));
+}
+
 int run_bind(const DirectoryArguments& arguments, const Invocation& invocation) {
   const Cluster cluster = open_cluster_as_admin(invocation);
   mount::ContentCaller caller{cluster, get_timeout(invocation)};
@@ -117,17 +128,11 @@ int run_bind(const DirectoryArguments& arguments, const Invocation& invocation) 
   const DirectoryFingerprint previous_fingerprint = std::exchange(description.fingerprint, {});
   const DirectoryToken previous_token = std::exchange(description.token, {});
   if (OrError<DataDirectory> bound = DataDirectory::open(arguments.path, description)) {
-    const auto has_previous_fingerprint = [&] {
-      return matches_fingerprint(previous_fingerprint,
-                                 get_value_or_throw(mount::read_fingerprint(arguments.path)));
-    };
-    // A new file gives a clone a fingerprint of its own.
-    if (has_previous_fingerprint() && !get_value_or_throw(mount::has_token(arguments.path, previous_token))) {
-      get_value_or_throw(
-          mount::replace_identity(arguments.path, get_value_or_throw(mount::read_identity(arguments.path))));
-    }
+    if (matches_fingerprint(previous_fingerprint,
+                            get_value_or_throw(mount::read_fingerprint(arguments.path))))
+      exclude_clones(caller, previous_token, arguments.path);
     record_copy(caller, description, arguments.path);
-    if (!has_previous_fingerprint()) wait_for_mounts(description);
+    wait_for_mounts(description);
     return print_report(
         check_contents(cluster, std::move(*bound), QuarantinePolicy::none, arguments, invocation),
         invocation);
@@ -163,12 +168,15 @@ int run_bind(const DirectoryArguments& arguments, const Invocation& invocation) 
                      arguments, invocation);
   // Another bind may have ended meanwhile.
   open_directory();
+  // After the next steps, a repetition no longer compares the directory with the backup.
+  const int exit_code = print_report(report, invocation);
+  if (std::fflush(stdout) != 0) throw CommandError{"cannot write the report: " + describe_errno()};
   // An older identity.toml may return with a backup of the directory.
   get_value_or_throw(mount::record_former_epoch(arguments.path, description.identity.epoch));
   identity.epoch = description.identity.epoch;
   get_value_or_throw(mount::replace_identity(arguments.path, identity));
   record_copy(caller, description, arguments.path);
-  return print_report(report, invocation);
+  return exit_code;
 }
 
 int run_quarantine(const DirectoryArguments& arguments, const Invocation& invocation) {

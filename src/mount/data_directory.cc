@@ -104,8 +104,8 @@ OrError<DataDirectory> DataDirectory::attach(const Cluster& cluster, const Attac
       return make_failure("cannot record the data directory's fingerprint: {}", description.error().message);
     directory = open(options.directory, *description);
   }
-  // Of two mounts that start on a directory and on its clone, only one replaces the token. A full file system
-  // must still be mountable, so a failure is ignored.
+  // Of two mounts that start on a directory and on its clone, only one replaces the token. A full or frozen
+  // file system must still be mountable, so a failure is ignored.
   if (directory && runtime->get_principal().role != Role::single_user) {
     ContentCaller caller{cluster, options.timeout};
     description->token =

@@ -7,7 +7,11 @@
 #include <unistd.h>
 
 #include <charconv>
+#include <csignal>
+#include <future>
 #include <map>
+#include <mutex>
+#include <thread>
 
 #include "common/config/files.h"
 #include "common/net/random_seed.h"
@@ -20,6 +24,8 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr auto token_directory_name = "tokens";
+constexpr auto absent_name = "freeze-probe";
+constexpr Duration freeze_probe_timeout = 3s;
 
 /// The paths of the tokens, by their sequence.
 using TokenPaths = std::multimap<std::uint64_t, fs::path>;
@@ -46,9 +52,28 @@ OrError<TokenPaths> list_tokens(const fs::path& directory) {
 std::uint64_t get_max_sequence(const TokenPaths& paths) { return paths.empty() ? 0 : paths.rbegin()->first; }
 
 OrError<bool> is_on_overlay(const fs::path& directory) {
-  struct statfs status{};
+  struct statfs status {};
   if (::statfs(directory.c_str(), &status) != 0) return make_file_failure("examine", directory);
   return status.f_type == OVERLAYFS_SUPER_MAGIC;
+}
+
+/// A frozen file system blocks even the removal of an absent name, and no signal ends that call. So the probe
+/// has a thread of its own, and a process has at most one.
+bool is_frozen(const fs::path& directory) {
+  static std::mutex mutex;
+  static std::future<void> probe;
+  const std::scoped_lock lock{mutex};
+  if (!probe.valid() || probe.wait_for(Duration{}) == std::future_status::ready) {
+    std::packaged_task<void()> task{[path = directory / absent_name] {
+      sigset_t signals{};
+      ::sigfillset(&signals);
+      ::pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+      ::unlink(path.c_str());
+    }};
+    probe = task.get_future();
+    std::thread{std::move(task)}.detach();
+  }
+  return probe.wait_for(freeze_probe_timeout) != std::future_status::ready;
 }
 
 }  // namespace
@@ -61,7 +86,7 @@ OrError<bool> has_token(const fs::path& directory, const DirectoryToken& token) 
   if (*is_overlay != token.is_on_overlay) return false;
   // The client of a network file system then forgets its cached entries.
   for (const fs::path& path : {directory, directory / token_directory_name}) {
-    struct statx status{};
+    struct statx status {};
     ::statx(AT_FDCWD, path.c_str(), AT_STATX_FORCE_SYNC, STATX_MTIME, &status);
   }
   const fs::path path = get_token_path(directory, token);
@@ -76,6 +101,7 @@ OrError<bool> has_token(const fs::path& directory, const DirectoryToken& token) 
 
 OrError<DirectoryToken> replace_token(const fs::path& directory, const DirectoryToken& previous_token,
                                       ContentCaller& caller) {
+  if (is_frozen(directory)) return make_failure("{} is frozen, or does not respond", directory.string());
   const OrError<TokenPaths> paths = list_tokens(directory);
   if (!paths) return std::unexpected(paths.error());
   const OrError<bool> is_overlay = is_on_overlay(directory);

@@ -59,9 +59,11 @@ std::optional<std::uint64_t> find_own_length(const ContentCheck& check, ContentI
   return is_foreign(check, content) ? std::nullopt : check.store.find_length(content);
 }
 
-/// An inode that has changed since the backup was written by the restored cluster itself.
+/// After the first binding of its epoch, the restored cluster may itself have written the contents. Before
+/// it, a ctime after the start of the backup is that of a change before the cut.
 void check_write_time(ContentCheck& check, const RequiredContent& required) {
-  if (!check.backup_time_ns || required.ctime_ns > *check.backup_time_ns) return;
+  const bool is_first_binding = check.policy == QuarantinePolicy::newer_than_backup_and_foreign;
+  if (!check.backup_time_ns || (!is_first_binding && required.ctime_ns > *check.backup_time_ns)) return;
   const mount::ContentFile file = check.store.open_file(required.content, mount::ContentAccess::read);
   if (!file.is_open() || file.read_metadata().mtime_ns <= *check.backup_time_ns) return;
   check.add_problem(

@@ -29,7 +29,7 @@ struct SourceEntry {
   SourceEntry* parent = nullptr;  ///< Null for the root.
   SourceInode source;
   std::optional<Error> open_error;
-  struct stat status{};                      ///< The mode grants no more than the ACL.
+  struct stat status {};                     ///< The mode grants no more than the ACL.
   std::optional<std::vector<Xattr>> xattrs;  ///< Absent if they are unreadable.
   RemainingWork work = RemainingWork::none;
   /// A call for this entry, or for one below it, timed out. So would a new marker, and the ancestors stay
@@ -358,7 +358,9 @@ class Importer {
     // Release 0.3 and earlier recorded none.
     if (recorded_tag == 0) return entry.is_renamed && is_version_repeated_[hash_version(entry.status)];
     const auto is_match = [&](std::int64_t tag) { return matches_source_tag(recorded_tag, tag); };
-    return !is_match(get_source_tag(entry)) &&
+    // The source's link count may have changed since the import.
+    const std::int64_t path_tag = get_source_tag(entry);
+    return !is_match(path_tag) && !is_match(make_linked_source_tag(path_tag, entry.status)) &&
            !(has_several_names(entry) && std::ranges::any_of(get_linked_inode(entry).source_tags, is_match));
   }
 
@@ -469,13 +471,15 @@ class Importer {
   /// Copies the size and the times of a non-directory. Returns whether it has them.
   Task<bool> copy_size(SourceEntry& entry, const DestinationInode& destination) {
     if (destination.existing && has_source_mtime(entry.status, *destination.existing)) co_return true;
+    const std::int64_t path_tag = get_source_tag(entry);
+    const std::int64_t tag =
+        has_several_names(entry) ? make_linked_source_tag(path_tag, entry.status) : path_tag;
     // The file must have contents from now on, so reads fail until they are copied. An acquisition without a
     // writer takes no lock, stores the tag, and fails unless the file is still new.
-    const SetSize request{
-        .location = destination.inode,
-        .size = static_cast<std::uint64_t>(entry.status.st_size),
-        .is_written = true,
-        .step = write_lock::Acquire{.should_truncate = true, .content_mtime_ns = get_source_tag(entry)}};
+    const SetSize request{.location = destination.inode,
+                          .size = static_cast<std::uint64_t>(entry.status.st_size),
+                          .is_written = true,
+                          .step = write_lock::Acquire{.should_truncate = true, .content_mtime_ns = tag}};
     const bool has_size = !has_contents(entry) ||
                           (destination.existing && has_source_size(entry.status, *destination.existing));
     if (!has_size && !check_result(entry, co_await walker_.call(request))) co_return false;

@@ -3,6 +3,7 @@
 #include <xxhash.h>
 
 #include <algorithm>
+#include <array>
 #include <utility>
 
 #include "cli/import/source_tree.h"
@@ -28,6 +29,12 @@ std::int64_t make_source_tag(const std::filesystem::path& path, const std::files
   return static_cast<std::int64_t>(
       (hash_path(path.native(), 0) << 32U) |
       hash_path(path.lexically_relative(source_root).native(), std::to_underlying(root_inode)));
+}
+
+std::int64_t make_linked_source_tag(std::int64_t path_tag, const struct stat& source) {
+  const std::array<std::uint64_t, 2> identity{source.st_dev, source.st_ino};
+  return static_cast<std::int64_t>(((XXH3_64bits(identity.data(), sizeof identity) | 1U) << 32U) |
+                                   (static_cast<std::uint64_t>(path_tag) & UINT32_MAX));
 }
 
 bool matches_source_tag(std::int64_t recorded_tag, std::int64_t tag) {

@@ -34,6 +34,9 @@ namespace fieldlock::cli {
 /// the source.
 [[nodiscard]] std::int64_t make_source_tag(const std::filesystem::path& path,
                                            const std::filesystem::path& source_root, InodeId root_inode);
+/// For a `source` with several names, of which a resumed subtree may lack the first. Replaces the hash of the
+/// whole path in `path_tag` with one of the device and inode numbers.
+[[nodiscard]] std::int64_t make_linked_source_tag(std::int64_t path_tag, const struct stat& source);
 [[nodiscard]] bool matches_source_tag(std::int64_t recorded_tag, std::int64_t tag);
 
 /// For an inode without a source tag. Returns whether a name of `existing` is known to have changed since its

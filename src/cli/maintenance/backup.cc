@@ -7,11 +7,11 @@
 namespace fieldlock {
 namespace {
 
-Task<OrError<>> write_header(Cut& cut, BackupWriter& writer) {
+Task<OrError<>> write_header(Cut& cut, BackupWriter& writer, std::int64_t start_time_ns) {
   const MaintenanceSession& session = cut.get_session();
   BackupHeader header{.row_format_version = store_format_version,
                       .backup_id = std::to_underlying(cut.get_id()),
-                      .time_ns = session.get_scheduler().get_wall_time_ns(),
+                      .time_ns = start_time_ns,
                       .shard_count = session.get_cluster_map().shard_count,
                       .name_hash_seed = session.get_cluster_map().name_hash_seed,
                       .allocator_end = std::to_underlying(root_inode) + 1};
@@ -43,11 +43,13 @@ Task<OrError<>> write_blocks(Cut& cut, BackupWriter& writer) {
 }  // namespace
 
 Task<OrError<BackupReport>> back_up_cluster(MaintenanceSession& session, std::ostream& output) {
+  // Each write that follows the cut must be later than this time.
+  const std::int64_t start_time_ns = session.get_scheduler().get_wall_time_ns();
   Cut cut{session};
   BackupWriter writer{output};
   const OrError<> copied = co_await cut.run_with_cut([&]() -> Task<OrError<>> {
     OrError<> result = co_await cut.resolve_transactions();
-    if (result) result = co_await write_header(cut, writer);
+    if (result) result = co_await write_header(cut, writer, start_time_ns);
     if (result) result = co_await write_blocks(cut, writer);
     co_return result;
   });

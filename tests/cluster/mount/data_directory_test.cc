@@ -141,6 +141,8 @@ TEST_F(DataDirectoryTest, ARestoredClusterNeedsABindingWhichKeepsNewerContents) 
   run_report(restored, {"restore", root_ / "tree.backup"});
   EXPECT_THAT(get_mount_refusal(restored, directory_), HasSubstr("data-directory bind"));
   EXPECT_EQ(read_path(old_mount.get_path("newer")), "newer");
+  // A change between the start of a backup and its cut leaves such a ctime too.
+  take_value(restored.open_session().call(SetSize{.location = "/overwritten", .size = 11}));
 
   const json report = run_report(restored, {"data-directory", "bind", directory_}, 4);
   EXPECT_THAT(list_problems(report),
