@@ -102,6 +102,14 @@ OrError<bool> has_token(const fs::path& directory, const DirectoryToken& token) 
 OrError<DirectoryToken> replace_token(const fs::path& directory, const DirectoryToken& previous_token,
                                       ContentCaller& caller) {
   if (is_frozen(directory)) return make_failure("{} is frozen, or does not respond", directory.string());
+  const auto record_token = [&](const DirectoryToken& token) -> OrError<DirectoryToken> {
+    const Result<NamespaceDescription> description = caller.call(TokenReplacement{previous_token, token});
+    if (!description) return make_failure("cannot record the token: {}", description.error().message);
+    return description->token;
+  };
+  // This changes nothing. Servers that are short of space refuse it, before each attempt has left a file.
+  if (OrError<DirectoryToken> recorded = record_token(previous_token); recorded != previous_token)
+    return recorded;
   const OrError<TokenPaths> paths = list_tokens(directory);
   if (!paths) return std::unexpected(paths.error());
   const OrError<bool> is_overlay = is_on_overlay(directory);
@@ -112,9 +120,7 @@ OrError<DirectoryToken> replace_token(const fs::path& directory, const Directory
   const DirectoryToken token{previous_sequence + 1, read_random_seed(), *is_overlay};
   if (const OrError<> result = create_marker(get_token_path(directory, token)); !result)
     return std::unexpected(result.error());
-  const Result<NamespaceDescription> description = caller.call(TokenReplacement{previous_token, token});
-  if (!description) return make_failure("cannot record the token: {}", description.error().message);
-  if (description->token != token) return description->token;
+  if (OrError<DirectoryToken> recorded = record_token(token); recorded != token) return recorded;
   for (const auto& [sequence, path] : *paths) {
     if (sequence < previous_sequence) ::unlink(path.c_str());
   }

@@ -48,7 +48,11 @@ Task<ContentResult> ContentService::handle_request(TokenReplacement request) {
   const DirectoryToken token = co_await compute_with_rows(workspace, [](Workspace& rows) {
     return rows.read<DirectoryToken>(make_token_key()).value_or(DirectoryToken{});
   });
-  if (token == request.expected_token) workspace.put(make_token_key(), request.token);
+  // Idle mounts would otherwise use up the disks' reserves, which deletes need.
+  if (token == request.expected_token && space_.state.is_space_critical())
+    co_return ContentResult{.status = Status::no_space};
+  if (token == request.expected_token && token != request.token)
+    workspace.put(make_token_key(), request.token);
   workspace.commit();
   co_return co_await handle_request(IdentityRead{});
 }

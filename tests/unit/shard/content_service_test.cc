@@ -18,7 +18,7 @@ constexpr InodeId second_file{11};
 class ContentServiceTest : public testing::Test {
  protected:
   template <class Request>
-  typename Request::Reply call(Request request) {
+  ContentResult handle_call(Request request) {
     std::optional<ContentResult> result;
     const auto run_call = [&]() -> Task<> { result = co_await service_->handle({request}); };
     TaskScope tasks;
@@ -27,7 +27,12 @@ class ContentServiceTest : public testing::Test {
       shard_.commit();
       scheduler_.advance(1ms);
     }
-    return std::get<typename Request::Reply>(result->reply);
+    return *result;
+  }
+
+  template <class Request>
+  typename Request::Reply call(Request request) {
+    return std::get<typename Request::Reply>(handle_call(request).reply);
   }
 
   void change_rows(const std::function<void(Workspace&)>& change) {
@@ -115,8 +120,9 @@ TEST_F(ContentServiceTest, RecordsBeyondTheTimedCountBecomeDueLater) {
 
 TEST_F(ContentServiceTest, AnErasureKeepsARecordThatWasReplaced) {
   const auto truncate_file = [&](std::int64_t ctime_ns) {
-    change_rows(
-        [&](Workspace& rows) { rows.add_removal({first_file}, {RemovalCause::truncated, ctime_ns}); });
+    change_rows([&](Workspace& rows) {
+      rows.add_removal({first_file}, {RemovalCause::truncated, ctime_ns});
+    });
   };
   truncate_file(1);
   const std::vector<RemovalRecord> records = run_passes(1);
@@ -185,6 +191,20 @@ TEST_F(ContentServiceTest, ReplacesOnlyTheExpectedToken) {
   EXPECT_EQ(call(TokenReplacement{{}, first_token}).token, first_token);
   EXPECT_EQ(call(TokenReplacement{{}, {1, 11}}).token, first_token);
   EXPECT_EQ(call(TokenReplacement{first_token, {2, 12}}).token, (DirectoryToken{2, 12}));
+}
+
+TEST_F(ContentServiceTest, WritesNoTokenWhileSpaceIsCritical) {
+  change_rows(
+      [&](Workspace& rows) { rows.put(make_identity_key(), NamespaceIdentity{.epoch = NamespaceEpoch{7}}); });
+  constexpr DirectoryToken token{1, 10};
+  call(TokenReplacement{{}, token});
+  const LogIndex index = shard_.state.get_latest_index();
+  EXPECT_EQ(call(TokenReplacement{token, token}).token, token);
+  shard_.log.has_critical_space = true;
+  EXPECT_EQ(handle_call(TokenReplacement{token, token}).status, Status::no_space);
+  EXPECT_EQ(handle_call(TokenReplacement{token, {2, 11}}).status, Status::no_space);
+  EXPECT_EQ(call(TokenReplacement{{}, token}).token, token);
+  EXPECT_EQ(shard_.state.get_latest_index(), index);
 }
 
 TEST_F(ContentServiceTest, ErasesARecordOfFormatVersion2) {

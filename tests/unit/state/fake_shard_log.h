@@ -19,6 +19,7 @@ struct FakeShardLog : ShardLog {
     return {payloads.begin() + static_cast<std::ptrdiff_t>(checkpoint_index), payloads.end()};
   }
   [[nodiscard]] bool has_term_ended() const override { return is_term_over; }
+  [[nodiscard]] bool is_space_critical() const override { return has_critical_space; }
   [[nodiscard]] bool is_ready_for_proposal() const override { return true; }
   void propose(SharedBytes payload) override { payloads.push_back(std::move(payload)); }
   void record_excess_bytes(std::size_t byte_count) override { excess_bytes += byte_count; }
@@ -29,6 +30,7 @@ struct FakeShardLog : ShardLog {
   [[nodiscard]] TimePoint get_predecessor_contact_bound() const override { return predecessor_contact_bound; }
 
   const Scheduler& scheduler;
+  bool has_critical_space = false;
   Term term{2};
   std::vector<SharedBytes> payloads;
   std::size_t excess_bytes = 0;
