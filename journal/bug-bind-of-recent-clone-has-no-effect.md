@@ -1,6 +1,7 @@
 # Bug: `bind` of a clone that still has the token changes nothing
 
 State: fixed, except for a mount that is cut off during the `bind`. Found by an independent test of the data directory and the import, by a model. The script, which is also the test, is `bind_of_recent_clone_has_no_effect`.
+`bind_of_clone_beside_running_mounts` covers running mounts.
 
 - **Symptom.** After the `bind`, a mount started on the original, and the bound clone was refused. A running mount's fsynced writes reached only the original.
 - **Cause.** With all mounts stopped, nothing replaces [the token](bug-data-directory-clone-loses-writes.md). `bind` took a directory with the recorded fingerprint and token for the original.

@@ -35,7 +35,7 @@ fs::path get_former_epoch_path(const fs::path& directory, NamespaceEpoch epoch) 
 }
 
 bool is_owned_by_root(const fs::path& path) {
-  struct stat status {};
+  struct stat status{};
   return ::lstat(path.c_str(), &status) == 0 && status.st_uid == 0;
 }
 
@@ -96,7 +96,7 @@ OrError<DirectoryIdentity> read_identity(const fs::path& directory) {
 }
 
 std::optional<IdentityVersion> find_identity_version(int directory_descriptor) {
-  struct statx status {};
+  struct statx status{};
   // The directory comes first, so that a cached entry for the name is dropped if it was replaced.
   for (const char* name : {".", identity_name}) {
     if (::statx(directory_descriptor, name, AT_STATX_FORCE_SYNC, STATX_INO | STATX_CTIME, &status) != 0)
@@ -108,11 +108,11 @@ std::optional<IdentityVersion> find_identity_version(int directory_descriptor) {
 // Most NFS clients cannot read the birth time.
 OrError<DirectoryFingerprint> read_fingerprint(const fs::path& directory) {
   const fs::path path = directory / identity_name;
-  struct statx status {};
+  struct statx status{};
   if (::statx(AT_FDCWD, path.c_str(), AT_STATX_FORCE_SYNC, STATX_INO | STATX_BTIME, &status) != 0)
     return make_file_failure("examine", path);
   // A copy by hard links shares the file's inode, but not the directory's.
-  struct statx directory_status {};
+  struct statx directory_status{};
   if (::statx(AT_FDCWD, directory.c_str(), AT_STATX_FORCE_SYNC, STATX_INO, &directory_status) != 0)
     return make_file_failure("examine", directory);
   const std::array inode_numbers{status.stx_ino, directory_status.stx_ino};
@@ -123,7 +123,7 @@ OrError<DirectoryFingerprint> read_fingerprint(const fs::path& directory) {
 }
 
 void copy_ownership(const fs::path& model, const fs::path& path, bool with_mode) {
-  struct stat status {};
+  struct stat status{};
   if (::stat(model.c_str(), &status) != 0) return;
   std::ignore = ::lchown(path.c_str(), status.st_uid, status.st_gid);
   if (with_mode) ::fchmodat(AT_FDCWD, path.c_str(), status.st_mode & ALLPERMS, AT_SYMLINK_NOFOLLOW);

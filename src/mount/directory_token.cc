@@ -52,7 +52,7 @@ OrError<TokenPaths> list_tokens(const fs::path& directory) {
 std::uint64_t get_max_sequence(const TokenPaths& paths) { return paths.empty() ? 0 : paths.rbegin()->first; }
 
 OrError<bool> is_on_overlay(const fs::path& directory) {
-  struct statfs status {};
+  struct statfs status{};
   if (::statfs(directory.c_str(), &status) != 0) return make_file_failure("examine", directory);
   return status.f_type == OVERLAYFS_SUPER_MAGIC;
 }
@@ -86,7 +86,7 @@ OrError<bool> has_token(const fs::path& directory, const DirectoryToken& token) 
   if (*is_overlay != token.is_on_overlay) return false;
   // The client of a network file system then forgets its cached entries.
   for (const fs::path& path : {directory, directory / token_directory_name}) {
-    struct statx status {};
+    struct statx status{};
     ::statx(AT_FDCWD, path.c_str(), AT_STATX_FORCE_SYNC, STATX_MTIME, &status);
   }
   const fs::path path = get_token_path(directory, token);

@@ -29,7 +29,7 @@ struct SourceEntry {
   SourceEntry* parent = nullptr;  ///< Null for the root.
   SourceInode source;
   std::optional<Error> open_error;
-  struct stat status {};                     ///< The mode grants no more than the ACL.
+  struct stat status{};                      ///< The mode grants no more than the ACL.
   std::optional<std::vector<Xattr>> xattrs;  ///< Absent if they are unreadable.
   RemainingWork work = RemainingWork::none;
   /// A call for this entry, or for one below it, timed out. So would a new marker, and the ancestors stay

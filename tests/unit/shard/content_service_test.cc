@@ -120,9 +120,8 @@ TEST_F(ContentServiceTest, RecordsBeyondTheTimedCountBecomeDueLater) {
 
 TEST_F(ContentServiceTest, AnErasureKeepsARecordThatWasReplaced) {
   const auto truncate_file = [&](std::int64_t ctime_ns) {
-    change_rows([&](Workspace& rows) {
-      rows.add_removal({first_file}, {RemovalCause::truncated, ctime_ns});
-    });
+    change_rows(
+        [&](Workspace& rows) { rows.add_removal({first_file}, {RemovalCause::truncated, ctime_ns}); });
   };
   truncate_file(1);
   const std::vector<RemovalRecord> records = run_passes(1);
