@@ -8,7 +8,9 @@ State: fixed, except for a mount that is cut off during the `bind`. Found by an 
 - **Fix.** It replaces the token in that case, and always waits until running mounts have checked it. If another copy replaces the token first, the clone gets a fingerprint of its own, as before.
 - **Not chosen.** A new fingerprint in each `bind`: a repetition would then fence the healthy mounts of the same directory.
 - **Cost.** A `bind` of the directory in use now writes to it, and waits for 2 s or a fifth of the retention.
-- **Remains.** The shards fence by fingerprint, so a mount of the original that was cut off for that whole wait publishes writes until its next check. An untried fix is to send the token with each `set_size`.
+- **Remains.** The shards fence by fingerprint, so a mount of the original that was cut off for that whole wait publishes writes until its next check:
+  `cut_off_mount_writes_after_clone_bind`, 3 of 3. The file then gives `EIO` on the clone, and its bytes are in the original. Untried fixes are to send the token with each `set_size`,
+  or to make a new fingerprint in each `bind` and let the mounts of that directory adopt it.
 
 ## An interrupted `bind` of a copy
 
