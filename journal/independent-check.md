@@ -684,4 +684,4 @@ It still compares each count only with its lowest and highest possible value, so
 
 **Real time.** `closed_ofd_lock_gives_false_edeadlk` and three scripts that pause a mount slept instead of waiting for a lock's state. The first and `idle_wal_connection_blocks_mount` still fail on builds before their fixes.
 `lock_deadlock_across_files` and `reserve_useless_on_ext4` had timeouts of 10 to 25 s for bugs that never end, and now have 60 to 120 s. `signals_hide_deadlock_in_one_file` needs its limit, so it is run by hand.
-`writeback_zeroes_extending_write` reports an unexpected kernel stack as a missed race.
+`writeback_zeroes_extending_write` reports an unexpected kernel stack as a missed race, and `repeated_bind_omits_changed_contents` a `bind` that ends before its pause.

@@ -35,7 +35,8 @@ def run_steps(deployment):
     old_epoch = read_epoch()
     process = subprocess.Popen([CLI, "data-directory", "bind", deployment.data_directory], text=True,
                                stdout=subprocess.PIPE, stderr=subprocess.STDOUT)
-    pause_when(process, lambda: read_epoch() == 0 if "--control" in sys.argv else read_epoch() not in (0, old_epoch))
+    pause_when(process, lambda: read_epoch() == 0 if "--control" in sys.argv else read_epoch() not in (0, old_epoch),
+               expected_exit_code=4)
     process.send_signal(signal.SIGINT)
     process.send_signal(signal.SIGCONT)
     first_output = process.communicate()[0]
