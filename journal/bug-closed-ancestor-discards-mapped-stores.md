@@ -6,3 +6,4 @@ State: open. Found by an independent test of the fixes of access control, by a m
 - **Cause** (by reading). `list_mutated_inodes` exempts only `write_lock::Publish` from the check of the ancestors. A mapping takes the write lock at writeback, and that `Acquire` is denied.
 - **Untried fix.** Exempt the acquisition too, for a session with access to the data directory. That is not enough: the mount then reads the inode, which has the same check, and exempting reads would reveal
   the attributes of files that the user cannot reach. The mount needs a proof that it has the file open.
+- **Judged again, and not built.** Holding the write lock from the `open` on fails at the first recall, and its polls are reads too. Retaining the pages only postpones the loss to the last close.

@@ -12,3 +12,6 @@ Fixed. A regression of the fix of `pid_namespace_drops_groups`. Found by an inde
   undoes the confirmation. So the holder of the lock refreshes again.
 - **Tests.** The script, which now preempts its caller and failed after 19 and 80 rounds before the fix; `NodeTable.*`; and `pid_namespace_calls_differ` for calls after a chgrp.
 - **Cost.** Such calls fail with `ESTALE` beside a chgrp. The first lookup or getattr by such a caller after a chgrp takes two more threads, and 200 ms if a call holds the inode's lock.
+- **The opposite fault.** A member's write or `fallocate` cleared the setgid bit of a file that is not group-executable. Before a cached write, the kernel removes that bit for non-members with a setattr.
+  So a bit that it has certainly seen, and kept, now shows membership. `pid_namespace_calls_differ` failed before. A chown and a truncation show nothing, because `fuse_setattr`
+  (fs/fuse/dir.c, Linux 7.3.11) drops `ATTR_KILL_SGID` from their request. Nor does a direct write, or one that also clears setuid.

@@ -49,3 +49,11 @@ append of such a handle.
 Programs open logs with those flags far more often than they read them at the position through `io_uring`. The mount cannot refuse only the wrong reads:
 `fuse_direct_IO` (fs/fuse/file.c) copies `ki_pos` into a local variable, and its request equals that of a read at an explicit offset.
 In Linux 7.3.11, `fuse_direct_read_iter` still sends every asynchronous read that way.
+
+## Second fix
+
+A handle with `O_RDWR | O_APPEND` uses the page cache if its process has mapped a ring at the `open`, on kernels after 6.12. On User Mode Linux 7.2.7, the script's
+three reads gave `aaaa` each before, and the right bytes after. The test machine's 7.3.0 does not have the fault, so the script cannot show it there.
+
+It costs a read of `/proc/TID/maps` for each such `open`, and that process's appends have the limits of the page cache. A ring that is made after the `open`, or that
+the mount cannot see, keeps the fault. Refusing a read that repeats an offset was rejected: a seek back sends no request, so correct programs would fail.

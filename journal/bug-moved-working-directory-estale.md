@@ -71,3 +71,9 @@ answers `EINTR`. Cost: one `poll` for each lookup and each step of a path, and a
 `moved_beneath_closed_directory` and `SubmountTable.*`.
 
 [Later fixes](bug-submount-lost-after-rotation.md) cover reused names and other mount namespaces.
+
+## `getcwd_returns_placeholder`
+
+A compute node can act as any owner but root, and `getcwd` needs no permission. So before it uses the placeholder, the mount searches the parent as its owner. The script
+failed before. It costs a `stat` and possibly a listing for each closed ancestor. The placeholder remains beneath root's closed directories, and on a mount for one user:
+the servers would have to reveal a name to a certificate that may not list it.

@@ -8,4 +8,7 @@ What remained of [an earlier bug](bug-zeros-beside-remote-rewrite.md). The scrip
 - **Rejected.** Failing each short read that may be padded. The mount has only an upper bound of the kernel's size, so the end of every truncated file would stay unreadable.
 - **Cost.** A path walk for each correction.
 - **Also.** An independent test, by a model, found that `SEEK_END` under a lock returned the old size there, so that a record followed zeros (`locked_seek_end_ignores_truncation`). The same fix ends that.
-- **Remains.** A file without a cached path, such as a removed one. After `umount -l`, no mount has a path to any file.
+- **Second fix.** A file without a cached path, and any file after `umount -l`, still gave zeros: 26 and 9 reads beside 100 truncations (`lazy_unmount_reads_zeros`). The threads now reopen one of the caller's descriptors through `/proc`, which needs no path.
+  That costs a `statx` for each descriptor of the caller, at each correction on such a mount. A descriptor of the mount's own would keep it busy.
+- **Test.** `lazy_unmount_keeps_old_size`.
+- **Remains.** At a load average of 140, 2 of 17 runs of `lazy_unmount_reads_zeros` still had one read with zeros, against 0 of 16 controls. The cause was not traced. Nor does the fix reach a caller that has only a mapping, is still in its `open`, is outside the PID namespace, or may not be traced.

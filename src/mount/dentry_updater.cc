@@ -74,14 +74,20 @@ bool DentryUpdater::update_one_dentry(InodeId directory, const CallOptions& opti
 
 bool DentryUpdater::follow_rename(const EntryName& name, InodeId directory, const CallOptions& options) {
   const CallOptions preferred = prefer_root_credentials(options);
-  try {
-    if (name.name.size() > max_name_bytes || is_bound(name, directory, preferred) ||
-        !call_until_deadline(client_, Stat{directory, Groups::link}, preferred))
+  if (name.name.size() > max_name_bytes) return false;
+  // Another client can rename the directory again during each attempt.
+  constexpr int max_attempt_count = 16;
+  const TimePoint deadline = BootClock::now() + 1s;
+  for (int attempt = 0; attempt < max_attempt_count && BootClock::now() < deadline; ++attempt) {
+    try {
+      if (is_bound(name, directory, preferred)) return true;
+      if (!call_until_deadline(client_, Stat{directory, Groups::link}, preferred)) return false;
+    } catch (const std::system_error&) {
       return false;
-  } catch (const std::system_error&) {
-    return false;
+    }
+    if (update_dentry(directory, options)) return true;
   }
-  return update_dentry(directory, options);
+  return false;
 }
 
 bool DentryUpdater::has_submounts(InodeId directory, const CallOptions& options) {
@@ -245,25 +251,38 @@ auto DentryUpdater::find_name(InodeId directory, const CallOptions& options) -> 
                              .attributes.link->parent;
   const auto names = directories_.find_names(directory);
   bool may_have_latest_name = names && names->latest.parent == parent && !directories_.is_dropped(directory);
-  try {
-    if (names) {
-      if (EntryName name{parent, names->latest.name}; is_bound(name, directory, options))
-        return {name, directory};
-    }
-    may_have_latest_name = false;
-    for (std::optional<std::string> cursor = ""; cursor;) {
-      ListReply page = check_result(call_until_deadline(client_, List{parent, *cursor}, options));
-      for (const DirectoryEntry& entry : page.entries) {
-        if (entry.attributes.inode == directory) return {{parent, entry.name}, directory};
+  // Returns nothing after EACCES.
+  const auto search_parent = [&](const CallOptions& search_options) -> std::optional<EntryName> {
+    try {
+      if (names) {
+        if (EntryName name{parent, names->latest.name}; is_bound(name, directory, search_options))
+          return name;
       }
-      cursor = std::move(page.cursor);
+      may_have_latest_name = false;
+      for (std::optional<std::string> cursor = ""; cursor;) {
+        ListReply page = check_result(call_until_deadline(client_, List{parent, *cursor}, search_options));
+        for (const DirectoryEntry& entry : page.entries) {
+          if (entry.attributes.inode == directory) return EntryName{parent, entry.name};
+        }
+        cursor = std::move(page.cursor);
+      }
+    } catch (const std::system_error& error) {
+      if (error.code().value() != EACCES) throw;
+      return std::nullopt;
     }
-  } catch (const std::system_error& error) {
-    if (error.code().value() != EACCES) throw;
-    return {may_have_latest_name ? names->latest : EntryName{parent, make_unknown_name(directory)}, directory,
-            /*is_verified=*/false};
+    throw_errno(ESTALE);
+  };
+  if (const std::optional<EntryName> name = search_parent(options)) return {*name, directory};
+  // getcwd needs no permission, and a compute node can act as any owner but root.
+  if (const auto reply = call_until_deadline(client_, Stat{parent, Groups::ownership}, options)) {
+    const OwnershipGroup& owner = *reply->attributes.ownership;
+    CallOptions owner_options = options;
+    owner_options.credentials = client_.get_effective_credentials({.uid = owner.uid, .gid = owner.gid});
+    if (const std::optional<EntryName> name = search_parent(owner_options))
+      return {*name, directory, /*is_verified=*/false};
   }
-  throw_errno(ESTALE);
+  return {may_have_latest_name ? names->latest : EntryName{parent, make_unknown_name(directory)}, directory,
+          /*is_verified=*/false};
 }
 
 auto DentryUpdater::find_path(InodeId directory, const CallOptions& options) -> std::vector<PathStep> {

@@ -1,11 +1,13 @@
 #include "mount/inode_refresher.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <dirent.h>
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <linux/openat2.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
+#include <sys/sysmacros.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -18,6 +20,7 @@
 #include "common/json/terminal_escape.h"
 #include "fieldlock/limits.h"
 #include "mount/errors.h"
+#include "mount/proc_directory.h"
 #include "mount/request_loop.h"
 #include "mount/request_wait.h"
 
@@ -61,6 +64,37 @@ int open_cached_path(int directory, const CachedPath& path) {
 
 int read_status(int descriptor, int flags, struct statx& status) {
   return ::statx(descriptor, "", AT_EMPTY_PATH | flags, STATX_SIZE, &status) == 0 ? 0 : errno;
+}
+
+/// It sends no request to any file system.
+bool is_inode(int directory, const char* name, dev_t device, InodeId inode) {
+  struct statx status{};
+  return ::statx(directory, name, AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_INO, &status) == 0 &&
+         InodeId{status.stx_ino} == inode && makedev(status.stx_dev_major, status.stx_dev_minor) == device;
+}
+
+/// Reopens one of the descriptors of `thread_id` that refers to `inode` on `device`. Returns -1 if it cannot.
+int open_thread_descriptor(pid_t thread_id, dev_t device, InodeId inode) {
+  if (thread_id == 0 || !MountLocator::isolate_descriptors()) return -1;
+  const auto open_name = [](int parent, const char* name, int flags) {
+    return static_cast<int>(::syscall(SYS_openat, parent, name, flags | O_CLOEXEC));
+  };
+  const int directory =
+      open_name(AT_FDCWD, fmt::format("{}/{}/fd", get_proc_directory(), thread_id).c_str(), O_DIRECTORY);
+  const absl::Cleanup cleanup{[&] { close_descriptor(directory); }};
+  alignas(dirent64) std::array<char, 4096> buffer{};
+  for (ssize_t byte_count = 0; (byte_count = ::getdents64(directory, buffer.data(), buffer.size())) > 0;) {
+    for (ssize_t offset = 0; offset < byte_count;) {
+      const auto& entry = *reinterpret_cast<const dirent64*>(&buffer.at(offset));
+      offset += entry.d_reclen;
+      if (!is_inode(directory, &entry.d_name[0], device, inode)) continue;
+      // The process may have replaced that descriptor since.
+      const int node = open_name(directory, &entry.d_name[0], O_PATH);
+      if (is_inode(node, "", device, inode)) return node;
+      close_descriptor(node);
+    }
+  }
+  return -1;
 }
 
 int send_setattr(int descriptor) {
@@ -125,7 +159,7 @@ bool InodeRefresher::refresh_ownership(InodeId inode, Duration walk_timeout) {
 
 std::optional<pid_t> InodeRefresher::run_thread(Refresh refresh, Action action, Duration walk_timeout) {
   refresh.paths = names_.list_paths(refresh.inode);
-  if (state_->lacks_capability && refresh.paths.empty()) return std::nullopt;
+  if (state_->lacks_capability && refresh.paths.empty() && refresh.caller_thread_id == 0) return std::nullopt;
   const auto is_open = std::make_shared<std::atomic<bool>>(false);
   std::future<Outcome> outcome =
       start_thread(std::move(refresh), [is_open, action = std::move(action)](int descriptor) {
@@ -160,25 +194,31 @@ void InodeRefresher::start_revalidation(const std::vector<InodeId>& removed_file
   });
 }
 
-std::optional<pid_t> InodeRefresher::send_empty_setattr(InodeId inode) {
-  return run_thread({inode}, send_setattr, default_walk_timeout);
+std::optional<pid_t> InodeRefresher::send_empty_setattr(InodeId inode, pid_t caller_thread_id) {
+  return run_thread({inode, caller_thread_id}, send_setattr, default_walk_timeout);
 }
 
-void InodeRefresher::start_empty_setattr(InodeId inode) {
-  start_thread({.inode = inode, .paths = names_.list_paths(inode)}, send_setattr);
+void InodeRefresher::start_empty_setattr(InodeId inode, pid_t caller_thread_id) {
+  start_thread({.inode = inode, .caller_thread_id = caller_thread_id, .paths = names_.list_paths(inode)},
+               send_setattr);
 }
 
-std::optional<std::uint64_t> InodeRefresher::read_size(InodeId inode) {
+std::optional<std::uint64_t> InodeRefresher::read_size(InodeId inode, pid_t caller_thread_id) {
   const auto status = std::make_shared<struct statx>();
   const auto read_cached_size = [status](int descriptor) {
     return read_status(descriptor, AT_STATX_DONT_SYNC, *status);
   };
-  return run_thread({inode}, read_cached_size, default_walk_timeout) ? std::optional{status->stx_size}
-                                                                     : std::nullopt;
+  return run_thread({inode, caller_thread_id}, read_cached_size, default_walk_timeout)
+             ? std::optional{status->stx_size}
+             : std::nullopt;
 }
 
-void InodeRefresher::send_getattr(InodeId inode, std::uint64_t max_reply_size, bool should_wait) {
-  const Refresh refresh{.inode = inode, .max_reply_size = max_reply_size, .paths = names_.list_paths(inode)};
+void InodeRefresher::send_getattr(InodeId inode, pid_t caller_thread_id, std::uint64_t max_reply_size,
+                                  bool should_wait) {
+  const Refresh refresh{.inode = inode,
+                        .caller_thread_id = caller_thread_id,
+                        .max_reply_size = max_reply_size,
+                        .paths = names_.list_paths(inode)};
   const auto read_new_size = [](int descriptor) {
     struct statx status{};
     return read_status(descriptor, AT_STATX_FORCE_SYNC, status);
@@ -208,7 +248,7 @@ bool InodeRefresher::is_refresh_thread(pid_t thread_id) {
 }
 
 void InodeRefresher::wait_for_ownership(InodeId inode) {
-  wait_for_refreshes(inode, &Refresh::is_of_ownership);
+  wait_for_refreshes(inode, &Refresh::is_reading_ownership);
 }
 
 void InodeRefresher::wait_for_refreshes(InodeId inode, bool Refresh::* is_selected) {
@@ -224,19 +264,19 @@ void InodeRefresher::wait_for_refreshes(InodeId inode, bool Refresh::* is_select
   });
 }
 
-int InodeRefresher::open_inode(State& state, const Refresh& refresh) {
+int InodeRefresher::open_inode(State& state, const Refresh& refresh, dev_t device) {
   if (!state.lacks_capability) {
     // After ESTALE, the kernel has no inode to correct.
     const int node = open_node(refresh.inode);
     if (node >= 0 || (errno != EPERM && errno != ENOSYS)) return node;
     state.lacks_capability = true;
   }
+  // A name that has lost its dentry needs its directory's lock, whose holder may wait for the caller.
+  if (const int node = open_thread_descriptor(refresh.caller_thread_id, device, refresh.inode); node >= 0)
+    return node;
   for (const CachedPath& path : refresh.paths) {
     const int node = open_cached_path(AT_FDCWD, path);
-    struct statx status{};
-    if (node >= 0 && read_status(node, AT_STATX_DONT_SYNC, status) == 0 &&
-        InodeId{status.stx_ino} == refresh.inode)
-      return node;
+    if (is_inode(node, "", device, refresh.inode)) return node;
     close_descriptor(node);
   }
   errno = EPERM;
@@ -252,16 +292,22 @@ int InodeRefresher::run_action(State& state, const MountLocator& locator, const 
                                  std::to_underlying(refresh.inode), reason));
   };
   errno = 0;
-  if (!locator.isolate_thread({})) {
-    if (is_timeout(errno)) return errno;
-    report_failure("no path leads to the mount's root");
-    return ENOENT;
+  const bool has_root = locator.isolate_thread({});
+  if (!has_root && is_timeout(errno)) return errno;
+  const int node =
+      has_root ? open_inode(state, refresh, locator.get_device())
+               : open_thread_descriptor(refresh.caller_thread_id, locator.get_device(), refresh.inode);
+  const int error_number = has_root ? errno : ENOENT;
+  if (has_root) std::ignore = ::chdir("/");
+  if (node < 0) {
+    if (!has_root) report_failure("no path leads to the mount's root");
+    if (error_number == EPERM) report_failure("open_by_handle_at needs CAP_DAC_READ_SEARCH");
+    return error_number;
   }
-  const int node = open_inode(state, refresh);
-  const int error_number = node >= 0 ? 0 : errno;
-  std::ignore = ::chdir("/");
-  if (error_number == EPERM) report_failure("open_by_handle_at needs CAP_DAC_READ_SEARCH");
-  if (node < 0) return error_number;
+  {
+    const std::scoped_lock lock{state.mutex};
+    state.refreshes.at(::gettid()).is_reading_ownership = refresh.is_of_ownership;
+  }
   const int result = action(node);
   close_descriptor(node);
   return result;

@@ -26,8 +26,8 @@ using LockProbe = std::function<LockProbeResult(Duration)>;
 
 /// Corrects the attributes in the kernel's inodes, by system calls on this process's own mount. The kernel
 /// discards a reply to a getattr or a lookup that overlaps a write, an invalidation or another reply, and no
-/// notification sets a mode or lowers a size. Without CAP_DAC_READ_SEARCH it
-/// finds the inode by its cached names. Thread-safe.
+/// notification sets a mode or lowers a size. Without CAP_DAC_READ_SEARCH, or after a lazy unmount, it finds
+/// the inode among the descriptors of `caller_thread_id`, or else by its cached names. Thread-safe.
 class InodeRefresher {
  public:
   /// A name that the kernel has not cached needs its directory's lock, which the waiting request may hold.
@@ -41,14 +41,14 @@ class InodeRefresher {
   [[nodiscard]] bool refresh_ownership(InodeId inode, Duration walk_timeout = default_walk_timeout);
   /// Sends a setattr without fields, whose reply the kernel always applies. It takes the kernel's lock of
   /// `inode`. Returns the thread id in that request, or nothing if it cannot be sent.
-  [[nodiscard]] std::optional<pid_t> send_empty_setattr(InodeId inode);
+  [[nodiscard]] std::optional<pid_t> send_empty_setattr(InodeId inode, pid_t caller_thread_id);
   /// The same without a wait.
-  void start_empty_setattr(InodeId inode);
+  void start_empty_setattr(InodeId inode, pid_t caller_thread_id);
 
   /// Returns the kernel's size of `inode`, or nothing if it cannot be read. It waits for no lock and no page.
-  [[nodiscard]] std::optional<std::uint64_t> read_size(InodeId inode);
+  [[nodiscard]] std::optional<std::uint64_t> read_size(InodeId inode, pid_t caller_thread_id);
   /// Sends a getattr, whose reply may lower the kernel's size. Its end waits for the pages that it removes.
-  void send_getattr(InodeId inode, std::uint64_t max_reply_size, bool should_wait);
+  void send_getattr(InodeId inode, pid_t caller_thread_id, std::uint64_t max_reply_size, bool should_wait);
 
   /// Precedes the choice of the size in a reply to one of these threads. Returns the `max_reply_size` of a
   /// getattr.
@@ -70,15 +70,18 @@ class InodeRefresher {
 
   /// Returns whether a request of `thread_id` comes from one of those methods.
   [[nodiscard]] bool is_refresh_thread(pid_t thread_id);
-  /// Waits for the running calls of refresh_ownership, which a stream of writes would otherwise starve.
+  /// Waits for the calls of refresh_ownership that have opened `inode`, which a stream of writes would
+  /// otherwise starve.
   void wait_for_ownership(InodeId inode);
 
  private:
   struct Refresh {
     InodeId inode{};
+    pid_t caller_thread_id = 0;
     bool is_of_ownership = false;
     std::optional<std::uint64_t> max_reply_size;
     bool has_reply = false;
+    bool is_reading_ownership = false;  ///< It has opened `inode`, and so waits for no lock.
     std::uint64_t sequence = 0;
     std::vector<CachedPath> paths;  ///< Of `inode`, for a process without CAP_DAC_READ_SEARCH.
   };
@@ -103,7 +106,7 @@ class InodeRefresher {
   [[nodiscard]] static int run_action(State& state, const MountLocator& locator, const Refresh& refresh,
                                       const Action& action);
   /// The working directory must be the mount's root. Returns -1 and sets errno after a failure.
-  [[nodiscard]] static int open_inode(State& state, const Refresh& refresh);
+  [[nodiscard]] static int open_inode(State& state, const Refresh& refresh, dev_t device);
   /// Waits for the selected refreshes of `inode` that have started.
   void wait_for_refreshes(InodeId inode, bool Refresh::* is_selected);
   std::future<Outcome> start_thread(Refresh refresh, Action action);

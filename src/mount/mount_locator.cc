@@ -33,10 +33,12 @@ void MountLocator::record_device() { device_ = find_root_device(mount_point_.c_s
 
 // If the thread shared the descriptor of /dev/fuse, then after a SIGKILL it would wait forever for its own
 // process's reply.
+bool MountLocator::isolate_descriptors() {
+  return ::close_range(STDERR_FILENO + 1, ~0U, CLOSE_RANGE_UNSHARE) == 0;
+}
+
 bool MountLocator::isolate_thread(const Credentials& credentials) const {
-  if (::close_range(STDERR_FILENO + 1, ~0U, CLOSE_RANGE_UNSHARE) != 0 || ::unshare(CLONE_FS) != 0 ||
-      !enter_root())
-    return false;
+  if (!isolate_descriptors() || ::unshare(CLONE_FS) != 0 || !enter_root()) return false;
   if (::geteuid() != 0 || credentials.uid == 0) return true;
   ::setfsgid(credentials.gid);
   ::setfsuid(credentials.uid);

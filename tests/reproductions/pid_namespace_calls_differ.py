@@ -2,11 +2,12 @@
 
 Steps: start mount A by root under `unshare --pid --fork`, and mount B normally. On A, members and non-members of group
 2000 make each kind of call that depends on that group. Then A looks up names, B renames them, and A uses the new names.
-B also changes groups, after which their members and others set the setgid bit on A.
+B also changes groups, after which their members and others set the setgid bit on A, and write files with it.
 Expected: the results equal those of a local directory. So the mount grants no more than the kernel has, and refuses
 no lookup that is outside a rename.
 """
 import fcntl
+import itertools
 import os
 import subprocess
 
@@ -99,10 +100,34 @@ def use_changed_groups(directory_a, directory_b):
     return results
 
 
+def write_setgid_files(directory_a, directory_b):
+    def change_file(path, gids, function):
+        os.setgroups(gids)
+        os.setgid(1000)
+        os.setuid(1000)
+        descriptor = os.open(path, os.O_WRONLY)
+        function(descriptor)
+        os.close(descriptor)
+
+    directory_b.mkdir(exist_ok=True)
+    functions = {"write": lambda descriptor: os.write(descriptor, b"x"),
+                 "fallocate": lambda descriptor: os.posix_fallocate(descriptor, 0, 10)}
+    results = []
+    for call, gid, mode in itertools.product(functions, (2000, 3000), (0o2666, 0o2676)):
+        name = f"{call}-{gid}-{mode:o}"
+        (directory_b / name).touch()
+        os.chown(directory_b / name, 0, 2000)
+        (directory_b / name).chmod(mode)
+        start_process(change_file, directory_a / name, [gid], functions[call])()
+        results.append((name, read_ownership(directory_b / name)))
+    return results
+
+
 def run_scenarios(directory_a, directory_b):
     return [*use_group(directory_a / "member", [2000]), *use_group(directory_a / "other", [3000]),
             *use_renamed_files(directory_a / "renames", directory_b / "renames"),
-            *use_changed_groups(directory_a / "groups", directory_b / "groups")]
+            *use_changed_groups(directory_a / "groups", directory_b / "groups"),
+            *write_setgid_files(directory_a / "setgid", directory_b / "setgid")]
 
 
 def compare_calls(deployment):

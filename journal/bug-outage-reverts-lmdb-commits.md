@@ -1,0 +1,9 @@
+# Bug: An outage makes LMDB lose synced commits
+
+Found by an independent test of the mount's fixes, by a model. The script is `outage_reverts_lmdb_commits`.
+
+- **Symptom.** Keys 1 to 4 were committed around an outage beyond the timeout, and only 1 and 2 existed.
+- **Cause.** [As for SQLite's index](bug-failed-writeback-tears-wal-commit.md), the page of a failed writeback was dropped. `lock.mdb` then had an older transaction id.
+- **Fix.** The mount also retains the pages of a locked file that is named `lock.mdb` or `*-lock`.
+- **Rejected** (by reading). Retaining the pages of every mapped file. They would hide other mounts' later writes, also under a file lock, and their next writeback would overwrite those. Their memory has no bound.
+- **Remains.** Other programs that use a file as shared memory, and stores that the data directory loses after their writeback.
