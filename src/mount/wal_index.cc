@@ -30,6 +30,12 @@ std::uint64_t get_error_count(const Request& request, InodeId inode) {
   return file ? file->get_error_count() : 0;
 }
 
+std::uint64_t sum_error_counts(const Request& request, InodeId index, const std::vector<InodeId>& files) {
+  std::uint64_t error_count = get_error_count(request, index);
+  for (const InodeId inode : files) error_count += get_error_count(request, inode);
+  return error_count;
+}
+
 }  // namespace
 
 std::optional<EntryName> get_database_name(const EntryName& name) {
@@ -85,17 +91,18 @@ bool is_wal_index_held(const Request& request, InodeId inode) {
                              [](const LockOwners::Owner& owner) { return owner.wal_files.has_value(); });
 }
 
-void record_wal_index_reset(const Request& request, InodeId index) {
-  const std::uint64_t error_count = get_error_count(request, index);
-  request.file_system.nodes.access_node(
-      index, [&](Node& node) { node.wal_index->initial_error_count = error_count; });
+void record_wal_index_reset(const Request& request, InodeId index, const std::vector<InodeId>& files) {
+  const std::uint64_t error_count = sum_error_counts(request, index, files);
+  request.file_system.nodes.access_node(index, [&](Node& node) {
+    node.wal_index->files = files;
+    node.wal_index->initial_error_count = error_count;
+  });
 }
 
 bool has_lost_wal_stores(const Request& request, InodeId index) {
-  const std::uint64_t error_count = get_error_count(request, index);
-  if (error_count == 0 || !is_wal_index_held(request, index)) return false;
+  if (!is_wal_index_held(request, index)) return false;
   const std::optional<Node::WalIndex> state = find_wal_index(request, index);
-  return state && state->initial_error_count != error_count;
+  return state && state->initial_error_count != sum_error_counts(request, index, state->files);
 }
 
 std::vector<InodeId> find_wal_files(const Request& request, InodeId index) {

@@ -46,9 +46,10 @@ inline constexpr std::uint64_t dead_man_switch_offset = 128;
 /// Returns whether an owner on this mount has taken the dead man switch of `inode`. It may have lost it.
 [[nodiscard]] bool is_wal_index_held(const Request& request, InodeId inode);
 
-/// Follows the exclusive acquisition of the dead man switch of `index`.
-void record_wal_index_reset(const Request& request, InodeId index);
-/// Returns whether writes to `index` were lost since record_wal_index_reset, and it is still held.
+/// Follows the exclusive acquisition of the dead man switch of `index`. `files` are from find_wal_files.
+void record_wal_index_reset(const Request& request, InodeId index, const std::vector<InodeId>& files);
+/// Returns whether writes to `index`, its database or its log were lost since record_wal_index_reset, and it
+/// is still held. It then lists pages that the files may lack, or the reverse.
 [[nodiscard]] bool has_lost_wal_stores(const Request& request, InodeId index);
 
 /// Returns the database and the log of `index`, if they exist.
