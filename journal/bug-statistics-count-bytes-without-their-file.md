@@ -7,7 +7,7 @@
 
 **Cause.** A gather adds a transaction together with the earlier changes of its inodes. But the move of an empty file or of a further link changes no bytes, so its inode's shard logged nothing. And a rename within a directory did not name the inode that it moves.
 
-**Fix.** All are logged with their inode, although they change no count.
+**Fix.** All are logged with their inode, although they change no count. The first version did not load the directory's part for such a step, and aborted a server in three seeds of the simulator's suite.
 
 **Test.** The two tests `AtomicStatisticsTest.NoBytesCountWithout*`. The replacement has only its script.
 

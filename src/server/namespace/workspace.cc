@@ -28,6 +28,12 @@ void Workspace::put_changed_part(InodeId directory, PartRow part,
   part_changes_.push_back({directory, becomes_unreported, fragment});
 }
 
+void Workspace::record_uncounted_link(InodeId directory, InodeId inode) {
+  // The observers of a PartChange read its part at the commit, when no row can be loaded any more.
+  std::ignore = read_part(directory);
+  part_changes_.push_back({.directory = directory, .inodes = {inode}});
+}
+
 void Workspace::erase_part(InodeId directory) {
   const std::optional<PartRow> part = read_part(directory);
   if (!part) return;

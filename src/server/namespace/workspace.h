@@ -43,9 +43,7 @@ class Workspace : public RowBatch {
   void put_changed_part(InodeId directory, PartRow part, std::optional<PartRow::OwnedFragment> fragment = {});
   /// Reports that `inode` has gained or lost a link in `directory` that carries no bytes. That changes no
   /// part, but a gather must order it with the changes that move or resize those bytes.
-  void record_uncounted_link(InodeId directory, InodeId inode) {
-    part_changes_.push_back({.directory = directory, .inodes = {inode}});
-  }
+  void record_uncounted_link(InodeId directory, InodeId inode);
   /// Returns what the last put_changed_part reports at the commit.
   [[nodiscard]] PartChange& get_last_part_change() { return part_changes_.back(); }
   [[nodiscard]] std::span<const PartChange> get_part_changes() const { return part_changes_; }
