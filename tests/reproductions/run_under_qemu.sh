@@ -28,7 +28,7 @@ mkfs.ext4 -q "$temporary_directory/disk" 32G >/dev/null
 cp /bin/busybox "$initramfs_directory"
 {
   echo '#!/busybox sh'
-  modprobe -d "$KERNEL_DIRECTORY" -S "$kernel_version" --show-depends -a virtio_pci virtio_blk 9pnet_virtio 9p ext4 fuse loop |
+  modprobe -d "$KERNEL_DIRECTORY" -S "$kernel_version" --show-depends -a virtio_pci virtio_blk 9pnet_virtio 9p ext4 fuse loop overlay |
     awk '$1 == "insmod" && !seen[$2]++ { print $2 }' | while read -r module_path; do
     cp "$module_path" "$initramfs_directory"
     echo "/busybox insmod /${module_path##*/}"
