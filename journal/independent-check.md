@@ -679,9 +679,11 @@ The changes to tests, scripts and the history checker since 0.3.0 were reviewed 
 Several scripts of SQLite after a lost lock accept a failed transaction, as the manual does. `read_only_wal_reader_is_stale`, `killed_sqlite_reader_corrupts_wal_commit` and
 `resume_beside_suspended_import` would accept a refusal too, but their logs show that the calls succeeded.
 
-**The history checker** now takes the bytes of a replacing rename as one change, as P2 does. Seeds 1 to 2,000 passed with 2,295,376 calls, and so did 1,200 runs with the simulator's other options.
+**The history checker** now takes the bytes of a replacing rename as one change, as P2 does. Seeds 1 to 2,000 passed on `c7fb6eb9` with 2,305,757 calls, as did 1,200 earlier runs with the simulator's other options.
+Before that commit, 11 of these seeds showed an abort of a server that `a68a8fad` had introduced.
 It still compares each count only with its lowest and highest possible value, so it accepts a wrong value between those.
 
 **Real time.** `closed_ofd_lock_gives_false_edeadlk` and three scripts that pause a mount slept instead of waiting for a lock's state. The first and `idle_wal_connection_blocks_mount` still fail on builds before their fixes.
 `lock_deadlock_across_files` and `reserve_useless_on_ext4` had timeouts of 10 to 25 s for bugs that never end, and now have 60 to 120 s. `signals_hide_deadlock_in_one_file` needs its limit, so it is run by hand.
 `writeback_zeroes_extending_write` reports an unexpected kernel stack as a missed race, and `repeated_bind_omits_changed_contents` a `bind` that ends before its pause.
+Two `disk_error_*` scripts do so for an update that a failed sync interrupts.

@@ -10,7 +10,7 @@ import subprocess
 import sys
 import time
 
-from harness import capture_result, check_condition, run_reproduction
+from harness import MissedRaceError, capture_result, check_condition, run_reproduction
 
 IS_CONTROL = "--control" in sys.argv
 
@@ -28,7 +28,10 @@ def run_transactions(path, disk, filler_path):
     run_command("fstrim", disk)
     if not IS_CONTROL:
         assert capture_result(filler_path.write_bytes, bytes(128 << 20)) == "ENOSPC"
-    connection.execute("UPDATE jobs SET value = 1")
+    try:
+        connection.execute("UPDATE jobs SET value = 1")
+    except sqlite3.OperationalError as error:
+        raise MissedRaceError(f"a sync failed before the update had ended: {error}") from error
     time.sleep(3)  # The mount syncs and publishes the journal within 1 s.
     filler_path.unlink(missing_ok=True)
     try:
