@@ -1,7 +1,13 @@
 # Bug: After a truncation, a writeback replaces another mount's appends with zeros
 
-State: open. Found by an independent test of the mount's fixes, by a model. The script is `writeback_zeroes_appends_after_truncation`.
+Found by an independent test of the mount's fixes, by a model. The script is `writeback_zeroes_appends_after_truncation`.
 
 - **Symptom.** Mount A truncated a file to its header, and appended and synced 20 records. Up to 18 became zeros. Mount B had a dirty mapping of the header, an appender, and a caller of `fstat`.
-- **Cause** (inferred). The kernel zeroes the end of a cached page in place, and `merge_writeback` takes those zeros for stores, because the page's image has records there.
-- **Failed attempts.** Marking the page as padded at each reply that lowers the size, and at reads until the kernel has applied it: 2 of 3 runs failed. Also marking it from the kernel's actual size at each read: 5 of 5 failed.
+- **Cause.** The kernel zeroed the end of a page that the mapping had just read again, and `merge_writeback` took those zeros for stores. A trace of the mount's replies showed three ways:
+  1. A setattr's reply raised the size, which zeroes the bytes in between (`fuse_do_setattr`, fs/fuse/dir.c, Linux 7.3.11). The mount had raised the size before, but a read had lowered it again meanwhile.
+  2. That reply had the size from before the truncation.
+  3. A getattr's reply lowered the size, and the page was read before the kernel zeroed its end.
+- **Fix.** The mount repeats the raise until its lower bound of the kernel's size confirms it, and replies to its own setattr with the latest size. Until the kernel has applied a lower size, each read marks that page as padded.
+- **Failed attempts.** The fix for the third way alone left 2 of 3 runs failing, and that for the second 8 of 8. Marking the page from the kernel's actual size at each read gained nothing.
+- **Test.** The script, which needs up to 90 s. With all three fixes, the trace showed no false store in 8 runs of 35 s.
+- **Remains** (by reading). The raise has an attempt limit, and a size can be lowered between a setattr's reply and its application. If the kernel discards a lower size, stores of zeros beyond it are omitted until the page is read again.

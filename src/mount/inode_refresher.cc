@@ -241,6 +241,22 @@ std::optional<std::uint64_t> InodeRefresher::start_reply(pid_t thread_id) {
 
 void InodeRefresher::wait_for_replies(InodeId inode) { wait_for_refreshes(inode, &Refresh::has_reply); }
 
+void InodeRefresher::record_lower_size(pid_t thread_id, std::uint64_t size) {
+  const std::scoped_lock lock{state_->mutex};
+  if (const auto position = state_->refreshes.find(thread_id); position != state_->refreshes.end())
+    position->second.lower_size = size;
+}
+
+std::vector<std::uint64_t> InodeRefresher::list_lower_sizes(InodeId inode) {
+  std::vector<std::uint64_t> sizes;
+  if (!state_->has_refreshes) return sizes;
+  const std::scoped_lock lock{state_->mutex};
+  for (const auto& [thread_id, refresh] : state_->refreshes) {
+    if (refresh.inode == inode && refresh.lower_size) sizes.push_back(*refresh.lower_size);
+  }
+  return sizes;
+}
+
 bool InodeRefresher::is_refresh_thread(pid_t thread_id) {
   if (!state_->has_refreshes) return false;
   const std::scoped_lock lock{state_->mutex};

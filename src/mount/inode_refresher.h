@@ -56,6 +56,10 @@ class InodeRefresher {
   /// Waits until the kernel has applied those replies. It lowers its size first, and zeroes or removes the
   /// pages beyond it later, whatever its size is by then.
   void wait_for_replies(InodeId inode);
+  /// Notes that the reply to one of these threads lowers the kernel's size to `size`.
+  void record_lower_size(pid_t thread_id, std::uint64_t size);
+  /// Returns those sizes that the kernel may have yet to apply.
+  [[nodiscard]] std::vector<std::uint64_t> list_lower_sizes(InodeId inode);
 
   /// Looks up a name of over max_name_bytes in `directory`, for which the kernel takes its lock as a reader.
   [[nodiscard]] LockProbe start_lock_probe(InodeId directory);
@@ -80,6 +84,7 @@ class InodeRefresher {
     pid_t caller_thread_id = 0;
     bool is_of_ownership = false;
     std::optional<std::uint64_t> max_reply_size;
+    std::optional<std::uint64_t> lower_size;
     bool has_reply = false;
     bool is_reading_ownership = false;  ///< It has opened `inode`, and so waits for no lock.
     std::uint64_t sequence = 0;
