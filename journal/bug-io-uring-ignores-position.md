@@ -50,10 +50,10 @@ Programs open logs with those flags far more often than they read them at the po
 `fuse_direct_IO` (fs/fuse/file.c) copies `ki_pos` into a local variable, and its request equals that of a read at an explicit offset.
 In Linux 7.3.11, `fuse_direct_read_iter` still sends every asynchronous read that way.
 
-## Second fix
+## Second fix, undone
 
-A handle with `O_RDWR | O_APPEND` uses the page cache if its process has mapped a ring at the `open`, on kernels after 6.12. On User Mode Linux 7.2.7, the script's
+A handle with `O_RDWR | O_APPEND` used the page cache if its process had mapped a ring at the `open`, on kernels after 6.12. On User Mode Linux 7.2.7, the script's
 three reads gave `aaaa` each before, and the right bytes after. The test machine's 7.3.0 does not have the fault, so the script cannot show it there.
 
-It costs a read of `/proc/TID/maps` for each such `open`, and that process's appends have the limits of the page cache. A ring that is made after the `open`, or that
-the mount cannot see, keeps the fault. Refusing a read that repeats an offset was rejected: a seek back sends no request, so correct programs would fail.
+An independent test by a model then showed that any ring, such as a library's, gave plain appends the limits of the page cache: a reader got 1 to 2% of the records twice
+(`ring_makes_readers_see_misplaced_appends`). That is worse than the old fault, which therefore stays. Refusing a read that repeats an offset was rejected: a seek back sends no request, so correct programs would fail.

@@ -4,6 +4,7 @@ Found by an independent test of the mount's fixes, by a model. The script is `ou
 
 - **Symptom.** Keys 1 to 4 were committed around an outage beyond the timeout, and only 1 and 2 existed.
 - **Cause.** [As for SQLite's index](bug-failed-writeback-tears-wal-commit.md), the page of a failed writeback was dropped. `lock.mdb` then had an older transaction id.
-- **Fix.** The mount also retains the pages of a locked file that is named `lock.mdb` or `*-lock`.
+- **Fix.** The mount also retains the pages of a locked file that is named `lock.mdb`. The first version also took `*-lock`, the name with `MDB_NOSUBDIR`. An independent test by a model showed that such a file of another program
+  then overwrote the next holder's synced stores after a lost lock (`retained_page_overwrites_next_holder`), so that name was dropped.
 - **Rejected** (by reading). Retaining the pages of every mapped file. They would hide other mounts' later writes, also under a file lock, and their next writeback would overwrite those. Their memory has no bound.
 - **Remains.** Other programs that use a file as shared memory, and stores that the data directory loses after their writeback.

@@ -22,8 +22,7 @@ def run_steps(deployment):
                                 check=True, capture_output=True, text=True).stdout
         return output, (other_directory / name).read_bytes()
 
-    for operation, flags in [("write", os.O_WRONLY), ("write", os.O_RDWR), ("read", os.O_RDWR), ("read", os.O_RDONLY),
-                             ("read", os.O_RDWR | os.O_APPEND)]:
+    for operation, flags in [("write", os.O_WRONLY), ("write", os.O_RDWR), ("read", os.O_RDWR), ("read", os.O_RDONLY)]:
         expected = run_program(deployment.root, deployment.root, operation, flags)
         actual = run_program(mount_a, mount_b, operation, flags)
         check_condition(actual == expected, f"{operation} flags={flags}: {actual} (local: {expected})")
