@@ -108,14 +108,14 @@ void record_copy(mount::ContentCaller& caller, const NamespaceDescription& descr
       identity.epoch, identity.data_directory, fingerprint, /*should_replace_fingerprint=*/true}));
   if (recorded.fingerprint != fingerprint) throw CommandError{"the servers were emptied or restored"};
   for (DirectoryToken token = recorded.token; !get_value_or_throw(mount::has_token(path, token));)
-    token = get_value_or_throw(mount::replace_token(path, token, caller));
+    token = get_value_or_throw(mount::replace_token(path, token, caller, /*is_required=*/true));
 }
 
 /// Distinguishes `path` from the other copies that have the recorded fingerprint. If it has `token`, mounts
 /// may be running on it, which a new fingerprint would fence.
 void exclude_clones(mount::ContentCaller& caller, DirectoryToken token, const std::string& path) {
   if (get_value_or_throw(mount::has_token(path, token)))
-    token = get_value_or_throw(mount::replace_token(path, token, caller));
+    token = get_value_or_throw(mount::replace_token(path, token, caller, /*is_required=*/true));
   // A new file gives a clone a fingerprint of its own.
   if (!get_value_or_throw(mount::has_token(path, token)))
     get_value_or_throw(mount::replace_identity(path, get_value_or_throw(mount::read_identity(path))));

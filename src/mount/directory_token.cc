@@ -100,7 +100,7 @@ OrError<bool> has_token(const fs::path& directory, const DirectoryToken& token) 
 }
 
 OrError<DirectoryToken> replace_token(const fs::path& directory, const DirectoryToken& previous_token,
-                                      ContentCaller& caller) {
+                                      ContentCaller& caller, bool is_required) {
   if (is_frozen(directory)) return make_failure("{} is frozen, or does not respond", directory.string());
   const auto record_token = [&](const DirectoryToken& token) -> OrError<DirectoryToken> {
     const Result<NamespaceDescription> description = caller.call(TokenReplacement{previous_token, token});
@@ -108,8 +108,10 @@ OrError<DirectoryToken> replace_token(const fs::path& directory, const Directory
     return description->token;
   };
   // This changes nothing. Servers that are short of space refuse it, before each attempt has left a file.
-  if (OrError<DirectoryToken> recorded = record_token(previous_token); recorded != previous_token)
-    return recorded;
+  if (!is_required) {
+    if (OrError<DirectoryToken> recorded = record_token(previous_token); recorded != previous_token)
+      return recorded;
+  }
   const OrError<TokenPaths> paths = list_tokens(directory);
   if (!paths) return std::unexpected(paths.error());
   const OrError<bool> is_overlay = is_on_overlay(directory);

@@ -16,9 +16,9 @@ class ContentCaller;
 [[nodiscard]] OrError<bool> has_token(const std::filesystem::path& directory, const DirectoryToken& token);
 
 /// Makes a new token in `directory`, and gives it to the servers if they still have `previous_token`. Returns
-/// the token that they have then.
+/// the token that they have then. Without `is_required`, it fails while their disks are critical.
 [[nodiscard]] OrError<DirectoryToken> replace_token(const std::filesystem::path& directory,
                                                     const DirectoryToken& previous_token,
-                                                    ContentCaller& caller);
+                                                    ContentCaller& caller, bool is_required = false);
 
 }  // namespace fieldlock::mount

@@ -48,8 +48,8 @@ Task<ContentResult> ContentService::handle_request(TokenReplacement request) {
   const DirectoryToken token = co_await compute_with_rows(workspace, [](Workspace& rows) {
     return rows.read<DirectoryToken>(make_token_key()).value_or(DirectoryToken{});
   });
-  // Idle mounts would otherwise use up the disks' reserves, which deletes need.
-  if (token == request.expected_token && space_.state.is_space_critical())
+  // Mounts ask with an unchanged token first, so that idle ones do not use up the reserves that deletes need.
+  if (token == request.expected_token && token == request.token && space_.state.is_space_critical())
     co_return ContentResult{.status = Status::no_space};
   if (token == request.expected_token && token != request.token)
     workspace.put(make_token_key(), request.token);

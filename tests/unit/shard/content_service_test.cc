@@ -192,7 +192,7 @@ TEST_F(ContentServiceTest, ReplacesOnlyTheExpectedToken) {
   EXPECT_EQ(call(TokenReplacement{first_token, {2, 12}}).token, (DirectoryToken{2, 12}));
 }
 
-TEST_F(ContentServiceTest, WritesNoTokenWhileSpaceIsCritical) {
+TEST_F(ContentServiceTest, RefusesOnlyAMountsProbeOfTheTokenWhileSpaceIsCritical) {
   change_rows(
       [&](Workspace& rows) { rows.put(make_identity_key(), NamespaceIdentity{.epoch = NamespaceEpoch{7}}); });
   constexpr DirectoryToken token{1, 10};
@@ -201,9 +201,10 @@ TEST_F(ContentServiceTest, WritesNoTokenWhileSpaceIsCritical) {
   EXPECT_EQ(call(TokenReplacement{token, token}).token, token);
   shard_.log.has_critical_space = true;
   EXPECT_EQ(handle_call(TokenReplacement{token, token}).status, Status::no_space);
-  EXPECT_EQ(handle_call(TokenReplacement{token, {2, 11}}).status, Status::no_space);
   EXPECT_EQ(call(TokenReplacement{{}, token}).token, token);
   EXPECT_EQ(shard_.state.get_latest_index(), index);
+  constexpr DirectoryToken bound_token{2, 11};
+  EXPECT_EQ(call(TokenReplacement{token, bound_token}).token, bound_token);
 }
 
 TEST_F(ContentServiceTest, ErasesARecordOfFormatVersion2) {
