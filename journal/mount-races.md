@@ -112,10 +112,7 @@ Under QEMU, before that fix, 149 tests passed and 5 were skipped. After it, 32 o
 | Test | Result on 6.1 |
 |---|---|
 | `AFileTakesTwoCallsAndItsRenameTwoMore` | Passes on User Mode Linux. Under QEMU's emulation, 3 of 4 runs had a round with two more calls. The cause was not found |
-| `AppendsOfManyBuffersStayWholeBesideStats` through `io_uring` | Fails, at the documented limit before Linux 6.12 |
 | `AFileThatAnotherMountTruncatedAndRemovedStaysUsable` | Failed 2 of 11 runs on User Mode Linux, reading `aby` for `abxy`. [The next section](#appends-before-a-removal) has the likely cause; that kernel was not run again |
-| `AppendsStayWholeInEveryOpenMode` | Passes on User Mode Linux. Under QEMU it was stopped after 120 s |
-| `Mount.AgreesWithTheKernel` | Not run |
 
 ### The fixes after release 0.2.0 on User Mode Linux 6.1.176
 
@@ -136,7 +133,34 @@ In such guests, 158 of the 208 tests of `mount_test` passed, including `Mount.Ag
 
 ### Debian's own 6.1.197 after release 0.3.0
 
-That kernel has `/proc/TID/syscall`. `tests/reproductions/run_under_qemu.sh` runs it. It showed that [the mount did not recognize a stat](bug-stat-unrecognized-on-linux-6-1.md).
+That kernel has `/proc/TID/syscall`. The package was `linux-image-6.1.0-61-amd64`, in guests of `tests/reproductions/run_under_qemu.sh`: software emulation, ext4 under `TMPDIR`, and one core each, except for
+the first few tests. So races between cores were hardly tested. The host's 32 cores had load averages of 60 to 220. A short test took about 20 s. The time limit was 200 or 300 s, and 700 s for a few repeats.
+Each result is the latest run, on a build from 0a949c73 to 492f0952. Real hardware was not run.
+
+| | Passed | Skipped | Time limit | Other | Not run |
+|---|---|---|---|---|---|
+| 208 tests of `mount_test` | 163 | 14 | 5 | 1 | 25 |
+| The 34 scripts above | 32 | | 1 | 1 | |
+| 65 newer scripts that use a mount | 29 | | 8 | 10 | 18 |
+
+The tests of writes and truncations pass, as do both seeds of the fault model, `APausedHolderGetsEioUntilItUnlocks` and `AFatalSignalEndsACallThatWaitsForTheCluster`.
+Most of the 25 tests that were not run are of `DataDirectoryTest`, and of `MountRaces` for all users.
+
+| Test or script | Result | Cause |
+|---|---|---|
+| `OverwritesAndDisjointRangesKeepTheirOffsets` through `io_uring` | `ESTALE`; passes now | [The mount did not recognize a stat](bug-stat-unrecognized-on-linux-6-1.md) |
+| `AppendsOfManyBuffersStayWholeBesideStats` through `io_uring` | A torn append; skips now | The documented limit before Linux 6.12. The test checks whether a write raises `write_bytes` |
+| `AReadWaitsForNoCloseOfAnotherFile` | Failed; skips now | The inode's lock in `fuse_flush`, which the test sees in the closing thread's `wchan` |
+| `Mount.AgreesWithTheKernel` | **Still fails**, twice at call 356 of seed 0 | The reference is too permissive: this kernel lets uid 1000 set `security.a` on ext4, and Fieldlock gives `EPERM`. So does ext4 after a boot without `bpf` in `lsm=`. The test did not finish in such a guest |
+| `ALockOutlivesTheFilesName` | Failed 1 of 2 runs | [A false diagnostic](bug-diagnostic-at-unmount.md) |
+| `ConcurrentCreatesOfOneNameOpenOneFile`, `DamagedContentsAreAViolation` | Each failed 1 of 2 runs | Unknown, because the assertions were not kept. The servers' logs show shards that lost their leaders |
+| `moved_cached_append_spins_until_timeout` | `EAGAIN` in 1 of 2 runs | Probably its timeout of 8 s: an append took 4.1 s in the other. It passes on User Mode Linux |
+| `AStatBesideATruncationHasTheSizeOfItsMtime`, `EnumeratedCallsAgreeWithTheKernel`, 3 of `MountRaces` for one user, `fallocate_reverts_chmod`, 8 newer scripts | Time limit | Probably emulation, but a hang is not excluded. Given more time, `MountInodeStress` passed in 345 s and `AppendsStayWholeInEveryOpenMode` in 542 s |
+| `create_reports_eagain_after_commit`, 2 newer scripts | The mount does not start | Their timeouts of 0.2 to 1 s are too short there. The first passes on User Mode Linux |
+| 2 newer scripts | The cluster is not ready in time | Probably servers that a stopped test had left in that guest. Use a new guest after a timeout |
+| `disk_error_keeps_sqlite_rollback_applied` | SQLite reports an I/O error, twice | Probably its `UPDATE` outlasts the second before the mount syncs |
+| `full_disk_corrupts_sqlite_wal_commit`, `outage_reverts_lmdb_commits` | No verdict | A missed race, and no `liblmdb0` |
+| 3 newer scripts | `FAIL` | They are in `expected-failures.txt` |
 
 ## Rates after these changes
 
