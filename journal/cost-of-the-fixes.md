@@ -1,4 +1,6 @@
-# What the fixes of 0.3.0 cost
+# What the fixes cost
+
+## 0.3.0
 
 Commit f2f261d6 against release 0.2.0 (05c7f69), on one virtual machine with 32 cores, in three alternating runs of each.
 A figure is the median, with the worst in parentheses. Nothing was tuned, and the optimization profile is that of 0.2.0.
@@ -17,3 +19,8 @@ its data directory on the local disk. Each process created a file, wrote 4 KiB, 
 
 The machine's cores waited for their host for 11 to 37 s in the runs of f2f261d6, and for 3 to 23 s in those of 0.2.0, out of about 850 s of CPU time.
 So part of the difference may be noise. No measurement separates the fixes from each other.
+
+## 0.4.0
+
+[performance.md](../docs/performance.md#this-release) has commit ce93c27 against 0.2.0, by the same method. The p99 of a directory stat has more than doubled, probably through the second round of a gather.
+The completed rate with 220,000 files/s offered was not captured. The machine's CPU time for each job of those runs was 253 (267) µs, against 239 (267). The cores waited for their host for 3 to 10 s, against 1 to 4 s.
