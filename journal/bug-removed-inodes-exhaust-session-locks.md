@@ -1,6 +1,6 @@
 # Locks of removed inodes count toward a session's limit
 
-**Found by** an independent test of the libraries, by a model.
+**Found by** an independent test of the libraries, by a model. Its script, `removed_inodes_exhaust_session_locks`, was not kept, because it shows a stated limit.
 
 **How it showed.** A session that created, locked and unlinked files, and never unlocked, got `ENOLCK` from the 257th lock.
 
