@@ -40,7 +40,8 @@ def run_transactions(path, disk, filler_path):
     time.sleep(3)  # The mount syncs and publishes the log within 1 s.
     filler_path.unlink(missing_ok=True)
     for _ in range(2):  # The first attempt can get the disk's earlier error.
-        print("the other process got", run_sql(path, "INSERT INTO other VALUES (1); PRAGMA wal_checkpoint(TRUNCATE)"))
+        print("the commit gave", run_sql(path, "INSERT INTO other VALUES (1)") or "ok")
+        print("the checkpoint gave", run_sql(path, "PRAGMA wal_checkpoint(TRUNCATE)"))
     connection.close()
     return run_sql(path, "SELECT count(value) FROM jobs")
 

@@ -1,6 +1,6 @@
 """A write that extends a file deadlocks for good with an mmap in another thread, and SIGKILL does not end that.
 
-Steps: on one mount, a thread extends a file 300 times with pwrite. Each call rewrites the partial last page, ends
+Steps: on one mount, a thread extends a file 2,000 times with pwrite. Each call rewrites the partial last page, ends
 inside the next one, and has zero bytes. Another thread keeps mapping the file for reading, through a descriptor with
 O_RDWR | O_APPEND.
 Expected: each write returns. --control maps a descriptor without O_APPEND.
@@ -15,7 +15,7 @@ import threading
 from harness import LIBC, check_condition, run_reproduction, wait_until
 
 IS_CONTROL = "--control" in sys.argv
-WRITE_COUNT = 300
+WRITE_COUNT = 2000
 STALL_TIMEOUT_S = 120
 
 

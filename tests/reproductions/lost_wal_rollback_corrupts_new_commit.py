@@ -41,18 +41,23 @@ def run_steps(deployment):
         with contextlib.suppress(OSError), open(f"{path}-shm", "r+b") as index:
             fcntl.lockf(index, fcntl.LOCK_EX | fcntl.LOCK_NB, 1, 128)
             check_condition(False, "another process got the lock under which SQLite resets the index")
+    expected_version = 2
     try:
-        connection = sqlite3.connect(path)
-        connection.execute("UPDATE jobs SET version = 2")
-        if not IS_CONTROL:
-            old_process.communicate(b"\n")
-        connection.commit()
+        with contextlib.closing(sqlite3.connect(path)) as connection:
+            connection.execute("UPDATE jobs SET version = 2")
+            if not IS_CONTROL:
+                old_process.communicate(b"\n")
+            connection.commit()
     except sqlite3.DatabaseError as error:
         print("the second transaction failed:", error)
-        return
-    connection.close()
-    rows = sqlite3.connect(path).execute("SELECT version, count(*) FROM jobs GROUP BY version").fetchall()
-    check_condition(rows == [(2, ROW_COUNT)], f"after a successful COMMIT, (version, row count) are {rows}")
+        expected_version = 1
+    if old_process.returncode is None:
+        old_process.communicate(b"\n")
+    connection = sqlite3.connect(path, timeout=120)
+    rows = connection.execute("SELECT version, count(*) FROM jobs GROUP BY version").fetchall()
+    check_condition(rows == [(expected_version, ROW_COUNT)], f"(version, row count) are {rows}")
+    integrity = connection.execute("PRAGMA integrity_check").fetchall()
+    check_condition(integrity == [("ok",)], f"integrity_check gave {integrity}")
 
 
 run_reproduction(run_steps)

@@ -1,6 +1,6 @@
 """Renames of a directory in quick succession on another mount unmount what is mounted beneath it.
 
-Steps: mount a tmpfs on job/scratch in mount B. For at most 10 s, mount A renames job to job.old and back, while a
+Steps: mount a tmpfs on job/scratch in mount B. For at most 20 s, mount A renames job to job.old and back, while a
 process on B calls stat on both names. Both mounts are run by root, in one mount namespace.
 Expected: the tmpfs stays mounted. --control waits for 0.5 s after each rename.
 """
@@ -13,7 +13,7 @@ from pathlib import Path
 from harness import LIBC, capture_result, check_condition, run_reproduction, start_process
 
 IS_CONTROL = "--control" in sys.argv
-DURATION_S = 10
+DURATION_S = 20
 NAMES = ("job", "job.old")
 
 
