@@ -8,5 +8,6 @@
 
 **Fix.** Once the known servers serve, `cluster start` updates the files from the cluster's membership, and launches the members that it has gained.
 
-**Open.** `cluster start` fails before that if a server that is being replaced cannot start (`interrupted_replacement_of_broken_server`). `cluster wait` then writes the new server's files, and `fieldlockd` must be started by hand.
-Letting `wait` launch it was rejected: it cannot tell a local server from one that `--hosts` added and that the operator starts.
+**A server that cannot start.** `cluster start` failed before that if the server that is being replaced exited (`interrupted_replacement_of_broken_server`). Now a failed start asks the running servers for a newer
+membership and starts again with it, and the exit of a server that the change removes is no failure.
+Letting `wait` launch the new server was rejected: it cannot tell a local server from one that `--hosts` added and that the operator starts.

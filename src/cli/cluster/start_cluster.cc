@@ -75,7 +75,8 @@ class Launcher {
   Launcher(const StartOptions& options, std::filesystem::path executable, const ClusterConfigs& configs)
       : options_(options),
         executable_(std::move(executable)),
-        shard_count_(configs.servers.front().cluster_map.shard_count) {
+        shard_count_(configs.servers.front().cluster_map.shard_count),
+        membership_(configs.current_map.get_membership()) {
     for (const ServerConfig& config : configs.servers) {
       const std::uint32_t server = std::to_underlying(config.server);
       directories_[server] = get_server_directory(options.directory, server);
@@ -122,10 +123,15 @@ class Launcher {
     return {};
   }
 
+  /// Such a server may be unable to start, which is a reason to replace it.
+  [[nodiscard]] bool is_being_removed(std::uint32_t server) const {
+    return server < membership_.servers.size() && membership_.servers[server].is_removed;
+  }
+
   [[nodiscard]] OrError<> check_launched_servers() const {
     for (std::size_t index = 0; index < processes_.size(); ++index) {
-      if (!processes_[index].wait_for_exit(0s)) continue;
       const std::uint32_t server = launched_servers_[index];
+      if (is_being_removed(server) || !processes_[index].wait_for_exit(0s)) continue;
       return make_failure("server {} exited; {} ends with: {}", server,
                           get_server_log_path(directories_.at(server)).string(),
                           processes_[index].read_last_log_line());
@@ -152,11 +158,15 @@ class Launcher {
   /// A server that was not launched here counts too if it has since exited: the next round launches it.
   [[nodiscard]] bool have_launched_servers(const ClusterStatus& status,
                                            std::initializer_list<ServerState> states) const {
-    return std::ranges::all_of(
-               directories_, [](const auto& item) { return find_running_server(item.second).has_value(); }) &&
+    return std::ranges::all_of(directories_,
+                               [&](const auto& item) {
+                                 return is_being_removed(item.first) ||
+                                        find_running_server(item.second).has_value();
+                               }) &&
            std::ranges::all_of(launched_servers_, [&](std::uint32_t server) {
              const ServerReport& report = status.servers[server];
-             return std::ranges::count(states, report.state) > 0 || !report.is_member();
+             return std::ranges::count(states, report.state) > 0 || !report.is_member() ||
+                    is_being_removed(server);
            });
   }
 
@@ -173,6 +183,7 @@ class Launcher {
   const StartOptions& options_;
   std::filesystem::path executable_;
   std::uint32_t shard_count_;
+  Membership membership_;
   bool is_first_start_ = true;
   std::map<std::uint32_t, std::filesystem::path> directories_;  ///< By server id.
   std::vector<std::uint32_t> launched_servers_;
@@ -202,12 +213,21 @@ OrError<StartReport> start_configured_servers(const StartOptions& options) {
   return report;
 }
 
+/// Returns whether a running server has a newer membership than the files of `directory`, which then get it.
+bool learn_newer_membership(const std::filesystem::path& directory) {
+  const auto configs = read_local_cluster(directory);
+  if (!configs) return false;
+  const auto replies = refresh_membership(directory, StatusCall{});
+  return replies && replies->newest.version > configs->current_map.membership.version;
+}
+
 }  // namespace
 
 OrError<StartReport> start_cluster(const StartOptions& options) {
   auto report = start_configured_servers(options);
-  if (!report) return report;
-  // An interrupted `add-server` can have committed a member whose files it has not written.
+  // An interrupted command can have committed a change that the files lack. It may remove the server whose
+  // exit has failed the start.
+  if (!report) return learn_newer_membership(options.directory) ? start_configured_servers(options) : report;
   const auto replies =
       refresh_membership(options.directory, StatusCall{}, BootClock::now() + first_contact_timeout);
   const auto configs = replies ? read_local_cluster(options.directory) : std::unexpected(replies.error());
