@@ -2,7 +2,8 @@
 
 Steps: as in resume_trusts_users_markers, but the parent of the copy is not sticky, and the user renames the copy and
 renames it back after making the state directory. Root adds the contents with --resume.
-Expected: the resume fails, and creates nothing in the user's directory. --control omits the two renames.
+Expected: the resume fails, and creates nothing in the user's directory. It creates its own once that is removed.
+--control omits the two renames.
 """
 import os
 import sys
@@ -47,11 +48,17 @@ def run_steps(deployment):
             (shared / "renamed").rename(shared / "tree")
 
     assert run_as_user(USER_ID, replace_directory) is None
-    result = deployment.run_cli("import", "-q", "--resume", "--data-directory", deployment.data_directory, source,
-                                "/shared/tree", check=False)
+    arguments = ["import", "-q", "--resume", "--data-directory", deployment.data_directory, source, "/shared/tree"]
+    result = deployment.run_cli(*arguments, check=False)
     names = os.listdir(shared / "tree/private")
     check_condition(result.returncode == 1 and not names,
                     f"the resume exits with {result.returncode}, and the user's directory has {names}")
+    if "--control" not in sys.argv and not names:
+        (shared / "tree/private").rmdir()
+        deployment.run_cli(*arguments, check=False)
+        check_condition((shared / "tree/private").stat().st_uid == 0
+                        and (shared / "tree/private/secret").read_bytes() == b"secret",
+                        "the resume does not complete the tree after the removal that its error advises")
 
 
 run_reproduction(run_steps)

@@ -36,6 +36,8 @@ struct SourceEntry {
   /// incomplete instead.
   bool is_interrupted = false;
   bool is_renamed = false;  ///< The existing copy, or one of its ancestors below the root.
+  /// Another user began the import, and the mode of the source or of an ancestor may deny that user access.
+  bool is_hidden_from_importer = false;
 
   [[nodiscard]] bool is_in_incomplete_directory() const {
     return parent != nullptr && parent->work == RemainingWork::all;
@@ -326,6 +328,7 @@ class Importer {
   /// Advances entry.work with each step that succeeds.
   Task<std::optional<InodeId>> import_inode(SourceEntry& entry) {
     load_xattrs(entry);
+    entry.is_hidden_from_importer = is_hidden_from_importer(entry);
     const Result<DestinationInode> destination = co_await find_or_create_name(entry, create_inode(entry));
     if (!check_result(entry, destination)) co_return std::nullopt;
     if (destination->existing &&
@@ -438,9 +441,25 @@ class Importer {
             has_initial_times(entry.status, existing));
   }
 
+  [[nodiscard]] bool is_hidden_from_importer(const SourceEntry& entry) const {
+    const std::uint32_t importer_uid = state_.get_owner_uid().value_or(0);
+    if (importer_uid == 0 || importer_uid == walker_.get_effective_uid()) return false;
+    const mode_t access_bit = S_ISDIR(entry.status.st_mode) ? S_IXOTH : S_IROTH;
+    return (entry.parent != nullptr && entry.parent->is_hidden_from_importer) ||
+           (entry.status.st_uid != importer_uid && (entry.status.st_mode & access_bit) == 0);
+  }
+
   /// Fails unless `existing` is a copy of the source's present version, complete or not.
   Task<Result<void>> check_existing_inode(const SourceEntry& entry, const Attributes& existing) {
     if ((entry.status.st_mode & S_IFMT) != get_type_bits(existing.type)) co_return make_conflict();
+    // That user may have made both the entry and its marker, and could read whatever is added to it.
+    if (entry.work == RemainingWork::all && entry.is_hidden_from_importer &&
+        existing.ownership->uid == state_.get_owner_uid()) {
+      co_return make_conflict(fmt::format(
+          "uid {} owns the incomplete copy, but may lack access to the source; remove the copy, or "
+          "take it with `chown -R`, and resume",
+          existing.ownership->uid));
+    }
     if (existing.type == FileType::directory) {
       if (entry.work == RemainingWork::all && !is_own_inode(entry, existing)) co_return make_conflict();
       const bool is_accessible = (existing.ownership->mode & (S_IRWXG | S_IRWXO)) != 0;
