@@ -12,6 +12,7 @@
 #include <tuple>
 
 #include "cli/command_line.h"
+#include "client/runtime/directory_listing.h"
 #include "common/json/call_json.h"
 #include "common/json/enum_names.h"
 
@@ -42,19 +43,14 @@ int run_list(const ListArguments& arguments, const Invocation& invocation) {
   request.limit = arguments.limit.value_or(max_list_entry_count);
   if (arguments.limit) return run_request(request, invocation);
   Client client = invocation.open_session();
-  // A rename could bind the path to another directory between two pages.
-  const Result<StatReply> directory =
-      client.stat(request.location, Groups::none, invocation.get_call_options());
-  if (!directory) return invocation.print_result(arguments.request, std::unexpected(directory.error()));
-  request.location = directory->attributes.inode;
   ListReply listing;
-  while (true) {
-    Result<ListReply> page = client.call(request, invocation.get_call_options());
-    if (!page) return invocation.print_result(arguments.request, std::unexpected(page.error()));
-    std::ranges::move(page->entries, std::back_inserter(listing.entries));
-    if (!page->cursor) return invocation.print_result(arguments.request, AnyReply{std::move(listing)});
-    request.cursor = *page->cursor;
-  }
+  const Result<void> result =
+      client::list_pages(client, std::move(request), invocation.get_call_options(), [&](ListReply& page) {
+        std::ranges::move(page.entries, std::back_inserter(listing.entries));
+        return true;
+      });
+  if (!result) return invocation.print_result(arguments.request, std::unexpected(result.error()));
+  return invocation.print_result(arguments.request, AnyReply{std::move(listing)});
 }
 
 /// Blocks those of SIGHUP, SIGINT and SIGTERM that would end the process, and returns them.

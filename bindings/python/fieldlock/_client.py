@@ -163,16 +163,20 @@ class Client:
             try:
                 entries, cursor = self._call(request, path)
             except OSError as error:
-                if error.errno == errno.EACCES and cursor == "" and time.monotonic() < deadline:
-                    # The directory may have moved out of a single user's reach, so the path decides.
-                    self._call(_native.make_access(path, os.R_OK | (os.X_OK if groups else 0)), path)
-                    directory = self.stat(path, groups=Groups.NONE).st_ino
-                    continue
-                if error.errno != errno.ESTALE:
+                if error.errno == errno.ESTALE:
+                    # The directory was removed or replaced, so it was empty. os.scandir also ends there.
+                    return
+                if error.errno != errno.EACCES or time.monotonic() >= deadline:
                     raise
-                # The directory was removed or replaced, so it was empty. os.scandir also ends there.
-                return
-            yield from map(DirEntry._make, entries)
+            else:
+                yield from map(DirEntry._make, entries)
+                deadline = time.monotonic() + self._timeout
+                continue
+            # The directory may have moved out of a single user's reach, so the path decides.
+            self._call(_native.make_access(path, os.R_OK | (os.X_OK if groups else 0)), path)
+            previous_directory, directory = directory, self.stat(path, groups=Groups.NONE).st_ino
+            if cursor and directory != previous_directory:
+                raise OSError(errno.ESTALE, "The directory was replaced during the listing", path)
 
     def listdir(self, path: Location) -> list[str]:
         """Return the names in a directory, in no particular order."""

@@ -4,6 +4,7 @@
 #include <bit>
 
 #include "client/c_api/calls.h"
+#include "client/runtime/directory_listing.h"
 
 using namespace fieldlock;
 using namespace fieldlock::c_api;
@@ -156,26 +157,17 @@ fieldlock_status fieldlock_list(fieldlock_client* client, fieldlock_location loc
                                 const fieldlock_options* options) {
   if (visit == nullptr) return reject_argument("visit is NULL");
   if (!check_groups(groups)) return FIELDLOCK_EINVAL;
-  List request{.groups = static_cast<Groups>(groups)};
-  // A rename could bind the path to another directory between two pages.
-  fieldlock_status status =
-      run_call(client, Stat{convert_location(location), Groups::none}, options, [&](const StatReply& reply) {
-        request.location = reply.attributes.inode;
-        return FIELDLOCK_OK;
-      });
+  if (client == nullptr) return reject_argument("client is NULL");
+  const Result<CallOptions> call_options = convert_options(options);
+  if (!call_options) return record_error(call_options.error());
   const auto visit_entry = [&](const DirectoryEntry& entry) {
     const fieldlock_attributes attributes = convert_attributes(entry.attributes);
     return visit(context, entry.name.c_str(), &attributes);
   };
-  const auto visit_page = [&](const ListReply& page) {
-    request.cursor = std::ranges::all_of(page.entries, visit_entry) ? page.cursor.value_or("") : "";
-    return FIELDLOCK_OK;
-  };
-  while (status == FIELDLOCK_OK) {
-    status = run_call(client, request, options, visit_page);
-    if (request.cursor.empty()) break;
-  }
-  return status;
+  const Result<void> result = client::list_pages(
+      client->client, {.location = convert_location(location), .groups = static_cast<Groups>(groups)},
+      *call_options, [&](const ListReply& page) { return std::ranges::all_of(page.entries, visit_entry); });
+  return result ? FIELDLOCK_OK : record_error(result.error());
 }
 
 fieldlock_status fieldlock_get_totals(fieldlock_client* client, fieldlock_location location,
