@@ -3,6 +3,8 @@
 
 #include <gtest/gtest.h>
 
+#include <limits>
+#include <ranges>
 #include <set>
 
 #include "history/checker.h"
@@ -185,6 +187,43 @@ TEST_P(AtomicStatisticsTest, NoBytesCountWithoutTheLinkThatInheritsThem) {
   world.run_for(5s);
   EXPECT_FALSE(answers.contains({0, file_size}));
   EXPECT_TRUE(answers.contains({1, file_size}));
+}
+
+// As tests/reproductions/statistics_miss_bytes_of_promoted_link.py.
+TEST_P(AtomicStatisticsTest, ALinkCountsWithTheBytesThatItInheritedBeforeItsUnlink) {
+  ClientProcess& writer = clients.front();
+  const InodeId inode = std::get<InodeReply>(execute(writer, Create{"/target/file"}).result.value()).inode;
+  ASSERT_TRUE(execute(writer, SetSize{"/target/file", file_size}).result);
+  const auto get_link_path = [](std::size_t index) {
+    return fmt::format("/source{}/link{}", index % source_count, index);
+  };
+  ASSERT_TRUE(execute(writer, Rename{"/target/file", get_link_path(0)}).result);
+  start_readers();
+  std::set<std::pair<std::uint64_t, std::uint64_t>> later_answers;
+  for (std::size_t index = 0; index < 40; ++index) {
+    ClientProcess& unlinker = clients[1 + home];
+    ASSERT_TRUE(execute(writer, Link{inode, "/target/link"}).result);
+    ASSERT_TRUE(execute(writer, Link{inode, get_link_path(index + 1)}).result);
+    const std::size_t record_count = history.records.size();
+    std::int64_t unlink_end_ns = std::numeric_limits<std::int64_t>::max();
+    unlinker.run_after(0s, [&] {
+      unlinker.execute(Unlink{get_link_path(index)}, {{}, 30s}, [&](const HistoryRecord& record) {
+        EXPECT_TRUE(record.result);
+        unlink_end_ns = record.end_ns;
+        unlinker.execute(Unlink{"/target/link"}, {{}, 30s}, [](const HistoryRecord& /*record*/) {});
+      });
+    });
+    world.run_for(100ms);
+    for (const HistoryRecord& record : history.records | std::views::drop(record_count)) {
+      if (record.start_ns <= unlink_end_ns || !std::holds_alternative<Stat>(record.request)) continue;
+      const DirstatGroup statistics = std::get<StatReply>(record.result.value()).attributes.dirstat.value();
+      later_answers.emplace(statistics.file_count, statistics.byte_count);
+    }
+  }
+  is_finished = true;
+  world.run_for(5s);
+  EXPECT_FALSE(later_answers.contains({1, 0}));
+  EXPECT_TRUE(later_answers.contains({0, 0}));
 }
 
 INSTANTIATE_TEST_SUITE_P(Commits, AtomicStatisticsTest,

@@ -22,19 +22,17 @@ StatisticsShare read_share(Workspace& workspace, InodeId directory) {
   return share;
 }
 
-/// Returns whether `step` changes only the counts, bytes and mtime of existing parts.
-bool is_name_or_link_change(const Step& step) {
-  return std::holds_alternative<PutEntryStep>(step) || std::holds_alternative<EraseEntryStep>(step) ||
-         std::holds_alternative<MoveLinkStep>(step) || std::holds_alternative<RemoveLinkStep>(step) ||
-         std::holds_alternative<RecordResultStep>(step);
-}
+bool is_link_move(const Step& step) { return std::holds_alternative<MoveLinkStep>(step); }
 
-/// Returns whether `step` may move a size whose write has not committed. The removal of a last link has
-/// locked the size since its prepare, which has committed.
-bool may_move_uncommitted_size(Workspace& workspace, const Step& step) {
-  const auto* removal = std::get_if<RemoveLinkStep>(&step);
-  return removal != nullptr ? workspace.read_inode(removal->inode).has_value()
-                            : std::holds_alternative<MoveLinkStep>(step);
+/// Returns whether the changes of `step` in `workspace` are also those that it would make at each snapshot,
+/// except for the size that a MoveLinkStep moves.
+bool is_accountable_step(Workspace& workspace, const Step& step) {
+  // The removal of a last link has locked the size since its prepare, which has committed. Any other may pass
+  // the bytes to a link that an uncommitted entry has removed or moved, in a directory that `workspace`
+  // omits.
+  if (const auto* removal = std::get_if<RemoveLinkStep>(&step)) return !workspace.read_inode(removal->inode);
+  return std::holds_alternative<PutEntryStep>(step) || std::holds_alternative<EraseEntryStep>(step) ||
+         is_link_move(step) || std::holds_alternative<RecordResultStep>(step);
 }
 
 }  // namespace
@@ -95,7 +93,8 @@ void StatisticsSnapshots::account_committed_steps(Workspace& workspace, std::spa
   if (histories_.empty()) return;
   // Otherwise the commit of `workspace` could take snapshots that lack its changes.
   space_.state.begin_change();
-  const bool is_accountable = std::ranges::all_of(steps, is_name_or_link_change);
+  const bool is_accountable =
+      std::ranges::all_of(steps, std::bind_front(is_accountable_step, std::ref(workspace)));
   for (auto& [directory, history] : histories_) {
     if (!is_accountable) history.snapshots.clear();
     if (history.snapshots.empty() ||
@@ -106,8 +105,9 @@ void StatisticsSnapshots::account_committed_steps(Workspace& workspace, std::spa
     const auto is_link_change = [&](const PartChange& change) {
       return change.directory == directory && !change.fragment;
     };
+    // The write of the moved size may be uncommitted.
     if (std::ranges::any_of(workspace.get_part_changes(), is_link_change) &&
-        std::ranges::any_of(steps, std::bind_front(may_move_uncommitted_size, std::ref(workspace))))
+        std::ranges::any_of(steps, is_link_move))
       history.snapshots.clear();
     for (auto& [contribution, row, index, cursor] : history.snapshots) {
       contribution.direct.add(after.direct);
