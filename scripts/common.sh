@@ -12,7 +12,7 @@ build_packages=(
 # The suppressions of ThreadSanitizer match nothing without the symbolizer of llvm-19.
 test_packages=(
   procps curl xz-utils python3-pytest libclang-rt-19-dev llvm-19 spin gcc
-  util-linux mount iproute2 nftables strace acl attr e2fsprogs sqlite3 liburing-dev
+  util-linux mount iproute2 nftables strace acl attr e2fsprogs sqlite3 liblmdb0 liburing-dev
 )
 # Unlike version 19, clang-tidy 22 skips system headers, which makes it three times faster.
 lint_packages=(flake8 mypy clang-format-19 clang-tidy-22 libclang-rt-22-dev)
