@@ -6,4 +6,4 @@ Found by an independent test of SQLite under lost locks, by a model. The scripts
 - **Cause.** SQLite locks only the database for those files. A lost lock covered only its own inode, and a log only through the locks of an index, which that mode lacks.
 - **Fix.** Reads, writes, syncs, truncations and removals of `NAME-journal`, `NAME-wal` and `NAME-shm` confirm the calling process's locks of `NAME`. Its journal stays, and the next holder rolls it back as after a crash.
 - **Cost.** A lookup in the mount's node table for each read and write. The rule applies to any program that uses such names.
-- **Remains** (by reading). A removal or truncation that has passed this check still applies if the mount is then paused or cut off beyond the lease. The cluster fences a truncation only by a lock of the same inode, and a removal by none, so a fix needs new messages.
+- **Later.** A call that had passed this check could [still arrive late](bug-late-commit-destroys-next-journal.md).

@@ -3,6 +3,8 @@
 // The requests on file locks, and what the other requests on a file do for them. docs/reference/file-locks.md
 // describes the behaviour. These functions neither block nor call the cluster for a file without locks.
 
+#include <absl/functional/function_ref.h>
+
 #include <optional>
 
 #include "mount/file_system.h"
@@ -20,9 +22,11 @@ void check_file_locks(const Request& request, InodeId inode, const fuse_file_inf
 [[nodiscard]] std::optional<FileLockFence> get_file_lock_fence(const Request& request, InodeId inode,
                                                                const fuse_file_info& info);
 
-/// Throws EIO if the calling process has lost a lock of the file `database_name`. SQLite takes none on that
-/// file's journal or log, which the next holder may be using.
-void check_database_locks(const Request& request, const EntryName& database_name);
+// SQLite takes no lock on a journal or a log, which the next holder of the database may be using. So these
+// two let `change` send its calls only while the calling process holds its locks of that database. They throw
+// EIO if it has lost one.
+void run_removal(const Request& request, const EntryName& name, absl::FunctionRef<void()> change);
+void run_truncation(const Request& request, InodeId inode, absl::FunctionRef<void()> change);
 
 /// Precedes the reply with a page of `index`. A transaction that has lost its locks or stores could look up
 /// the wrong version of a page there, so its next read of the database or the log must reach the mount.

@@ -112,6 +112,15 @@ auto LockOwners::list_wal_owners(InodeId inode) -> std::vector<Owner> {
   return owners;
 }
 
+auto LockOwners::list_database_writers() -> std::vector<Owner> {
+  std::vector<Owner> writers;
+  const std::scoped_lock guard{mutex_};
+  for (const auto& [key, owner] : owners_) {
+    if (owner.database_lock_mode == FileLockMode::exclusive) writers.push_back(owner);
+  }
+  return writers;
+}
+
 void LockOwners::retire_wal_owners(const FileLock& lock) {
   const std::scoped_lock guard{mutex_};
   for (auto owner = owners_.lower_bound(Key{lock.inode, FileLockKind{}, 0});

@@ -73,6 +73,8 @@ class LockOwners {
   void set_confirmed_end_time(const FileLock& lock, TimePoint time);
 
   [[nodiscard]] std::vector<Owner> list_owners(InodeId inode);
+  /// Returns the owners, on any file, whose `database_lock_mode` is exclusive.
+  [[nodiscard]] std::vector<Owner> list_database_writers();
   /// Returns the owners that have `inode` in their `wal_files`.
   [[nodiscard]] std::vector<Owner> list_wal_owners(InodeId inode);
 

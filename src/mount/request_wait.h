@@ -38,6 +38,22 @@ class DeadlineScope {
   RequestDeadline* previous_deadline_;
 };
 
+/// Lets the removals and size changes of this thread be sent only while a lock lease lasts. Their calls end
+/// with the lease, and are repeated if it has been renewed. A fatal signal does not end such a call earlier,
+/// because the exit of the caller would release its locks.
+class LeaseScope {
+ public:
+  /// `confirm_lease` waits until the lease is certain, and returns its earliest end. Otherwise it throws.
+  explicit LeaseScope(std::function<TimePoint()> confirm_lease);
+  LeaseScope(const LeaseScope&) = delete;
+  LeaseScope& operator=(const LeaseScope&) = delete;
+  ~LeaseScope();
+
+ private:
+  std::function<TimePoint()> confirm_lease_;
+  const std::function<TimePoint()>* previous_confirm_lease_;
+};
+
 /// Postpones the deadline of the current scope, to exclude work whose duration depends on a file's size.
 void extend_deadline(Duration duration);
 /// Returns whether this thread is within a DeadlineScope.

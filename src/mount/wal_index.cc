@@ -46,6 +46,15 @@ std::optional<EntryName> get_database_name(const EntryName& name) {
   return std::nullopt;
 }
 
+bool is_super_journal_name(std::string_view name) {
+  constexpr std::string_view marker = "-mj";
+  constexpr std::size_t digit_count = 9;
+  if (name.size() <= marker.size() + digit_count) return false;
+  const std::string_view suffix = name.substr(name.size() - marker.size() - digit_count);
+  return suffix.starts_with(marker) &&
+         suffix.find_first_not_of("0123456789ABCDEF", marker.size()) == std::string_view::npos;
+}
+
 void record_sqlite_name(const Request& request, InodeId inode, const EntryName& name) {
   const std::optional<EntryName> database_name = get_database_name(name);
   if (!database_name) return;

@@ -13,6 +13,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <string_view>
 #include <vector>
 
 #include "fieldlock/file_lock_types.h"
@@ -22,6 +23,10 @@ namespace fieldlock::mount {
 
 /// Returns the name of the database if `name` is that of a rollback journal, a log or an index.
 [[nodiscard]] std::optional<EntryName> get_database_name(const EntryName& name);
+
+/// Returns whether `name` is that of a super-journal, whose removal commits a transaction on several
+/// databases.
+[[nodiscard]] bool is_super_journal_name(std::string_view name);
 
 /// Notes `name` if it is that of a rollback journal, a log or an index. `inode` must have a node.
 void record_sqlite_name(const Request& request, InodeId inode, const EntryName& name);

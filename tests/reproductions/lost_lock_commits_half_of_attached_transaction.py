@@ -5,29 +5,19 @@ SQLite removes the super-journal, which is the commit, A is paused beyond the lo
 selects that time. Mount B reads the first database, which rolls it back. Then A resumes, and SQLite continues.
 Expected: both databases have the row, or neither has it and COMMIT has failed. --control omits the pause and the read.
 """
-import ctypes
 import os
 import signal
 import sqlite3
 import subprocess
 import sys
 
-from harness import LIBC, check_condition, run_reproduction
-
-SET_SYSTEM_CALL_INDEX = 18  # Of xSetSystemCall, among the 8-byte words of sqlite3_vfs.
+from harness import check_condition, run_reproduction
+from sqlite_hooks import install_hook
 
 
 def run_sql(path, statement):
     return subprocess.run(["sqlite3", "-cmd", ".timeout 60000", path, statement], text=True, check=True,
                           stdout=subprocess.PIPE).stdout.strip()
-
-
-def replace_unlink(callback):
-    library = ctypes.CDLL("libsqlite3.so.0")
-    library.sqlite3_vfs_find.restype = ctypes.POINTER(ctypes.c_void_p)
-    vfs = library.sqlite3_vfs_find(None)
-    function_type = ctypes.CFUNCTYPE(ctypes.c_int, ctypes.c_void_p, ctypes.c_char_p, ctypes.c_void_p)
-    assert function_type(vfs[SET_SYSTEM_CALL_INDEX])(vfs, b"unlink", callback) == 0
 
 
 def run_steps(deployment):
@@ -43,15 +33,14 @@ def run_steps(deployment):
                               stdout=subprocess.PIPE)
     reader.stdout.readline()
 
-    @ctypes.CFUNCTYPE(ctypes.c_int, ctypes.c_char_p)
-    def unlink_after_pause(path):
-        if b"-mj" in os.path.basename(path) and "--control" not in sys.argv:
+    def pause_mount(path):
+        # The rollback removes the super-journal too.
+        if b"-mj" in os.path.basename(path) and "--control" not in sys.argv and reader.returncode is None:
             deployment.mount_processes["a"].send_signal(signal.SIGSTOP)
             print("rows during the pause:", reader.communicate("SELECT count(*) FROM jobs;")[0].strip())
             deployment.mount_processes["a"].send_signal(signal.SIGCONT)
-        return LIBC.unlink(path)
 
-    replace_unlink(unlink_after_pause)
+    install_hook("unlink", pause_mount)
     connection = sqlite3.connect(mount_a / "first")
     try:
         connection.executescript(f"ATTACH '{mount_a}/second' AS second; BEGIN; INSERT INTO main.jobs VALUES (1); "
@@ -65,4 +54,4 @@ def run_steps(deployment):
                     f"COMMIT {outcome}, and the databases have {counts} rows")
 
 
-run_reproduction(run_steps, timeout_s=90)
+run_reproduction(run_steps)
