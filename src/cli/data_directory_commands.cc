@@ -96,10 +96,14 @@ void wait_for_mounts(const NamespaceDescription& description) {
                                                      description.content_retention / retention_pass_count));
 }
 
-/// Makes `path` the only copy of the data directory that mounts accept, and that can publish writes.
+/// Makes `path` the only copy of the data directory that mounts accept, and that can publish writes. Its
+/// identity must be in a new file, which gives it a fingerprint that no clone has.
 void record_copy(mount::ContentCaller& caller, const NamespaceDescription& description,
                  const std::string& path) {
   const DirectoryFingerprint fingerprint = get_value_or_throw(mount::read_fingerprint(path));
+  // From now on, no mount starts on a copy that a shard is about to fence.
+  get_value_or_throw(
+      mount::force_new_token(path, get_value_or_throw(caller.call(IdentityRead{})).token, caller));
   // A mount that is cut off now can reach any shard before it checks the fingerprint again.
   for (std::uint32_t shard = 0; shard < description.shard_count; ++shard)
     get_value_or_throw(caller.call(ShardFence{static_cast<ShardId>(shard), fingerprint}));
@@ -107,30 +111,27 @@ void record_copy(mount::ContentCaller& caller, const NamespaceDescription& descr
   const NamespaceDescription recorded = get_value_or_throw(caller.call(DirectoryBinding{
       identity.epoch, identity.data_directory, fingerprint, /*should_replace_fingerprint=*/true}));
   if (recorded.fingerprint != fingerprint) throw CommandError{"the servers were emptied or restored"};
-  for (DirectoryToken token = recorded.token; !get_value_or_throw(mount::has_token(path, token));)
-    token = get_value_or_throw(mount::replace_token(path, token, caller, /*is_required=*/true));
 }
 
-/// Distinguishes `path` from the other copies that have the recorded fingerprint. If it has `token`, mounts
-/// may be running on it, which a new fingerprint would fence.
-void exclude_clones(mount::ContentCaller& caller, DirectoryToken token, const std::string& path) {
-  if (get_value_or_throw(mount::has_token(path, token)))
-    token = get_value_or_throw(mount::replace_token(path, token, caller, /*is_required=*/true));
-  // A new file gives a clone a fingerprint of its own.
-  if (!get_value_or_throw(mount::has_token(path, token)))
-    get_value_or_throw(mount::replace_identity(path, get_value_or_throw(mount::read_identity(path))));
+/// A bind that stops at an unavailable shard leaves no copy mountable, so this precedes its changes.
+void require_all_shards(mount::ContentCaller& caller, std::uint32_t shard_count) {
+  for (std::uint32_t index = 0; index < shard_count; ++index) {
+    const auto shard = static_cast<ShardId>(index);
+    get_value_or_throw(caller.call(ContentUsageRead{{ContentId{make_inode_id(shard, shard, 1)}}}));
+  }
 }
 
 int run_bind(const DirectoryArguments& arguments, const Invocation& invocation) {
   const Cluster cluster = open_cluster_as_admin(invocation);
   mount::ContentCaller caller{cluster, get_timeout(invocation)};
   NamespaceDescription description = get_value_or_throw(caller.call(IdentityRead{}));
-  const DirectoryFingerprint previous_fingerprint = std::exchange(description.fingerprint, {});
-  const DirectoryToken previous_token = std::exchange(description.token, {});
+  description.fingerprint = {};
+  description.token = {};
   if (OrError<DataDirectory> bound = DataDirectory::open(arguments.path, description)) {
-    if (matches_fingerprint(previous_fingerprint,
-                            get_value_or_throw(mount::read_fingerprint(arguments.path))))
-      exclude_clones(caller, previous_token, arguments.path);
+    require_all_shards(caller, description.shard_count);
+    get_value_or_throw(mount::check_not_frozen(arguments.path));
+    // Nothing shows whether this is the directory in use, or a clone of it.
+    get_value_or_throw(mount::replace_identity(arguments.path, bound->get_identity()));
     record_copy(caller, description, arguments.path);
     wait_for_mounts(description);
     return print_report(

@@ -9,6 +9,7 @@
 #include "mount/content_caller.h"
 #include "mount/directory_token.h"
 #include "mount/errors.h"
+#include "mount/request_wait.h"
 
 namespace fieldlock::mount {
 namespace {
@@ -117,6 +118,8 @@ OrError<DataDirectory> DataDirectory::attach(const Cluster& cluster, const Attac
     return std::unexpected(result.error());
   runtime->require_epoch(description->identity.epoch);
   runtime->set_fingerprint(*fingerprint);
+  directory->state_->runtime = runtime;
+  directory->state_->recorded_fingerprint = *fingerprint;
   return directory;
 }
 
@@ -195,9 +198,34 @@ void DataDirectory::detach(std::string_view reason) const {
 }
 
 bool DataDirectory::verify_copy(const NamespaceDescription& description) const {
-  const OrError<bool> is_recorded = is_recorded_copy(get_path(), description);
-  if (is_recorded && !*is_recorded) detach_as_other_copy();
-  return is_recorded.value_or(false);
+  const OrError<DirectoryFingerprint> fingerprint = read_fingerprint(get_path());
+  const OrError<bool> has_recorded_token = has_token(get_path(), description.token);
+  if (!fingerprint || !has_recorded_token) return false;
+  const bool is_current = matches_fingerprint(description.fingerprint, *fingerprint);
+  if (!*has_recorded_token ||
+      (!is_current && !matches_fingerprint(description.fingerprint, state_->recorded_fingerprint))) {
+    detach_as_other_copy();
+    return false;
+  }
+  if (is_current && *fingerprint != state_->recorded_fingerprint) {
+    const std::scoped_lock lock{state_->fingerprint_mutex};
+    state_->recorded_fingerprint = *fingerprint;
+    state_->runtime->set_fingerprint(*fingerprint);
+  }
+  return true;
+}
+
+Status DataDirectory::send_with_fingerprint(absl::FunctionRef<Status()> send_request) const {
+  if (const Status status = send_request(); status != wrong_copy_status) return status;
+  const auto lock = lock_until_deadline(state_->fingerprint_mutex);
+  // A bind changes the directory's fingerprint before a shard's, so this order misses none.
+  for (DirectoryFingerprint fingerprint = state_->recorded_fingerprint; !is_detached();) {
+    state_->runtime->set_fingerprint(fingerprint);
+    if (const Status status = send_request(); status != wrong_copy_status) return status;
+    const DirectoryFingerprint current_fingerprint = read_fingerprint(get_path()).value_or(fingerprint);
+    if (std::exchange(fingerprint, current_fingerprint) == current_fingerprint) break;
+  }
+  return wrong_copy_status;
 }
 
 bool DataDirectory::verify_identity() const {

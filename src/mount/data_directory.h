@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <atomic>
 #include <filesystem>
 #include <functional>
@@ -45,6 +47,7 @@ class DataDirectory {
                                                                  const DirectoryIdentity& identity);
 
   [[nodiscard]] const NamespaceDescription& get_namespace() const { return namespace_; }
+  [[nodiscard]] const DirectoryIdentity& get_identity() const { return identity_; }
   /// Precedes each change. Throws EIO unless the directory had its identity within identity_lease_duration.
   void require_identity() const;
   /// Calls require_identity.
@@ -61,8 +64,12 @@ class DataDirectory {
   /// Reads the identity again, and detaches the directory if it has changed. Returns whether it is confirmed.
   bool verify_identity() const;
   /// Detaches the directory if the cluster's current `description` names another copy. Returns whether it
-  /// names this one.
+  /// names this one. It needs `attach`.
   bool verify_copy(const NamespaceDescription& description) const;
+  /// Calls `send_request`, which sends a set_size, and repeats that with another fingerprint if a bind of
+  /// this copy has caused its refusal. It needs `attach`. Throws EAGAIN if the kernel's request must end
+  /// first.
+  [[nodiscard]] Status send_with_fingerprint(absl::FunctionRef<Status()> send_request) const;
   void detach_as_other_copy() const { detach("the cluster uses another copy of the data directory"); }
 
  private:
@@ -72,6 +79,13 @@ class DataDirectory {
     std::mutex mutex;
     /// Of the file in which the identity was last read. It saves a descriptor, which may be unavailable.
     std::optional<IdentityVersion> confirmed_version;
+
+    std::shared_ptr<Cluster::Runtime> runtime;  ///< Set by `attach`.
+    /// Guards the changes of the runtime's fingerprint.
+    std::timed_mutex fingerprint_mutex;
+    /// The latest of this copy that the servers were seen to record. During a bind, the directory has a newer
+    /// one, and each shard accepts one of the two.
+    std::atomic<DirectoryFingerprint> recorded_fingerprint;
   };
 
   DataDirectory(Descriptor descriptor, const NamespaceDescription& description,

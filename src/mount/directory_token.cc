@@ -6,6 +6,7 @@
 #include <sys/vfs.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <charconv>
 #include <csignal>
 #include <future>
@@ -76,6 +77,40 @@ bool is_frozen(const fs::path& directory) {
   return probe.wait_for(freeze_probe_timeout) != std::future_status::ready;
 }
 
+/// Returns the token that the servers have afterwards.
+OrError<DirectoryToken> record_token(ContentCaller& caller, const DirectoryToken& previous_token,
+                                     const DirectoryToken& token) {
+  const Result<NamespaceDescription> description = caller.call(TokenReplacement{previous_token, token});
+  if (!description) return make_failure("cannot record the token: {}", description.error().message);
+  return description->token;
+}
+
+struct Proposal {
+  DirectoryToken recorded_token;
+  bool is_accepted = false;
+};
+
+/// With `should_exceed_all`, the new token's sequence also exceeds all those in `directory`.
+OrError<Proposal> propose_token(const fs::path& directory, const DirectoryToken& previous_token,
+                                bool should_exceed_all, ContentCaller& caller) {
+  const OrError<TokenPaths> paths = list_tokens(directory);
+  if (!paths) return std::unexpected(paths.error());
+  const OrError<bool> is_overlay = is_on_overlay(directory);
+  if (!is_overlay) return std::unexpected(is_overlay.error());
+  const std::uint64_t previous_sequence =
+      std::max(previous_token.sequence, should_exceed_all ? get_max_sequence(*paths) : 0);
+  const DirectoryToken token{previous_sequence + 1, read_random_seed(), *is_overlay};
+  if (const OrError<> result = create_marker(get_token_path(directory, token)); !result)
+    return std::unexpected(result.error());
+  const OrError<DirectoryToken> recorded = record_token(caller, previous_token, token);
+  if (!recorded) return std::unexpected(recorded.error());
+  if (*recorded != token) return Proposal{*recorded};
+  for (const auto& [sequence, path] : *paths) {
+    if (sequence < previous_sequence) ::unlink(path.c_str());
+  }
+  return Proposal{token, /*is_accepted=*/true};
+}
+
 }  // namespace
 
 OrError<bool> has_token(const fs::path& directory, const DirectoryToken& token) {
@@ -100,33 +135,32 @@ OrError<bool> has_token(const fs::path& directory, const DirectoryToken& token) 
 }
 
 OrError<DirectoryToken> replace_token(const fs::path& directory, const DirectoryToken& previous_token,
-                                      ContentCaller& caller, bool is_required) {
-  if (is_frozen(directory)) return make_failure("{} is frozen, or does not respond", directory.string());
-  const auto record_token = [&](const DirectoryToken& token) -> OrError<DirectoryToken> {
-    const Result<NamespaceDescription> description = caller.call(TokenReplacement{previous_token, token});
-    if (!description) return make_failure("cannot record the token: {}", description.error().message);
-    return description->token;
-  };
+                                      ContentCaller& caller) {
+  if (const OrError<> result = check_not_frozen(directory); !result) return std::unexpected(result.error());
   // This changes nothing. Servers that are short of space refuse it, before each attempt has left a file.
-  if (!is_required) {
-    if (OrError<DirectoryToken> recorded = record_token(previous_token); recorded != previous_token)
-      return recorded;
-  }
-  const OrError<TokenPaths> paths = list_tokens(directory);
-  if (!paths) return std::unexpected(paths.error());
-  const OrError<bool> is_overlay = is_on_overlay(directory);
-  if (!is_overlay) return std::unexpected(is_overlay.error());
+  if (auto recorded = record_token(caller, previous_token, previous_token); recorded != previous_token)
+    return recorded;
   // A restored cluster has no token, and its directory has those of the previous epoch.
-  const std::uint64_t previous_sequence =
-      previous_token.sequence != 0 ? previous_token.sequence : get_max_sequence(*paths);
-  const DirectoryToken token{previous_sequence + 1, read_random_seed(), *is_overlay};
-  if (const OrError<> result = create_marker(get_token_path(directory, token)); !result)
-    return std::unexpected(result.error());
-  if (OrError<DirectoryToken> recorded = record_token(token); recorded != token) return recorded;
-  for (const auto& [sequence, path] : *paths) {
-    if (sequence < previous_sequence) ::unlink(path.c_str());
+  const OrError<Proposal> proposal =
+      propose_token(directory, previous_token, /*should_exceed_all=*/previous_token.sequence == 0, caller);
+  if (!proposal) return std::unexpected(proposal.error());
+  return proposal->recorded_token;
+}
+
+OrError<> force_new_token(const fs::path& directory, DirectoryToken previous_token, ContentCaller& caller) {
+  while (true) {
+    // A higher sequence of another epoch would make has_token accept all clones of `directory`.
+    const OrError<Proposal> proposal =
+        propose_token(directory, previous_token, /*should_exceed_all=*/true, caller);
+    if (!proposal) return std::unexpected(proposal.error());
+    if (proposal->is_accepted) return {};
+    previous_token = proposal->recorded_token;
   }
-  return token;
+}
+
+OrError<> check_not_frozen(const fs::path& directory) {
+  if (is_frozen(directory)) return make_failure("{} is frozen, or does not respond", directory.string());
+  return {};
 }
 
 }  // namespace fieldlock::mount

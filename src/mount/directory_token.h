@@ -16,9 +16,17 @@ class ContentCaller;
 [[nodiscard]] OrError<bool> has_token(const std::filesystem::path& directory, const DirectoryToken& token);
 
 /// Makes a new token in `directory`, and gives it to the servers if they still have `previous_token`. Returns
-/// the token that they have then. Without `is_required`, it fails while their disks are critical.
+/// the token that they have then. It fails while their disks are critical.
 [[nodiscard]] OrError<DirectoryToken> replace_token(const std::filesystem::path& directory,
                                                     const DirectoryToken& previous_token,
-                                                    ContentCaller& caller, bool is_required = false);
+                                                    ContentCaller& caller);
+
+/// Gives the servers a new token of `directory`, whichever copy has made their current one.
+/// `previous_token` may be out of date.
+[[nodiscard]] OrError<> force_new_token(const std::filesystem::path& directory, DirectoryToken previous_token,
+                                        ContentCaller& caller);
+
+/// Fails if a change of `directory` would block.
+[[nodiscard]] OrError<> check_not_frozen(const std::filesystem::path& directory);
 
 }  // namespace fieldlock::mount

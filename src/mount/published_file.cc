@@ -83,10 +83,14 @@ void PublishedFile::open_empty_contents() {
   }
 }
 
+Status PublishedFile::send_request(const SetSize& request, const CallOptions& options) {
+  return store_.get_directory().send_with_fingerprint(
+      [&] { return get_status(call_until_deadline(client_, request, options)); });
+}
+
 Status PublishedFile::send_step(const write_lock::Step& step, std::uint64_t size,
                                 const CallOptions& options) {
-  const SetSize request{.location = inode_, .size = size, .is_open_for_writing = true, .step = step};
-  return get_status(call_until_deadline(client_, request, options));
+  return send_request({.location = inode_, .size = size, .is_open_for_writing = true, .step = step}, options);
 }
 
 bool PublishedFile::accept_status(Status status) {

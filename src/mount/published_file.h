@@ -46,6 +46,7 @@ class PublishedFile {
   /// Each later refresh repeats that. Throws nothing.
   void open_empty_contents();
 
+  [[nodiscard]] Status send_request(const SetSize& request, const CallOptions& options);
   /// Sends `step` as a caller that has the file open for writing.
   [[nodiscard]] Status send_step(const write_lock::Step& step, std::uint64_t size,
                                  const CallOptions& options);

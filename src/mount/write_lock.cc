@@ -106,7 +106,7 @@ void WriteLock::acquire_contents(bool is_interruptible) {
 bool WriteLock::send_acquisition(SetSize request, bool should_truncate, const CallOptions& options) {
   const WriterId writer = make_writer_id();
   request.step = write_lock::Acquire{writer, should_truncate, should_truncate ? 0 : read_content_mtime()};
-  const Status status = get_status(call_until_deadline(file_.get_client(), std::move(request), options));
+  const Status status = file_.send_request(request, options);
   if (status == Status::unknown) {
     cancelled_acquisition_ = CancelledAcquisition{writer, BootClock::now() + tuning_.idle_timeout};
     min_poll_interval_ = tuning_.min_poll_interval;
@@ -207,7 +207,7 @@ bool WriteLock::truncate_file(SetSize request, bool should_acquire, const CallOp
   if (unpublished_ || state_ == State::releasing) send_publication(/*should_release=*/false);
   if (is_held()) {
     request.step = write_lock::Truncate{writer_};
-    const Status status = get_status(call_until_deadline(file_.get_client(), request, options));
+    const Status status = file_.send_request(request, options);
     contents_.reset();
     read_only_contents_.reset();
     confirmation_time_.reset();
@@ -218,8 +218,7 @@ bool WriteLock::truncate_file(SetSize request, bool should_acquire, const CallOp
   if (file_.is_orphan()) return false;
   if (should_acquire) return send_acquisition(std::move(request), /*should_truncate=*/true, options);
   request.step = write_lock::Truncate{};
-  return file_.accept_status(
-      get_status(call_until_deadline(file_.get_client(), std::move(request), options)));
+  return file_.accept_status(file_.send_request(request, options));
 }
 
 void WriteLock::flush_writes() {
