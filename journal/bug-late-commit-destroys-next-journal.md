@@ -6,8 +6,10 @@ Suspected by reading, after [an earlier fix](bug-lost-lock-changes-foreign-journ
 - **Cause.** The mount checked the database's lock once. Its session then resent the call for the whole timeout of the request, which exceeds the lock lease.
 - **Fix.** Within a `LeaseScope`, such a call has a timeout that ends with the confirmed lease. The session sends nothing after a timeout, and a server subtracts a call's time in transit from it.
   If the lease is then confirmed again, the mount resends the same mutation, so an outage still fails no commit. `sqlite_commit_outlasts_outage` tests that.
+- **Second fix.** A timeout started only on the session's I/O thread, so a pause on the way there extended it. A delay of 1 s or more now counts. The test is `RuntimeTest.SendsNoCallWhoseTimeoutEndedDuringAPauseOfTheIoThread`.
+  Shorter delays do not count, so that a loaded host does not change the outcome of calls with short timeouts.
 - **Cost.** A fatal signal ends such a call only when its lease or the request's timeout does. An earlier end would release the locks while the call is in flight.
-- **Remains** (by reading). A timeout is relative, so a pause between the check and the session's start of the call extends it. So does a pause of a server that has accepted the call, if the holder loses its lock meanwhile. Only a fence in the message would exclude both.
+- **Remains** (by reading). A timeout is relative, so a pause between its computation and the entry of the library still extends it. A call is also late if a server that has accepted it is paused, and the holder loses its lock meanwhile. Only a fence in the message would exclude both.
 
 | Rejected, by reading | Reason |
 |---|---|

@@ -22,13 +22,14 @@ INSERT = "INSERT INTO jobs VALUES (1)"
 TRANSACTIONS = {
     "delete": ("unlink", INSERT),
     "truncate": ("ftruncate", f"PRAGMA journal_mode=TRUNCATE; {INSERT}"),
-    "first": ("unlink", f"ATTACH 'second' AS second; BEGIN; {INSERT}; INSERT INTO second.jobs VALUES (1); COMMIT"),
+    # In another directory, because the kernel locks that during an unlink.
+    "attached/first": ("unlink",
+                       f"ATTACH 'second' AS second; BEGIN; {INSERT}; INSERT INTO second.jobs VALUES (1); COMMIT"),
 }
 
 
-def run_transaction(path, barrier):
+def run_transaction(path, call_name, statements, barrier):
     """Returns the error message, or None."""
-    call_name, statements = TRANSACTIONS[path.name]
     call_count = 0
 
     def wait_for_outage(file, *_):
@@ -57,11 +58,13 @@ def signal_servers(deployment, signal_number):
 def run_steps(deployment):
     deployment.start_cluster()
     mount_a, mount_b = deployment.start_mount("a", timeout_ms=300000), deployment.start_mount("b")
-    names = [*TRANSACTIONS, "second"]
+    (mount_a / "attached").mkdir()
+    names = [*TRANSACTIONS, "attached/second"]
     for name in names:
         subprocess.run(["sqlite3", mount_a / name, "CREATE TABLE jobs (id)"], check=True)
     barrier = multiprocessing.Barrier(len(TRANSACTIONS) + 1)
-    waiters = {name: start_process(run_transaction, mount_a / name, barrier) for name in TRANSACTIONS}
+    waiters = {name: start_process(run_transaction, mount_a / name, *transaction, barrier)
+               for name, transaction in TRANSACTIONS.items()}
     barrier.wait()
     barrier.wait()
     if "--control" not in sys.argv:

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+
 #include "client/errors.h"
 #include "common/base/check.h"
 #include "common/base/codec.h"
@@ -13,6 +15,14 @@ namespace fieldlock {
 namespace {
 
 constexpr std::size_t max_late_call_count = 262'144;
+
+/// A call's timeout starts on the I/O thread. If the process was paused on the way there, that time counts
+/// too, because a mount relies on the timeout to send nothing after its lock lease.
+std::chrono::milliseconds subtract_pause(std::chrono::milliseconds timeout, TimePoint post_time) {
+  constexpr Duration min_pause_duration = 1s;
+  const auto delay = std::chrono::ceil<std::chrono::milliseconds>(BootClock::now() - post_time);
+  return delay < min_pause_duration ? timeout : std::max(timeout, delay) - delay;
+}
 
 SessionCoreOptions make_core_options(Cluster::Runtime& runtime, client::IoThread& thread,
                                      const SessionOptions& options) {
@@ -68,8 +78,9 @@ void Client::Session::execute(AnyRequest request, const CallOptions& options, Ca
   }
   const CallFlow flow{options.credentials.uid, is_read_request(request)};
   actions_.post_action(
-      [this, flow, request = std::move(request), options = options,
+      [this, flow, request = std::move(request), options = options, post_time = BootClock::now(),
        callback = std::move(callback)]() mutable {
+        options.timeout = subtract_pause(options.timeout, post_time);
         core_->has_backlog(flow) ? actions_.start_batching(flow) : actions_.stop_batching();
         core_->execute(std::move(request), std::move(options), std::move(callback));
       },
@@ -98,10 +109,10 @@ Callback<AnyReply> Client::Session::defer_callback(Callback<AnyReply> callback) 
 
 void Client::Session::resend(std::shared_ptr<PendingMutation> pending, std::chrono::milliseconds timeout,
                              Callback<AnyReply> callback) {
-  actions_.post_action(
-      [this, pending = std::move(pending), timeout, callback = std::move(callback)]() mutable {
-        core_->resend(std::move(pending), timeout, std::move(callback));
-      });
+  actions_.post_action([this, pending = std::move(pending), timeout, post_time = BootClock::now(),
+                        callback = std::move(callback)]() mutable {
+    core_->resend(std::move(pending), subtract_pause(timeout, post_time), std::move(callback));
+  });
 }
 
 void Client::Session::shut_down(Action on_closed) {

@@ -1,7 +1,9 @@
 #include <gtest/gtest.h>
 
 #include <atomic>
+#include <future>
 #include <latch>
+#include <thread>
 
 #include "fieldlock/client.h"
 #include "fieldlock/scoped_lock.h"
@@ -123,6 +125,24 @@ TEST_F(RuntimeTest, CallbackCanCallAsynchronouslyButNotBlock) {
                       [&](const Result<InodeReply>& result) { is_successful.set_value(result.has_value()); });
   });
   EXPECT_TRUE(is_successful.get_future().get());
+}
+
+TEST_F(RuntimeTest, SendsNoCallWhoseTimeoutEndedDuringAPauseOfTheIoThread) {
+  std::latch is_paused{1};
+  std::latch is_resumed{1};
+  std::promise<Status> status;
+  Client client = open_session();
+  client.call_async(Stat{"/absent"}, {}, [&](const Result<StatReply>&) {
+    is_paused.count_down();
+    is_resumed.wait();
+  });
+  is_paused.wait();
+  client.call_async(Create{"/new"}, {.timeout = 1s}, [&](const Result<InodeReply>& result) {
+    status.set_value(result ? Status::ok : result.error().status);
+  });
+  std::this_thread::sleep_for(1s);
+  is_resumed.count_down();
+  EXPECT_EQ(status.get_future().get(), Status::retry);
 }
 
 TEST_F(RuntimeTest, CallbackCanDestroyLastClient) {
