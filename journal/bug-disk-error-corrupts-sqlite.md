@@ -12,4 +12,19 @@ After a failed background sync, the mount discards a file's unpublished writes. 
 
 - **Cost.** After such an error, a database in WAL mode is unavailable until all its connections have closed.
 - **Rejected.** Failing `fstat` through the journal's descriptor: the kernel names no handle in that request.
-- **Remains** (by reading). With `synchronous=OFF`, SQLite changes the database before its journal is durable, so such an error can corrupt it like a power loss. Other programs still see a shorter file until their `fsync` or `close` fails.
+- **Remains.** Other programs still see a shorter file until their `fsync` or `close` fails.
+
+## With `synchronous=OFF`
+
+Suspected by reading, and reproduced in two ways.
+
+| Script | Symptom | State |
+|---|---|---|
+| `disk_error_corrupts_unsynced_sqlite` | The mount first synced the database's growth at the unlock, after the journal's removal. The `COMMIT` succeeded, and the whole database was `malformed` | Fixed, and the script is the test. That publication now precedes the removal or truncation of the journal. After a loss the process loses its lock, so the next holder rolls back |
+| `disk_error_shortens_unsynced_journal` | A background sync of the journal failed after pages had spilled into the database. The rollback left 93 of 100 rows changed | **Open** |
+
+A sync of the journal before each write to the database was built, and the second script's update then failed with `database or disk is full` instead. But this mode spills one page at a time.
+An update of 3,000 rows of 3 KB took 8.0 to 9.7 s instead of 0.7 to 1.1 s, in three alternating runs on a loaded host. It was not kept: the only purpose of that setting is to give up such syncs.
+
+Publishing the journal's size despite the error was rejected by reading. A content file that is then too short makes the journal unreadable, and with it the database, in every mode.
+By reading, the first fix also misses the commits of `journal_mode=PERSIST` and the restart of a log, which are plain writes.

@@ -16,4 +16,4 @@ Suspected by reading. The script and test is `lost_lock_mixes_sqlite_commits`, w
 - **Fix.** Without an index, the lock of the database lasts only for a transaction. While any process has lost it, reads and writes of the database fail for every caller on that mount.
 - **Second fault**, seen by an independent test of lost locks, by a model. A writer's connection failed until its close: its unlock of two bytes reported the loss, so SQLite never sent the unlock that ends it. The first unlock now succeeds, and the rest stays lost until the second.
 - **Cost.** Some idle connections keep that lock without an index: those with `locking_mode=EXCLUSIVE`, and those in WAL mode that cannot write the index or were refused it. After a loss, they block the database on their mount until they close.
-- **Remains** (by reading). A connection with `locking_mode=EXCLUSIVE` makes no lock call, so it answers from its own cache and the kernel's after a loss. No request reaches the mount that could fail.
+- **Remains.** A connection with `locking_mode=EXCLUSIVE` [makes no further lock call](bug-exclusive-sqlite-reader-is-stale.md).

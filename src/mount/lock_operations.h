@@ -24,9 +24,12 @@ void check_file_locks(const Request& request, InodeId inode, const fuse_file_inf
 
 // SQLite takes no lock on a journal or a log, which the next holder of the database may be using. So these
 // two let `change` send its calls only while the calling process holds its locks of that database. They throw
-// EIO if it has lost one.
+// EIO if it has lost one, or writes to the database under an exclusive one.
 void run_removal(const Request& request, const EntryName& name, absl::FunctionRef<void()> change);
 void run_truncation(const Request& request, InodeId inode, absl::FunctionRef<void()> change);
+
+/// Returns whether an owner on this mount has taken SQLite's lock of `inode`. It may have lost it.
+[[nodiscard]] bool is_database_locked(const Request& request, InodeId inode);
 
 /// Precedes the reply with a page of `index`. A transaction that has lost its locks or stores could look up
 /// the wrong version of a page there, so its next read of the database or the log must reach the mount.
