@@ -53,9 +53,24 @@ void WriteGate::record_lower_size(std::uint64_t size) {
   lower_size_ = size;
 }
 
-bool WriteGate::has_calls() {
+void WriteGate::read_end_offsets(InodeId inode) {
+  std::unique_lock lock{mutex_};
+  for (const Call& started : std::vector{calls_}) {
+    if (started.end_offset || started.expiry_time < BootClock::now()) continue;
+    lock.unlock();
+    const std::uint64_t end_offset = find_write_end_offset(started.thread_id, inode).value_or(UINT64_MAX);
+    lock.lock();
+    // If these are the arguments of the thread's next call, `started` has ended.
+    for (Call& call : calls_) {
+      if (call.thread_id == started.thread_id && call.expiry_time == started.expiry_time)
+        call.end_offset = end_offset;
+    }
+  }
+}
+
+bool WriteGate::has_calls_beyond(std::uint64_t size) {
   const std::scoped_lock lock{mutex_};
-  return !is_idle();
+  return !is_idle(size);
 }
 
 bool WriteGate::has_started_call() {
@@ -69,10 +84,11 @@ void WriteGate::wait_for_calls() {
   wait_until_deadline(condition_, lock, [&] { return is_idle(); });
 }
 
-bool WriteGate::is_idle() {
+bool WriteGate::is_idle(std::uint64_t size) {
   const TimePoint time = BootClock::now();
   return !has_request_ && std::ranges::all_of(calls_, [&](const Call& call) {
-    return call.expiry_time < time || !may_be_in_write(call.thread_id);
+    return call.expiry_time < time || call.end_offset.value_or(UINT64_MAX) <= size ||
+           !may_be_in_write(call.thread_id);
   });
 }
 

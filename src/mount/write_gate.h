@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "common/base/clock.h"
+#include "fieldlock/types.h"
 
 namespace fieldlock::mount {
 
@@ -47,8 +48,12 @@ class WriteGate {
 
   /// Notes a reply that may lower the kernel's size at an unknown time.
   void record_lower_size(std::uint64_t size);
-  [[nodiscard]] bool has_calls();
-  /// The same, but it also counts a call that has outlasted `max_request_delay`, or may have ended.
+  /// Needs a Change. Reads the arguments of the started calls on `inode`, for has_calls_beyond.
+  void read_end_offsets(InodeId inode);
+  /// Returns whether a call may write at `size` or beyond. The kernel can lower its size to `size` beside any
+  /// other call: that zeroes none of the call's bytes, and the call does not raise the size again.
+  [[nodiscard]] bool has_calls_beyond(std::uint64_t size);
+  /// Returns whether there is any call, even one that has outlasted `max_request_delay`, or may have ended.
   [[nodiscard]] bool has_started_call();
   /// Needs a Change. Throws EAGAIN if the request must end first.
   void wait_for_calls();
@@ -57,10 +62,11 @@ class WriteGate {
   struct Call {
     pid_t thread_id = 0;
     TimePoint expiry_time;
+    std::optional<std::uint64_t> end_offset;  ///< Set by read_end_offsets. UINT64_MAX if that cannot tell.
   };
 
-  /// Needs `mutex_`.
-  [[nodiscard]] bool is_idle();
+  /// Needs `mutex_`. Ignores the calls that are known to end at or before `size`.
+  [[nodiscard]] bool is_idle(std::uint64_t size = 0);
 
   const Duration max_request_delay_;
   std::mutex mutex_;

@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 #include <sys/file.h>
 #include <sys/mount.h>
+#include <sys/syscall.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -207,6 +208,43 @@ TEST_F(MountInode, AStoppedOrKilledMountExitsWhileItsInvalidationWaitsForAWriteb
     if (!has_exited) ::umount2(mount.get_root().c_str(), MNT_FORCE);
     second_->send_signal(SIGCONT);
     mount.stop_process(SIGKILL);
+  }
+}
+
+// The fault on the buffer stands for a wait for the read's own page: the write cannot end before the read.
+TEST_F(MountInode, AReadAfterATruncationWaitsForNoOverwrite) {
+  const std::size_t page_bytes = ::getpagesize();
+  write_path(second_->get_path("buffer"), "y");
+  TestMount source{*cluster_, "source"};
+  const Descriptor source_file = open_path(source.get_path("buffer"), O_RDONLY);
+  for (const bool has_offset : {true, false}) {
+    const std::string name = fmt::format("file-{}", has_offset);
+    write_path(second_->get_path(name), std::string(page_bytes, 'x'));
+    const Descriptor file = open_path(first_->get_path(name), O_RDWR);
+    const Descriptor direct_file = open_path(first_->get_path(name), O_RDONLY | O_DIRECT);
+    ASSERT_EQ(::lseek(file.get(), 1, SEEK_SET), 1);
+    ASSERT_EQ(::posix_fadvise(source_file.get(), 0, 0, POSIX_FADV_DONTNEED), 0);
+    void* const buffer = ::mmap(nullptr, 1, PROT_READ, MAP_PRIVATE, source_file.get(), 0);
+    source.send_signal(SIGSTOP);
+    std::atomic<pid_t> writer_thread_id = 0;
+    auto write = std::async(std::launch::async, [&] {
+      writer_thread_id = ::gettid();
+      return ::syscall(has_offset ? SYS_pwrite64 : SYS_write, file.get(), buffer, 1L, 1L);
+    });
+    EXPECT_TRUE(wait_until([&] {
+      std::string wait_channel;
+      std::ifstream{fmt::format("/proc/self/task/{}/wchan", writer_thread_id.load())} >> wait_channel;
+      return wait_channel.contains("folio") || wait_channel.contains("page");
+    }));
+    EXPECT_EQ(::truncate(second_->get_path(name).c_str(), 3), 0);
+    std::string text(100, '?');
+    // This tells the mount the new size, but not the kernel.
+    EXPECT_EQ(::pread(direct_file.get(), text.data(), 1, 0), 1);
+    EXPECT_EQ(::pread(file.get(), text.data(), text.size(), 0), 3);
+    source.send_signal(SIGCONT);
+    EXPECT_EQ(write.get(), 1);
+    ::munmap(buffer, 1);
+    EXPECT_EQ(read_text(file), "xyx");
   }
 }
 
