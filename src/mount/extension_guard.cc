@@ -36,19 +36,25 @@ void ExtensionGuard::restore_bytes(WriteRequest& write, const std::optional<Capa
   if (offset >= extension->end_offset) return;
   const std::span bytes = write.bytes.subspan(offset - write.offset, extension->end_offset - offset);
   if (std::ranges::find(bytes, '\0') == bytes.end()) return;
-  const auto source =
-      read_write_buffer(write.caller_thread_id, inode_, offset - extension->call_offset, bytes.size());
-  const auto is_consistent = [](char byte, char source_byte) { return byte == 0 || byte == source_byte; };
-  if (source && std::ranges::equal(bytes, *source, is_consistent)) {
-    if (std::ranges::equal(bytes, *source)) return;
+  const auto copy_from_caller = [&](Duration timeout) {
+    const auto source = read_write_buffer(write.caller_thread_id, inode_, offset - extension->call_offset,
+                                          bytes.size(), timeout);
+    const auto is_consistent = [](char byte, char source_byte) { return byte == 0 || byte == source_byte; };
+    if (!source || !std::ranges::equal(bytes, *source, is_consistent)) return false;
+    if (std::ranges::equal(bytes, *source)) return true;
     restored_bytes_.assign(write.bytes.begin(), write.bytes.end());
     std::ranges::copy(*source, &restored_bytes_[offset - write.offset]);
     write.bytes = restored_bytes_;
-    return;
-  }
+    return true;
+  };
+  // The lock of the caller's address space may stay held until the reply. So only a write that would
+  // otherwise fail waits long for it.
+  constexpr Duration first_timeout = 10ms;
+  constexpr Duration second_timeout = 2s;
+  if (copy_from_caller(first_timeout)) return;
   threads_.push_back(start_store(request_.file_system, inode_, extension->page_offset + 1));
   drop_page(writeback_request_delay);
-  if (tracker.has_writeback(*extension)) throw_errno(EAGAIN);
+  if (tracker.has_writeback(*extension) && !copy_from_caller(second_timeout)) throw_errno(EAGAIN);
 }
 
 void ExtensionGuard::raise_size(std::uint64_t end_offset) {
