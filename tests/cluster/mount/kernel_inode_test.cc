@@ -214,18 +214,19 @@ TEST_F(MountInode, AStoppedOrKilledMountExitsWhileItsInvalidationWaitsForAWriteb
 // The fault on the buffer stands for a wait for the read's own page: the write cannot end before the read.
 TEST_F(MountInode, AReadAfterATruncationWaitsForNoOverwrite) {
   const std::size_t page_bytes = ::getpagesize();
-  write_path(second_->get_path("buffer"), "y");
   TestMount source{*cluster_, "source"};
-  const Descriptor source_file = open_path(source.get_path("buffer"), O_RDONLY);
   for (const bool has_offset : {true, false}) {
     const std::string name = fmt::format("file-{}", has_offset);
     write_path(second_->get_path(name), std::string(page_bytes, 'x'));
     const Descriptor file = open_path(first_->get_path(name), O_RDWR);
     const Descriptor direct_file = open_path(first_->get_path(name), O_RDONLY | O_DIRECT);
     ASSERT_EQ(::lseek(file.get(), 1, SEEK_SET), 1);
-    ASSERT_EQ(::posix_fadvise(source_file.get(), 0, 0, POSIX_FADV_DONTNEED), 0);
+    write_path(second_->get_path(name + "-buffer"), "y");
+    const Descriptor source_file = open_path(source.get_path(name + "-buffer"), O_RDONLY);
     void* const buffer = ::mmap(nullptr, 1, PROT_READ, MAP_PRIVATE, source_file.get(), 0);
     source.send_signal(SIGSTOP);
+    siginfo_t information{};
+    EXPECT_EQ(::waitid(P_PID, source.get_process_id(), &information, WSTOPPED), 0);
     std::atomic<pid_t> writer_thread_id = 0;
     auto write = std::async(std::launch::async, [&] {
       writer_thread_id = ::gettid();

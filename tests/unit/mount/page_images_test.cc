@@ -79,6 +79,22 @@ TEST_F(PageImagesTest, WithoutMemoryATruncationKeepsTheImageOfItsLastPage) {
   EXPECT_EQ(file_, "abcdE");
 }
 
+TEST_F(PageImagesTest, WithoutMemoryTheLatestDirectWritesAreNoConflict) {
+  available_bytes_ = 0;
+  file_.assign(4 * (PageImages::max_retained_count + 1), '.');
+  images_.record_read(file_, 0);
+  for (std::size_t offset = file_.size(); offset != 0;) {
+    offset -= 4;
+    images_.retain_images(offset + 1, 1, read_page_);
+    file_[offset + 1] = 'w';
+  }
+  EXPECT_EQ(available_bytes_, -4 * static_cast<std::int64_t>(PageImages::max_retained_count));
+  write_back("S....s..");
+  EXPECT_EQ(file_.substr(0, 12), "Sw...s...w..");
+  images_.clear_images();
+  EXPECT_EQ(available_bytes_, 0);
+}
+
 TEST_F(PageImagesTest, AZeroBeyondTheKernelsSizeIsNoStore) {
   images_.record_read(file_, 0);
   images_.record_padding(/*size=*/2);
