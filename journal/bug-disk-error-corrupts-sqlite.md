@@ -27,4 +27,5 @@ A sync of the journal before each write to the database was built, and the secon
 An update of 3,000 rows of 3 KB took 8.0 to 9.7 s instead of 0.7 to 1.1 s, in three alternating runs on a loaded host. It was not kept: the only purpose of that setting is to give up such syncs.
 
 Publishing the journal's size despite the error was rejected by reading. A content file that is then too short makes the journal unreadable, and with it the database, in every mode.
-By reading, the first fix also misses the commits of `journal_mode=PERSIST` and the restart of a log, which are plain writes.
+By reading, the first fix also misses the commits of `journal_mode=PERSIST` or `locking_mode=EXCLUSIVE`, and the restart of a log, which are plain writes.
+It only moves a publication forward, except with both `locking_mode=EXCLUSIVE` and `journal_mode=TRUNCATE`, where it adds one to each commit. That cost was not measured.
