@@ -9,7 +9,8 @@ State: fixed. Scripts: `chmod_discards_open_writes`, found by an independent tes
 - **Not chosen.** Trusting the holder of the write lock: every `stat` shows its id, and the descriptor must also acquire the lock again after a recall or 10 idle seconds. A token issued at `open`: the servers
   share no secret that mounts lack, and storing the openers changes the format and costs a commit for each `open`.
 - **A file that has never had contents** is excluded, or a mount's certificate could set the size of files whose data is kept elsewhere. So its first write failed with `EACCES` after such a chmod.
-  An `open` for writing now creates the contents of another owner's empty file, which costs three commits once. A file with a size keeps the error, because an import may still have to fill it.
+  An `open` for writing now creates the contents of another owner's empty file, which costs three commits once. A file with a size at first kept the error, because an import might still fill it.
+  That was a wrong guess: an import fills only files whose written size equals their size. So the `open` now does the same if the written size is 0. `restricted_descriptor_outlives_chmod` failed before.
 - **Open.** Whoever knows the id can set sizes after a chmod. A descriptor needs each step that this permits, so no step can be excluded. The servers would have to know who has
   opened a file, which is the token or the commit above. A new id would exclude only those who learned it from release 0.2.0, and backups name their directory by it. No fix was built.
 - **Tests.** The scripts, and `AuthorizationTest.ContentAccessCannotBeAsserted`. **Cost.** A certificate with access to the data directory can set the size and mtime of any file with contents that it can reach.

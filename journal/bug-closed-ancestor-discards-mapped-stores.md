@@ -1,9 +1,13 @@
 # Bug: Closing an ancestor discards stores into a shared mapping on a single user's mount
 
-State: open. Found by an independent test of the fixes of access control, by a model. The script is `tests/reproductions/closed_ancestor_discards_mapped_stores.py`.
+State: fixed. Found by an independent test of the fixes of access control, by a model. The scripts are `closed_ancestor_discards_mapped_stores` and `restricted_descriptor_outlives_chmod`. Both failed before.
 
-- **Symptom.** After a store into a mapping, an admin gave the file's directory mode 700. `msync` and `close` gave `EACCES`, and the file kept its old bytes. The stores were never confirmed.
-- **Cause** (by reading). `list_mutated_inodes` exempts only `write_lock::Publish` from the check of the ancestors. A mapping takes the write lock at writeback, and that `Acquire` is denied.
-- **Untried fix.** Exempt the acquisition too, for a session with access to the data directory. That is not enough: the mount then reads the inode, which has the same check, and exempting reads would reveal
-  the attributes of files that the user cannot reach. The mount needs a proof that it has the file open.
-- **Judged again, and not built.** Holding the write lock from the `open` on fails at the first recall, and its polls are reads too. Retaining the pages only postpones the loss to the last close.
+- **Symptom.** After a store into a mapping, an admin gave the file's directory mode 700. `msync` and `close` gave `EACCES`, and the file kept its old bytes.
+- **Cause.** Only `write_lock::Publish` was exempt from the check of the ancestors. A mapping takes the write lock at writeback. That `Acquire` was denied, and so was the read that follows it.
+- **Fix.** For a session that has proved access to the data directory, the check omits two calls by handle on a file that may have contents: a `set_size` with `is_open_for_writing`, and a read without xattrs.
+  That is the condition under which [a descriptor outlives a chmod](bug-chmod-discards-open-writes.md). A single user's mount gives a file a content state when it opens it for writing.
+- **Cost.** Such a session can guess the handle of a file with contents beneath a closed ancestor, and then read its owner, mode, times, link count, parent and count of xattrs, or set its size.
+  It could already read and change that file's bytes. Names, xattrs, directories and files without contents stay hidden, and other sessions are checked as before.
+  The first open for writing of a file without contents takes three commits more. Beneath a closed ancestor, each poll of the write lock is a round trip.
+- **Not chosen.** A proof of the `open`: a session server's memory ends at a failover, and storing the openers changes the format. Exempting reads only while the file has a writer: the same session can acquire the lock.
+  Requiring that the mode permits a write: `chmod -R` closes the file too. Holding the write lock from the `open` on fails at the first recall. Retaining the pages only postpones the loss to the last close.
