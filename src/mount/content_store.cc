@@ -5,6 +5,7 @@
 #include <sys/file.h>
 #include <sys/resource.h>
 #include <sys/stat.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <charconv>
@@ -13,6 +14,8 @@
 
 #include "common/config/files.h"
 #include "common/net/random_seed.h"
+#include "fieldlock/limits.h"
+#include "mount/directory_identity.h"
 #include "mount/errors.h"
 
 namespace fieldlock::mount {
@@ -156,6 +159,14 @@ bool ContentStore::sync_bucket(InodeId inode) const {
   if (!bucket.is_open() && !is_descriptor_limit(errno)) throw_errno(errno);
   check_call(bucket.is_open() ? ::fsync(bucket.get()) : ::syncfs(directory_.get_descriptor()));
   return true;
+}
+
+void ContentStore::check_allocation(const Allocation& allocation) const {
+  if (allocation.get_min_size() > max_file_size_bytes) throw_errno(EFBIG);
+  // lseek refuses an offset beyond the file system's largest size.
+  const Descriptor file = open_path(get_identity_path({}), O_RDONLY);
+  const auto end_offset = static_cast<off_t>(allocation.offset + allocation.length);
+  if (file.is_open() && ::lseek(file.get(), end_offset, SEEK_SET) < 0 && errno == EINVAL) throw_errno(EFBIG);
 }
 
 std::vector<ContentId> ContentStore::list_bucket(std::uint32_t bucket) const {

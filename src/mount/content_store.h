@@ -53,6 +53,8 @@ class ContentStore {
   [[nodiscard]] bool is_deleted(ContentId content) const;
   /// Returns whether a sparse copy of the first `length` bytes of `file` is certain to fit at present.
   [[nodiscard]] bool has_space_for_copy(const ContentFile& file, std::uint64_t length) const;
+  /// Throws EFBIG if `allocation` exceeds the largest size of a file, in the cluster or in this directory.
+  void check_allocation(const Allocation& allocation) const;
   [[nodiscard]] std::vector<ContentId> list_bucket(std::uint32_t bucket) const;
   [[nodiscard]] struct statvfs get_usage() const;
 
