@@ -151,7 +151,7 @@ Most of the 25 tests that were not run are of `DataDirectoryTest`, and of `Mount
 | `OverwritesAndDisjointRangesKeepTheirOffsets` through `io_uring` | `ESTALE`; passes now | [The mount did not recognize a stat](bug-stat-unrecognized-on-linux-6-1.md) |
 | `AppendsOfManyBuffersStayWholeBesideStats` through `io_uring` | A torn append; skips now | The documented limit before Linux 6.12. The test checks whether a write raises `write_bytes` |
 | `AReadWaitsForNoCloseOfAnotherFile` | Failed; skips now | The inode's lock in `fuse_flush`, which the test sees in the closing thread's `wchan` |
-| `Mount.AgreesWithTheKernel` | **Still fails**, twice at call 356 of seed 0 | The reference is too permissive: this kernel lets uid 1000 set `security.a` on ext4, and Fieldlock gives `EPERM`. So does ext4 after a boot without `bpf` in `lsm=`. The test did not finish in such a guest |
+| `Mount.AgreesWithTheKernel` | Failed twice at call 356 of seed 0; [passes now](bug-reference-kernel-permits-security-xattrs.md) | The reference is too permissive: this kernel lets uid 1000 set `security.a` on ext4, and Fieldlock gives `EPERM`. So does ext4 after a boot without `bpf` in `lsm=`. The test did not finish in such a guest |
 | `ALockOutlivesTheFilesName` | Failed 1 of 2 runs | [A false diagnostic](bug-diagnostic-at-unmount.md) |
 | `ConcurrentCreatesOfOneNameOpenOneFile`, `DamagedContentsAreAViolation` | Each failed 1 of 2 runs | Unknown, because the assertions were not kept. The servers' logs show shards that lost their leaders |
 | `moved_cached_append_spins_until_timeout` | `EAGAIN` in 1 of 2 runs | Probably its timeout of 8 s: an append took 4.1 s in the other. It passes on User Mode Linux |

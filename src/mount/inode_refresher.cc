@@ -188,10 +188,11 @@ void InodeRefresher::start_revalidation(const std::vector<InodeId>& removed_file
   // The thread may fail before it runs the action.
   const std::shared_ptr<void> end{nullptr,
                                   [state = state_](void* /*pointer*/) { state->is_revalidating = false; }};
-  start_thread({.inode = root_inode, .paths = {CachedPath{}}}, [end, paths = std::move(paths)](int root) {
-    for (const CachedPath& path : paths) close_descriptor(open_cached_path(root, path));
-    return 0;
-  });
+  start_thread({.inode = root_inode, .is_revalidation = true, .paths = {CachedPath{}}},
+               [end, paths = std::move(paths)](int root) {
+                 for (const CachedPath& path : paths) close_descriptor(open_cached_path(root, path));
+                 return 0;
+               });
 }
 
 std::optional<pid_t> InodeRefresher::send_empty_setattr(InodeId inode, pid_t caller_thread_id) {
@@ -302,7 +303,8 @@ int InodeRefresher::open_inode(State& state, const Refresh& refresh, dev_t devic
 int InodeRefresher::run_action(State& state, const MountLocator& locator, const Refresh& refresh,
                                const Action& action) {
   const auto report_failure = [&](std::string_view reason) {
-    if (state.has_reported_failure.exchange(true)) return;
+    // A revalidation corrects no inode, and fails whenever the mount stops during it.
+    if (refresh.is_revalidation || state.has_reported_failure.exchange(true)) return;
     print_diagnostic("fieldlock",
                      fmt::format("cannot correct the kernel's mode, owner or size of inode {}: {}",
                                  std::to_underlying(refresh.inode), reason));

@@ -83,6 +83,7 @@ class InodeRefresher {
     InodeId inode{};
     pid_t caller_thread_id = 0;
     bool is_of_ownership = false;
+    bool is_revalidation = false;
     std::optional<std::uint64_t> max_reply_size;
     std::optional<std::uint64_t> lower_size;
     bool has_reply = false;

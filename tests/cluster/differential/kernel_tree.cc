@@ -9,10 +9,36 @@
 
 namespace fieldlock::differential {
 
-KernelTree::KernelTree(std::filesystem::path root) : root_(std::move(root)) { scan_tree(); }
+namespace {
+
+/// Debian's Linux 6.1 omits the check of CAP_SYS_ADMIN for these xattrs while its BPF security module is on.
+bool can_user_set_security_xattrs(const std::filesystem::path& root) {
+  const std::string name = "security.probe";
+  if (!call_kernel(root, {.uid = 1000, .gid = 100}, SetXattr{"/", name})) return false;
+  return call_kernel(root, {}, RemoveXattr{"/", name}).has_value();
+}
+
+/// Makes a change of a "security." xattr one of a "trusted." xattr, which needs the same capability.
+AnyRequest replace_security_name(AnyRequest request) {
+  const auto replace_name = [](auto* change) {
+    if (change != nullptr && change->name.starts_with("security.")) change->name = "trusted.a";
+  };
+  replace_name(std::get_if<SetXattr>(&request));
+  replace_name(std::get_if<RemoveXattr>(&request));
+  return request;
+}
+
+}  // namespace
+
+KernelTree::KernelTree(std::filesystem::path root)
+    : root_(std::move(root)), lacks_security_check_(can_user_set_security_xattrs(root_)) {
+  scan_tree();
+}
 
 Result<AnyReply> KernelTree::execute(const AnyRequest& request, const Credentials& credentials) {
-  Result<AnyReply> result = call_kernel(root_, credentials, request);
+  Result<AnyReply> result =
+      call_kernel(root_, credentials,
+                  lacks_security_check_ && credentials.uid != 0 ? replace_security_name(request) : request);
   if (!result) return result;
   if (!is_read_request(request)) scan_tree();
   auto* stat = std::get_if<StatReply>(&*result);

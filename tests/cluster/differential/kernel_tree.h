@@ -36,6 +36,7 @@ class KernelTree {
   [[nodiscard]] static LinkName get_link_name(const KernelEntry& entry);
 
   std::filesystem::path root_;
+  bool lacks_security_check_;  ///< The kernel lets a user other than root change "security." xattrs.
   std::vector<KernelEntry> entries_;
   /// Oldest first. The kernel does not record this order, which decides the directory that counts a file's
   /// bytes.
