@@ -19,5 +19,5 @@ State: fixed. Found by independent tests of the servers' recorded faults and of 
 - **Not chosen.** Refusing all requests of a server with an older membership: a slow disk would then cut off all its clients, and its router would resend the revoked call once it had caught up.
 - **Reads.** They are shared between clients, so they have no certificate, and that server answered them until it had stored the membership. Now the header of each frame between servers has the sender's
   number of revocations, so no value or lease arrives before that news. A server with fewer refuses each read when its reply is due, and reports itself as disconnected, which moves the sessions away from a slow disk.
-  The cost is a byte in each frame, and a pause of reads for about one sync at each revocation. Administrative calls are not refused, because `revoke` needs their answers.
+  The cost is a byte in each frame, and a pause of reads at each revocation, [now of one round trip](bug-revocation-stalls-slow-cluster.md). Administrative calls are not refused, because `revoke` needs their answers.
 - **Tests.** The script, and `SingleUserTest.AServerThatMissedARevocationServesItsHolderNothing`. **Cost.** Up to 11 bytes in each forwarded mutation.

@@ -15,6 +15,10 @@ Status get_status(const HistoryRecord& record) {
   return record.result ? Status::ok : record.result.error().status;
 }
 
+bool has_stored_revocation(const ServerProcess& server, CertificateSerial serial) {
+  return server.get_cluster_map().membership.is_revoked(serial);
+}
+
 class SingleUserTest : public testing::Test, public DirectedCluster {
  protected:
   void SetUp() override {
@@ -88,6 +92,16 @@ class SingleUserTest : public testing::Test, public DirectedCluster {
                                                         .operation = ChmodOperation{mode}}});
     network.send_to_server(network.connect(network.add_client(), raw_client, user_server), std::move(frame));
     world.run_for(3s);
+  }
+
+  /// Runs until server 0 has stored the revocation of `serial`.
+  void revoke_certificate(CertificateSerial serial) {
+    while (!has_stored_revocation(servers.front(), serial)) {
+      const std::uint64_t version = servers.front().get_cluster_map().membership.version;
+      for (ServerProcess& server : servers)
+        server.request_membership_change({.base_version = version, .revoked_certificates = {serial}});
+      world.run_for(1s);
+    }
   }
 
   struct : ClientEndpoint {
@@ -188,19 +202,14 @@ TEST_F(SingleUserTest, AServerThatMissedARevocationServesItsHolderNothing) {
   send_raw_chmod(ClientId{77}, own_file, 0600);
   ASSERT_EQ(get_mode(), 0600);
   servers.back().stall_membership_writes(1h);
+  // The server fetches no further membership while it writes this one.
+  revoke_certificate(CertificateSerial{6});
   for (Network::Host host = 0; host < 2; ++host) network.block(std::to_underlying(user_server), host);
-  const auto is_revoked = [&](const ServerProcess& server) {
-    return server.get_cluster_map().membership.is_revoked(user_serial);
-  };
-  while (!is_revoked(servers.front())) {
-    for (ServerProcess& server : servers)
-      server.request_membership_change({.revoked_certificates = {user_serial}});
-    world.run_for(1s);
-  }
+  revoke_certificate(user_serial);
   world.run_for(10s);
   network.heal();
   world.run_for(5s);
-  ASSERT_FALSE(is_revoked(servers.back()));
+  ASSERT_FALSE(has_stored_revocation(servers.back(), user_serial));
   ASSERT_EQ(servers.back().get_led_shard_count(), 0);
   // Only this server knows the holder's certificate.
   for (Network::Host host = 0; host < 2; ++host) network.block(user->get_host(), host);
@@ -212,6 +221,29 @@ TEST_F(SingleUserTest, AServerThatMissedARevocationServesItsHolderNothing) {
   EXPECT_EQ(get_status(execute(*admin, Stat{"/top/inner/revoked"})), Status::not_found);
   send_raw_chmod(ClientId{78}, own_file, 0666);
   EXPECT_EQ(get_mode(), 0600);
+}
+
+// revocation_stalls_slow_cluster
+TEST_F(SingleUserTest, AServerThatStillWritesARevocationServesOtherCertificates) {
+  for (Network::Host host = 0; host < 2; ++host) network.block(user->get_host(), host);
+  servers.back().stall_membership_writes(1h);
+  revoke_certificate(CertificateSerial{6});
+  ASSERT_FALSE(has_stored_revocation(servers.back(), CertificateSerial{6}));
+  EXPECT_TRUE(execute_as_user(List{"/top/inner"}, 2s).result);
+}
+
+TEST_F(SingleUserTest, AServerThatStillWritesARevocationServesItsHolderNothing) {
+  for (Network::Host host = 0; host < 2; ++host) network.block(user->get_host(), host);
+  ASSERT_TRUE(execute_as_user(List{"/top/inner"}).result);
+  servers.back().stall_membership_writes(1h);
+  revoke_certificate(user_serial);
+  ASSERT_FALSE(has_stored_revocation(servers.back(), user_serial));
+  EXPECT_FALSE(execute_as_user(List{"/top/inner"}, 2s).result);
+  // The closed session and the new connection are both rejected.
+  const std::uint64_t rejection_count = world.get_counters().get("session.revoked_certificate");
+  EXPECT_GT(rejection_count, 0U);
+  send_raw_chmod(ClientId{77}, file, 0600);
+  EXPECT_GT(world.get_counters().get("session.revoked_certificate"), rejection_count);
 }
 
 }  // namespace

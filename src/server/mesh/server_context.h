@@ -16,12 +16,6 @@ struct ServerContext {
   MeshEndpoint& mesh;
   Counters& counters;
   std::mt19937_64& random;  ///< The only source of randomness, so that a seed replays a simulation.
-
-  /// Returns whether a peer knows of a revocation that this loop has not adopted yet. It may concern any
-  /// client.
-  [[nodiscard]] bool lacks_revocation() const {
-    return mesh.get_peer_revocation_count() > cluster_map.membership.revoked_certificates.size();
-  }
 };
 
 }  // namespace fieldlock

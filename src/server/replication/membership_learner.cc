@@ -24,6 +24,7 @@ void MembershipLearner::handle_version(ServerId server, std::uint64_t version) {
 void MembershipLearner::learn_membership(const Membership& membership) {
   if (!is_needed(membership.version)) return;
   write_start_time_ = environment_.context.scheduler.get_time();
+  environment_.listener.on_membership_fetched(membership);
   store_->write_membership(membership, [this, membership] {
     write_start_time_.reset();
     environment_.context.counters.record("membership.learned");

@@ -8,7 +8,7 @@
 
 namespace fieldlock {
 
-/// Fetches newer memberships from other servers, and makes each durable before this server acts on it.
+/// Fetches newer memberships from other servers, and makes each durable before the cluster map adopts it.
 class MembershipLearner {
  public:
   using Callback = std::function<void(const Membership&)>;

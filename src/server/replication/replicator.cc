@@ -24,6 +24,12 @@ constexpr std::uint64_t progress_report_tick_count = 4;
 /// A sync that the followers have passed is regarded as hung from this age on.
 constexpr Duration min_hang_duration = 3s;
 
+/// Returns twice the time of a membership write on a disk whose syncs take `sync_duration`.
+constexpr Duration get_membership_write_timeout(Duration sync_duration) {
+  constexpr int membership_write_sync_count = 4;
+  return 2 * membership_write_sync_count * sync_duration;
+}
+
 }  // namespace
 
 class Replicator::Components {
@@ -400,7 +406,10 @@ class Replicator::Components {
     // This leader would never confirm the learners of the newer membership, which therefore cannot report
     // can_lead.
     if (!learner_.is_stalled()) return;
-    if (const std::optional<ServerId> voter = leader.find_voter_with_newer_configuration())
+    const std::optional<ServerId> voter = leader.find_voter_with_newer_configuration();
+    // An equally slow voter may only have started its write earlier.
+    if (voter && learner_.get_write_age() >
+                     get_membership_write_timeout(peers_.find_sync_duration(*voter).value_or(Duration{})))
       leader.prepare_transfer(*voter);
   }
 
@@ -422,10 +431,8 @@ class Replicator::Components {
     // Disks that are about equally slow must not pass the leadership back and forth.
     const bool is_hung = is_journal_behind_followers() &&
                          environment_.journal.get_sync_age() > std::max(min_hang_duration, 2 * max_duration);
-    constexpr int membership_write_sync_count = 4;
     const bool is_membership_hung =
-        learner_.get_write_age() >
-        std::max(min_hang_duration, 2 * membership_write_sync_count * max_duration);
+        learner_.get_write_age() > std::max(min_hang_duration, get_membership_write_timeout(max_duration));
     const bool must_give_up = is_hung || is_membership_hung || is_disk_full() || is_leaving(replica);
     Leader& leader = *replica.get_group().find_leader_role();
     for (const ServerId voter : voters) {

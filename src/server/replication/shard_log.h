@@ -80,6 +80,8 @@ class ShardLogListener {  // NOLINT(cppcoreguidelines-special-member-functions)
 /// Receives all events of a Replicator.
 class LeadershipListener : public ShardLogListener {
  public:
+  /// `membership` is committed, and this server starts to write it. on_membership_learned follows.
+  virtual void on_membership_fetched(const Membership& /*membership*/) {}
   /// The listener must pass `membership` to ClusterMap::set_membership of the server's cluster map.
   virtual void on_membership_learned(const Membership& membership) = 0;
   /// Returns how long input waits for the loop of `shard`, or nothing if that is the replicator's loop.

@@ -143,7 +143,7 @@ Task<> CallExecutor::run_void_request(CallPosition call, Mutation mutation) {
 
 template <class Reply>
 void CallExecutor::send_read_reply(CallPosition call, Reply reply) {
-  calls_.send_result(call, context_.lacks_revocation() ? Reply{Status::retry} : std::move(reply));
+  calls_.send_result(call, sessions_.lacks_revocation() ? Reply{Status::retry} : std::move(reply));
 }
 
 void CallExecutor::grant_lookup(Session& session, NameRead& found, auto& result) {
@@ -163,7 +163,7 @@ Task<> CallExecutor::run_read(CallPosition call, ReadCall read) {
 
 void CallExecutor::send_read_result(CallPosition call, ReadCall& read, ReadRunner::Values& values,
                                     std::vector<NameRead>& further_lookups) {
-  if (context_.lacks_revocation()) return calls_.send_result(call, ReadResult{Status::retry});
+  if (sessions_.lacks_revocation()) return calls_.send_result(call, ReadResult{Status::retry});
   auto& [directory, found] = values;
   InodeRead& last = (further_lookups.empty() ? found : further_lookups.back()).inode;
   monitor_.end_call(call->trace, last.status);

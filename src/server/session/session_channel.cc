@@ -34,7 +34,7 @@ void SessionChannel::send_lease_update(LeasedClient& client, Duration duration) 
   const ClientLease& lease = session.lease;
   sessions_.send(session, LeaseUpdate{lease.client_sent_time, duration, lease.epoch,
                                       context_.mesh.get_recent_request_epoch(),
-                                      is_connected_to_quorum(context_) && !context_.lacks_revocation() &&
+                                      is_connected_to_quorum(context_) && !sessions_.lacks_revocation() &&
                                           context_.scheduler.get_time() >= session.failover_advice_end});
 }
 

@@ -29,7 +29,7 @@ class SessionServer::Components {
   void handle_client_connect(ConnectionId connection, Principal principal) {
     Session& session = sessions_.find_or_add(connection);
     session.principal = std::move(principal);
-    if (context_.cluster_map.membership.is_revoked(session.principal.serial)) reject_revoked(session);
+    if (sessions_.is_revoked(session)) reject_revoked(session);
   }
 
   void receive_from_client(ConnectionId connection, std::string_view frame) {
@@ -57,9 +57,13 @@ class SessionServer::Components {
     leases_.close_session(*session);
   }
 
+  void enforce_revocations(std::vector<CertificateSerial> serials) {
+    sessions_.set_fetched_revocations(std::move(serials));
+    reject_revoked_sessions();
+  }
+
   void handle_membership_change() {
-    for (const ConnectionId connection : sessions_.find_revoked_sessions(context_.cluster_map.membership))
-      reject_revoked(*sessions_.find(connection));
+    reject_revoked_sessions();
     // An idle session gets no lease update, and its server may be removed next.
     std::vector<ConnectionId> connections;
     for (const auto& [connection, session] : sessions_.get_all()) {
@@ -80,6 +84,11 @@ class SessionServer::Components {
   SessionInspector& get_inspector() { return inspector_; }
 
  private:
+  void reject_revoked_sessions() {
+    for (const ConnectionId connection : sessions_.find_revoked_sessions())
+      reject_revoked(*sessions_.find(connection));
+  }
+
   // These return whether the session is still open. If it is not, it may have been destroyed.
 
   bool reject(Session& session, std::string reason, RejectionCause cause = RejectionCause::bad_message) {
@@ -107,7 +116,7 @@ class SessionServer::Components {
   }
 
   bool handle_message(Session& session, const Hello& hello) {
-    if (context_.cluster_map.membership.is_revoked(session.principal.serial)) return reject_revoked(session);
+    if (sessions_.is_revoked(session)) return reject_revoked(session);
     if (hello.client == ClientId{}) return reject(session, "the client id must not be 0");
     session.claimed_client = hello.client;
     session.required_epoch = hello.required_epoch;
@@ -254,6 +263,10 @@ void SessionServer::receive_from_client(ConnectionId connection, std::string_vie
 
 void SessionServer::handle_client_disconnect(ConnectionId connection) {
   components_->handle_client_disconnect(connection);
+}
+
+void SessionServer::enforce_revocations(std::vector<CertificateSerial> serials) {
+  components_->enforce_revocations(std::move(serials));
 }
 
 void SessionServer::handle_membership_change() { components_->handle_membership_change(); }

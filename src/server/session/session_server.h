@@ -66,6 +66,9 @@ class SessionServer {
   void receive_from_client(ConnectionId connection, std::string_view frame);
   /// The session's grants stay until its lease expires.
   void handle_client_disconnect(ConnectionId connection);
+  /// Closes and refuses the sessions of `serials`, the revocations of a committed membership, before the
+  /// cluster map has it.
+  void enforce_revocations(std::vector<CertificateSerial> serials);
   /// Closes the sessions of the certificates that the cluster map revokes, as if they had disconnected, and
   /// tells the others the addresses of added servers.
   void handle_membership_change();

@@ -36,11 +36,21 @@ Session& SessionTable::find_or_add(ConnectionId connection) {
   return session;
 }
 
-std::vector<ConnectionId> SessionTable::find_revoked_sessions(const Membership& membership) const {
+bool SessionTable::is_revoked(const Session& session) const {
+  const CertificateSerial serial = session.principal.serial;
+  return context_.cluster_map.membership.is_revoked(serial) ||
+         std::ranges::binary_search(fetched_revocations_, serial);
+}
+
+bool SessionTable::lacks_revocation() const {
+  return context_.mesh.get_peer_revocation_count() >
+         std::max(context_.cluster_map.membership.revoked_certificates.size(), fetched_revocations_.size());
+}
+
+std::vector<ConnectionId> SessionTable::find_revoked_sessions() const {
   std::vector<ConnectionId> connections;
   for (const auto& [connection, session] : sessions_) {
-    if (!session.is_closed && membership.is_revoked(session.principal.serial))
-      connections.push_back(connection);
+    if (!session.is_closed && is_revoked(session)) connections.push_back(connection);
   }
   std::ranges::sort(connections);
   return connections;

@@ -60,11 +60,19 @@ class SessionTable {
 
   [[nodiscard]] Session* find(ConnectionId connection);
   Session& find_or_add(ConnectionId connection);
-  /// Returns the open sessions whose certificates `membership` revokes, in the order of their ids.
-  [[nodiscard]] std::vector<ConnectionId> find_revoked_sessions(const Membership& membership) const;
   void erase(ConnectionId connection) { sessions_.erase(connection); }
   /// In no particular order.
   [[nodiscard]] const auto& get_all() const { return sessions_; }
+
+  /// `serials` are the sorted revocations of a committed membership that the cluster map may lack.
+  void set_fetched_revocations(std::vector<CertificateSerial> serials) {
+    fetched_revocations_ = std::move(serials);
+  }
+  [[nodiscard]] bool is_revoked(const Session& session) const;
+  /// Returns the open sessions with a revoked certificate, in the order of their ids.
+  [[nodiscard]] std::vector<ConnectionId> find_revoked_sessions() const;
+  /// Returns whether a peer knows of a revocation that this table does not. It may concern any session.
+  [[nodiscard]] bool lacks_revocation() const;
 
   /// Queues `message` behind the keys that were revoked so far. By itself, it causes no frame until
   /// `min_frame_interval` after the previous one.
@@ -87,6 +95,7 @@ class SessionTable {
   Transport& transport_;
   absl::node_hash_map<ConnectionId, Session> sessions_;
   std::vector<ConnectionId> flush_queue_;
+  std::vector<CertificateSerial> fetched_revocations_;
 };
 
 }  // namespace fieldlock

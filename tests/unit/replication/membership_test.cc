@@ -44,6 +44,28 @@ class MembershipTest : public testing::Test {
         5s));
   }
 
+  /// Revokes a certificate while each journal sync takes 700 ms, and the membership store of each server
+  /// stalls for its element of `stall_durations`.
+  std::uint64_t count_transfers_of_slow_revocation(const std::vector<Duration>& stall_durations) {
+    start_cluster(3, 1);
+    for (std::size_t server = 0; server < 3; ++server)
+      cluster_->get_process(server).get_journal().get_device().get_options() = {700ms, 700ms};
+    cluster_->run_for(5s);
+    for (std::size_t server = 0; server < 3; ++server)
+      cluster_->get_process(server).get_membership_store().get_device().stall(stall_durations.at(server));
+    const std::uint64_t transfer_count = cluster_->get_count("raft.transfer_started");
+    const MembershipChange change{.base_version = get_map().membership.version,
+                                  .revoked_certificates = {CertificateSerial{7}}};
+    EXPECT_TRUE(cluster_->run_until(
+        [&] {
+          cluster_->request_membership_change(change);
+          return get_map().membership.is_revoked(CertificateSerial{7});
+        },
+        15s));
+    cluster_->run_for(10s);
+    return cluster_->get_count("raft.transfer_started") - transfer_count;
+  }
+
   [[nodiscard]] ReplicatorCluster& get_cluster() { return *cluster_; }
 
  private:
@@ -186,23 +208,16 @@ TEST_F(MembershipTest, DrainCompletesAlthoughAllDisksAreSlow) {
 
 // As tests/reproductions/revocation_stalls_slow_cluster.py.
 TEST_F(MembershipTest, ASlowMembershipWriteMovesNoShardToAnEquallySlowDisk) {
-  start_cluster(3, 1);
-  for (std::size_t server = 0; server < 3; ++server)
-    get_cluster().get_process(server).get_journal().get_device().get_options() = {700ms, 700ms};
-  get_cluster().run_for(5s);
-  for (std::size_t server = 0; server < 3; ++server)
-    get_cluster().get_process(server).get_membership_store().get_device().stall(5s);
-  const std::uint64_t transfer_count = get_cluster().get_count("raft.transfer_started");
-  const MembershipChange change{.base_version = get_map().membership.version,
-                                .revoked_certificates = {CertificateSerial{7}}};
-  ASSERT_TRUE(get_cluster().run_until(
-      [&] {
-        get_cluster().request_membership_change(change);
-        return get_map().membership.is_revoked(CertificateSerial{7});
-      },
-      15s));
-  get_cluster().run_for(10s);
-  EXPECT_EQ(get_cluster().get_count("raft.transfer_started"), transfer_count);
+  EXPECT_EQ(count_transfers_of_slow_revocation({5s, 5s, 5s}), 0);
+}
+
+// Server 1 leads the membership group, so the other writes start when its write has ended.
+TEST_F(MembershipTest, ASlowMembershipWriteMovesNoShardToASlowDiskThatFinishesFirst) {
+  EXPECT_EQ(count_transfers_of_slow_revocation({7s, 4s, 8s}), 0);
+}
+
+TEST_F(MembershipTest, AHungMembershipWriteMovesShardsToSlowDisks) {
+  EXPECT_GT(count_transfers_of_slow_revocation({1h, 4s, 4s}), 0);
 }
 
 // As tests/reproductions/revoke_refused_during_stuck_change.py.

@@ -112,6 +112,15 @@ class Node::Components : public LeadershipListener, public Administration, priva
     return loop == peer_loop ? std::nullopt : std::optional{mesh.get_sibling(loop).get_loop_delay()};
   }
 
+  void on_membership_fetched(const Membership& membership) override {
+    loops.front().get_sessions().enforce_revocations(membership.revoked_certificates);
+    for (std::size_t index = 1; index < loops.size(); ++index) {
+      mesh.post(static_cast<LoopId>(index), [this, index, serials = membership.revoked_certificates] {
+        loops[index].get_sessions().enforce_revocations(serials);
+      });
+    }
+  }
+
   void on_membership_learned(const Membership& membership) override {
     options.cluster_map.set_membership(membership);
     mesh.set_revocation_count(membership.revoked_certificates.size());
