@@ -31,7 +31,8 @@ be read and the group has changed, it refreshes the kernel's inode and answers `
 `new_owner_gets_eperm` remains. Read in Debian's Linux 6.1.197: with `default_permissions`, `fuse_do_setattr` (fs/fuse/dir.c) calls `setattr_prepare`
 (fs/attr.c), which returns `EPERM` by the cached owner. Neither it nor `may_setattr` asks the file system first, except for a change of both times to the present.
 So the mount gets no request that it could answer better. An invalidation (`fuse_reverse_inval_inode`, fs/fuse/inode.c) only marks the attributes as stale, which
-that check ignores. The call fails and changes nothing, and succeeds after an `fstat`. The two ways out:
+that check ignores. Debian's 6.12, 7.2 and 7.3 call `setattr_prepare` in the same way. In 7.3, only `fuse_change_attributes_common` (fs/fuse/inode.c) sets the cached owner, always from a reply,
+and no notification (fs/fuse/notify.c) carries attributes. The call fails and changes nothing, and succeeds after an `fstat`. The two ways out:
 
 - Without `default_permissions`, the kernel skips that check. It then also checks no `inotify` watch, FIFO or socket, which is worse.
 - A recall callback, judged without building it. Every mount that has the inode open would hold a grant on its ownership. But it cannot refresh the kernel's inode before it acknowledges the

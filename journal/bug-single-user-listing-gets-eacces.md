@@ -7,6 +7,7 @@ State: fixed. Found by `single_user_spurious_eacces`, which failed in one of thr
   [The earlier fix](bug-cached-handle-after-closed-ancestor.md) consulted the path only for the first page, and only in Python. `fieldlock_list` and `fieldlock list` had the fault for every page.
 - **Fix.** After a refusal of any page, the path decides. Its error is the listing's. If it still leads to the directory, the page is repeated, for up to one timeout. If it names another directory, the listing starts there, or
   gives `ESTALE` if it has returned entries. `list_pages` does that for the C API and the command.
+- **Repeats.** With 3,500 more files in the first script, 339 of 1,649 listings in Python and 33 of 332 by the command gave `EACCES` before the fix, and none in 10 runs after it, on a loaded host.
 - **Not chosen.** Continuing out of reach, as `getdents` does: a cursor proves nothing, so a guessed handle would list a hidden directory. Ending silently: the listing would be short without an error.
   Sending the later pages by path: they could be of another directory.
 - **Cost.** Two more calls after a refused page. The commands that walk a tree still report `EACCES` for a directory that has left their reach, because they address all entries by handle.
