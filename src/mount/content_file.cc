@@ -8,6 +8,7 @@
 #include <ratio>
 #include <vector>
 
+#include "common/config/files.h"
 #include "mount/data_directory.h"
 #include "mount/errors.h"
 
@@ -15,6 +16,8 @@ namespace fieldlock::mount {
 namespace {
 
 constexpr off_t checksum_block_bytes = 1 << 20;
+/// It grants no further access, and is unlike the result of any usual chmod.
+constexpr mode_t exact_length_mode = S_IRUSR | S_IWUSR | S_IXOTH;
 
 /// NFS reports ESTALE for a content file that another host has deleted. To the kernel, that error would mean
 /// that this mount's inode is gone.
@@ -49,10 +52,22 @@ auto ContentFile::read_metadata() const -> Metadata {
   return *metadata;
 }
 
-bool ContentFile::is_outdated() const {
+std::uint32_t ContentFile::read_mode() const {
   struct statx status{};
-  return ::statx(get_descriptor(), "", AT_EMPTY_PATH | AT_STATX_FORCE_SYNC, STATX_MODE, &status) == 0 &&
-         (status.stx_mode & S_ISVTX) != 0;
+  const int result = ::statx(get_descriptor(), "", AT_EMPTY_PATH | AT_STATX_FORCE_SYNC, STATX_MODE, &status);
+  return result == 0 ? status.stx_mode : 0;
+}
+
+bool ContentFile::is_outdated() const { return (read_mode() & S_ISVTX) != 0; }
+
+bool ContentFile::mark_exact_length() const {
+  return ::fchmod(get_descriptor_for_change(), exact_length_mode) == 0 && has_exact_length();
+}
+
+bool ContentFile::has_exact_length() const { return (read_mode() & ACCESSPERMS) == exact_length_mode; }
+
+void ContentFile::clear_exact_length_mark() const {
+  if (has_exact_length()) check_io(::fchmod(get_descriptor_for_change(), private_file_mode));
 }
 
 void ContentFile::set_length(std::uint64_t length) const {

@@ -45,6 +45,11 @@ class ContentFile {
   [[nodiscard]] Metadata read_metadata() const;
   /// See ContentStore::mark_outdated.
   [[nodiscard]] bool is_outdated() const;
+  /// Tells other mounts, by the mode, that the inode is removed and that the length is its size from now on.
+  /// Returns false if the file system does not keep that mode.
+  [[nodiscard]] bool mark_exact_length() const;
+  [[nodiscard]] bool has_exact_length() const;
+  void clear_exact_length_mark() const;
   void set_length(std::uint64_t length) const;
   /// A failure leaves the length unchanged, unless the file system lacks FALLOC_FL_KEEP_SIZE.
   void allocate_range(const Allocation& allocation) const;
@@ -63,6 +68,8 @@ class ContentFile {
   [[nodiscard]] std::uint64_t compute_checksum(std::uint64_t seed) const;
 
  private:
+  /// Bypasses the attribute cache of a network file system. Returns 0 after an error.
+  [[nodiscard]] std::uint32_t read_mode() const;
   [[nodiscard]] int get_descriptor_for_change() const;
 
   Descriptor descriptor_;

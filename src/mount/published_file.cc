@@ -63,6 +63,11 @@ std::shared_ptr<const ContentFile> PublishedFile::open_contents() {
   return contents_;
 }
 
+std::shared_ptr<const ContentFile> PublishedFile::reopen_contents() {
+  opened_ctime_ns_ = 0;
+  return open_contents();
+}
+
 std::optional<ContentId> PublishedFile::find_open_content() const {
   return contents_ ? std::optional{ContentId{inode_, opened_generation_}} : std::nullopt;
 }

@@ -39,6 +39,8 @@ class PublishedFile {
   /// Returns the current generation, or null if the store has no such file. It opens the file again after
   /// each change, which revalidates the cache of a network file system.
   [[nodiscard]] std::shared_ptr<const ContentFile> open_contents();
+  /// The same, for a change that the attributes do not show.
+  [[nodiscard]] std::shared_ptr<const ContentFile> reopen_contents();
   [[nodiscard]] bool has_open_contents() const { return contents_ != nullptr; }
   /// Returns the content file of which this object has a descriptor.
   [[nodiscard]] std::optional<ContentId> find_open_content() const;

@@ -66,6 +66,8 @@ void check_write_time(ContentCheck& check, const RequiredContent& required) {
   if (!check.backup_time_ns || (!is_first_binding && required.ctime_ns > *check.backup_time_ns)) return;
   const mount::ContentFile file = check.store.open_file(required.content, mount::ContentAccess::read);
   if (!file.is_open() || file.read_metadata().mtime_ns <= *check.backup_time_ns) return;
+  // The restore may have undone the inode's removal.
+  file.clear_exact_length_mark();
   check.add_problem(
       {.kind = "changed_contents",
        .inode = required.content.inode,
@@ -198,7 +200,9 @@ OrError<> check_bucket(ContentCheck& check, Client& client, mount::ContentCaller
 
 void ContentCheck::add_problem(ScrubProblem problem) {
   const std::scoped_lock lock{report_mutex};
-  if (++report.problem_count <= max_problem_count) report.problems.push_back(std::move(problem));
+  // No later command repeats the comparison with the backup.
+  if (++report.problem_count <= max_problem_count || policy >= QuarantinePolicy::newer_than_backup)
+    report.problems.push_back(std::move(problem));
 }
 
 Task<OrError<>> check_inodes(MaintenanceSession& session, ContentCheck& check) {

@@ -27,7 +27,7 @@ struct ContentReport {
   std::uint64_t quarantined_file_count = 0;
   std::optional<std::string> quarantine_name;  ///< Relative to the data directory.
   std::uint64_t problem_count = 0;
-  std::vector<ScrubProblem> problems;  ///< The first of them.
+  std::vector<ScrubProblem> problems;  ///< The first of them, or all in a comparison with a backup.
 };
 
 /// Compares a data directory with its namespace, in both directions.

@@ -1,4 +1,5 @@
 #include <fcntl.h>
+#include <sys/file.h>
 
 #include <csignal>
 #include <future>
@@ -160,6 +161,28 @@ TEST_F(DataDirectoryTest, ARestoredClusterNeedsABindingWhichKeepsNewerContents) 
   EXPECT_EQ(try_read_path(mount.get_path("removed")), "EIO");
   write_path(mount.get_path("new"), "new");
   EXPECT_GT(stat_path(mount.get_path("new")).st_ino, newer_inode + 1'000'000'000);
+}
+
+TEST_F(DataDirectoryTest, ARestoredFileThatWasLockedAfterItsRemovalKeepsItsSizeAtTheNextRemoval) {
+  const auto lock_removed_file = [](const std::string& path) {
+    Descriptor file = open_path(path, O_RDWR);
+    fs::remove(path);
+    EXPECT_EQ(::flock(file.get(), LOCK_EX), 0);
+    return file;
+  };
+  const TestCluster old_cluster{{}, [](const ClusterSandbox& sandbox) { configure_retention(sandbox, 1h); }};
+  const fs::path directory = get_data_directory(old_cluster);
+  {
+    const TestMount old_mount{old_cluster, "old"};
+    write_path(old_mount.get_path("file"), "text");
+    run_report(old_cluster, {"backup", root_ / "tree.backup"});
+    write_text(lock_removed_file(old_mount.get_path("file")), "next");
+  }
+  run_report(cluster_, {"restore", root_ / "tree.backup"});
+  run_report(cluster_, {"data-directory", "bind", directory}, 4);
+  const TestMount mount{cluster_, "mount", directory};
+  fs::resize_file(mount.get_path("file"), 6);
+  EXPECT_EQ(read_text(lock_removed_file(mount.get_path("file"))), std::string("next\0\0", 6));
 }
 
 // old_mount_writes_after_bind.py shows the same with an old cluster that has lost shards.
