@@ -53,6 +53,17 @@ Task<> LockTable::wait_for_prepared_holders(LockKey key) {
     co_await holder->wait_for_release();
 }
 
+bool LockTable::has_prepared_link_change(InodeId inode) const {
+  const Lock* lock = find_lock(LockKey::for_group(inode, Groups::link));
+  return lock != nullptr && lock->mode == LockMode::update && !lock->prepared_holders.empty();
+}
+
+Task<> LockTable::wait_for_link_changes(InodeId inode) {
+  const LockKey key = LockKey::for_group(inode, Groups::link);
+  LockOwner owner{*this};
+  co_await owner.acquire_in_order({key, LockMode::shared}, get_reader_start_time(key));
+}
+
 LockOwner* LockTable::find_prepared_holder(const Lock* lock, PrepareSequence sequence) {
   if (lock == nullptr) return nullptr;
   if (lock->mode == LockMode::exclusive) {

@@ -58,6 +58,11 @@ class LockTable {
   Task<> wait_for_older_links(InodeId inode) {
     return wait_for_prepared_holders(LockKey::for_group(inode, Groups::link));
   }
+  /// Changes of links overlap, and apply in any order. So while one is prepared, the row of `inode` may lack
+  /// an acknowledged change and include one that began later.
+  [[nodiscard]] bool has_prepared_link_change(InodeId inode) const;
+  /// Ends at an instant without such a change. Later ones queue behind the caller, so it does not starve.
+  Task<> wait_for_link_changes(InodeId inode);
 
  private:
   friend class LockOwner;

@@ -26,6 +26,17 @@ Task<std::variant<HashRange, ShardReplyBody>> find_range(ShardNamespace& space, 
   co_return ListPage{get_placement_error(placement)};
 }
 
+/// Yields the row of `inode`, at an instant without a prepared change of its links.
+Task<std::optional<InodeRow>> read_after_link_changes(Workspace& workspace, InodeId inode) {
+  LockTable& locks = workspace.get_namespace().locks;
+  while (true) {
+    co_await locks.wait_for_link_changes(inode);
+    const std::optional<InodeRow> row =
+        co_await compute_with_rows(workspace, [&](Workspace& rows) { return rows.read_inode(inode); });
+    if (!locks.has_prepared_link_change(inode)) co_return row;
+  }
+}
+
 }  // namespace
 
 Task<ShardReplyBody> ReadService::handle(ShardList request) {
@@ -71,16 +82,30 @@ Task<ShardReplyBody> ReadService::handle(ShardAttributes request) {
     // A transaction that changes an inode of another shard always holds its link group.
     co_await space_.locks.wait_for_prepared_writers(LockKey::for_group(inode, Groups::link), arrival);
   }
-  ByteSemaphore::Permit permit{read_memory_, keys.size() * max_list_entry_bytes};
-  co_await permit;
+  std::optional<ByteSemaphore::Permit> permit;
+  co_await permit.emplace(read_memory_, keys.size() * max_list_entry_bytes);
   const BulkRead read = co_await space_.state.read_in_bulk(keys);
   ShardAttributesResult result{std::vector<std::optional<Attributes>>(keys.size())};
+  std::vector<std::size_t> changing_indexes;
   for (std::size_t index = 0; index < keys.size(); ++index) {
-    if (const std::optional<std::string>& value = read.values[index]) {
-      result.attributes[index] = decode_row<InodeRow>(*value).select(request.inodes[index], request.groups);
+    const InodeId inode = request.inodes[index];
+    if (has_any(request.groups, Groups::link) && space_.locks.has_prepared_link_change(inode)) {
+      changing_indexes.push_back(index);
+    } else if (const std::optional<std::string>& value = read.values[index]) {
+      result.attributes[index] = decode_row<InodeRow>(*value).select(inode, request.groups);
     }
   }
-  co_await space_.state.wait_until_readable(read.required_index);
+  LogIndex required_index = read.required_index;
+  for (const std::size_t index : changing_indexes) {
+    // A transaction with an unreachable coordinator must not block the reads of other inodes.
+    permit.reset();
+    Workspace workspace{space_};
+    if (const std::optional<InodeRow> row =
+            co_await read_after_link_changes(workspace, request.inodes[index]))
+      result.attributes[index] = row->select(request.inodes[index], request.groups);
+    required_index = std::max(required_index, workspace.get_required_index());
+  }
+  co_await space_.state.wait_until_readable(required_index);
   co_return result;
 }
 

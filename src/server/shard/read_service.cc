@@ -106,6 +106,12 @@ Task<> ReadService::evaluate_decided(const ShardRead& read, Evaluation& evaluati
     } else if (evaluation.prepared_writer != nullptr) {
       permit.reset();
       co_await evaluation.prepared_writer->wait_for_release();
+    } else if (const auto& value = evaluation.result.value;
+               value && value->attributes.link &&
+               space_.locks.has_prepared_link_change(value->attributes.inode)) {
+      permit.reset();
+      context_.counters.record("shard.read_queued_for_links");
+      co_await space_.locks.wait_for_link_changes(value->attributes.inode);
     } else {
       co_return;
     }
