@@ -11,4 +11,15 @@ the file system. Neither cluster could then be mounted.
 A hard link would need no space, but the restored cluster's writers change the file in place.
 
 **Cost.** For such a file, the quarantine alone no longer has the leading bytes; they stay in the data directory until the restored cluster changes them.
-`bind` still fails, repeatably, if the added bytes alone do not fit.
+
+## Whole copies took the space of the tails
+
+**Found by** an independent test of the restore, by a model. Scripts, which are also the tests: `bind_fills_disk_with_whole_copies` and `bind_fails_without_space_for_tails`.
+
+**How it showed.** With 29 MiB free and 20 MiB of added bytes in 20 files, each `bind` failed with `ENOSPC`.
+
+**Cause.** The budget went to whole copies in the order of the scan, on the guess that all tails would fit into the last eighth. Any copy that did not fit ended the command.
+
+**Fix.** The copies follow the scan, and whole ones get only what all tails leave. A tail that does not fit is reported, and `bind` continues. A temporary file of 256 KiB then keeps the space for the identity.
+
+**Cost.** The added bytes of a file without any copy stay only until the restored cluster writes it. The report says so. Refusing instead would leave no way to mount and delete files.

@@ -136,14 +136,44 @@ void check_usage(ContentCheck& check, const ContentUsage& usage) {
          .message = fmt::format("no inode refers to {}", mount::get_content_path(usage.content))});
   } else if (usage.written_size == 0 || is_foreign(check, usage.content)) {
     check.quarantine.move_file(usage.content);
-  } else if (*length > usage.written_size &&
-             !check.quarantine.copy_file(usage.content, *length, usage.written_size)) {
-    check.add_problem({.kind = "partial_copy",
-                       .inode = usage.content.inode,
-                       .message = fmt::format(
-                           "for lack of space, the quarantine has only the bytes of {} from offset {} on",
-                           mount::get_content_path(usage.content), usage.written_size)});
+  } else if (*length > usage.written_size) {
+    const std::uint64_t allocated_bytes = check.quarantine.read_allocated_bytes(usage.content);
+    const std::scoped_lock lock{check.report_mutex};
+    check.extended_files.push_back({usage.content, *length, usage.written_size, allocated_bytes});
   }
+}
+
+void copy_extended_file(ContentCheck& check, const ExtendedFile& file) {
+  const CopyExtent extent = check.quarantine.copy_file(file);
+  if (extent == CopyExtent::whole) return;
+  const std::string path = mount::get_content_path(file.content);
+  check.add_problem(
+      {.kind = "partial_copy",
+       .inode = file.content.inode,
+       .message =
+           extent == CopyExtent::tail
+               ? fmt::format("for lack of space, the quarantine has only the bytes of {} from offset {} on",
+                             path, file.tail_offset)
+               : fmt::format("for lack of space, the quarantine has none of {}. To keep its bytes from "
+                             "offset {} on, copy it before any mount starts",
+                             path, file.tail_offset)});
+}
+
+OrError<> copy_extended_files(ContentCheck& check) {
+  const std::vector<ExtendedFile>& files = check.extended_files;
+  if (files.empty()) return {};
+  mount::ContentFile reserve;
+  try {
+    reserve = check.quarantine.plan_copies(files);
+  } catch (const std::system_error& error) {
+    return make_failure("cannot reserve space in the data directory: {}", error.what());
+  }
+  std::atomic<std::size_t> next_index = 0;
+  return run_on_threads([&] {
+    for (std::size_t index = 0; (index = next_index++) < files.size();)
+      copy_extended_file(check, files[index]);
+    return OrError<>{};
+  });
 }
 
 /// Release 0.1 kept the content file of a file that it truncated to 0, and the removal of such an inode
@@ -243,13 +273,14 @@ Task<OrError<>> check_inodes(MaintenanceSession& session, ContentCheck& check) {
 OrError<> check_buckets(ContentCheck& check) {
   std::atomic<std::uint32_t> next_bucket = 0;
   Client client = check.cluster.open_session().value();
-  return run_on_threads([&] {
+  const OrError<> scan_result = run_on_threads([&] {
     mount::ContentCaller caller{check.cluster, check.timeout};
     OrError<> result;
     for (std::uint32_t bucket = 0; result && (bucket = next_bucket++) < mount::ContentStore::bucket_count;)
       result = check_bucket(check, client, caller, bucket);
     return result;
   });
+  return scan_result ? copy_extended_files(check) : scan_result;
 }
 
 Task<OrError<bool>> find_contents(MaintenanceSession& session) {

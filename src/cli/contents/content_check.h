@@ -39,6 +39,7 @@ struct ContentCheck {
   Quarantine quarantine{store};
   std::mutex report_mutex;
   ContentReport report;
+  std::vector<ExtendedFile> extended_files;  ///< It needs `report_mutex` too.
   /// The files of inodes with this counter or a greater one are foreign. check_inodes sets it.
   std::optional<std::uint64_t> first_foreign_counter;
   /// Set by check_inodes if the cluster was restored, and the policy is for that.

@@ -5,7 +5,9 @@
 #include <fmt/chrono.h>
 #include <sys/stat.h>
 
+#include <algorithm>
 #include <cstdio>
+#include <tuple>
 
 #include "common/config/files.h"
 #include "mount/errors.h"
@@ -18,17 +20,22 @@ using mount::check_call;
 
 namespace {
 
-/// The rest is for the tails of the other files, and for the identity.
-std::uint64_t get_whole_copy_budget(const struct statvfs& usage) {
-  return usage.f_bavail / 8 * 7 * usage.f_frsize;
+/// For the identity, the markers of the epochs and the token.
+constexpr std::size_t bind_reserve_bytes = std::size_t{256} << 10U;
+
+std::uint64_t estimate_tail_bytes(const ExtendedFile& file) {
+  constexpr std::uint64_t block_bytes = 4096;
+  return std::min(file.allocated_bytes, file.length - file.tail_offset + (2 * block_bytes));
+}
+
+bool is_out_of_space(const std::system_error& error) {
+  return error.code().value() == ENOSPC || error.code().value() == EDQUOT;
 }
 
 }  // namespace
 
 Quarantine::Quarantine(const mount::ContentStore& store)
-    : store_(store),
-      whole_copy_budget_bytes_(get_whole_copy_budget(store.get_usage())),
-      name_(fmt::format("quarantine/{:%Y%m%dT%H%M%S}Z", std::chrono::system_clock::now())) {}
+    : store_(store), name_(fmt::format("quarantine/{:%Y%m%dT%H%M%S}Z", std::chrono::system_clock::now())) {}
 
 // `cp -a` gives the data directory and its buckets the owners and modes of their counterparts here.
 fs::path Quarantine::prepare_destination(ContentId content) const {
@@ -59,22 +66,53 @@ void Quarantine::move_file(ContentId content) {
   }
 }
 
-bool Quarantine::copy_file(ContentId content, std::uint64_t byte_count, std::uint64_t tail_offset) {
-  const fs::path source = store_.get_directory().get_path() / mount::get_content_path(content);
-  const Descriptor input{check_call(::open(source.c_str(), O_RDONLY | O_NOFOLLOW | O_CLOEXEC))};
+std::uint64_t Quarantine::read_allocated_bytes(ContentId content) const {
   struct stat status{};
-  check_call(::fstat(input.get(), &status));
-  const bool is_whole = reserve_space(status.st_blocks * S_BLKSIZE);
-  const fs::path destination = prepare_destination(content) += is_whole ? "" : ".tail";
+  check_call(
+      ::lstat((store_.get_directory().get_path() / mount::get_content_path(content)).c_str(), &status));
+  return status.st_blocks * S_BLKSIZE;
+}
+
+mount::ContentFile Quarantine::plan_copies(std::span<const ExtendedFile> files) {
+  const struct statvfs usage = store_.get_usage();
+  const std::uint64_t budget_bytes = usage.f_bavail / 8 * 7 * usage.f_frsize;
+  std::uint64_t tail_bytes = 0;
+  for (const ExtendedFile& file : files) tail_bytes += estimate_tail_bytes(file);
+  whole_copy_budget_bytes_ = budget_bytes - std::min(budget_bytes, tail_bytes);
+  if (tail_bytes <= budget_bytes) return {};
+  mount::ContentFile reserve = store_.create_anonymous_file(files.front().content.inode);
+  std::ignore = reserve.write_bytes(std::string(bind_reserve_bytes, '\0'), 0);
+  reserve.sync_writes();
+  return reserve;
+}
+
+CopyExtent Quarantine::copy_file(const ExtendedFile& file) {
+  const auto try_copy = [&](bool is_whole) {
+    try {
+      write_copy(file, is_whole);
+      return true;
+    } catch (const std::system_error& error) {
+      if (!is_out_of_space(error)) throw;
+      return false;
+    }
+  };
+  if (reserve_space(file.allocated_bytes - estimate_tail_bytes(file)) && try_copy(/*is_whole=*/true))
+    return CopyExtent::whole;
+  return try_copy(/*is_whole=*/false) ? CopyExtent::tail : CopyExtent::none;
+}
+
+void Quarantine::write_copy(const ExtendedFile& file, bool is_whole) {
+  const fs::path source = store_.get_directory().get_path() / mount::get_content_path(file.content);
+  const Descriptor input{check_call(::open(source.c_str(), O_RDONLY | O_NOFOLLOW | O_CLOEXEC))};
+  const fs::path destination = prepare_destination(file.content) += is_whole ? "" : ".tail";
   const Descriptor output{
       check_call(::open(destination.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, private_file_mode))};
   absl::Cleanup remove_partial_copy = [&] { ::unlink(destination.c_str()); };
   mount::copy_ownership(source, destination, false);
-  mount::copy_sparse_file(input.get(), output.get(), byte_count, is_whole ? 0 : tail_offset);
+  mount::copy_sparse_file(input.get(), output.get(), file.length, is_whole ? 0 : file.tail_offset);
   check_call(::fsync(output.get()));
   std::move(remove_partial_copy).Cancel();
   ++file_count_;
-  return is_whole;
 }
 
 }  // namespace fieldlock::cli
