@@ -9,3 +9,5 @@ State: the start and the unmount are fixed; the exit of the process is open. A r
 - **Not chosen.** A timeout for the creation itself: on a slow disk the token would never change. A probe in a child process: it would close a duplicate of each content descriptor, which is a flush on NFS.
 - **Cost.** A start on a frozen directory takes 3 s longer.
 - **Remains.** The process cannot end before its probing thread does. A freeze that begins between the probe and the creation still blocks the caller.
+- **Tried for the exit.** A probe that does not block. On a frozen ext4 of Linux 7.3, a write with `RWF_NOWAIT` and an empty write both blocked. `access`, the flags of `statvfs` and an `open` for writing gave the same results as before the freeze.
+- **Considered, and not built.** A probing process that is forked once, before any content file is open. It would outlive the mount in the same wait, and keep the file system busy.
