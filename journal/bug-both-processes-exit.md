@@ -18,5 +18,15 @@ The cost: if the later process dies between that message and its acceptance, the
 
 In the traces of those four seeds, a newly elected leader confirmed the earlier process, because it had not confirmed the later one.
 
-Untried: let only the order of the starts end a process, and let an accepted newer stamp merely end its confirmation. The superseded process must then also refuse to vote in a recovery election, because it would be one more old disk,
-and it would keep running while its groups have no leader. That needs `models/restart.pml`.
+Two changes were tried on 3,000 seeds of that test, and neither was kept:
+
+| Change | Both exit | Result |
+|---|---|---|
+| None | 4 | |
+| A server shares the start of the latest confirmed process between its groups and terms | 4 | No gain |
+| An accepted newer stamp only ends the confirmation, and only a leader's order of the starts ends a process | 0 | One process remained in every seed |
+
+The second trades this fault for a worse one (by reading; those seeds never run both processes at once). A leader that has never heard the later process would confirm the superseded one again, although that one knows of its successor.
+If some servers reach one process and some the other, both then keep running, in different groups. The superseded process would also have to refuse its vote in a recovery election, where it is one more old disk.
+
+Untried: send the start of the confirmed process with its stamp, so that every leader knows the order. That changes the Raft messages.
