@@ -9,3 +9,5 @@ State: fixed. Script: `link_count_omits_earlier_link`. Found by an independent t
 - **Rejected on paper.** Waiting until no change is prepared starves the read beside several writers. Letting every change wait for the prepared ones, as a new link does, can deadlock: two replacing renames may each be prepared on one inode's shard and wait on the other's.
 - **Tests.** The script, also with `--list`, and both variants of `LinkCountTest.AnUnlinkCountsOnlyWithTheLinkThatReturnedBeforeIt`, which saw 15 before.
 - **Cost.** While such a read is queued, further changes of that file's links wait for the ones in progress, and acquire their locks in order. Other reads only look the lock up once more.
+  With 8 sessions that change the links of three files and 6 that read them, one run of 35 s on a loaded host made 70,001 changes and 37,191 reads, beside 82,562 and 48,894 in release 0.4.0.
+  With server kills, it made 50,239 and 52,578, beside 52,524 and 83,527. The longest calls took about as long as before.
