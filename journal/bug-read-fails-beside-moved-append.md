@@ -7,3 +7,4 @@ State: open. A regression of [a fix](bug-zeros-beside-append-after-truncation.md
 - **Failed attempt.** The thread's stack and write counter showed that its call had ended, and the mount permitted lowering during its own waits. The script then passed 16 runs of 20 s. But at a load average of 150,
   `zeros_beside_append_after_remote_truncation` failed 4 of 38 runs, against 0 of 36. The guess is that the size then rises just after a padded read is answered, before its thread has copied the page.
   Zeros are worse than an error, so that was undone.
+- **Not helped by** [the exemption of overwrites](bug-mapped-stress-test-gets-sigbus.md). A moved append ends beyond the new size, and the kernel raises its size to that end after the call's last invalidation. The script still fails.

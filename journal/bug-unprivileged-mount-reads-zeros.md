@@ -12,3 +12,5 @@ What remained of [an earlier bug](bug-zeros-beside-remote-rewrite.md). The scrip
   That costs a `statx` for each descriptor of the caller, at each correction on such a mount. A descriptor of the mount's own would keep it busy.
 - **Test.** `lazy_unmount_keeps_old_size`.
 - **Remains.** At a load average of 140, 2 of 17 runs of `lazy_unmount_reads_zeros` still had one read with zeros, against 0 of 16 controls. The cause was not traced. Nor does the fix reach a caller that has only a mapping, is still in its `open`, is outside the PID namespace, or may not be traced.
+- **Search for that cause.** A diagnostic build logged each short read for which it could not get the kernel's size, or gave up beside a running store. In 30 runs on six overloaded cores it logged none, and no read had zeros. So nothing was changed.
+  A privileged mount also [rarely has zeros](bug-zeros-beside-append-after-truncation.md) on a loaded host, so the cause may not be the missing path.

@@ -11,3 +11,5 @@ Found by an independent test of the mount's fixes, by a model. The script is `wr
 - **Failed attempts.** The fix for the third way alone left 2 of 3 runs failing, and that for the second 8 of 8. Marking the page from the kernel's actual size at each read gained nothing.
 - **Test.** The script, which needs up to 90 s. With all three fixes, the trace showed no false store in 8 runs of 35 s.
 - **Remains** (by reading). The raise has an attempt limit, and a size can be lowered between a setattr's reply and its application. If the kernel discards a lower size, stores of zeros beyond it are omitted until the page is read again.
+- **No deterministic test** (by reading). Each way needs a read of the page between the mount's choice of a size and the kernel's zeroing, after another mount's append. A signal cannot stop a thread there, and a test
+  that holds the page's lock stops the mount's earlier invalidation instead. A shorter run of the script would rarely fail without the fix, and could meet what remains.

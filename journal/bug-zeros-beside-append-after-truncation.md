@@ -9,3 +9,4 @@ Found by an independent test of the mount, by a model. The script and test is `z
 - **Rejected.** Passing all direct writes through the write gate. A mount that cannot read stacks would wait 0.5 s after each of them before it changed the size.
 - **Cost.** A thread and a setattr for each append at an outdated, larger size.
 - **Remains** (by reading). The writing thread may stay off its core, between the reply and the end of its call, for a whole truncation and a read. The kernel sends no request there.
+- **Seen since.** With an appender, two readers and a caller of `stat` on a loaded host, two reads had zeros in 158,000 truncations. The cause was not traced. Starving the readers with `SCHED_IDLE` gave none in 62,000 of those.

@@ -1,6 +1,6 @@
 """The mount's memory grows with every page that is read or written through an O_RDWR descriptor.
 
-1. A program opens a sparse file of 32 GiB with O_RDWR, and reads it once. Nothing is mapped.
+1. A program opens a sparse file of 64 GiB with O_RDWR, and reads it once. Nothing is mapped.
 
 Expected: the mount's peak memory grows by at most the documented 256 MiB of page images, plus 128 MiB.
 With --control, the file is opened with O_RDONLY.
@@ -12,7 +12,7 @@ from pathlib import Path
 
 from harness import check_condition, run_reproduction
 
-FILE_GIB = 32
+FILE_GIB = 64
 MAX_GROWTH_MIB = 256 + 128
 
 
