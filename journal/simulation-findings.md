@@ -115,7 +115,7 @@ On f57804e, 99,982 seeds passed, 14 were undecided and **4 failed**. None violat
 ## The variants
 
 On c7fb6eb, these seeds all passed: 8,000 standard; 800 each of `second-process`, `single-user`, `altered-calls`, `--no-faults`, `--mixed-images` and `--small-result-limits`; 400 of `stopped-servers`; and 20 of `idle-period`.
-No bug was planted to show that a variant finds its kind.
+Bugs that were planted later showed that five of these runs seldom or never found their kind of bug, so those passes said little. [planted-bugs.md](planted-bugs.md) has the numbers and the changes.
 
 The first `second-process` delivered each frame to both processes, and 1% of its seeds then gave wrong answers. The likely cause is that one process executed a mutation while the other answered that it does not lead.
 A real frame travels on one connection, and with that rule 2,500 seeds passed.

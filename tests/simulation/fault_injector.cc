@@ -11,6 +11,8 @@ namespace {
 
 /// One in this many probe names triggers faults in a run, so that rare steps get as many as frequent ones.
 constexpr std::uint64_t probe_selection_divisor = 10;
+/// The longest wait for the confirmation of a second process.
+constexpr Duration confirmation_timeout = 4s;
 
 Network::Host get_host(ServerId server) { return std::to_underlying(server); }
 
@@ -50,6 +52,10 @@ FaultInjector::FaultInjector(World& world, std::uint64_t seed, FaultTargets targ
     faults_.push_back({"second_process", 40, &FaultInjector::start_second_process});
     weights_.push_back(faults_.back().weight);
     mean_interval_ = std::min<Duration>(mean_interval_, 800ms);
+  }
+  if (targets_.has_mixed_images) {
+    faults_.push_back({"disk_replacement", 15, &FaultInjector::replace_disk});
+    weights_.push_back(faults_.back().weight);
   }
   const LoopOptions loops = draw_loop_options(random_);
   for (ServerProcess* server : targets_.servers) {
@@ -164,14 +170,36 @@ void FaultInjector::start_second_process() {
   record("second_process_started");
   has_second_process_ = true;
   duplicated_servers_.insert(first.get_id());
-  first.pause(draw_outage());
   ServerProcess& second = second_processes_.emplace_back(first, random_.draw_seed());
   targets_.network.set_second_process(first.get_id(), &second);
   second.copy_wall_clock(first);
   second.start();
+  if (random_.draw_percent(50)) {
+    first.pause(confirmation_timeout);
+    targets_.network.link_second_process();
+    return partition_after_confirmation(first, second, world_.get_time() + confirmation_timeout);
+  }
+  first.pause(draw_outage());
   const Duration duration = random_.draw_duration(100ms, 6s);
   world_.schedule(random_.draw_duration(0s, 2 * duration), [this, &second] { second.pause(draw_outage()); });
-  world_.schedule(duration, [this] {
+  stop_second_process_after(duration);
+}
+
+void FaultInjector::partition_after_confirmation(ServerProcess& first, ServerProcess& second,
+                                                 Duration deadline) {
+  world_.schedule(random_.draw_duration(0s, 200ms), [this, &first, &second, deadline] {
+    if (!is_active_) return;
+    if (!second.is_up() && world_.get_time() < deadline)
+      return partition_after_confirmation(first, second, deadline);
+    record("partition_between_processes");
+    targets_.network.partition_between_processes();
+    first.resume();
+    stop_second_process_after(random_.draw_duration(1s, 4s));
+  });
+}
+
+void FaultInjector::stop_second_process_after(Duration delay) {
+  world_.schedule(delay, [this] {
     if (is_active_) stop_second_process();
   });
 }
@@ -206,6 +234,10 @@ void FaultInjector::replace_disk() {
   if (is_rolled_back && targets_.has_mixed_images) {
     record("disk_images_mixed");
     server.get_disk().restore_parts(backup->second, random_.draw_seed());
+    if (random_.draw_percent(50)) {
+      record("stale_journal_entries");
+      append_stale_entries(server.get_disk(), random_);
+    }
     // Until its next checkpoint, the server has its new entries only in that journal.
     world_.schedule(random_.draw_duration(2s, 6s), [this, &server] {
       if (!is_active_) return;

@@ -47,6 +47,9 @@ class FaultInjector {
   /// Returns false if `server` may not lose its disk, because too many others have.
   bool mark_disk_bad(const ServerProcess& server);
   void start_second_process();
+  /// Once `second` is up, or at `deadline`, resumes `first` and gives each process half of the other servers.
+  void partition_after_confirmation(ServerProcess& first, ServerProcess& second, Duration deadline);
+  void stop_second_process_after(Duration delay);
   void stop_second_process();
   /// From now on, starts the servers that exit because of a second process, as an operator would.
   void restart_superseded_servers();

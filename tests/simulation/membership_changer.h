@@ -15,6 +15,7 @@ class MembershipChanger {
         servers_(std::move(servers)),
         min_failure_tolerance_(min_failure_tolerance) {}
 
+  void set_min_failure_tolerance(std::uint32_t tolerance) { min_failure_tolerance_ = tolerance; }
   void start();
   void stop() { is_stopped_ = true; }
   /// Returns whether all servers run with one stable membership.

@@ -21,8 +21,29 @@ void Network::set_second_process(ServerId server, ServerEndpoint* process) {
     second_process_.is_linked[static_cast<ServerId>(index)] = random_.draw_percent(75);
 }
 
-void Network::send_between_servers(ServerId from, ServerId to, std::string_view frame) {
+void Network::link_second_process() {
+  second_process_.relink_percent = 0;
+  for (auto& [server, is_linked] : second_process_.is_linked) is_linked = true;
+}
+
+void Network::partition_between_processes() {
+  second_process_.is_partitioned = true;
+  bool is_next_linked = random_.draw_percent(50);
+  for (auto& [server, is_linked] : second_process_.is_linked) {
+    if (server != second_process_.server) is_linked = std::exchange(is_next_linked, !is_next_linked);
+  }
+}
+
+bool Network::is_partitioned(ServerId from, ServerId to, bool is_from_second_process) const {
+  if (!second_process_.is_partitioned || to == second_process_.server) return false;
+  const std::map<ServerId, bool>& is_linked = second_process_.is_linked;
+  return is_linked.at(to) != (from == second_process_.server ? is_from_second_process : is_linked.at(from));
+}
+
+void Network::send_between_servers(ServerId from, ServerId to, std::string_view frame,
+                                   bool is_from_second_process) {
   world_.add_to_digest(frame);
+  if (is_partitioned(from, to, is_from_second_process)) return;
   if (blocked_links_.contains({std::to_underlying(from), std::to_underlying(to)})) return;
   if (random_.draw_percent(conditions_.loss_percent)) return world_.get_counters().record("fault.frame_lost");
   ServerEndpoint& destination = select_process(from, to);

@@ -50,12 +50,16 @@ class Network {
   /// Until the next call, `process` gets some of the frames that servers send to `server`. It may be null. No
   /// frame reaches both processes, because a real one travels on one connection.
   void set_second_process(ServerId server, ServerEndpoint* process);
+  /// Sends all frames for that server to its second process.
+  void link_second_process();
+  /// Partitions the servers into two halves, each with one of the two processes.
+  void partition_between_processes();
   [[nodiscard]] Host get_client_host(ConnectionId connection) const {
     return connections_.at(std::to_underlying(connection) - 1).client_host;
   }
   Host add_client() { return servers_.size() + client_count_++; }
 
-  void send_between_servers(ServerId from, ServerId to, std::string_view frame);
+  void send_between_servers(ServerId from, ServerId to, std::string_view frame, bool is_from_second_process);
 
   ConnectionId connect(Host host, ClientEndpoint& client, ServerId server);
   /// Without `frame`, these close the connection after the frames already sent.
@@ -96,9 +100,11 @@ class Network {
     std::uint32_t relink_percent =
         0;  ///< Of the frames, before which the sender changes to the other process.
     std::map<ServerId, bool> is_linked;
+    bool is_partitioned = false;  ///< No frame passes between servers with different `is_linked` values.
   };
 
   ServerEndpoint& select_process(ServerId from, ServerId to);
+  [[nodiscard]] bool is_partitioned(ServerId from, ServerId to, bool is_from_second_process) const;
   Duration draw_latency() { return random_.draw_duration(max_latency_ / 4, max_latency_); }
   void enqueue(ConnectionId id, bool is_to_server, std::optional<std::string> frame);
   void drain(ConnectionId id, bool is_to_server);

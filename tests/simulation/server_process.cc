@@ -34,6 +34,7 @@ void ServerProcess::start() {
   Scheduler& scheduler = start_loop();
   is_crash_requested_ = is_output_dropped_ = false;
   sent_traffic_ = {};
+  journal_monitor_.emplace(disk_);
   journal_.emplace(scheduler, disk_, get_random().draw_seed(), disk_options_);
   store_.emplace(scheduler, disk_, get_random().draw_seed(), disk_options_);
   options_.random_seed = get_random().draw_seed();
@@ -70,6 +71,7 @@ void ServerProcess::crash(bool is_power_loss) {
   membership_store_.reset();
   store_.reset();
   journal_.reset();
+  journal_monitor_.reset();
   stop_loop();
   if (!is_second_process_) network_.drop_server_connections(get_id(), is_power_loss);
 }
@@ -174,7 +176,7 @@ void ServerProcess::send_to_server(ServerId server, std::string_view frame) {
   account_sent_frame(frame);
   ++sent_traffic_.frame_count;
   sent_traffic_.byte_count += frame.size();
-  if (!is_output_dropped_) network_.send_between_servers(get_id(), server, frame);
+  if (!is_output_dropped_) network_.send_between_servers(get_id(), server, frame, is_second_process_);
 }
 
 void ServerProcess::send_to_client(ConnectionId connection, std::string_view frame) {

@@ -3,6 +3,7 @@
 #include "server/runtime/node/node.h"
 #include "simulation/network.h"
 #include "simulation/process.h"
+#include "simulation/stale_journal.h"
 #include "support/simulated_journal.h"
 #include "support/simulated_membership.h"
 #include "support/simulated_store.h"
@@ -78,6 +79,10 @@ class ServerProcess final : public Process, public ServerEndpoint, private Trans
   }
   /// Returns whether it runs and is confirmed in all its shards.
   [[nodiscard]] bool is_up() { return is_running() && node_->is_confirmed() && !node_->has_stalled_loop(); }
+  /// See JournalMonitor.
+  [[nodiscard]] bool has_unrecoverable_entries() const {
+    return journal_monitor_ && journal_monitor_->has_unrecoverable_entries();
+  }
   [[nodiscard]] bool is_quiescent() const { return is_running() && node_->is_quiescent(); }
   [[nodiscard]] std::uint32_t get_led_shard_count() {
     return is_running() ? node_->get_status().led_shard_count : 0;
@@ -125,6 +130,7 @@ class ServerProcess final : public Process, public ServerEndpoint, private Trans
   std::vector<LoopWork> loop_work_;       ///< By LoopId.
   WorkPeaks work_peaks_;
   SimulatedDisk disk_;
+  std::optional<JournalMonitor> journal_monitor_;
   std::optional<SimulatedJournal> journal_;
   std::optional<SimulatedStore> store_;
   std::optional<SimulatedMembershipStore> membership_store_;

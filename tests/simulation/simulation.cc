@@ -22,7 +22,10 @@ constexpr std::uint64_t max_checker_step_count = 300'000'000;
 constexpr Duration max_request_delay = 10s;
 /// Exceeds the lead that a request epoch may have, and is below the retention of results.
 constexpr Duration idle_duration = 10min;
+constexpr Duration journal_check_interval = 200ms;
 constexpr std::uint32_t single_user_uid = 1002;
+/// The first client builds the tree, and the last one may only poll.
+constexpr std::size_t single_user_index = 1;
 
 template <class Element>
 std::vector<Element*> get_pointers(std::deque<Element>& elements) {
@@ -58,6 +61,8 @@ class Simulation {
     if (options.variant == Variant::single_user) add_single_user();
     if (options.variant == Variant::altered_calls) add_altering_client();
     workload_.emplace(world_, random_.draw_seed(), get_pointers(clients_), map.server_count);
+    if (options.variant == Variant::single_user)
+      workload_->add_handle_workers(clients_.at(single_user_index));
     if (options.has_small_result_limits)
       workload_->set_expiry_predicate(std::bind_front(&Simulation::is_expiry_explained, this));
     // Lock calls keep sessions busy, which hides the faults of idle ones. So most seeds have none.
@@ -124,8 +129,7 @@ class Simulation {
 
   void add_single_user() {
     const Credentials credentials{single_user_uid, 100};
-    // The first client builds the tree, and the last one may only poll.
-    ClientProcess& client = clients_.at(1);
+    ClientProcess& client = clients_.at(single_user_index);
     client.set_single_user(credentials);
     for (ServerProcess& server : servers_)
       server.set_client_principal(client.get_host(),
@@ -169,9 +173,20 @@ class Simulation {
     return wait_until("the initial tree exists", [&] { return workload_->is_started(); });
   }
 
+  /// The history shows dropped entries only if their other copies are lost too, which few seeds achieve.
+  void monitor_journals() {
+    if (std::ranges::any_of(servers_, &ServerProcess::has_unrecoverable_entries)) {
+      result_.failures.emplace_back(
+          "a restart would drop journal entries that a server has synced since its start");
+      return;
+    }
+    world_.schedule(journal_check_interval, [this] { monitor_journals(); });
+  }
+
   bool run_fault_phase() {
     for (ServerProcess& server : servers_) server.start();
     workload_->start();
+    if (options_.has_mixed_images) monitor_journals();
     if (!configuration_.has_startup_faults && !wait_for_setup()) return false;
     file_locks_->start();
     if (options_.has_faults) injector_->start();
@@ -192,7 +207,13 @@ class Simulation {
     changer_->stop();
     injector_->heal();
     workload_->suspend(idle_duration);
-    world_.run_for(idle_duration);
+    world_.run_for(idle_duration - 1s);
+    // A read gives a session the current request epoch, and unlike a mutation stores it nowhere.
+    for (ClientProcess& client : clients_) {
+      client.run_after(
+          0s, [&client] { client.execute(List{"/"}, {{}, 1s}, [](const HistoryRecord& /*record*/) {}); });
+    }
+    world_.run_for(1s);
     injector_->cut_power();
     injector_->start();
     world_.run_for(configuration_.fault_duration);
@@ -203,6 +224,8 @@ class Simulation {
       world_.get_counters().record("fault.server_stopped");
       random_.pick_from(servers_).crash(true);
     }
+    // Only a target with a lower failure tolerance can lack a quorum because of the stopped servers.
+    if (random_.draw_percent(75)) changer_->set_min_failure_tolerance(0);
     changer_->start();
     world_.run_for(5s);
     changer_->stop();

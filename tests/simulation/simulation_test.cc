@@ -91,20 +91,21 @@ TEST(Simulation, PromisesHoldWithSmallResultLimits) {
 TEST(Simulation, PromisesHoldWithMixedImages) {
   const CampaignResult result = run_seeds(3001, 3150, {.has_mixed_images = true});
   expect_no_failure(result);
-  expect_counters(result, {"fault.disk_images_mixed"});
+  expect_counters(result, {"fault.disk_images_mixed", "fault.stale_journal_entries"});
 }
 
 TEST(Simulation, PromisesHoldInEachVariant) {
-  const auto expect_success = [](Variant variant, std::uint64_t seed_count, std::string_view counter) {
-    SCOPED_TRACE(counter);
+  const auto expect_success = [](Variant variant, std::uint64_t seed_count,
+                                 std::initializer_list<std::string_view> counters) {
+    SCOPED_TRACE(*counters.begin());
     const CampaignResult result = run_seeds(4001, 4000 + seed_count, {.variant = variant});
     expect_no_failure(result);
-    expect_counters(result, {counter});
+    expect_counters(result, counters);
   };
-  expect_success(Variant::second_process, 30, "server.superseded");
-  expect_success(Variant::stopped_servers, 10, "fault.server_stopped");
-  expect_success(Variant::single_user, 20, "client.single_user_call");
-  expect_success(Variant::altered_calls, 20, "fault.call_altered");
+  expect_success(Variant::second_process, 30, {"server.superseded", "fault.partition_between_processes"});
+  expect_success(Variant::stopped_servers, 10, {"fault.server_stopped"});
+  expect_success(Variant::single_user, 20, {"client.single_user_call"});
+  expect_success(Variant::altered_calls, 20, {"fault.call_altered"});
 }
 
 TEST(Simulation, AWaitBeyondTheLeasesOfItsPredecessorsIsReported) {

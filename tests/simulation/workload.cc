@@ -53,6 +53,11 @@ Workload::Workload(World& world, std::uint64_t seed, std::vector<ClientProcess*>
   add_workers(Role::cleaner, random_.pick({0U, 0U, 2U}));
 }
 
+void Workload::add_handle_workers(ClientProcess& reader) {
+  workers_.push_back({&reader, Role::handle_reader});
+  workers_.push_back({clients_.front(), Role::ancestor_writer});
+}
+
 void Workload::start() {
   for (ClientProcess* client : clients_) client->start();
   clients_.front()->run_after(0s, [this] { run_setup(generator_.make_setup_requests(server_count_), 0); });
@@ -69,6 +74,8 @@ void Workload::run_setup(std::vector<AnyRequest> requests, std::size_t index) {
       std::move(request), {{}, long_timeout},
       [this, requests = std::move(requests), index](const HistoryRecord& record) mutable {
         generator_.learn(record);
+        if (const auto* created = record.result ? std::get_if<InodeReply>(&*record.result) : nullptr)
+          initial_inodes_.push_back(created->inode);
         run_setup(std::move(requests), index + 1);
       });
 }
@@ -97,8 +104,10 @@ void Workload::start_worker(Worker& worker) {
 
 Duration Workload::draw_think_time(Role role) {
   if (is_finishing_) return random_.draw_duration(0ms, 5ms);
-  if (role == Role::cached_reader || role == Role::polled_reader) return random_.draw_duration(0ms, 50ms);
-  if (role == Role::polled_writer) return random_.draw_duration(300ms, 1500ms);
+  if (role == Role::cached_reader || role == Role::polled_reader || role == Role::handle_reader)
+    return random_.draw_duration(0ms, 50ms);
+  if (role == Role::polled_writer || role == Role::ancestor_writer)
+    return random_.draw_duration(300ms, 1500ms);
   if (role == Role::locker) return random_.draw_duration(0ms, 1500ms);
   if (random_.draw_percent(role == Role::replacer ? 30 : 65)) return random_.draw_duration(0ms, 2ms);
   // All workers resume together, so that few calls give many races.
@@ -128,6 +137,11 @@ void Workload::run_step(Worker& worker) {
   if (worker.role == Role::polled_writer) return run_request(worker, generator_.draw_polled_write(), {});
   if (worker.role == Role::replacer) return run_replacement(worker);
   if (worker.role == Role::cleaner) return run_cleanup(worker);
+  if (worker.role == Role::ancestor_writer) return run_search_denial(worker);
+  if (worker.role == Role::handle_reader) {
+    const InodeId inode = initial_inodes_.empty() ? root_inode : random_.pick_from(initial_inodes_);
+    return run_request(worker, Stat{inode, random_.pick({Groups::ownership, Groups::size})}, {});
+  }
   if (worker.role != Role::locker) {
     AnyRequest request =
         worker.role == Role::mixed ? generator_.draw_request() : generator_.draw_cacheable_read();
@@ -183,6 +197,14 @@ void Workload::run_cleanup(Worker& worker) {
               run_request(worker, Unlink{rename.new_location}, credentials);
             });
           });
+}
+
+void Workload::run_search_denial(Worker& worker) {
+  const std::string path = random_.pick({"/", "/a", "/a/b", "/c"});
+  execute(worker, Chmod{path, 0700}, {}, [=, this, &worker](const HistoryRecord& /*record*/) {
+    worker.client->run_after(random_.draw_duration(0ms, 200ms),
+                             [=, this, &worker] { run_request(worker, Chmod{path, 0777}, {}); });
+  });
 }
 
 void Workload::run_locked_writes(Worker& worker, const std::vector<Lock>& locks, std::uint64_t write_count) {

@@ -17,6 +17,9 @@ class Workload {
 
   Workload(World& world, std::uint64_t seed, std::vector<ClientProcess*> clients, std::uint32_t server_count);
 
+  /// Before `start`. `reader` polls inodes by handle, while the first client denies and allows the search of
+  /// their ancestors.
+  void add_handle_workers(ClientProcess& reader);
   /// Builds the initial tree, and then starts the workers.
   void start();
   /// Without a predicate, every call that reports an expired result is a failure.
@@ -43,7 +46,9 @@ class Workload {
     polled_reader,
     polled_writer,
     replacer,
-    cleaner
+    cleaner,
+    handle_reader,
+    ancestor_writer
   };
 
   struct Worker {
@@ -65,6 +70,8 @@ class Workload {
   void run_replacement(Worker& worker);
   /// Creates a file, renames it and unlinks it. Its name and its inode are then often on different shards.
   void run_cleanup(Worker& worker);
+  /// Removes the search permission of a directory, and restores it after a delay.
+  void run_search_denial(Worker& worker);
   // `locks` are those that the worker has requested and not released.
   void acquire_lock(Worker& worker, std::vector<Lock> locks);
   void run_locked_writes(Worker& worker, const std::vector<Lock>& locks, std::uint64_t write_count);
@@ -85,6 +92,7 @@ class Workload {
   Duration burst_interval_;
   std::uint32_t abandon_percent_;
   std::deque<Worker> workers_;
+  std::vector<InodeId> initial_inodes_;
   std::uint64_t last_lock_scope_ = 0;
   bool is_started_ = false;
   Duration resume_time_{};
