@@ -184,19 +184,29 @@ OrError<OpenedStorage> DataDirectory::open_storage(const CompletionPoster& poste
     return fmt::format("{} is damaged: {}", path_.string(), storage.error().error.message);
   };
   const auto try_remedy = [&](std::string_view action,
-                              OrError<std::string> (DataDirectory::*remedy)() const) {
+                              OrError<RemedyOutcome> (DataDirectory::*remedy)() const) {
     log_warning(fmt::format("{}; {}", describe_damage(), action));
-    const OrError<std::string> outcome = (this->*remedy)();
-    log_warning(outcome ? *outcome : fmt::format("{} has failed: {}", action, outcome.error()));
-    if (outcome) storage = open_existing_files(poster, false);
+    const OrError<RemedyOutcome> outcome = (this->*remedy)();
+    const auto describe_failure = [&](std::string_view reason) {
+      return fmt::format("{} has failed: {}", action, reason);
+    };
+    if (!outcome) {
+      // The later remedies discard more data, and the next start may succeed with this one.
+      storage = std::unexpected(OpenFailure{{OpenError::Kind::io, describe_failure(outcome.error())}});
+    } else if (outcome->is_successful) {
+      log_warning(outcome->message);
+      storage = open_existing_files(poster, false);
+    } else {
+      log_warning(describe_failure(outcome->message));
+    }
   };
   if (has_replicas_ && is_damaged_in(journal_name))
     try_remedy("replacing the journal", &DataDirectory::replace_damaged_journal);
   if (is_damaged_in(store_name)) try_remedy("repairing the store", &DataDirectory::repair_damaged_store);
-  if (is_damaged() && !has_replicas_)
-    return make_failure("{}; failure_tolerance is 0, so no other server has a copy", describe_damage());
   if (is_damaged_in(store_name) && is_damage_recorded(path_ / store_name))
     try_remedy("copying the intact shards", &DataDirectory::replace_damaged_store);
+  if (is_damaged() && !has_replicas_)
+    return make_failure("{}; failure_tolerance is 0, so no other server has a copy", describe_damage());
   if (is_damaged()) {
     const auto destination = move_damaged_files();
     if (!destination) return std::unexpected(destination.error());
@@ -288,13 +298,19 @@ OrError<> DataDirectory::add_lost_shards(std::set<ShardId> lost_shards) const {
   return write_rebuilding_marker(all_lost_shards);
 }
 
+OrError<DataDirectory::RemedyOutcome> DataDirectory::classify_remedy_error(const OpenError& error) {
+  if (error.kind != OpenError::Kind::damaged) return std::unexpected(error.message);
+  return RemedyOutcome{.is_successful = false, .message = error.message};
+}
+
 // Any shard may have lost entries. The store is then that of an old disk, which the leaders continue.
-OrError<std::string> DataDirectory::replace_damaged_journal() const {
+OrError<DataDirectory::RemedyOutcome> DataDirectory::replace_damaged_journal() const {
   const std::filesystem::path journal_path = path_ / journal_name;
-  if (is_absent_or_empty(path_ / store_name)) return make_failure("the store is missing too");
+  if (is_absent_or_empty(path_ / store_name))
+    return RemedyOutcome{.is_successful = false, .message = "the store is missing too"};
   if (auto marked = write_rebuilding_marker(); !marked) return std::unexpected(marked.error());
   const auto destination = create_damaged_directory();
-  if (!destination) return destination;
+  if (!destination) return std::unexpected(destination.error());
   if (rename(journal_path.c_str(), (*destination / journal_name).c_str()) != 0 && errno != ENOENT)
     return make_file_failure("move", journal_path);
   const auto created = catch_open_error([&] {
@@ -302,13 +318,16 @@ OrError<std::string> DataDirectory::replace_damaged_journal() const {
     const SequenceMark mark{journal_path};
   });
   if (!created) return std::unexpected(created.error().message);
-  return fmt::format("moved the journal to {}, starting with the store alone", destination->string());
+  return RemedyOutcome{.message = fmt::format("moved the journal to {}, starting with the store alone",
+                                              destination->string())};
 }
 
-OrError<std::string> DataDirectory::repair_damaged_store() const {
+OrError<DataDirectory::RemedyOutcome> DataDirectory::repair_damaged_store() const {
   const std::filesystem::path store_path = path_ / store_name;
+  if (is_absent_or_empty(store_path))
+    return RemedyOutcome{.is_successful = false, .message = "it has no files"};
   const auto lost_shards = repair_store(store_path, has_replicas_);
-  if (!lost_shards) return std::unexpected(lost_shards.error().message);
+  if (!lost_shards) return classify_remedy_error(lost_shards.error());
   std::string outcome = "repaired the store without loss";
   if (!lost_shards->empty()) {
     if (auto marked = add_lost_shards(*lost_shards); !marked) return std::unexpected(marked.error());
@@ -322,26 +341,35 @@ OrError<std::string> DataDirectory::repair_damaged_store() const {
   }
   if (const auto finished = finish_store_repair(store_path); !finished)
     return std::unexpected(finished.error().message);
-  return outcome;
+  return RemedyOutcome{.message = outcome};
 }
 
-OrError<std::string> DataDirectory::replace_damaged_store() const {
+OrError<DataDirectory::RemedyOutcome> DataDirectory::replace_damaged_store() const {
   const std::filesystem::path store_path = path_ / store_name;
   const std::filesystem::path copy_path = path_ / salvage_name;
   const absl::Cleanup cleanup{[this] { remove_salvage_directory(); }};
   const auto lost_shards = salvage_store(store_path, copy_path);
-  if (!lost_shards) return std::unexpected(lost_shards.error().message);
-  if (auto marked = add_lost_shards(*lost_shards); !marked) return std::unexpected(marked.error());
+  if (!lost_shards) return classify_remedy_error(lost_shards.error());
+  if (has_replicas_) {
+    if (auto marked = add_lost_shards(*lost_shards); !marked) return std::unexpected(marked.error());
+  } else if (!lost_shards->empty()) {
+    return RemedyOutcome{.is_successful = false,
+                         .message = fmt::format("the copy would lack {} shards: {}", lost_shards->size(),
+                                                format_shards(*lost_shards))};
+  }
   const auto destination = create_damaged_directory();
   if (!destination) return std::unexpected(destination.error());
   // A crash between two renames would leave no store.
-  if (renameat2(AT_FDCWD, copy_path.c_str(), AT_FDCWD, store_path.c_str(), RENAME_EXCHANGE) != 0)
-    return make_file_failure("replace", store_path);
+  if (renameat2(AT_FDCWD, copy_path.c_str(), AT_FDCWD, store_path.c_str(), RENAME_EXCHANGE) != 0) {
+    if (errno != EINVAL) return make_file_failure("replace", store_path);
+    return RemedyOutcome{.is_successful = false, .message = "the file system lacks RENAME_EXCHANGE"};
+  }
   if (rename(copy_path.c_str(), (*destination / store_name).c_str()) != 0)
     return make_file_failure("move", copy_path);
   if (auto synced = sync_parent_directory(store_path); !synced) return std::unexpected(synced.error());
-  return fmt::format("moved the store to {}, starting with a copy that lacks {} shards: {}",
-                     destination->string(), lost_shards->size(), format_shards(*lost_shards));
+  return RemedyOutcome{
+      .message = fmt::format("moved the store to {}, starting with a copy that lacks {} shards: {}",
+                             destination->string(), lost_shards->size(), format_shards(*lost_shards))};
 }
 
 OrError<std::filesystem::path> DataDirectory::move_damaged_files() const {

@@ -54,6 +54,14 @@ class DataDirectory {
     std::string_view directory_name;  ///< Of the journal or the store, if only that has failed.
   };
 
+  /// Of an attempt to remove damage. An error that is not damage is no outcome, and fails the start.
+  struct RemedyOutcome {
+    bool is_successful = true;
+    std::string message;
+  };
+
+  [[nodiscard]] static OrError<RemedyOutcome> classify_remedy_error(const OpenError& error);
+
   DataDirectory(std::filesystem::path path, const ServerConfig& config);
 
   [[nodiscard]] OrError<> check_identity() const;
@@ -66,14 +74,14 @@ class DataDirectory {
   [[nodiscard]] std::optional<std::set<ShardId>> read_lost_shards() const;
   [[nodiscard]] OrError<> add_lost_shards(std::set<ShardId> lost_shards) const;
   [[nodiscard]] OrError<std::filesystem::path> create_damaged_directory() const;
-  /// Replaces the journal with an empty one, and keeps the store. Returns what it did.
-  [[nodiscard]] OrError<std::string> replace_damaged_journal() const;
-  /// Repairs the store in place. Returns what it did.
-  [[nodiscard]] OrError<std::string> repair_damaged_store() const;
+  /// Replaces the journal with an empty one, and keeps the store.
+  [[nodiscard]] OrError<RemedyOutcome> replace_damaged_journal() const;
+  /// Repairs the store in place.
+  [[nodiscard]] OrError<RemedyOutcome> repair_damaged_store() const;
   /// Cleans up what a crash during replace_damaged_store has left in `salvage/`.
   void remove_salvage_directory() const;
-  /// Replaces the store with a copy of its intact shards. Returns what it did.
-  [[nodiscard]] OrError<std::string> replace_damaged_store() const;
+  /// Replaces the store with a copy of its intact shards. Without replicas, all must be intact.
+  [[nodiscard]] OrError<RemedyOutcome> replace_damaged_store() const;
   [[nodiscard]] OrError<std::filesystem::path> move_damaged_files() const;
 
   std::filesystem::path path_;

@@ -6,6 +6,7 @@
 #include <cstdio>
 #include <functional>
 #include <string>
+#include <system_error>
 #include <vector>
 
 #include "server/storage/nonblocking_file_system.h"
@@ -47,7 +48,7 @@ fs::path make_incomplete_path(const fs::path& directory, ShardId shard) {
 }
 
 /// Returns whether it found damage.
-bool repair_tables(const fs::path& directory, bool may_lose_shards) {
+bool repair_tables(const fs::path& directory, bool may_lose_shards) try {
   bool has_found_damage = false;
   fs::path unrepaired_path;
   for (const fs::path& path : std::vector<fs::path>{fs::directory_iterator{directory}, {}}) {
@@ -70,7 +71,13 @@ bool repair_tables(const fs::path& directory, bool may_lose_shards) {
     repair.clear_corrupt_blocks();
   }
   if (!unrepaired_path.empty()) throw_damage(fmt::format("cannot repair {}", unrepaired_path.string()));
+  for (const std::string& suffix : list_name_suffixes(directory, rewriting_marker_prefix))
+    fs::remove(directory / fmt::format("{}{}", rewriting_marker_prefix, suffix));
   return has_found_damage;
+} catch (const std::system_error& error) {
+  // A bad sector may refuse writes too.
+  if (error.code() == std::errc::io_error) throw_damage(error.what());
+  throw;
 }
 
 RocksDatabase open_for_salvage(const fs::path& directory) {

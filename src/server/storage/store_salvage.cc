@@ -27,7 +27,8 @@ void require_space_for_copy(const RocksDatabase& source) {
   const std::uint64_t required_bytes = live_bytes + (live_bytes / 8) + min_margin_bytes;
   const std::uint64_t available_bytes = read_disk_space(source.get_directory()).available;
   if (available_bytes >= required_bytes) return;
-  throw StorageException{{.message = fmt::format("a copy of the store needs {} bytes, but {} are available",
+  throw StorageException{{.kind = OpenError::Kind::damaged,
+                          .message = fmt::format("a copy of the store needs {} bytes, but {} are available",
                                                  required_bytes, available_bytes)}};
 }
 

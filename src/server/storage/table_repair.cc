@@ -1,6 +1,7 @@
 #include "server/storage/table_repair.h"
 
 #include <fcntl.h>
+#include <fmt/core.h>
 
 #include <algorithm>
 #include <climits>
@@ -114,6 +115,7 @@ void TableRepair::restore_metadata() {
 bool TableRepair::restore_page(std::uint64_t page_index) {
   std::string page = read_page(page_index);
   if (checksums_->matches_page(page_index, page)) return true;
+  if (std::filesystem::exists(make_marker_path(page_index))) return true;
   if (corrupt_page_indexes_.size() >= max_failed_search_count) return false;
   for (char& byte : page) {
     const auto stored_byte = static_cast<unsigned char>(byte);
@@ -162,9 +164,29 @@ bool TableRepair::select_block_if_corrupt(BlockHandle block) {
   return true;
 }
 
+// The first and the last page of a block also hold other blocks. After a crash that leaves their checksums
+// outdated, the next repair must not take those blocks for corrupt. It clears the same blocks again, because
+// their corrupt pages still mismatch.
+void TableRepair::mark_shared_pages() const {
+  for (const BlockHandle& block : corrupt_blocks_) {
+    for (const std::uint64_t offset : {block.offset, block.get_end_offset() - 1}) {
+      const std::uint64_t index = offset / checksum_page_size;
+      if (!corrupt_page_indexes_.contains(index))
+        std::ignore = PosixFile{make_marker_path(index), O_WRONLY | O_CREAT};
+    }
+  }
+  PosixFile{path_.parent_path(), O_RDONLY | O_DIRECTORY}.sync_all();
+}
+
+std::filesystem::path TableRepair::make_marker_path(std::uint64_t page_index) const {
+  return path_.parent_path() /
+         fmt::format("{}{}-{}", rewriting_marker_prefix, path_.stem().string(), page_index);
+}
+
 // It writes whole pages, because a partial write to an unreadable one would have to read it.
 void TableRepair::clear_corrupt_blocks() {
   if (corrupt_page_indexes_.empty()) return;
+  mark_shared_pages();
   for (const BlockHandle& block : corrupt_blocks_) {
     const std::uint64_t first_index = block.offset / checksum_page_size;
     std::string pages;

@@ -4,6 +4,7 @@
 #include <filesystem>
 #include <optional>
 #include <set>
+#include <string_view>
 #include <vector>
 
 #include "common/base/ids.h"
@@ -11,6 +12,10 @@
 #include "server/storage/table_format.h"
 
 namespace fieldlock {
+
+/// Starts the name of an empty file that marks a page as verified, although its checksum may be outdated. The
+/// caller of TableRepair::clear_corrupt_blocks deletes these files afterwards.
+inline constexpr std::string_view rewriting_marker_prefix = "REWRITING-";
 
 /// Makes one table of a closed store readable again, in place. Methods block and throw.
 class TableRepair {
@@ -36,6 +41,8 @@ class TableRepair {
   [[nodiscard]] bool select_corrupt_blocks(const TableMetadata& metadata);
   /// Returns false if `block` is intact.
   bool select_block_if_corrupt(BlockHandle block);
+  void mark_shared_pages() const;
+  [[nodiscard]] std::filesystem::path make_marker_path(std::uint64_t page_index) const;
   [[nodiscard]] std::string read_page(std::uint64_t page_index) const;
 
   std::filesystem::path path_;

@@ -162,6 +162,43 @@ TEST_F(DataDirectoryTest, CopiesAStoreWhoseDamageIsInNoPage) {
   EXPECT_EQ(count_damaged_directories(), 1);
 }
 
+// As tests/reproductions/transient_read_error_stops_sole_copy.py.
+TEST_F(DataDirectoryTest, CopiesTheOnlyCopyIfThatLosesNoShard) {
+  config.cluster_map.failure_tolerance = 0;
+  write_record();
+  write_shards(3);
+  ASSERT_TRUE(replace_file(path / "store/DAMAGED", "", public_file_mode));
+  for (int start_index = 0; start_index < 2; ++start_index) {
+    const auto storage = open_storage();
+    ASSERT_TRUE(storage) << storage.error();
+    EXPECT_FALSE(storage->is_rebuilding);
+    EXPECT_EQ(storage->journal.recovered.records.size(), 1U);
+    EXPECT_EQ(storage->store.recovered.size(), 3U);
+  }
+  corrupt_shard(1);
+  const auto storage = open_storage();
+  ASSERT_FALSE(storage);
+  EXPECT_THAT(storage.error(), HasSubstr("no other server has a copy"));
+  EXPECT_FALSE(is_present(path / "rebuilding") || is_present(path / "salvage"));
+  EXPECT_EQ(count_damaged_directories(), 1);
+}
+
+TEST_F(DataDirectoryTest, DiscardsNothingIfARepairFailsWithoutDamage) {
+  write_record();
+  write_shards(3);
+  ASSERT_TRUE(replace_file(path / "store/CURRENT", "corrupt", public_file_mode));
+  // The repair fails with EISDIR when it opens this as a table.
+  const std::filesystem::path blocking_path = path / "store/999999.sst";
+  ASSERT_TRUE(create_directory_tree(blocking_path));
+  ASSERT_FALSE(open_storage());
+  EXPECT_EQ(count_damaged_directories(), 0);
+  std::filesystem::remove(blocking_path);
+  const OpenedStorage storage = open_storage().value();
+  EXPECT_FALSE(storage.is_rebuilding);
+  EXPECT_EQ(storage.journal.recovered.records.size(), 1U);
+  EXPECT_EQ(storage.store.recovered.size(), 3U);
+}
+
 TEST_F(DataDirectoryTest, KeepsDamagedFilesAndStaysRebuildingUntilTheRebuildIsFinished) {
   EXPECT_FALSE(open_storage().value().is_rebuilding);
   std::filesystem::remove_all(path / "store");

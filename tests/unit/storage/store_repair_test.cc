@@ -14,6 +14,7 @@
 #include "server/storage/store_salvage.h"
 #include "server/storage/stored_shards.h"
 #include "server/storage/table_format.h"
+#include "server/storage/table_repair.h"
 #include "unit/storage/store_fixture.h"
 
 namespace fieldlock {
@@ -70,6 +71,16 @@ class StoreRepairTest : public StorageFixture {
 
   [[nodiscard]] std::size_t find_value(ShardId shard, const std::string& key, std::size_t value_offset) {
     return read_file(table_names.back()).find(model[shard][key].substr(value_offset, 32));
+  }
+
+  /// Leaves the files of a crash after the first `written_size` bytes of the cleared table became durable.
+  void interrupt_clearing(const fs::path& name, std::size_t written_size) const {
+    const fs::path checksums_name = fs::path{name}.replace_extension(".checksums");
+    const std::string checksums = read_file(checksums_name);
+    const std::string bytes = read_file(name);
+    TableRepair{store / name}.clear_corrupt_blocks();
+    overwrite_file(store / checksums_name, 0, checksums);
+    overwrite_file(store / name, written_size, bytes.substr(written_size));
   }
 
   /// Expects that exactly the other shards remain, also after a compaction.
@@ -227,6 +238,38 @@ TEST_F(StoreRepairTest, AnInterruptedRepairWithoutLossSucceedsOnce) {
   expect_store_without({});
   record_damage();
   for (int count = 0; count < 2; ++count) EXPECT_FALSE(repair_store(store, false));
+}
+
+// As tests/reproductions/crash_in_repair_destroys_table.py.
+TEST_F(StoreRepairTest, ACrashWhileAFilterIsClearedLosesNothing) {
+  write_original(2000, 1);
+  const fs::path& name = table_names.back();
+  const TableMetadata metadata = read_table_metadata(PosixFile{original / name, O_RDONLY}).value();
+  const std::size_t offset = metadata.get_property("rocksdb.data.size") + checksum_page_size;
+  for (const std::size_t written_size :
+       {std::size_t{0}, offset / checksum_page_size * checksum_page_size, fs::file_size(original / name)}) {
+    SCOPED_TRACE(written_size);
+    reset_store();
+    flip_bits(name, offset, 0xFF);
+    interrupt_clearing(name, written_size);
+    ASSERT_EQ(repair_store(store, false).value(), Shards{});
+    for (const fs::directory_entry& entry : fs::directory_iterator{store})
+      EXPECT_THAT(entry.path().filename().string(), testing::Not(testing::StartsWith("REWRITING-")));
+    expect_store_without({});
+  }
+}
+
+TEST_F(StoreRepairTest, ACrashWhileRowsAreClearedLosesNoOtherShard) {
+  write_original(2, 10'000);
+  for (const ShardId shard : shards) {
+    for (const char* key : {"key00000", "key00001"}) {
+      reset_store();
+      flip_bits(table_names.back(), find_value(shard, key, 5000), 0xFF);
+      interrupt_clearing(table_names.back(), fs::file_size(store / table_names.back()));
+      ASSERT_EQ(repair_store(store, true).value(), Shards{shard}) << key;
+      expect_store_without({shard});
+    }
+  }
 }
 
 TEST_F(StoreRepairTest, ATableOfAnEarlierReleaseIsCopiedIfABlockMayHoldManyShards) {
