@@ -18,6 +18,9 @@ void PublishedFile::seed_attributes(const Attributes& attributes, Groups groups)
     attributes_->copy_groups(attributes, groups & Groups::size);
   if (attributes.ownership->ctime_ns > attributes_->ownership->ctime_ns)
     attributes_->copy_groups(attributes, groups & Groups::ownership);
+  // The reply to a chmod gives the kernel this link count, which an unlink then decrements.
+  if (!is_orphan_ && attributes.link->ctime_ns > attributes_->link->ctime_ns)
+    attributes_->copy_groups(attributes, Groups::link);
 }
 
 bool PublishedFile::refresh_attributes(const CallOptions& options) {
