@@ -1,11 +1,10 @@
 """Under a restricted certificate, a chmod stops the writes of a descriptor of a file that never had contents.
 
 Steps: the library creates a file and sets its size. A mount with a compute node's or a single user's certificate opens
-and maps it. Root gives the file, its directory or both mode 700. Then the descriptor and the mapping write,
-before and after an admin's mount has taken the write lock.
-Expected: all bytes reach the file. The path stays denied, and so does the handle for a session that is no mount's.
+and maps it. Root gives the file mode 700, and for the compute node also its directory or both.
+Then the descriptor and the mapping write, before and after an admin's mount has taken the write lock.
+Expected: all bytes reach the file. The path stays denied, and so does a single user's handle in a closed directory.
 """
-import itertools
 import mmap
 import os
 
@@ -49,17 +48,14 @@ def run_scenario(deployment):
     deployment.use_single_user_certificate(1000)
     user_mount = deployment.start_mount("user")
     with deployment.open_client() as admin, fieldlock.Client() as user:
-        for mount, closed_names in itertools.product((node_mount, user_mount), (["file"], ["."], ["file", "."])):
-            check_descriptor(admin, admin_mount, mount, 0, closed_names)
-        inode = check_descriptor(admin, admin_mount, user_mount, 1000, ["."])
-        results = [capture_result(user.stat, inode), capture_result(user.truncate, inode, 0)]
-        check_condition(results == ["EACCES"] * 2, f"the library's calls by handle gave {results}")
-        admin.mkdir("/other")
-        admin.create("/other/file")
-        descriptor = os.open(user_mount / "other/file", os.O_PATH)
-        admin.chmod("/other", 0o700)
-        result = capture_result(os.fstat, descriptor)
-        check_condition(result == "EACCES", f"the mount's stat of a file without contents gave {result}")
+        for closed_names in (["file"], ["."], ["file", "."]):
+            check_descriptor(admin, admin_mount, node_mount, 0, closed_names)
+        inode = check_descriptor(admin, admin_mount, user_mount, 0, ["file"])
+        descriptor = os.open(user_mount / "user-0-1-file/file", os.O_PATH)
+        admin.chmod("/user-0-1-file", 0o700)
+        results = [capture_result(user.stat, inode), capture_result(user.truncate, inode, 0),
+                   capture_result(os.fstat, descriptor)]
+        check_condition(results == ["EACCES"] * 3, f"the calls by handle gave {results}")
 
 
 run_reproduction(run_scenario)

@@ -71,15 +71,12 @@ bool CallExecutor::has_content_access(const Session& session) const {
 }
 
 void CallExecutor::authorize_call(const Session& session, CallPosition position, CallBody& body) {
-  const bool has_access = has_content_access(session);
-  set_content_access(has_access, body);
+  set_content_access(has_content_access(session), body);
   if (session.principal.role != Role::single_user) return dispatch_call(session, position, body);
-  position->scope.spawn(
-      run_after_ancestor_check(position, session.principal.user, has_access, std::move(body)));
+  position->scope.spawn(run_after_ancestor_check(position, session.principal.user, std::move(body)));
 }
 
-Task<> CallExecutor::run_after_ancestor_check(CallPosition call, Credentials user, bool has_access,
-                                              CallBody body) {
+Task<> CallExecutor::run_after_ancestor_check(CallPosition call, Credentials user, CallBody body) {
   if (auto* lock_call = std::get_if<FileLockCall>(&body)) {
     // A denial of the whole batch would also refuse its renewal and its releases.
     for (const auto& [inode, access] : list_file_accesses(*lock_call)) {
@@ -87,8 +84,7 @@ Task<> CallExecutor::run_after_ancestor_check(CallPosition call, Credentials use
       access->is_reachable = co_await find_unreachable_inode(reader_, user, inode_call) == InodeId{};
     }
   }
-  const InodeId unreachable_inode =
-      co_await find_unreachable_inode(reader_, std::move(user), body, has_access);
+  const InodeId unreachable_inode = co_await find_unreachable_inode(reader_, std::move(user), body);
   if (calls_.is_abandoned(*call)) co_return calls_.send_result(call, make_failure(body, Status::retry));
   const Session& session = *sessions_.find(call->connection);
   if (unreachable_inode == InodeId{}) co_return dispatch_call(session, call, body);

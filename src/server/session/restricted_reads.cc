@@ -72,27 +72,6 @@ Task<Status> check_inode_ancestors(Reader& reader, const Credentials& user, Inod
   co_return Status::ok;
 }
 
-/// Returns whether `body` is one of the calls by which a mount reads and writes through a descriptor.
-bool is_descriptor_call(const CallBody& body) {
-  if (const auto* read = std::get_if<ReadCall>(&body)) {
-    return read->target.name.empty() && !read->selection.with_xattrs && read->further_steps.empty() &&
-           read->chained_mutations.empty();
-  }
-  const auto* mutation = std::get_if<Mutation>(&body);
-  const auto* set_size = mutation != nullptr ? std::get_if<SetSizeOperation>(&mutation->operation) : nullptr;
-  return set_size != nullptr && set_size->is_open_for_writing && mutation->target.name.empty();
-}
-
-Task<bool> may_have_contents(Reader& reader, InodeId inode) {
-  const Selection selection{Groups::size};
-  InodeRead read;
-  co_await reader.read_inode(inode, selection, read);
-  const std::optional<SizeGroup>& size = read.value.attributes.size;
-  // The call itself reports a stale inode.
-  co_return read.status == Status::stale ||
-      (read.status == Status::ok && size && (size->written_size != 0 || size->content != ContentState{}));
-}
-
 }  // namespace
 
 void hide_xattrs(const Principal& principal, std::optional<FinalXattrs>& final_xattrs) {
@@ -128,14 +107,11 @@ void hide_xattrs(const Principal& principal, InodeRead& read) {
   }
 }
 
-Task<InodeId> find_unreachable_inode(Reader& reader, Credentials user, const CallBody& body,
-                                     bool has_content_access) {
+Task<InodeId> find_unreachable_inode(Reader& reader, Credentials user, const CallBody& body) {
   for (const InodeId inode : list_addressed_inodes(body)) {
     // The call itself reports a stale inode, or finds the result of its earlier copy.
     const Status status = co_await check_inode_ancestors(reader, user, inode);
-    if (status == Status::ok || status == Status::stale) continue;
-    if (!has_content_access || !is_descriptor_call(body) || !co_await may_have_contents(reader, inode))
-      co_return inode;
+    if (status != Status::ok && status != Status::stale) co_return inode;
   }
   co_return InodeId{};
 }

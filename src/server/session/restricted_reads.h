@@ -18,9 +18,6 @@ void hide_xattrs(const Principal& principal, std::optional<FinalXattrs>& final_x
 
 /// Returns an inode that `body` addresses and of which `user` cannot search an ancestor, or zero. Inode
 /// numbers can be guessed, so a handle does not prove that a lookup succeeded. `body` must outlive the task.
-/// With `has_content_access`, the sender can read and change any file's contents, so the calls that keep an
-/// open descriptor of such a file working need no searchable ancestors.
-Task<InodeId> find_unreachable_inode(Reader& reader, Credentials user, const CallBody& body,
-                                     bool has_content_access = false);
+Task<InodeId> find_unreachable_inode(Reader& reader, Credentials user, const CallBody& body);
 
 }  // namespace fieldlock
