@@ -1,9 +1,7 @@
 #include "mount/content_file.h"
 
-#include <endian.h>
 #include <fcntl.h>
 #include <sys/stat.h>
-#include <sys/xattr.h>
 #include <xxhash.h>
 
 #include <algorithm>
@@ -18,7 +16,6 @@ namespace fieldlock::mount {
 namespace {
 
 constexpr off_t checksum_block_bytes = 1 << 20;
-constexpr auto origin_xattr_name = "user.fieldlock.origin";
 /// It grants no further access, and is unlike the result of any usual chmod.
 constexpr mode_t exact_length_mode = S_IRUSR | S_IWUSR | S_IXOTH;
 
@@ -71,18 +68,6 @@ bool ContentFile::has_exact_length() const { return (read_mode() & ACCESSPERMS) 
 
 void ContentFile::clear_exact_length_mark() const {
   if (has_exact_length()) check_io(::fchmod(get_descriptor_for_change(), private_file_mode));
-}
-
-void ContentFile::record_origin(std::uint64_t generation) const {
-  const std::uint64_t value = htole64(generation);
-  ::fsetxattr(get_descriptor_for_change(), origin_xattr_name, &value, sizeof value, 0);
-}
-
-std::optional<std::uint64_t> ContentFile::find_origin() const {
-  std::uint64_t value = 0;
-  if (::fgetxattr(get_descriptor(), origin_xattr_name, &value, sizeof value) != sizeof value)
-    return std::nullopt;
-  return le64toh(value);
 }
 
 void ContentFile::set_length(std::uint64_t length) const {

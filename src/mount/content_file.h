@@ -50,9 +50,6 @@ class ContentFile {
   [[nodiscard]] bool mark_exact_length() const;
   [[nodiscard]] bool has_exact_length() const;
   void clear_exact_length_mark() const;
-  /// Records in an xattr, if the file system has those, that the file descends by copies from `generation`.
-  void record_origin(std::uint64_t generation) const;
-  [[nodiscard]] std::optional<std::uint64_t> find_origin() const;
   void set_length(std::uint64_t length) const;
   /// A failure leaves the length unchanged, unless the file system lacks FALLOC_FL_KEEP_SIZE.
   void allocate_range(const Allocation& allocation) const;

@@ -30,7 +30,6 @@ SetSize copy_generation(const PublishedFile& file, const SizeGroup& group, std::
     copy_reserved_ranges(source.get_descriptor(), copy.get_descriptor(),
                          may_have_truncated_bytes(group) ? length : max_file_size_bytes);
   }
-  if (source.is_open()) copy.record_origin(source.find_origin().value_or(generation));
   copy.sync_writes();
   store.sync_name(file.get_inode());
   return {.size = length,

@@ -75,29 +75,8 @@ void check_write_time(ContentCheck& check, const RequiredContent& required) {
                               mount::get_content_path(required.content), required.written_size)});
 }
 
-/// Gives the absent file of `required` the latest copy that followed a dead writer.
-void adopt_later_copy(const ContentCheck& check, const RequiredContent& required) {
-  const ContentId& absent = required.content;
-  if (is_foreign(check, absent) || check.store.find_length(absent)) return;
-  std::vector<ContentId> contents =
-      check.store.list_bucket(std::to_underlying(absent.inode) % mount::ContentStore::bucket_count);
-  std::ranges::sort(contents, std::greater{});
-  for (const ContentId& content : contents) {
-    if (content.inode != absent.inode || content.generation < absent.generation) continue;
-    const mount::ContentFile file = check.store.open_file(content, mount::ContentAccess::read);
-    if (file.find_origin().value_or(UINT64_MAX) > absent.generation ||
-        file.read_metadata().length < required.written_size)
-      continue;
-    const int directory = check.store.get_directory().get_descriptor();
-    mount::check_call(::renameat(directory, mount::get_content_path(content).c_str(), directory,
-                                 mount::get_content_path(absent).c_str()));
-    return check.store.sync_name(absent.inode);
-  }
-}
-
 OrError<> check_length(ContentCheck& check, Client& client, const RequiredContent& required) {
   const auto& [content, written_size, ctime_ns] = required;
-  if (check.policy >= QuarantinePolicy::newer_than_backup) adopt_later_copy(check, required);
   const std::optional<std::uint64_t> length = find_own_length(check, content);
   if (length >= written_size) {
     check_write_time(check, required);
