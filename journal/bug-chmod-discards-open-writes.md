@@ -14,3 +14,4 @@ State: fixed. Scripts: `chmod_discards_open_writes`, found by an independent tes
 - **Open.** Whoever knows the id can set sizes after a chmod. A descriptor needs each step that this permits, so no step can be excluded. The servers would have to know who has
   opened a file, which is the token or the commit above. A new id would exclude only those who learned it from release 0.2.0, and backups name their directory by it. No fix was built.
 - **Tests.** The scripts, and `AuthorizationTest.ContentAccessCannotBeAsserted`. **Cost.** A certificate with access to the data directory can set the size and mtime of any file with contents that it can reach.
+- **Another mount's writer** at first counted as a content state, although its release removes that. An independent test of this fix, by a model, showed it with a closed ancestor. `descriptor_opened_beside_truncation_is_denied` closes the file instead, because [the ancestors stay checked](bug-closed-ancestor-discards-mapped-stores.md).

@@ -11,3 +11,5 @@
 **A server that cannot start.** `cluster start` failed before that if the server that is being replaced exited (`interrupted_replacement_of_broken_server`). Now a failed start asks the running servers for a newer
 membership and starts again with it, and the exit of a server that the change removes is no failure.
 Letting `wait` launch the new server was rejected: it cannot tell a local server from one that `--hosts` added and that the operator starts.
+
+**Open.** If all servers have stopped meanwhile, the failed start has stopped them again before it asks (`interrupted_replacement_after_cluster_stop`, from an independent test of this fix, by a model). No fix was built. Starting the intact servers by hand gives it someone to ask.

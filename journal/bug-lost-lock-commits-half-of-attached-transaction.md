@@ -8,3 +8,4 @@ Found by an independent test of the latest fixes, by a model. The script and tes
   The leases are confirmed again afterwards, so that a late removal is never reported as a success.
 - **Cost.** A `COMMIT` that has applied fails if the lock is lost before that second check, as one on a single database does at its unlock. While a process keeps a lost exclusive lock of an unrelated database, its commits on attached databases fail.
 - **Remains** (by reading). The super-journal is beside the main database. If that is on another file system or mount, the mount of an attached database never sees the commit.
+- **Open.** An independent test of this fix, by a model, showed that cost, and that each failed commit leaves its super-journal: `unrelated_lost_lock_fails_attached_commits`. The fix stays, because a partial commit is worse. Reading the databases' names from the super-journal was not built.

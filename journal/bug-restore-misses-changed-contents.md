@@ -16,5 +16,5 @@ State: open. Found by an independent test of the restore, by a model: `restore_l
 backup's is deleted. `bind` reports the file, which gives `EIO`, and moves the copy to quarantine. The data directory does not show whether a later generation is a copy or a rewrite,
 and adopting a rewrite would serve unrelated bytes.
 
-**Tried, and not released.** Each copy recorded the first generation of its chain of copies in the xattr `user.fieldlock.origin`. `bind` renamed the latest copy whose origin was not after the backup's generation, and that was long enough.
+**Tried, and reverted** (8851ae2f). Each copy recorded the first generation of its chain of copies in the xattr `user.fieldlock.origin`. `bind` renamed the latest copy whose origin was not after the backup's generation, and that was long enough.
 The script then passed; no other test was run. That xattr would be a lasting addition to the data directory's format, which this release does not change. It also needs user xattrs there, and cannot help the copies that earlier releases made.

@@ -75,14 +75,16 @@ std::optional<ContentId> PublishedFile::find_open_content() const {
   return contents_ ? std::optional{ContentId{inode_, opened_generation_}} : std::nullopt;
 }
 
+bool PublishedFile::has_permanent_state() const {
+  const ContentState& content = attributes_->size->content;
+  return content.generation != 0 || content.is_tail_valid || content.is_abandoned;
+}
+
 void PublishedFile::open_empty_contents() {
   should_open_empty_contents_ = true;
   const SizeGroup& group = get_size_group();
-  // Without a content state, the inode's removal writes no record, and the content file would stay. A writer
-  // alone does not count, because its release restores the default state.
-  const bool has_permanent_state =
-      group.content.generation != 0 || group.content.is_tail_valid || group.content.is_abandoned;
-  if (is_orphan_ || group.written_size != 0 || !has_permanent_state) return;
+  // Without a content state, the inode's removal writes no record, and the content file would stay.
+  if (is_orphan_ || group.written_size != 0 || !has_permanent_state()) return;
   try {
     if (open_contents()) return;
     std::ignore = store_.open_file({inode_, group.content.generation}, ContentAccess::create);

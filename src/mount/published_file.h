@@ -27,6 +27,8 @@ class PublishedFile {
 
   /// If attributes are known already, takes only those of `groups` that are newer.
   void seed_attributes(const Attributes& attributes, Groups groups);
+  /// Returns whether the content state outlasts its writer, whose release otherwise restores the default one.
+  [[nodiscard]] bool has_permanent_state() const;
   [[nodiscard]] bool has_attributes() const { return attributes_.has_value(); }
   // These need seed_attributes or refresh_attributes first.
   [[nodiscard]] Attributes& get_attributes() { return *attributes_; }
