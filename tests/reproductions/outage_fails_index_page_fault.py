@@ -16,12 +16,14 @@ IS_CONTROL = "--control" in sys.argv
 PROGRAM = """
 import contextlib, fcntl, mmap, os, sys
 while True:  # On a loaded host, a call can time out.
-    with contextlib.suppress(OSError):
+    with contextlib.suppress(OSError), contextlib.ExitStack() as cleanup:
         descriptor = os.open(sys.argv[1], os.O_RDWR | os.O_CREAT)
+        cleanup.callback(os.close, descriptor)  # After a lost lock, each lockf fails until a close.
         fcntl.lockf(descriptor, fcntl.LOCK_EX, int(sys.argv[2]), int(sys.argv[3]))
         os.pwrite(descriptor, b"x" * 32768, 0)
         mapping = mmap.mmap(descriptor, 32768)
         os.posix_fadvise(descriptor, 0, 0, os.POSIX_FADV_DONTNEED)
+        cleanup.pop_all()
         break
 print(flush=True)
 input()

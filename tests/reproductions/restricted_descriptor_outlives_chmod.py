@@ -51,6 +51,7 @@ def run_scenario(deployment):
         for closed_names in (["file"], ["."], ["file", "."]):
             check_descriptor(admin, admin_mount, node_mount, 0, closed_names)
         inode = check_descriptor(admin, admin_mount, user_mount, 0, ["file"])
+        admin.chmod(inode, 0o666)  # Only the ancestor may deny the truncation.
         descriptor = os.open(user_mount / "user-0-1-file/file", os.O_PATH)
         admin.chmod("/user-0-1-file", 0o700)
         results = [capture_result(user.stat, inode), capture_result(user.truncate, inode, 0),
