@@ -14,4 +14,5 @@ and `locked_changes_of_removed_file_diverge`, which compares random changes with
   An append without a lock makes a private copy if the last change before the removal was a truncation or an import. If another mount truncates what a mount has written since its last lock call, that mount reports a lost write.
   Nothing was run on NFS.
 - **Remains** (`unshared_removed_file_diverges`). A mount that has made a private copy before its first lock stays in it, and appends without a lock can overwrite each other. A file without a removal record, which no mount had written,
-  resized or created for writing, has nothing that would delete a shared content file, so each mount's is private. If two holders of different ranges make the very first change of a sparse or truncated file at once, one can cut off the other's extension (by reading).
+  resized or created for writing, has nothing that would delete a shared content file, so each mount's is private.
+- **Regressions of this fix.** See `bug-lost-lock-truncates-removed-file.md` and `bug-range-locked-writes-to-removed-file-are-lost.md`.

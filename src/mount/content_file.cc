@@ -1,6 +1,7 @@
 #include "mount/content_file.h"
 
 #include <fcntl.h>
+#include <sys/file.h>
 #include <sys/stat.h>
 #include <xxhash.h>
 
@@ -70,6 +71,12 @@ void ContentFile::clear_exact_length_mark() const {
   if (has_exact_length()) check_io(::fchmod(get_descriptor_for_change(), private_file_mode));
 }
 
+bool ContentFile::try_lock() const {
+  return ::flock(get_descriptor(), LOCK_EX | LOCK_NB) == 0 || (errno != EWOULDBLOCK && errno != EINTR);
+}
+
+void ContentFile::unlock() const { ::flock(get_descriptor(), LOCK_UN); }
+
 void ContentFile::set_length(std::uint64_t length) const {
   check_io(::ftruncate(get_descriptor_for_change(), static_cast<off_t>(length)));
 }
@@ -92,6 +99,11 @@ void ContentFile::allocate_range(const Allocation& allocation) const {
   // This frees the space that was allocated beyond the end.
   if (is_extension && error_number != EOPNOTSUPP) set_length(read_metadata().length);
   throw_errno(error_number == ESTALE ? EIO : error_number);
+}
+
+void ContentFile::allocate_shared_range(const Allocation& allocation) const {
+  check_io(::fallocate(get_descriptor_for_change(), allocation.mode, static_cast<off_t>(allocation.offset),
+                       static_cast<off_t>(allocation.length)));
 }
 
 std::size_t ContentFile::read_bytes(std::span<char> buffer, std::uint64_t offset) const {

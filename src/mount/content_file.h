@@ -50,9 +50,15 @@ class ContentFile {
   [[nodiscard]] bool mark_exact_length() const;
   [[nodiscard]] bool has_exact_length() const;
   void clear_exact_length_mark() const;
+  /// Takes an flock without waiting. Returns false only if another descriptor holds one, so it returns true
+  /// on a file system without locks.
+  [[nodiscard]] bool try_lock() const;
+  void unlock() const;
   void set_length(std::uint64_t length) const;
   /// A failure leaves the length unchanged, unless the file system lacks FALLOC_FL_KEEP_SIZE.
   void allocate_range(const Allocation& allocation) const;
+  /// Never lowers the length, which other mounts may raise meanwhile. A failure can extend the file.
+  void allocate_shared_range(const Allocation& allocation) const;
 
   /// Returns the count of bytes read, which is short only at the end of the file, or if another host has
   /// deleted the file.

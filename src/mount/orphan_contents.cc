@@ -1,11 +1,15 @@
 #include "mount/orphan_contents.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
+#include <thread>
 #include <tuple>
 #include <utility>
 
 #include "common/base/clock.h"
 #include "mount/errors.h"
+#include "mount/request_wait.h"
 #include "mount/sparse_copy.h"
 
 namespace fieldlock::mount {
@@ -23,6 +27,11 @@ void OrphanContents::close_shared_contents() {
 }
 
 bool OrphanContents::refresh_size() { return is_shared() ? adopt_shared_length() : detect_truncation(); }
+
+void OrphanContents::prepare_change() {
+  refresh_size();
+  std::ignore = prepare_shared_change();
+}
 
 ContentId OrphanContents::get_content_id() const {
   return {file_.get_inode(), file_.get_size_group().content.generation};
@@ -68,7 +77,7 @@ std::size_t OrphanContents::write_bytes(std::span<const char> bytes, std::uint64
 
 void OrphanContents::allocate_range(const Allocation& allocation) {
   prepare_to_write(allocation.get_min_size());
-  contents_->allocate_range(allocation);
+  is_shared() ? contents_->allocate_shared_range(allocation) : contents_->allocate_range(allocation);
   record_write(allocation.get_min_size());
 }
 
@@ -85,15 +94,34 @@ bool OrphanContents::prepare_shared_change() {
   if (!is_shared()) return false;
   open_for_writing();
   if (!contents_) return false;
+  // Other mounts write only after the mark, so a length that precedes its absence has none of their bytes.
+  const std::uint64_t length = contents_->read_metadata().length;
   if (contents_->has_exact_length()) return true;
   SizeGroup& group = file_.get_size_group();
-  const std::uint64_t length = contents_->read_metadata().length;
   if (length < group.written_size) return false;
-  if (length > group.written_size && may_have_truncated_bytes(group))
-    contents_->set_length(group.written_size);
-  if (group.size > group.written_size) contents_->set_length(group.size);
+  const bool should_trim = length > group.written_size && may_have_truncated_bytes(group);
+  const bool should_resize = should_trim || group.size > length;
+  // The holders of other ranges do the same, and a later set_length would cut off their writes.
+  if (should_resize) lock_contents();
+  const absl::Cleanup cleanup{[&] {
+    if (should_resize) contents_->unlock();
+  }};
+  if (should_resize) {
+    if (contents_->has_exact_length()) return true;
+    if (should_trim) contents_->set_length(group.written_size);
+    if (group.size > group.written_size) contents_->set_length(group.size);
+  }
   group.written_size = group.size;
   return contents_->mark_exact_length();
+}
+
+void OrphanContents::lock_contents() const {
+  const auto try_lock = [&](Duration /*max_duration*/) {
+    if (contents_->try_lock()) return true;
+    std::this_thread::sleep_for(5ms);
+    return false;
+  };
+  if (!poll_until_deadline(try_lock)) throw_errno(EAGAIN);
 }
 
 void OrphanContents::prepare_to_write(std::uint64_t end_offset) {

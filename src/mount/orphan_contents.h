@@ -31,6 +31,9 @@ class OrphanContents {
   /// Takes the size from the content file's length, where that shows another mount's change. Returns whether
   /// there was one.
   bool refresh_size();
+  /// Includes refresh_size. It can wait for another mount, so the check of the caller's file locks follows
+  /// it.
+  void prepare_change();
   /// Returns the count of bytes written.
   [[nodiscard]] std::size_t write_bytes(std::span<const char> bytes, std::uint64_t offset);
   void allocate_range(const Allocation& allocation);
@@ -46,6 +49,8 @@ class OrphanContents {
   void open_for_writing();
   /// Makes the length of the shared content file equal to the size. Returns false if it cannot be shared.
   [[nodiscard]] bool prepare_shared_change();
+  /// Throws EAGAIN if another mount, such as a paused one, holds that lock until the request must end.
+  void lock_contents() const;
   void prepare_to_write(std::uint64_t end_offset);
   void record_write(std::uint64_t end_offset);
   void make_private_copy(std::uint64_t length);

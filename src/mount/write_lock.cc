@@ -141,6 +141,11 @@ void WriteLock::open_contents() {
     if (is_held()) throw_errno(EIO);
     return;
   }
+  if (length > group.written_size && contents.has_exact_length()) {
+    // The inode may have been removed since the last refresh, and then these bytes are another mount's.
+    refresh_attributes(options_);
+    if (!is_held()) return;
+  }
   if (length > group.written_size) contents.set_length(group.written_size);
   // A power loss must not restore truncated bytes once the tail is valid. An earlier cut may be unsynced too.
   if (length > group.written_size || (length != 0 && !group.content.is_tail_valid)) contents.sync_writes();
