@@ -23,3 +23,13 @@ A hard link would need no space, but the restored cluster's writers change the f
 **Fix.** The copies follow the scan, and whole ones get only what all tails leave. A tail that does not fit is reported, and `bind` continues. A temporary file of 256 KiB then keeps the space for the identity.
 
 **Cost.** The added bytes of a file without any copy stay only until the restored cluster writes it. The report says so. Refusing instead would leave no way to mount and delete files.
+
+## Buckets and inodes were not counted
+
+**Found by** an independent test of the previous fix, by a model. Script, which is also the test: `bind_fills_disk_with_quarantine_buckets`, by hand also with `--inodes`.
+
+**How it showed.** With many small extended files, each `bind` failed with `ENOSPC` in its final steps.
+
+**Cause.** The temporary file was made only if the estimated tails exceeded the budget. The estimate omits the quarantine's buckets, and inodes.
+
+**Fix.** Before any copy, `bind` reserves 8 inodes and up to 256 KiB.

@@ -7,7 +7,7 @@ The test without timing is `unchecked_mount_writes_after_binds`.
 - **Cause.** `bind` cannot tell a clone that still has the token from the directory in use, so it [kept the fingerprint](bug-bind-of-recent-clone-has-no-effect.md), by which the shards fence.
   It relied on the mounts' next check of the token, and waited for just two intervals.
 - **Fix.** Each `bind` writes a new `identity.toml`, so the shards refuse every other copy without any timing. A mount whose `set_size` is refused tries the fingerprint that it last saw on the servers,
-  and then the one that its own directory has now. Only a mount of the bound directory finds an accepted one. Its periodic check accepts both too.
+  and then the one that its own directory has now. Only a mount of the bound directory finds an accepted one. [Four regressions](bug-bind-fingerprint-regressions.md) refined this.
 - **Not chosen.** Confirming a write only within a bounded time after a check of the token. Only the root's shard has the token, so its outage would have failed the writebacks of files on all other shards.
   And a request that was already in flight would still have applied.
 - **Cost.** The write path is unchanged until a refusal. A `bind` of the directory in use stops an `import` and the mounts of 0.4.0, and needs a free block. If it is interrupted, running mounts continue, but new ones

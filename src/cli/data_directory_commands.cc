@@ -2,6 +2,8 @@
 
 #include "cli/data_directory_commands.h"
 
+#include <fcntl.h>
+
 #include <algorithm>
 #include <cstdio>
 #include <cstdlib>
@@ -97,7 +99,7 @@ void wait_for_mounts(const NamespaceDescription& description) {
 }
 
 /// Makes `path` the only copy of the data directory that mounts accept, and that can publish writes. Its
-/// identity must be in a new file, which gives it a fingerprint that no clone has.
+/// fingerprint must be one that no mount of another copy uses.
 void record_copy(mount::ContentCaller& caller, const NamespaceDescription& description,
                  const std::string& path) {
   const DirectoryFingerprint fingerprint = get_value_or_throw(mount::read_fingerprint(path));
@@ -121,17 +123,34 @@ void require_all_shards(mount::ContentCaller& caller, std::uint32_t shard_count)
   }
 }
 
+/// Nothing shows whether `path` is the directory in use or a clone of it, so it gets a new fingerprint.
+void renew_fingerprint(const std::string& path, const DirectoryIdentity& identity,
+                       DirectoryFingerprint recorded_fingerprint) {
+  const auto read_fingerprint = [&] { return get_value_or_throw(mount::read_fingerprint(path)); };
+  const DirectoryFingerprint initial_fingerprint = read_fingerprint();
+  // An open file keeps its inode number from being reused.
+  const Descriptor initial_file{::open(mount::get_identity_path(path).c_str(), O_RDONLY | O_CLOEXEC)};
+  const OrError<> result = mount::replace_identity(path, identity);
+  // A copy on a full file system can keep a fingerprint of its own.
+  if (!result && read_fingerprint() == initial_fingerprint &&
+      !matches_fingerprint(recorded_fingerprint, initial_fingerprint))
+    return;
+  get_value_or_throw(OrError<>{result});
+  // Clones allocate the same inode numbers, so a bind of another one may have recorded this fingerprint.
+  if (matches_fingerprint(recorded_fingerprint, read_fingerprint()))
+    get_value_or_throw(mount::replace_identity(path, identity));
+}
+
 int run_bind(const DirectoryArguments& arguments, const Invocation& invocation) {
   const Cluster cluster = open_cluster_as_admin(invocation);
   mount::ContentCaller caller{cluster, get_timeout(invocation)};
   NamespaceDescription description = get_value_or_throw(caller.call(IdentityRead{}));
-  description.fingerprint = {};
+  const DirectoryFingerprint recorded_fingerprint = std::exchange(description.fingerprint, {});
   description.token = {};
   if (OrError<DataDirectory> bound = DataDirectory::open(arguments.path, description)) {
     require_all_shards(caller, description.shard_count);
     get_value_or_throw(mount::check_not_frozen(arguments.path));
-    // Nothing shows whether this is the directory in use, or a clone of it.
-    get_value_or_throw(mount::replace_identity(arguments.path, bound->get_identity()));
+    renew_fingerprint(arguments.path, bound->get_identity(), recorded_fingerprint);
     record_copy(caller, description, arguments.path);
     wait_for_mounts(description);
     return print_report(

@@ -3,6 +3,8 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 
+#include <thread>
+
 #include "common/config/files.h"
 #include "common/json/terminal_escape.h"
 #include "common/net/random_seed.h"
@@ -16,6 +18,10 @@ namespace {
 
 namespace fs = std::filesystem;
 
+constexpr Duration fence_retry_timeout = 5s;
+constexpr Duration fence_retry_interval = 10ms;
+constexpr Duration identity_read_timeout = 1s;
+
 DirectoryIdentity get_expected_identity(const NamespaceIdentity& identity) {
   return {identity.data_directory, identity.namespace_id, identity.epoch};
 }
@@ -24,6 +30,26 @@ OrError<bool> is_recorded_copy(const fs::path& path, const NamespaceDescription&
   const OrError<DirectoryFingerprint> fingerprint = read_fingerprint(path);
   if (!fingerprint) return std::unexpected(fingerprint.error());
   if (!matches_fingerprint(description.fingerprint, *fingerprint)) return false;
+  return has_token(path, description.token);
+}
+
+/// Returns the minimum if the file cannot be examined.
+fs::file_time_type read_identity_mtime(const fs::path& path) {
+  std::error_code error;
+  return fs::last_write_time(get_identity_path(path), error);
+}
+
+/// A bind replaces the identity file, then the token, and last the servers' fingerprint. So they may record
+/// any earlier one of `path`, but only if that file has changed since they recorded `previous_fingerprint`,
+/// which precedes `description`. A second bind can reuse the inode number, so `previous_mtime` is compared
+/// too.
+OrError<bool> is_bound_copy(const fs::path& path, const NamespaceDescription& description,
+                            DirectoryFingerprint previous_fingerprint, fs::file_time_type previous_mtime) {
+  const OrError<DirectoryFingerprint> fingerprint = read_fingerprint(path);
+  if (!fingerprint) return std::unexpected(fingerprint.error());
+  const bool is_replaced =
+      *fingerprint != previous_fingerprint || read_identity_mtime(path) != previous_mtime;
+  if (!is_replaced && !matches_fingerprint(description.fingerprint, *fingerprint)) return false;
   return has_token(path, description.token);
 }
 
@@ -96,6 +122,7 @@ OrError<DataDirectory> DataDirectory::attach(const Cluster& cluster, const Attac
     return make_failure("cannot read the identity of the namespace: {}", description.error().message);
   OrError<DataDirectory> directory = open(options.directory, *description);
   if (!directory) return directory;
+  const fs::file_time_type mtime = read_identity_mtime(options.directory);
   const OrError<DirectoryFingerprint> fingerprint = read_fingerprint(options.directory);
   if (!fingerprint) return std::unexpected(fingerprint.error());
   if (description->fingerprint == DirectoryFingerprint{}) {
@@ -118,8 +145,9 @@ OrError<DataDirectory> DataDirectory::attach(const Cluster& cluster, const Attac
     return std::unexpected(result.error());
   runtime->require_epoch(description->identity.epoch);
   runtime->set_fingerprint(*fingerprint);
-  directory->state_->runtime = runtime;
+  directory->state_->cluster = cluster;
   directory->state_->recorded_fingerprint = *fingerprint;
+  directory->state_->recorded_mtime = mtime;
   return directory;
 }
 
@@ -198,34 +226,48 @@ void DataDirectory::detach(std::string_view reason) const {
 }
 
 bool DataDirectory::verify_copy(const NamespaceDescription& description) const {
-  const OrError<DirectoryFingerprint> fingerprint = read_fingerprint(get_path());
-  const OrError<bool> has_recorded_token = has_token(get_path(), description.token);
-  if (!fingerprint || !has_recorded_token) return false;
-  const bool is_current = matches_fingerprint(description.fingerprint, *fingerprint);
-  if (!*has_recorded_token ||
-      (!is_current && !matches_fingerprint(description.fingerprint, state_->recorded_fingerprint))) {
-    detach_as_other_copy();
-    return false;
-  }
-  if (is_current && *fingerprint != state_->recorded_fingerprint) {
-    const std::scoped_lock lock{state_->fingerprint_mutex};
+  const OrError<bool> is_bound =
+      is_bound_copy(get_path(), description, state_->recorded_fingerprint, state_->recorded_mtime);
+  if (is_bound && !*is_bound) detach_as_other_copy();
+  if (!is_bound.value_or(false)) return false;
+  const fs::file_time_type mtime = read_identity_mtime(get_path());
+  if (const OrError<DirectoryFingerprint> fingerprint = read_fingerprint(get_path());
+      fingerprint && matches_fingerprint(description.fingerprint, *fingerprint)) {
     state_->recorded_fingerprint = *fingerprint;
-    state_->runtime->set_fingerprint(*fingerprint);
+    state_->recorded_mtime = mtime;
+    Cluster::Runtime::get_shared(*state_->cluster)->set_fingerprint(*fingerprint);
   }
   return true;
 }
 
+// Threads share the runtime's fingerprint without a mutex, because a request can wait for another mount's. So
+// a refusal does not show which one was sent, and only the servers' description ends the retries.
 Status DataDirectory::send_with_fingerprint(absl::FunctionRef<Status()> send_request) const {
-  if (const Status status = send_request(); status != wrong_copy_status) return status;
-  const auto lock = lock_until_deadline(state_->fingerprint_mutex);
-  // A bind changes the directory's fingerprint before a shard's, so this order misses none.
-  for (DirectoryFingerprint fingerprint = state_->recorded_fingerprint; !is_detached();) {
-    state_->runtime->set_fingerprint(fingerprint);
-    if (const Status status = send_request(); status != wrong_copy_status) return status;
-    const DirectoryFingerprint current_fingerprint = read_fingerprint(get_path()).value_or(fingerprint);
-    if (std::exchange(fingerprint, current_fingerprint) == current_fingerprint) break;
-  }
-  return wrong_copy_status;
+  Status status = send_request();
+  if (status != wrong_copy_status) return status;
+  const auto try_fingerprint = [&](DirectoryFingerprint fingerprint) {
+    if (is_detached()) return true;
+    Cluster::Runtime::get_shared(*state_->cluster)->set_fingerprint(fingerprint);
+    status = send_request();
+    return status != wrong_copy_status;
+  };
+  const TimePoint deadline = BootClock::now() + fence_retry_timeout;
+  const bool is_decided = poll_until_deadline([&](Duration /*max_duration*/) {
+    const DirectoryFingerprint previous = state_->recorded_fingerprint;
+    const fs::file_time_type previous_mtime = state_->recorded_mtime;
+    const DirectoryFingerprint current = read_fingerprint(get_path()).value_or(previous);
+    if (try_fingerprint(current) || (previous != current && try_fingerprint(previous))) return true;
+    if (const auto description =
+            ContentCaller{*state_->cluster, identity_read_timeout}.call(IdentityRead{})) {
+      const OrError<bool> is_bound = is_bound_copy(get_path(), *description, previous, previous_mtime);
+      if (is_bound && (!*is_bound || try_fingerprint(description->fingerprint))) return true;
+    }
+    if (BootClock::now() >= deadline) throw_errno(EAGAIN);
+    std::this_thread::sleep_for(fence_retry_interval);
+    return false;
+  });
+  if (!is_decided) throw_errno(EAGAIN);
+  return status;
 }
 
 bool DataDirectory::verify_identity() const {

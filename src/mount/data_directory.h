@@ -68,7 +68,7 @@ class DataDirectory {
   bool verify_copy(const NamespaceDescription& description) const;
   /// Calls `send_request`, which sends a set_size, and repeats that with another fingerprint if a bind of
   /// this copy has caused its refusal. It needs `attach`. Throws EAGAIN if the kernel's request must end
-  /// first.
+  /// first, or if the shard keeps refusing a copy that the servers still record.
   [[nodiscard]] Status send_with_fingerprint(absl::FunctionRef<Status()> send_request) const;
   void detach_as_other_copy() const { detach("the cluster uses another copy of the data directory"); }
 
@@ -80,12 +80,10 @@ class DataDirectory {
     /// Of the file in which the identity was last read. It saves a descriptor, which may be unavailable.
     std::optional<IdentityVersion> confirmed_version;
 
-    std::shared_ptr<Cluster::Runtime> runtime;  ///< Set by `attach`.
-    /// Guards the changes of the runtime's fingerprint.
-    std::timed_mutex fingerprint_mutex;
-    /// The latest of this copy that the servers were seen to record. During a bind, the directory has a newer
-    /// one, and each shard accepts one of the two.
+    std::optional<Cluster> cluster;  ///< Set by `attach`.
+    /// The latest of this copy that the servers were seen to record. Only one thread changes it.
     std::atomic<DirectoryFingerprint> recorded_fingerprint;
+    std::atomic<std::filesystem::file_time_type> recorded_mtime;  ///< Of the identity file at that time.
   };
 
   DataDirectory(Descriptor descriptor, const NamespaceDescription& description,

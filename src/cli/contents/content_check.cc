@@ -162,7 +162,7 @@ void copy_extended_file(ContentCheck& check, const ExtendedFile& file) {
 OrError<> copy_extended_files(ContentCheck& check) {
   const std::vector<ExtendedFile>& files = check.extended_files;
   if (files.empty()) return {};
-  mount::ContentFile reserve;
+  std::vector<mount::ContentFile> reserve;
   try {
     reserve = check.quarantine.plan_copies(files);
   } catch (const std::system_error& error) {

@@ -22,6 +22,7 @@ namespace {
 
 /// For the identity, the markers of the epochs and the token.
 constexpr std::size_t bind_reserve_bytes = std::size_t{256} << 10U;
+constexpr std::size_t bind_reserve_inode_count = 8;
 
 std::uint64_t estimate_tail_bytes(const ExtendedFile& file) {
   constexpr std::uint64_t block_bytes = 4096;
@@ -73,16 +74,20 @@ std::uint64_t Quarantine::read_allocated_bytes(ContentId content) const {
   return status.st_blocks * S_BLKSIZE;
 }
 
-mount::ContentFile Quarantine::plan_copies(std::span<const ExtendedFile> files) {
+std::vector<mount::ContentFile> Quarantine::plan_copies(std::span<const ExtendedFile> files) {
   const struct statvfs usage = store_.get_usage();
   const std::uint64_t budget_bytes = usage.f_bavail / 8 * 7 * usage.f_frsize;
   std::uint64_t tail_bytes = 0;
   for (const ExtendedFile& file : files) tail_bytes += estimate_tail_bytes(file);
   whole_copy_budget_bytes_ = budget_bytes - std::min(budget_bytes, tail_bytes);
-  if (tail_bytes <= budget_bytes) return {};
-  mount::ContentFile reserve = store_.create_anonymous_file(files.front().content.inode);
-  std::ignore = reserve.write_bytes(std::string(bind_reserve_bytes, '\0'), 0);
-  reserve.sync_writes();
+  // The estimate omits the buckets, so even tails within the budget can fill the file system.
+  const std::uint64_t spare_bytes =
+      tail_bytes <= budget_bytes ? (usage.f_bavail * usage.f_frsize) - tail_bytes : bind_reserve_bytes;
+  std::vector<mount::ContentFile> reserve;
+  while (reserve.size() < bind_reserve_inode_count)
+    reserve.push_back(store_.create_anonymous_file(files.front().content.inode));
+  std::ignore = reserve.front().write_bytes(std::string(std::min(spare_bytes, bind_reserve_bytes), '\0'), 0);
+  reserve.front().sync_writes();
   return reserve;
 }
 

@@ -5,6 +5,7 @@
 #include <filesystem>
 #include <span>
 #include <string>
+#include <vector>
 
 #include "mount/content_store.h"
 
@@ -30,9 +31,8 @@ class Quarantine {
   void move_file(ContentId content);
   [[nodiscard]] std::uint64_t read_allocated_bytes(ContentId content) const;
   /// Precedes copy_file for `files`, and is not thread-safe. It leaves whole copies only the space that their
-  /// tails do not need. If those may fill the file system, the result occupies the space that a bind needs
-  /// afterwards.
-  [[nodiscard]] mount::ContentFile plan_copies(std::span<const ExtendedFile> files);
+  /// tails do not need. The result occupies the blocks and inodes that a bind needs afterwards.
+  [[nodiscard]] std::vector<mount::ContentFile> plan_copies(std::span<const ExtendedFile> files);
   /// The copy is durable. If a whole one would nearly fill the file system, it copies only the bytes from
   /// `tail_offset` on, to the same offsets of a file with the suffix ".tail".
   [[nodiscard]] CopyExtent copy_file(const ExtendedFile& file);
