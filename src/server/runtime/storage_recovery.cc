@@ -6,6 +6,7 @@
 
 #include <csignal>
 #include <cstdlib>
+#include <exception>
 #include <limits>
 #include <system_error>
 
@@ -17,6 +18,10 @@ namespace {
 
 constexpr Duration retry_interval = 50ms;
 constexpr Duration warning_interval = 60s;
+
+[[noreturn]] void wait_for_exec() {
+  while (true) ::pause();
+}
 
 [[noreturn]] void execute_server(const std::filesystem::path& program_path,
                                  const std::filesystem::path& config_path) {
@@ -38,7 +43,10 @@ StorageRecovery::StorageRecovery(const std::filesystem::path& config_path) {
   restart_thread_ = std::jthread{
       [this, config_path, program_path = std::filesystem::read_symlink("/proc/self/exe", ignored)] {
         wakeup_.acquire();
-        if (is_damaged_) execute_server(program_path, config_path);
+        if (!is_damaged_) return;
+        // Linux refuses new threads during an exec. That exception must not end the process first.
+        std::set_terminate(wait_for_exec);
+        execute_server(program_path, config_path);
       }};
   set_storage_failure_handler(this);
 }
@@ -54,7 +62,7 @@ void StorageRecovery::handle_damage(std::string_view message) {
     exit_if_shutting_down();
     wakeup_.release();
   }
-  while (true) ::pause();
+  wait_for_exec();
 }
 
 void StorageRecovery::handle_deferred_damage(std::string_view message) {
