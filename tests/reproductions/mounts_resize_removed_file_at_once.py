@@ -14,7 +14,8 @@ INITIAL_BYTES = b"x" * 100
 
 
 def run_steps(deployment):
-    deployment.start_cluster()
+    # With this retention, no mount frees the truncated bytes meanwhile, after which the write would need no resize.
+    deployment.start_cluster(content_retention_ms=3600000)
     mount_a, mount_b = deployment.start_mount("a"), deployment.start_mount("b", timeout_ms=3000)
     for size in (200, 50):
         path = mount_a / f"file-{size}"
