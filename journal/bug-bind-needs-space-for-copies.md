@@ -33,3 +33,6 @@ A hard link would need no space, but the restored cluster's writers change the f
 **Cause.** The temporary file was made only if the estimated tails exceeded the budget. The estimate omits the quarantine's buckets, and inodes.
 
 **Fix.** Before any copy, `bind` reserves 8 inodes and up to 256 KiB.
+
+That reserve at first took all space beyond the tails, so on a nearly full disk it displaced copies that fit: `bind_reserve_displaces_quarantine_copies`, from an independent test of the fix, by a model.
+It is now an eighth of the free space, between 32 and 256 KiB.

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sys/file.h>
 #include <sys/stat.h>
+#include <sys/statvfs.h>
 #include <xxhash.h>
 
 #include <algorithm>
@@ -102,6 +103,14 @@ void ContentFile::allocate_range(const Allocation& allocation) const {
 }
 
 void ContentFile::allocate_shared_range(const Allocation& allocation) const {
+  // Nothing could free the space of a failed allocation, so one that cannot fit is not begun.
+  struct statvfs usage{};
+  struct stat status{};
+  if ((allocation.mode & FALLOC_FL_PUNCH_HOLE) == 0 && ::fstatvfs(get_descriptor(), &usage) == 0 &&
+      ::fstat(get_descriptor(), &status) == 0 && usage.f_blocks != 0 &&
+      allocation.length >
+          (usage.f_bfree * usage.f_frsize) + static_cast<std::uint64_t>(status.st_blocks * S_BLKSIZE))
+    throw_errno(ENOSPC);
   check_io(::fallocate(get_descriptor_for_change(), allocation.mode, static_cast<off_t>(allocation.offset),
                        static_cast<off_t>(allocation.length)));
 }

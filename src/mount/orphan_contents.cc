@@ -115,6 +115,12 @@ bool OrphanContents::prepare_shared_change() {
   return contents_->mark_exact_length();
 }
 
+std::shared_ptr<const ContentFile> OrphanContents::lock_shared_contents() const {
+  if (!is_shared() || !contents_) return nullptr;
+  lock_contents();
+  return contents_;
+}
+
 void OrphanContents::lock_contents() const {
   const auto try_lock = [&](Duration /*max_duration*/) {
     if (contents_->try_lock()) return true;

@@ -34,6 +34,9 @@ class OrphanContents {
   /// Includes refresh_size. It can wait for another mount, so the check of the caller's file locks follows
   /// it.
   void prepare_change();
+  /// Follows prepare_change. Returns the content file that the caller must unlock, or null if it is not
+  /// shared.
+  [[nodiscard]] std::shared_ptr<const ContentFile> lock_shared_contents() const;
   /// Returns the count of bytes written.
   [[nodiscard]] std::size_t write_bytes(std::span<const char> bytes, std::uint64_t offset);
   void allocate_range(const Allocation& allocation);

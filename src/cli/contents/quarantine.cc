@@ -22,6 +22,7 @@ namespace {
 
 /// For the identity, the markers of the epochs and the token.
 constexpr std::size_t bind_reserve_bytes = std::size_t{256} << 10U;
+constexpr std::uint64_t min_bind_reserve_bytes = 32 << 10;
 constexpr std::size_t bind_reserve_inode_count = 8;
 
 std::uint64_t estimate_tail_bytes(const ExtendedFile& file) {
@@ -82,7 +83,7 @@ std::vector<mount::ContentFile> Quarantine::plan_copies(std::span<const Extended
   whole_copy_budget_bytes_ = budget_bytes - std::min(budget_bytes, tail_bytes);
   // The estimate omits the buckets, so even tails within the budget can fill the file system.
   const std::uint64_t spare_bytes =
-      tail_bytes <= budget_bytes ? (usage.f_bavail * usage.f_frsize) - tail_bytes : bind_reserve_bytes;
+      std::max<std::uint64_t>(usage.f_bavail / 8 * usage.f_frsize, min_bind_reserve_bytes);
   std::vector<mount::ContentFile> reserve;
   while (reserve.size() < bind_reserve_inode_count)
     reserve.push_back(store_.create_anonymous_file(files.front().content.inode));

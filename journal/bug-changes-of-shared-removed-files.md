@@ -1,0 +1,15 @@
+# Bugs in the changes of a removed file that mounts share
+
+An independent test of [that sharing](bug-locked-appends-to-removed-file-diverge.md), by a model, found these four. The causes are by reading.
+
+| Script | Cause | State |
+|---|---|---|
+| `range_locked_stores_to_removed_file_are_lost` | A writeback reads a page, merges its stores and writes it whole. Without a write lock, it undid another mount's writeback in between: 578 stores in 2,000 rounds | Fixed: it holds the content file's `flock` meanwhile. There is no deterministic test |
+| `failed_fallocate_extends_removed_file` | A failed `fallocate` kept what it had allocated, because other mounts may have raised the length | Fixed for a request that exceeds the free space, which is refused first |
+| `truncation_of_removed_file_fails_other_range` | `verify_orphan_writes` takes another mount's truncation for a lost write, and gives `EIO` | Open; no fix was tried |
+| `huge_removed_file_cannot_be_truncated` | The first shared change extends the content file to the sparse size, which ext4 refuses above 16 TiB | Open; no fix was tried |
+
+The last two are regressions of the sharing. It stays, because they are clear errors, and the private copies lost locked writes silently.
+
+**Remains, by reading.** A `write` takes no `flock`, so another mount's writeback of that page can still undo it. Writing only the changed runs of bytes would prevent that, at up to 2,048 system calls for a page.
+A `fallocate` that runs out of space although it seemed to fit still extends the file.
