@@ -22,5 +22,11 @@ So part of the difference may be noise. No measurement separates the fixes from 
 
 ## 0.4.0
 
-[performance.md](../docs/performance.md#this-release) has commit ce93c27 against 0.2.0, by the same method. The p99 of a directory stat has more than doubled, probably through the second round of a gather.
+Commit ce93c27 against 0.2.0, by the same method: a job p99 of 19.0 (20.3) ms against 17.6 (22.9); 1,529 (1,459) files/s through a mount against 1,957 (1,953), and 168 (163) against 365 (350) in one directory; 721 (687) MiB/s against 1,098 (1,059).
+The p99 of a directory stat has more than doubled, probably through the second round of a gather.
 The completed rate with 220,000 files/s offered was not captured. The machine's CPU time for each job of those runs was 253 (267) µs, against 239 (267). The cores waited for their host for 3 to 10 s, against 1 to 4 s.
+
+## 0.4.1
+
+[performance.md](../docs/performance.md#this-release) has commit 22cc3d1 against 0.2.0. The summary of the runs at 50,000 files/s was not captured, only the line of each second.
+The cores waited for their host for 2 to 4 s, against 2 to 27 s; the latter run has the worst main-job figures of 0.2.0.
