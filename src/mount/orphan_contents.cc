@@ -13,6 +13,11 @@
 #include "mount/sparse_copy.h"
 
 namespace fieldlock::mount {
+namespace {
+
+constexpr Duration lock_poll_interval = 5ms;
+
+}  // namespace
 
 void OrphanContents::record_file_lock() {
   has_had_file_lock_ = true;
@@ -115,16 +120,24 @@ bool OrphanContents::prepare_shared_change() {
   return contents_->mark_exact_length();
 }
 
-std::shared_ptr<const ContentFile> OrphanContents::lock_shared_contents() const {
+std::shared_ptr<const ContentFile> OrphanContents::lock_shared_contents() {
   if (!is_shared() || !contents_) return nullptr;
-  lock_contents();
+  // An flock has no lease, and nothing repeats a failed writeback. So a paused holder is not awaited again.
+  constexpr Duration holder_timeout = 1s;
+  const TimePoint deadline = BootClock::now() + holder_timeout;
+  while (!contents_->try_lock()) {
+    is_lock_holder_stalled_ = is_lock_holder_stalled_ || BootClock::now() >= deadline;
+    if (is_lock_holder_stalled_) return nullptr;
+    std::this_thread::sleep_for(lock_poll_interval);
+  }
+  is_lock_holder_stalled_ = false;
   return contents_;
 }
 
 void OrphanContents::lock_contents() const {
   const auto try_lock = [&](Duration /*max_duration*/) {
     if (contents_->try_lock()) return true;
-    std::this_thread::sleep_for(5ms);
+    std::this_thread::sleep_for(lock_poll_interval);
     return false;
   };
   if (!poll_until_deadline(try_lock)) throw_errno(EAGAIN);

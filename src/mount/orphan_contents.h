@@ -35,8 +35,8 @@ class OrphanContents {
   /// it.
   void prepare_change();
   /// Follows prepare_change. Returns the content file that the caller must unlock, or null if it is not
-  /// shared.
-  [[nodiscard]] std::shared_ptr<const ContentFile> lock_shared_contents() const;
+  /// shared or another mount keeps it locked.
+  [[nodiscard]] std::shared_ptr<const ContentFile> lock_shared_contents();
   /// Returns the count of bytes written.
   [[nodiscard]] std::size_t write_bytes(std::span<const char> bytes, std::uint64_t offset);
   void allocate_range(const Allocation& allocation);
@@ -60,6 +60,7 @@ class OrphanContents {
 
   PublishedFile& file_;
   std::shared_ptr<const ContentFile> contents_;
+  bool is_lock_holder_stalled_ = false;
   bool is_private_ = false;
   bool has_had_file_lock_ = false;
 };
