@@ -12,7 +12,8 @@ An independent test of [that sharing](bug-locked-appends-to-removed-file-diverge
 The last two are regressions of the sharing. It stays, because they are clear errors, and the private copies lost locked writes silently.
 
 **A regression of the `flock`,** found by the next test: a mount that was paused with it made the next lock holder's writeback fail, which dropped its stores (`paused_mount_fails_stores_to_removed_file`).
-A writeback now waits 1 s for it, and then continues without it until it is free again.
+A writeback now waits 1 s for it, and then continues without it until it is free again. That wait at first skipped the second check of the file lock (`writeback_after_wait_skips_lock_check`).
+Open: while that mount stays paused, the others' writebacks undo each other's stores as before (`paused_mount_makes_others_lose_stores`). The alternative was the `EIO` above, which drops every store.
 
 **Remains, by reading.** A writeback that is delayed for longer can undo another mount's stores. A `write` takes no `flock`, so another mount's writeback of that page can still undo it. Writing only the changed runs of bytes would prevent that, at up to 2,048 system calls for a page.
 A `fallocate` that runs out of space although it seemed to fit still extends the file.
