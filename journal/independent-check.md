@@ -687,3 +687,24 @@ It still compares each count only with its lowest and highest possible value, so
 `lock_deadlock_across_files` and `reserve_useless_on_ext4` had timeouts of 10 to 25 s for bugs that never end, and now have 60 to 120 s. `signals_hide_deadlock_in_one_file` needs its limit, so it is run by hand.
 `writeback_zeroes_extending_write` reports an unexpected kernel stack as a missed race, and `repeated_bind_omits_changed_contents` a `bind` that ends before its pause.
 Two `disk_error_*` scripts do so for an update that a failed sync interrupts.
+
+## Eighth check
+
+Two models that had written none of the code each recorded requests under faults, with checkers that are kept outside the project. Both used 3 or more servers on a heavily loaded host.
+
+| Commit | Record | Calls | Faults | Result |
+|---|---|---|---|---|
+| ce93c27 | Libraries, with changes of membership, old and empty disks, and second processes | 1.5 million, and 9 million reads for freshness | 344 | No violation. Directed scripts found `link_count_omits_earlier_link` and `statistics_miss_bytes_beside_rename`, which this record missed |
+| 22cc3d1 | Libraries, fixed membership | 429,005, and 6.0 million reads for freshness | 215 | The statistics below |
+| 22cc3d1 | Libraries, with 30 changes of membership | 706,994, and 9.0 million reads for freshness | 105 | No violation |
+| 22cc3d1 | Three mounts | 497,741, and 36,245 through Python | 264, and 135 kills or pauses of mounts | [A short read](bug-read-timeout-truncates-input.md) |
+| 22cc3d1 | The upgrade from 0.2.0 by the changelog's steps | 3,000 operations before, 1,500 after | 4 | All 608 entries were identical |
+
+One of 567,541 directory stats counted a size that the file got only after an exchange had moved it out of that directory. Both changes overlapped the stat. Two directed runs did not repeat it, and its cause is unknown.
+
+They did not check the brief's scale, most bounds on time, the expiry of results, a real power loss, full or damaged disks, NFS or other kernels.
+
+## Changed tests of 0.4.1
+
+A model that had written none of them reviewed the changed tests up to 22cc3d1, and ran each of the 33 scripts that were new or changed in CI at least 8 times. They were as strict as before, with one exception that it corrected.
+The `second-process` variant now injects its earlier fault half as often, beside a new one.
