@@ -7,4 +7,4 @@ State: fixed. Found by an independent test of the data directory and the import,
 - **Cause.** The backup read its time after the cut was sealed.
 - **Fix.** It reads the time before the cut. The first `bind` of an epoch no longer skips inodes with a later ctime, since its cluster cannot have written contents yet.
 - **Cost.** A file that was written between the start of the backup and its cut is reported, though it may be intact.
-- **Remains.** A later `bind` of the same epoch, which undoes a mistaken one, skips such inodes. A write before the start that is published after the cut is not reported.
+- **Remains.** A later `bind` of the same epoch, which undoes a mistaken one, skips such inodes. A write before the start that is published after the cut is not reported. That is the likely reason why the script once missed its first two files on an overloaded host.

@@ -119,3 +119,7 @@ Bugs that were planted later showed that five of these runs seldom or never foun
 
 The first `second-process` delivered each frame to both processes, and 1% of its seeds then gave wrong answers. The likely cause is that one process executed a mutation while the other answered that it does not lead.
 A real frame travels on one connection, and with that rule 2,500 seeds passed.
+
+## 100,000 seeds of 0.4.1
+
+On 29575d9, 99,979 seeds passed, 20 were undecided and 86529 failed as before. The undecided ones were not investigated.
