@@ -1,3 +1,5 @@
+add_test(NAME Reproductions.check_verdict COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/check-verdict-test)
+
 # One test for each script. Only `ctest -C reproductions` has them, so they never run beside the other tests.
 if(FIELDLOCK_SANITIZERS OR NOT FIELDLOCK_PYTHON)
   return()
