@@ -1,7 +1,7 @@
 /* Two mounts each append or overwrite one byte of a file and close it, while the library sets its size and a
  * reader recovers its size. A lock can be taken away at any time, so a mount may be paused or dead at each step.
  * Follows src/server/namespace/{operations/set_size,content_planning}.cc and
- * src/mount/{write_lock,writer_recovery}.cc. */
+ * src/mount/directory_path/{write_lock,writer_recovery}.cc. */
 #include "common.pml"
 
 hidden byte closed_bytes_stay, discarded_bytes_never_return, contents_exist;

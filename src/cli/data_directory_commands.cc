@@ -11,8 +11,8 @@
 
 #include "common/config/client_config.h"
 #include "common/net/random_seed.h"
-#include "mount/content_caller.h"
-#include "mount/directory_token.h"
+#include "mount/directory_path/content_caller.h"
+#include "mount/directory_path/directory_token.h"
 
 namespace fieldlock::cli {
 namespace {

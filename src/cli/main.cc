@@ -8,7 +8,7 @@
 #include "cli/command_line.h"
 #include "common/json/terminal_escape.h"
 #include "common/net/descriptor.h"
-#include "mount/fuse_log.h"
+#include "mount/fuse/fuse_log.h"
 
 namespace {
 

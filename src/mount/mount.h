@@ -5,7 +5,7 @@
 
 #include "common/net/or_error.h"
 #include "fieldlock/client.h"
-#include "mount/data_directory.h"
+#include "mount/directory_path/data_directory.h"
 
 namespace fieldlock::mount {
 

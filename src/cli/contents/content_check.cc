@@ -7,9 +7,9 @@
 
 #include "cli/maintenance/ancestry.h"
 #include "cli/maintenance/first_counter.h"
-#include "mount/content_caller.h"
-#include "mount/errors.h"
-#include "mount/write_lock.h"
+#include "mount/directory_path/content_caller.h"
+#include "mount/directory_path/write_lock.h"
+#include "mount/fuse/errors.h"
 
 namespace fieldlock::cli {
 namespace {

@@ -7,7 +7,7 @@
 
 #include "cli/contents/quarantine.h"
 #include "cli/maintenance/scrub.h"
-#include "mount/content_store.h"
+#include "mount/directory_path/content_store.h"
 
 namespace fieldlock::cli {
 

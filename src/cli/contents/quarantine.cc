@@ -10,8 +10,8 @@
 #include <tuple>
 
 #include "common/config/files.h"
-#include "mount/errors.h"
-#include "mount/sparse_copy.h"
+#include "mount/directory_path/sparse_copy.h"
+#include "mount/fuse/errors.h"
 
 namespace fieldlock::cli {
 

@@ -7,7 +7,7 @@
 #include <string>
 #include <vector>
 
-#include "mount/content_store.h"
+#include "mount/directory_path/content_store.h"
 
 namespace fieldlock::cli {
 

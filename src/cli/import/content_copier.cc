@@ -8,8 +8,8 @@
 #include "cli/import/source_tree.h"
 #include "common/config/files.h"
 #include "common/net/random_seed.h"
-#include "mount/errors.h"
-#include "mount/sparse_copy.h"
+#include "mount/directory_path/sparse_copy.h"
+#include "mount/fuse/errors.h"
 
 namespace fieldlock::cli {
 namespace {

@@ -7,7 +7,7 @@
 #include <string>
 
 #include "cli/tree_walker.h"
-#include "mount/content_store.h"
+#include "mount/directory_path/content_store.h"
 #include "server/storage/worker_pool.h"
 
 namespace fieldlock::cli {

@@ -1,4 +1,4 @@
-#include "mount/content_caller.h"
+#include "mount/directory_path/content_caller.h"
 
 #include <gtest/gtest.h>
 

@@ -4,7 +4,7 @@
 #include "cluster/support/take_value.h"
 #include "cluster/support/test_cluster.h"
 #include "fieldlock/file_locks.h"
-#include "mount/content_caller.h"
+#include "mount/directory_path/content_caller.h"
 
 namespace fieldlock {
 namespace {

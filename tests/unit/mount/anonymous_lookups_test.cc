@@ -1,6 +1,6 @@
 // The script equal_renames_both_succeed shows the race on real mounts.
 
-#include "mount/anonymous_lookups.h"
+#include "mount/inode_cache/anonymous_lookups.h"
 
 #include <gtest/gtest.h>
 #include <linux/fuse.h>

@@ -1,4 +1,4 @@
-#include "mount/call_site.h"
+#include "mount/caller/call_site.h"
 
 #include <fmt/format.h>
 #include <gtest/gtest.h>

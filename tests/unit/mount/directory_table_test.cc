@@ -1,9 +1,9 @@
-#include "mount/directory_table.h"
+#include "mount/inode_cache/directory_table.h"
 
 #include <gtest/gtest.h>
 #include <linux/fuse.h>
 
-#include "mount/rename_sources.h"
+#include "mount/inode_cache/rename_sources.h"
 
 namespace fieldlock::mount {
 namespace {

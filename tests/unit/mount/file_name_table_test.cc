@@ -1,4 +1,4 @@
-#include "mount/file_name_table.h"
+#include "mount/inode_cache/file_name_table.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "mount/forced_reply.h"
+#include "mount/inode_cache/forced_reply.h"
 
 #include <gtest/gtest.h>
 #include <unistd.h>
@@ -6,7 +6,7 @@
 #include <future>
 #include <system_error>
 
-#include "mount/request_wait.h"
+#include "mount/fuse/request_wait.h"
 
 namespace fieldlock::mount {
 namespace {

@@ -1,4 +1,4 @@
-#include "mount/inode_refresher.h"
+#include "mount/inode_cache/inode_refresher.h"
 
 #include <gtest/gtest.h>
 

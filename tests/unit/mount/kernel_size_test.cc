@@ -1,4 +1,4 @@
-#include "mount/kernel_size.h"
+#include "mount/directory_path/kernel_size.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "mount/lock_owners.h"
+#include "mount/operations/lock_owners.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "mount/node_table.h"
+#include "mount/inode_cache/node_table.h"
 
 #include <gtest/gtest.h>
 

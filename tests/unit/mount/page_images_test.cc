@@ -1,4 +1,4 @@
-#include "mount/page_images.h"
+#include "mount/directory_path/page_images.h"
 
 #include <gtest/gtest.h>
 

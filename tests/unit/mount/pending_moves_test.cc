@@ -1,4 +1,4 @@
-#include "mount/pending_moves.h"
+#include "mount/inode_cache/pending_moves.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "mount/rename_call.h"
+#include "mount/caller/rename_call.h"
 
 #include <gtest/gtest.h>
 

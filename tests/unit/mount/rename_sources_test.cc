@@ -1,4 +1,4 @@
-#include "mount/rename_sources.h"
+#include "mount/inode_cache/rename_sources.h"
 
 #include <gtest/gtest.h>
 #include <linux/fuse.h>

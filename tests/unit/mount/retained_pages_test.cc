@@ -1,4 +1,4 @@
-#include "mount/retained_pages.h"
+#include "mount/directory_path/retained_pages.h"
 
 #include <gtest/gtest.h>
 

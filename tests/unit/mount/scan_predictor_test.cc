@@ -1,4 +1,4 @@
-#include "mount/scan_predictor.h"
+#include "mount/operations/scan_predictor.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "mount/submount_table.h"
+#include "mount/inode_cache/submount_table.h"
 
 #include <gtest/gtest.h>
 #include <sys/sysmacros.h>

@@ -1,4 +1,4 @@
-#include "mount/writeback_undo_log.h"
+#include "mount/directory_path/writeback_undo_log.h"
 
 #include <gtest/gtest.h>
 

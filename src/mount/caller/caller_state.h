@@ -1,0 +1,103 @@
+#pragma once
+
+// What /proc reports about a thread that waits for a reply. A function that cannot tell returns false or
+// nothing.
+
+#include <sys/types.h>
+#include <sys/uio.h>
+
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "common/base/clock.h"
+#include "fieldlock/types.h"
+
+#include "mount/caller/call_site.h"
+#include "mount/caller/rename_call.h"
+#include "mount/directory_path/content_file.h"
+
+namespace fieldlock::mount {
+
+[[nodiscard]] bool is_thread_of(pid_t process_id, pid_t thread_id);
+[[nodiscard]] bool is_own_thread(pid_t thread_id);
+/// Returns `thread_id` itself if /proc does not show that thread.
+[[nodiscard]] pid_t read_process_id(pid_t thread_id);
+
+/// Returns whether a pending signal will terminate the thread when its system call returns.
+[[nodiscard]] bool has_fatal_signal(pid_t thread_id);
+
+[[nodiscard]] std::vector<std::uint32_t> read_supplementary_gids(pid_t thread_id);
+
+/// Reads the kernel stack of a thread that has sent a getattr or a lookup.
+[[nodiscard]] CallSite read_call_site(pid_t thread_id);
+
+struct ThreadState {
+  bool is_runnable = false;
+  std::size_t core_index = 0;  ///< On which it last ran.
+};
+
+[[nodiscard]] std::optional<ThreadState> read_thread_state(pid_t thread_id);
+
+/// The arguments of a system call that a write request does not show.
+struct WriteCall {
+  std::optional<std::uint64_t> byte_count;
+  std::optional<bool> is_append;  ///< Set by RWF_APPEND or RWF_NOAPPEND.
+  std::vector<iovec> buffers;     ///< In the caller's memory. Empty if they are unknown.
+};
+
+/// Returns the call with which the thread writes to `inode`. The arguments of io_uring cannot be read.
+[[nodiscard]] std::optional<WriteCall> find_write_call(pid_t thread_id, InodeId inode);
+
+/// Returns the offset in `inode` at which that call ends. Nothing if it is an append, or is not a variant of
+/// write.
+[[nodiscard]] std::optional<std::uint64_t> find_write_end_offset(pid_t thread_id, InodeId inode);
+
+/// Copies `byte_count` of that call's bytes from the thread's memory. `offset` counts from its first byte.
+/// `timeout` limits each wait for the lock of its address space.
+[[nodiscard]] std::optional<std::vector<char>> read_write_buffer(pid_t thread_id, InodeId inode,
+                                                                 std::uint64_t offset, std::size_t byte_count,
+                                                                 Duration timeout);
+
+/// Returns whether a submission queue of io_uring in the thread's process has a write with RWF_NOAPPEND that
+/// may be at `offset`. An entry stays there until the process reuses its slot, which can be before or after
+/// the write.
+[[nodiscard]] bool has_no_append_entry(pid_t thread_id, std::uint64_t offset);
+
+/// Returns whether the thread is in a call of ftruncate, or nothing if its call cannot be read.
+[[nodiscard]] std::optional<bool> check_ftruncate_call(pid_t thread_id);
+
+/// Returns whether the thread waits outside any system call, as in a page fault.
+[[nodiscard]] bool is_in_page_fault(pid_t thread_id);
+
+/// Returns whether the thread is in a call of chown or one of its variants.
+[[nodiscard]] bool is_in_chown(pid_t thread_id);
+
+/// Returns the arguments of the thread's call of fallocate.
+[[nodiscard]] std::optional<Allocation> find_allocation(pid_t thread_id);
+
+/// Returns the mode that the thread has passed to fchmod for `inode`, 0 if it is in another call, or nothing
+/// if its call cannot be read.
+[[nodiscard]] std::optional<mode_t> find_fchmod_mode(pid_t thread_id, InodeId inode);
+
+/// Returns whether the thread's kernel stack shows that it waits for a setattr reply, or has yet to apply
+/// one.
+[[nodiscard]] bool is_in_setattr(pid_t thread_id);
+[[nodiscard]] bool has_readable_stack(pid_t thread_id);
+/// Returns the time that the thread has run on a core. Unlike its stack, that needs no privilege.
+[[nodiscard]] std::optional<Duration> read_run_time(pid_t thread_id);
+/// Returns false only if the thread has exited, or its stack shows that it is in no write call.
+[[nodiscard]] bool may_be_in_write(pid_t thread_id);
+
+/// Returns false only if the thread is known to be in another system call than a rename.
+[[nodiscard]] bool may_be_in_rename(pid_t thread_id);
+
+[[nodiscard]] std::optional<RenameCall> find_rename_call(pid_t thread_id);
+
+/// Returns whether the thread's kernel stack shows that its lookup is of a rename's source or target.
+[[nodiscard]] bool is_in_rename_lookup(pid_t thread_id);
+
+/// Returns the thread's `write_bytes`. In Linux 6.12, FUSE adds the size of a write call at its start.
+[[nodiscard]] std::optional<std::uint64_t> read_write_counter(pid_t thread_id);
+
+}  // namespace fieldlock::mount

@@ -1,0 +1,65 @@
+#include "mount/fuse/mount_locator.h"
+
+#include <fcntl.h>
+#include <mntent.h>
+#include <sched.h>
+#include <sys/fsuid.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
+#include <sys/sysmacros.h>
+#include <unistd.h>
+
+#include <climits>
+#include <memory>
+#include <optional>
+#include <string_view>
+#include <vector>
+
+namespace fieldlock::mount {
+namespace {
+
+/// Returns the device of `path` if that is a root. It sends no request for `path` itself.
+std::optional<dev_t> find_root_device(const char* path) {
+  struct statx status{};
+  if (::statx(AT_FDCWD, path, AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_INO, &status) != 0 ||
+      InodeId{status.stx_ino} != root_inode)
+    return std::nullopt;
+  return makedev(status.stx_dev_major, status.stx_dev_minor);
+}
+
+}  // namespace
+
+void MountLocator::record_device() { device_ = find_root_device(mount_point_.c_str()).value_or(0); }
+
+// If the thread shared the descriptor of /dev/fuse, then after a SIGKILL it would wait forever for its own
+// process's reply.
+bool MountLocator::isolate_descriptors() {
+  return ::close_range(STDERR_FILENO + 1, ~0U, CLOSE_RANGE_UNSHARE) == 0;
+}
+
+bool MountLocator::isolate_thread(const Credentials& credentials) const {
+  if (!isolate_descriptors() || ::unshare(CLONE_FS) != 0 || !enter_root()) return false;
+  if (::geteuid() != 0 || credentials.uid == 0) return true;
+  ::setfsgid(credentials.gid);
+  ::setfsuid(credentials.uid);
+  // The C library's function would change all threads.
+  return ::syscall(SYS_setgroups, credentials.supplementary_gids.size(),
+                   credentials.supplementary_gids.data()) == 0;
+}
+
+bool MountLocator::try_enter_root(const char* path) const {
+  return find_root_device(path) == device_ && ::chdir(path) == 0 && find_root_device("") == device_;
+}
+
+bool MountLocator::enter_root() const {
+  if (try_enter_root(mount_point_.c_str())) return true;
+  const std::unique_ptr<FILE, int (*)(FILE*)> table{::setmntent("/proc/self/mounts", "re"), ::endmntent};
+  std::vector<char> buffer(8 * PATH_MAX);  // An escaped byte takes four.
+  for (mntent entry{}; table && ::getmntent_r(table.get(), &entry, buffer.data(),
+                                              static_cast<int>(buffer.size())) != nullptr;) {
+    if (std::string_view{entry.mnt_type} == "fuse.fieldlock" && try_enter_root(entry.mnt_dir)) return true;
+  }
+  return false;
+}
+
+}  // namespace fieldlock::mount

@@ -1,0 +1,133 @@
+#include "mount/inode_cache/node_table.h"
+
+#include <algorithm>
+
+#include "mount/inode_cache/placeholder_inodes.h"
+
+namespace fieldlock::mount {
+namespace {
+
+void update_attributes(Node& node, const Attributes& attributes) {
+  const bool is_orphan = attributes.link && attributes.link->link_count == 0;
+  if (!is_orphan && attributes.xattr && attributes.xattr != node.attributes.xattr) {
+    node.attributes.xattr = attributes.xattr;
+    node.xattrs.reset();
+    if (attributes.xattr->xattr_count == 0) node.xattrs.emplace();
+  }
+  const auto& previous = node.attributes.ownership;
+  const auto& next = attributes.ownership;
+  if (previous && next &&
+      (previous->mode != next->mode || previous->uid != next->uid || previous->gid != next->gid))
+    ++node.ownership_version;
+  if (previous && next && previous->gid != next->gid) node.gid_version = node.ownership_version;
+  node.attributes.inode = attributes.inode;
+  node.attributes.type = attributes.type;
+  node.attributes.copy_groups(attributes, Groups::all - Groups::xattr);
+}
+
+}  // namespace
+
+void Node::record_capability_probe(pid_t thread_id, std::uint64_t read_count, std::uint64_t writeback_count) {
+  constexpr std::size_t max_probe_count = 1024;
+  if (thread_id != 0) take_capability_probe(thread_id);
+  if (capability_probes.size() == max_probe_count) capability_probes.erase(capability_probes.begin());
+  capability_probes.push_back({thread_id, kernel_size.get_min_size(), read_count, writeback_count});
+}
+
+std::optional<CapabilityProbe> Node::take_capability_probe(pid_t thread_id) {
+  const auto position = std::ranges::find(capability_probes, thread_id, &CapabilityProbe::caller_thread_id);
+  if (position == capability_probes.end()) return std::nullopt;
+  const CapabilityProbe probe{thread_id, std::min(position->min_size, kernel_size.get_min_size()),
+                              position->read_count, position->writeback_count};
+  capability_probes.erase(position);
+  return probe;
+}
+
+void NodeTable::record_gid(std::uint32_t gid) {
+  const std::scoped_lock lock{gids_mutex_};
+  gids_.insert(gid);
+}
+
+void NodeTable::retain_recorded_gids(std::vector<std::uint32_t>& gids) {
+  const std::scoped_lock lock{gids_mutex_};
+  std::erase_if(gids, [&](std::uint32_t gid) { return !gids_.contains(gid); });
+}
+
+void NodeTable::add_reference(Node node) {
+  if (node.attributes.ownership) record_gid(node.attributes.ownership->gid);
+  Stripe& stripe = get_stripe(node.attributes.inode);
+  const std::scoped_lock lock{stripe.mutex};
+  Entry& entry = stripe.entries[node.attributes.inode];
+  update_attributes(entry.node, node.attributes);
+  if (node.xattrs) entry.node.xattrs = std::move(node.xattrs);
+  if (entry.reference_count++ == 0) {
+    entry.node.device_number = node.device_number;
+    entry.node.link_target = std::move(node.link_target);
+  }
+}
+
+void NodeTable::remove_references(InodeId inode, std::uint64_t reference_count) {
+  std::shared_ptr<OpenFile> changed_orphan;  // Its destructor blocks, so it follows the lock's.
+  Stripe& stripe = get_stripe(inode);
+  const std::scoped_lock lock{stripe.mutex};
+  const auto position = stripe.entries.find(inode);
+  if (position == stripe.entries.end()) return;
+  position->second.reference_count -= reference_count;
+  if (position->second.reference_count != 0) return;
+  changed_orphan = std::move(position->second.node.changed_orphan);
+  stripe.entries.erase(position);
+}
+
+std::shared_ptr<const EntryName> NodeTable::find_database_name(InodeId inode) {
+  Stripe& stripe = get_stripe(inode);
+  const std::scoped_lock lock{stripe.mutex};
+  const auto position = stripe.entries.find(inode);
+  return position != stripe.entries.end() ? position->second.node.database_name : nullptr;
+}
+
+std::uint64_t NodeTable::record_attributes(const Attributes& attributes) {
+  if (attributes.ownership) record_gid(attributes.ownership->gid);
+  return access_node(attributes.inode, [&](Node& node) {
+    update_attributes(node, attributes);
+    return node.device_number;
+  });
+}
+
+std::vector<InodeId> NodeTable::list_files(bool only_changed_orphans) {
+  std::vector<InodeId> files;
+  for (Stripe& stripe : stripes_) {
+    const std::scoped_lock lock{stripe.mutex};
+    for (const auto& [inode, entry] : stripe.entries) {
+      if (entry.node.attributes.type == FileType::file && !PlaceholderInodes::is_placeholder(inode) &&
+          (!only_changed_orphans || entry.node.changed_orphan))
+        files.push_back(inode);
+    }
+  }
+  return files;
+}
+
+std::optional<std::uint64_t> NodeTable::find_unconfirmed_version(InodeId inode) {
+  Stripe& stripe = get_stripe(inode);
+  const std::scoped_lock lock{stripe.mutex};
+  const auto position = stripe.entries.find(inode);
+  if (position == stripe.entries.end()) return std::nullopt;
+  const Node& node = position->second.node;
+  if (node.confirmed_ownership_version == node.ownership_version) return std::nullopt;
+  return node.ownership_version;
+}
+
+void NodeTable::confirm_version(InodeId inode, std::uint64_t ownership_version) {
+  access_node(inode, [&](Node& node) {
+    node.confirmed_ownership_version = std::max(node.confirmed_ownership_version, ownership_version);
+  });
+}
+
+std::optional<Attributes> NodeTable::find_attributes(InodeId inode) {
+  Stripe& stripe = get_stripe(inode);
+  const std::scoped_lock lock{stripe.mutex};
+  const auto position = stripe.entries.find(inode);
+  if (position == stripe.entries.end()) return std::nullopt;
+  return position->second.node.attributes;
+}
+
+}  // namespace fieldlock::mount

@@ -1,0 +1,36 @@
+#include "mount/operations/directory_stream.h"
+
+#include "mount/fuse/errors.h"
+#include "mount/fuse/request_wait.h"
+
+namespace fieldlock::mount {
+
+void DirectoryStream::rewind_stream() {
+  entries_.clear();
+  cursor_ = "";
+}
+
+auto DirectoryStream::find_entry(std::size_t offset) -> const Entry* {
+  if (entries_.empty()) read_dot_entries();
+  while (offset >= entries_.size() && cursor_) read_page();
+  return offset < entries_.size() ? &entries_[offset] : nullptr;
+}
+
+void DirectoryStream::read_dot_entries() {
+  const Result<StatReply> reply = call_until_deadline(client_, Stat{directory_, Groups::link}, options_);
+  if (has_status(reply, Status::stale)) throw_errno(ENOENT);
+  entries_ = {{".", directory_}, {"..", check_result(reply).attributes.link->parent}};
+}
+
+void DirectoryStream::read_page() {
+  const List call{.location = directory_, .cursor = *cursor_, .is_open = true};
+  Result<ListReply> result = call_until_deadline(client_, call, options_);
+  if (has_status(result, Status::stale)) throw_errno(ENOENT);
+  ListReply page = check_result(std::move(result));
+  scans_.add_entries(directory_, page.entries, BootClock::now());
+  for (DirectoryEntry& entry : page.entries)
+    entries_.push_back({std::move(entry.name), entry.attributes.inode, entry.attributes.type});
+  cursor_ = std::move(page.cursor);
+}
+
+}  // namespace fieldlock::mount

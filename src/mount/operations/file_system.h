@@ -1,0 +1,305 @@
+#pragma once
+
+#include <fuse3/fuse_lowlevel.h>
+
+#include <atomic>
+#include <chrono>
+#include <initializer_list>
+#include <memory>
+#include <system_error>
+#include <vector>
+
+#include "fieldlock/client.h"
+#include "mount/directory_path/append_tracker.h"
+#include "mount/directory_path/content_store.h"
+#include "mount/directory_path/open_file_table.h"
+#include "mount/fuse/blocked_threads.h"
+#include "mount/fuse/errors.h"
+#include "mount/fuse/handle_table.h"
+#include "mount/fuse/request_loop.h"
+#include "mount/fuse/request_wait.h"
+#include "mount/fuse/retry_table.h"
+#include "mount/inode_cache/anonymous_lookups.h"
+#include "mount/inode_cache/dentry_updater.h"
+#include "mount/inode_cache/file_name_table.h"
+#include "mount/inode_cache/inode_refresher.h"
+#include "mount/inode_cache/node_table.h"
+#include "mount/inode_cache/pending_unlinks.h"
+#include "mount/inode_cache/placeholder_inodes.h"
+#include "mount/inode_cache/rename_sources.h"
+#include "mount/inode_cache/submount_table.h"
+#include "mount/operations/directory_stream.h"
+#include "mount/operations/lock_owners.h"
+
+namespace fieldlock::mount {
+
+/// One open file description.
+struct FileHandle {
+  FileHandle(OpenFileTable::Reference open_file, HandleMode handle_mode)
+      : file(std::move(open_file)), mode(handle_mode), initial_error_count(file->add_handle(mode)) {}
+  FileHandle(const FileHandle&) = delete;
+  FileHandle& operator=(const FileHandle&) = delete;
+  ~FileHandle() { file->remove_handle(mode); }
+
+  OpenFileTable::Reference file;
+  HandleMode mode;
+  std::uint64_t initial_error_count;
+  AppendTracker appends;
+  /// It has direct I/O, or was seen with O_DIRECT. The kernel may then truncate the file after a failed
+  /// write.
+  std::atomic<bool> may_write_directly = !mode.uses_page_cache;
+  std::atomic<bool> has_refused_direct_part = false;  ///< The previous write request was one, of an append.
+};
+
+/// A session connects at its first call.
+struct Sessions {
+  Client main;
+  Client locks;
+  std::vector<Client> creators;
+};
+
+/// A rename that has changed nothing, because it must wait for another client.
+struct DeferredRename {
+  Rename call;
+  RequestDeadline deadline;
+};
+
+/// The state of a mount. A FUSE node id is an inode number.
+struct FileSystem {
+  FileSystem(const Cluster& cluster, Sessions sessions, ContentStore content_store,
+             std::chrono::milliseconds timeout, std::filesystem::path mount_point)
+      : client(std::move(sessions.main)),
+        lock_client(std::move(sessions.locks)),
+        create_clients(std::move(sessions.creators)),
+        store(std::move(content_store)),
+        call_timeout(timeout),
+        removals(cluster),
+        locator(std::move(mount_point)) {
+    nodes.add_reference({.attributes = {.inode = root_inode, .type = FileType::directory}});
+  }
+
+  /// The file continues as an orphan if the cluster has removed it since the kernel's lookup.
+  [[nodiscard]] OpenFileTable::Reference acquire_file(InodeId inode);
+  /// Keeps `file` until the kernel forgets `inode`, if it is a changed orphan.
+  void retain_orphan(InodeId inode, const OpenFileTable::Reference& file);
+  [[nodiscard]] bool serves_several_users() const;
+  /// Makes the kernel write back and drop its pages of an open file. A `length` of 0 extends to the end.
+  void invalidate_pages(InodeId inode, off_t offset, off_t length);
+  /// Makes the kernel drop its dentries of `removed_files`, so that it forgets those that nothing uses. It
+  /// returns at once.
+  void start_dentry_removal(std::vector<InodeId> removed_files);
+  /// Makes the kernel drop the unused dentries of `inode`. Returns false if it lacks that notification.
+  bool prune_dentries(InodeId inode);
+
+  /// A create needs no cache. So a mount with many in flight spreads them over further session servers, where
+  /// they do not delay its lookups.
+  [[nodiscard]] Client& select_create_client();
+
+  RequestLoop loop;
+  std::atomic<std::size_t> prefetch_count =
+      0;  ///< Calls in flight. It outlives `client`, which completes them.
+  Client client;
+  Client lock_client;  ///< The renewals of file locks queue behind no other calls.
+  std::vector<Client> create_clients;
+  std::atomic<std::size_t> create_count = 0;
+  std::atomic<std::size_t> pending_create_count = 0;
+  const ContentStore store;
+  const std::chrono::milliseconds call_timeout;
+  RemovalReader removals;
+  OpenFileTable open_files{client, store, removals, call_timeout};
+  HandleTable<FileHandle> file_handles;
+  LockOwners lock_owners;
+  ScanPredictor scans;
+  HandleTable<DirectoryStream> directory_handles;
+  /// The kernel permits shared mappings of files with direct I/O, as Linux does from version 6.6.
+  std::atomic<bool> can_map_direct_files = false;
+  /// The kernel counts the write calls on this mount in /proc/TID/io.
+  std::atomic<bool> has_write_counters = false;
+  /// The kernel drops a dentry whose revalidation fails with EACCES.
+  std::atomic<bool> drops_denied_dentries = false;
+  /// The kernel may zero the last page beyond its size at a writeback. See ExtensionTracker.
+  std::atomic<bool> has_zeroing_writeback = false;
+
+  /// The kernel checks permissions (default_permissions). The cluster still checks every change.
+  const bool has_kernel_checks = serves_several_users();
+  BlockedThreads blocked_threads;
+  NodeTable nodes;
+  /// Until a lookup finds an inode with xattrs, a removal has none to keep for the orphan.
+  std::atomic<bool> has_seen_xattrs = false;
+  /// Lookups read xattrs until this time, because a call has just lost a race with a removal.
+  std::atomic<TimePoint> xattr_prefetch_end_time{};
+  DirectoryTable directories;
+  FileNameTable file_names;
+  SubmountTable submounts{directories};
+  RenameSources rename_sources;
+  AnonymousLookups anonymous_lookups{call_timeout};
+  PendingUnlinks pending_unlinks;
+  PlaceholderInodes placeholders;
+  MountLocator locator;
+  CachedNames cached_names{directories, file_names};
+  InodeRefresher refresher{locator, cached_names};
+  DentryUpdater dentry_updater{client, directories, submounts, locator};
+  RetryTable<InodeId> moved_directories;
+  RetryTable<DeferredRename> deferred_renames;
+  RetryTable<DeferredRename> repeated_renames;  ///< Their wait is over.
+};
+
+/// A permission that the kernel checks before it sends a request, if FileSystem::has_kernel_checks.
+struct KernelCheck {
+  InodeId inode{};
+  std::uint32_t access_mask = 0;
+};
+
+/// One request of the kernel. A handler either replies or throws std::system_error.
+struct Request {
+  fuse_req_t handle;
+  FileSystem& file_system;
+  RequestDeadline deadline{
+      file_system.blocked_threads.take_start_time(fuse_req_ctx(handle)->pid) + file_system.call_timeout,
+      fuse_req_ctx(handle)->pid};
+  TimePoint start_time = BootClock::now();
+  InodeId revalidated_directory{};  ///< Of a lookup: the kernel may have asked on behalf of its dentry.
+
+  /// For work on behalf of all users of a file, such as a writeback. The kernel can name the thread that has
+  /// triggered it, whose signals and earlier waits must not end it.
+  [[nodiscard]] RequestDeadline get_shared_deadline() const {
+    return {start_time + file_system.call_timeout};
+  }
+  /// Has the caller's uid, gid and supplementary gids. If has_unknown_gids, those are the gids without which
+  /// the caller could not have passed `checks`.
+  [[nodiscard]] CallOptions get_caller_options(std::initializer_list<KernelCheck> checks = {}) const;
+  /// For a change of the names in `directory`.
+  [[nodiscard]] CallOptions get_name_change_options(InodeId directory) const;
+  /// For the creation of a file with `mode`. Throws if its setgid bit depends on an unknown gid.
+  [[nodiscard]] CallOptions get_create_options(InodeId directory, std::uint32_t mode) const;
+  /// The caller is outside the mount's PID namespace, and the kernel has checked it by its gids.
+  [[nodiscard]] bool has_unknown_gids() const {
+    return deadline.caller_thread_id == 0 && file_system.has_kernel_checks && fuse_req_ctx(handle)->uid != 0;
+  }
+  /// Returns the mode and the owner of `inode`, unless the kernel may have others.
+  [[nodiscard]] std::optional<OwnershipGroup> find_kernel_ownership(InodeId inode) const;
+  /// For a caller that holds the lock of `inode`. Returns the ownership by which the kernel has checked it.
+  /// With `only_gid`, the rest may differ. Throws ESTALE if the kernel may have used another ownership but
+  /// will not do so again, and otherwise EPERM.
+  [[nodiscard]] OwnershipGroup get_checked_ownership(InodeId inode, bool only_gid) const;
+  /// For calls that check no permission. It saves reading the supplementary gids from /proc.
+  [[nodiscard]] CallOptions get_unchecked_options() const;
+
+  template <class Call>
+  [[nodiscard]] Result<typename Call::Reply> try_call_cluster(Call call, const CallOptions& options) const {
+    return call_until_deadline(file_system.client, std::move(call), options);
+  }
+
+  /// Calls the cluster as the caller.
+  template <class Call>
+  typename Call::Reply call_cluster(Call call) const {
+    return check_result(try_call_cluster(std::move(call), get_caller_options()));
+  }
+
+  /// Frees this thread during the call, and continues the request with the nonblocking
+  /// `handler(const Request&, Result<Reply>)`.
+  template <class Call, class Handler>
+  void call_cluster_async(Call call, CallOptions options, Handler handler) const {
+    options.timeout = deadline.get_remaining_time();
+    Client& client = std::same_as<Call, Create> ? file_system.select_create_client() : file_system.client;
+    wait_async<typename Call::Reply>(
+        [&](auto callback) { client.execute_async(std::move(call), options, std::move(callback)); },
+        std::move(handler));
+  }
+
+  /// The same for any call, whose callback it passes to `start`.
+  template <class Reply, class Start, class Handler>
+  void wait_async(Start start, Handler handler) const {
+    RequestLoop& loop = file_system.loop;
+    loop.suspend_request();
+    auto suspended = std::make_shared<SuspendedCall>();
+    suspended->caller_thread_id = deadline.caller_thread_id;
+    // A reply wakes the caller, which takes too long for the client's one I/O thread.
+    suspended->callback = [*this, handler = std::move(handler)](Result<AnyReply> result) mutable {
+      file_system.loop.complete_request(
+          [*this, handler = std::move(handler), result = std::move(result)]() mutable {
+            run_handler(handler, result ? Result<Reply>{std::get<Reply>(std::move(*result))}
+                                        : std::unexpected(std::move(result.error())));
+          });
+    };
+    start([suspended](Result<AnyReply> result) { suspended->complete_call(std::move(result)); });
+    loop.watch_call(std::move(suspended));
+  }
+
+  template <class Handler, class... Arguments>
+  void run_handler(Handler&& handler, Arguments&&... arguments) const {
+    const DeadlineScope scope{deadline};
+    try {
+      std::forward<Handler>(handler)(*this, std::forward<Arguments>(arguments)...);
+    } catch (const std::system_error& error) {
+      reply_error(error.code().value());
+    }
+  }
+
+  /// Returns the attributes of an inode that this request has created in `parent`, without a further call.
+  /// The kernel reports none of them, so the times need not be exact.
+  [[nodiscard]] Attributes make_new_attributes(InodeId inode, FileType type, std::uint32_t mode,
+                                               InodeId parent) const;
+  /// The kernel takes a file's size from its entry, so that must include this mount's unpublished writes.
+  [[nodiscard]] Attributes include_open_file(const Attributes& attributes) const;
+  /// Counts a reference of the kernel, so the result must be sent. Its timeouts are zero: the kernel caches
+  /// neither the name nor the attributes.
+  [[nodiscard]] fuse_entry_param make_entry(const EntryName& name, Node node) const;
+
+  /// For a caller that holds the lock of `inode`. Returns whether the next holder will find the ownership
+  /// that was last reported, or a later one. Blocks.
+  [[nodiscard]] bool refresh_locked_ownership(InodeId inode) const;
+  /// Must precede the reading of the attributes for that reply.
+  [[nodiscard]] std::shared_ptr<ForcedReply> start_forced_reply(InodeId inode, ForcedReply::Kind kind) const;
+  [[nodiscard]] std::shared_ptr<ForcedReply> find_forced_reply(InodeId inode) const;
+  /// Must precede the reply to a getattr or a lookup. If the kernel discards that reply, it checks
+  /// permissions against its cached mode, uid and gid. So after they have changed, this waits until it has
+  /// the new ones.
+  void confirm_ownership(InodeId inode, Duration walk_timeout = InodeRefresher::default_walk_timeout) const;
+  [[nodiscard]] bool is_from_refresher() const {
+    return file_system.refresher.is_refresh_thread(deadline.caller_thread_id);
+  }
+  /// Must precede each reply from which the kernel takes the size of a regular file.
+  void report_size(InodeId inode, std::uint64_t size) const;
+
+  void reply_error(int error_number) const {
+    if (BootClock::now() >= deadline.time) file_system.blocked_threads.record_threads();
+    fuse_reply_err(handle, error_number);
+  }
+  void reply_ok() const { fuse_reply_err(handle, 0); }
+  void reply_entry(const EntryName& name, Node node) const;
+  /// For a getattr.
+  void reply_attributes(const Attributes& attributes) const;
+  /// For a setattr, whose reply the kernel never discards.
+  void reply_changed_attributes(Attributes attributes, bool is_truncation) const;
+};
+
+[[nodiscard]] struct stat convert_attributes(const Attributes& attributes, std::uint64_t device_number);
+/// Returns the xattrs that the certificate permits to read, sorted by name.
+[[nodiscard]] Result<std::vector<Xattr>> read_all_xattrs(const Request& request,
+                                                         const Attributes& attributes);
+/// If the caller is repeating a deferred rename, waits for the clients that delayed it.
+void wait_for_deferred_rename(const Request& request);
+
+/// Adapts `handler(const Request&, arguments...)` to a member of fuse_lowlevel_ops. The handler must call
+/// RequestLoop::prepare_to_block before it blocks.
+template <auto Handler, class... Arguments>
+void dispatch_nonblocking(fuse_req_t handle, Arguments... arguments) {
+  Request{handle, *static_cast<FileSystem*>(fuse_req_userdata(handle))}.run_handler(Handler, arguments...);
+}
+
+/// The same for a handler that may block at any point.
+template <auto Handler, class... Arguments>
+void dispatch_blocking(fuse_req_t handle, Arguments... arguments) {
+  RequestLoop::prepare_to_block();
+  dispatch_nonblocking<Handler>(handle, arguments...);
+}
+
+void add_lookup_operations(fuse_lowlevel_ops& operations);
+void add_xattr_operations(fuse_lowlevel_ops& operations);
+void add_name_operations(fuse_lowlevel_ops& operations);
+void add_attribute_operations(fuse_lowlevel_ops& operations);
+void add_open_operations(fuse_lowlevel_ops& operations);
+void add_file_operations(fuse_lowlevel_ops& operations);
+
+}  // namespace fieldlock::mount
