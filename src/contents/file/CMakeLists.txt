@@ -1,0 +1,1 @@
+add_component(content_file fieldlock_client)
