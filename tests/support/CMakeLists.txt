@@ -1,2 +1,2 @@
-add_component(test_support fieldlock_replication)
+add_component(test_support fieldlock_object_store fieldlock_replication)
 target_include_directories(fieldlock_test_support PUBLIC ${PROJECT_SOURCE_DIR}/tests)

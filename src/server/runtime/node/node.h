@@ -3,12 +3,15 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <span>
 #include <string_view>
 
 #include "common/base/counters.h"
 #include "common/base/scheduler.h"
 #include "common/protocol/cluster_map.h"
+#include "common/protocol/store_location.h"
+#include "contents/store/object_store.h"
 #include "server/maintenance/inspection/inspector.h"
 #include "server/mesh/mesh.h"
 #include "server/replication/replicator.h"
@@ -32,6 +35,7 @@ struct NodeOptions {
   SessionServerOptions session;
   AuthorityOptions authority;
   SlowOperationOptions slow_operations;
+  std::optional<StoreLocation> store_location;
 };
 
 /// What the host of a Node provides for one event loop.
@@ -40,6 +44,7 @@ struct LoopHost {
   Transport& transport;  ///< Only the peer loop sends to servers.
   /// Thread-safe. Runs actions on the loop in order, as input of its next iteration.
   CompletionPoster post;
+  ObjectStore* object_store = nullptr;  ///< Null exactly if NodeOptions::store_location is absent.
 };
 
 /// All protocol logic of one server, in fieldlockd and in the simulator. It performs no I/O and reads no
