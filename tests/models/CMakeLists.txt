@@ -110,3 +110,31 @@ add_broken_variants(write_lock closed_bytes_stay PUBLISH_WITHOUT_LOCK SHARE_COPY
 add_broken_variants(write_lock discarded_bytes_never_return TRUST_OLD_TAIL SKIP_TRIM KEEP_TAIL_VALID)
 add_broken_variants(write_lock contents_exist
   REUSE_ABANDONED_GENERATION TRUNCATE_WITHOUT_RECALL SWITCH_TO_SHORT_COPY RECOVER_OUTDATED_LENGTH)
+
+add_model_test(collection verified)
+add_model_test(collection verified PACKS)
+add_broken_variants(collection live_objects_exist
+  SWEEP_OPEN_BLOCKS NO_GENERATION_CHECK NO_PUBLICATION_CHECK READ_ROW_BEFORE_CLOSURE DELETE_BEFORE_COMMIT)
+foreach(variant COLLECT_OPEN_PACK KEEP_DEATH CLOSE_RELOCATION_AT_PUT END_LATER_TERMS)
+  add_model_test(collection live_objects_exist PACKS ${variant})
+endforeach()
+add_model_test(collection relocation_keeps_bytes PACKS RELOCATE_WITHOUT_COMPARISON)
+add_broken_variants(collection pinned_objects_exist
+  IGNORE_PINS PIN_AFTER_CUT END_PIN_BEFORE_CUT ACKNOWLEDGE_PIN_BEFORE_COMMIT)
+
+add_model_test(backup_markers verified)
+add_model_test(backup_markers verified ADOPTION)
+add_broken_variants(backup_markers inherited_objects_exist
+  LIST_BEFORE_ANNOUNCEMENT CHECK_BEFORE_REGISTRATION READ_MARKER_FIRST UNREGISTERED_BACKUP REGISTER_WITH_PARENT_ONLY)
+add_broken_variants(backup_markers marked_backup_is_whole REWRITE_MARKER WITHDRAW_BEFORE_DELETION)
+add_model_test(backup_markers source_keeps_its_objects ADOPTION IGNORE_HEARTBEAT)
+add_model_test(backup_markers source_keeps_its_objects ADOPTION CHECK_HEARTBEAT_ONCE)
+add_model_test(backup_markers later_backup_is_whole ADOPTION COUNT_OPEN_PIN)
+add_model_test(backup_markers inherited_objects_exist ADOPTION IGNORE_SUCCESSOR)
+
+add_model_test(store_token verified)
+add_model_test(store_token verified BLOCK_COPY)
+add_broken_variants(store_token file_copy_never_deletes IGNORE_LOCATION)
+foreach(variant OVERWRITE_TOKEN SKIP_LISTING PERMIT_BY_INHERITED_TOKEN)
+  add_model_test(store_token one_cluster_deletes BLOCK_COPY ${variant})
+endforeach()
