@@ -1,0 +1,1 @@
+add_component(page_cache fieldlock_content_file)
