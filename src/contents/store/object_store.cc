@@ -8,7 +8,7 @@ template <class Value>
 Future<StoreResult<Value>> ObjectStore::send_request(StoreRequest request,
                                                      Value (*select_value)(StoreReply&&)) {
   Future<StoreResult<Value>> future{get_scheduler()};
-  start_request(std::move(request), [future, select_value](StoreResult<StoreReply> reply) {
+  start_request(std::move(request), [=](StoreResult<StoreReply> reply) {
     if (!reply) return future.set(StoreResult<Value>{std::unexpected(std::move(reply.error()))});
     if constexpr (std::is_void_v<Value>) {
       future.set();
