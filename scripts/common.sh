@@ -11,7 +11,7 @@ build_packages=(
 )
 # The suppressions of ThreadSanitizer match nothing without the symbolizer of llvm-19.
 test_packages=(
-  procps curl xz-utils python3-pytest libclang-rt-19-dev llvm-19 spin gcc
+  openssl procps curl xz-utils python3-pytest libclang-rt-19-dev llvm-19 spin gcc
   util-linux mount iproute2 nftables strace acl attr e2fsprogs sqlite3 liblmdb0 liburing-dev
 )
 # Unlike version 19, clang-tidy 22 skips system headers, which makes it three times faster.
@@ -45,6 +45,15 @@ install_packages() {
   "${root_prefix[@]}" apt-get update -qq || true
   "${root_prefix[@]}" env DEBIAN_FRONTEND=noninteractive \
     apt-get install -y -qq --no-install-recommends -o DPkg::Lock::Timeout=300 "${missing_packages[@]}"
+}
+
+# Exports FIELDLOCK_MINIO, the S3 server of the tests, unless it is set. Fails if it cannot install one.
+install_s3_server() {
+  local prefix=$PWD/build/minio
+  [[ -z ${FIELDLOCK_MINIO:-} ]] || return 0
+  [[ -x $prefix/bin/minio ]] ||
+    micromamba create --yes --quiet --prefix "$prefix" --override-channels --channel conda-forge minio-server || return 1
+  export FIELDLOCK_MINIO=$prefix/bin/minio
 }
 
 # Usage: configure_preset PRESET [CMAKE_OPTION...]

@@ -8,6 +8,7 @@
 #include "cli/cluster/local_cluster.h"
 #include "cli/cluster/lost_servers.h"
 #include "cli/cluster_status_text.h"
+#include "common/config/store_config.h"
 #include "common/json/terminal_escape.h"
 
 namespace fieldlock::cli {
@@ -41,6 +42,10 @@ void add_settings_options(const Command& command, ClusterSettings& settings) {
                        settings.name_hash_seed = parse_hexadecimal_id("--name-hash-seed", text);
                      });
   add_racks_option(command, settings.racks);
+  command.add_parsed(
+      "--store", "LOCATION",
+      "Content store: a directory, or http[s]://HOST:PORT[,HOST:PORT...]/BUCKET[/PREFIX]",
+      [&](const std::string& text) { settings.store = get_value_or_throw(parse_store_option(text)); });
 }
 
 int run_start(const StartOptions& options, const Invocation& /*invocation*/) {

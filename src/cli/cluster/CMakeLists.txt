@@ -1,1 +1,1 @@
-add_component(cluster fieldlock_config fieldlock_client)
+add_component(cluster fieldlock_config fieldlock_client fieldlock_store_backends)

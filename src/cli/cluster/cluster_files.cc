@@ -8,6 +8,7 @@
 #include <map>
 
 #include "cli/cluster/certificates.h"
+#include "cli/cluster/store_check.h"
 #include "common/config/files.h"
 #include "common/config/first_start_marker.h"
 #include "common/config/membership_file.h"
@@ -171,6 +172,7 @@ OrError<ClusterConfigs> create_cluster_configs(const std::vector<std::string>& h
     return std::unexpected(valid.error());
   ServerConfig config{.cluster_id = fmt::format("{:016x}", read_random_seed()),
                       .cluster_map = create_cluster_map(static_cast<std::uint32_t>(hosts.size()), settings)};
+  config.store = settings.store;
   if (auto valid = validate_cluster_map(config.cluster_map); !valid) return std::unexpected(valid.error());
   const std::uint32_t base_port = settings.base_port.value_or(default_base_port);
   const auto client_addresses = assign_client_addresses(hosts, base_port, 0);
@@ -201,6 +203,9 @@ OrError<> write_cluster_configs(const std::filesystem::path& cluster_directory,
   if (!list_server_directories(cluster_directory).empty()) {
     return make_failure("{} holds server directories but no client.toml; restore it or use another directory",
                         cluster_directory.string());
+  }
+  if (const std::optional<StoreConfig>& store = configs.servers.front().store) {
+    if (auto prepared = prepare_store(*store); !prepared) return prepared;
   }
   for (const ServerConfig& config : configs.servers) {
     if (auto written = write_server_directory(cluster_directory, config); !written) return written;

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "common/net/or_error.h"
+#include "common/protocol/store_location.h"
 
 namespace fieldlock {
 
@@ -25,6 +26,7 @@ struct ClusterSettings {
   std::optional<std::uint32_t> shard_count;        ///< Default: 4 for each server, at least 32.
   std::vector<std::string> racks;                  ///< One for each server, or none.
   std::optional<std::uint64_t> name_hash_seed;     ///< Default: random.
+  std::optional<StoreConfig> store;
 };
 
 struct StartOptions {

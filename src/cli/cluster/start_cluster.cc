@@ -60,6 +60,12 @@ std::vector<std::string> list_ignored_options(const StartOptions& options, const
   compare_option("--shards", options.settings.shard_count, map.shard_count);
   if (!options.settings.racks.empty() && map.membership.servers.empty())
     warnings.emplace_back("ignored --racks: the existing cluster has none");
+  const std::optional<StoreConfig>& store = configs.servers.front().store;
+  if (options.settings.store && options.settings.store != store) {
+    warnings.push_back(store ? "ignored --store and its key: the existing cluster keeps " +
+                                   format_store_location(store->location)
+                             : "ignored --store: the existing cluster has none");
+  }
   return warnings;
 }
 

@@ -9,6 +9,7 @@
 
 #include "common/config/config_reader.h"
 #include "common/config/files.h"
+#include "common/config/store_config.h"
 
 namespace fieldlock {
 namespace {
@@ -54,7 +55,7 @@ failure_tolerance = {}
 lease_ms = {}
 name_hash_seed = "{:016x}"
 {}
-{})";
+{}{})";
 
 ClusterMap read_cluster_map(ConfigReader& reader, std::uint32_t address_count) {
   ClusterMap map{.server_count = reader.read_integer("cluster.server_count", 1, address_count, address_count),
@@ -142,6 +143,7 @@ OrError<ServerConfig> read_server_config(const std::filesystem::path& path) {
   config.moves_slow_leaders = reader.read_boolean("move_slow_leaders", config.moves_slow_leaders);
   config.cluster_id = reader.read_string("cluster.id");
   config.cluster_map = read_cluster_map(reader, server_count);
+  config.store = read_store_table(reader);
   config.credentials = reader.read_credentials();
   if (auto finished = reader.finish_reading(); !finished) return std::unexpected(finished.error());
   if (auto valid = validate_cluster_map(config.cluster_map); !valid) {
@@ -161,7 +163,7 @@ OrError<> write_server_config(const std::filesystem::path& path, const ServerCon
       format_loop_count_line("shard_loops", config.shard_loop_count), format_loop_cpus_line(config.loop_cpus),
       config.uses_realtime_threads, config.moves_slow_leaders, format_toml_addresses(config.peer_addresses),
       format_toml_string(config.cluster_id), map.server_count, map.shard_count, map.failure_tolerance,
-      map.lease_duration / 1ms, map.name_hash_seed, format_racks_line(map),
+      map.lease_duration / 1ms, map.name_hash_seed, format_racks_line(map), format_store_table(config.store),
       format_toml_credentials(config.credentials));
   return replace_file(path, text, private_file_mode);
 }

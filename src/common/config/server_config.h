@@ -10,6 +10,7 @@
 #include "common/net/or_error.h"
 #include "common/net/tls_context.h"
 #include "common/protocol/cluster_map.h"
+#include "common/protocol/store_location.h"
 
 namespace fieldlock {
 
@@ -40,6 +41,7 @@ struct ServerConfig {
   std::string cluster_id;  ///< Random, chosen when the cluster is created.
   ClusterMap cluster_map;  ///< As the cluster was created; read_current_map adds the later changes.
   std::vector<Address> peer_addresses;  ///< Indexed by ServerId, at least up to `server`.
+  std::optional<StoreConfig> store;
   TlsCredentials credentials;
   bool operator==(const ServerConfig&) const = default;
 };

@@ -20,6 +20,9 @@ struct StoreLocation {
   bool operator==(const StoreLocation&) const = default;
 };
 
+/// Returns the value of --store that selects `location`.
+[[nodiscard]] std::string format_store_location(const StoreLocation& location);
+
 /// The key of an S3 service. Only servers and the commands that read server.toml have it.
 struct StoreKey {
   std::string id;

@@ -1,4 +1,4 @@
-add_component(runtime fieldlock_config fieldlock_metrics fieldlock_node fieldlock_storage)
+add_component(runtime fieldlock_config fieldlock_metrics fieldlock_node fieldlock_storage fieldlock_store_backends)
 set_source_files_properties(build_version.cc PROPERTIES COMPILE_DEFINITIONS FIELDLOCK_VERSION="${PROJECT_VERSION}")
 
 add_executable(fieldlockd main.cc)

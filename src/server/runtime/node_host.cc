@@ -63,8 +63,9 @@ NodeHost::NodeHost(EventLoop& loop, const ServerConfig& config, const LoopOption
              .authority = {.max_cached_bytes = std::size_t{config.row_cache_mib} << 20U,
                            .content_retention = config.content_retention_ms * 1ms,
                            .log_warning = log_warning},
-             .slow_operations = {config.slow_operation_ms * 1ms, log_warning}},
-            list_loop_hosts(),
+             .slow_operations = {config.slow_operation_ms * 1ms, log_warning},
+             .store_location = config.store ? std::optional{config.store->location} : std::nullopt},
+            list_loop_hosts(config.store),
             {.journal = *storage_.journal.journal,
              .store = *storage_.store.store,
              .recovered_journal = std::move(storage_.journal.recovered),
@@ -93,11 +94,15 @@ std::deque<NodeHost::LoopTransport> NodeHost::create_transports(const TlsContext
   return transports;
 }
 
-std::vector<LoopHost> NodeHost::list_loop_hosts() {
+std::vector<LoopHost> NodeHost::list_loop_hosts(const std::optional<StoreConfig>& store) {
+  const std::shared_ptr<StoreBackend> backend = store ? open_store_backend(*store) : nullptr;
   std::vector<LoopHost> hosts;
   for (LoopTransport& transport : transports_) {
     EventLoop& loop = transport.clients.get_loop();
     hosts.push_back({loop.get_scheduler(), transport, std::bind_front(&EventLoop::post, &loop)});
+    if (backend)
+      hosts.back().object_store =
+          &object_stores_.emplace_back(loop.get_scheduler(), hosts.back().post, backend);
   }
   return hosts;
 }

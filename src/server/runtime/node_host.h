@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "contents/store/backends/posted_object_store.h"
 #include "server/runtime/client_acceptor.h"
 #include "server/runtime/data_directory.h"
 #include "server/runtime/loop_thread.h"
@@ -60,7 +61,7 @@ class NodeHost {  // NOLINT(cppcoreguidelines-special-member-functions)
   };
 
   [[nodiscard]] std::deque<LoopTransport> create_transports(const TlsContext& tls);
-  [[nodiscard]] std::vector<LoopHost> list_loop_hosts();
+  [[nodiscard]] std::vector<LoopHost> list_loop_hosts(const std::optional<StoreConfig>& store);
   [[nodiscard]] std::vector<ClientConnections*> list_session_connections();
   void start_loop(LoopId id);
   void log_status_change();
@@ -73,7 +74,8 @@ class NodeHost {  // NOLINT(cppcoreguidelines-special-member-functions)
   MembershipWriter membership_writer_;
   PeerLinks peers_;
   Traffic peer_traffic_;
-  std::deque<LoopTransport> transports_;  ///< By LoopId.
+  std::deque<LoopTransport> transports_;         ///< By LoopId.
+  std::deque<PostedObjectStore> object_stores_;  ///< By LoopId; empty without a content store.
   Node node_;
   ClientAcceptor acceptor_;
   std::uint64_t membership_version_ = 0;  ///< The latest that `peers_` was told.

@@ -12,6 +12,7 @@
 #include "common/config/files.h"
 #include "common/net/listener.h"
 #include "common/net/random_seed.h"
+#include "contents/store/backends/store_backend.h"
 
 namespace fieldlock {
 namespace {
@@ -74,14 +75,44 @@ std::filesystem::path ClusterSandbox::get_server_directory(std::uint32_t server)
   return fieldlock::get_server_directory(get_cluster_directory(), server);
 }
 
+TestStore read_test_store_variable() {
+  const char* value = std::getenv("FIELDLOCK_TEST_STORE");  // NOLINT(concurrency-mt-unsafe)
+  const std::string name = value == nullptr ? "" : value;
+  if (name.empty()) return TestStore::none;
+  if (name == "directory") return TestStore::directory;
+  if (name == "s3") return TestStore::s3;
+  throw std::runtime_error(fmt::format("FIELDLOCK_TEST_STORE is {:?}; expected directory or s3", name));
+}
+
+SandboxStore::SandboxStore(const ClusterSandbox& sandbox, TestStore kind) {
+  if (kind == TestStore::s3) config_ = s3_server_.emplace(sandbox.get_store_port()).get_config();
+  if (kind == TestStore::directory)
+    config_ = StoreConfig{.location = {.directory = sandbox.get_temporary_directory() / "store"}};
+}
+
+std::vector<ListedObject> SandboxStore::list_store_objects() const {
+  const auto backend = open_store_backend(config_.value());
+  std::vector<ListedObject> objects;
+  for (bool has_more = true; has_more;) {
+    const auto reply =
+        backend->run_request(ListRequest{.start_after = objects.empty() ? "" : objects.back().name});
+    if (!reply) throw std::runtime_error(reply.error().message);
+    objects.insert(objects.end(), reply->page.objects.begin(), reply->page.objects.end());
+    has_more = reply->page.has_more;
+  }
+  return objects;
+}
+
 TestCluster::TestCluster(const TestClusterOptions& options, const Initializer& initialize)
     : ClusterSandbox(initialize),
+      SandboxStore(*this, options.store),
       ControlledCluster({.directory = get_cluster_directory(),
                          .server_count = options.server_count,
                          .settings = {.base_port = get_base_port(),
                                       .lease_ms = options.lease_ms,
                                       .failure_tolerance = options.failure_tolerance,
-                                      .shard_count = options.shard_count},
+                                      .shard_count = options.shard_count,
+                                      .store = get_store_config()},
                          .server_executable = get_executable_path("fieldlockd"),
                          .timeout = 120s},
                         options.is_relayed) {}

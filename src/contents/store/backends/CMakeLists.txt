@@ -1,0 +1,1 @@
+add_component(store_backends fieldlock_object_store fieldlock_net fieldlock_protocol)

@@ -1,0 +1,1 @@
+add_test_suite(object_store_test fieldlock_cluster_test_support)
