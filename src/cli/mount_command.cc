@@ -18,9 +18,12 @@ int run_mount_command(const MountArguments& arguments, const Invocation& invocat
   if (is_local_cluster(config)) avoid_server_cores();
   get_value_or_throw(mount::check_mount_point(arguments.mount_point));
   const Cluster cluster = invocation.open_cluster();
-  get_value_or_throw(mount::run_mount(
-      cluster, attach_data_directory(cluster, arguments.data_directory, invocation),
-      {.mount_point = arguments.mount_point, .call_timeout = invocation.get_call_options().timeout}));
+  get_value_or_throw(
+      mount::run_mount(cluster, attach_data_directory(cluster, arguments.data_directory, invocation),
+                       {.mount_point = arguments.mount_point,
+                        .timeout = invocation.timeout_ms.transform([](std::uint32_t timeout_ms) {
+                          return std::chrono::milliseconds{timeout_ms};
+                        })}));
   return EXIT_SUCCESS;
 }
 
@@ -41,7 +44,7 @@ void add_mount_command(CommandLine& command_line) {
                       "Directory of the file contents, which all mounts of the cluster share")
             ->required();
         command.add_count("--timeout-ms", command_line.get_invocation().timeout_ms,
-                          "Timeout of each call (default: 30000)");
+                          "Timeout of each call (default: 30000, and none for reads, writes and locks)");
       });
 }
 

@@ -1,2 +1,1 @@
-add_component(mount fieldlock_client fieldlock_json external::fuse)
-target_compile_definitions(fieldlock_mount PRIVATE FUSE_USE_VERSION=312)
+add_component(mount fieldlock_mount_directory_path)

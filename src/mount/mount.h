@@ -2,6 +2,7 @@
 
 #include <chrono>
 #include <filesystem>
+#include <optional>
 
 #include "common/net/or_error.h"
 #include "fieldlock/client.h"
@@ -11,7 +12,8 @@ namespace fieldlock::mount {
 
 struct MountOptions {
   std::filesystem::path mount_point;
-  std::chrono::milliseconds call_timeout{30'000};
+  /// Of every request. Without it, those on contents and locks wait out an outage, and others have 30 s.
+  std::optional<std::chrono::milliseconds> timeout;
 };
 
 [[nodiscard]] OrError<> check_mount_point(const std::filesystem::path& path);

@@ -1,20 +1,16 @@
 """open(O_CREAT | O_EXCL) fails with EAGAIN, which promises that nothing happened, although it has created the file.
 
-Steps: start a mount with a timeout of 200 ms under `unshare --pid --fork`. Eight processes outside that namespace
+Steps: start a mount with a timeout of 200 ms. Eight processes
 create files with unique names. All servers are paused for 0.4 s, about once a second, for 40 s.
 Expected: no name exists whose open failed with EAGAIN.
---control: the mount runs in the PID namespace of the callers.
 """
 import os
 import random
 import signal
-import subprocess
-import sys
 import time
 
-from harness import CLI, capture_result, check_condition, is_mounted, run_reproduction, start_process, wait_until
+from harness import capture_result, check_condition, run_reproduction, start_process
 
-IS_CONTROL = "--control" in sys.argv
 PROCESS_COUNT = 8
 DURATION_S = 40
 
@@ -35,13 +31,7 @@ def create_files(directory, deadline):
 
 def create_beside_pauses(deployment):
     deployment.start_cluster()
-    mount_a, mount_b = deployment.root / "a", deployment.start_mount("b")
-    mount_a.mkdir()
-    prefix = [] if IS_CONTROL else ["unshare", "--pid", "--fork"]
-    subprocess.Popen([*prefix, CLI, "mount", "--timeout-ms", "200", "--data-directory", deployment.data_directory,
-                      mount_a])
-    if not wait_until(lambda: is_mounted(mount_a), 40):
-        raise RuntimeError("the mount did not start within 40 s")
+    mount_b, mount_a = deployment.start_mount("b"), deployment.start_mount("a", timeout_ms=200)
     directory_names = [str(index) for index in range(PROCESS_COUNT)]
     for name in directory_names:
         (mount_b / name).mkdir()

@@ -1,32 +1,20 @@
 """Two workers on two mounts both claim one file with the same rename.
 
-Steps: start two mounts, each in its own PID namespace, as in a container. For each of up to 3,000 files, one worker
+Steps: start two mounts. For each of up to 3,000 files, one worker
 for each mount calls rename("todo/N", "claimed/N") at about the same time. Two more processes on each mount call stat on
 an unrelated file.
-Expected: at most one rename of each file succeeds. With --control, the mounts are in the callers' PID namespace.
+Expected: at most one rename of each file succeeds.
 """
 import multiprocessing
 import os
 import random
 import signal
-import subprocess
-import sys
 import time
 
-from harness import CLI, capture_result, check_condition, is_mounted, run_reproduction, start_process, wait_until
+from harness import capture_result, check_condition, run_reproduction, start_process
 
 FILE_COUNT = 3000
 DURATION_S = 20
-
-
-def start_mount(deployment, name):
-    mount_point = deployment.root / name
-    mount_point.mkdir()
-    prefix = [] if "--control" in sys.argv else ["unshare", "--pid", "--fork", "--kill-child"]
-    subprocess.Popen([*prefix, CLI, "mount", "--data-directory", deployment.data_directory, mount_point])
-    if not wait_until(lambda: is_mounted(mount_point), 30):
-        raise RuntimeError(f"mount {name} did not start within 30 s")
-    return mount_point
 
 
 def claim_files(mount_point, barrier, is_stopped):
@@ -54,7 +42,7 @@ def poll_file(path, is_stopped):
 
 def race_renames(deployment):
     deployment.start_cluster()
-    mount_points = [start_mount(deployment, name) for name in "ab"]
+    mount_points = [deployment.start_mount(name) for name in "ab"]
     with deployment.open_client() as client:
         for path in ("/todo", "/claimed"):
             client.mkdir(path)

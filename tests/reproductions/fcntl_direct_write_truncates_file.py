@@ -1,6 +1,6 @@
 """A failed write truncates another mount's bytes, if fcntl has set O_DIRECT and the mount cannot trace the caller.
 
-Steps: run mount A in a PID namespace of its own. Open a file of 4 KiB on A, and set O_DIRECT with fcntl. On mount B,
+Steps: run mount A without CAP_SYS_PTRACE. Open a file of 4 KiB on A, and set O_DIRECT with fcntl. On mount B,
 append 4 KiB. On A, write 64 KiB from an unreadable buffer. Then, with another descriptor, call fstat and ftruncate.
 Expected: the write fails and changes nothing. An ftruncate to the same size sets the mtime, and one to 0 applies.
 """
@@ -16,8 +16,8 @@ def run_steps(deployment):
     deployment.start_cluster()
     path_b, mount_a = deployment.start_mount("b") / "file", deployment.root / "a"
     mount_a.mkdir()
-    subprocess.Popen(["unshare", "--pid", "--fork", "--kill-child", CLI, "mount", "--data-directory",
-                      deployment.data_directory, mount_a])
+    subprocess.Popen(["setpriv", "--bounding-set", "-sys_ptrace", CLI, "mount", *deployment.get_content_options(),
+                      mount_a])
     assert wait_until(lambda: is_mounted(mount_a), 60)
     path_b.write_bytes(b"a" * 4096)
     descriptor = os.open(mount_a / "file", os.O_WRONLY)

@@ -1,8 +1,8 @@
-"""For a caller outside the mount's PID namespace, the first ftruncate after a failed write fails with ESTALE.
+"""For a caller that the mount cannot trace, the first ftruncate after a failed write fails with ESTALE.
 
-Steps: run the mount in a PID namespace of its own, as in a container, with the data directory on a tmpfs of 4 MiB.
+Steps: run the mount without CAP_SYS_PTRACE, as in a container, with the data directory on a tmpfs of 4 MiB.
 Write until ENOSPC, and cut the file back with ftruncate.
-Expected: ftruncate succeeds. limits.md has no such exception. --control runs the mount in the caller's PID namespace.
+Expected: ftruncate succeeds. limits.md has no such exception. --control keeps the capability.
 """
 import os
 import subprocess
@@ -19,7 +19,7 @@ def run_steps(deployment):
     mount.mkdir()
     subprocess.run(["mount", "-t", "tmpfs", "-o", "size=4m", "tmpfs", disk], check=True)
     deployment.start_cluster()
-    wrapper = [] if IS_CONTROL else ["unshare", "--pid", "--fork", "--kill-child"]
+    wrapper = [] if IS_CONTROL else ["setpriv", "--bounding-set", "-sys_ptrace"]
     subprocess.Popen([*wrapper, CLI, "mount", "--data-directory", disk / "contents", mount])
     assert wait_until(lambda: is_mounted(mount), 30)
     descriptor = os.open(mount / "file", os.O_WRONLY | os.O_CREAT)

@@ -12,7 +12,6 @@ import subprocess
 
 from harness import LIBC, check_condition, run_reproduction
 
-PR_CAPBSET_DROP, CAP_DAC_READ_SEARCH = 24, 2
 AT_EMPTY_PATH, AT_STATX_DONT_SYNC, STATX_SIZE, STATX_SIZE_OFFSET = 0x1000, 0x4000, 0x200, 40
 
 
@@ -36,7 +35,7 @@ def unmount_lazily(path):
 def run_scenario(deployment):
     deployment.start_cluster()
     mount_a, mount_b = deployment.start_mount("a"), deployment.start_mount("b")
-    LIBC.prctl(PR_CAPBSET_DROP, CAP_DAC_READ_SEARCH, 0, 0, 0)
+    deployment.drop_search_capability()
     check_size(mount_a / "link1", mount_b / "file1", unmount_lazily)
     check_size(deployment.start_mount("unprivileged") / "link2", mount_b / "file2", os.unlink)
 

@@ -11,9 +11,8 @@ import subprocess
 import sys
 import time
 
-from harness import LIBC, check_condition, run_reproduction, start_process
+from harness import check_condition, run_reproduction, start_process
 
-PR_CAPBSET_DROP, CAP_DAC_READ_SEARCH = 24, 2
 ROUND_COUNT = 100
 FULL_SIZE, TRUNCATED_SIZE = 20000, 5000
 
@@ -57,7 +56,7 @@ def unmount_lazily(path):
 def run_scenario(deployment):
     deployment.start_cluster()
     mount_a, mount_b = deployment.start_mount("a"), deployment.start_mount("b")
-    LIBC.prctl(PR_CAPBSET_DROP, CAP_DAC_READ_SEARCH, 0, 0, 0)
+    deployment.drop_search_capability()
     unprivileged_mount = deployment.start_mount("unprivileged")
     counts = {"lazy unmount": check_reads(mount_a / "link1", mount_b / "file1", unmount_lazily),
               "removed name": check_reads(unprivileged_mount / "link2", mount_b / "file2", os.unlink)}

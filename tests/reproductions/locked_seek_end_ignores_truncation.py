@@ -12,7 +12,6 @@ import os
 import sys
 import time
 
-import harness
 from harness import check_condition, run_reproduction, start_process
 
 IS_CONTROL = "--control" in sys.argv
@@ -29,10 +28,8 @@ def lock_header(path, is_done):
 def run_steps(deployment):
     deployment.start_cluster()
     if not IS_CONTROL:
-        wrapper_path = deployment.root / "fieldlock"
-        wrapper_path.write_text(f'#!/bin/sh\nexec setpriv --bounding-set -dac_read_search {harness.CLI} "$@"\n')
-        wrapper_path.chmod(0o755)
-        harness.CLI = wrapper_path
+        deployment.start_mount("first")
+        deployment.drop_search_capability()
     path_a, path_b = deployment.start_mount("a") / "file", deployment.start_mount("b") / "file"
     path_a.write_bytes(b"h")
     is_done = multiprocessing.Event()

@@ -3,7 +3,7 @@
 It imitates a mount that is paused in that step. range_locked_writes_to_removed_file_are_lost.py shows the race itself.
 Steps: a sparse or truncated file is removed, and a process locks a range of it. The script takes the flock of the
 content file, and the process writes. The script releases that flock, and the process writes again.
-Expected: the first write fails with EAGAIN and leaves the content file's length. The second succeeds.
+Expected: the first write fails with ETIMEDOUT and leaves the content file's length. The second succeeds.
 """
 import fcntl
 import os
@@ -29,14 +29,14 @@ def run_steps(deployment):
             fcntl.flock(content_file, fcntl.LOCK_EX)
             length = os.fstat(content_file.fileno()).st_size
             result = capture_result(os.pwrite, descriptor, b"y", 0), os.fstat(content_file.fileno()).st_size
-        check_condition(result == ("EAGAIN", length), f"the write's result and the content file's length are {result}")
+        check_condition(result == ("ETIMEDOUT", length), f"the write's result and the contents' length are {result}")
         repeat_after_timeout(os.pwrite, descriptor, b"y", 0)
         contents = repeat_after_timeout(os.pread, descriptor, 1000, 0)
         check_condition(contents == (b"y" + INITIAL_BYTES[1:size]).ljust(size, b"\0"), f"the file has {contents!r}")
 
 
 def repeat_after_timeout(function, *arguments):
-    while (result := capture_result(function, *arguments)) in ("EAGAIN", "ENOLCK"):
+    while (result := capture_result(function, *arguments)) in ("EAGAIN", "ETIMEDOUT", "ENOLCK"):
         pass
     return result
 

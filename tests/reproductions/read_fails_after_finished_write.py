@@ -3,7 +3,7 @@
 Steps: a process on mount A overwrites 1 MiB of a 3 MiB file, and calls fsync. Mount B then truncates the file to
 2 MiB + 100 bytes. After that has returned, one process on A calls fstat, and another reads 10 bytes at 2 MiB.
 No write or truncation is in progress, and there is no fault.
-This is repeated on a mount that has its own PID namespace, and so cannot read the writer's stack.
+This is repeated on a mount that lacks CAP_SYS_PTRACE, and so cannot read the writer's stack.
 Expected: the read returns the 10 bytes.
 --control writes 512 KiB instead.
 """
@@ -42,7 +42,7 @@ def run_scenario(deployment):
     mount_b = deployment.start_mount("b")
     check_reads(deployment.start_mount("a"), mount_b)
     wrapper_path = deployment.root / "fieldlock"
-    wrapper_path.write_text(f'#!/bin/sh\nexec unshare --pid --fork --kill-child {harness.CLI} "$@"\n')
+    wrapper_path.write_text(f'#!/bin/sh\nexec setpriv --bounding-set -sys_ptrace {harness.CLI} "$@"\n')
     wrapper_path.chmod(0o755)
     harness.CLI = wrapper_path
     check_reads(deployment.start_mount("isolated"), mount_b)

@@ -3,7 +3,7 @@
 Steps: mount with --timeout-ms 2000. Write 128 MiB to a log without a sync, so that the next sync takes a moment. Append
 a record with O_SYNC, and kill the servers as soon as the content file has grown. Start the servers, close the log, and
 read its size on another mount. Do up to 5 rounds. TMPDIR must be on a disk.
-Expected: the log lacks a record whose write failed with EAGAIN. After ETIMEDOUT it may have it.
+Expected: no write fails with EAGAIN. After ETIMEDOUT the log may have the record.
 --control leaves out O_SYNC.
 """
 import os
@@ -42,7 +42,7 @@ def run_steps(deployment):
         assert wait_until(lambda: capture_result(os.fsync, descriptor) is None, 30)
         os.close(descriptor)
         appended_bytes = os.stat(mount_b / f"log{index}").st_size - PREFIX_BYTES
-        check_condition(result != "EAGAIN" or appended_bytes == 0,
+        check_condition(result != "EAGAIN",
                         f"the write returned {result}, and the log has {appended_bytes} bytes of the record")
         if failed_checks:
             break

@@ -2,7 +2,7 @@
 
 Steps: mount A writes a file, and is killed with the write lock. Mount B has a timeout of 4 s, and strace blocks its
 copy. A process on B writes one byte, and closes the file. Then strace ends.
-Expected: the write fails with EAGAIN, the copy finishes without a further call, and a new write succeeds.
+Expected: the write fails with ETIMEDOUT, the copy finishes without a further call, and a new write succeeds.
 """
 import os
 import signal
@@ -30,10 +30,10 @@ def run_steps(deployment):
                                f"inject=sendfile:delay_enter={MAX_BLOCK_S}s", "-p", str(pid)])
     assert wait_until(lambda: "TracerPid:\t0" not in Path(f"/proc/{pid}/status").read_text(), 60)
     # A write can also time out before its copy has started.
-    while (result := capture_result(write_byte, mount_b / "file")) == "EAGAIN":
+    while (result := capture_result(write_byte, mount_b / "file")) in ("EAGAIN", "ETIMEDOUT"):
         if len(list(deployment.data_directory.glob("[0-9]*/*"))) > 1:
             break
-    check_condition(result == "EAGAIN", f"the write beside the blocked copy gave {result}")
+    check_condition(result == "ETIMEDOUT", f"the write beside the blocked copy gave {result}")
     tracer.kill()
     check_condition(wait_until(lambda: not old_path.exists(), 120), "the copy replaces the old generation")
     assert wait_until(lambda: capture_result(write_byte, mount_b / "file") == 1, 60)

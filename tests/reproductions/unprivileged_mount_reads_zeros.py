@@ -9,9 +9,8 @@ import os
 import sys
 import time
 
-from harness import LIBC, check_condition, run_reproduction, start_process
+from harness import check_condition, run_reproduction, start_process
 
-PR_CAPBSET_DROP, CAP_DAC_READ_SEARCH = 24, 2
 DURATION_S = 4
 FULL_SIZE, TRUNCATED_SIZE = 20000, 5000
 
@@ -32,7 +31,7 @@ def run_scenario(deployment):
     deployment.start_cluster()
     path_b = deployment.start_mount("b") / "directory/file"
     if "--control" not in sys.argv:
-        LIBC.prctl(PR_CAPBSET_DROP, CAP_DAC_READ_SEARCH, 0, 0, 0)
+        deployment.drop_search_capability()
     path_a = deployment.start_mount("a") / "directory/file"
     path_b.parent.mkdir()
     path_b.write_bytes(b"x" * FULL_SIZE)

@@ -79,7 +79,7 @@ def check_paused_write(deployment, mount, write_back):
     processes[mount].send_signal(signal.SIGCONT)
     for thread in threads:
         thread.join()
-    if mount == "restricted" and results[0] == "EAGAIN":
+    if mount == "restricted" and results[0] == "ETIMEDOUT":
         results.append(os.pwrite(descriptor, RECORD, 100))
     os.fsync(descriptor)
     contents = [os.pread(descriptor, 4096, 0), source_path.with_name(name).read_bytes()]
@@ -136,7 +136,7 @@ def check_racing_writes(deployment, mount):
         zero_count += os.pread(descriptor, size.value, 0).count(0)
         zero_count += (deployment.root / "other" / path.name).read_bytes()[:size.value].count(0)
         os.close(descriptor)
-    check_condition(zero_count == 0 and set(errors) <= ({"EAGAIN"} if mount == "restricted" else set()),
+    check_condition(zero_count == 0 and set(errors) <= ({"ETIMEDOUT"} if mount == "restricted" else set()),
                     f"{mount}: {write_count} racing writes gave {len(errors)} errors and left {zero_count} zeros")
 
 

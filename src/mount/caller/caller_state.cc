@@ -3,7 +3,6 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <linux/aio_abi.h>
-#include <linux/io_uring.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
@@ -11,7 +10,6 @@
 
 #include <algorithm>
 #include <array>
-#include <atomic>
 #include <bit>
 #include <cerrno>
 #include <charconv>
@@ -20,13 +18,10 @@
 #include <cstdint>
 #include <cstdio>
 #include <fstream>
-#include <future>
 #include <iterator>
-#include <memory>
 #include <sstream>
 #include <string>
 #include <string_view>
-#include <thread>
 #include <tuple>
 #include <utility>
 #include <vector>
@@ -34,119 +29,20 @@
 #include "common/base/clock.h"
 #include "common/net/descriptor.h"
 #include "mount/caller/proc_directory.h"
-#include "mount/fuse/mount_locator.h"
+#include "mount/caller/thread_file.h"
 
 namespace fieldlock::mount {
 namespace {
-
-/// A thread has no readable stack until it sleeps, a few microseconds after it has queued its request.
-constexpr Duration max_stack_wait = 200us;
-/// The same for the arguments of its system call. It allows for a thread that is preempted.
-constexpr Duration max_sleep_wait = 500ms;
-/// For the lock of a writer's address space.
-constexpr Duration max_argument_wait = 200ms;
 
 constexpr std::uint64_t make_signal_mask(auto... signal_numbers) {
   return ((std::uint64_t{1} << static_cast<unsigned>(signal_numbers - 1)) | ...);
 }
 
-/// RWF_NOAPPEND, of Linux 6.9.
-constexpr std::uint64_t no_append_flag = 0x20;
-
-/// The end of a line in /proc/TID/maps.
-constexpr std::string_view io_uring_mapping_name = "anon_inode:[io_uring]";
-
-/// A file in /proc/TID, which can be read repeatedly.
-class ThreadFile {
- public:
-  ThreadFile(pid_t thread_id, std::string_view name)
-      : file_(::open(fmt::format("{0}/{1}/task/{1}/{2}", get_proc_directory(), thread_id, name).c_str(),
-                     O_RDONLY | O_CLOEXEC)) {}
-
-  /// The text is valid until the next call.
-  std::optional<std::string_view> read_text() {
-    const ssize_t byte_count = ::pread(file_.get(), buffer_.data(), buffer_.size(), 0);
-    if (byte_count < 0) return std::nullopt;
-    return std::string_view{buffer_.data(), static_cast<std::size_t>(byte_count)};
-  }
-
- private:
-  Descriptor file_;
-  std::array<char, 4096> buffer_{};
-};
-
-struct SystemCall {
-  long number = -1;
-  std::array<std::uint64_t, 6> arguments{};
-  std::uint64_t stack_pointer = 0;
-
-  /// A 32-bit program has other numbers, and only addresses below 4 GiB.
-  [[nodiscard]] bool has_native_number() const { return stack_pointer > UINT32_MAX; }
-
-  [[nodiscard]] bool is_rename() const {
-#ifdef SYS_rename
-    if (number == SYS_rename) return true;
-#endif
-    return number == SYS_renameat || number == SYS_renameat2;
-  }
-};
-
-std::optional<SystemCall> read_system_call(pid_t thread_id) {
-  ThreadFile file{thread_id, "syscall"};
-  const TimePoint start_time = BootClock::now();
-  std::optional<std::string_view> text;
-  while ((text = file.read_text()) && text->starts_with("running")) {
-    const Duration wait = BootClock::now() - start_time;
-    if (wait >= max_sleep_wait) return std::nullopt;
-    if (wait >= max_stack_wait) std::this_thread::sleep_for(max_stack_wait);
-  }
-  std::istringstream stream{std::string{text.value_or("")}};
-  SystemCall call;
-  stream >> call.number >> std::hex;
-  for (std::uint64_t& argument : call.arguments) stream >> argument;
-  stream >> call.stack_pointer;
-  // A worker of io_uring has a copy of its creator's registers, without the stack pointer.
-  if (call.stack_pointer == 0) return std::nullopt;
-  return call;
-}
-
-/// Copies an array from the thread's memory.
-template <class Item>
-std::optional<std::vector<Item>> read_array(pid_t thread_id, std::uint64_t address,
-                                            std::uint64_t item_count) {
-  constexpr std::uint64_t max_item_count = 65'536;
-  if (item_count > max_item_count) return std::nullopt;
-  std::vector<Item> items(item_count);
-  const iovec local{items.data(), items.size() * sizeof(Item)};
-  const iovec remote{std::bit_cast<void*>(address), local.iov_len};
-  if (std::cmp_not_equal(::process_vm_readv(thread_id, &local, 1, &remote, 1, 0), local.iov_len))
-    return std::nullopt;
-  return items;
-}
-
-/// Runs `read_memory` in a thread, and returns an empty result once that is blocked after `timeout`. It needs
-/// the caller's mmap_lock, which an mmap holds while it waits for a page that the caller's write has locked.
-template <class Reader>
-auto read_unless_blocked(Duration timeout, Reader read_memory) -> decltype(read_memory()) {
-  const auto reader_id = std::make_shared<std::atomic<pid_t>>(0);
-  std::packaged_task task{[reader_id, read_memory] {
-    *reader_id = ::gettid();
-    return read_memory();
-  }};
-  auto result = task.get_future();
-  std::thread{std::move(task)}.detach();
-  while (result.wait_for(timeout) == std::future_status::timeout) {
-    const std::optional<ThreadState> state = *reader_id != 0 ? read_thread_state(*reader_id) : std::nullopt;
-    if (state && !state->is_runnable && result.wait_for(0s) == std::future_status::timeout) return {};
-  }
-  return result.get();
-}
-
-/// The same for a `read_memory` that needs no descriptor.
+/// Like read_unless_blocked, for a `read_memory` that needs no descriptor.
 template <class Reader>
 auto read_writer_memory(Duration timeout, Reader read_memory) -> decltype(read_memory()) {
   return read_unless_blocked(timeout, [read_memory] {
-    std::ignore = MountLocator::isolate_descriptors();  // No signal ends this wait.
+    std::ignore = isolate_descriptors();  // No signal ends this wait.
     return read_memory();
   });
 }
@@ -183,15 +79,6 @@ void set_buffers(WriteCall& write, std::optional<std::vector<iovec>> buffers) {
 std::optional<bool> parse_append_flags(std::uint64_t flags) {
   if ((flags & (RWF_APPEND | no_append_flag)) == 0) return std::nullopt;
   return (flags & RWF_APPEND) != 0;
-}
-
-/// It sends no request to any file system.
-bool is_descriptor_of(pid_t thread_id, std::uint64_t descriptor, InodeId inode) {
-  const std::string path =
-      fmt::format("{}/{}/fd/{}", get_proc_directory(), thread_id, static_cast<int>(descriptor));
-  struct statx status{};
-  return ::statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC, STATX_INO, &status) == 0 &&
-         InodeId{status.stx_ino} == inode;
 }
 
 /// One io_submit can have several writes to `inode`. The result has only what they agree on.
@@ -253,33 +140,6 @@ std::optional<WriteCall> parse_write_call(pid_t thread_id, const SystemCall& cal
   return write;
 }
 
-bool search_submission_queues(pid_t thread_id, std::uint64_t offset) {
-  // NOLINTBEGIN(cppcoreguidelines-pro-type-union-access)
-  const auto is_match = [&](const io_uring_sqe& entry) {
-    return (entry.opcode == IORING_OP_WRITE || entry.opcode == IORING_OP_WRITEV ||
-            entry.opcode == IORING_OP_WRITE_FIXED) &&
-           (static_cast<std::uint32_t>(entry.rw_flags) & no_append_flag) != 0 &&
-           (entry.off == offset || entry.off == UINT64_MAX);
-  };
-  // NOLINTEND(cppcoreguidelines-pro-type-union-access)
-  std::ifstream mappings{fmt::format("{}/{}/maps", get_proc_directory(), thread_id)};
-  for (std::string line; std::getline(mappings, line);) {
-    if (!line.ends_with(io_uring_mapping_name)) continue;
-    std::uint64_t start_address = 0;
-    std::uint64_t end_address = 0;
-    std::uint64_t file_offset = 0;
-    char separator = 0;
-    std::string permissions;
-    std::istringstream{line} >> std::hex >> start_address >> separator >> end_address >> permissions >>
-        file_offset;
-    if (file_offset != IORING_OFF_SQES) continue;
-    const auto entries = read_array<io_uring_sqe>(thread_id, start_address,
-                                                  (end_address - start_address) / sizeof(io_uring_sqe));
-    if (entries && std::ranges::any_of(*entries, is_match)) return true;
-  }
-  return false;
-}
-
 }  // namespace
 
 bool is_thread_of(pid_t process_id, pid_t thread_id) {
@@ -287,6 +147,8 @@ bool is_thread_of(pid_t process_id, pid_t thread_id) {
 }
 
 bool is_own_thread(pid_t thread_id) { return is_thread_of(::getpid(), thread_id); }
+
+bool isolate_descriptors() { return ::close_range(STDERR_FILENO + 1, ~0U, CLOSE_RANGE_UNSHARE) == 0; }
 
 pid_t read_process_id(pid_t thread_id) {
   constexpr std::string_view key = "Tgid:";
@@ -360,26 +222,6 @@ std::optional<WriteCall> find_write_call(pid_t thread_id, InodeId inode) {
   return call ? parse_write_call(thread_id, *call, inode) : std::nullopt;
 }
 
-std::optional<std::uint64_t> find_write_end_offset(pid_t thread_id, InodeId inode) {
-  const std::optional<SystemCall> call = read_system_call(thread_id);
-  if (!call || !call->has_native_number()) return std::nullopt;
-  const bool has_offset =
-      call->number == SYS_pwrite64 || call->number == SYS_pwritev || call->number == SYS_pwritev2;
-  if (!has_offset && call->number != SYS_write && call->number != SYS_writev) return std::nullopt;
-  const std::optional<WriteCall> write = parse_write_call(thread_id, *call, inode);
-  if (!write || !write->byte_count) return std::nullopt;
-  // The kernel advances the position after the call.
-  ThreadFile file{thread_id, fmt::format("fdinfo/{}", static_cast<int>(call->arguments[0]))};
-  std::istringstream stream{std::string{file.read_text().value_or("")}};
-  std::string key;
-  std::uint64_t position = 0;
-  unsigned flags = 0;
-  stream >> key >> position >> key >> std::oct >> flags;
-  if (!stream || write->is_append.value_or((flags & O_APPEND) != 0)) return std::nullopt;
-  const std::uint64_t offset = has_offset && call->arguments[3] != UINT64_MAX ? call->arguments[3] : position;
-  return offset + *write->byte_count;
-}
-
 std::optional<std::vector<char>> read_write_buffer(pid_t thread_id, InodeId inode, std::uint64_t offset,
                                                    std::size_t byte_count, Duration timeout) {
   const std::optional<SystemCall> system_call = read_system_call(thread_id);
@@ -400,36 +242,6 @@ std::optional<std::vector<char>> read_write_buffer(pid_t thread_id, InodeId inod
     bytes.insert(bytes.end(), part->begin(), part->end());
   }
   return bytes.size() == byte_count ? std::optional{std::move(bytes)} : std::nullopt;
-}
-
-bool has_no_append_entry(pid_t thread_id, std::uint64_t offset) {
-  return read_unless_blocked(max_argument_wait, [=] { return search_submission_queues(thread_id, offset); });
-}
-
-std::optional<bool> check_ftruncate_call(pid_t thread_id) {
-  const std::optional<SystemCall> call = read_system_call(thread_id);
-  if (!call || !call->has_native_number()) return std::nullopt;
-  return call->number == SYS_ftruncate;
-}
-
-bool is_in_page_fault(pid_t thread_id) {
-  ThreadFile file{thread_id, "syscall"};
-  return file.read_text().value_or("").starts_with("-1 ");
-}
-
-bool is_in_chown(pid_t thread_id) {
-  const std::optional<SystemCall> call = read_system_call(thread_id);
-  if (!call || !call->has_native_number()) return false;
-#ifdef SYS_chown
-  if (call->number == SYS_chown || call->number == SYS_lchown) return true;
-#endif
-  return call->number == SYS_fchown || call->number == SYS_fchownat;
-}
-
-std::optional<Allocation> find_allocation(pid_t thread_id) {
-  const std::optional<SystemCall> call = read_system_call(thread_id);
-  if (!call || !call->has_native_number() || call->number != SYS_fallocate) return std::nullopt;
-  return Allocation{static_cast<int>(call->arguments[1]), call->arguments[2], call->arguments[3]};
 }
 
 std::optional<mode_t> find_fchmod_mode(pid_t thread_id, InodeId inode) {
@@ -462,15 +274,6 @@ std::optional<Duration> read_run_time(pid_t thread_id) {
   return std::chrono::nanoseconds{time_ns};
 }
 
-bool may_be_in_write(pid_t thread_id) {
-  if (thread_id == 0) return true;
-  ThreadFile file{thread_id, "stack"};
-  const std::optional<std::string_view> stack = file.read_text();
-  if (!stack) return ::kill(thread_id, 0) == 0 || errno != ESRCH;
-  // A thread on a core has no stack. Each interface for writes has a frame with this word.
-  return stack->empty() || stack->contains("write");
-}
-
 bool may_be_in_rename(pid_t thread_id) {
   const std::optional<SystemCall> call = read_system_call(thread_id);
   return !call || !call->has_native_number() || call->is_rename();
@@ -494,18 +297,6 @@ bool is_in_rename_lookup(pid_t thread_id) {
   const std::string_view stack = file.read_text().value_or("");
   return stack.contains("sys_rename") && !stack.contains(" link_path_walk") &&
          !stack.contains(" vfs_rename") && !stack.contains(" ovl_");
-}
-
-std::optional<std::uint64_t> read_write_counter(pid_t thread_id) {
-  ThreadFile file{thread_id, "io"};
-  constexpr std::string_view key = "\nwrite_bytes: ";
-  const std::string_view text = file.read_text().value_or("");
-  const std::size_t index = text.find(key);
-  if (index == std::string_view::npos) return std::nullopt;
-  const std::string_view digits = text.substr(index + key.size());
-  std::uint64_t value = 0;
-  std::from_chars(digits.begin(), digits.end(), value);
-  return value;
 }
 
 }  // namespace fieldlock::mount

@@ -15,12 +15,15 @@
 
 #include "mount/caller/call_site.h"
 #include "mount/caller/rename_call.h"
-#include "mount/directory_path/content_file.h"
 
 namespace fieldlock::mount {
 
 [[nodiscard]] bool is_thread_of(pid_t process_id, pid_t thread_id);
 [[nodiscard]] bool is_own_thread(pid_t thread_id);
+/// Gives this thread its own descriptor table, with only the standard streams. If it shared the descriptor of
+/// /dev/fuse, then after a SIGKILL it could wait forever for its own process's reply.
+[[nodiscard]] bool isolate_descriptors();
+
 /// Returns `thread_id` itself if /proc does not show that thread.
 [[nodiscard]] pid_t read_process_id(pid_t thread_id);
 
@@ -49,32 +52,11 @@ struct WriteCall {
 /// Returns the call with which the thread writes to `inode`. The arguments of io_uring cannot be read.
 [[nodiscard]] std::optional<WriteCall> find_write_call(pid_t thread_id, InodeId inode);
 
-/// Returns the offset in `inode` at which that call ends. Nothing if it is an append, or is not a variant of
-/// write.
-[[nodiscard]] std::optional<std::uint64_t> find_write_end_offset(pid_t thread_id, InodeId inode);
-
 /// Copies `byte_count` of that call's bytes from the thread's memory. `offset` counts from its first byte.
 /// `timeout` limits each wait for the lock of its address space.
 [[nodiscard]] std::optional<std::vector<char>> read_write_buffer(pid_t thread_id, InodeId inode,
                                                                  std::uint64_t offset, std::size_t byte_count,
                                                                  Duration timeout);
-
-/// Returns whether a submission queue of io_uring in the thread's process has a write with RWF_NOAPPEND that
-/// may be at `offset`. An entry stays there until the process reuses its slot, which can be before or after
-/// the write.
-[[nodiscard]] bool has_no_append_entry(pid_t thread_id, std::uint64_t offset);
-
-/// Returns whether the thread is in a call of ftruncate, or nothing if its call cannot be read.
-[[nodiscard]] std::optional<bool> check_ftruncate_call(pid_t thread_id);
-
-/// Returns whether the thread waits outside any system call, as in a page fault.
-[[nodiscard]] bool is_in_page_fault(pid_t thread_id);
-
-/// Returns whether the thread is in a call of chown or one of its variants.
-[[nodiscard]] bool is_in_chown(pid_t thread_id);
-
-/// Returns the arguments of the thread's call of fallocate.
-[[nodiscard]] std::optional<Allocation> find_allocation(pid_t thread_id);
 
 /// Returns the mode that the thread has passed to fchmod for `inode`, 0 if it is in another call, or nothing
 /// if its call cannot be read.
@@ -86,8 +68,6 @@ struct WriteCall {
 [[nodiscard]] bool has_readable_stack(pid_t thread_id);
 /// Returns the time that the thread has run on a core. Unlike its stack, that needs no privilege.
 [[nodiscard]] std::optional<Duration> read_run_time(pid_t thread_id);
-/// Returns false only if the thread has exited, or its stack shows that it is in no write call.
-[[nodiscard]] bool may_be_in_write(pid_t thread_id);
 
 /// Returns false only if the thread is known to be in another system call than a rename.
 [[nodiscard]] bool may_be_in_rename(pid_t thread_id);
@@ -96,8 +76,5 @@ struct WriteCall {
 
 /// Returns whether the thread's kernel stack shows that its lookup is of a rename's source or target.
 [[nodiscard]] bool is_in_rename_lookup(pid_t thread_id);
-
-/// Returns the thread's `write_bytes`. In Linux 6.12, FUSE adds the size of a write call at its start.
-[[nodiscard]] std::optional<std::uint64_t> read_write_counter(pid_t thread_id);
 
 }  // namespace fieldlock::mount

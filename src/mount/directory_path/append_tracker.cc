@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "mount/caller/caller_state.h"
+#include "mount/directory_path/caller_inspection.h"
 
 namespace fieldlock::mount {
 namespace {
@@ -58,16 +58,6 @@ CallPart AppendTracker::track_request(const WriteRequest& write, InodeId inode, 
   }
   if (part.may_continue) next_offset_ = write.offset + byte_count;
   return part;
-}
-
-CallPart AppendTracker::track_probed_request(const WriteRequest& write, bool is_first) {
-  const std::scoped_lock lock{mutex_};
-  thread_id_ = write.caller_thread_id;
-  const bool is_continuation = std::exchange(next_offset_, std::nullopt) == write.offset && !is_first;
-  // The page cache joins the buffers of a writev.
-  const bool may_continue = may_be_split(write, write.is_cached ? ::getpagesize() : 1);
-  if (may_continue) next_offset_ = write.offset + write.bytes.size();
-  return {.is_first = !is_continuation, .is_continuation = is_continuation, .may_continue = may_continue};
 }
 
 void AppendTracker::end_call() {

@@ -20,9 +20,6 @@ class AppendTracker {
  public:
   /// `has_byte_counter` says that the kernel counts each write call in the caller's /proc/TID/io.
   [[nodiscard]] CallPart track_request(const WriteRequest& write, InodeId inode, bool has_byte_counter);
-  /// The same for a caller outside the mount's PID namespace, on a handle that uses the page cache. The
-  /// kernel starts each such call with a CapabilityProbe. `is_first` says that one has preceded `write`.
-  [[nodiscard]] CallPart track_probed_request(const WriteRequest& write, bool is_first);
   /// A short or failed write ends its system call.
   void end_call();
 

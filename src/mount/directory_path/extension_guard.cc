@@ -13,7 +13,7 @@
 namespace fieldlock::mount {
 
 void drop_partial_page(const Request& request, OpenFile& file, InodeId inode) {
-  if (!request.file_system.has_zeroing_writeback || !file.may_have_dirty_pages()) return;
+  if (!get_directory_path(request).has_zeroing_writeback || !file.may_have_dirty_pages()) return;
   const std::uint64_t size = get_unpadded_size(request, inode);
   if (size % ::getpagesize() != 0 && file.record_page_drop(size))
     request.file_system.invalidate_pages(inode, static_cast<off_t>(size), 1);
@@ -22,7 +22,7 @@ void drop_partial_page(const Request& request, OpenFile& file, InodeId inode) {
 ExtensionGuard::~ExtensionGuard() { std::ranges::for_each(threads_, finish_invalidation); }
 
 void ExtensionGuard::restore_bytes(WriteRequest& write, const std::optional<CapabilityProbe>& probe) {
-  if (!write.is_cached || !request_.file_system.has_zeroing_writeback) return;
+  if (!write.is_cached || !get_directory_path(request_).has_zeroing_writeback) return;
   ExtensionTracker& tracker = file_.get_extension_tracker();
   const auto extension =
       tracker.track_request(write.offset, write.offset + write.bytes.size(), write.unpadded_size,
@@ -54,7 +54,7 @@ void ExtensionGuard::restore_bytes(WriteRequest& write, const std::optional<Capa
   if (copy_from_caller(first_timeout)) return;
   threads_.push_back(start_store(request_.file_system, inode_, extension->page_offset + 1));
   drop_page(writeback_request_delay);
-  if (tracker.has_writeback(*extension) && !copy_from_caller(second_timeout)) throw_errno(EAGAIN);
+  if (tracker.has_writeback(*extension) && !copy_from_caller(second_timeout)) throw_errno(ETIMEDOUT);
 }
 
 void ExtensionGuard::raise_size(std::uint64_t end_offset) {

@@ -7,7 +7,7 @@
 #include <optional>
 #include <vector>
 
-#include "mount/operations/file_system.h"
+#include "mount/directory_path/directory_path.h"
 
 namespace fieldlock::mount {
 
@@ -24,8 +24,8 @@ class ExtensionGuard {
   ExtensionGuard& operator=(const ExtensionGuard&) = delete;
   ~ExtensionGuard();
 
-  /// Precedes the write. Replaces zeros in `write.bytes` with the bytes of the caller's buffer. Throws EAGAIN
-  /// if that is unreadable, and the page was written back during the call.
+  /// Precedes the write. Replaces zeros in `write.bytes` with the bytes of the caller's buffer. Throws
+  /// ETIMEDOUT if that is unreadable, and the page was written back during the call.
   void restore_bytes(WriteRequest& write, const std::optional<CapabilityProbe>& probe);
   /// Precedes the reply to a write that ends at `end_offset`. It ends the zeroing, and drops the page.
   void raise_size(std::uint64_t end_offset);

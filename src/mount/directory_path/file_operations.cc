@@ -12,27 +12,27 @@
 #include <vector>
 
 #include "common/protocol/permissions.h"
-#include "mount/caller/caller_state.h"
+#include "mount/directory_path/caller_inspection.h"
 #include "mount/directory_path/extension_guard.h"
 #include "mount/directory_path/page_invalidation.h"
 #include "mount/directory_path/size_growth.h"
+#include "mount/directory_path/sqlite_locks.h"
 #include "mount/directory_path/wal_index.h"
-#include "mount/operations/file_system.h"
 #include "mount/operations/lock_operations.h"
 
 namespace fieldlock::mount {
 namespace {
 
 FileHandle& get_handle(const Request& request, const fuse_file_info& info) {
-  return request.file_system.file_handles.get_handle(info.fh);
+  return get_directory_path(request).file_handles.get_handle(info.fh);
 }
 
 /// The kernel names a lock owner in the reads and writes of direct I/O only.
 bool is_cached_io(const fuse_file_info& info) { return info.lock_owner == 0; }
 
 std::uint64_t get_max_kernel_size(const Request& request, fuse_ino_t inode) {
-  return request.file_system.nodes.access_node(InodeId{inode},
-                                               [](Node& node) { return node.kernel_size.get_max_size(); });
+  return access_file_node(request.file_system, InodeId{inode},
+                          [](FileNode& node) { return node.kernel_size.get_max_size(); });
 }
 
 /// For a page fault of SQLite, which a timeout would kill.
@@ -63,7 +63,7 @@ void serve_read(const Request& request, fuse_ino_t inode, std::size_t max_bytes,
   if (is_cached_io(*info) && is_wal_index(request, InodeId{inode})) {
     drop_lost_wal_pages(request, InodeId{inode});
   } else {
-    check_file_locks(request, InodeId{inode}, *info);
+    check_all_locks(request, InodeId{inode}, *info);
   }
   if (is_cached_io(*info))
     record_read_padding(request, *get_handle(request, *info).file, InodeId{inode}, offset,
@@ -71,7 +71,7 @@ void serve_read(const Request& request, fuse_ino_t inode, std::size_t max_bytes,
   // A short read lowers the kernel's size, and never raises it.
   if (is_cached_io(*info) && byte_count < max_bytes &&
       offset + byte_count < get_max_kernel_size(request, inode))
-    request.report_size(InodeId{inode}, offset + byte_count);
+    report_size(request, InodeId{inode}, offset + byte_count);
   fuse_reply_buf(request.handle, buffer.get(), byte_count);
 }
 
@@ -82,7 +82,7 @@ void handle_read(const Request& request, fuse_ino_t inode, std::size_t max_bytes
   } catch (const std::system_error& error) {
     if (!is_timeout(error.code().value()) || !is_database_locked(request, InodeId{inode}) ||
         !is_in_page_fault(request.deadline.caller_thread_id))
-      throw_errno(get_read_errno(error));
+      throw;
     Request repeat = request;
     repeat.deadline = get_page_fault_deadline(request);
     const DeadlineScope scope{repeat.deadline};
@@ -91,26 +91,14 @@ void handle_read(const Request& request, fuse_ino_t inode, std::size_t max_bytes
 }
 
 std::optional<CapabilityProbe> take_capability_probe(const Request& request, fuse_ino_t inode) {
-  return request.file_system.nodes.access_node(InodeId{inode}, [&](Node& node) {
+  return access_file_node(request.file_system, InodeId{inode}, [&](FileNode& node) {
     return node.take_capability_probe(request.deadline.caller_thread_id);
   });
 }
 
-/// `is_kernel_checked`: the kernel has removed the setgid bit before this request, unless the caller is in
-/// the group. A bit that it has seen and kept thus shows that membership.
-void clear_privileges(const Request& request, OpenFile& file, InodeId inode, bool is_kernel_checked) {
-  if (!file.has_privileges_to_clear(request.get_unchecked_options())) return;
-  CallOptions options = request.get_caller_options();
-  if (is_kernel_checked && request.has_unknown_gids()) {
-    const auto ownership = request.file_system.nodes.access_node(
-        inode, [](const Node& node) { return node.find_checked_ownership(/*only_gid=*/false); });
-    if (ownership && (ownership->mode & setgid_bit) != 0) {
-      options.credentials.supplementary_gids.push_back(ownership->gid);
-      options.credentials =
-          request.file_system.client.get_effective_credentials(std::move(options.credentials));
-    }
-  }
-  file.clear_privileges(options);
+void clear_privileges(const Request& request, OpenFile& file) {
+  if (file.has_privileges_to_clear(request.get_unchecked_options()))
+    file.clear_privileges(request.get_caller_options());
 }
 
 /// Precedes a writeback. Every process stores into the first page of LMDB's lock file before any other.
@@ -119,7 +107,7 @@ void record_lmdb_magic(const Request& request, InodeId inode, std::span<const ch
   constexpr std::uint32_t magic = 0xBEEFC0DE;
   if (offset != 0 || bytes.size() < sizeof(magic) || std::memcmp(bytes.data(), &magic, sizeof(magic)) != 0)
     return;
-  request.file_system.nodes.access_node(inode, [](Node& node) { node.has_lmdb_magic = true; });
+  access_file_node(request.file_system, inode, [](FileNode& node) { node.has_lmdb_magic = true; });
 }
 
 /// Returns whether `inode` is the lock file of an open LMDB environment. Like SQLite's index, that is shared
@@ -127,9 +115,10 @@ void record_lmdb_magic(const Request& request, InodeId inode, std::span<const ch
 bool is_lmdb_lock_held(const Request& request, InodeId inode) {
   // Other programs use the name of MDB_NOSUBDIR too, for files that several mounts change in turn.
   const auto is_lock_name = [&](const EntryName& entry) {
-    return entry.name == "lock.mdb" || (entry.name.ends_with("-lock") &&
-                                        request.file_system.nodes.access_node(
-                                            inode, [](const Node& node) { return node.has_lmdb_magic; }));
+    return entry.name == "lock.mdb" ||
+           (entry.name.ends_with("-lock") &&
+            access_file_node(request.file_system, inode,
+                             [](const FileNode& node) { return node.has_lmdb_magic; }));
   };
   return !request.file_system.lock_owners.list_owners(inode).empty() &&
          std::ranges::any_of(request.file_system.file_names.list_names(inode), is_lock_name);
@@ -151,7 +140,7 @@ void fail_write(const Request& request, InodeId inode, FileHandle& handle, const
   file->record_failed_write(write);
   file->get_write_gate().end_request(write.caller_thread_id, /*may_continue=*/false);
   if (error_number == ESTALE) {
-    file_system.nodes.access_node(inode, [](Node& node) {
+    access_file_node(file_system, inode, [](FileNode& node) {
       node.kernel_size.retire_passed_sizes();
       node.kernel_size.request_forced_report();
     });
@@ -171,7 +160,7 @@ void handle_write(const Request& request, fuse_ino_t inode, const char* bytes, s
                   off_t offset, fuse_file_info* info) {
   FileHandle& handle = get_handle(request, *info);
   OpenFile& file = *handle.file;
-  const auto check_locks = [&] { check_file_locks(request, InodeId{inode}, *info); };
+  const auto check_locks = [&] { check_all_locks(request, InodeId{inode}, *info); };
   if (info->writepage != 0) {
     const auto transfer = file.start_page_transfer();  // NOLINT(bugprone-unused-local-non-trivial-variable)
     const DeadlineScope scope{request.get_shared_deadline()};
@@ -191,31 +180,26 @@ void handle_write(const Request& request, fuse_ino_t inode, const char* bytes, s
   FileSystem& file_system = request.file_system;
   if (!is_cached_io(*info)) handle.may_write_directly = true;
   if (!handle.mode.uses_page_cache) file_system.refresher.wait_for_ownership(InodeId{inode});
-  WriteRequest write{
-      .bytes = {bytes, byte_count},
-      .offset = static_cast<std::uint64_t>(offset),
-      .has_append_mode = (info->flags & O_APPEND) != 0,
-      .size_match = file_system.nodes.access_node(InodeId{inode},
-                                                  [&](Node& node) {
-                                                    node.kernel_size.start_write(offset + byte_count);
-                                                    return node.kernel_size.match_offset(offset);
-                                                  }),
-      .is_cached = is_cached_io(*info),
-      .unpadded_size = get_unpadded_size(request, InodeId{inode}),
-      .caller_thread_id = request.deadline.caller_thread_id};
+  WriteRequest write{.bytes = {bytes, byte_count},
+                     .offset = static_cast<std::uint64_t>(offset),
+                     .has_append_mode = (info->flags & O_APPEND) != 0,
+                     .size_match = access_file_node(file_system, InodeId{inode},
+                                                    [&](FileNode& node) {
+                                                      node.kernel_size.start_write(offset + byte_count);
+                                                      return node.kernel_size.match_offset(offset);
+                                                    }),
+                     .is_cached = is_cached_io(*info),
+                     .unpadded_size = get_unpadded_size(request, InodeId{inode}),
+                     .caller_thread_id = request.deadline.caller_thread_id};
   const auto probe = handle.mode.uses_page_cache ? take_capability_probe(request, inode) : std::nullopt;
   if (probe) {
     write.read_count = probe->read_count;
     write.writeback_count = probe->writeback_count;
   }
   AppendTracker& appends = handle.appends;
-  if (write.caller_thread_id == 0 && handle.mode.uses_page_cache && write.has_append_mode) {
-    // The caller holds the inode's lock, so any further probe is of a call that has ended.
-    while (take_capability_probe(request, inode)) {
-    }
-    write.part = appends.track_probed_request(write, /*is_first=*/write.read_count.has_value());
-  } else if (write.size_match != SizeMatch::impossible) {
-    write.part = appends.track_request(write, InodeId{inode}, file_system.has_write_counters);
+  if (write.size_match != SizeMatch::impossible) {
+    write.part =
+        appends.track_request(write, InodeId{inode}, get_directory_path(file_system).has_write_counters);
   }
   WriteResult result;
   ExtensionGuard guard{request, file, InodeId{inode}};
@@ -225,7 +209,7 @@ void handle_write(const Request& request, fuse_ino_t inode, const char* bytes, s
     // After a short write with O_DIRECT, the kernel sends the rest through the page cache.
     if (handle.has_refused_direct_part.exchange(false) && write.is_cached && (info->flags & O_DIRECT) != 0)
       throw_errno(ESTALE);
-    clear_privileges(request, file, InodeId{inode}, /*is_kernel_checked=*/write.is_cached);
+    clear_privileges(request, file);
     result = file.write_bytes(write, check_locks);
     // For O_SYNC and O_DSYNC, the kernel sends an fsync request only after a cached write.
     if (!write.is_cached && (info->flags & O_DSYNC) != 0)
@@ -276,10 +260,10 @@ void handle_fallocate(const Request& request, fuse_ino_t inode, int mode, off_t 
   OpenFile& file = *get_handle(request, *info).file;
   const Allocation allocation{mode, static_cast<std::uint64_t>(offset), static_cast<std::uint64_t>(length)};
   if (file.has_privileges_to_clear(request.get_unchecked_options())) {
-    request.file_system.store.check_allocation(allocation);
-    clear_privileges(request, file, InodeId{inode}, /*is_kernel_checked=*/true);
+    get_directory_path(request).store.check_allocation(allocation);
+    clear_privileges(request, file);
   }
-  file.allocate_range(allocation, [&] { check_file_locks(request, InodeId{inode}, *info); });
+  file.allocate_range(allocation, [&] { check_all_locks(request, InodeId{inode}, *info); });
   // The kernel would zero parts of cached pages, which would then differ from their images.
   if ((mode & (FALLOC_FL_PUNCH_HOLE | FALLOC_FL_ZERO_RANGE)) != 0)
     request.file_system.invalidate_pages(InodeId{inode}, offset, length);
@@ -299,14 +283,18 @@ void handle_fallocate(const Request& request, fuse_ino_t inode, int mode, off_t 
 
 void handle_flush(const Request& request, fuse_ino_t inode, fuse_file_info* info) {
   const FileHandle& handle = get_handle(request, *info);
+  const auto close_locks = [&] {
+    record_journal_loss(request, InodeId{inode}, info->fh);
+    close_file_locks(request, InodeId{inode}, *info);
+  };
   try {
     if (handle.mode.is_writable)
       run_after_change([&] { handle.file->flush_writes(handle.initial_error_count); });
   } catch (const std::system_error&) {
-    close_file_locks(request, InodeId{inode}, *info);
+    close_locks();
     throw;
   }
-  close_file_locks(request, InodeId{inode}, *info);
+  close_locks();
   request.reply_ok();
 }
 
@@ -315,30 +303,30 @@ void handle_fsync(const Request& request, fuse_ino_t inode, int /*is_data_only*/
   // The writes are published later. The kernel also returns this error from a cached write with O_SYNC.
   run_after_change([&] {
     handle.file->sync_writes(handle.initial_error_count);
-    check_file_locks(request, InodeId{inode}, *info);
+    check_all_locks(request, InodeId{inode}, *info);
   });
   request.reply_ok();
 }
 
 void handle_release(const Request& request, fuse_ino_t inode, fuse_file_info* info) {
-  request.file_system.retain_orphan(InodeId{inode}, get_handle(request, *info).file);
+  get_directory_path(request).retain_orphan(InodeId{inode}, get_handle(request, *info).file);
   // The rest may wait for the file. Until the reply, this request has one of the kernel's few slots for
   // background requests, which the reads of all files need.
   request.reply_ok();
   const DeadlineScope scope{request.get_shared_deadline()};
   release_file_locks(request, InodeId{inode}, *info);
-  request.file_system.file_handles.take_handle(info->fh);
+  get_directory_path(request).file_handles.take_handle(info->fh);
 }
 
 }  // namespace
 
 void add_file_operations(fuse_lowlevel_ops& operations) {
-  operations.read = dispatch_blocking<handle_read>;
-  operations.write = dispatch_blocking<handle_write>;
-  operations.flush = dispatch_nonblocking<handle_flush>;
-  operations.fsync = dispatch_blocking<handle_fsync>;
-  operations.release = dispatch_nonblocking<handle_release>;
-  operations.fallocate = dispatch_blocking<handle_fallocate>;
+  operations.read = dispatch_blocking<handle_read, RequestKind::data>;
+  operations.write = dispatch_blocking<handle_write, RequestKind::data>;
+  operations.flush = dispatch_nonblocking<handle_flush, RequestKind::data>;
+  operations.fsync = dispatch_blocking<handle_fsync, RequestKind::data>;
+  operations.release = dispatch_nonblocking<handle_release, RequestKind::data>;
+  operations.fallocate = dispatch_blocking<handle_fallocate, RequestKind::data>;
 }
 
 }  // namespace fieldlock::mount

@@ -11,7 +11,7 @@
 #include <vector>
 
 #include "common/json/terminal_escape.h"
-#include "mount/caller/caller_state.h"
+#include "mount/directory_path/caller_inspection.h"
 #include "mount/directory_path/open_file.h"
 #include "mount/fuse/errors.h"
 #include "mount/fuse/request_loop.h"

@@ -89,9 +89,4 @@ class PublishedFile {
   return !group.content.is_tail_valid || group.recovery.tail_end_offset != 0;
 }
 
-template <class Value>
-[[nodiscard]] Status get_status(const Result<Value>& result) {
-  return result ? Status::ok : result.error().status;
-}
-
 }  // namespace fieldlock::mount

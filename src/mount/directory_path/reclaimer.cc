@@ -9,9 +9,9 @@
 #include "common/json/terminal_escape.h"
 #include "common/net/random_seed.h"
 #include "mount/directory_path/content_caller.h"
+#include "mount/directory_path/directory_path.h"
 #include "mount/directory_path/directory_token.h"
 #include "mount/fuse/errors.h"
-#include "mount/operations/file_system.h"
 
 namespace fieldlock::mount {
 namespace {
@@ -34,11 +34,16 @@ bool sleep_unless_stopped(const std::stop_token& stop_token, Duration duration) 
   return !stop_token.stop_requested();
 }
 
+bool is_changed_orphan(const Node& node) {
+  const FileNode* file_node = find_file_node(node);
+  return file_node != nullptr && file_node->changed_orphan;
+}
+
 }  // namespace
 
-Reclaimer::Reclaimer(Cluster cluster, FileSystem& file_system)
+Reclaimer::Reclaimer(Cluster cluster, DirectoryPath& path)
     : cluster_(std::move(cluster)),
-      file_system_(file_system),
+      path_(path),
       open_file_report_thread_(std::bind_front(&Reclaimer::run_reports, this, ReportScope::open_files)),
       node_report_thread_(std::bind_front(&Reclaimer::run_reports, this, ReportScope::nodes)),
       pass_thread_(std::bind_front(&Reclaimer::run_passes, this)) {}
@@ -52,14 +57,15 @@ Reclaimer::~Reclaimer() {
 void Reclaimer::run_reports(ReportScope scope, const std::stop_token& stop_token) const {
   ContentCaller caller{cluster_, call_timeout};
   const Duration interval =
-      file_system_.store.get_directory().get_namespace().content_retention / reports_per_retention;
+      path_.store.get_directory().get_namespace().content_retention / reports_per_retention;
   const bool has_nodes = scope == ReportScope::nodes;
   for (Duration delay = interval; sleep_unless_stopped(stop_token, std::exchange(delay, interval));) {
     // These may have no removal record.
     if (has_nodes)
-      file_system_.start_dentry_removal(file_system_.nodes.list_files(/*only_changed_orphans=*/true));
-    std::vector<InodeId> inodes = has_nodes ? file_system_.nodes.list_files(/*only_changed_orphans=*/false)
-                                            : file_system_.open_files.list_inodes();
+      path_.file_system.start_dentry_removal(path_.file_system.nodes.list_files(is_changed_orphan));
+    std::vector<InodeId> inodes =
+        has_nodes ? path_.file_system.nodes.list_files([](const Node& /*node*/) { return true; })
+                  : path_.open_files.list_inodes();
     // Each report then reaches few shards, so one without a leader delays few reports.
     std::ranges::sort(inodes);
     for (auto first = inodes.begin(); first != inodes.end() && !stop_token.stop_requested();) {
@@ -72,18 +78,17 @@ void Reclaimer::run_reports(ReportScope scope, const std::stop_token& stop_token
         // The next server is tried at once, because several in a row may be down.
         if (has_status(result, Status::unknown) || has_status(result, Status::retry)) delay = {};
         // A cached dentry would keep the node, and so the contents, for any time.
-        if (result && has_nodes) file_system_.start_dentry_removal(*result);
+        if (result && has_nodes) path_.file_system.start_dentry_removal(*result);
       }
     }
   }
 }
 
 void Reclaimer::close_deleted_contents(const std::stop_token& stop_token) const {
-  for (const InodeId inode : file_system_.open_files.list_inodes()) {
+  for (const InodeId inode : path_.open_files.list_inodes()) {
     if (stop_token.stop_requested()) return;
     try {
-      if (const auto file = file_system_.open_files.find_file(inode))
-        file->close_deleted_contents(call_timeout);
+      if (const auto file = path_.open_files.find_file(inode)) file->close_deleted_contents(call_timeout);
     } catch (const std::system_error& error) {
       // The next interval repeats the check.
       if (is_timeout(error.code().value())) return;
@@ -92,7 +97,7 @@ void Reclaimer::close_deleted_contents(const std::stop_token& stop_token) const 
 }
 
 bool Reclaimer::confirm_directory(ContentCaller& caller, ObservedToken& observed) const {
-  const DataDirectory& directory = file_system_.store.get_directory();
+  const DataDirectory& directory = path_.store.get_directory();
   const Result<NamespaceDescription> description = caller.call(IdentityRead{});
   if (has_status(description, Status::stale)) directory.detach(description.error().message);
   if (!description || !directory.verify_copy(*description)) return false;
@@ -110,7 +115,7 @@ bool Reclaimer::confirm_directory(ContentCaller& caller, ObservedToken& observed
 // mount meets one refusal at most, however many mounts there are.
 void Reclaimer::run_passes(const std::stop_token& stop_token) const {
   ContentCaller caller{cluster_, call_timeout};
-  const DataDirectory& directory = file_system_.store.get_directory();
+  const DataDirectory& directory = path_.store.get_directory();
   const std::uint32_t shard_count = directory.get_namespace().shard_count;
   const Duration interval = directory.get_namespace().content_retention / retention_pass_count;
   std::uint32_t shard = read_random_seed() % shard_count;
@@ -128,7 +133,7 @@ void Reclaimer::run_passes(const std::stop_token& stop_token) const {
 }
 
 bool Reclaimer::run_pass(ContentCaller& caller, ShardId shard, const std::stop_token& stop_token) const {
-  const DataDirectory& directory = file_system_.store.get_directory();
+  const DataDirectory& directory = path_.store.get_directory();
   for (RemovalScan scan{shard}; !stop_token.stop_requested() && !directory.is_detached();) {
     const Result<RemovalPage> page = caller.call(scan);
     if (has_status(page, Status::stale)) directory.detach(page.error().message);
@@ -159,7 +164,7 @@ std::vector<RemovalRecord> Reclaimer::free_contents(const RemovalPage& page,
 std::vector<RemovalRecord> Reclaimer::free_batch(std::span<const RemovalRecord> records,
                                                  std::span<const FinalLength> final_lengths,
                                                  const std::stop_token& stop_token) const {
-  const ContentStore& store = file_system_.store;
+  const ContentStore& store = path_.store;
   std::vector<RemovalRecord> remaining_records{records.begin(), records.end()};
   bool has_failure = false;
   // A record for which `action` fails stays for the next pass.
@@ -195,7 +200,7 @@ std::vector<RemovalRecord> Reclaimer::free_batch(std::span<const RemovalRecord> 
       }
       store.remove_file(record.content);
     } else if (store.find_length(record.content)) {
-      file_system_.open_files.acquire_file(record.content.inode)->trim_contents();
+      path_.open_files.acquire_file(record.content.inode)->trim_contents();
     }
   });
   // A power loss must not restore a file whose record is erased. The first sync usually commits all unlinks.

@@ -11,13 +11,13 @@
 namespace fieldlock::mount {
 
 class ContentCaller;
-struct FileSystem;
+struct DirectoryPath;
 
 /// Frees the contents that the servers' removal records name, and reports the files that this mount uses so
 /// that no mount frees theirs. Each job has a thread and a connection, so a slow deletion delays no report.
 class Reclaimer {
  public:
-  Reclaimer(Cluster cluster, FileSystem& file_system);
+  Reclaimer(Cluster cluster, DirectoryPath& path);
   Reclaimer(const Reclaimer&) = delete;
   Reclaimer& operator=(const Reclaimer&) = delete;
   ~Reclaimer();
@@ -47,7 +47,7 @@ class Reclaimer {
                                                       const std::stop_token& stop_token) const;
 
   Cluster cluster_;
-  FileSystem& file_system_;
+  DirectoryPath& path_;
   std::jthread open_file_report_thread_;
   std::jthread node_report_thread_;
   std::jthread pass_thread_;

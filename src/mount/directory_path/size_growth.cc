@@ -23,7 +23,8 @@ namespace {
 
 template <class Action>
 auto access_size(const Request& request, InodeId inode, Action action) {
-  return request.file_system.nodes.access_node(inode, [&](Node& node) { return action(node.kernel_size); });
+  return access_file_node(request.file_system, inode,
+                          [&](FileNode& node) { return action(node.kernel_size); });
 }
 
 /// FUSE has no other notification that sets a size. fuse_notify_store raises it before it copies its payload.
@@ -275,7 +276,7 @@ std::uint64_t select_refresher_size(const Request& request, InodeId inode, std::
   FileSystem& file_system = request.file_system;
   const auto max_reply_size =
       is_lookup ? std::nullopt : file_system.refresher.start_reply(request.deadline.caller_thread_id);
-  const auto file = file_system.open_files.find_file(inode);
+  const auto file = get_directory_path(file_system).open_files.find_file(inode);
   // A lookup must not wait for the page of a read that waits for the refresher. Or the file has grown since
   // the request to lower the kernel's size, or a write has started.
   if ((is_lookup && file && file->has_handles()) || (max_reply_size && size > *max_reply_size) ||
@@ -341,8 +342,8 @@ void record_read_padding(const Request& request, OpenFile& file, InodeId inode, 
 
 bool needs_size_correction(const Request& request, OpenFile& file, InodeId inode) {
   const std::uint64_t size = file.get_known_size();
-  return request.file_system.nodes.access_node(
-      inode, [&](Node& node) { return node.kernel_size.needs_forced_report(size); });
+  return access_file_node(request.file_system, inode,
+                          [&](FileNode& node) { return node.kernel_size.needs_forced_report(size); });
 }
 
 void synchronize_kernel_size(const Request& request, OpenFile& file, InodeId inode) {
@@ -364,7 +365,7 @@ std::future<void> report_forced_size(const Request& request, Attributes& attribu
   // This request holds the inode's lock.
   access_size(request, inode,
               [](KernelSize& kernel_size) { kernel_size.confirm_forced_report(std::nullopt); });
-  const auto file = file_system.open_files.find_file(inode);
+  const auto file = get_directory_path(file_system).open_files.find_file(inode);
   const bool should_prepare = !is_truncation && file && file->has_handles();
   std::uint64_t& size = attributes.size->size;
   std::uint64_t unpadded_size = 0;
@@ -384,7 +385,7 @@ std::future<void> report_forced_size(const Request& request, Attributes& attribu
     // The refresher's `attributes` are from `file`, which may have learned of a truncation since. Their size
     // would then raise the kernel's.
     if (should_prepare && request.is_from_refresher()) size = 0;
-    if (const auto latest_file = file_system.open_files.find_file(inode))
+    if (const auto latest_file = get_directory_path(file_system).open_files.find_file(inode))
       size = std::max(size, latest_file->get_known_size());
     if (!should_prepare || file->get_known_size() <= raised_size || !limit.start_attempt()) break;
     access_size(request, inode,

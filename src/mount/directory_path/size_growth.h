@@ -3,7 +3,7 @@
 #include <future>
 #include <vector>
 
-#include "mount/operations/file_system.h"
+#include "mount/directory_path/directory_path.h"
 
 namespace fieldlock::mount {
 

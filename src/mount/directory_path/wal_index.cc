@@ -20,13 +20,14 @@ constexpr std::string_view log_suffix = "-wal";
 constexpr std::string_view journal_suffix = "-journal";
 constexpr std::uint64_t shared_range_offset = 0x40000002;
 
-std::optional<Node::WalIndex> find_wal_index(const Request& request, InodeId inode) {
-  return request.file_system.nodes.access_node(
-      inode, [](Node& node) { return node.wal_index ? std::optional{*node.wal_index} : std::nullopt; });
+std::optional<FileNode::WalIndex> find_wal_index(const Request& request, InodeId inode) {
+  return access_file_node(request.file_system, inode, [](FileNode& node) {
+    return node.wal_index ? std::optional{*node.wal_index} : std::nullopt;
+  });
 }
 
 std::uint64_t get_error_count(const Request& request, InodeId inode) {
-  const auto file = request.file_system.open_files.find_file(inode);
+  const auto file = get_directory_path(request).open_files.find_file(inode);
   return file ? file->get_error_count() : 0;
 }
 
@@ -58,10 +59,10 @@ bool is_super_journal_name(std::string_view name) {
 void record_sqlite_name(const Request& request, InodeId inode, const EntryName& name) {
   const std::optional<EntryName> database_name = get_database_name(name);
   if (!database_name) return;
-  request.file_system.nodes.access_node(inode, [&](Node& node) {
+  access_file_node(request.file_system, inode, [&](FileNode& node) {
     node.database_name = std::make_shared<EntryName>(*database_name);
     if (!name.name.ends_with(index_suffix)) return;
-    if (!node.wal_index) node.wal_index = std::make_shared<Node::WalIndex>();
+    if (!node.wal_index) node.wal_index = std::make_shared<FileNode::WalIndex>();
     node.wal_index->directory = name.parent;
     node.wal_index->database_name = database_name->name;
   });
@@ -96,13 +97,14 @@ std::uint8_t get_wal_lock_mask(const Request& request, const FileLock& lock) {
 }
 
 bool is_wal_index_held(const Request& request, InodeId inode) {
-  return std::ranges::any_of(request.file_system.lock_owners.list_owners(inode),
-                             [](const LockOwners::Owner& owner) { return owner.wal_files.has_value(); });
+  return std::ranges::any_of(
+      request.file_system.lock_owners.list_owners(inode),
+      [](const LockOwners::Owner& owner) { return get_sqlite_state(owner).wal_files.has_value(); });
 }
 
 void record_wal_index_reset(const Request& request, InodeId index, const std::vector<InodeId>& files) {
   const std::uint64_t error_count = sum_error_counts(request, index, files);
-  request.file_system.nodes.access_node(index, [&](Node& node) {
+  access_file_node(request.file_system, index, [&](FileNode& node) {
     node.wal_index->files = files;
     node.wal_index->initial_error_count = error_count;
   });
@@ -110,25 +112,24 @@ void record_wal_index_reset(const Request& request, InodeId index, const std::ve
 
 bool has_lost_wal_stores(const Request& request, InodeId index) {
   if (!is_wal_index_held(request, index)) return false;
-  const std::optional<Node::WalIndex> state = find_wal_index(request, index);
+  const std::optional<FileNode::WalIndex> state = find_wal_index(request, index);
   return state && state->initial_error_count != sum_error_counts(request, index, state->files);
 }
 
 std::vector<InodeId> find_wal_files(const Request& request, InodeId index) {
   std::vector<InodeId> inodes;
-  const std::optional<Node::WalIndex> names = find_wal_index(request, index);
+  const std::optional<FileNode::WalIndex> names = find_wal_index(request, index);
   if (!names) return inodes;
   for (const std::string& name : {names->database_name, names->database_name + std::string{log_suffix}}) {
-    const Result<StatReply> reply =
-        request.try_call_cluster(Stat{{names->directory, name}, Groups::ownership, /*follow=*/false},
-                                 request.get_caller_options({{names->directory, execute_access}}));
+    const Result<StatReply> reply = request.try_call_cluster(
+        Stat{{names->directory, name}, Groups::ownership, /*follow=*/false}, request.get_caller_options());
     if (!has_status(reply, Status::not_found)) inodes.push_back(check_result(reply).attributes.inode);
   }
   return inodes;
 }
 
 void report_wal_index_conflict(const Request& request, const FileLock& lock) {
-  const std::optional<Node::WalIndex> index = find_wal_index(request, lock.inode);
+  const std::optional<FileNode::WalIndex> index = find_wal_index(request, lock.inode);
   if (!index || index->has_reported_conflict) return;
   RequestLoop::prepare_to_block();
   FileLock exclusive = lock;
@@ -138,7 +139,8 @@ void report_wal_index_conflict(const Request& request, const FileLock& lock) {
   options.timeout = 1s;
   const auto holder = FileLocks{file_system.lock_client}.find_conflict(exclusive, options);
   if (!holder || !*holder || file_system.lock_owners.has_owner((*holder)->lock)) return;
-  file_system.nodes.access_node(lock.inode, [](Node& node) { node.wal_index->has_reported_conflict = true; });
+  access_file_node(file_system, lock.inode,
+                   [](FileNode& node) { node.wal_index->has_reported_conflict = true; });
   print_diagnostic("fieldlock",
                    fmt::format("refused a lock on {}{}: another mount uses that SQLite database in "
                                "WAL mode, which works on one mount at a time",

@@ -17,7 +17,7 @@
 #include <vector>
 
 #include "fieldlock/file_lock_types.h"
-#include "mount/operations/file_system.h"
+#include "mount/directory_path/directory_path.h"
 
 namespace fieldlock::mount {
 

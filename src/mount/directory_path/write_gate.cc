@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "mount/caller/caller_state.h"
+#include "mount/directory_path/caller_inspection.h"
 #include "mount/fuse/request_loop.h"
 #include "mount/fuse/request_wait.h"
 

@@ -17,11 +17,6 @@ inline bool is_timeout(int error_number) { return error_number == EAGAIN || erro
 
 inline bool is_descriptor_limit(int error_number) { return error_number == EMFILE || error_number == ENFILE; }
 
-/// Returns the errno with which a `read` fails. Programs take EAGAIN for the absence of further bytes.
-inline int get_read_errno(const std::system_error& error) {
-  return error.code().value() == EAGAIN ? ETIMEDOUT : error.code().value();
-}
-
 /// Returns the result of a system call, or throws its errno.
 inline auto check_call(auto return_value) {
   if (return_value < 0) throw_errno(errno);
@@ -32,6 +27,11 @@ template <class Value>
 Value check_result(Result<Value> result) {
   if (!result) throw_errno(get_errno(result.error().status));
   return std::move(*result);
+}
+
+template <class Value>
+[[nodiscard]] Status get_status(const Result<Value>& result) {
+  return result ? Status::ok : result.error().status;
 }
 
 template <class Value>

@@ -15,6 +15,8 @@
 #include <string_view>
 #include <vector>
 
+#include "mount/caller/caller_state.h"
+
 namespace fieldlock::mount {
 namespace {
 
@@ -30,12 +32,6 @@ std::optional<dev_t> find_root_device(const char* path) {
 }  // namespace
 
 void MountLocator::record_device() { device_ = find_root_device(mount_point_.c_str()).value_or(0); }
-
-// If the thread shared the descriptor of /dev/fuse, then after a SIGKILL it would wait forever for its own
-// process's reply.
-bool MountLocator::isolate_descriptors() {
-  return ::close_range(STDERR_FILENO + 1, ~0U, CLOSE_RANGE_UNSHARE) == 0;
-}
 
 bool MountLocator::isolate_thread(const Credentials& credentials) const {
   if (!isolate_descriptors() || ::unshare(CLONE_FS) != 0 || !enter_root()) return false;

@@ -19,8 +19,6 @@ class MountLocator {
   /// Must follow the mounting, and precede any other call. It sends no request.
   void record_device();
   [[nodiscard]] dev_t get_device() const { return device_; }
-  /// Gives this thread its own descriptor table, with only the standard streams.
-  [[nodiscard]] static bool isolate_descriptors();
   /// Gives this thread its own descriptors, `credentials`, and the mount's root as its own working directory.
   [[nodiscard]] bool isolate_thread(const Credentials& credentials) const;
 

@@ -10,11 +10,8 @@
 #include <algorithm>
 #include <array>
 #include <csignal>
-#include <cstdlib>
-#include <cstring>
 #include <future>
 #include <iterator>
-#include <tuple>
 #include <utility>
 
 #include "common/base/thread_placement.h"
@@ -50,7 +47,8 @@ RequestLoop::RequestLoop()
     : max_reader_count_(std::clamp<std::size_t>(get_usable_core_count() / 4, 2, 8)),
       spin_duration_(get_usable_core_count() >= 8 ? 200us : 0us) {}
 
-OrError<> RequestLoop::serve_session(fuse_session* session, const std::function<void()>& cancel_waits) {
+OrError<> RequestLoop::serve_session(fuse_session* session, SessionHooks hooks) {
+  hooks_ = std::move(hooks);
   session_ = session;
   wake_event_ = Descriptor{::eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)};
   if (!wake_event_.is_open() || ::fcntl(fuse_session_fd(session), F_SETFL, O_NONBLOCK) != 0)
@@ -62,13 +60,14 @@ OrError<> RequestLoop::serve_session(fuse_session* session, const std::function<
     complete_calls_of_killed_callers();
   }
   const std::jthread refuser{std::bind_front(&RequestLoop::refuse_requests, this)};
+  hooks_.start_stop();
   // A thread may wait for a request of the mount's own, whose completion no reader runs any more.
   const std::future<void> stop = std::async(std::launch::async, &RequestLoop::stop_threads, this);
   while (stop.wait_for(completion_poll_interval) != std::future_status::ready) {
     while (try_run_completion()) {
     }
   }
-  cancel_waits();
+  hooks_.cancel_waits();
   while (suspended_request_count_ != 0) {
     if (!try_run_completion()) std::this_thread::sleep_for(completion_poll_interval);
   }
@@ -79,23 +78,15 @@ OrError<> RequestLoop::serve_session(fuse_session* session, const std::function<
 bool RequestLoop::should_stop() const { return has_stop_signal || fuse_session_exited(session_) != 0; }
 
 void RequestLoop::refuse_requests(const std::stop_token& stop_token) const {
-  constexpr std::size_t max_request_bytes = std::size_t{257}
-                                            << 16U;  // A header and 256 pages of up to 64 KiB.
-  const auto buffer = std::make_unique_for_overwrite<char[]>(max_request_bytes);  // NOLINT(*-avoid-c-arrays)
+  RequestBuffer buffer;
   pollfd device{.fd = fuse_session_fd(session_), .events = POLLIN};
   while (!stop_token.stop_requested()) {
     if (::poll(&device, 1, completion_poll_interval / 1ms) <= 0) continue;
-    if (::read(device.fd, buffer.get(), max_request_bytes) < 0) {
-      if (errno == EAGAIN || errno == EINTR || errno == ENOENT) continue;
+    if (const int error_number = buffer.read_request(device.fd); error_number != 0) {
+      if (error_number == EAGAIN) continue;
       return;
     }
-    fuse_in_header request{};
-    std::memcpy(&request, buffer.get(), sizeof request);
-    if (request.opcode == FUSE_FORGET || request.opcode == FUSE_BATCH_FORGET ||
-        request.opcode == FUSE_INTERRUPT)
-      continue;
-    const fuse_out_header reply{.len = sizeof(fuse_out_header), .error = -ENOTCONN, .unique = request.unique};
-    std::ignore = ::write(device.fd, &reply, sizeof reply);
+    refuse_request(device.fd, buffer.get_header(), ENOTCONN);
   }
 }
 
@@ -136,7 +127,7 @@ void RequestLoop::complete_calls_of_killed_callers() {
 
 void RequestLoop::run_thread() {
   pthread_setname_np(pthread_self(), "fieldlock-fuse");
-  fuse_buf buffer{};
+  RequestBuffer buffer;
   std::unique_lock lock{mutex_};
   while (true) {
     activation_condition_.wait(lock, [&] { return activation_count_ != 0 || is_stopped_; });
@@ -147,10 +138,9 @@ void RequestLoop::run_thread() {
     lock.lock();
     ++idle_thread_count_;
   }
-  std::free(buffer.mem);  // NOLINT(cppcoreguidelines-no-malloc): libfuse allocated it.
 }
 
-void RequestLoop::run_reader(fuse_buf& buffer) {
+void RequestLoop::run_reader(RequestBuffer& buffer) {
   reading_loop = this;
   std::size_t consecutive_request_count = 0;
   std::uint32_t previous_caller_id = 0;
@@ -163,7 +153,7 @@ void RequestLoop::run_reader(fuse_buf& buffer) {
         consecutive_request_count = 0;
       }
       // On a busy machine a caller takes this thread's core and queues its next request, which is no backlog.
-      const std::uint32_t caller_id = is_completion ? 0 : static_cast<const fuse_in_header*>(buffer.mem)->pid;
+      const std::uint32_t caller_id = is_completion ? 0 : buffer.get_header().pid;
       if (std::exchange(previous_caller_id, caller_id) == caller_id && caller_id != 0)
         consecutive_request_count = 0;
       // The threshold grows quickly, so that the bursts of completions after a commit add only a few readers.
@@ -205,16 +195,22 @@ bool RequestLoop::try_run_completion() {
   return true;
 }
 
-bool RequestLoop::try_serve_request(fuse_buf& buffer) {
-  const int result = fuse_session_receive_buf(session_, &buffer);
-  if (result > 0) {
-    colocator_.record_request(static_cast<pid_t>(static_cast<const fuse_in_header*>(buffer.mem)->pid));
-    fuse_session_process_buf(session_, &buffer);
-  } else if (result != -EAGAIN && result != -EINTR) {
-    if (result != 0) read_error_number_ = -result;
+bool RequestLoop::try_serve_request(RequestBuffer& buffer) {
+  if (const int error_number = buffer.read_request(fuse_session_fd(session_), hooks_.read_device);
+      error_number != 0) {
+    if (error_number == EAGAIN) return false;
+    if (error_number != ENODEV) read_error_number_ = error_number;
     fuse_session_exit(session_);
+    return false;
   }
-  return result > 0;
+  const fuse_in_header header = buffer.get_header();
+  if (const int error_number = hooks_.check_request(header, buffer.get_arguments()); error_number != 0) {
+    refuse_request(fuse_session_fd(session_), header, error_number);
+  } else {
+    colocator_.record_request(static_cast<pid_t>(header.pid));
+    buffer.run_handler(session_);
+  }
+  return true;
 }
 
 bool RequestLoop::try_resume_reading() {

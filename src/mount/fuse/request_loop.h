@@ -1,6 +1,7 @@
 #pragma once
 
 #include <fuse3/fuse_lowlevel.h>
+#include <linux/fuse.h>
 
 #include <atomic>
 #include <condition_variable>
@@ -9,6 +10,7 @@
 #include <functional>
 #include <memory>
 #include <mutex>
+#include <span>
 #include <thread>
 #include <vector>
 
@@ -16,6 +18,7 @@
 #include "common/net/descriptor.h"
 #include "common/net/or_error.h"
 #include "fieldlock/client.h"
+#include "mount/fuse/device.h"
 #include "mount/fuse/reader_colocator.h"
 
 namespace fieldlock::mount {
@@ -30,6 +33,16 @@ struct SuspendedCall {
   pid_t caller_thread_id = 0;
   Callback<AnyReply> callback;
   std::atomic<bool> is_completed = false;
+};
+
+struct SessionHooks {
+  /// Precedes each handler, on its thread. A result other than 0 is the errno with which the request fails.
+  std::function<int(const fuse_in_header&, std::span<const char> arguments)> check_request;
+  DeviceReader read_device = ::read;  ///< The handler of a request runs on the thread that has read it.
+  /// Precedes the wait for the remaining requests. New ones already fail.
+  std::function<void()> start_stop;
+  /// Follows the last request, and must end the suspended ones that have no timeout.
+  std::function<void()> cancel_waits;
 };
 
 /// The threads that serve a FUSE session. Thread-safe.
@@ -49,8 +62,7 @@ class RequestLoop {
   static void handle_stop_signals();
 
   /// Returns once `session` has exited or such a signal has arrived, and every request has its reply.
-  /// `cancel_waits` follows the last request, and must end the suspended ones that have no timeout.
-  [[nodiscard]] OrError<> serve_session(fuse_session* session, const std::function<void()>& cancel_waits);
+  [[nodiscard]] OrError<> serve_session(fuse_session* session, SessionHooks hooks);
 
   [[nodiscard]] fuse_session* get_session() const { return session_; }
   /// Needs a running serve_session.
@@ -83,10 +95,10 @@ class RequestLoop {
   void refuse_requests(const std::stop_token& stop_token) const;
   void run_thread();
   /// Returns when this thread is no longer a reader.
-  void run_reader(fuse_buf& buffer);
+  void run_reader(RequestBuffer& buffer);
   void run_completion(Completion& completion);
   [[nodiscard]] bool try_run_completion();
-  [[nodiscard]] bool try_serve_request(fuse_buf& buffer);
+  [[nodiscard]] bool try_serve_request(RequestBuffer& buffer);
   /// Makes this thread a reader again after it has blocked, unless there are enough.
   [[nodiscard]] bool try_resume_reading();
   /// Returns false if this thread is the last reader.
@@ -105,6 +117,7 @@ class RequestLoop {
   /// How long a reader polls the empty queues before it sleeps.
   const Duration spin_duration_;
   fuse_session* session_ = nullptr;
+  SessionHooks hooks_;
   Descriptor wake_event_;
   std::atomic<std::size_t> suspended_request_count_ = 0;
   std::atomic<int> read_error_number_ = 0;

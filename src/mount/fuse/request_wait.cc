@@ -1,6 +1,7 @@
 #include "mount/fuse/request_wait.h"
 
 #include <algorithm>
+#include <atomic>
 #include <future>
 #include <memory>
 #include <system_error>
@@ -17,6 +18,14 @@ namespace {
 
 thread_local RequestDeadline* current_deadline = nullptr;
 thread_local const std::function<TimePoint()>* current_confirm_lease = nullptr;
+
+std::atomic<TimePoint> max_deadline =
+    TimePoint::max();  // NOLINT(cppcoreguidelines-avoid-non-const-global-variables)
+
+/// Needs a DeadlineScope.
+bool is_request_cancelled() {
+  return BootClock::now() >= max_deadline.load() || has_fatal_signal(current_deadline->caller_thread_id);
+}
 
 /// Needs both scopes. If the lease cannot be confirmed, the status is `retry` or `unknown` as at a timeout.
 Result<AnyReply> execute_within_lease(Client& client, const AnyRequest& request, CallOptions options) {
@@ -62,11 +71,13 @@ void extend_deadline(Duration duration) {
   if (current_deadline != nullptr) current_deadline->time += duration;
 }
 
+void limit_all_deadlines(TimePoint time) { max_deadline = time; }
+
 bool has_request_deadline() { return current_deadline != nullptr; }
 
 bool is_request_ending() {
   return current_deadline != nullptr &&
-         (BootClock::now() >= current_deadline->time || has_fatal_signal(current_deadline->caller_thread_id));
+         (BootClock::now() >= current_deadline->time || is_request_cancelled());
 }
 
 bool poll_until_deadline(const std::function<bool(Duration)>& try_wait) {
@@ -108,8 +119,7 @@ Result<AnyReply> execute_until_deadline(Client& client, AnyRequest request, Call
   if (future.wait_for(0s) != std::future_status::ready) RequestLoop::prepare_to_block();
   // The client enforces the deadline, because only it can tell `retry` from `unknown`.
   while (future.wait_for(signal_poll_interval) != std::future_status::ready) {
-    if (has_fatal_signal(current_deadline->caller_thread_id))
-      return std::unexpected(Error{.status = Status::unknown});
+    if (is_request_cancelled()) return std::unexpected(Error{.status = Status::unknown});
   }
   return future.get();
 }

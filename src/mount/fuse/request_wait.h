@@ -17,9 +17,12 @@ namespace fieldlock::mount {
 /// The kernel reports only the first signal of a request, and not whether it is fatal. So waits poll.
 inline constexpr Duration signal_poll_interval = 100ms;
 
+/// For the requests that wait out an outage.
+inline constexpr std::chrono::milliseconds unlimited_timeout = std::chrono::years{10};
+
 struct RequestDeadline {
   TimePoint time;
-  pid_t caller_thread_id = 0;  ///< 0 for a caller outside this process's PID namespace.
+  pid_t caller_thread_id = 0;  ///< 0 for a request without a caller.
 
   /// At least 1 ms, so that a call can still be answered from the cache.
   [[nodiscard]] std::chrono::milliseconds get_remaining_time() const;
@@ -56,6 +59,8 @@ class LeaseScope {
 
 /// Postpones the deadline of the current scope, to exclude work whose duration depends on a file's size.
 void extend_deadline(Duration duration);
+/// For the mount's end: no wait within a DeadlineScope lasts beyond `time`.
+void limit_all_deadlines(TimePoint time);
 /// Returns whether this thread is within a DeadlineScope.
 [[nodiscard]] bool has_request_deadline();
 /// Returns whether the deadline has passed or the caller was killed.

@@ -13,7 +13,7 @@ namespace fieldlock::mount {
 void ForcedReply::wait_until_applied(pid_t thread_id) {
   constexpr Duration poll_interval = 100us;
   constexpr Duration max_apply_duration = 200us;
-  if (is_applied_ || (thread_id == caller_thread_id_ && thread_id != 0)) return;
+  if (is_applied_ || thread_id == caller_thread_id_) return;
   std::optional<Duration> first_run_time;
   const auto is_pending = [&] {
     if (!has_ended_) return true;

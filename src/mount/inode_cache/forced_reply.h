@@ -18,8 +18,7 @@ class ForcedReply {
   [[nodiscard]] bool is_truncation() const { return kind_ == Kind::truncation; }
   /// Follows the end of the request's handler.
   void record_end() { has_ended_ = true; }
-  /// For a request of `thread_id`. Throws EAGAIN if that must end first. For a caller outside the mount's PID
-  /// namespace, it waits only until the reply is sent.
+  /// For a request of `thread_id`. Throws EAGAIN if that must end first.
   void wait_until_applied(pid_t thread_id);
 
  private:

@@ -18,7 +18,7 @@
 #include <utility>
 
 #include "common/json/terminal_escape.h"
-#include "fieldlock/limits.h"
+#include "mount/caller/caller_state.h"
 #include "mount/caller/proc_directory.h"
 #include "mount/fuse/errors.h"
 #include "mount/fuse/request_loop.h"
@@ -75,7 +75,7 @@ bool is_inode(int directory, const char* name, dev_t device, InodeId inode) {
 
 /// Reopens one of the descriptors of `thread_id` that refers to `inode` on `device`. Returns -1 if it cannot.
 int open_thread_descriptor(pid_t thread_id, dev_t device, InodeId inode) {
-  if (thread_id == 0 || !MountLocator::isolate_descriptors()) return -1;
+  if (thread_id == 0 || !isolate_descriptors()) return -1;
   const auto open_name = [](int parent, const char* name, int flags) {
     return static_cast<int>(::syscall(SYS_openat, parent, name, flags | O_CLOEXEC));
   };
@@ -102,38 +102,6 @@ int send_setattr(int descriptor) {
 }
 
 }  // namespace
-
-LockProbe InodeRefresher::start_lock_probe(InodeId directory) {
-  const auto look_up_name = [](int descriptor) {
-    struct statx status{};
-    const std::string name(max_name_bytes + 1, '-');
-    return ::statx(descriptor, name.c_str(), AT_STATX_DONT_SYNC, 0, &status) == 0 ? EEXIST : errno;
-  };
-  return
-      [outcome =
-           start_thread({.inode = directory, .paths = names_.list_paths(directory)}, look_up_name).share()](
-          Duration timeout) {
-        const RequestLoop::NestedWait wait;
-        RequestLoop::prepare_to_block();
-        if (outcome.wait_for(timeout) != std::future_status::ready) return LockProbeResult::waiting;
-        // After ESTALE, the kernel has no such inode.
-        const int error_number = outcome.get().error_number;
-        return error_number == ENAMETOOLONG || error_number == ESTALE ? LockProbeResult::acquired
-                                                                      : LockProbeResult::unavailable;
-      };
-}
-
-void InodeRefresher::send_lock_probe(InodeId inode) {
-  constexpr Duration timeout = 200ms;
-  const std::future<Outcome> outcome =
-      start_thread({.inode = inode, .paths = names_.list_paths(inode)}, [](int descriptor) {
-        const std::array times{timespec{.tv_nsec = UTIME_NOW}, timespec{.tv_nsec = UTIME_OMIT}};
-        return ::utimensat(descriptor, "", times.data(), AT_EMPTY_PATH) == 0 ? 0 : errno;
-      });
-  const RequestLoop::NestedWait wait;
-  RequestLoop::prepare_to_block();
-  outcome.wait_for(timeout);
-}
 
 bool InodeRefresher::refresh_ownership(InodeId inode, Duration walk_timeout) {
   const auto is_cancelled = std::make_shared<std::atomic<bool>>(false);

@@ -20,10 +20,6 @@
 
 namespace fieldlock::mount {
 
-enum class LockProbeResult : std::uint8_t { waiting, acquired, unavailable };
-/// Waits for up to the given time until a thread of the mount has held the kernel's lock of a directory.
-using LockProbe = std::function<LockProbeResult(Duration)>;
-
 /// Corrects the attributes in the kernel's inodes, by system calls on this process's own mount. The kernel
 /// discards a reply to a getattr or a lookup that overlaps a write, an invalidation or another reply, and no
 /// notification sets a mode or lowers a size. Without CAP_DAC_READ_SEARCH, or after a lazy unmount, it finds
@@ -60,13 +56,6 @@ class InodeRefresher {
   void record_lower_size(pid_t thread_id, std::uint64_t size);
   /// Returns those sizes that the kernel may have yet to apply.
   [[nodiscard]] std::vector<std::uint64_t> list_lower_sizes(InodeId inode);
-
-  /// Looks up a name of over max_name_bytes in `directory`, for which the kernel takes its lock as a reader.
-  [[nodiscard]] LockProbe start_lock_probe(InodeId directory);
-
-  /// Sends a setattr of the atime, which the mount must refuse. The kernel holds the lock of `inode` for it.
-  /// It waits only briefly, because its caller may hold that lock.
-  void send_lock_probe(InodeId inode);
 
   /// Looks up the cached names of `removed_files`, so that the kernel drops those dentries and no others. It
   /// returns at once, and has no effect while an earlier call runs.

@@ -19,29 +19,12 @@ void update_attributes(Node& node, const Attributes& attributes) {
   if (previous && next &&
       (previous->mode != next->mode || previous->uid != next->uid || previous->gid != next->gid))
     ++node.ownership_version;
-  if (previous && next && previous->gid != next->gid) node.gid_version = node.ownership_version;
   node.attributes.inode = attributes.inode;
   node.attributes.type = attributes.type;
   node.attributes.copy_groups(attributes, Groups::all - Groups::xattr);
 }
 
 }  // namespace
-
-void Node::record_capability_probe(pid_t thread_id, std::uint64_t read_count, std::uint64_t writeback_count) {
-  constexpr std::size_t max_probe_count = 1024;
-  if (thread_id != 0) take_capability_probe(thread_id);
-  if (capability_probes.size() == max_probe_count) capability_probes.erase(capability_probes.begin());
-  capability_probes.push_back({thread_id, kernel_size.get_min_size(), read_count, writeback_count});
-}
-
-std::optional<CapabilityProbe> Node::take_capability_probe(pid_t thread_id) {
-  const auto position = std::ranges::find(capability_probes, thread_id, &CapabilityProbe::caller_thread_id);
-  if (position == capability_probes.end()) return std::nullopt;
-  const CapabilityProbe probe{thread_id, std::min(position->min_size, kernel_size.get_min_size()),
-                              position->read_count, position->writeback_count};
-  capability_probes.erase(position);
-  return probe;
-}
 
 void NodeTable::record_gid(std::uint32_t gid) {
   const std::scoped_lock lock{gids_mutex_};
@@ -67,22 +50,30 @@ void NodeTable::add_reference(Node node) {
 }
 
 void NodeTable::remove_references(InodeId inode, std::uint64_t reference_count) {
-  std::shared_ptr<OpenFile> changed_orphan;  // Its destructor blocks, so it follows the lock's.
+  std::shared_ptr<void> content_state;  // Its destructor may block, so it follows the lock's.
   Stripe& stripe = get_stripe(inode);
   const std::scoped_lock lock{stripe.mutex};
   const auto position = stripe.entries.find(inode);
   if (position == stripe.entries.end()) return;
   position->second.reference_count -= reference_count;
   if (position->second.reference_count != 0) return;
-  changed_orphan = std::move(position->second.node.changed_orphan);
+  content_state = std::move(position->second.node.content_state);
   stripe.entries.erase(position);
 }
 
-std::shared_ptr<const EntryName> NodeTable::find_database_name(InodeId inode) {
+void NodeTable::visit_node(InodeId inode, absl::FunctionRef<void(Node&)> action) {
   Stripe& stripe = get_stripe(inode);
   const std::scoped_lock lock{stripe.mutex};
-  const auto position = stripe.entries.find(inode);
-  return position != stripe.entries.end() ? position->second.node.database_name : nullptr;
+  if (const auto position = stripe.entries.find(inode); position != stripe.entries.end())
+    action(position->second.node);
+}
+
+void NodeTable::clear_content_states() {
+  for (Stripe& stripe : stripes_) {
+    std::vector<std::shared_ptr<void>> states;
+    const std::scoped_lock lock{stripe.mutex};
+    for (auto& [inode, entry] : stripe.entries) states.push_back(std::move(entry.node.content_state));
+  }
 }
 
 std::uint64_t NodeTable::record_attributes(const Attributes& attributes) {
@@ -93,13 +84,13 @@ std::uint64_t NodeTable::record_attributes(const Attributes& attributes) {
   });
 }
 
-std::vector<InodeId> NodeTable::list_files(bool only_changed_orphans) {
+std::vector<InodeId> NodeTable::list_files(absl::FunctionRef<bool(const Node&)> is_selected) {
   std::vector<InodeId> files;
   for (Stripe& stripe : stripes_) {
     const std::scoped_lock lock{stripe.mutex};
     for (const auto& [inode, entry] : stripe.entries) {
       if (entry.node.attributes.type == FileType::file && !PlaceholderInodes::is_placeholder(inode) &&
-          (!only_changed_orphans || entry.node.changed_orphan))
+          is_selected(entry.node))
         files.push_back(inode);
     }
   }

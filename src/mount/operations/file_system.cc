@@ -5,13 +5,12 @@
 
 #include <algorithm>
 #include <array>
+#include <fstream>
 
 #include "common/base/clock.h"
 #include "common/protocol/permissions.h"
 #include "common/protocol/type_bits.h"
 #include "mount/caller/caller_state.h"
-#include "mount/directory_path/size_growth.h"
-#include "mount/directory_path/wal_index.h"
 
 namespace fieldlock::mount {
 namespace {
@@ -31,15 +30,13 @@ timespec convert_time(std::int64_t time_ns) {
   return {.tv_sec = seconds.count(), .tv_nsec = (remainder < 0s ? remainder + 1s : remainder).count()};
 }
 
-/// Returns the size for the reply to a lookup or a getattr of a regular file.
-off_t prepare_size(const Request& request, const Attributes& attributes, bool is_lookup) {
-  if (request.is_from_refresher())
-    return static_cast<off_t>(
-        select_refresher_size(request, attributes.inode, attributes.size->size, is_lookup));
-  const auto file = request.file_system.open_files.find_file(attributes.inode);
-  if (file && file->has_handles())
-    prepare_size_reply(request, *file, attributes.inode, attributes.size->size);
-  return static_cast<off_t>(attributes.size->size);
+/// That is so after `unshare --map-root-user`.
+bool has_only_one_uid() {
+  std::ifstream map{"/proc/self/uid_map"};
+  std::uint64_t uid_count = 0;
+  for (std::uint64_t inner_uid = 0, outer_uid = 0, length = 0; map >> inner_uid >> outer_uid >> length;)
+    uid_count += length;
+  return uid_count == 1;
 }
 
 }  // namespace
@@ -69,22 +66,9 @@ struct stat convert_attributes(const Attributes& attributes, std::uint64_t devic
   return status;
 }
 
-OpenFileTable::Reference FileSystem::acquire_file(InodeId inode) {
-  auto file = open_files.acquire_file(inode);
-  if (const auto attributes = nodes.find_attributes(inode)) file->seed_attributes(*attributes);
-  return file;
-}
-
-void FileSystem::retain_orphan(InodeId inode, const OpenFileTable::Reference& file) {
-  if (!file->is_changed_orphan()) return;
-  nodes.access_node(inode, [&](Node& node) {
-    if (!node.changed_orphan) node.changed_orphan = file;
-  });
-}
-
 // A user's certificate replaces every uid, so the kernel would check another user than the cluster.
 bool FileSystem::serves_several_users() const {
-  return ::geteuid() == 0 &&
+  return ::geteuid() == 0 && !has_only_one_uid() &&
          client.get_effective_credentials({.uid = 1}).uid != client.get_effective_credentials({.uid = 2}).uid;
 }
 
@@ -131,67 +115,19 @@ Client& FileSystem::select_create_client() {
 CallOptions Request::get_unchecked_options() const {
   const fuse_ctx& caller = *fuse_req_ctx(handle);
   return {.credentials = file_system.client.get_effective_credentials({.uid = caller.uid, .gid = caller.gid}),
-          .timeout = file_system.call_timeout};
+          .timeout = get_timeout()};
 }
 
-CallOptions Request::get_caller_options(std::initializer_list<KernelCheck> checks) const {
+CallOptions Request::get_caller_options() const {
   CallOptions options = get_unchecked_options();
   if (is_root(options.credentials)) return options;
   auto& gids = options.credentials.supplementary_gids;
   gids = read_supplementary_gids(deadline.caller_thread_id);
-  for (const auto& [inode, access_mask] : checks) {
-    const auto ownership = has_unknown_gids() ? find_kernel_ownership(inode) : std::nullopt;
-    // The type matters only for root.
-    const auto is_permitted = [&](const Credentials& credentials) {
-      return has_access(credentials, FileType::file, *ownership, access_mask);
-    };
-    if (ownership && !is_permitted(options.credentials) &&
-        is_permitted({.uid = options.credentials.uid, .gid = ownership->gid}))
-      gids.push_back(ownership->gid);
-  }
   // The kernel has looked up each inode that a call depends on.
   if (gids.size() > max_supplementary_gid_count) file_system.nodes.retain_recorded_gids(gids);
   if (gids.size() > max_supplementary_gid_count) throw_errno(EINVAL);
   options.credentials = file_system.client.get_effective_credentials(std::move(options.credentials));
   return options;
-}
-
-CallOptions Request::get_name_change_options(InodeId directory) const {
-  return get_caller_options({{directory, write_access | execute_access}});
-}
-
-CallOptions Request::get_create_options(InodeId directory, std::uint32_t mode) const {
-  CallOptions options = get_name_change_options(directory);
-  if (has_unknown_gids() && (mode & setgid_bit) != 0 && (mode & group_execute_bit) != 0) {
-    const OwnershipGroup ownership = get_checked_ownership(directory, /*only_gid=*/false);
-    if ((ownership.mode & setgid_bit) != 0 && !is_group_member(options.credentials, ownership.gid))
-      throw_errno(EPERM);
-  }
-  return options;
-}
-
-OwnershipGroup Request::get_checked_ownership(InodeId inode, bool only_gid) const {
-  const auto find_ownership = [only_gid](const Node& node) { return node.find_checked_ownership(only_gid); };
-  if (const auto ownership = file_system.nodes.access_node(inode, find_ownership)) return *ownership;
-  throw_errno(refresh_locked_ownership(inode) ? ESTALE : EPERM);
-}
-
-bool Request::refresh_locked_ownership(InodeId inode) const {
-  // The reply to the previous holder's setattr may have undone an earlier confirmation.
-  const auto version =
-      file_system.nodes.access_node(inode, [](Node& node) { return node.ownership_version; });
-  if (!file_system.refresher.refresh_ownership(inode)) return false;
-  file_system.nodes.access_node(inode, [&](Node& node) { node.locked_ownership_version = version; });
-  return true;
-}
-
-std::optional<OwnershipGroup> Request::find_kernel_ownership(InodeId inode) const {
-  if (inode == InodeId{}) return std::nullopt;
-  return file_system.nodes.access_node(inode, [](Node& node) {
-    const bool is_applied =
-        node.ownership_version == std::max(node.confirmed_ownership_version, node.locked_ownership_version);
-    return is_applied ? node.attributes.ownership : std::nullopt;
-  });
 }
 
 Attributes Request::make_new_attributes(InodeId inode, FileType type, std::uint32_t mode,
@@ -214,20 +150,12 @@ Attributes Request::make_new_attributes(InodeId inode, FileType type, std::uint3
   return attributes;
 }
 
-Attributes Request::include_open_file(const Attributes& attributes) const {
-  const auto file = file_system.open_files.find_file(attributes.inode);
-  if (!file || !file->is_in_use()) return attributes;
-  file->seed_attributes(attributes);
-  return file->read_entry_attributes(attributes, get_unchecked_options());
-}
-
 fuse_entry_param Request::make_entry(const EntryName& name, Node node) const {
   fuse_entry_param entry{.ino = std::to_underlying(node.attributes.inode),
                          .attr = convert_attributes(node.attributes, node.device_number)};
   if (S_ISREG(entry.attr.st_mode))
-    entry.attr.st_size = prepare_size(*this, node.attributes, /*is_lookup=*/true);
+    file_system.contents->prepare_status(*this, node.attributes, /*is_lookup=*/true, entry.attr);
   file_system.nodes.add_reference(std::move(node));
-  record_sqlite_name(*this, InodeId{entry.ino}, name);
   // The refresher's lookups do not resolve the name in the cluster.
   const TimePoint name_time = is_from_refresher() ? TimePoint{} : start_time;
   if (S_ISDIR(entry.attr.st_mode) || S_ISLNK(entry.attr.st_mode)) {
@@ -235,7 +163,7 @@ fuse_entry_param Request::make_entry(const EntryName& name, Node node) const {
   } else {
     file_system.file_names.add_reference(InodeId{entry.ino}, name, name_time);
   }
-  if (S_ISREG(entry.attr.st_mode)) report_size(InodeId{entry.ino}, entry.attr.st_size);
+  file_system.contents->record_entry(*this, name, entry);
   return entry;
 }
 
@@ -257,20 +185,6 @@ void Request::confirm_ownership(InodeId inode, Duration walk_timeout) const {
     if (file_system.refresher.refresh_ownership(inode, walk_timeout))
       file_system.nodes.confirm_version(inode, *version);
   }
-  if (deadline.caller_thread_id != 0) return;
-  // This saves the ESTALE of get_checked_ownership, unless a call holds the inode's lock meanwhile.
-  const bool needs_probe = file_system.nodes.access_node(inode, [](Node& node) {
-    return node.gid_version > node.locked_ownership_version &&
-           std::exchange(node.probed_gid_version, node.gid_version) != node.gid_version;
-  });
-  if (needs_probe) file_system.refresher.send_lock_probe(inode);
-}
-
-void Request::report_size(InodeId inode, std::uint64_t size) const {
-  const SizeReport report{size, deadline.caller_thread_id, start_time,
-                          file_system.open_files.is_open_for_writing(inode)};
-  file_system.nodes.access_node(
-      inode, [&](Node& node) { node.kernel_size.record_report(report, BootClock::now()); });
 }
 
 void Request::reply_entry(const EntryName& name, Node node) const {
@@ -280,22 +194,14 @@ void Request::reply_entry(const EntryName& name, Node node) const {
 
 void Request::reply_attributes(const Attributes& attributes) const {
   struct stat status = convert_attributes(attributes, file_system.nodes.record_attributes(attributes));
-  if (S_ISREG(status.st_mode)) {
-    status.st_size = prepare_size(*this, attributes, /*is_lookup=*/false);
-    report_size(attributes.inode, status.st_size);
-  }
+  if (S_ISREG(status.st_mode))
+    file_system.contents->prepare_status(*this, attributes, /*is_lookup=*/false, status);
   confirm_ownership(attributes.inode);
   fuse_reply_attr(handle, &status, /*attr_timeout=*/0);
 }
 
-void Request::reply_changed_attributes(Attributes attributes, bool is_truncation) const {
-  std::future<void> store;
-  if (attributes.type == FileType::file) store = report_forced_size(*this, attributes, is_truncation);
+void Request::reply_changed_attributes(const Attributes& attributes) const {
   const struct stat status = convert_attributes(attributes, file_system.nodes.record_attributes(attributes));
-  file_system.nodes.access_node(attributes.inode, [&](Node& node) {
-    if (node.attributes.ownership == attributes.ownership)
-      node.locked_ownership_version = node.ownership_version;
-  });
   fuse_reply_attr(handle, &status, /*attr_timeout=*/0);
 }
 

@@ -4,22 +4,18 @@
 
 #include <atomic>
 #include <chrono>
-#include <initializer_list>
 #include <memory>
+#include <optional>
 #include <system_error>
 #include <vector>
 
 #include "fieldlock/client.h"
-#include "mount/directory_path/append_tracker.h"
-#include "mount/directory_path/content_store.h"
-#include "mount/directory_path/open_file_table.h"
 #include "mount/fuse/blocked_threads.h"
 #include "mount/fuse/errors.h"
 #include "mount/fuse/handle_table.h"
 #include "mount/fuse/request_loop.h"
 #include "mount/fuse/request_wait.h"
 #include "mount/fuse/retry_table.h"
-#include "mount/inode_cache/anonymous_lookups.h"
 #include "mount/inode_cache/dentry_updater.h"
 #include "mount/inode_cache/file_name_table.h"
 #include "mount/inode_cache/inode_refresher.h"
@@ -28,34 +24,22 @@
 #include "mount/inode_cache/placeholder_inodes.h"
 #include "mount/inode_cache/rename_sources.h"
 #include "mount/inode_cache/submount_table.h"
+#include "mount/operations/content_path.h"
 #include "mount/operations/directory_stream.h"
 #include "mount/operations/lock_owners.h"
 
 namespace fieldlock::mount {
-
-/// One open file description.
-struct FileHandle {
-  FileHandle(OpenFileTable::Reference open_file, HandleMode handle_mode)
-      : file(std::move(open_file)), mode(handle_mode), initial_error_count(file->add_handle(mode)) {}
-  FileHandle(const FileHandle&) = delete;
-  FileHandle& operator=(const FileHandle&) = delete;
-  ~FileHandle() { file->remove_handle(mode); }
-
-  OpenFileTable::Reference file;
-  HandleMode mode;
-  std::uint64_t initial_error_count;
-  AppendTracker appends;
-  /// It has direct I/O, or was seen with O_DIRECT. The kernel may then truncate the file after a failed
-  /// write.
-  std::atomic<bool> may_write_directly = !mode.uses_page_cache;
-  std::atomic<bool> has_refused_direct_part = false;  ///< The previous write request was one, of an append.
-};
 
 /// A session connects at its first call.
 struct Sessions {
   Client main;
   Client locks;
   std::vector<Client> creators;
+};
+
+struct Timeouts {
+  std::chrono::milliseconds call_timeout;  ///< Of the requests on names and attributes.
+  std::chrono::milliseconds data_timeout;  ///< Of those on the contents and the locks of open files.
 };
 
 /// A rename that has changed nothing, because it must wait for another client.
@@ -66,22 +50,16 @@ struct DeferredRename {
 
 /// The state of a mount. A FUSE node id is an inode number.
 struct FileSystem {
-  FileSystem(const Cluster& cluster, Sessions sessions, ContentStore content_store,
-             std::chrono::milliseconds timeout, std::filesystem::path mount_point)
+  FileSystem(Sessions sessions, Timeouts timeouts, std::filesystem::path mount_point)
       : client(std::move(sessions.main)),
         lock_client(std::move(sessions.locks)),
         create_clients(std::move(sessions.creators)),
-        store(std::move(content_store)),
-        call_timeout(timeout),
-        removals(cluster),
+        call_timeout(timeouts.call_timeout),
+        data_timeout(timeouts.data_timeout),
         locator(std::move(mount_point)) {
     nodes.add_reference({.attributes = {.inode = root_inode, .type = FileType::directory}});
   }
 
-  /// The file continues as an orphan if the cluster has removed it since the kernel's lookup.
-  [[nodiscard]] OpenFileTable::Reference acquire_file(InodeId inode);
-  /// Keeps `file` until the kernel forgets `inode`, if it is a changed orphan.
-  void retain_orphan(InodeId inode, const OpenFileTable::Reference& file);
   [[nodiscard]] bool serves_several_users() const;
   /// Makes the kernel write back and drop its pages of an open file. A `length` of 0 extends to the end.
   void invalidate_pages(InodeId inode, off_t offset, off_t length);
@@ -103,22 +81,14 @@ struct FileSystem {
   std::vector<Client> create_clients;
   std::atomic<std::size_t> create_count = 0;
   std::atomic<std::size_t> pending_create_count = 0;
-  const ContentStore store;
   const std::chrono::milliseconds call_timeout;
-  RemovalReader removals;
-  OpenFileTable open_files{client, store, removals, call_timeout};
-  HandleTable<FileHandle> file_handles;
+  const std::chrono::milliseconds data_timeout;
+  ContentPath* contents = nullptr;  ///< Set while the session is served.
   LockOwners lock_owners;
   ScanPredictor scans;
   HandleTable<DirectoryStream> directory_handles;
-  /// The kernel permits shared mappings of files with direct I/O, as Linux does from version 6.6.
-  std::atomic<bool> can_map_direct_files = false;
-  /// The kernel counts the write calls on this mount in /proc/TID/io.
-  std::atomic<bool> has_write_counters = false;
   /// The kernel drops a dentry whose revalidation fails with EACCES.
   std::atomic<bool> drops_denied_dentries = false;
-  /// The kernel may zero the last page beyond its size at a writeback. See ExtensionTracker.
-  std::atomic<bool> has_zeroing_writeback = false;
 
   /// The kernel checks permissions (default_permissions). The cluster still checks every change.
   const bool has_kernel_checks = serves_several_users();
@@ -132,7 +102,6 @@ struct FileSystem {
   FileNameTable file_names;
   SubmountTable submounts{directories};
   RenameSources rename_sources;
-  AnonymousLookups anonymous_lookups{call_timeout};
   PendingUnlinks pending_unlinks;
   PlaceholderInodes placeholders;
   MountLocator locator;
@@ -144,44 +113,32 @@ struct FileSystem {
   RetryTable<DeferredRename> repeated_renames;  ///< Their wait is over.
 };
 
-/// A permission that the kernel checks before it sends a request, if FileSystem::has_kernel_checks.
-struct KernelCheck {
-  InodeId inode{};
-  std::uint32_t access_mask = 0;
+enum class RequestKind : std::uint8_t {
+  metadata,
+  /// It has the data timeout, and never fails with EAGAIN, after which programs drop or repeat their bytes.
+  data,
+  lock,  ///< It has the data timeout.
 };
 
 /// One request of the kernel. A handler either replies or throws std::system_error.
 struct Request {
   fuse_req_t handle;
   FileSystem& file_system;
+  RequestKind kind = RequestKind::metadata;
   RequestDeadline deadline{
-      file_system.blocked_threads.take_start_time(fuse_req_ctx(handle)->pid) + file_system.call_timeout,
+      file_system.blocked_threads.take_start_time(fuse_req_ctx(handle)->pid) + get_timeout(),
       fuse_req_ctx(handle)->pid};
   TimePoint start_time = BootClock::now();
   InodeId revalidated_directory{};  ///< Of a lookup: the kernel may have asked on behalf of its dentry.
 
+  [[nodiscard]] std::chrono::milliseconds get_timeout() const {
+    return kind == RequestKind::metadata ? file_system.call_timeout : file_system.data_timeout;
+  }
   /// For work on behalf of all users of a file, such as a writeback. The kernel can name the thread that has
   /// triggered it, whose signals and earlier waits must not end it.
-  [[nodiscard]] RequestDeadline get_shared_deadline() const {
-    return {start_time + file_system.call_timeout};
-  }
-  /// Has the caller's uid, gid and supplementary gids. If has_unknown_gids, those are the gids without which
-  /// the caller could not have passed `checks`.
-  [[nodiscard]] CallOptions get_caller_options(std::initializer_list<KernelCheck> checks = {}) const;
-  /// For a change of the names in `directory`.
-  [[nodiscard]] CallOptions get_name_change_options(InodeId directory) const;
-  /// For the creation of a file with `mode`. Throws if its setgid bit depends on an unknown gid.
-  [[nodiscard]] CallOptions get_create_options(InodeId directory, std::uint32_t mode) const;
-  /// The caller is outside the mount's PID namespace, and the kernel has checked it by its gids.
-  [[nodiscard]] bool has_unknown_gids() const {
-    return deadline.caller_thread_id == 0 && file_system.has_kernel_checks && fuse_req_ctx(handle)->uid != 0;
-  }
-  /// Returns the mode and the owner of `inode`, unless the kernel may have others.
-  [[nodiscard]] std::optional<OwnershipGroup> find_kernel_ownership(InodeId inode) const;
-  /// For a caller that holds the lock of `inode`. Returns the ownership by which the kernel has checked it.
-  /// With `only_gid`, the rest may differ. Throws ESTALE if the kernel may have used another ownership but
-  /// will not do so again, and otherwise EPERM.
-  [[nodiscard]] OwnershipGroup get_checked_ownership(InodeId inode, bool only_gid) const;
+  [[nodiscard]] RequestDeadline get_shared_deadline() const { return {start_time + get_timeout()}; }
+  /// Has the caller's uid, gid and supplementary gids.
+  [[nodiscard]] CallOptions get_caller_options() const;
   /// For calls that check no permission. It saves reading the supplementary gids from /proc.
   [[nodiscard]] CallOptions get_unchecked_options() const;
 
@@ -240,15 +197,10 @@ struct Request {
   /// The kernel reports none of them, so the times need not be exact.
   [[nodiscard]] Attributes make_new_attributes(InodeId inode, FileType type, std::uint32_t mode,
                                                InodeId parent) const;
-  /// The kernel takes a file's size from its entry, so that must include this mount's unpublished writes.
-  [[nodiscard]] Attributes include_open_file(const Attributes& attributes) const;
   /// Counts a reference of the kernel, so the result must be sent. Its timeouts are zero: the kernel caches
   /// neither the name nor the attributes.
   [[nodiscard]] fuse_entry_param make_entry(const EntryName& name, Node node) const;
 
-  /// For a caller that holds the lock of `inode`. Returns whether the next holder will find the ownership
-  /// that was last reported, or a later one. Blocks.
-  [[nodiscard]] bool refresh_locked_ownership(InodeId inode) const;
   /// Must precede the reading of the attributes for that reply.
   [[nodiscard]] std::shared_ptr<ForcedReply> start_forced_reply(InodeId inode, ForcedReply::Kind kind) const;
   [[nodiscard]] std::shared_ptr<ForcedReply> find_forced_reply(InodeId inode) const;
@@ -259,19 +211,17 @@ struct Request {
   [[nodiscard]] bool is_from_refresher() const {
     return file_system.refresher.is_refresh_thread(deadline.caller_thread_id);
   }
-  /// Must precede each reply from which the kernel takes the size of a regular file.
-  void report_size(InodeId inode, std::uint64_t size) const;
 
   void reply_error(int error_number) const {
     if (BootClock::now() >= deadline.time) file_system.blocked_threads.record_threads();
-    fuse_reply_err(handle, error_number);
+    fuse_reply_err(handle, kind == RequestKind::data && error_number == EAGAIN ? ETIMEDOUT : error_number);
   }
   void reply_ok() const { fuse_reply_err(handle, 0); }
   void reply_entry(const EntryName& name, Node node) const;
   /// For a getattr.
   void reply_attributes(const Attributes& attributes) const;
   /// For a setattr, whose reply the kernel never discards.
-  void reply_changed_attributes(Attributes attributes, bool is_truncation) const;
+  void reply_changed_attributes(const Attributes& attributes) const;
 };
 
 [[nodiscard]] struct stat convert_attributes(const Attributes& attributes, std::uint64_t device_number);
@@ -281,25 +231,32 @@ struct Request {
 /// If the caller is repeating a deferred rename, waits for the clients that delayed it.
 void wait_for_deferred_rename(const Request& request);
 
+/// Replies to a getattr of a regular file.
+void reply_with_file_attributes(const Request& request, Attributes attributes);
+/// Replies to a getattr with the result of a stat. A removed inode continues as an orphan.
+void reply_to_getattr(const Request& request, InodeId inode, const Result<StatReply>& reply);
+/// Sends `change` as the caller, or applies it to the orphan. Returns the attributes afterwards.
+[[nodiscard]] Attributes change_attributes(const Request& request, InodeId inode,
+                                           const AttributeChange& change);
+
 /// Adapts `handler(const Request&, arguments...)` to a member of fuse_lowlevel_ops. The handler must call
 /// RequestLoop::prepare_to_block before it blocks.
-template <auto Handler, class... Arguments>
+template <auto Handler, RequestKind Kind = RequestKind::metadata, class... Arguments>
 void dispatch_nonblocking(fuse_req_t handle, Arguments... arguments) {
-  Request{handle, *static_cast<FileSystem*>(fuse_req_userdata(handle))}.run_handler(Handler, arguments...);
+  Request{handle, *static_cast<FileSystem*>(fuse_req_userdata(handle)), Kind}.run_handler(Handler,
+                                                                                          arguments...);
 }
 
 /// The same for a handler that may block at any point.
-template <auto Handler, class... Arguments>
+template <auto Handler, RequestKind Kind = RequestKind::metadata, class... Arguments>
 void dispatch_blocking(fuse_req_t handle, Arguments... arguments) {
   RequestLoop::prepare_to_block();
-  dispatch_nonblocking<Handler>(handle, arguments...);
+  dispatch_nonblocking<Handler, Kind>(handle, arguments...);
 }
 
 void add_lookup_operations(fuse_lowlevel_ops& operations);
 void add_xattr_operations(fuse_lowlevel_ops& operations);
 void add_name_operations(fuse_lowlevel_ops& operations);
 void add_attribute_operations(fuse_lowlevel_ops& operations);
-void add_open_operations(fuse_lowlevel_ops& operations);
-void add_file_operations(fuse_lowlevel_ops& operations);
 
 }  // namespace fieldlock::mount

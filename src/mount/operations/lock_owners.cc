@@ -1,9 +1,6 @@
 #include "mount/operations/lock_owners.h"
 
-#include <algorithm>
 #include <utility>
-
-#include "common/protocol/file_lock_calls.h"
 
 namespace fieldlock::mount {
 
@@ -19,7 +16,7 @@ void LockOwners::add_owner(const FileLock& lock, std::uint64_t handle) {
 
 void LockOwners::remove_owner(const FileLock& lock) {
   const std::scoped_lock guard{mutex_};
-  if (auto owner = owners_.extract(get_key(lock))) replace_wal_files(owner.mapped(), std::nullopt);
+  owners_.erase(get_key(lock));
   is_empty_ = owners_.empty();
 }
 
@@ -35,7 +32,6 @@ void LockOwners::remove_handle(const FileLock& lock, std::uint64_t handle,
   if (owner == owners_.end() || owner->second.handles.erase(handle) == 0 || !owner->second.handles.empty())
     return;
   unlock();
-  replace_wal_files(owner->second, std::nullopt);
   owners_.erase(owner);
   is_empty_ = owners_.empty();
 }
@@ -73,74 +69,28 @@ void LockOwners::record_close(const FileLock& lock) {
   const std::scoped_lock guard{mutex_};
   const auto owner = owners_.find(get_key(lock));
   if (owner == owners_.end()) return;
-  owner->second.close_time = BootClock::now();
-  // All processes of other PID namespaces have the id 0.
-  if (owner->second.process_id != 0) owner->second.is_description = true;
+  owner->second.is_description = true;
 }
 
-bool LockOwners::is_release_expected(const FileLock& lock, std::uint64_t handle, TimePoint request_time) {
+bool LockOwners::is_release_expected(const FileLock& lock, std::uint64_t handle) {
   const std::scoped_lock guard{mutex_};
   const auto owner = owners_.find(get_key(lock));
-  if (owner == owners_.end() || owner->second.handles.contains(handle)) return false;
-  return owner->second.is_description ||
-         std::min(owner->second.close_time, request_time) > BootClock::now() - release_notice_duration;
+  return owner != owners_.end() && !owner->second.handles.contains(handle) && owner->second.is_description;
 }
 
-std::optional<std::vector<InodeId>> LockOwners::exchange_wal_files(
-    const FileLock& lock, std::optional<std::vector<InodeId>> files) {
+void LockOwners::visit_owner(const FileLock& lock, absl::FunctionRef<void(Owner&)> action) {
   const std::scoped_lock guard{mutex_};
-  const auto owner = owners_.find(get_key(lock));
-  return owner != owners_.end() ? replace_wal_files(owner->second, std::move(files)) : std::nullopt;
+  if (const auto owner = owners_.find(get_key(lock)); owner != owners_.end()) action(owner->second);
 }
 
-std::optional<std::vector<InodeId>> LockOwners::replace_wal_files(Owner& owner,
-                                                                  std::optional<std::vector<InodeId>> files) {
-  for (const InodeId inode : owner.wal_files.value_or(std::vector<InodeId>{}))
-    wal_owners_.erase({inode, get_key(owner.unlock)});
-  for (const InodeId inode : files.value_or(std::vector<InodeId>{}))
-    wal_owners_.emplace(inode, get_key(owner.unlock));
-  return std::exchange(owner.wal_files, std::move(files));
-}
-
-auto LockOwners::list_wal_owners(InodeId inode) -> std::vector<Owner> {
+auto LockOwners::select_owners(absl::FunctionRef<bool(const Owner&)> is_selected) -> std::vector<Owner> {
   std::vector<Owner> owners;
   if (is_empty_) return owners;
   const std::scoped_lock guard{mutex_};
-  for (auto entry = wal_owners_.lower_bound({inode, Key{}});
-       entry != wal_owners_.end() && entry->first == inode; ++entry)
-    owners.push_back(owners_.at(entry->second));
-  return owners;
-}
-
-auto LockOwners::list_database_writers() -> std::vector<Owner> {
-  std::vector<Owner> writers;
-  const std::scoped_lock guard{mutex_};
   for (const auto& [key, owner] : owners_) {
-    if (owner.database_lock_mode == FileLockMode::exclusive) writers.push_back(owner);
+    if (is_selected(owner)) owners.push_back(owner);
   }
-  return writers;
-}
-
-void LockOwners::retire_wal_owners(const FileLock& lock) {
-  const std::scoped_lock guard{mutex_};
-  for (auto owner = owners_.lower_bound(Key{lock.inode, FileLockKind{}, 0});
-       owner != owners_.end() && owner->second.unlock.inode == lock.inode; ++owner) {
-    if (owner->first != get_key(lock) && owner->second.wal_files) owner->second.error_count.reset();
-  }
-}
-
-void LockOwners::record_wal_locks(const FileLock& lock, std::uint8_t mask) {
-  const std::scoped_lock guard{mutex_};
-  const auto owner = owners_.find(get_key(lock));
-  if (owner == owners_.end()) return;
-  std::uint8_t& held_mask = owner->second.wal_lock_mask;
-  held_mask = lock.mode == FileLockMode::unlocked ? held_mask & ~mask : held_mask | mask;
-}
-
-void LockOwners::record_database_lock(const FileLock& lock) {
-  const std::scoped_lock guard{mutex_};
-  if (const auto owner = owners_.find(get_key(lock)); owner != owners_.end())
-    owner->second.database_lock_mode = lock.mode;
+  return owners;
 }
 
 void LockOwners::set_confirmed_end_time(const FileLock& lock, TimePoint time) {

@@ -2,6 +2,8 @@
 
 #include <sys/types.h>
 
+#include <absl/functional/function_ref.h>
+#include <any>
 #include <atomic>
 #include <cstdint>
 #include <functional>
@@ -28,19 +30,15 @@ class LockOwners {
   struct Owner {
     FileLock unlock;  ///< Of the whole file.
     std::set<std::uint64_t> handles;
-    pid_t process_id = 0;  ///< That last locked. 0 outside this process's PID namespace.
+    pid_t process_id = 0;                             ///< That last locked.
     TimePoint confirmed_end_time = TimePoint::min();  ///< Its locks cannot be lost before this time.
-    TimePoint close_time = TimePoint::min();  ///< Of the latest close that may have been its process's.
-    bool is_description = false;              ///< It has outlived a close by its process.
-    /// OpenFile::get_error_count when it first acquired a lock under which it may write, or last reported
+    bool is_description = false;                      ///< It has outlived a close by its process.
+    /// ContentPath::get_error_count when it first acquired a lock under which it may write, or last reported
     /// one.
     std::optional<std::uint64_t> error_count;
     bool has_acquired = false;
     bool has_lost_locks = false;  ///< This mount has released them without the owner's request.
-    /// The database and its log, while the owner holds the dead man switch of their index. See wal_index.h.
-    std::optional<std::vector<InodeId>> wal_files;
-    std::uint8_t wal_lock_mask = 0;  ///< The transaction locks that its calls have taken and not released.
-    FileLockMode database_lock_mode = FileLockMode::unlocked;  ///< See is_database_lock.
+    std::any content_state;       ///< What the ContentPath keeps for this owner.
   };
 
   // In these, the inode, kind and owner of `lock` select the owner.
@@ -58,38 +56,23 @@ class LockOwners {
   [[nodiscard]] bool has_lost_locks(const FileLock& lock);
   /// Follows a close of one of the owner's handles that did not name the owner, and came from its process.
   void record_close(const FileLock& lock);
-  /// Returns whether the owner may be a closed description, whose id the kernel has reused for `handle` in a
-  /// request of `request_time`.
-  [[nodiscard]] bool is_release_expected(const FileLock& lock, std::uint64_t handle, TimePoint request_time);
-  /// Returns the previous value.
-  std::optional<std::vector<InodeId>> exchange_wal_files(const FileLock& lock,
-                                                         std::optional<std::vector<InodeId>> files);
-  /// `lock` is an exclusive dead man switch, so all other holders have lost theirs. They no longer count as
-  /// writers.
-  void retire_wal_owners(const FileLock& lock);
-  /// Applies the mode of `lock` to the bits `mask` of Owner::wal_lock_mask.
-  void record_wal_locks(const FileLock& lock, std::uint8_t mask);
-  void record_database_lock(const FileLock& lock);
+  /// Returns whether the owner may be a closed description, whose id the kernel has reused for `handle`.
+  [[nodiscard]] bool is_release_expected(const FileLock& lock, std::uint64_t handle);
+  /// Runs `action` under the lock of this table, if the owner exists.
+  void visit_owner(const FileLock& lock, absl::FunctionRef<void(Owner&)> action);
   void set_confirmed_end_time(const FileLock& lock, TimePoint time);
 
   [[nodiscard]] std::vector<Owner> list_owners(InodeId inode);
-  /// Returns the owners, on any file, whose `database_lock_mode` is exclusive.
-  [[nodiscard]] std::vector<Owner> list_database_writers();
-  /// Returns the owners that have `inode` in their `wal_files`.
-  [[nodiscard]] std::vector<Owner> list_wal_owners(InodeId inode);
+  /// Returns the owners on any file for which `is_selected`, which runs under the lock of this table.
+  [[nodiscard]] std::vector<Owner> select_owners(absl::FunctionRef<bool(const Owner&)> is_selected);
 
  private:
   using Key = std::tuple<InodeId, FileLockKind, std::uint64_t>;
 
   [[nodiscard]] static Key get_key(const FileLock& lock) { return {lock.inode, lock.kind, lock.owner}; }
 
-  /// Needs `mutex_`. Returns the previous value.
-  std::optional<std::vector<InodeId>> replace_wal_files(Owner& owner,
-                                                        std::optional<std::vector<InodeId>> files);
-
   std::mutex mutex_;
   std::map<Key, Owner> owners_;
-  std::set<std::pair<InodeId, Key>> wal_owners_;  ///< By each of their `wal_files`.
   std::atomic<bool> is_empty_ = true;
 };
 

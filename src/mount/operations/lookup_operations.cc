@@ -9,8 +9,6 @@
 
 #include "common/protocol/permissions.h"
 #include "mount/caller/caller_state.h"
-#include "mount/directory_path/size_growth.h"
-#include "mount/directory_path/writer_recovery.h"
 #include "mount/operations/file_system.h"
 #include "mount/operations/orphan.h"
 
@@ -41,11 +39,6 @@ void run_deferred_move(const Request& request, InodeId inode) {
 /// It omits a directory's statistics, which need a gather: the kernel asks again before it reports them.
 Stat make_lookup_call(const EntryName& name) {
   return {{name.parent, name.name}, Groups::simple, /*follow=*/false};
-}
-
-/// The kernel has checked that the caller may search `directory`.
-CallOptions get_lookup_options(const Request& request, InodeId directory) {
-  return request.get_caller_options({{directory, execute_access}});
 }
 
 int get_lookup_errno(const Request& request, const EntryName& name, Status status) {
@@ -96,7 +89,7 @@ void reply_with_inode(const Request& request, const EntryName& name, const Resul
     file_system.rename_sources.record_refusal(request.deadline.caller_thread_id);
     return reply_with_placeholder(request, name, reply->attributes);
   }
-  Node node{request.include_open_file(reply->attributes), reply->device_number};
+  Node node{file_system.contents->include_local_changes(request, reply->attributes), reply->device_number};
   // The inode may be removed before the kernel's next request, which the node must then answer.
   if (node.attributes.type == FileType::symlink) {
     auto link = request.try_call_cluster(Readlink{inode}, request.get_unchecked_options());
@@ -138,11 +131,11 @@ void reply_to_rename_target(const Request& request, const EntryName& source, con
   const std::optional<RenameCall> call = find_rename_call(thread_id);
   // With the kernel's checks, a getattr precedes every lookup but that of a rename's target.
   const bool is_certain_target =
-      (file_system.has_kernel_checks && thread_id != 0) ||
+      file_system.has_kernel_checks ||
       (call && call->is_target_lookup(source.name, target.name, reply->attributes.type));
   if (!is_certain_target && !may_be_in_rename(thread_id)) return reply_with_inode(request, target, reply);
   const Result<StatReply> current =
-      request.try_call_cluster(make_lookup_call(source), get_lookup_options(request, source.parent));
+      request.try_call_cluster(make_lookup_call(source), request.get_caller_options());
   if (current && current->attributes.inode == reply->attributes.inode &&
       reply->attributes.link->link_count > 1 && current->attributes.link->link_count > 1)
     return reply_with_inode(request, target, reply);
@@ -162,49 +155,16 @@ void reply_to_rename_target(const Request& request, const EntryName& source, con
 bool is_target_of_removed_source(const Request& request, const EntryName& target, FileType type) {
   const pid_t thread_id = request.deadline.caller_thread_id;
   const auto source = request.file_system.rename_sources.find_previous_entry(thread_id);
-  if (!source || thread_id == 0) return false;
+  if (!source) return false;
   RequestLoop::prepare_to_block();
   const std::optional<RenameCall> call = find_rename_call(thread_id);
   if (!call || !call->is_no_replace ||
       (!request.file_system.has_kernel_checks &&
        !call->is_target_lookup(source->name.name, target.name, type)))
     return false;
-  const Result<StatReply> current = request.try_call_cluster(
-      make_lookup_call(source->name), get_lookup_options(request, source->name.parent));
+  const Result<StatReply> current =
+      request.try_call_cluster(make_lookup_call(source->name), request.get_caller_options());
   return current ? current->attributes.inode != source->inode : has_status(current, Status::not_found);
-}
-
-/// Returns whether `source` and the name that has given `target` are both links of one inode.
-bool is_hard_link(const Request& request, const EntryName& source, const Attributes& target) {
-  if (target.type == FileType::directory || target.link->link_count <= 1) return false;
-  const bool can_assert_root = is_root(request.file_system.client.get_effective_credentials({}));
-  const Result<StatReply> current = request.try_call_cluster(
-      make_lookup_call(source), can_assert_root ? CallOptions{} : request.get_caller_options());
-  return current && current->attributes.inode == target.inode && current->attributes.link->link_count > 1;
-}
-
-/// For a caller outside the mount's PID namespace, whose lookup of `target` has found `attributes`. Returns
-/// whether it may be in a rename that has found the same inode under a name that it has since lost. Such a
-/// rename holds the lock of that name's directory.
-bool may_be_target_of_moved_source(const Request& request, const EntryName& target,
-                                   const Attributes& attributes) {
-  // The caller itself may hold the lock, until ESTALE makes the kernel repeat its call.
-  constexpr Duration first_timeout = 50ms;
-  constexpr Duration later_timeout = 500ms;
-  AnonymousLookups& lookups = request.file_system.anonymous_lookups;
-  bool is_possible = false;
-  for (auto& source : lookups.list_sources(attributes.inode, target, request.start_time)) {
-    if (is_hard_link(request, source.name, attributes)) continue;
-    const Duration timeout = source.probe ? later_timeout : first_timeout;
-    if (!source.probe) {
-      source.probe = request.file_system.refresher.start_lock_probe(source.name.parent);
-      lookups.store_probe(attributes.inode, source);
-    }
-    const LockProbeResult result = source.probe(timeout);
-    if (result != LockProbeResult::waiting) lookups.erase_lookup(attributes.inode, source);
-    is_possible = is_possible || result != LockProbeResult::acquired;
-  }
-  return is_possible;
 }
 
 /// For a directory that has lost `name`. Returns whether its dentry has moved, and must survive this lookup.
@@ -214,8 +174,7 @@ bool preserve_submounts(const Request& request, const EntryName& name, InodeId d
   if (!is_own_thread(request.deadline.caller_thread_id)) {
     if (!file_system.dentry_updater.has_submounts(directory, request.get_unchecked_options())) return false;
     // The directory may have `name` again.
-    if (file_system.dentry_updater.follow_rename(name, directory, get_lookup_options(request, name.parent)))
-      return true;
+    if (file_system.dentry_updater.follow_rename(name, directory, request.get_caller_options())) return true;
   }
   // Without a move, the next attempt would end here again.
   const auto names = file_system.directories.find_names(directory);
@@ -247,13 +206,6 @@ void reply_to_lookup(const Request& request, const EntryName& name, const Result
       request.file_system.file_names.erase_name(name, request.start_time);
     // An absent name precedes every create, which is too frequent for an exception.
     return request.reply_error(get_lookup_errno(request, name, reply.error().status));
-  }
-  if (request.deadline.caller_thread_id == 0) {
-    if (may_be_target_of_moved_source(request, name, reply->attributes)) {
-      request.file_system.rename_sources.record_refusal(0);
-      throw_errno(ESTALE);
-    }
-    request.file_system.anonymous_lookups.record_lookup(reply->attributes.inode, name, BootClock::now());
   }
   if (source) return reply_to_rename_target(request, *source, name, reply);
   // The cluster then decides the rename. ENOENT would drop a directory's dentry, which may be in use.
@@ -289,8 +241,7 @@ void look_up_without_gids(const Request& request, const EntryName& name, const O
                                         const Request& completed, const Result<StatReply>& check) {
                                       if (check && check->attributes.ownership == ownership)
                                         return reply_to_lookup(completed, name, reply);
-                                      look_up_name(completed, name,
-                                                   get_lookup_options(completed, name.parent));
+                                      look_up_name(completed, name, completed.get_caller_options());
                                     });
       });
 }
@@ -311,7 +262,7 @@ void start_lookup(const Request& request, const EntryName& name) {
         if (!reply) return reply_to_lookup(completed, name, reply);
         if (has_access_with_any_gids(options.credentials, *reply->attributes.ownership, execute_access))
           return look_up_without_gids(completed, name, *reply->attributes.ownership);
-        look_up_name(completed, name, get_lookup_options(completed, name.parent));
+        look_up_name(completed, name, completed.get_caller_options());
       });
 }
 
@@ -320,7 +271,7 @@ void prefetch_attributes(const Request& request, InodeId directory, std::string_
   FileSystem& file_system = request.file_system;
   std::vector<std::string> next_names = file_system.scans.record_lookup(directory, name, BootClock::now());
   if (next_names.empty() || file_system.prefetch_count >= max_prefetch_count) return;
-  const CallOptions options = get_lookup_options(request, directory);
+  const CallOptions options = request.get_caller_options();
   file_system.prefetch_count += next_names.size();
   for (std::string& next_name : next_names) {
     Stat call = make_lookup_call({directory, std::move(next_name)});
@@ -354,7 +305,8 @@ void look_up_cached_name(const Request& request, const EntryName& name) {
     return request.reply_error(ENOENT);
   }
   try {
-    Node node{request.include_open_file(check_result(reply).attributes), reply->device_number};
+    Node node{file_system.contents->include_local_changes(request, check_result(reply).attributes),
+              reply->device_number};
     preserve_link_count(request, node.attributes);
     const fuse_entry_param entry = request.make_entry(name, node);
     if (node.attributes.type == FileType::directory) file_system.directories.add_reference(inode, name);
@@ -409,29 +361,6 @@ bool ensure_current_parent(const Request& request, const Attributes& directory) 
          request.file_system.dentry_updater.update_dentry(directory.inode, request.get_caller_options());
 }
 
-/// On Linux 7.3, a stat whose reply precedes the end of a truncation's setattr can get the old size with the
-/// new mtime. Other clients may have seen the new size by then.
-void reply_with_file_attributes(const Request& request, Attributes attributes) {
-  if (const auto reply = request.find_forced_reply(attributes.inode); reply && reply->is_truncation())
-    reply->wait_until_applied(request.deadline.caller_thread_id);
-  preserve_link_count(request, attributes);
-  request.reply_attributes(attributes);
-}
-
-void reply_to_getattr(const Request& request, InodeId inode, const Result<StatReply>& reply) {
-  if (reply && reply->attributes.size && may_have_unpublished_tail(*reply->attributes.size)) {
-    return reply_with_file_attributes(
-        request, request.file_system.acquire_file(inode)->read_attributes(request.get_unchecked_options()));
-  }
-  if (reply && reply->attributes.type != FileType::directory)
-    return reply_with_file_attributes(request, reply->attributes);
-  if (!has_status(reply, Status::stale)) return request.reply_attributes(check_result(reply).attributes);
-  request.reply_attributes(request.file_system.nodes.access_node(inode, [](Node& node) {
-    mark_as_orphan(node.attributes);
-    return node.attributes;
-  }));
-}
-
 void get_directory_attributes(const Request& request, InodeId directory) {
   FileSystem& file_system = request.file_system;
   const pid_t thread_id = request.deadline.caller_thread_id;
@@ -471,7 +400,7 @@ void get_attributes_for_refresher(const Request& request, InodeId directory) {
                              });
 }
 
-void serve_getattr(const Request& request, fuse_ino_t number) {
+void serve_getattr(const Request& request, fuse_ino_t number, const fuse_file_info* info) {
   const InodeId inode{number};
   if (PlaceholderInodes::is_placeholder(inode)) {
     return request.reply_attributes(
@@ -481,41 +410,22 @@ void serve_getattr(const Request& request, fuse_ino_t number) {
   run_deferred_move(request, inode);
   wait_for_deferred_rename(request);
   FileSystem& file_system = request.file_system;
-  if (file_system.nodes.access_node(inode, [](Node& node) { return node.attributes.type; }) ==
-      FileType::directory)
+  const FileType type = file_system.nodes.access_node(inode, [](Node& node) { return node.attributes.type; });
+  if (type == FileType::directory)
     return request.is_from_refresher() ? get_attributes_for_refresher(request, inode)
                                        : get_directory_attributes(request, inode);
   file_system.dentry_updater.get_pending_moves().end_walk(request.deadline.caller_thread_id);
-  const CallOptions options = request.get_unchecked_options();
-  if (const auto file = file_system.open_files.find_file(inode)) {
-    const auto reply = [&] {
-      const Attributes attributes = file_system.acquire_file(inode)->read_attributes(options);
-      // Any other caller than a stat may hold the inode's lock.
-      if (file->has_handles() && !request.is_from_refresher() &&
-          needs_size_correction(request, *file, inode) &&
-          read_call_site(request.deadline.caller_thread_id) == CallSite::other) {
-        synchronize_kernel_size(request, *file, inode);
-        return reply_with_file_attributes(request, file->read_attributes(options));
-      }
-      reply_with_file_attributes(request, attributes);
-    };
-    // The open that has created a file sends this request after its commit.
-    return file->is_created_by_mount() ? run_after_change(reply) : reply();
-  }
-  request.call_cluster_async(Stat{inode, Groups::all}, options,
+  if (type == FileType::file) return file_system.contents->serve_getattr(request, inode, info);
+  request.call_cluster_async(Stat{inode, Groups::all}, request.get_unchecked_options(),
                              [inode](const Request& completed, const Result<StatReply>& reply) {
                                reply_to_getattr(completed, inode, reply);
                              });
 }
 
-void handle_getattr(const Request& request, fuse_ino_t number, fuse_file_info* info) {
-  try {
-    serve_getattr(request, number);
-  } catch (const std::system_error& error) {
-    // A read at the end of the file sends this request with its handle. A stat sends none.
-    if (info == nullptr || find_write_call(request.deadline.caller_thread_id, InodeId{number})) throw;
-    throw_errno(get_read_errno(error));
-  }
+// A read at the end of a file, an append and a seek send this request with their handle. A stat sends none.
+void dispatch_getattr(fuse_req_t handle, fuse_ino_t number, fuse_file_info* info) {
+  if (info != nullptr) return dispatch_nonblocking<serve_getattr, RequestKind::data>(handle, number, info);
+  dispatch_nonblocking<serve_getattr>(handle, number, info);
 }
 
 void handle_batch_forget(const Request& request, std::size_t item_count, fuse_forget_data* items) {
@@ -537,9 +447,28 @@ void handle_forget(const Request& request, fuse_ino_t inode, std::uint64_t refer
 
 }  // namespace
 
+// On Linux 7.3, a stat whose reply precedes the end of a truncation's setattr can get the old size with the
+// new mtime. Other clients may have seen the new size by then.
+void reply_with_file_attributes(const Request& request, Attributes attributes) {
+  if (const auto reply = request.find_forced_reply(attributes.inode); reply && reply->is_truncation())
+    reply->wait_until_applied(request.deadline.caller_thread_id);
+  preserve_link_count(request, attributes);
+  request.reply_attributes(attributes);
+}
+
+void reply_to_getattr(const Request& request, InodeId inode, const Result<StatReply>& reply) {
+  if (reply && reply->attributes.type != FileType::directory)
+    return reply_with_file_attributes(request, reply->attributes);
+  if (!has_status(reply, Status::stale)) return request.reply_attributes(check_result(reply).attributes);
+  request.reply_attributes(request.file_system.nodes.access_node(inode, [](Node& node) {
+    mark_as_orphan(node.attributes);
+    return node.attributes;
+  }));
+}
+
 void add_lookup_operations(fuse_lowlevel_ops& operations) {
   operations.lookup = dispatch_nonblocking<handle_lookup>;
-  operations.getattr = dispatch_nonblocking<handle_getattr>;
+  operations.getattr = dispatch_getattr;
   operations.forget = dispatch_nonblocking<handle_forget>;
   operations.forget_multi = dispatch_nonblocking<handle_batch_forget>;
 }

@@ -12,9 +12,7 @@
 
 #include "common/protocol/permissions.h"
 #include "common/protocol/type_bits.h"
-#include "mount/directory_path/size_growth.h"
 #include "mount/operations/file_system.h"
-#include "mount/operations/lock_operations.h"
 
 namespace fieldlock::mount {
 namespace {
@@ -32,20 +30,18 @@ Call::Reply change_names(const Request& request, Call call, const CallOptions& o
 /// Calls the cluster as the caller.
 template <class Call>
 Call::Reply change_names(const Request& request, Call call) {
-  const CallOptions options = request.get_name_change_options(call.location.base);
-  return change_names(request, std::move(call), options);
+  return change_names(request, std::move(call), request.get_caller_options());
 }
 
 /// Copies the xattrs of the inode at `location`, if it may be in use, before it becomes an orphan.
 void retain_xattrs(const Request& request, const Location& location) {
   FileSystem& file_system = request.file_system;
   if (!file_system.has_seen_xattrs) return;
-  const Result<StatReply> reply =
-      request.try_call_cluster(Stat{location, Groups::ownership | Groups::xattr, /*follow=*/false},
-                               request.get_name_change_options(location.base));
+  const Result<StatReply> reply = request.try_call_cluster(
+      Stat{location, Groups::ownership | Groups::xattr, /*follow=*/false}, request.get_caller_options());
   if (!reply || reply->attributes.xattr->xattr_count == 0) return;
   const Attributes& attributes = reply->attributes;
-  if (attributes.type == FileType::file && !file_system.open_files.find_file(attributes.inode)) return;
+  if (attributes.type == FileType::file && !file_system.contents->is_in_use(attributes.inode)) return;
   auto xattrs = read_all_xattrs(request, attributes);
   if (!xattrs) return;
   file_system.nodes.add_reference({.attributes = attributes, .xattrs = std::move(*xattrs)});
@@ -57,8 +53,7 @@ void handle_mknod(const Request& request, fuse_ino_t directory, const char* name
   const FileType type = get_file_type(mode);
   const Create call{
       .location = make_location(directory, name), .mode = mode, .type = type, .device_number = device_number};
-  const InodeId inode =
-      change_names(request, call, request.get_create_options(InodeId{directory}, mode)).inode;
+  const InodeId inode = change_names(request, call).inode;
   request.reply_entry(EntryName{InodeId{directory}, name},
                       {request.make_new_attributes(inode, type, mode, InodeId{directory}), device_number});
 }
@@ -95,23 +90,19 @@ void handle_link(const Request& request, fuse_ino_t inode, fuse_ino_t directory,
   const auto forced_reply = request.start_forced_reply(InodeId{inode}, ForcedReply::Kind::link);
   const absl::Cleanup end{[&] { forced_reply->record_end(); }};
   // Reading first keeps a failed read from reporting an applied link as failed.
-  const CallOptions options = request.get_name_change_options(InodeId{directory});
+  const CallOptions options = request.get_caller_options();
   const Result<StatReply> reply = request.try_call_cluster(Stat{InodeId{inode}, Groups::simple}, options);
   if (has_status(reply, Status::stale)) throw_errno(ENOENT);
-  Attributes attributes = request.include_open_file(check_result(reply).attributes);
+  Attributes attributes =
+      request.file_system.contents->include_local_changes(request, check_result(reply).attributes);
   const bool is_checked =
       request.file_system.has_kernel_checks && options.credentials.uid == fuse_req_ctx(request.handle)->uid;
   if (!is_checked && !may_link(options.credentials, attributes)) throw_errno(EPERM);
   change_names(request, Link{InodeId{inode}, make_location(directory, name)}, options);
   ++attributes.link->link_count;
   run_after_change([&] {
-    if (const auto file = request.file_system.open_files.find_file(attributes.inode)) {
-      // The link has advanced the ctime by at least this much, so the next read replaces the count.
-      Attributes linked_attributes = attributes;
-      ++linked_attributes.link->ctime_ns;
-      file->seed_attributes(linked_attributes);
-    }
-    if (attributes.type == FileType::file) std::ignore = report_forced_size(request, attributes);
+    if (attributes.type == FileType::file)
+      request.file_system.contents->prepare_link_reply(request, attributes);
     request.reply_entry(EntryName{InodeId{directory}, name}, {attributes, reply->device_number});
   });
 }
@@ -135,13 +126,13 @@ InodeId start_unlink(const Request& request, const Location& location) {
   std::optional<InodeId> inode = find_entry(request, location).inode;
   if (!inode) {
     const Result<StatReply> reply = request.try_call_cluster(Stat{location, Groups::none, /*follow=*/false},
-                                                             request.get_name_change_options(location.base));
+                                                             request.get_caller_options());
     inode = reply ? reply->attributes.inode : InodeId{};
   }
   const std::optional<Attributes> attributes = file_system.nodes.find_attributes(*inode);
   if (!attributes || attributes->type == FileType::directory || attributes->link->link_count <= 1) return {};
   // Beside writes, the kernel may have discarded every reply since another client's link.
-  if (file_system.open_files.is_open_for_writing(*inode))
+  if (file_system.contents->is_open_for_writing(*inode))
     std::ignore = file_system.refresher.refresh_ownership(*inode);
   file_system.pending_unlinks.record_unlink(*inode, request.deadline.caller_thread_id, request.deadline.time);
   return *inode;
@@ -159,8 +150,9 @@ void handle_unlink(const Request& request, fuse_ino_t directory, const char* nam
   const InodeId linked_inode = start_unlink(request, make_location(directory, name));
   {
     const absl::Cleanup end{[&] { finish_unlink(request, linked_inode); }};
-    run_removal(request, {InodeId{directory}, name},
-                [&] { change_names(request, Unlink{make_location(directory, name)}); });
+    request.file_system.contents->run_removal(request, {InodeId{directory}, name}, [&] {
+      change_names(request, Unlink{make_location(directory, name)});
+    });
   }
   prune_dentries(request, make_location(directory, name));
   request.file_system.file_names.erase_name({InodeId{directory}, name});
@@ -189,8 +181,8 @@ void handle_rmdir(const Request& request, fuse_ino_t directory, const char* name
   const Location location = make_location(directory, name);
   retain_xattrs(request, location);
   const InodeId expected_inode = find_replaced_directory(request, location);
-  const Result<EmptyReply> result = request.try_call_cluster(Rmdir{location, expected_inode},
-                                                             request.get_name_change_options(location.base));
+  const Result<EmptyReply> result =
+      request.try_call_cluster(Rmdir{location, expected_inode}, request.get_caller_options());
   if (has_status(result, Status::lock_lost)) {
     if (!is_directory_removed(request, location, expected_inode)) throw_errno(ESTALE);
     change_names(request, Rmdir{location});
@@ -228,17 +220,7 @@ void finish_rename(const Request& request, Rename call, const Result<EmptyReply>
 }
 
 void send_rename(const Request& request, const Rename& call) {
-  // A directory that gets another parent must be writable.
-  const auto find_moved_directory = [&](const Location& location) {
-    return call.location.base != call.new_location.base && request.has_unknown_gids()
-               ? request.file_system.directories.find_directory(find_entry(request, location))
-               : InodeId{};
-  };
-  const CallOptions options = request.get_caller_options(
-      {{call.location.base, write_access | execute_access},
-       {call.new_location.base, write_access | execute_access},
-       {find_moved_directory(call.location), write_access},
-       {call.should_exchange ? find_moved_directory(call.new_location) : InodeId{}, write_access}});
+  const CallOptions options = request.get_caller_options();
   const InodeId linked_inode =
       call.should_exchange || call.no_replace ? InodeId{} : start_unlink(request, call.new_location);
   request.call_cluster_async(
@@ -266,7 +248,7 @@ void handle_rename(const Request& request, fuse_ino_t directory, const char* nam
   const bool can_release_locks =
       file_system.has_kernel_checks ||
       (directory != new_directory && !file_system.moved_directories.has_value(thread_id));
-  if (!first_attempt && thread_id != 0 && can_release_locks) call.recall_policy = RecallPolicy::fail_if_slow;
+  if (!first_attempt && can_release_locks) call.recall_policy = RecallPolicy::fail_if_slow;
   const bool is_same_call = first_attempt && first_attempt->call.location.path == name &&
                             first_attempt->call.new_location.path == new_name;
   Request attempt = request;
@@ -279,7 +261,7 @@ void handle_rename(const Request& request, fuse_ino_t directory, const char* nam
 
 void handle_opendir(const Request& request, fuse_ino_t directory, fuse_file_info* info) {
   FileSystem& file_system = request.file_system;
-  const CallOptions options = request.get_caller_options({{InodeId{directory}, read_access}});
+  const CallOptions options = request.get_caller_options();
   const Result<AccessReply> access =
       request.try_call_cluster(Access{InodeId{directory}, read_access}, options);
   if (!has_status(access, Status::stale)) check_result(access);

@@ -7,7 +7,6 @@
 
 #include "common/protocol/attribute_rules.h"
 #include "common/protocol/permissions.h"
-#include "mount/directory_path/size_growth.h"
 #include "mount/operations/file_system.h"
 
 namespace fieldlock::mount {
@@ -26,9 +25,6 @@ constexpr std::string_view selinux_xattr_name = "security.selinux";
 bool is_unsupported_xattr(std::string_view name) {
   return name == capability_xattr_name || name == selinux_xattr_name;
 }
-
-/// Of the root. It describes this mount.
-constexpr std::string_view poll_count_xattr_name = "fieldlock.write_lock_poll_count";
 
 struct TotalXattr {
   std::string_view name;
@@ -83,10 +79,10 @@ void load_final_xattrs(FileSystem& file_system, InodeId inode) {
     return node.attributes.type == FileType::file && !node.has_read_final_xattrs;
   };
   if (!file_system.nodes.access_node(inode, is_needed)) return;
-  std::optional<FinalXattrs> final_xattrs = file_system.removals.read_final_xattrs(inode);
+  std::optional<std::vector<Xattr>> final_xattrs = file_system.contents->read_final_xattrs(inode);
   file_system.nodes.access_node(inode, [&](Node& node) {
     if (!std::exchange(node.has_read_final_xattrs, true) && final_xattrs)
-      node.xattrs = std::move(final_xattrs->xattrs);
+      node.xattrs = std::move(final_xattrs);
   });
 }
 
@@ -94,9 +90,7 @@ template <class Call>
 Call::Reply call_cluster_or_orphan(const Request& request, const Call& call) {
   FileSystem& file_system = request.file_system;
   constexpr bool is_change = std::same_as<typename Call::Reply, EmptyReply>;
-  // The kernel omits this check only for the xattrs whose access no gid affects.
-  const CallOptions options =
-      request.get_caller_options({{call.location.base, is_change ? write_access : read_access}});
+  const CallOptions options = request.get_caller_options();
   auto result = request.try_call_cluster(call, options);
   if (has_status(result, Status::stale)) {
     load_final_xattrs(file_system, call.location.base);
@@ -149,28 +143,18 @@ void get_stored_xattr(const Request& request, const GetXattr& call, std::size_t 
       });
 }
 
-/// A cached write, an allocation or a truncation follows, during which the kernel discards attributes.
-void prepare_for_change(const Request& request, InodeId inode) {
-  FileSystem& file_system = request.file_system;
-  file_system.refresher.wait_for_ownership(inode);
-  const auto file = file_system.open_files.find_file(inode);
-  if (!file || !file->is_open_for_writing()) return;
-  prepare_cached_write(request, *file, inode);
-  file_system.nodes.access_node(inode, [&](Node& node) {
-    node.record_capability_probe(request.deadline.caller_thread_id, file->get_read_count(),
-                                 file->get_extension_tracker().get_writeback_count());
-  });
-}
-
 void handle_getxattr(const Request& request, fuse_ino_t inode, const char* name, std::size_t max_bytes) {
-  if (name == capability_xattr_name && max_bytes == 0) prepare_for_change(request, InodeId{inode});
+  if (name == capability_xattr_name && max_bytes == 0) {
+    request.file_system.refresher.wait_for_ownership(InodeId{inode});
+    request.file_system.contents->prepare_change(request, InodeId{inode});
+  }
   if (is_unsupported_xattr(name)) {
     fuse_reply_err(request.handle, name == capability_xattr_name ? ENODATA : EOPNOTSUPP);
     return;
   }
-  if (InodeId{inode} == root_inode && name == poll_count_xattr_name) {
-    const std::uint64_t poll_count = request.file_system.open_files.get_write_lock_poll_count();
-    return reply_xattr_bytes(request, std::to_string(poll_count), max_bytes);
+  if (InodeId{inode} == root_inode) {
+    if (const auto value = request.file_system.contents->find_mount_xattr(name))
+      return reply_xattr_bytes(request, *value, max_bytes);
   }
   const auto* total = std::ranges::find(total_xattrs, name, &TotalXattr::name);
   if (total == total_xattrs.end())

@@ -29,13 +29,6 @@ TEST(ForcedReply, OnlyItsCallerPassesBeforeTheReply) {
   EXPECT_FALSE(can_pass(reply, ::gettid() + 1));
 }
 
-TEST(ForcedReply, CallersOutsideThePidNamespaceWaitForTheReply) {
-  ForcedReply reply{ForcedReply::Kind::truncation, 0};
-  EXPECT_FALSE(can_pass(reply, 0));
-  reply.record_end();
-  EXPECT_TRUE(can_pass(reply, 0));
-}
-
 TEST(ForcedReply, ItIsAppliedOnceItsCallerHasRunOrExited) {
   for (const pid_t thread_id : {::gettid(), std::async(std::launch::async, ::gettid).get()}) {
     ForcedReply reply{ForcedReply::Kind::link, thread_id};

@@ -13,20 +13,12 @@ TEST(LockOwners, AClosedDescriptionDelaysTheReuseOfItsIdUntilItsRelease) {
   LockOwners owners;
   const FileLock lock{.inode = InodeId{7}, .owner = 3, .pid = 100};
   owners.add_owner(lock, closed_handle);
-  EXPECT_FALSE(owners.is_release_expected(lock, next_handle, BootClock::now()));
+  EXPECT_FALSE(owners.is_release_expected(lock, next_handle));
   owners.record_close(lock);
-  EXPECT_FALSE(owners.is_release_expected(lock, closed_handle, BootClock::now()));
-  EXPECT_TRUE(owners.is_release_expected(lock, next_handle, BootClock::now() - 1min));
+  EXPECT_FALSE(owners.is_release_expected(lock, closed_handle));
+  EXPECT_TRUE(owners.is_release_expected(lock, next_handle));
   owners.remove_handle(lock, closed_handle, [] {});
-  EXPECT_FALSE(owners.is_release_expected(lock, next_handle, BootClock::now()));
-}
-
-TEST(LockOwners, AnOwnerOfAnUnknownProcessDelaysARequestOnlyBriefly) {
-  LockOwners owners;
-  const FileLock lock{.inode = InodeId{7}, .owner = 3};
-  owners.add_owner(lock, closed_handle);
-  owners.record_close(lock);
-  EXPECT_FALSE(owners.is_release_expected(lock, next_handle, BootClock::now() - 1s));
+  EXPECT_FALSE(owners.is_release_expected(lock, next_handle));
 }
 
 }  // namespace

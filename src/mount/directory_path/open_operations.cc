@@ -6,25 +6,16 @@
 
 #include "common/protocol/permissions.h"
 #include "mount/directory_path/size_growth.h"
-#include "mount/operations/file_system.h"
-#include "mount/operations/lock_operations.h"
+#include "mount/directory_path/sqlite_locks.h"
+#include "mount/operations/open_support.h"
 
 namespace fieldlock::mount {
 namespace {
 
-/// The kernel's __FMODE_EXEC: execve opens the file.
-constexpr int execute_open_flag = 0x20;
-
-std::uint32_t get_access_mask(int flags) {
-  if ((flags & execute_open_flag) != 0) return execute_access;
-  const int access_mode = flags & O_ACCMODE;
-  return (access_mode != O_WRONLY ? read_access : 0) | (access_mode != O_RDONLY ? write_access : 0);
-}
-
 /// A handle that is opened with O_APPEND uses direct I/O, because the page cache splits an append and keeps
 /// it at the offset that the kernel has guessed. The exception is a handle that would then refuse shared
 /// mappings. Others use the page cache, because with direct I/O the kernel does not advance the position for
-/// io_uring. So does a caller outside the mount's PID namespace: no direct request shows where its call ends.
+/// io_uring.
 HandleMode select_handle_mode(const Request& request, int flags) {
   const std::uint32_t access_mask = get_access_mask(flags);
   const bool is_writable = (access_mask & write_access) != 0;
@@ -32,14 +23,13 @@ HandleMode select_handle_mode(const Request& request, int flags) {
   return {.is_writable = is_writable,
           .is_mappable_for_writing = is_mappable,
           .uses_page_cache = !is_writable || (flags & O_APPEND) == 0 ||
-                             (is_mappable && !request.file_system.can_map_direct_files) ||
-                             request.deadline.caller_thread_id == 0};
+                             (is_mappable && !get_directory_path(request).can_map_direct_files)};
 }
 
 /// `entry` is null for an open request. Without keep_cache, the kernel drops the file's pages at each open.
 void reply_open_file(const Request& request, OpenFileTable::Reference file, fuse_file_info info,
                      const fuse_entry_param* entry) {
-  HandleTable<FileHandle>& handles = request.file_system.file_handles;
+  HandleTable<FileHandle>& handles = get_directory_path(request).file_handles;
   const HandleMode mode = select_handle_mode(request, info.flags);
   auto handle = std::make_unique<FileHandle>(std::move(file), mode);
   if ((info.flags & O_DIRECT) != 0) handle->may_write_directly = true;
@@ -52,9 +42,9 @@ void reply_open_file(const Request& request, OpenFileTable::Reference file, fuse
 }
 
 void handle_open(const Request& request, fuse_ino_t inode, fuse_file_info* info) {
-  auto file = request.file_system.acquire_file(InodeId{inode});
+  auto file = get_directory_path(request).acquire_file(InodeId{inode});
   const std::uint32_t access_mask = get_access_mask(info->flags);
-  file->open_existing(request.get_caller_options({{InodeId{inode}, access_mask}}), access_mask);
+  file->open_existing(request.get_caller_options(), access_mask);
   synchronize_kernel_size(request, *file, InodeId{inode});
   reply_open_file(request, std::move(file), *info, nullptr);
 }
@@ -84,16 +74,8 @@ void open_raced_name(const Request& request, const Creation& creation) {
   if (has_status(found, Status::not_found) && !is_request_ending()) return send_create(request, creation);
   if (has_status(found, Status::not_found) || check_result(found).attributes.type != FileType::file)
     throw_errno(ESTALE);
-  // The kernel does not check the file of a create reply.
-  const OwnershipGroup& ownership = *found->attributes.ownership;
-  const auto is_permitted = [&](const Credentials& credentials) {
-    return has_access(credentials, FileType::file, ownership, get_access_mask(info.flags));
-  };
-  if (request.has_unknown_gids() && is_permitted(options.credentials) !=
-                                        is_permitted({.uid = options.credentials.uid, .gid = ownership.gid}))
-    throw_errno(ESTALE);
   const InodeId inode = found->attributes.inode;
-  auto file = file_system.open_files.acquire_file(inode);
+  auto file = get_directory_path(file_system).open_files.acquire_file(inode);
   // The kernel never discards this reply, so its size could drop the dirty pages of another handle.
   if (file->may_have_dirty_pages()) throw_errno(ESTALE);
   file->seed_attributes(found->attributes);
@@ -116,7 +98,7 @@ void reply_to_create(const Request& request, Creation& creation, const Result<In
   if (has_status(created, Status::stale)) throw_errno(ENOENT);
   creation.attributes.inode = check_result(created).inode;
   run_after_change([&] {
-    auto file = request.file_system.open_files.acquire_file(created->inode);
+    auto file = get_directory_path(request).open_files.acquire_file(created->inode);
     file->open_created(creation.options, creation.attributes, creation.call.writer, creation.request_time);
     const fuse_entry_param entry = request.make_entry(creation.get_name(), {creation.attributes});
     reply_open_file(request, std::move(file), creation.info, &entry);
@@ -125,12 +107,10 @@ void reply_to_create(const Request& request, Creation& creation, const Result<In
 
 void send_create(const Request& request, Creation creation) {
   creation.request_time = BootClock::now();
-  ++request.file_system.pending_create_count;
-  request.call_cluster_async(creation.call, creation.options,
-                             [creation](const Request& completed, const Result<InodeReply>& created) mutable {
-                               --completed.file_system.pending_create_count;
-                               reply_to_create(completed, creation, created);
-                             });
+  call_create_async(request, creation.call, creation.options,
+                    [creation](const Request& completed, const Result<InodeReply>& created) mutable {
+                      reply_to_create(completed, creation, created);
+                    });
 }
 
 void handle_create(const Request& request, fuse_ino_t number, const char* name, mode_t mode,
@@ -138,7 +118,7 @@ void handle_create(const Request& request, fuse_ino_t number, const char* name, 
   const InodeId directory{number};
   const WriterId writer = (get_access_mask(info->flags) & write_access) != 0 ? make_writer_id() : WriterId{};
   Creation creation{.call = {.location = {directory, name}, .mode = mode, .writer = writer},
-                    .options = request.get_create_options(directory, mode),
+                    .options = request.get_caller_options(),
                     .info = *info,
                     .attributes = request.make_new_attributes({}, FileType::file, mode, directory)};
   send_create(request, std::move(creation));

@@ -1,0 +1,1 @@
+add_component(mount_caller fieldlock_client fieldlock_json)

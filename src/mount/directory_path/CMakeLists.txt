@@ -1,0 +1,1 @@
+add_component(mount_directory_path fieldlock_mount_operations)

@@ -1,0 +1,2 @@
+add_component(mount_fuse fieldlock_mount_caller external::fuse)
+target_compile_definitions(fieldlock_mount_fuse PUBLIC FUSE_USE_VERSION=312)

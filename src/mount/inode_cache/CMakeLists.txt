@@ -1,0 +1,1 @@
+add_component(mount_inode_cache fieldlock_mount_fuse)

@@ -1,0 +1,1 @@
+add_component(mount_operations fieldlock_mount_inode_cache)

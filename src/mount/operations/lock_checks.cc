@@ -1,0 +1,90 @@
+#include "mount/operations/lock_checks.h"
+
+#include <vector>
+
+#include "mount/caller/caller_state.h"
+
+namespace fieldlock::mount {
+namespace {
+
+/// Waits like wait_for_lock_call for the confirmation of an owner's locks. Returns nothing if it holds none.
+template <class Value, class Start>
+std::optional<Value> wait_for_confirmation(Start start) {
+  Result<Value> result = wait_for_lock_call<Value>(std::move(start));
+  if (result) return *result;
+  if (has_status(result, Status::no_locks)) return std::nullopt;
+  throw_errno(has_status(result, Status::lock_lost) ? EIO : EAGAIN);
+}
+
+}  // namespace
+
+bool is_of_calling_process(const Request& request, const LockOwners::Owner& owner) {
+  const pid_t thread_id = request.deadline.caller_thread_id;
+  return thread_id != 0 && is_thread_of(owner.process_id, thread_id);
+}
+
+std::optional<TimePoint> confirm_lease(const Request& request, const LockOwners::Owner& owner) {
+  if (owner.has_lost_locks) throw_errno(EIO);
+  const TimePoint start_time = BootClock::now();
+  if (start_time < owner.confirmed_end_time) return owner.confirmed_end_time;
+  const auto duration = wait_for_confirmation<Duration>([&](auto callback) {
+    get_locks(request).confirm_locks_async(owner.unlock, request.get_unchecked_options(),
+                                           std::move(callback));
+  });
+  if (!duration) return std::nullopt;
+  request.file_system.lock_owners.set_confirmed_end_time(owner.unlock, start_time + *duration);
+  return start_time + *duration;
+}
+
+bool confirm_locks(const Request& request, const LockOwners::Owner& owner) {
+  return confirm_lease(request, owner).has_value();
+}
+
+void revoke_locks(const Request& request, const FileLock& lock) {
+  request.file_system.lock_owners.record_failure(lock, [&](const FileLock& unlock) {
+    get_locks(request).set_lock_async(unlock, /*should_wait=*/false, {},
+                                      [](const Result<void>& /*result*/) {});
+  });
+}
+
+bool is_caller(const LockOwners::Owner& owner, const fuse_file_info& info) {
+  return owner.unlock.kind == FileLockKind::range && owner.unlock.owner == info.lock_owner;
+}
+
+void check_owners(const Request& request, InodeId inode, const fuse_file_info& info,
+                  absl::FunctionRef<bool(const LockOwners::Owner&)> check_owner) {
+  const std::vector<LockOwners::Owner> owners = request.file_system.lock_owners.list_owners(inode);
+  const auto check_selected = [&](const auto& is_selected) {
+    bool holds_lock = false;
+    for (const LockOwners::Owner& owner : owners) {
+      if (!is_selected(owner)) continue;
+      if (owner.has_lost_locks) throw_errno(EIO);
+      holds_lock = check_owner(owner) || holds_lock;
+    }
+    return holds_lock;
+  };
+  const auto is_named = [&](const LockOwners::Owner& owner) {
+    return owner.handles.contains(info.fh) || is_caller(owner, info);
+  };
+  if (info.writepage != 0) {
+    check_selected([](const LockOwners::Owner& owner) { return owner.error_count.has_value(); });
+  } else if (!check_selected(is_named)) {
+    // Only direct I/O names its lock owner, and a truncation by path or by O_TRUNC has no handle either.
+    check_selected([&](const LockOwners::Owner& owner) {
+      return !is_named(owner) && is_of_calling_process(request, owner);
+    });
+  }
+}
+
+std::optional<FileLockFence> confirm_fence(const Request& request, const LockOwners::Owner& owner) {
+  return wait_for_confirmation<FileLockFence>([&](auto callback) {
+    get_locks(request).get_fence_async(owner.unlock, request.get_unchecked_options(), std::move(callback));
+  });
+}
+
+void check_file_locks(const Request& request, InodeId inode, const fuse_file_info& info) {
+  check_owners(request, inode, info,
+               [&](const LockOwners::Owner& owner) { return confirm_locks(request, owner); });
+}
+
+}  // namespace fieldlock::mount

@@ -1,0 +1,56 @@
+#pragma once
+
+// Confirms that the callers of requests still hold their file locks. These functions neither block nor call
+// the cluster for a file without locks. They throw EIO for a lost lock, and EAGAIN if the request must end.
+
+#include <absl/functional/function_ref.h>
+
+#include <future>
+#include <optional>
+#include <utility>
+
+#include "fieldlock/file_locks.h"
+#include "mount/operations/file_system.h"
+
+namespace fieldlock::mount {
+
+inline FileLocks get_locks(const Request& request) { return FileLocks{request.file_system.lock_client}; }
+
+/// Passes a callback to `start`, and waits for its result until the request must end.
+template <class Value, class Start>
+Result<Value> wait_for_lock_call(Start start) {
+  std::promise<Result<Value>> promise;
+  std::future<Result<Value>> future = promise.get_future();
+  start(
+      [promise = std::move(promise)](Result<Value> result) mutable { promise.set_value(std::move(result)); });
+  if (poll_until_deadline(
+          [&](Duration duration) { return future.wait_for(duration) == std::future_status::ready; }))
+    return future.get();
+  return std::unexpected(Error{.status = Status::unknown});
+}
+
+[[nodiscard]] bool is_of_calling_process(const Request& request, const LockOwners::Owner& owner);
+/// Returns whether `info` names `owner`.
+[[nodiscard]] bool is_caller(const LockOwners::Owner& owner, const fuse_file_info& info);
+
+/// Returns the earliest end of the locks of `owner`, if it holds any.
+std::optional<TimePoint> confirm_lease(const Request& request, const LockOwners::Owner& owner);
+/// Returns whether `owner` holds a lock.
+bool confirm_locks(const Request& request, const LockOwners::Owner& owner);
+/// Returns the fence of the locks of `owner`, if it holds any.
+[[nodiscard]] std::optional<FileLockFence> confirm_fence(const Request& request,
+                                                         const LockOwners::Owner& owner);
+
+/// Calls `check_owner`, which returns whether an owner holds a lock, for the owners that have locked `inode`
+/// through the handle of `info` or are its lock owner. If those hold none, the calling process's owners
+/// follow. A writeback has no caller, so every owner counts under which the file may be written. A request
+/// without a handle passes an empty `info`.
+void check_owners(const Request& request, InodeId inode, const fuse_file_info& info,
+                  absl::FunctionRef<bool(const LockOwners::Owner&)> check_owner);
+/// Confirms the locks of those owners.
+void check_file_locks(const Request& request, InodeId inode, const fuse_file_info& info);
+
+/// Releases all locks of the owner of `lock` on its file. They then count as lost.
+void revoke_locks(const Request& request, const FileLock& lock);
+
+}  // namespace fieldlock::mount
