@@ -145,6 +145,7 @@ class Client {
 
  private:
   friend class FileLocks;
+  friend class SessionContentCalls;
 
   template <class Reply>
   static Result<Reply> narrow(Result<AnyReply> result) {

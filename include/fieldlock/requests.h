@@ -78,6 +78,7 @@ struct Create {
   WriterId writer{};  ///< For mounts: the first holder of the write lock.
   FileType type = FileType::file;
   std::uint64_t device_number = 0;  ///< Of a device, which only root may create.
+  FileCreation file_creation = FileCreation::plain;
 };
 struct Mkdir {
   using Reply = InodeReply;
@@ -191,6 +192,7 @@ struct Link {
   using Reply = EmptyReply;
   Location location;
   Location new_location;
+  bool should_replace = false;  ///< An existing non-directory at `new_location` is replaced, atomically.
 };
 struct List {
   using Reply = ListReply;

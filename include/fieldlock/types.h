@@ -130,6 +130,28 @@ struct RecoveryState {
   bool operator==(const RecoveryState&) const = default;
 };
 
+/// The state of a regular file's contents, in a cluster with a content store.
+struct ContentSummary {
+  std::uint64_t version = 0;  ///< It grows with each change of the bytes or the size, and with nothing else.
+  /// Of the latest write lease. While it stays the same, only that lease's holder changes the file.
+  std::uint64_t generation = 0;
+  std::uint64_t allocated_bytes = 0;  ///< The size without the holes.
+  bool has_writer = false;            ///< A client holds the write lease, and may have unpublished writes.
+  bool operator==(const ContentSummary&) const = default;
+};
+
+/// How a create prepares a regular file for contents. All but `plain` need a cluster with a content store,
+/// and keep the inode for a while after its last name is removed.
+enum class FileCreation : std::uint8_t {
+  plain,
+  unleased,
+  leased,  ///< The session holds the write lease, with generation 1.
+  /// As `leased`, but the file gets no name, as with O_TMPFILE. The name of the request may exist. It only
+  /// selects the shard, so it is best the one that a Link will give the file.
+  nameless,
+  last = nameless,
+};
+
 struct SizeGroup {
   std::uint64_t size = 0;
   std::int64_t mtime_ns = 0;
@@ -140,6 +162,7 @@ struct SizeGroup {
   std::uint64_t written_size = 0;
   ContentState content;
   RecoveryState recovery;
+  ContentSummary summary;
   bool operator==(const SizeGroup&) const = default;
 };
 

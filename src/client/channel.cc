@@ -179,6 +179,9 @@ void Channel::dispatch(ServerMessage& message) {
             selector_.raise_server_count(context_.get_transport().learn_addresses(servers.client_addresses));
           },
           [&](ReceiptRequest& /*request*/) { queue_message(Receipt{}); },
+          [&](LeaseRecall& recall) {
+            if (recall_handler_) recall_handler_(recall);
+          },
           [&](OverloadNotice& notice) { observer_.handle_overload(notice.flow); },
           [&](Redirect& redirect) {
             if (redirect.server != server_ && observer_.is_movable()) selector_.start_move(redirect.server);
@@ -204,7 +207,7 @@ void Channel::update_lease(const LeaseUpdate& update) {
     isolation_time_.reset();
   } else if (!isolation_time_) {
     isolation_time_ = now;
-  } else if (now - *isolation_time_ >= get_renewal_interval() && observer_.has_calls()) {
+  } else if (now - *isolation_time_ >= get_renewal_interval() && needs_server()) {
     context_.record("client.isolated_server");
     return fail_over("it does not reach all servers that it needs");
   }
@@ -237,7 +240,7 @@ void Channel::fail_over(std::string_view reason, bool is_disconnected) {
   }
   observer_.handle_loss();
   // A session in use reconnects before its next call, which then does not wait for a handshake.
-  if ((is_disconnected || observer_.has_calls()) && !is_idle()) start_selection();
+  if ((is_disconnected || needs_server()) && !is_idle()) start_selection();
 }
 
 void Channel::forget_server() {
@@ -283,7 +286,7 @@ void Channel::check_renewal() {
   const Duration poll_interval = timeout / 4;
   // A late timer means that this process stalled, and may not have sent or read its frames yet.
   const bool was_stalled = now - timer_deadline_ > poll_interval;
-  const bool is_silent = now - last_receive_time_ >= timeout && observer_.has_calls();
+  const bool is_silent = now - last_receive_time_ >= timeout && needs_server();
   const bool is_overdue = now - *unanswered_renewal_time_ >= timeout * max_renewal_timeout_factor;
   if (!is_overdue && (was_stalled || !is_silent)) return set_timer(now + poll_interval);
   context_.record("client.silent_server");
@@ -297,7 +300,7 @@ void Channel::set_timer(TimePoint deadline) {
 }
 
 bool Channel::record_use() {
-  const bool is_in_use = cache_.take_read_mark() || observer_.has_calls();
+  const bool is_in_use = cache_.take_read_mark() || needs_server();
   if (is_in_use) last_call_time_ = context_.get_time();
   return is_in_use;
 }

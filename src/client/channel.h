@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -57,6 +58,11 @@ class Channel {
   void send_release(const ResultRelease& release);
   /// Sends the queued messages. With several calls in flight, frames are half a round trip apart.
   void flush();
+  void set_recall_handler(std::function<void(const LeaseRecall&)> handler) {
+    recall_handler_ = std::move(handler);
+  }
+  /// A persistent session keeps a server even without calls.
+  void set_persistent(bool is_persistent) { is_persistent_ = is_persistent; }
   /// Drops all grants, says Goodbye and closes all connections.
   void close();
 
@@ -82,6 +88,7 @@ class Channel {
   void set_timer(TimePoint deadline);
   /// Returns whether the session has calls, or its cache was read since the previous check.
   bool record_use();
+  [[nodiscard]] bool needs_server() const { return is_persistent_ || observer_.has_calls(); }
   [[nodiscard]] bool is_idle();
   [[nodiscard]] Duration get_renewal_interval() const;
   [[nodiscard]] Duration get_silence_timeout() const;
@@ -115,6 +122,8 @@ class Channel {
   std::optional<TimePoint> unanswered_renewal_time_;
   std::optional<TimePoint> isolation_time_;  ///< Since when the server has reported no majority.
   bool is_suspended_ = false;                ///< The session is idle, and has given up its lease.
+  bool is_persistent_ = false;
+  std::function<void(const LeaseRecall&)> recall_handler_;
   TimePoint timer_deadline_;
   Timer timer_;
 };

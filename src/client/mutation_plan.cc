@@ -13,8 +13,8 @@ std::optional<std::uint32_t> normalize_id(std::optional<std::uint32_t> id) {
 }
 
 MutationPlan make_plan(const Create& create) {
-  return {&create.location,
-          CreateOperation{mask_mode(create.mode), create.writer, create.type, create.device_number}};
+  return {&create.location, CreateOperation{mask_mode(create.mode), create.writer, create.type,
+                                            create.device_number, create.file_creation}};
 }
 MutationPlan make_plan(const Mkdir& mkdir) {
   return {&mkdir.location, MkdirOperation{mask_mode(mkdir.mode), mkdir.fragment_count, mkdir.server_count}};
@@ -22,7 +22,9 @@ MutationPlan make_plan(const Mkdir& mkdir) {
 MutationPlan make_plan(const Symlink& symlink) {
   return {&symlink.location, SymlinkOperation{symlink.target}};
 }
-MutationPlan make_plan(const Link& link) { return {&link.new_location, LinkOperation{}, &link.location}; }
+MutationPlan make_plan(const Link& link) {
+  return {&link.new_location, LinkOperation{.should_replace = link.should_replace}, &link.location};
+}
 MutationPlan make_plan(const Unlink& unlink) { return {&unlink.location, UnlinkOperation{}}; }
 MutationPlan make_plan(const Rmdir& rmdir) { return {&rmdir.location, RmdirOperation{rmdir.expected_inode}}; }
 MutationPlan make_plan(const Rename& rename) {

@@ -277,6 +277,8 @@ Result<AnyReply> Mutator::make_reply(const MutationPlan& plan, const Mutation& m
     }
     return EmptyReply{};
   }
+  if (result.status == Status::ok && std::holds_alternative<ContentOperation>(operation))
+    return LockReply{result.token, result.inode};
   if (result.status == Status::lock_lost) locks_.record_lost_lock(result.inode, result.token);
   if (result.status != Status::ok) return make_error(result.status);
   if (const auto* lock = std::get_if<LockOperation>(&operation)) {

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "client/argument_errors.h"
+#include "client/content_client.h"
 #include "client/file_lock_client.h"
 #include "client/mutator.h"
 #include "common/base/check.h"
@@ -90,6 +91,24 @@ struct SessionCore::State {
     callback(std::move(result));
   }
 
+  Task<> run_inode_mutation(InodeId inode, Operation operation, CallContext call,
+                            Callback<AnyReply> callback) {
+    // The mutator needs a request only for a resend, which ContentClient never asks for.
+    const AnyRequest request = Stat{inode};
+    client::MutationPlan plan{&std::get<Stat>(request).location, std::move(operation)};
+    Result<AnyReply> result = co_await mutator.run(request, plan, call);
+    describe_error(result, call);
+    callback(std::move(result));
+  }
+
+  void start_inode_mutation(InodeId inode, Operation operation, const CallOptions& options,
+                            Callback<AnyReply> callback) {
+    if (auto error = check_admission(options.credentials))
+      return callback(std::unexpected(std::move(*error)));
+    tasks.spawn(run_inode_mutation(inode, std::move(operation),
+                                   start_call(options.credentials, options.timeout), std::move(callback)));
+  }
+
   /// No caller can release the lock of an ended scope, so the session does.
   Task<> release_scope(LockScope scope, Credentials credentials) {
     const AnyRequest request = Unlock{.scope = scope};
@@ -144,6 +163,7 @@ struct SessionCore::State {
   client::Reader reader;
   client::Mutator mutator;
   client::FileLockClient file_locks{context, calls};
+  client::ContentClient contents{context, calls, std::bind_front(&State::start_inode_mutation, this)};
   bool is_closed = false;
   std::string_view rejection;  ///< Set during reject_calls.
   std::size_t remaining_release_count = 0;
@@ -205,11 +225,14 @@ void SessionCore::flush() { state_->calls.get_channel().flush(); }
 void SessionCore::close(Action on_closed) {
   check(!std::exchange(state_->is_closed, true), "a session is closed once");
   state_->on_closed = std::move(on_closed);
+  state_->contents.close();
   state_->calls.abort_all();
   state_->release_locks();
 }
 
 client::FileLockClient& SessionCore::get_file_locks() { return state_->file_locks; }
+
+ContentCalls& SessionCore::get_content_calls() { return state_->contents; }
 
 std::uint64_t SessionCore::get_last_sequence() const { return state_->mutator.get_last_sequence(); }
 

@@ -15,6 +15,7 @@
 namespace fieldlock {
 
 struct CallFlow;
+class ContentCalls;
 
 namespace client {
 class FileLockClient;
@@ -69,6 +70,7 @@ class SessionCore {
   void close(Action on_closed);
 
   [[nodiscard]] client::FileLockClient& get_file_locks();
+  [[nodiscard]] ContentCalls& get_content_calls();
   [[nodiscard]] ClientId get_client_id() const;
   /// Returns the sequence number of the latest mutation.
   [[nodiscard]] std::uint64_t get_last_sequence() const;

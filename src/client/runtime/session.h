@@ -32,6 +32,11 @@ class Client::Session final : private ClientTransport {
   void post_to_file_locks(auto action) {
     actions_.post_action([this, action = std::move(action)]() mutable { action(core_->get_file_locks()); });
   }
+  /// Runs `action(ContentCalls&)` on the I/O thread.
+  void post_to_content_calls(auto action) {
+    actions_.post_action(
+        [this, action = std::move(action)]() mutable { action(core_->get_content_calls()); });
+  }
   /// Returns a callback that runs `callback` in a later iteration of the I/O thread.
   [[nodiscard]] Callback<AnyReply> defer_callback(Callback<AnyReply> callback);
   /// Fails a call that a callback starts while the session closes.

@@ -45,7 +45,12 @@ concept HasEncodedForm = requires(const Value& value) { value.make_encoded_form(
 template <class Value>
 concept HasOptionalLastField = Value::has_optional_last_field;
 
-/// The same holds for the last `optional_field_count` fields, each while all later ones are omitted.
+/// An aggregate that is encoded like a string of its fields. It can therefore get optional fields, even
+/// inside another value.
+template <class Value>
+concept IsLengthPrefixed = Value::is_length_prefixed;
+
+/// The last `optional_field_count` fields are optional likewise, each while all later ones are omitted.
 template <class Value>
 constexpr std::size_t count_required_fields() {
   constexpr std::size_t field_count = boost::pfr::tuple_size_v<Value>;
@@ -109,6 +114,20 @@ Output write_aggregate(Output output, const Value& value) {
   return write_fields(output, value, std::make_index_sequence<FieldCount>{});
 }
 
+template <class Value>
+SizeBound write_with_length(SizeBound output, const Value& value) {
+  return write_aggregate(output.put(0), value);
+}
+
+template <class Value>
+WritePosition write_with_length(WritePosition output, const Value& value) {
+  char* fields = output.next + max_varint_bytes;
+  const auto size = static_cast<std::size_t>(write_aggregate(WritePosition{fields}, value).next - fields);
+  output = output.put(size);
+  std::memmove(output.next, fields, size);
+  return {output.next + size};
+}
+
 template <class Output, class Value>
 Output write(Output output, const Value& value) {
   if constexpr (std::is_enum_v<Value>) {
@@ -138,6 +157,8 @@ Output write(Output output, const Value& value) {
     return std::visit([output](const auto& alternative) { return write(output, alternative); }, value);
   } else if constexpr (std::is_empty_v<Value>) {
     return output;
+  } else if constexpr (IsLengthPrefixed<Value>) {
+    return write_with_length(output, value);
   } else if constexpr (HasEncodedForm<Value>) {
     return write_aggregate(output, value.make_encoded_form());
   } else {
@@ -220,6 +241,9 @@ class Decoder {
              read_alternative(value, index, std::make_index_sequence<std::variant_size_v<Value>>{});
     } else if constexpr (std::is_empty_v<Value>) {
       return true;
+    } else if constexpr (codec_detail::IsLengthPrefixed<Value>) {
+      Decoder fields{std::string_view{}};
+      return read(fields.input_) && fields.read_aggregate(value) && fields.is_at_end();
     } else {
       const bool is_valid = read_aggregate(value);
       if constexpr (codec_detail::HasEncodedForm<Value>) value.restore_from_encoded_form();

@@ -12,6 +12,7 @@
 
 #include "common/base/clock.h"
 #include "common/protocol/content_calls.h"
+#include "common/protocol/file_calls.h"
 #include "common/protocol/file_lock_calls.h"
 #include "common/protocol/grant_key.h"
 #include "common/protocol/inspection_calls.h"
@@ -174,10 +175,10 @@ struct MaintenanceResult {
 
 using CallBody =
     std::variant<ReadCall, Mutation, ListCall, TotalsCall, LocateCall, FileLockCall, StatusCall,
-                 DeclareLostCall, ChangeMembershipCall, InspectCall, MaintenanceCall, ContentCall>;
+                 DeclareLostCall, ChangeMembershipCall, InspectCall, MaintenanceCall, ContentCall, FileCall>;
 using ResultBody =
     std::variant<ReadResult, MutationResult, ListPage, TotalsResult, LocateResult, FileLockResult,
-                 StatusResult, InspectResult, MaintenanceResult, ContentResult>;
+                 StatusResult, InspectResult, MaintenanceResult, ContentResult, FileResult>;
 
 /// The server answers once, unless `timeout` passes first; it then stops working on the call, silently.
 struct Call {
@@ -295,7 +296,8 @@ struct ConnectionLimitNotice {};
 /// The client answers at once with a Receipt, which shows that it has read all earlier results.
 struct ReceiptRequest {};
 
-using ServerMessage = std::variant<Welcome, Rejection, CallResult, LeaseUpdate, Revoke, ServerAddresses,
-                                   OverloadNotice, Redirect, ConnectionLimitNotice, ReceiptRequest>;
+using ServerMessage =
+    std::variant<Welcome, Rejection, CallResult, LeaseUpdate, Revoke, ServerAddresses, OverloadNotice,
+                 Redirect, ConnectionLimitNotice, ReceiptRequest, LeaseRecall>;
 
 }  // namespace fieldlock

@@ -11,6 +11,7 @@
 
 #include "common/base/clock.h"
 #include "common/base/ids.h"
+#include "common/protocol/file_calls.h"
 #include "common/protocol/grant_key.h"
 
 namespace fieldlock {
@@ -64,13 +65,28 @@ struct RecallAcknowledgement {
   bool is_complete = false;
 };
 
+/// Authority to any loop. Each passes it to its session of `client`, if it has one.
+struct WriterRecall {
+  ClientId client{};
+  LeaseRecall recall;
+};
+
+/// Authority to all loops, about a nameless file that nobody reports. A loop at which `client` is connected
+/// or may be cut off sends a RecallAnswer for `inode`. Without `client`, a loop that has had any
+/// RetentionReport within `max_age` sends an empty one.
+struct PresenceQuery {
+  ClientId client{};
+  InodeId inode{};
+  Duration max_age{};
+};
+
 /// Authority to holder.
 struct HolderMessage {
   ShardId shard{};
   Term term{};
   /// The addressee, which ignores a message for another incarnation. Zero in an Announcement.
   Incarnation incarnation{};
-  std::variant<Announcement, ServerLease, Recall> body;
+  std::variant<Announcement, ServerLease, Recall, WriterRecall, PresenceQuery> body;
 };
 
 /// Holder to authority. An authority of another term ignores it.

@@ -11,6 +11,7 @@
 
 #include "common/base/ids.h"
 #include "common/protocol/content_rows.h"
+#include "common/protocol/extents.h"
 #include "fieldlock/file_lock_types.h"
 #include "fieldlock/status.h"
 #include "fieldlock/types.h"
@@ -32,6 +33,7 @@ struct CreateOperation {
   WriterId writer{};
   FileType type = FileType::file;
   std::uint64_t device_number = 0;
+  FileCreation file_creation = FileCreation::plain;
 };
 struct MkdirOperation {
   std::uint16_t mode = 0;
@@ -45,6 +47,7 @@ struct SymlinkOperation {
 struct LinkOperation {
   InodeId inode{};
   bool is_protected = false;  ///< Set by the session server. The rule of fs.protected_hardlinks applies.
+  bool should_replace = false;
 };
 struct UnlinkOperation {};
 struct RmdirOperation {
@@ -123,10 +126,60 @@ struct UnlockOperation {
   std::vector<std::uint64_t> kept_sequences;
 };
 
-using Operation =
-    std::variant<CreateOperation, MkdirOperation, SymlinkOperation, LinkOperation, UnlinkOperation,
-                 RmdirOperation, RenameOperation, ChmodOperation, ChownOperation, SetSizeOperation,
-                 SetTimesOperation, SetXattrOperation, RemoveXattrOperation, LockOperation, UnlockOperation>;
+// The steps of a ContentOperation. Each is idempotent even under another sequence. Its result's `token` is
+// the number that its comment names.
+
+/// Recalls another client's write lease, and gives it to this one. It needs write permission. Yields the
+/// generation. If that follows the client's previous one, nobody else has changed the file in between.
+/// A lease that the client still holds ends, so only the result of its latest attempt counts.
+struct AcquireLease {
+  bool is_open = false;  ///< The caller checked write permission when it opened the file.
+};
+
+/// One atomic change by the holder of the write lease, which is its permission. Yields the content version.
+///
+/// Once sent, it never changes. A lease has one in flight. Any error but Status::retry and Status::unknown
+/// ends the lease, and means that no copy applies. Status::lock_lost: it had ended before.
+struct Publication {
+  std::uint64_t generation = 0;
+  std::uint64_t number = 0;  ///< Each generation starts with 1.
+  /// Truncates or extends the file. It excludes holes, blocks and a payload.
+  std::optional<std::uint64_t> new_size;
+  // These apply in this order, and a later range replaces an earlier one. No range is empty. Pieces extend
+  // the file, and holes do not.
+  std::vector<FileRange> holes;
+  std::vector<PublishedBlock> blocks;  ///< Their PUTs have succeeded.
+  std::vector<FileRange> payload_pieces;
+  std::string payload;  ///< The concatenation of these pieces, each as append_piece encodes it.
+  std::optional<std::int64_t> mtime_ns;  ///< Of the last write. Without it, no time changes.
+  /// Clears setuid and setgid as a write by the caller does. For any caller but the owner, a change does
+  /// anyway.
+  bool clears_privileges = false;
+  bool should_release = false;
+
+  [[nodiscard]] bool has_ranges() const {
+    return !holes.empty() || !blocks.empty() || !payload_pieces.empty();
+  }
+};
+
+/// Ends the client's lease with `generation`, if it still lasts, and so bars all copies of its publications.
+/// Yields the number of its last committed publication, or 0 if there is none or a later lease has published.
+struct ReleaseLease {
+  std::uint64_t generation = 0;
+};
+
+using ContentStep = std::variant<AcquireLease, Publication, ReleaseLease>;
+
+/// The target is an inode. docs/design/contents.md describes the protocol.
+struct ContentOperation {
+  ContentStep step;
+  OpenFileScope open_file_scope = OpenFileScope::all_files;  ///< Set by the session server.
+};
+
+using Operation = std::variant<CreateOperation, MkdirOperation, SymlinkOperation, LinkOperation,
+                               UnlinkOperation, RmdirOperation, RenameOperation, ChmodOperation,
+                               ChownOperation, SetSizeOperation, SetTimesOperation, SetXattrOperation,
+                               RemoveXattrOperation, LockOperation, UnlockOperation, ContentOperation>;
 
 /// An explicit lock that the client believes it holds. A write to one of `groups` fails with lock_lost unless
 /// the lock is still held under `token`.

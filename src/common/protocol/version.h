@@ -12,10 +12,10 @@
 namespace fieldlock {
 
 /// The version of the messages that this build sends.
-inline constexpr std::uint32_t protocol_version = 4;
+inline constexpr std::uint32_t protocol_version = 5;
 /// The range of the versions that this build accepts.
-inline constexpr std::uint32_t min_protocol_version = 4;
-inline constexpr std::uint32_t max_protocol_version = 4;
+inline constexpr std::uint32_t min_protocol_version = 5;
+inline constexpr std::uint32_t max_protocol_version = 5;
 static_assert(min_protocol_version <= protocol_version && protocol_version <= max_protocol_version);
 
 /// The error says which end must be upgraded.

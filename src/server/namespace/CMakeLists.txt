@@ -1,1 +1,1 @@
-add_component(namespace fieldlock_state fieldlock_locking)
+add_component(namespace fieldlock_state fieldlock_locking fieldlock_content_format)

@@ -102,6 +102,7 @@ Status plan_operation(MutationPlanner& planner, const SetXattrOperation& operati
 Status plan_operation(MutationPlanner& planner, const RemoveXattrOperation& operation);
 Status plan_operation(MutationPlanner& planner, const LockOperation& operation);
 Status plan_operation(MutationPlanner& planner, const UnlockOperation& operation);
+Status plan_operation(MutationPlanner& planner, const ContentOperation& operation);
 
 /// Plans a rename whose names are looked up. `moved` is the entry of `source`.
 Status plan_rename(MutationPlanner& planner, const RenameOperation& operation, const NameSlot& source,

@@ -4,6 +4,7 @@
 #include <bit>
 #include <cstring>
 
+#include "server/namespace/extent_rows.h"
 #include "server/namespace/state/row_batch.h"
 
 namespace fieldlock {
@@ -49,8 +50,16 @@ void InodeRow::restore_from_encoded_form() { reflect_times(*this); }
 
 Attributes InodeRow::select(InodeId inode, Groups groups) const {
   Attributes attributes{.inode = inode, .type = type};
-  const SizeGroup size_group{size.size,         size.mtime_ns, size.atime_ns, size.ctime_ns,
-                             size.written_size, content,       recovery};
+  SizeGroup size_group{size.size,         size.mtime_ns, size.atime_ns, size.ctime_ns,
+                       size.written_size, content,       recovery};
+  if (map_state.empty()) {
+    size_group.summary.allocated_bytes = size.written_size;
+  } else if (has_any(groups, Groups::size)) {
+    const MapState map = get_map_state(*this);
+    const std::uint64_t base_bytes = map.base_size - std::min(map.base_size, map.hidden_base_bytes);
+    size_group.summary = {map.version, map.generation, std::min(size.size, map.extent_bytes + base_bytes),
+                          map.holder != ClientId{}};
+  }
   attributes.copy_groups({.ownership = ownership, .link = link, .xattr = xattr, .size = size_group},
                          groups & get_applicable_groups(type));
   return attributes;

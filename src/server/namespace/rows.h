@@ -17,6 +17,7 @@ namespace fieldlock {
 
 enum class RowKind : std::uint8_t {
   xattrs = 'A',     ///< inode: std::vector<Xattr>
+  chunk = 'C',      ///< inode, chunk index: ChunkRow
   directory = 'D',  ///< directory: DirectoryRow
   entry = 'E',      ///< directory, name hash, name: EntryRow
   part = 'F',       ///< directory: PartRow
@@ -25,8 +26,10 @@ enum class RowKind : std::uint8_t {
   /// root: NamespaceIdentity; root, 'f': DirectoryFingerprint; root, 't': DirectoryToken; root, 's', on any
   /// shard: the DirectoryFingerprint of a ShardFence
   identity = 'N',
+  object = 'O',          ///< ObjectKey: ObjectRow
   removal = 'R',         ///< inode, generation: StoredRemoval
   final_xattrs = 'S',    ///< inode: FinalXattrs; present only while a removal record has the final size
+  pending_work = 'W',    ///< See WorkKind.
   explicit_locks = 'X',  ///< inode: std::vector<ExplicitHold>
   layout = 'Y',          ///< directory: Layout
   // A new authority reads all rows of the following kinds. Nothing reads them later.
@@ -57,8 +60,9 @@ struct InodeRow {
     std::uint64_t written_size = 0;
     bool operator==(const Size&) const = default;
   };
-  /// Rows of format version 1 end before `content`, and those of version 2 before `recovery`.
-  static constexpr std::size_t optional_field_count = 2;
+  /// Rows of format version 1 end before `content`, those of version 2 before `recovery`, and those of
+  /// version 4 before `map_state`.
+  static constexpr std::size_t optional_field_count = 3;
 
   FileType type = FileType::file;
   OwnershipGroup ownership;
@@ -73,6 +77,8 @@ struct InodeRow {
   bool has_explicit_locks = false;
   ContentState content;
   RecoveryState recovery;
+  /// An encoded MapState, or empty. Most calls copy it without decoding it. See extent_rows.h.
+  std::string map_state;
 
   /// Returns whether the data directory may hold the generations from `generation` to `last_generation`.
   [[nodiscard]] bool may_have_contents() const { return size.written_size != 0 || content != ContentState{}; }
@@ -163,7 +169,7 @@ struct PreparedRow {
 
 /// Returns whether the inode exists and has the link with which it was created.
 [[nodiscard]] inline bool has_first_link(const std::optional<InodeRow>& row) {
-  return row && row->oldest_link_id == 0;
+  return row && row->link.link_count != 0 && row->oldest_link_id == 0;
 }
 
 std::string make_key(RowKind kind);

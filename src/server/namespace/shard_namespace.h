@@ -123,6 +123,12 @@ struct ShardNamespace {
   std::uint32_t shard_loop_count = 1;
   /// Counts the fragments that have left this shard.
   std::uint64_t layout_change_count = 0;
+  /// The cluster has a content store, so the contents of files are in extent maps.
+  bool has_store = false;
+  std::uint64_t pin_clock = 0;  ///< Stamps the births and deaths of objects.
+  /// Follows the commit of a workspace that has put the row of pending work `key`. It must not write to the
+  /// state.
+  std::vector<std::function<void(std::string_view key)>> pending_work_observers;
   /// False only if the shard has no removal record.
   bool may_have_removals = true;
   /// Runs in the middle of a change, so it must not write to the state.

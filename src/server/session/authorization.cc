@@ -42,7 +42,8 @@ bool is_call_permitted(const Principal& principal, const CallBody& body) {
     if (std::holds_alternative<TokenReplacement>(call->request) && principal.role == Role::single_user)
       return false;
   }
-  return is_any_of<ReadCall, Mutation, ListCall, TotalsCall, LocateCall, FileLockCall, ContentCall>(body);
+  return is_any_of<ReadCall, Mutation, ListCall, TotalsCall, LocateCall, FileLockCall, ContentCall, FileCall>(
+      body);
 }
 
 bool is_content_call_permitted(Role role, bool has_content_access, const ContentCall& call) {

@@ -77,6 +77,8 @@ struct CallValidator {
   Status operator()(const ChangeMembershipCall& /*call*/) const { return Status::ok; }
   Status operator()(const MaintenanceCall& /*call*/) const { return Status::ok; }
 
+  Status operator()(const FileCall& /*call*/) const { return Status::not_supported; }
+
   Status operator()(const ContentCall& call) const {
     return is_valid_content_call(call, cluster_map) ? Status::ok : Status::invalid_argument;
   }
@@ -108,6 +110,7 @@ ResultBody make_failure(const CallBody& body, Status status) {
                         [&](const LocateCall& /*call*/) -> ResultBody { return LocateResult{status}; },
                         [&](const FileLockCall& /*call*/) -> ResultBody { return FileLockResult{status}; },
                         [&](const ContentCall& /*call*/) -> ResultBody { return ContentResult{status}; },
+                        [&](const FileCall& /*call*/) -> ResultBody { return FileResult{status}; },
                         [](const auto& /*call*/) -> ResultBody {
                           abort_with_message("the result of an administrative call has no status");
                         },

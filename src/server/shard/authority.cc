@@ -262,6 +262,8 @@ Task<> Authority::serve(UnansweredRequests::Entry entry, Request request) {
     reply = Completion{};
   } else if constexpr (OneOf<Request, ContentCall>) {
     reply = co_await contents_.handle(std::move(request));
+  } else if constexpr (OneOf<Request, FileCall>) {
+    reply = FileResult{Status::not_supported};
   } else if constexpr (OneOf<Request, FileLockCall>) {
     reply = co_await file_locks_.handle(std::move(request));
   } else if constexpr (OneOf<Request, DecisionRequest>) {

@@ -12,7 +12,7 @@
 
 namespace fieldlock {
 
-inline constexpr std::uint64_t store_format_version = 4;
+inline constexpr std::uint64_t store_format_version = 5;
 inline constexpr std::size_t shard_prefix_size = 2;
 inline constexpr std::string_view position_key_prefix = "\xFF\xFFP";
 inline constexpr std::string_view format_version_key = "\xFF\xFFV";

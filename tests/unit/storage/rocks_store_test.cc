@@ -204,7 +204,7 @@ TEST_F(RocksStoreTest, ReadsFormatVersion1AndRaisesIt) {
   reopen_store();
   EXPECT_EQ(scan_pairs(shard), (Pairs{{"a", "1"}}));
   close_store();
-  EXPECT_EQ((RocksDatabase{get_directory(), options}.get(format_version_key)), encode(std::uint64_t{4}));
+  EXPECT_EQ((RocksDatabase{get_directory(), options}.get(format_version_key)), encode(std::uint64_t{5}));
 }
 
 TEST_F(RocksStoreTest, StartsNoCompactionByAge) {

@@ -79,6 +79,8 @@ void GrantHolder::receive(Peer sender, const HolderMessage& message) {
   if (message.term != state.term || std::holds_alternative<Announcement>(message.body)) recalls_.drain();
   state.term = message.term;
   std::visit(Overloaded{
+                 [](const WriterRecall& /*recall*/) {},
+                 [](const PresenceQuery& /*query*/) {},
                  [&](const Announcement& /*announcement*/) {
                    send_reassertion(sender.server, message.shard, message.term);
                  },

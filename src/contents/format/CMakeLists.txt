@@ -1,0 +1,1 @@
+add_component(content_format fieldlock_protocol)
