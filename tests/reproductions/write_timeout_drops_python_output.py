@@ -39,6 +39,9 @@ def run_scenario(deployment):
         process.stdin.write(b"%d\n" % index)
         if process.stderr.readline() != b"printed\n":
             break
+    if not deployment.server_processes:
+        deployment.start_servers()
+        deployment.wait_for_cluster()
     process.communicate()
     lines = path.read_text().split()
     check_condition(process.returncode != 0 or lines == list(map(str, range(LINE_COUNT))),
