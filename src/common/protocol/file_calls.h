@@ -104,7 +104,7 @@ struct RecallAnswer {
 /// Restarts the retention of the nameless files among `inodes`. Even an empty one lets retentions advance.
 struct RetentionReport {
   using Reply = std::monostate;
-  std::vector<InodeId> inodes;  ///< At most max_reported_file_count.
+  std::vector<InodeId> inodes;  ///< Of one shard, and at most max_reported_file_count.
 };
 
 struct FileResult {

@@ -1,6 +1,8 @@
 #include "common/protocol/validation.h"
 
+#include <algorithm>
 #include <bit>
+#include <set>
 
 #include "common/base/overloaded.h"
 #include "fieldlock/limits.h"
@@ -29,6 +31,56 @@ Status validate_lock(Groups groups, const HoldSelection& holds) {
   return require(groups != Groups::none && !has_any(groups, Groups::dirstat));
 }
 
+/// Checks the ranges of one publication against the limits of extents.h.
+class RangeValidator {
+ public:
+  /// Returns the sum of their lengths.
+  std::uint64_t add_ranges(const std::vector<FileRange>& ranges) {
+    std::uint64_t byte_count = 0;
+    for (const FileRange& range : ranges) {
+      if (status_ == Status::ok) status_ = add_range(range);
+      if (status_ == Status::ok) byte_count += range.length;
+    }
+    return byte_count;
+  }
+  [[nodiscard]] Status get_status() const { return status_; }
+
+ private:
+  Status add_range(FileRange range) {
+    if (range.offset > max_file_size_bytes || range.length > max_file_size_bytes - range.offset)
+      return Status::file_too_large;
+    if (range.length == 0 || ++range_count_ > max_publication_range_count) return Status::invalid_argument;
+    for (auto index = range.offset / chunk_bytes; index <= (range.get_end() - 1) / chunk_bytes; ++index) {
+      if (std::ranges::find(chunks_, index) == chunks_.end()) chunks_.push_back(index);
+      if (chunks_.size() > max_publication_chunk_count) return Status::invalid_argument;
+    }
+    return Status::ok;
+  }
+
+  Status status_ = Status::ok;
+  std::size_t range_count_ = 0;
+  std::vector<std::uint64_t> chunks_;
+};
+
+Status validate_publication(const Publication& publication) {
+  if (publication.new_size > max_file_size_bytes) return Status::file_too_large;
+  RangeValidator ranges;
+  ranges.add_ranges(publication.holes);
+  const std::uint64_t payload_bytes = ranges.add_ranges(publication.payload_pieces);
+  // The authority checks the exact size, with the checksums. A piece of a payload has two units at most.
+  bool is_valid = publication.generation != 0 && publication.number != 0 &&
+                  !(publication.new_size && publication.has_ranges()) && payload_bytes <= max_payload_bytes &&
+                  publication.payload.size() <=
+                      payload_bytes + (2 * checksum_bytes * publication.payload_pieces.size()) &&
+                  publication.blocks.size() <= max_publication_block_count;
+  std::set<std::uint64_t> indexes;
+  for (const PublishedBlock& block : publication.blocks) {
+    is_valid = is_valid && ranges.add_ranges(block.pieces) <= max_block_bytes && !block.pieces.empty() &&
+               indexes.insert(block.index).second;
+  }
+  return ranges.get_status() != Status::ok ? ranges.get_status() : require(is_valid);
+}
+
 bool needs_name(const Operation& operation) {
   return operation.index() <= Operation{RenameOperation{}}.index();
 }
@@ -52,7 +104,9 @@ Status validate_operation(const Operation& operation) {
             // Linux has 32-bit device numbers.
             return require(create.type <= FileType::last && create.type != FileType::directory &&
                            create.type != FileType::symlink &&
-                           (create.type == FileType::file || create.writer == WriterId{}) &&
+                           (create.type == FileType::file ||
+                            (create.writer == WriterId{} && create.file_creation == FileCreation::plain)) &&
+                           create.file_creation <= FileCreation::last &&
                            std::in_range<std::uint32_t>(create.device_number));
           },
           [](const MkdirOperation& mkdir) { return validate_layout(mkdir); },
@@ -67,6 +121,10 @@ Status validate_operation(const Operation& operation) {
           [](const UnlockOperation& unlock) {
             if (unlock.kept_sequences.size() > max_session_lock_count) return Status::invalid_argument;
             return validate_lock(unlock.groups, unlock.released_holds);
+          },
+          [](const ContentOperation& contents) {
+            const auto* publication = std::get_if<Publication>(&contents.step);
+            return publication != nullptr ? validate_publication(*publication) : Status::ok;
           },
           [](const auto& /*operation*/) { return Status::ok; },
       },
@@ -90,6 +148,8 @@ Status validate_mutation(const Mutation& mutation) {
       mutation.credentials.supplementary_gids.size() > max_supplementary_gid_count) {
     return Status::invalid_argument;
   }
+  if (std::holds_alternative<ContentOperation>(mutation.operation) && !mutation.target.name.empty())
+    return Status::invalid_argument;
   if (needs_name(mutation.operation) || !mutation.target.name.empty()) {
     if (const Status status = validate_name(mutation.target.name); status != Status::ok) return status;
   }
@@ -98,6 +158,11 @@ Status validate_mutation(const Mutation& mutation) {
     return validate_name(rename->destination.name);
   }
   return validate_operation(mutation.operation);
+}
+
+const Publication* find_publication(const Operation& operation) {
+  const auto* contents = std::get_if<ContentOperation>(&operation);
+  return contents != nullptr ? std::get_if<Publication>(&contents->step) : nullptr;
 }
 
 bool is_valid_cursor(const ListCursor& cursor) {

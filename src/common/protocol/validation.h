@@ -34,4 +34,7 @@ namespace fieldlock {
 /// Accepts 1 to max_list_range_count ascending ranges that do not overlap.
 [[nodiscard]] bool is_valid_cursor(const ListCursor& cursor);
 
+/// Returns null unless `operation` is one.
+[[nodiscard]] const Publication* find_publication(const Operation& operation);
+
 }  // namespace fieldlock

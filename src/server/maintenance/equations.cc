@@ -97,7 +97,8 @@ class SummandExtractor {
 
   void add_summands(const InodeRow& row) const {
     const InodeId parent = row.link.parent;
-    if (inode_ != root_inode) {
+    const bool is_nameless = row.link.link_count == 0 && !row.map_state.empty();
+    if (inode_ != root_inode && !is_nameless) {
       const Counts link_count = make_count(row.link.link_count);
       visit_({{inode_, EquationKind::link_count, get_detail(row.type)}, stored, link_count, parent});
       visit_({{inode_, EquationKind::link, row.oldest_link_id, get_detail(parent)},
@@ -107,7 +108,7 @@ class SummandExtractor {
     }
     if (row.xattr.xattr_count != 0)
       visit_({{inode_, EquationKind::xattr_count}, stored, make_count(row.xattr.xattr_count), parent});
-    if (row.type == FileType::file && row.size.size != 0)
+    if (row.type == FileType::file && row.size.size != 0 && !is_nameless)
       visit_({{parent, EquationKind::direct_totals}, counted, {.bytes = {row.size.size}}});
     if (row.type != FileType::directory) return;
     for (const RowKind kind : {RowKind::directory, RowKind::layout})

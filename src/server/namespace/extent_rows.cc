@@ -41,6 +41,10 @@ ObjectKey parse_object_key(std::string_view key) {
 
 std::string make_work_key(WorkKind kind) { return make_key(RowKind::pending_work) + static_cast<char>(kind); }
 
+std::string make_work_end_key(WorkKind kind) {
+  return make_key(RowKind::pending_work) + static_cast<char>(std::to_underlying(kind) + 1);
+}
+
 std::string make_work_key(WorkKind kind, InodeId inode) {
   return make_work_key(kind) + make_key(RowKind::inode, inode).substr(1);
 }

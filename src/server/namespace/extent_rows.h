@@ -14,17 +14,18 @@ namespace fieldlock {
 
 /// The value of InodeRow::map_state.
 struct MapState {
-  static constexpr std::size_t optional_field_count = 6;
+  static constexpr std::size_t optional_field_count = 7;
 
   /// Each acquisition of the write lease takes the next one, and so does a truncation without the lease.
   std::uint64_t generation = 0;
   /// These identify the latest publication. They outlast its lease, so that a repetition is recognized.
   std::uint64_t published_generation = 0;
   std::uint64_t publication_number = 0;
-  std::uint64_t version = 0;       ///< See ContentSummary.
-  std::uint64_t extent_end = 0;    ///< No extent ends beyond it.
-  std::uint64_t extent_bytes = 0;  ///< The sum of the extents' lengths, without holes.
-  ClientId holder{};               ///< Of the write lease, or zero.
+  std::uint64_t version = 0;               ///< See ContentSummary.
+  std::uint64_t extent_end = 0;            ///< No extent ends beyond it.
+  std::uint64_t extent_bytes = 0;          ///< The sum of the extents' lengths, without holes.
+  ClientId holder{};                       ///< Of the write lease, or zero.
+  std::uint64_t acquisition_sequence = 0;  ///< Of the holder's AcquireLease, or zero.
   /// The chunks from this index on are truncated, and await their trim.
   std::optional<std::uint64_t> first_trimmed_chunk;
   bool is_linkable = false;  ///< It was created nameless, and has never had a name.
@@ -84,6 +85,8 @@ std::string make_chunk_key(InodeId inode, std::uint64_t chunk_index);
 std::string make_object_key(const ObjectKey& object);
 /// Returns the common start of the keys of `kind`.
 std::string make_work_key(WorkKind kind);
+/// Returns a key beyond those of `kind`, and before those of the next.
+std::string make_work_end_key(WorkKind kind);
 std::string make_work_key(WorkKind kind, InodeId inode);
 std::string make_work_key(WorkKind kind, const ObjectKey& object);
 

@@ -9,6 +9,16 @@ void MutationPlanner::lock_link(InodeId inode, std::uint64_t link_id) {
   planner_.lock(LockKey::for_link(inode, link_id), LockMode::exclusive);
 }
 
+void MutationPlanner::change_size(LocalInode& inode, std::uint64_t size) {
+  const std::uint64_t old_size = std::exchange(inode.row.size.size, size);
+  if (size == old_size) return;
+  // A prepared change of a link may be acknowledged already, and `link.parent` is then outdated.
+  planner_.lock(LockKey::for_group(inode.id, Groups::link), LockMode::shared);
+  if (inode.row.link.link_count == 0) return;
+  add_bytes(planner_.get_workspace(), inode.row.link.parent, inode.id,
+            static_cast<std::int64_t>(size) - static_cast<std::int64_t>(old_size));
+}
+
 void MutationPlanner::register_contributor(const NameSlot& slot, const EntryRow& entry) {
   const InodeId directory = slot.target->inode;
   const ShardId contributor = get_home_shard(entry.inode);

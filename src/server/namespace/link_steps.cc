@@ -1,5 +1,7 @@
 #include "server/namespace/step_applier.h"
 
+#include "server/namespace/extent_maps.h"
+
 namespace fieldlock {
 namespace {
 
@@ -11,7 +13,7 @@ void move_oldest_link(Workspace& workspace, InodeId inode, InodeRow& row, InodeI
     if (row.size.size == 0) return workspace.record_uncounted_link(directory, inode);
     add_bytes(workspace, directory, inode, sign * static_cast<std::int64_t>(row.size.size));
   };
-  move_bytes(old_parent, -1);
+  if (old_parent != InodeId{}) move_bytes(old_parent, -1);
   if (parent != InodeId{}) move_bytes(parent, 1);
 }
 
@@ -25,6 +27,24 @@ void set_neighbor(Workspace& workspace, InodeId inode, std::uint64_t link_id, st
   auto link = workspace.read_existing<LinkRow>(make_link_key(inode, link_id));
   link.*field = value;
   workspace.put(make_link_key(inode, link_id), link);
+}
+
+void add_only_link(Workspace& workspace, const AddLinkStep& step, InodeRow& row) {
+  MapState map = get_map_state(row);
+  map.is_linkable = false;
+  set_map_state(row, map);
+  workspace.erase(make_work_key(WorkKind::nameless_file, step.inode));
+  row.oldest_link_id = step.link_id;
+  row.link.parent = {};
+  move_oldest_link(workspace, step.inode, row, step.parent);
+}
+
+void add_extra_link(Workspace& workspace, const AddLinkStep& step, InodeRow& row) {
+  workspace.insert(make_link_key(step.inode, step.link_id), LinkRow{step.parent, row.last_extra_link_id, 0});
+  set_neighbor(workspace, step.inode, row.last_extra_link_id, &LinkRow::next_link_id, row.first_extra_link_id,
+               step.link_id);
+  row.last_extra_link_id = step.link_id;
+  workspace.record_uncounted_link(step.parent, step.inode);
 }
 
 /// Returns the parent of the extra link that it removes.
@@ -98,7 +118,7 @@ std::optional<InodeRow> StepApplier::read_linked_inode(InodeId inode, std::uint6
   std::optional<InodeRow> row = read_changed_inode(inode, false);
   if (!row) return std::nullopt;
   const bool is_found =
-      link_id == row->oldest_link_id ||
+      (link_id == row->oldest_link_id && row->link.link_count != 0) ||
       (row->first_extra_link_id != 0 && workspace_.read_bytes(make_link_key(inode, link_id)));
   if (is_found == has_link) return row;
   workspace_.skip_step({inode, is_found ? "the new link's id is in use" : "the link is absent"});
@@ -109,11 +129,11 @@ void StepApplier::operator()(const AddLinkStep& step) const {
   std::optional<InodeRow> found = read_linked_inode(step.inode, step.link_id, false);
   if (!found) return;
   InodeRow& row = *found;
-  workspace_.insert(make_link_key(step.inode, step.link_id), LinkRow{step.parent, row.last_extra_link_id, 0});
-  set_neighbor(workspace_, step.inode, row.last_extra_link_id, &LinkRow::next_link_id,
-               row.first_extra_link_id, step.link_id);
-  row.last_extra_link_id = step.link_id;
-  workspace_.record_uncounted_link(step.parent, step.inode);
+  if (row.link.link_count == 0) {
+    add_only_link(workspace_, step, row);
+  } else {
+    add_extra_link(workspace_, step, row);
+  }
   ++row.link.link_count;
   row.link.ctime_ns = advance_ctime(row.link.ctime_ns, time_ns_);
   workspace_.put_inode(step.inode, row);
@@ -140,9 +160,12 @@ void StepApplier::operator()(const RemoveLinkStep& step) const {
   if (!found) return;
   InodeRow& row = *found;
   if (row.link.link_count == 1) {
+    const InodeId parent = row.link.parent;
     move_oldest_link(workspace_, step.inode, row, {});
-    erase_inode(workspace_, step.inode, row);
-    return;
+    if (!uses_extent_map(workspace_.get_namespace(), row)) return erase_inode(workspace_, step.inode, row);
+    row.link = {0, parent, advance_ctime(row.link.ctime_ns, time_ns_)};
+    make_nameless(workspace_, step.inode, row);
+    return workspace_.put_inode(step.inode, row);
   }
   if (step.link_id == row.oldest_link_id) {
     row.oldest_link_id = row.first_extra_link_id;

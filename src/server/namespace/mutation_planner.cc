@@ -3,6 +3,8 @@
 #include <algorithm>
 
 #include "common/protocol/permissions.h"
+#include "common/protocol/validation.h"
+#include "server/namespace/lease_planning.h"
 
 namespace fieldlock {
 
@@ -13,6 +15,8 @@ namespace {
 /// plan_rename judges a rename. Every other operation removes rows, or replaces them with rows of a bounded
 /// size.
 bool is_growth(const Operation& operation) {
+  if (const Publication* publication = find_publication(operation))
+    return !publication->blocks.empty() || !publication->payload_pieces.empty();
   return std::holds_alternative<CreateOperation>(operation) ||
          std::holds_alternative<MkdirOperation>(operation) ||
          std::holds_alternative<SymlinkOperation>(operation) ||
@@ -32,6 +36,7 @@ bool uses_allocated_number(const Operation& operation) {
 std::optional<MutationResult> MutationPlanner::plan() {
   Status status = std::visit([&](const auto& operation) { return plan_operation(*this, operation); },
                              mutation_.operation);
+  if (status == Status::ok && is_unconditional_) return result_;
   if (lost_fence_ != nullptr) status = Status::lock_lost;
   if (status == Status::ok && is_growth(mutation_.operation) &&
       planner_.get_workspace().get_namespace().state.is_out_of_space())
@@ -43,6 +48,9 @@ std::optional<MutationResult> MutationPlanner::plan() {
   if (status == Status::access_denied) planner_.get_inputs().require_exact_ownership();
   planner_.discard_changes();
   if (is_on_wrong_shard_) return std::nullopt;
+  if (const Publication* publication = find_publication(mutation_.operation);
+      publication != nullptr && status != Status::retry)
+    end_refused_lease(*this, *publication);
   if (lost_fence_ != nullptr)
     return MutationResult{.status = status, .inode = lost_fence_->inode, .token = lost_fence_->token};
   return result_.outcome == MutationOutcome::redirected ? result_ : MutationResult{.status = status};
@@ -225,6 +233,12 @@ void MutationPlanner::change_ownership(LocalInode& inode, OwnershipGroup ownersh
   }
   ownership.ctime_ns = advance_ctime(inode.row.ownership.ctime_ns, planner_.get_time_ns());
   inode.row.ownership = ownership;
+}
+
+void MutationPlanner::clear_privileges(LocalInode& inode) {
+  OwnershipGroup ownership = inode.row.ownership;
+  if (!is_root(get_credentials())) ownership.mode = clear_privilege_bits(get_credentials(), ownership);
+  if (ownership != inode.row.ownership) change_ownership(inode, ownership);
 }
 
 void MutationPlanner::lock_for_removal(InodeId inode, FileType type) {

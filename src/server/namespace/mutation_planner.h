@@ -23,10 +23,14 @@ struct LocalInode {
   InodeRow row;
 };
 
+struct StagedPublication;
+
 /// The building blocks of the operations of one client mutation. Each takes the locks for what it reads.
 class MutationPlanner {
  public:
-  MutationPlanner(Planner& planner, const Mutation& mutation) : planner_(planner), mutation_(mutation) {}
+  MutationPlanner(Planner& planner, const Mutation& mutation,
+                  const StagedPublication* staged_publication = nullptr)
+      : planner_(planner), mutation_(mutation), staged_publication_(staged_publication) {}
 
   /// Plans the mutation. Returns nothing if this shard does not own its target.
   [[nodiscard]] std::optional<MutationResult> plan();
@@ -38,6 +42,11 @@ class MutationPlanner {
   [[nodiscard]] const Credentials& get_credentials() const { return mutation_.credentials; }
   /// The fields besides the status that a successful operation returns.
   [[nodiscard]] MutationResult& get_result() { return result_; }
+
+  /// Returns null unless the mutation is a publication that the authority has staged.
+  [[nodiscard]] const StagedPublication* get_staged_publication() const { return staged_publication_; }
+  /// The operation succeeds whatever the client's fences and the disk space, because it adds nothing.
+  void make_unconditional() { is_unconditional_ = true; }
 
   /// Looks a name up, with search permission.
   [[nodiscard]] std::expected<NameSlot, Status> look_up(const Target& target,
@@ -62,11 +71,15 @@ class MutationPlanner {
   void lock_for_write(InodeId inode, FileType type, Groups group, LockMode mode = LockMode::exclusive);
   /// Locks and changes the ownership in `inode`, which the caller then stores.
   void change_ownership(LocalInode& inode, OwnershipGroup ownership);
+  /// Clears setuid and setgid in `inode` as a write by the caller does.
+  void clear_privileges(LocalInode& inode);
   /// Locks every group of an inode that is being removed.
   void lock_for_removal(InodeId inode, FileType type);
 
   /// Locks one link of a non-directory for a change that keeps the inode.
   void lock_link(InodeId inode, std::uint64_t link_id);
+  /// Sets the size in `inode`, which the caller has locked and then stores, and counts the difference.
+  void change_size(LocalInode& inode, std::uint64_t size);
   /// Lets the shard of a regular file count its bytes in the directory of `slot`.
   void register_contributor(const NameSlot& slot, const EntryRow& entry);
   /// Drops the link of `entry`, whose name the caller erases or replaces. A directory must be empty.
@@ -80,7 +93,9 @@ class MutationPlanner {
 
   Planner& planner_;
   const Mutation& mutation_;
+  const StagedPublication* staged_publication_;
   MutationResult result_;
+  bool is_unconditional_ = false;
   bool is_on_wrong_shard_ = false;
   const Fence* lost_fence_ = nullptr;
 };

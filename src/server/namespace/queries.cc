@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "fieldlock/limits.h"
+#include "server/namespace/extent_rows.h"
 
 namespace fieldlock {
 
@@ -30,7 +31,8 @@ OwnershipQuery::Fact QueryEvaluator::operator()(const OwnershipQuery& query) con
 
 LinkTargetQuery::Fact QueryEvaluator::operator()(const LinkTargetQuery& query) const {
   const std::optional<InodeRow> row = workspace_.read_inode(query.inode);
-  if (!row) return {};
+  // A second link would make a committed unlink look aborted. See has_first_link.
+  if (!row || (row->link.link_count == 0 && !get_map_state(*row).is_linkable)) return {};
   return {row->type, row->link.link_count >= max_link_count};
 }
 

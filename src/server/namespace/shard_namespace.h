@@ -129,6 +129,12 @@ struct ShardNamespace {
   /// Follows the commit of a workspace that has put the row of pending work `key`. It must not write to the
   /// state.
   std::vector<std::function<void(std::string_view key)>> pending_work_observers;
+  /// Recalls the write lease of a file with an extent map. The result is set when a plan should look again.
+  std::function<Future<>(InodeId)> recall_lease;
+  /// Takes the inode and the generation of a write lease.
+  std::function<bool(InodeId, std::uint64_t)> is_lease_recall_expired =
+      [](InodeId /*inode*/, std::uint64_t /*generation*/) { return false; };
+  std::function<void(InodeId)> on_size_written = [](InodeId /*inode*/) {};
   /// False only if the shard has no removal record.
   bool may_have_removals = true;
   /// Runs in the middle of a change, so it must not write to the state.

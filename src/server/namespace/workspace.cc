@@ -68,6 +68,7 @@ void Workspace::discard_changes() {
   result_sources_.clear();
   results_.clear();
   skipped_steps_.clear();
+  pending_work_keys_.clear();
 }
 
 void Workspace::commit() {
@@ -89,6 +90,9 @@ void Workspace::commit() {
       skip_step({{}, "a client has used one sequence number for two mutations"});
     if (Delegation* delegation = space_->find_delegation(step.client, step.sequence))
       delegation->is_applied = true;
+  }
+  for (const std::string& key : pending_work_keys_) {
+    for (const auto& observer : space_->pending_work_observers) observer(key);
   }
   for (const Inconsistency& cause : skipped_steps_) space_->on_inconsistency(cause);
   for (const PartChange& change : part_changes_) space_->on_part_changed(change);

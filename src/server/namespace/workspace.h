@@ -62,6 +62,12 @@ class Workspace : public RowBatch {
     has_removal_ = true;
   }
 
+  /// Puts a row of pending work. The commit reports it to ShardNamespace::pending_work_observers.
+  template <class Row>
+  void add_pending_work(std::string key, const Row& row) {
+    put(pending_work_keys_.emplace_back(std::move(key)), row);
+  }
+
   void add_result_sources(const AddResultSourcesStep& step) { result_sources_.push_back(step); }
   void add_result(const RecordResultStep& step) { results_.push_back(step); }
   /// The commit reports it.
@@ -77,6 +83,7 @@ class Workspace : public RowBatch {
   std::vector<AddResultSourcesStep> result_sources_;
   std::vector<RecordResultStep> results_;
   std::vector<Inconsistency> skipped_steps_;
+  std::vector<std::string> pending_work_keys_;
   bool has_removal_ = false;
   bool is_cross_shard_ = false;
 };

@@ -21,6 +21,8 @@ void restrict_mutation(const Principal& principal, ClientId client, Mutation& mu
   principal.restrict_credentials(mutation.credentials);
   if (auto* set_size = std::get_if<SetSizeOperation>(&mutation.operation))
     set_size->open_file_scope = get_open_file_scope(principal);
+  if (auto* contents = std::get_if<ContentOperation>(&mutation.operation))
+    contents->open_file_scope = get_open_file_scope(principal);
   // A second link would exempt another user's file from the check of its ancestors.
   if (auto* link = std::get_if<LinkOperation>(&mutation.operation))
     link->is_protected = principal.role == Role::single_user;
@@ -84,6 +86,11 @@ void restrict_call(const Principal& principal, ClientId client, CallBody& body) 
   if (auto* list = std::get_if<ListCall>(&body)) {
     principal.restrict_credentials(list->credentials);
     list->open_file_scope = get_open_file_scope(principal);
+  }
+  if (auto* file_call = std::get_if<FileCall>(&body)) {
+    principal.restrict_credentials(file_call->credentials);
+    file_call->client = client;
+    file_call->open_file_scope = file_call->trusted_scope = get_open_file_scope(principal);
   }
   if (auto* lock_call = std::get_if<FileLockCall>(&body))
     restrict_file_lock_call(principal, client, *lock_call);

@@ -8,6 +8,7 @@
 #include "common/protocol/validation.h"
 #include "server/session/authorization.h"
 #include "server/session/call_validation.h"
+#include "server/session/file_call_checks.h"
 #include "server/session/file_lock_checks.h"
 #include "server/session/mutation_voiding.h"
 #include "server/session/restricted_reads.h"
@@ -41,6 +42,7 @@ ServerId CallExecutor::find_destination(const CallBody& body) {
           },
           [](const TotalsCall& totals) -> Router::Address { return get_home_shard(totals.directory); },
           [](const FileLockCall& call) -> Router::Address { return call.shard; },
+          [](const FileCall& call) -> Router::Address { return get_home_shard(get_addressed_inode(call)); },
           [](const auto& /*call*/) -> Router::Address { return ShardId{}; },
       },
       body);
@@ -109,6 +111,7 @@ void CallExecutor::dispatch_call(const Session& session, CallPosition position, 
           [&](LocateCall& locate) { scope.spawn(run_locate(position, locate.inode)); },
           [&](ContentCall& request) { scope.spawn(run_content_call(session, position, std::move(request))); },
           [&](FileLockCall& request) { scope.spawn(run_file_lock_call(position, std::move(request))); },
+          [&](FileCall& request) { scope.spawn(run_file_call(position, std::move(request))); },
           [](auto& /*call*/) { abort_with_message("administrative calls do not reach the call executor"); },
       },
       body);
@@ -236,6 +239,11 @@ Task<> CallExecutor::run_locate(CallPosition call, InodeId inode) {
 Task<> CallExecutor::run_file_lock_call(CallPosition call, FileLockCall request) {
   const ShardId shard = request.shard;
   calls_.send_result(call, co_await router_.call(shard, std::move(request)));
+}
+
+Task<> CallExecutor::run_file_call(CallPosition call, FileCall request) {
+  const ShardId shard = get_home_shard(get_addressed_inode(request));
+  send_read_reply(call, co_await router_.call(shard, std::move(request)));
 }
 
 Task<> CallExecutor::run_content_call(const Session& session, CallPosition call, ContentCall request) {

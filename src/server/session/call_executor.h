@@ -56,6 +56,7 @@ class CallExecutor {
   Task<> run_totals(CallPosition call, InodeId directory);
   Task<> run_locate(CallPosition call, InodeId inode);
   Task<> run_content_call(const Session& session, CallPosition call, ContentCall request);
+  Task<> run_file_call(CallPosition call, FileCall request);
   Task<> run_file_lock_call(CallPosition call, FileLockCall request);
 
   /// Returns the value of `read`, with a grant on each group whose cached value is still grantable.

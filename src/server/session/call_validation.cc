@@ -7,6 +7,7 @@
 #include "common/protocol/validation.h"
 #include "fieldlock/limits.h"
 #include "server/session/content_router.h"
+#include "server/session/file_call_checks.h"
 #include "server/session/file_lock_checks.h"
 
 namespace fieldlock {
@@ -77,7 +78,9 @@ struct CallValidator {
   Status operator()(const ChangeMembershipCall& /*call*/) const { return Status::ok; }
   Status operator()(const MaintenanceCall& /*call*/) const { return Status::ok; }
 
-  Status operator()(const FileCall& /*call*/) const { return Status::not_supported; }
+  Status operator()(const FileCall& call) const {
+    return is_valid_file_call(call) ? validate_inode(get_addressed_inode(call)) : Status::invalid_argument;
+  }
 
   Status operator()(const ContentCall& call) const {
     return is_valid_content_call(call, cluster_map) ? Status::ok : Status::invalid_argument;

@@ -18,6 +18,11 @@ std::size_t count_variable_bytes(const Mutation& mutation) {
   const std::size_t byte_count = std::span{mutation.fences}.size_bytes();
   if (const auto* set_xattr = std::get_if<SetXattrOperation>(&mutation.operation))
     return byte_count + set_xattr->xattr.value.size();
+  if (const Publication* publication = find_publication(mutation.operation)) {
+    std::size_t range_count = publication->holes.size() + publication->payload_pieces.size();
+    for (const PublishedBlock& block : publication->blocks) range_count += block.pieces.size();
+    return byte_count + publication->payload.size() + (range_count * sizeof(FileRange));
+  }
   const auto* symlink = std::get_if<SymlinkOperation>(&mutation.operation);
   return byte_count + (symlink != nullptr ? symlink->link_target.size() : 0);
 }
@@ -50,6 +55,9 @@ std::size_t get_call_weight(const CallBody& body) {
   } else if (const auto* list = std::get_if<ListCall>(&body)) {
     weight += list->limit / list_entry_count_per_call;
     for (const ListPosition& position : list->cursor) byte_count += position.name.size();
+  } else if (const auto* file_call = std::get_if<FileCall>(&body)) {
+    if (const auto* report = std::get_if<RetentionReport>(&file_call->request))
+      byte_count += std::span{report->inodes}.size_bytes();
   } else if (const auto* lock_call = std::get_if<FileLockCall>(&body)) {
     byte_count += encode(*lock_call).size();
   }

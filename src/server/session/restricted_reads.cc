@@ -2,6 +2,7 @@
 
 #include "common/base/overloaded.h"
 #include "common/protocol/permissions.h"
+#include "server/session/file_call_checks.h"
 
 namespace fieldlock {
 namespace {
@@ -22,6 +23,10 @@ bool can_read_xattr(const Principal& principal, FileType type, const OwnershipGr
 std::vector<InodeId> list_mutated_inodes(const Mutation& mutation) {
   // A client must be able to release its lock on an inode that it can no longer reach.
   if (std::holds_alternative<UnlockOperation>(mutation.operation) && mutation.target.name.empty()) return {};
+  // A write lease is a permission that was checked at its acquisition.
+  if (const auto* contents = std::get_if<ContentOperation>(&mutation.operation);
+      contents != nullptr && !std::holds_alternative<AcquireLease>(contents->step))
+    return {};
   // The same holds for a mount's write lock, whose bytes are already in the data directory.
   const auto* set_size = std::get_if<SetSizeOperation>(&mutation.operation);
   if (set_size != nullptr && set_size->has_content_access && mutation.target.name.empty() &&
@@ -34,6 +39,12 @@ std::vector<InodeId> list_mutated_inodes(const Mutation& mutation) {
   return {mutation.target.inode};
 }
 
+std::vector<InodeId> list_read_inodes(const FileCall& call) {
+  if (std::holds_alternative<MapRead>(call.request) || std::holds_alternative<FlushRequest>(call.request))
+    return {get_addressed_inode(call)};
+  return {};
+}
+
 std::vector<InodeId> list_addressed_inodes(const CallBody& body) {
   using Inodes = std::vector<InodeId>;
   return std::visit(Overloaded{[](const Mutation& mutation) { return list_mutated_inodes(mutation); },
@@ -41,6 +52,7 @@ std::vector<InodeId> list_addressed_inodes(const CallBody& body) {
                                [](const ListCall& call) { return Inodes{call.directory}; },
                                [](const TotalsCall& call) { return Inodes{call.directory}; },
                                [](const LocateCall& call) { return Inodes{call.inode}; },
+                               [](const FileCall& call) { return list_read_inodes(call); },
                                [](const auto& /*call*/) { return Inodes{}; }},
                     body);
 }
@@ -66,6 +78,14 @@ Task<Status> check_inode_ancestors(Reader& reader, const Credentials& user, Inod
     Status status = read.status;
     if (link) status = (co_await reader.read_directory(link->parent, user, execute_access)).status;
     if (status != Status::ok && status != Status::stale) co_return status;
+    if (link && link->link_count == 0 && status == Status::stale) {
+      // The last directory of a nameless file is gone, and nothing shows who could search it.
+      const Selection ownership_selection{Groups::ownership};
+      InodeRead owned;
+      co_await reader.read_inode(inode, ownership_selection, owned);
+      const auto& ownership = owned.value.attributes.ownership;
+      co_return !ownership || ownership->uid == user.uid ? owned.status : Status::access_denied;
+    }
     // A stale ancestor was removed after `start` had moved elsewhere.
     inode = link && status == Status::ok ? link->parent : start;
   }

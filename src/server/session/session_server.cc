@@ -9,6 +9,7 @@
 #include "server/session/result_releaser.h"
 #include "server/session/session_channel.h"
 #include "server/session/session_inspector.h"
+#include "server/session/writer_directory.h"
 
 namespace fieldlock {
 
@@ -19,6 +20,7 @@ class SessionServer::Components {
       : context_(context),
         administration_(administration),
         sessions_(context, transport),
+        writers_(context, router, sessions_),
         result_releaser_(context.scheduler, router),
         balancer_(context, sessions_, options.balancer,
                   std::bind_front(&Administration::is_hot_leader, &administration)),
@@ -53,6 +55,7 @@ class SessionServer::Components {
   void handle_client_disconnect(ConnectionId connection) {
     Session* session = sessions_.find(connection);
     if (session == nullptr) return;
+    writers_.remove_session(*session);
     calls_.handle_disconnect(*session);
     leases_.close_session(*session);
   }
@@ -79,7 +82,10 @@ class SessionServer::Components {
     sessions_.flush();
   }
 
-  GrantHolder& get_holder() { return holder_; }
+  void receive(Peer sender, const HolderMessage& message) {
+    if (!writers_.try_handle(message)) holder_.receive(sender, message);
+  }
+
   Reader& get_reader() { return reader_; }
   SessionInspector& get_inspector() { return inspector_; }
 
@@ -124,6 +130,7 @@ class SessionServer::Components {
     session.client = bind_client_id(session.principal.serial, hello.client);
     if (auto refusal = inspector_.register_client(session, hello.process))
       return reject(session, std::move(*refusal), RejectionCause::evicted);
+    writers_.add_session(session);
     sessions_.send(session, Welcome{context_.cluster_map.name_hash_seed, context_.cluster_map.lease_duration,
                                     context_.mesh.get_recent_request_epoch()});
     return true;
@@ -156,6 +163,9 @@ class SessionServer::Components {
       inspector_.start_call({session.connection, call.call_id}, std::move(*inspect));
     } else if (status != Status::ok) {
       sessions_.send(session, CallResult{call.call_id, make_failure(call.body, status)});
+    } else if (const auto* file_call = std::get_if<FileCall>(&call.body);
+               file_call != nullptr && writers_.record_call(*file_call)) {
+      sessions_.send(session, CallResult{call.call_id, FileResult{}});
     } else {
       balancer_.record_call(session);
       if (const auto* mutation = std::get_if<Mutation>(&call.body)) revoke_before_unlink(session, *mutation);
@@ -218,6 +228,7 @@ class SessionServer::Components {
   }
 
   bool handle_message(Session& session, const Goodbye& /*goodbye*/) {
+    writers_.remove_session(session);
     calls_.handle_disconnect(session);
     sessions_.close_connection(session);
     leases_.end_session(session);
@@ -236,6 +247,7 @@ class SessionServer::Components {
   ServerContext context_;
   Administration& administration_;
   SessionTable sessions_;
+  WriterDirectory writers_;
   ResultReleaser result_releaser_;
   SessionBalancer balancer_;
   SessionChannel channel_{context_, sessions_};
@@ -272,7 +284,7 @@ void SessionServer::enforce_revocations(std::vector<CertificateSerial> serials) 
 void SessionServer::handle_membership_change() { components_->handle_membership_change(); }
 
 void SessionServer::receive(Peer sender, const HolderMessage& message) {
-  components_->get_holder().receive(sender, message);
+  components_->receive(sender, message);
 }
 
 void SessionServer::flush() { components_->flush(); }

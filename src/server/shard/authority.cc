@@ -25,7 +25,8 @@ Authority::Authority(const AuthorityEnvironment& environment, ShardId shard, Sha
       router_(environment.router),
       state_(context_.scheduler, environment.store, shard, log,
              {environment.options.max_cached_bytes / environment.options.shard_loop_count,
-              make_key(RowKind::entry) + make_key(RowKind::part) + make_key(RowKind::removal),
+              make_key(RowKind::entry) + make_key(RowKind::part) + make_key(RowKind::removal) +
+                  make_key(RowKind::chunk) + make_key(RowKind::object) + make_key(RowKind::pending_work),
               std::string{recovered_row_kinds}, environment.row_cache_usage}),
       locks_(context_.scheduler),
       space_{.cluster_map = context_.cluster_map,
@@ -62,7 +63,8 @@ Authority::Authority(const AuthorityEnvironment& environment, ShardId shard, Sha
       rollup_coordinator_(context_, environment.router, environment.options.totals),
       reads_(context_, environment.options, space_, grants_, issuer_, gatherer_),
       results_(context_, environment.router, space_, environment.options),
-      mutations_(transactions_, results_, balancer_.get_insertion_throttle(),
+      files_(transactions_, environment.object_store, environment.store_location, environment.options),
+      mutations_(transactions_, results_, files_, balancer_.get_insertion_throttle(),
                  environment.options.max_mutation_count),
       contents_(context_.scheduler, space_, environment.options),
       file_locks_(context_, space_, environment.options.file_locks),
@@ -85,6 +87,7 @@ Task<> Authority::recover(std::size_t slice_row_count) {
   is_serving_ = true;
   context_.counters.record("shard.authority_started");
   file_locks_.start_expiry();
+  files_.start();
   grants_.get_leases().start_recovery(holders_.list_processes());
   co_await restore_rows(slicer, rows, "\xff");
   co_await results_.run_expiry();
@@ -186,7 +189,7 @@ void Authority::report_inconsistency(void (*log_warning)(std::string_view),
 bool Authority::is_quiescent() const {
   return is_serving_ && requests_.is_idle() && locks_.is_empty() && participant_.is_idle() &&
          coordinator_.is_idle() && reporter_.is_idle() && rollup_coordinator_.is_idle() &&
-         balancer_.is_idle() && mutations_.is_idle();
+         balancer_.is_idle() && mutations_.is_idle() && files_.is_idle();
 }
 
 bool Authority::try_answer_read(const Requester& requester, const ShardRead& read) {
@@ -246,6 +249,7 @@ Task<> Authority::serve(UnansweredRequests::Entry entry, Request request) {
   } else if constexpr (OneOf<Request, ShardMutation>) {
     if (std::holds_alternative<UnlinkOperation>(request.mutation.operation))
       issuer_.record_unlink(request.mutation.target.inode);
+    if (space_.has_store) files_.observe_mutation(requester.peer, request.mutation);
     const MutationService::Execution execution = co_await mutations_.handle(request, entry.cancellation);
     if (execution.result)
       co_return mutation_replies_.send_after_commit(execution.required_index, requester,
@@ -263,7 +267,8 @@ Task<> Authority::serve(UnansweredRequests::Entry entry, Request request) {
   } else if constexpr (OneOf<Request, ContentCall>) {
     reply = co_await contents_.handle(std::move(request));
   } else if constexpr (OneOf<Request, FileCall>) {
-    reply = FileResult{Status::not_supported};
+    reply = (co_await entry.cancellation.run_interruptibly(files_.handle(requester.peer, std::move(request))))
+                .value_or(FileResult{Status::retry});
   } else if constexpr (OneOf<Request, FileLockCall>) {
     reply = co_await file_locks_.handle(std::move(request));
   } else if constexpr (OneOf<Request, DecisionRequest>) {

@@ -25,6 +25,8 @@ struct AuthorityEnvironment {
   OwnershipCache& cache;
   StoreReader& store;
   const AuthorityOptions& options;
+  ObjectStore* object_store = nullptr;  ///< Of this loop. These two are null without a content store.
+  const StoreLocation* store_location = nullptr;
   std::shared_ptr<RowCacheUsage> row_cache_usage = std::make_shared<RowCacheUsage>();
 };
 
@@ -97,6 +99,7 @@ class Authority {
   RollupCoordinator rollup_coordinator_;  ///< Idle unless this is the rollup_shard.
   ReadService reads_;
   ResultService results_;
+  FileService files_;
   MutationService mutations_;
   ContentService contents_;
   FileLockService file_locks_;

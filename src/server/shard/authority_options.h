@@ -9,6 +9,7 @@
 #include "server/locking/file_lock_options.h"
 #include "server/namespace/placement_options.h"
 #include "server/namespace/result_options.h"
+#include "server/shard/contents/content_options.h"
 #include "server/totals/totals_options.h"
 #include "server/transaction/transaction_options.h"
 
@@ -54,6 +55,7 @@ struct AuthorityOptions {
   Duration merge_delay = 3s;
   /// Recovery and expiry yield to other work after this many rows.
   std::size_t slice_row_count = 1024;
+  ContentOptions contents;
   PlacementOptions placement;
   ResultOptions results;
   FileLockOptions file_locks;

@@ -28,21 +28,23 @@ bool is_write_lock_step(const Mutation& mutation) {
 
 /// Such a mutation has capacity of its own, because those that wait for its lock may have reached the limit.
 bool is_release(const Mutation& mutation) {
+  if (const auto* contents = std::get_if<ContentOperation>(&mutation.operation))
+    return !std::holds_alternative<AcquireLease>(contents->step);
   return std::holds_alternative<UnlockOperation>(mutation.operation) ||
          is_write_lock_step<write_lock::Publish>(mutation);
 }
 
 class PlannableMutation : public Plannable {
  public:
-  explicit PlannableMutation(const ShardMutation& request)
-      : mutation_(request.mutation), is_voided_(request.is_voided) {}
+  PlannableMutation(const ShardMutation& request, const StagedPublication* staged_publication)
+      : mutation_(request.mutation), staged_publication_(staged_publication), is_voided_(request.is_voided) {}
 
   void plan(Planner& planner) override {
     // Checked in every run: while this copy waited, another one may have been executed on another shard.
     result = result_search.find_result(planner.get_workspace().get_namespace(), mutation_);
     is_repeated = result.has_value();
     if (is_repeated || !result_search.is_complete()) return;
-    MutationPlanner mutation_planner{planner, mutation_};
+    MutationPlanner mutation_planner{planner, mutation_, staged_publication_};
     result =
         is_voided_ || is_void_request(mutation_) ? mutation_planner.plan_void() : mutation_planner.plan();
   }
@@ -58,6 +60,7 @@ class PlannableMutation : public Plannable {
 
  private:
   const Mutation& mutation_;
+  const StagedPublication* staged_publication_;
   bool is_voided_;
 };
 
@@ -89,11 +92,12 @@ Task<> MutationService::wait_for_turn(ClientId client) {
 }
 
 Task<MutationService::Execution> MutationService::execute(const ShardMutation& request,
-                                                          Cancellation& cancellation) {
+                                                          Cancellation& cancellation,
+                                                          const StagedPublication* staged_publication) {
   const Mutation& mutation = request.mutation;
   ShardState& state = environment_.space.state;
   if (!may_start(mutation)) co_await cancellation.run_interruptibly(wait_for_start(mutation));
-  PlannableMutation operation{request};
+  PlannableMutation operation{request, staged_publication};
   const RecallPolicy recall_policy = get_recall_policy(mutation);
   if (recall_policy == RecallPolicy::recall_only) {
     Transaction transaction{environment_, operation, mutation.client, cancellation};
@@ -151,13 +155,31 @@ Task<MutationService::Execution> MutationService::execute(const ShardMutation& r
     const bool is_unknown = result.outcome == MutationOutcome::expired && mutation.is_resent;
     co_return {is_unknown ? MutationResult{MutationOutcome::unknown} : result, state.get_latest_index()};
   }
-  // The error of a resent mutation is journaled too, so that a delayed first copy cannot apply later.
-  if (!is_success(result) && !mutation.is_resent) co_return {result, *required_index};
+  // The error of a resent mutation is journaled too, so that a delayed first copy cannot apply later. That of
+  // a publication ends a lease.
+  if (!is_success(result) && !mutation.is_resent && find_publication(mutation.operation) == nullptr)
+    co_return {result, *required_index};
   ++executed_count_;
   if (!environment_.space.results.record_result(mutation, result,
                                                 environment_.context.mesh.get_request_epoch()))
     environment_.space.on_inconsistency({mutation.target.inode, "a mutation was executed twice"});
   co_return {result, is_committed ? 0 : state.get_latest_index(), true};
+}
+
+Task<MutationService::Execution> MutationService::execute_publication(const ShardMutation& request,
+                                                                      const Publication& publication,
+                                                                      Cancellation& cancellation) {
+  const InodeId inode = request.mutation.target.inode;
+  const ClientId client = request.mutation.client;
+  files_.get_recaller().begin_publication(inode, client);
+  const auto staging = co_await cancellation.run_interruptibly(
+      files_.get_stager().stage_publication(inode, client, publication));
+  Execution execution{MutationResult{.outcome = MutationOutcome::refused}};
+  if (staging && !staging->is_refused)
+    execution =
+        co_await execute(request, cancellation, staging->publication ? &*staging->publication : nullptr);
+  files_.get_recaller().end_publication(inode, client, execution.result && is_success(*execution.result));
+  co_return execution;
 }
 
 bool MutationService::has_capacity(const Mutation& mutation) const {
@@ -187,7 +209,10 @@ Task<MutationService::Execution> MutationService::handle(const ShardMutation& re
   ++running_counts_[mutation.credentials.uid];
   Scheduler& scheduler = environment_.context.scheduler;
   const TimePoint arrival_time = scheduler.get_time();
-  const Execution execution = co_await execute(request, cancellation);
+  const Publication* publication = find_publication(mutation.operation);
+  Task<Execution> task = publication != nullptr ? execute_publication(request, *publication, cancellation)
+                                                : execute(request, cancellation);
+  const Execution execution = co_await task;
   if (is_write_lock_step<write_lock::RequestPublication>(mutation) && execution.result &&
       is_success(*execution.result)) {
     environment_.space.writer_recalls.record_publication_request(

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "common/protocol/shard_messages.h"
+#include "server/shard/contents/file_service.h"
 #include "server/shard/insertion_throttle.h"
 #include "server/shard/rename_batcher.h"
 #include "server/shard/rename_delegator.h"
@@ -24,10 +25,11 @@ class MutationService {
     bool is_journaled = false;
   };
 
-  MutationService(TransactionEnvironment& environment, ResultService& results,
+  MutationService(TransactionEnvironment& environment, ResultService& results, FileService& files,
                   InsertionThrottle& insertion_throttle, std::size_t max_mutation_count)
       : environment_(environment),
         results_(results),
+        files_(files),
         insertion_throttle_(insertion_throttle),
         max_mutation_count_(max_mutation_count),
         executed_count_(environment.context.counters.get("mutation.executed")) {}
@@ -44,7 +46,10 @@ class MutationService {
   using MutationId = std::pair<ClientId, std::uint64_t>;
 
   /// A coroutine of its own, so that the next mutation reuses its large frame while that is in the CPU cache.
-  Task<Execution> execute(const ShardMutation& request, Cancellation& cancellation);
+  Task<Execution> execute(const ShardMutation& request, Cancellation& cancellation,
+                          const StagedPublication* staged_publication = nullptr);
+  Task<Execution> execute_publication(const ShardMutation& request, const Publication& publication,
+                                      Cancellation& cancellation);
   [[nodiscard]] bool has_capacity(const Mutation& mutation) const;
   /// Returns false if `mutation` needs wait_for_start.
   [[nodiscard]] bool may_start(const Mutation& mutation);
@@ -54,6 +59,7 @@ class MutationService {
 
   TransactionEnvironment& environment_;
   ResultService& results_;
+  FileService& files_;
   InsertionThrottle& insertion_throttle_;
   std::size_t max_mutation_count_;
   std::uint64_t& executed_count_;

@@ -36,6 +36,7 @@ void ReadService::evaluate_inode(Workspace& workspace, InodeId inode, const Sele
     evaluation.prepared_writer = space_.locks.find_prepared_writer(LockKey::for_group(inode, group), arrival);
   }
   if (!row) return;
+  evaluation.is_nameless = row->link.link_count == 0;
   InodeValue& value = evaluation.result.value.emplace(row->select(inode, selection.groups), row->link_target);
   if (row->content.writer != WriterId{} && value.attributes.size)
     value.attributes.size->content.is_recalled =
@@ -50,6 +51,8 @@ ReadService::Evaluation ReadService::evaluate(Workspace& workspace, const ShardR
   ShardReadResult& result = evaluation.result;
   if (read.name.empty()) {
     evaluate_inode(workspace, read.inode, read.selection, arrival, evaluation);
+    // The name that led here has been removed since.
+    if ((read.origin || read.follows_lookup) && evaluation.is_nameless) result.value.reset();
     if (read.origin) {
       result.binding = {read.inode, read.origin->type};
     } else if (!result.value) {

@@ -22,6 +22,7 @@ class ReadService {
   struct Evaluation {
     ShardReadResult result;
     bool is_wrong_shard = false;
+    bool is_nameless = false;
     std::optional<LockKey> name_key;
     LogIndex name_index = 0;  ///< The entry that the binding depends on.
     LogIndex required_index = 0;

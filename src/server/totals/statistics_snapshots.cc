@@ -30,7 +30,10 @@ bool is_accountable_step(Workspace& workspace, const Step& step) {
   // The removal of a last link has locked the size since its prepare, which has committed. Any other may pass
   // the bytes to a link that an uncommitted entry has removed or moved, in a directory that `workspace`
   // omits.
-  if (const auto* removal = std::get_if<RemoveLinkStep>(&step)) return !workspace.read_inode(removal->inode);
+  if (const auto* removal = std::get_if<RemoveLinkStep>(&step)) {
+    const std::optional<InodeRow> row = workspace.read_inode(removal->inode);
+    return !row || row->link.link_count == 0;
+  }
   return std::holds_alternative<PutEntryStep>(step) || std::holds_alternative<EraseEntryStep>(step) ||
          is_link_move(step) || std::holds_alternative<RecordResultStep>(step);
 }

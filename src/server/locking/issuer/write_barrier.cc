@@ -97,6 +97,7 @@ Task<std::optional<Future<>>> WriteBarrier::start_writer_recall(InodeId inode) {
   Workspace workspace{space_};
   const std::optional<InodeRow> row =
       co_await compute_with_rows(workspace, [&](Workspace& rows) { return rows.read_inode(inode); });
+  if (row && !row->map_state.empty()) co_return space_.recall_lease(inode);
   if (!row || row->content.writer == WriterId{}) co_return std::nullopt;
   context_.counters.record("recall.writer_awaited");
   co_return space_.writer_recalls.start_recall(context_.scheduler, inode, row->content.writer,
@@ -114,6 +115,8 @@ void WriteBarrier::record_writes(ClientId client, std::span<const LockRequest> l
     if (request.key.shard != space_.shard) continue;
     if (const auto key = request.get_written_key())
       grants_.record_write(*key, request.kept_permissions, predates_recovery, key_count);
+    if (space_.has_store && request.key.get_group() == Groups::size)
+      space_.on_size_written(request.key.inode);
     if (request.key.kind == LockKey::Kind::inode)
       explicit_locks_.record_write(client, request.key.inode, request.key.get_group());
   }

@@ -1,14 +1,30 @@
 // create and symlink. The new inode is placed beside its name, so each is one record on one shard.
 
 #include "common/protocol/permissions.h"
+#include "server/namespace/extent_maps.h"
 #include "server/namespace/mutation_planner.h"
 
 namespace fieldlock {
 namespace {
 
+/// The name of a nameless file only selects its shard and its directory.
+std::expected<NameSlot, Status> look_up_directory(MutationPlanner& planner) {
+  auto slot = planner.look_up(planner.get_mutation().target, LockMode::shared);
+  const Status status = slot ? planner.check_insertion(*slot) : slot.error();
+  if (status != Status::ok) return std::unexpected(status);
+  return slot;
+}
+
+MapState make_map_state(FileCreation creation, ClientId client) {
+  if (creation == FileCreation::unleased) return {};
+  return {.generation = 1, .holder = client, .is_linkable = creation == FileCreation::nameless};
+}
+
 Status plan_new_inode(MutationPlanner& planner, FileType type, std::uint16_t mode,
-                      const std::string& link_target, WriterId writer = {}) {
-  const auto slot = planner.look_up_new_name();
+                      const std::string& link_target, WriterId writer = {},
+                      FileCreation creation = FileCreation::plain) {
+  const auto slot =
+      creation == FileCreation::nameless ? look_up_directory(planner) : planner.look_up_new_name();
   if (!slot) return slot.error();
   if (is_device(type) && !is_root(planner.get_credentials())) return Status::not_permitted;
   Planner& plan = planner.get_planner();
@@ -20,8 +36,14 @@ Status plan_new_inode(MutationPlanner& planner, FileType type, std::uint16_t mod
   if (type == FileType::symlink) row.size.size = link_target.size();
   row.content.writer = writer;
   row.content.is_tail_valid = writer != WriterId{};
+  if (creation != FileCreation::plain)
+    set_map_state(row, make_map_state(creation, planner.get_mutation().client));
+  if (creation == FileCreation::nameless) {
+    make_nameless(plan.get_workspace(), inode, row);
+  } else {
+    planner.put_entry(*slot, {inode, type});
+  }
   plan.get_workspace().insert(make_key(RowKind::inode, inode), row);
-  planner.put_entry(*slot, {inode, type});
   planner.get_result() = {.inode = inode, .type = type};
   return Status::ok;
 }
@@ -29,9 +51,12 @@ Status plan_new_inode(MutationPlanner& planner, FileType type, std::uint16_t mod
 }  // namespace
 
 Status plan_operation(MutationPlanner& planner, const CreateOperation& operation) {
+  const bool has_store = planner.get_planner().get_workspace().get_namespace().has_store;
+  if (has_store ? operation.writer != WriterId{} : operation.file_creation != FileCreation::plain)
+    return Status::not_supported;
   return plan_new_inode(planner, operation.type, operation.mode,
                         is_device(operation.type) ? std::to_string(operation.device_number) : std::string{},
-                        operation.writer);
+                        operation.writer, operation.file_creation);
 }
 
 Status plan_operation(MutationPlanner& planner, const SymlinkOperation& operation) {

@@ -3,8 +3,20 @@
 
 namespace fieldlock {
 
+namespace {
+
+std::expected<NameSlot, Status> look_up_replaced_name(MutationPlanner& planner) {
+  auto slot = planner.look_up(planner.get_mutation().target);
+  if (!slot) return slot;
+  const Status status = slot->entry ? planner.check_removal(*slot, false) : planner.check_insertion(*slot);
+  if (status != Status::ok) return std::unexpected(status);
+  return slot;
+}
+
+}  // namespace
+
 Status plan_operation(MutationPlanner& planner, const LinkOperation& operation) {
-  const auto slot = planner.look_up_new_name();
+  const auto slot = operation.should_replace ? look_up_replaced_name(planner) : planner.look_up_new_name();
   // As in Linux, this check follows that of the name, and precedes that of its directory.
   if (operation.is_protected && (slot || slot.error() == Status::access_denied)) {
     const auto [type, ownership] = planner.read_ownership(operation.inode);
@@ -12,6 +24,7 @@ Status plan_operation(MutationPlanner& planner, const LinkOperation& operation) 
       return Status::not_permitted;
   }
   if (!slot) return slot.error();
+  if (slot->entry && slot->entry->inode == operation.inode) return Status::ok;
   Planner& plan = planner.get_planner();
   const ShardId shard = get_home_shard(operation.inode);
   const auto link_id =
@@ -22,6 +35,9 @@ Status plan_operation(MutationPlanner& planner, const LinkOperation& operation) 
   if (!target.type) return Status::stale;
   if (target.type == FileType::directory) return Status::not_permitted;
   if (target.is_full) return Status::too_many_links;
+  if (const Status status = slot->entry ? planner.remove_link(*slot->entry) : Status::ok;
+      status != Status::ok)
+    return status;
 
   const EntryRow entry{operation.inode, *target.type, link_id};
   planner.register_contributor(*slot, entry);

@@ -8,6 +8,7 @@
 #include "common/protocol/permissions.h"
 #include "fieldlock/limits.h"
 #include "server/namespace/content_planning.h"
+#include "server/namespace/lease_planning.h"
 
 namespace fieldlock {
 namespace {
@@ -63,7 +64,7 @@ class SizeStepPlanner {
   }
 
   bool operator()(const ClearPrivileges& /*step*/) {
-    clear_privileges();
+    planner_.clear_privileges(inode_);
     return true;
   }
 
@@ -119,13 +120,6 @@ class SizeStepPlanner {
     return writer != WriterId{} && content_.writer == writer;
   }
 
-  void clear_privileges() {
-    const Credentials& credentials = planner_.get_credentials();
-    OwnershipGroup ownership = inode_.row.ownership;
-    if (!is_root(credentials)) ownership.mode = clear_privilege_bits(credentials, ownership);
-    if (ownership != inode_.row.ownership) planner_.change_ownership(inode_, ownership);
-  }
-
   [[nodiscard]] bool is_first_resize_by_mount() const {
     return operation_.fingerprint != DirectoryFingerprint{} && !operation_.is_written &&
            operation_.size != inode_.row.size.size && inode_.row.size.written_size == 0 &&
@@ -133,7 +127,7 @@ class SizeStepPlanner {
   }
 
   void truncate_file() {
-    clear_privileges();
+    planner_.clear_privileges(inode_);
     if (is_first_resize_by_mount()) {
       // Without a content state, the removal would write no record of the final size for other mounts.
       content_.is_tail_valid = true;
@@ -181,8 +175,7 @@ Status plan_operation(MutationPlanner& planner, const SetSizeOperation& operatio
   auto inode = planner.resolve_inode();
   if (!inode) return inode.error();
   const InodeRow& row = inode->row;
-  if (row.type != FileType::file)
-    return row.type == FileType::directory ? Status::is_directory : Status::invalid_argument;
+  if (const Status status = check_regular_file(row.type); status != Status::ok) return status;
   const Credentials& credentials = planner.get_credentials();
   const bool is_assertion_trusted = is_in_scope(operation.open_file_scope, credentials, row.ownership) ||
                                     (operation.has_content_access && row.may_have_contents());
@@ -202,6 +195,14 @@ Status plan_operation(MutationPlanner& planner, const SetSizeOperation& operatio
     return Status::no_locks;
   }
 
+  const ShardNamespace& space = planner.get_planner().get_workspace().get_namespace();
+  const auto* truncation = std::get_if<Truncate>(&operation.step);
+  if (space.has_store && (truncation == nullptr || truncation->writer != WriterId{} || operation.is_written))
+    return Status::not_supported;
+  if (uses_extent_map(space, row)) {
+    plan_unleased_truncation(planner, *inode, operation.size);
+    return Status::ok;
+  }
   if (!std::visit(SizeStepPlanner{planner, *inode, operation}, operation.step)) return Status::lock_lost;
   planner.get_planner().get_workspace().put_inode(inode->id, row);
   return Status::ok;

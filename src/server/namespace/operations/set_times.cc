@@ -1,5 +1,6 @@
 #include "common/protocol/attribute_rules.h"
 #include "server/namespace/content_planning.h"
+#include "server/namespace/lease_planning.h"
 
 namespace fieldlock {
 namespace {
@@ -37,6 +38,15 @@ void plan_directory_times(MutationPlanner& planner, InodeId directory, const Set
   plan.get_workspace().put_directory(directory, row);
 }
 
+/// Another client's unpublished writes precede the new mtime, and would replace it.
+void lock_mapped_times(MutationPlanner& planner, LocalInode& inode, bool sets_mtime) {
+  planner.lock_for_write(inode.id, FileType::file, Groups::size);
+  MapState map = read_map_state(inode.row);
+  if (!sets_mtime || map.holder == planner.get_mutation().client) return;
+  revoke_write_lease(planner, inode.id, map);
+  update_map_state(planner.get_planner().get_workspace(), inode.id, inode.row, map);
+}
+
 }  // namespace
 
 Status plan_operation(MutationPlanner& planner, const SetTimesOperation& operation) {
@@ -51,8 +61,12 @@ Status plan_operation(MutationPlanner& planner, const SetTimesOperation& operati
     plan_directory_times(planner, inode->id, operation);
     return Status::ok;
   }
-  lock_size_without_writer(planner, *inode);
-  if (row.content.is_abandoned && operation.mtime.kind != Kind::keep) row.recovery.is_mtime_set = true;
+  if (uses_extent_map(planner.get_planner().get_workspace().get_namespace(), row)) {
+    lock_mapped_times(planner, *inode, operation.mtime.kind != Kind::keep);
+  } else {
+    lock_size_without_writer(planner, *inode);
+    if (row.content.is_abandoned && operation.mtime.kind != Kind::keep) row.recovery.is_mtime_set = true;
+  }
   update_times(row.size, operation, planner.get_planner().get_time_ns());
   planner.get_planner().get_workspace().put_inode(inode->id, row);
   return Status::ok;

@@ -36,9 +36,10 @@ ServerLoop::ServerLoop(ServerContext context, const NodeOptions& options, const 
       sessions_(context, host.transport, router_, administration_,
                 divide_budgets(options.session, context.mesh.get_layout().session_loops.size())),
       store_reader_(context.mesh.get_self().loop == peer_loop ? nullptr : store.open_reader(host.post)),
-      authorities_({context, router_, sessions_.get_ownership_cache(), store_reader_ ? *store_reader_ : store,
-                    options.authority},
-                   std::move(callbacks)) {
+      authorities_(
+          {context, router_, sessions_.get_ownership_cache(), store_reader_ ? *store_reader_ : store,
+           options.authority, host.object_store, options.store_location ? &*options.store_location : nullptr},
+          std::move(callbacks)) {
   context.scheduler.get_work_queue().set_options(
       get_work_options(options.loops.work, context.mesh.get_self().loop));
 }
