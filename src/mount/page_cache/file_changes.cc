@@ -204,7 +204,7 @@ FileResult<FileState> LeasedFile::truncate_file(const Caller& caller, const Cred
       outdate_fills(get_pages_from(std::min(size, previous_size)));
     }
     const FileState state = contents_->get_state();
-    commit_size(call, *handle, size, RunningCall::Kind::truncation);
+    commit_size(call, *handle, size);
     return state;
   });
 }
@@ -237,15 +237,15 @@ FileResult<> LeasedFile::allocate_range(const Caller& caller, HandleId handle, i
       if (may_extend && end > size)
         check_result(translate_error(contents_->start_truncation(handle, end, fences)));
     }
-    commit_size(call, handle, may_extend ? std::max(end, kernel_size_) : kernel_size_,
-                RunningCall::Kind::extension);
+    commit_size(call, handle, may_extend ? std::max(end, kernel_size_) : kernel_size_);
   });
 }
 
-void LeasedFile::commit_size(Call& call, HandleId handle, std::uint64_t size, RunningCall::Kind kind) {
+void LeasedFile::commit_size(Call& call, HandleId handle, std::uint64_t size) {
   const std::uint64_t previous_size = kernel_size_;
   const bool had_sentinel = has_sentinel_;
-  record_kernel_size(call, size, kind);
+  record_kernel_size(call, size,
+                     size < previous_size ? RunningCall::Kind::truncation : RunningCall::Kind::growth);
   if (size != previous_size) has_sentinel_ = false;
   const FileResult<> result = call.run_unlocked([&] { return contents_->flush(handle, call.get_options()); });
   if (result) {

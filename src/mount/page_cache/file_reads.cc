@@ -120,7 +120,8 @@ bool LeasedFile::poll_fill_size(Call& call, std::uint64_t end) {
   };
   const auto is_settled = [&] {
     if (restoring_thread_id_ || has_sentinel_ || kernel_size_ != size) return false;
-    if (!running_call_ || running_call_->kind == forced_reply || is_own_call) return true;
+    if (!running_call_ || running_call_->kind == forced_reply || running_call_->kind == growth || is_own_call)
+      return true;
     return is_extending() && !(kernel_.has_zeroing_writeback() && may_have_dirty_pages());
   };
   if (!descriptor_) {

@@ -130,7 +130,7 @@ std::uint64_t LeasedFile::observe_inode_size(OwnDescriptor& descriptor) {
       running_call_.reset();
   } else if (size == kernel_size_) {
     // A truncation removes its pages afterwards.
-    if (running_call_->kind == truncation) {
+    if (running_call_->kind == truncation || running_call_->kind == growth) {
       running_call_->kind = forced_reply;
     } else {
       running_call_.reset();

@@ -160,6 +160,8 @@ class LeasedFile final : public CachedFile,
       extension,         ///< Until it ends, the kernel discards the replies to lookups.
       direct_extension,  ///< The kernel applies them.
       truncation,
+      /// By a truncation or an allocation. It adds only zeros, and may lock the last page before it ends.
+      growth,
       forced_reply,  ///< It leaves `i_size` unchanged, so its end cannot be observed.
     };
     Kind kind = Kind::extension;
@@ -281,7 +283,7 @@ class LeasedFile final : public CachedFile,
   /// Precedes a change of the bytes [begin, end) that the kernel does not make in its pages.
   void prepare_uncached_change(Call& call, std::uint64_t begin, std::uint64_t end);
   /// Commits a change that is in the buffer, after which the kernel will have `size`.
-  void commit_size(Call& call, HandleId handle, std::uint64_t size, RunningCall::Kind kind);
+  void commit_size(Call& call, HandleId handle, std::uint64_t size);
 
   // extension_guard.cc.
   [[nodiscard]] bool needs_extension_guard(const WriteRequest& request) const;
