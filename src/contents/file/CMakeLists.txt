@@ -1,1 +1,1 @@
-add_component(content_file fieldlock_client)
+add_component(content_file fieldlock_client fieldlock_content_format fieldlock_store_backends)

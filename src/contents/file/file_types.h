@@ -2,9 +2,11 @@
 
 // The vocabulary that a client's file logic shares with its users.
 
+#include <cerrno>
 #include <cstddef>
 #include <cstdint>
 #include <expected>
+#include <functional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -12,6 +14,7 @@
 #include "common/base/bytes.h"
 #include "common/base/clock.h"
 #include "common/base/scheduler.h"
+#include "fieldlock/file_lock_types.h"
 
 namespace fieldlock::contents {
 
@@ -24,6 +27,19 @@ struct FileError {
 };
 template <class Value = void>
 using FileResult = std::expected<Value, FileError>;
+
+/// The FileError::error_number of a call that lacks its lease. It is for the caller, and never for a program.
+inline constexpr int lease_needed_error = ENOLCK;
+
+struct LockFence {
+  std::uint32_t shard = 0;
+  std::uint64_t lease = 0;
+  auto operator<=>(const LockFence&) const = default;
+};
+inline constexpr std::size_t max_lock_fence_count = 1024;
+
+/// The file locks of the process that makes a change. The servers refuse its publication if one is lost.
+using WriteFences = std::vector<LockFence>;
 
 /// The content lease, in ascending strength. While a client has one, the file's size and bytes, as this
 /// client sees them, change only by its own calls.
@@ -91,6 +107,8 @@ struct FileOptions {
   /// From a change to the start of its publication, if at most 32 KiB is pending, and if more is.
   Duration small_publication_delay = 700ms;
   Duration large_publication_delay = 2500ms;
+  /// Learns why calls wait or fail, at most every 10 s. It must not block or call the file logic.
+  std::function<void(const std::string& message)> on_warning;
 };
 
 }  // namespace fieldlock::contents

@@ -14,7 +14,7 @@
 // may
 //   take a mutex and use the methods of the first kind. They must not wait.
 
-#include <cerrno>
+#include <filesystem>
 #include <functional>
 #include <memory>
 #include <optional>
@@ -31,9 +31,6 @@ struct WaitOptions {
   std::function<void()> before_wait;   ///< Runs once, on the calling thread, if the call has to wait.
   std::function<bool()> is_cancelled;  ///< Polled every 100 ms of a wait. The call then fails with EINTR.
 };
-
-/// The file locks of the process that makes a change. The servers refuse its publication if one is lost.
-using WriteFences = std::vector<FileLockFence>;
 
 /// The contents of one regular file on this client. If its last owner destroys it, buffered changes are still
 /// published, and the write lock is released.
@@ -115,19 +112,27 @@ class ThreadedFile {
   [[nodiscard]] FileResult<> flush(HandleId handle, const WaitOptions& wait);
 
  private:
+  friend class ContentService;
+
+  template <class Method, class... Arguments>
+  auto call_file(Method method, const Arguments&... arguments) const;
+  template <class Value, class Method, class... Arguments>
+  FileResult<Value> wait_for_file(const WaitOptions& wait, Method method, const Arguments&... arguments);
+
   std::unique_ptr<Implementation> implementation_;
 };
 
-/// The FileError::error_number of a call that lacks its lease. It is for the caller, and never for a program.
-inline constexpr int lease_needed_error = ENOLCK;
+/// While it exists, the service releases no write lock that a create in flight may have taken.
+using CreationScope = std::shared_ptr<void>;
 
 /// The open files of one session. It reports them to the servers, so that removed ones stay. It must outlive
 /// its files, and `client` must outlive it.
 class ContentService {
  public:
-  /// Returns null if the cluster has no content store. Fails if this host cannot use the store.
+  /// Returns null if the cluster has no content store. A session has at most one service.
   [[nodiscard]] static Result<std::unique_ptr<ContentService>> open(Client& client,
-                                                                    const FileOptions& options = {});
+                                                                    const FileOptions& options = {},
+                                                                    const CallOptions& call_options = {});
 
   class Implementation;
   explicit ContentService(std::unique_ptr<Implementation> implementation);
@@ -140,11 +145,15 @@ class ContentService {
   /// and its cached map for as long as it has an owner, so own it while the kernel may have pages.
   [[nodiscard]] std::shared_ptr<ThreadedFile> get_file(InodeId inode);
 
-  /// Returns a value for Create::writer, with which the create's commit also takes the write lock.
-  [[nodiscard]] WriterId make_writer_id();
-  /// Follows such a create. The file is empty and has the exclusive lease; no handle_grant reports that. A
-  /// recall waits for the first open_handle, so call set_page_cache before it.
-  [[nodiscard]] std::shared_ptr<ThreadedFile> adopt_created_file(InodeId inode, WriterId writer);
+  /// Must precede a Create that takes the write lock, and last until its adopt_created_file or its failure.
+  [[nodiscard]] CreationScope begin_creation();
+  /// Follows such a create. Unless another thread has used the inode first, the file is empty and has the
+  /// exclusive lease; no handle_grant reports that. A recall waits for the first open_handle, so call
+  /// set_page_cache before it.
+  [[nodiscard]] std::shared_ptr<ThreadedFile> adopt_created_file(InodeId inode);
+
+  /// Returns the path of a directory store, and nothing for S3.
+  [[nodiscard]] std::optional<std::filesystem::path> get_store_directory() const;
 
   /// For an unmount: publishes the changes of all files. Fails if any are lost.
   [[nodiscard]] FileResult<> flush_all(const WaitOptions& wait);

@@ -1,0 +1,96 @@
+#include "contents/file/locked_loop.h"
+
+#include <pthread.h>
+
+#include <csignal>
+
+#include "common/base/check.h"
+
+namespace fieldlock::contents {
+
+LockedLoop::Entry::Entry(LockedLoop& loop, std::unique_lock<std::mutex> lock)
+    : loop_(loop), lock_(std::move(lock)) {
+  loop_.owner_ = std::this_thread::get_id();
+  loop_.scheduler_.set_time(BootClock::now(), read_wall_time_ns());
+}
+
+LockedLoop::Entry::~Entry() {
+  loop_.scheduler_.run_ready();
+  loop_.owner_ = std::thread::id{};
+  const TimePoint deadline = loop_.scheduler_.get_next_deadline();
+  {
+    const std::scoped_lock queue_lock{loop_.queue_mutex_};
+    if (deadline >= loop_.wake_time_) return;
+    loop_.wake_time_ = deadline;
+  }
+  loop_.wake_condition_.notify_one();
+}
+
+LockedLoop::LockedLoop() {
+  // The program's signal handlers must run on its own threads.
+  sigset_t all_signals;
+  sigset_t previous_signals;
+  sigfillset(&all_signals);
+  pthread_sigmask(SIG_SETMASK, &all_signals, &previous_signals);
+  thread_ = std::thread{[this] { run_thread(); }};
+  pthread_sigmask(SIG_SETMASK, &previous_signals, nullptr);
+}
+
+void LockedLoop::post(Action action) {
+  if (owner_ != std::this_thread::get_id()) {
+    if (std::unique_lock lock{mutex_, std::try_to_lock}) {
+      const Entry entry{*this, std::move(lock)};
+      std::exchange(action, nullptr)();
+      return;
+    }
+  }
+  post_later(std::move(action));
+}
+
+void LockedLoop::post_later(Action action) { queue_action(actions_, std::move(action)); }
+
+void LockedLoop::post_outside(Action action) { queue_action(outside_actions_, std::move(action)); }
+
+void LockedLoop::queue_action(std::vector<Action>& queue, Action action) {
+  const std::scoped_lock lock{queue_mutex_};
+  queue.push_back(std::move(action));
+  wake_condition_.notify_one();
+}
+
+void LockedLoop::stop() {
+  if (!thread_.joinable()) return;
+  check(thread_.get_id() != std::this_thread::get_id(), "a LockedLoop is stopped by another thread");
+  {
+    const std::scoped_lock lock{queue_mutex_};
+    is_stopped_ = true;
+  }
+  wake_condition_.notify_one();
+  thread_.join();
+}
+
+void LockedLoop::run_thread() {
+  pthread_setname_np(pthread_self(), "contents");
+  std::unique_lock lock{queue_mutex_};
+  while (!is_stopped_) {
+    const TimePoint now = BootClock::now();
+    if (!outside_actions_.empty()) {
+      std::vector<Action> actions = std::exchange(outside_actions_, {});
+      lock.unlock();
+      for (Action& action : actions) std::exchange(action, nullptr)();
+      lock.lock();
+    } else if (actions_.empty() && now < wake_time_) {
+      wake_condition_.wait_for(lock, std::min<Duration>(wake_time_ - now, 1h));
+    }
+    if (actions_.empty() && now < wake_time_) continue;
+    std::vector<Action> actions = std::exchange(actions_, {});
+    wake_time_ = TimePoint::max();
+    lock.unlock();
+    {
+      const Entry entry{*this};
+      for (Action& action : actions) std::exchange(action, nullptr)();
+    }
+    lock.lock();
+  }
+}
+
+}  // namespace fieldlock::contents

@@ -1,0 +1,70 @@
+#pragma once
+
+#include <atomic>
+#include <condition_variable>
+#include <memory>
+#include <mutex>
+#include <thread>
+#include <vector>
+
+#include "common/base/scheduler.h"
+
+namespace fieldlock::contents {
+
+/// Drives a Scheduler that any thread can enter under a mutex. Its own thread runs the timers, and the
+/// actions that found the mutex taken. All methods are thread-safe.
+class LockedLoop {
+ public:
+  /// While it exists, this thread owns the scheduler, whose time is current. Its end runs the ready actions.
+  /// A thread has one at a time.
+  class Entry {
+   public:
+    explicit Entry(LockedLoop& loop) : Entry(loop, std::unique_lock{loop.mutex_}) {}
+    Entry(const Entry&) = delete;
+    Entry& operator=(const Entry&) = delete;
+    ~Entry();
+
+   private:
+    friend class LockedLoop;
+    Entry(LockedLoop& loop, std::unique_lock<std::mutex> lock);
+
+    LockedLoop& loop_;
+    std::unique_lock<std::mutex> lock_;
+  };
+
+  LockedLoop();
+  LockedLoop(const LockedLoop&) = delete;
+  LockedLoop& operator=(const LockedLoop&) = delete;
+  ~LockedLoop() { stop(); }
+
+  /// Needs an Entry for its use.
+  [[nodiscard]] Scheduler& get_scheduler() { return scheduler_; }
+
+  /// Runs `action` within an Entry: at once if the loop is free. It never waits for another thread's Entry.
+  /// Actions of different calls may run in any order.
+  void post(Action action);
+  /// Like `post`, but always on the loop's thread.
+  void post_later(Action action);
+  /// Runs `action` on the loop's thread, without an Entry, in the order of these calls.
+  void post_outside(Action action);
+  /// Joins the thread. Queued actions are destroyed with the loop.
+  void stop();
+
+ private:
+  void run_thread();
+  void queue_action(std::vector<Action>& queue, Action action);
+
+  std::mutex mutex_;
+  Scheduler scheduler_;
+  std::atomic<std::thread::id> owner_;
+
+  std::mutex queue_mutex_;  ///< It guards the members below, and is taken after `mutex_`.
+  std::condition_variable wake_condition_;
+  std::vector<Action> actions_;
+  std::vector<Action> outside_actions_;
+  TimePoint wake_time_ = TimePoint::max();
+  bool is_stopped_ = false;
+  std::thread thread_;
+};
+
+}  // namespace fieldlock::contents
