@@ -1,6 +1,7 @@
 // Writes, writebacks, truncations and allocations.
 
 #include <absl/algorithm/container.h>
+#include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
 
 #include <algorithm>
@@ -38,6 +39,7 @@ void LeasedFile::prepare_write_call(const Caller& caller) {
 }
 
 FileResult<> LeasedFile::write_bytes(const Caller& caller, WriteRequest request) {
+  const absl::Cleanup release_ticket{[&] { request.ticket.release(); }};
   // The kernel has written these pages back, and removes them again afterwards.
   if (request.is_direct) request.ticket.release();
   return serve_request(caller, [&](Call& call) {

@@ -196,14 +196,6 @@ bool LeasedFile::advance_restoration(Call& call) {
 
 void LeasedFile::send_restoration(Call& call, OwnDescriptor& descriptor) {
   const std::uint64_t size = get_size();
-  // A write call takes its position before it reaches prepare_write_call.
-  if (has_writer() && !is_inode_locked_) {
-    if (!has_sentinel_) {
-      ambiguous_position_ = kernel_size_;
-    } else if (!absl::c_linear_search(append_positions_, kernel_size_)) {
-      append_positions_.push_back(kernel_size_);
-    }
-  }
   restoring_thread_id_ = ::gettid();
   restoration_size_ = size;
   const absl::Cleanup end_restoration{[&] {
@@ -217,6 +209,14 @@ void LeasedFile::send_restoration(Call& call, OwnDescriptor& descriptor) {
     return descriptor.request_attributes();
   });
   if (restoration_size_ && descriptor.get_inode_size() == size) {
+    // A write call takes its position before it reaches prepare_write_call.
+    if (has_writer() && !is_inode_locked_) {
+      if (!has_sentinel_) {
+        ambiguous_position_ = kernel_size_;
+      } else if (!absl::c_linear_search(append_positions_, kernel_size_)) {
+        append_positions_.push_back(kernel_size_);
+      }
+    }
     kernel_size_ = size;
     has_sentinel_ = false;
   } else if (!result) {

@@ -1,0 +1,1 @@
+add_test_suite(page_cache_test fieldlock_page_cache)
